@@ -18,7 +18,7 @@ A seed replays only on its own build, and a fix shifts its schedule. So each fix
 
 ## The last sweeps
 
-Each of these still fails on its build, and no checker was changed for them.
+Each replays on its build. No checker was changed for them.
 
 | Seed | Build | Checker | Cause |
 |---|---|---|---|
@@ -27,6 +27,13 @@ Each of these still fails on its build, and no checker was changed for them.
 | 11500386 | ae9abea, "Send a client's waiting frames again when its second link opens" | `service` | Newer trades passed one in a crowd until it timed out: [bug 391](bug-391-newer-trades-pass-a-crowd.md) |
 | 11507502 | The same | `contract` | As 11400807. The link was idle for 1.5 s, through a pause of 102 ms, and its next frame seemed 1.4 ms too young. |
 | 11508561 | The same | `serial` | Two calls to one object from itself were taken for a circle. Fixed: [bug 392](bug-392-calls-to-oneself-taken-for-a-circle.md), and the seed passes with the fix. |
+| 11510675 | The same | `age` | The checker allows for a hidden pause only if the reader is one of the plan's actors. See below. |
+| 11512390, 11520619 | The same | `serial` | A slow callee was taken for a circle: [bug 393](bug-393-a-slow-callee-taken-for-a-circle.md) |
+| 11519022 | The same | `serial` | Two shops called each other, and one that had read `stock` let go and then ordered swords: [bug 140](bug-140-callees-gift-escapes-its-caller.md) |
+| 11521199 | The same | `contract` | As 11400807. The link was idle for 2.4 s, through a pause of 107 ms, and its next frame seemed 6 ms too young. |
+
+In 11510675 the reader's machine stood still from 2,415 to 2,515 ms. Its read was asked at 1,981 ms and got at 2,618 ms with an age of 106 ms, and no later version was answered before 2,438 ms.
+That is within [the limits for hidden pauses](../docs/promises.md#beyond-the-assumptions). The reader was a ghost, an object that the plan deletes and makes again, and `Freeze::actors` lists none of those.
 
 In 11404052 two shops call each other. The callers have work left and the callees have had effects, so each circle ends when a call times out after 2 s, as [Rivals](../docs/script-api.md#rivals) says.
 The line's last three turns had each taken 2 s, and 11 stood in it. It refused event 416, which had 24 s left, by its rule of twice the expected wait.

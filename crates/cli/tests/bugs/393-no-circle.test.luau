@@ -1,0 +1,56 @@
+-- A shop waits for a slow smith, who needs nothing of it. A call from that smith runs out of patience meanwhile.
+
+local known_bug = require("./known_bug")
+
+local SOURCE = [[return {
+    order = function(self, event)
+        self.state.orders += 1
+        world.call("town:smith", event.args)
+    end,
+    forge = function(_, event)
+        world.sleep(800)
+        world.trade({ with = event.from, give = { sword = 1 } })
+    end,
+    decline = function(_, event)
+        world.sleep(800)
+        world.call(event.from, "cancel")
+    end,
+    cancel = function(self) self.state.orders -= 1 end,
+    inspect = function(self, event)
+        self.state.visits += 1
+        local ok, seen = pcall(world.call, event.args, "relay")
+        self.state.visits += 1
+        return if ok then seen else seen.code
+    end,
+    relay = function() return world.call("town:shop", "audit", nil, { timeout_ms = 400 }) end,
+    audit = function(self) return self.state.orders - world.count(self.id, "sword") end }]]
+
+-- Gives what the audit said, once the order has ended.
+local function audit_an_order(by_way_of: string, work: string): any
+    sim.deploy("shop", SOURCE)
+    sim.spawn("town:shop", { script = "shop", state = { orders = 0 } })
+    sim.spawn("town:smith", { script = "shop", items = { sword = 1 } })
+    sim.spawn("town:clerk", { script = "shop" })
+    sim.spawn("town:mayor", { script = "shop", state = { visits = 0 } })
+    local order = sim.start("town:shop", "order", { args = work })
+    sim.advance(100)
+    local seen = sim.wait(sim.start("town:mayor", "inspect", { args = by_way_of }))
+    sim.wait(order)
+    return seen
+end
+
+test("a call from another object gives up", function()
+    assert(audit_an_order("town:clerk", "forge") == "conflict")
+end)
+
+test("a call from another object leaves a call back alone", function()
+    assert(audit_an_order("town:clerk", "decline") == "conflict")
+end)
+
+test("a call from the callee sees no order without its sword", known_bug(393, "saw an order alone", function()
+    assert(audit_an_order("town:smith", "forge") ~= 1, "the audit saw an order alone")
+end))
+
+test("a call from the callee gets no call back refused", known_bug(393, "had let a rival in", function()
+    audit_an_order("town:smith", "decline")
+end))
