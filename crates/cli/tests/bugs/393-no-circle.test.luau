@@ -40,11 +40,11 @@ local function audit_an_order(by_way_of: string, work: string): any
 end
 
 test("a call from another object gives up", function()
-    assert(audit_an_order("town:clerk", "forge") == "conflict")
+    assert(audit_an_order("town:clerk", "forge") == "conflict", "it was let in")
 end)
 
 test("a call from another object leaves a call back alone", function()
-    assert(audit_an_order("town:clerk", "decline") == "conflict")
+    assert(audit_an_order("town:clerk", "decline") == "conflict", "it was let in")
 end)
 
 test("a call from the callee sees no order without its sword", known_bug(393, "saw an order alone", function()
