@@ -13,3 +13,4 @@ A client that has lost one link and is dialling another is exposed alike. 62b93f
 **Cost.** When the second link opens, bundles that are on their way go once more, and each channel's window starts again at 32 KB.
 
 **Independent review.** The change was read, and no new case was run. It only sends kept bundles again, as a lost link already does. A second link that flaps resets the window each time, which costs speed alone.
+A second review ran 96 uploads of 200 to 800 KB over lines of 1 to 4 Mbit/s, with the second link let through 20 to 700 ms into them. All arrived with no reset, in about the time that two copies need. A flapping link was not run.

@@ -9,4 +9,7 @@ The rival's call then changed what the holder had checked, so no order was left 
 
 **Test.** `crates/sim/tests/stories/calls_to_oneself.rs`. Without the fix it fails with the seed's error.
 
-**Cost.** If the holder's call does wait for the rival's caller, as for its lock, the rival's call now gets `conflict` where it could have been let in. That was not tried.
+**Cost.** If the holder's call does wait for the rival's caller, as for its lock, the rival's call now gets `conflict` where it could have been let in.
+
+**Independent review.** 204 new races of locks and calls to one's own object were run, and each ends alike before and after the fix. 96 more were run after it, with slow followers and timeouts from 4 ms.
+There the holder's call always succeeded, also where it needed the rival's lock. None showed the cost above. The first races found [bug 422](bug-422-lock-and-gate-wait-for-each-other.md), which is older.

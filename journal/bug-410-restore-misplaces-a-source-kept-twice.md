@@ -12,3 +12,4 @@
 **Cost.** None. As before, a restored world cannot be rolled back to the wrongly folded code.
 
 **Independent review.** By reading, the current source is always deployed last, also in a world that was rolled back to the older of the two. If the two were its current and previous versions, a rollback after the restore goes to the one before them.
+A second review restored eight backups whose lists of versions had been edited to hold a source twice, some as after a rollback. Each kept its current source, and its previous one unless that was the same source. No release's folder was used.

@@ -12,4 +12,5 @@ They had no copy of the shard that was split off, so that was rescued.
 
 **Cost.** In such a world, a node with a copy that is behind on a new disk's seat gives that disk up in no other group until 5 s after it has caught up.
 
-**Independent review.** By reading, both survivors of a rescue have logged each seat that it gives, so they do not doubt their own new disks. No fault was found, and no new case was run.
+**Independent review.** By reading, both survivors of a rescue have logged each seat that it gives, so they do not doubt their own new disks. A second review ran 24 rescues after a member had missed a new disk, and each recovered.
+It also ran 36 new starts on two earlier folders. Two of them lost an object, which is [bug 424](bug-424-earlier-folders-where-a-disk-was-replaced.md).

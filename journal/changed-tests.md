@@ -35,7 +35,7 @@ They judged by reading, except where [a fault was planted](#planted-faults).
 | `serial`'s windows, after a call to the other shop | That a stretch stands at the place in the book of its gift, or of its look by a computed id | As for a call back above |
 | `claims`, by `is_awaited` | That a circle's call keeps to the line while a holder has let go | Bystanders in that line wait for the holder, and it for the call. The product itself says which calls those are, as it does for calls back |
 | Two stories of large results in `budget.rs` | That a holder whose handlers have overdrawn its keys can still send keyed events to that creator | The other choice forgot outcomes (bug 353). The release refused sooner. It is a part of bug 63 again, and has no marked test |
-| `400-read-asked-anew`, whose slower line takes 700 ms and not 800 | That a read of 800 ms which is asked anew ends within its 1 s | That failed in one seed of eight before bug 339's fix too, so it is another fault, which has no marked test. Both lines still take over half of the timeout, which is what shows bug 400 |
+| `400-read-asked-anew`, whose slower line takes 700 ms and not 800 | That a read of 800 ms which is asked anew ends within its 1 s | At 800 ms the read's whole second is used up, so the seed decides: it waits 200 ms for the fetch under way, and 800 ms for its own. On eight seeds, 799 ms always passes and 801 ms never does, in 62b93f0 too. Both lines still take over half of the timeout, which is what shows bug 400 |
 | `upgrades-come` marks sleeps of seven minutes again | Nothing that 3da40e6 required | The fix that passed it was undone, and the test of that fix went with it |
 | The control of bug 73's first test, which is not in this repository | That a new follower's first view is from before a turn that is being saved | No promise names that view. `followers.rs` requires the emit of every turn after the first view, whichever that is |
 

@@ -542,6 +542,15 @@ fn two_folders_from_an_earlier_world_do_not_rebuild_its_own_shards_where_the_lat
 }
 
 #[test]
+fn two_folders_from_an_earlier_world_do_not_rebuild_its_own_shards_where_one_of_their_nodes_has_had_a_new_disk() {
+    let grown = unnamed(Setup { seed: 3, ..Setup::new(4, 1) }, &[50, 51]);
+    let mut cluster = unnamed(Setup { seed: 13, ..Setup::new(4, 1) }, &[]);
+    replace_disks(&mut cluster, &[2]);
+    await_ready(&mut cluster);
+    known_bug(424, "is lost", || assert_outlives_strangers(cluster, &grown, [2, 3]));
+}
+
+#[test]
 fn a_world_that_a_release_founded_recovers_from_two_empty_disks() {
     let mut cluster = unnamed(Setup::new(4, 1), &[]);
     let ids = fill(&mut cluster);
