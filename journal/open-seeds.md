@@ -31,6 +31,8 @@ Each replays on its build. No checker was changed for them.
 | 11512390, 11520619 | The same | `serial` | A slow callee was taken for a circle: [bug 393](bug-393-a-slow-callee-taken-for-a-circle.md) |
 | 11519022 | The same | `serial` | Two shops called each other, and one that had read `stock` let go and then ordered swords: [bug 140](bug-140-callees-gift-escapes-its-caller.md) |
 | 11521199 | The same | `contract` | As 11400807. The link was idle for 2.4 s, through a pause of 107 ms, and its next frame seemed 6 ms too young. |
+| 11513789 | The same | `isolation` | Another object's trade was told to wait, timed out after 1 ms, and kept its place for 250 ms: [bug 325](bug-325-an-ended-trade-keeps-others-back.md) |
+| 11522109 | The same | `isolation` | The plan waits for itself, as in 11319718 below. Handler 268 holds the lock `till` and calls one that asks for it, so its client gives up after 871 ms. |
 
 In 11510675 the reader's machine stood still from 2,415 to 2,515 ms. Its read was asked at 1,981 ms and got at 2,618 ms with an age of 106 ms, and no later version was answered before 2,438 ms.
 That is within [the limits for hidden pauses](../docs/promises.md#beyond-the-assumptions). The reader was a ghost, an object that the plan deletes and makes again, and `Freeze::actors` lists none of those.
