@@ -23,6 +23,7 @@ Each replays on its build. No checker was changed for them.
 | Seed | Build | Checker | Cause |
 |---|---|---|---|
 | 11400807 | 5eb918c, "Finish more of the releases' handlers, and give refolded code its own hash" | `contract` | A link was idle through a hidden pause, and its next frame seemed 7 ms too young: [bug 34](bug-34-hidden-pause.md#links-that-were-idle) |
+| 11401044 | The same | `age` | A peek was served by a machine that had stood still for 1,451 ms with three of the six nodes: [bug 34](bug-34-hidden-pause.md#what-a-fix-could-give) |
 | 11404052 | The same | `service` | The checker misses a branch of `world.all` that still waits. See below. |
 | 11500386 | ae9abea, "Send a client's waiting frames again when its second link opens" | `service` | Newer trades passed one in a crowd until it timed out: [bug 391](bug-391-newer-trades-pass-a-crowd.md) |
 | 11507502 | The same | `contract` | As 11400807. The link was idle for 1.5 s, through a pause of 102 ms, and its next frame seemed 1.4 ms too young. |
@@ -33,6 +34,7 @@ Each replays on its build. No checker was changed for them.
 | 11521199 | The same | `contract` | As 11400807. The link was idle for 2.4 s, through a pause of 107 ms, and its next frame seemed 6 ms too young. |
 | 11513789 | The same | `isolation` | Another object's trade was told to wait, timed out after 1 ms, and kept its place for 250 ms: [bug 325](bug-325-an-ended-trade-keeps-others-back.md) |
 | 11522109 | The same | `isolation` | The plan waits for itself, as in 11319718 below. Handler 268 holds the lock `till` and calls one that asks for it, so its client gives up after 871 ms. |
+| 11603381 | dbaeb58, "Do not take two calls to one's own object for a circle" | `age` | All five nodes shared a machine, which stood still for 2,075 ms. A peek's age left that out: [bug 34](bug-34-hidden-pause.md#what-no-fix-can-give) |
 
 In 11510675 the reader's machine stood still from 2,415 to 2,515 ms. Its read was asked at 1,981 ms and got at 2,618 ms with an age of 106 ms, and no later version was answered before 2,438 ms.
 That is within [the limits for hidden pauses](../docs/promises.md#beyond-the-assumptions). The reader was a ghost, an object that the plan deletes and makes again, and `Freeze::actors` lists none of those.
