@@ -7,8 +7,9 @@ After 3.5 s they rescue those two, and the earlier world's map spreads to all fo
 
 It also shows with nodes 1 and 2, or 3 and 4, on such folders after both have had new disks. It did not show where the later world had replaced no disk, or all four.
 
-**Cause.** It has not been traced. The strangers keep their copies of the founding shards, but do not doubt the other two disks when they rescue (`log`'s `group/rescue.rs`).
+**Cause.** A disk becomes strange only through its `Standing` in a shard that both worlds have (`log`'s `group/rescue.rs`). The later world has removed node 2's old seat, so in those shards it answers node 2
+with `Removed` and no `Standing` (`route`, in `node/mod.rs`). Node 2 does not believe a removal from a disk that it does not know, and drops it without doubting that disk. So nothing holds its rescues back.
 
-**Fix.** None has been tried.
+**Fix.** None has been tried. In a world with no id, such a removal could make its sender's disk strange.
 
 **Test.** `two_folders_from_an_earlier_world_do_not_rebuild_its_own_shards_where_one_of_their_nodes_has_had_a_new_disk`, in `crates/sim/tests/stories/folders.rs`.
