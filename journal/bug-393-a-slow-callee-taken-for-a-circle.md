@@ -9,7 +9,10 @@ In seed 11520619 a call back by way of the book raised `conflict` after its effe
 The rule is for circles that no tracer finds, through a start or a lock. But it does not check that the holder's call waits for anything, so a callee that is only slow passes too.
 What follows is as in [bug 140](bug-140-callees-gift-escapes-its-caller.md) and [bug 173](bug-173-conflict-after-letting-go.md). [Bug 392](bug-392-calls-to-oneself-taken-for-a-circle.md) was the case of a holder that calls its own object.
 
-**What is left to try.** Remove the rule, so that the rival's call gives up with no effect. That would cost the circles through a start or a lock one call's `conflict`. A tracer could follow those waits instead.
+**What was tried.** Without the rule, the rival's call gives up with no effect and these seeds pass. But a child's `_init` can then no longer call the parent that is calling it, which `19-styles.test.luau` requires.
+
+**What is left to try.** Keep the rule only for a call that a start waits for: add `&& handler.is_for_start()` to its test in `leave_or_run`. With that, both files of tests and the three seeds named here pass. It came too late for a sweep and a review.
+A circle through a lock would then cost one call a `conflict`, and a start's call could still be let in with no circle.
 The rule also lets go a holder that has only checked, which a tracer never does. That is how seed 11519022, a real circle, came to show bug 140.
 
 **Test.** `crates/cli/tests/bugs/393-no-circle.test.luau` marks both outcomes as expected to fail. The same call from any other object gives up, as it should.
