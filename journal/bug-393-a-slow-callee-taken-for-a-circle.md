@@ -11,7 +11,7 @@ What follows is as in [bug 140](bug-140-callees-gift-escapes-its-caller.md) and 
 
 **What was tried.** Without the rule, the rival's call gives up with no effect and these seeds pass. But a child's `_init` can then no longer call the parent that is calling it, which `19-styles.test.luau` requires.
 
-**What is left to try.** Keep the rule only for a call that a start waits for: add `&& handler.is_for_start()` to its test in `leave_or_run`. With that, all stories and Luau tests of bugs pass, and so do seeds 11512390, 11519022, 11520619 and 11608724. It came too late for a sweep and a review.
+**What is left to try.** Keep the rule only for a call that a start waits for: in `leave_or_run` (`owner/claims/line.rs`), call `break_mutual_wait` only `if is_out_of_time && handler.is_for_start()`. Then take the two marks off the test, and the lock out of that function's comment. With that, all stories and Luau tests of bugs pass, and so do seeds 11512390, 11519022, 11520619 and 11608724. It came too late for a sweep and a review.
 A circle through a lock would then cost one call a `conflict`, and a start's call could still be let in with no circle.
 The rule also lets go a holder that has only checked, which a tracer never does. That is how seed 11519022, a real circle, came to show bug 140.
 
