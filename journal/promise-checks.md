@@ -220,7 +220,7 @@ No acknowledged change was lost or doubled, no client's order was broken, and ev
 | 8810 | `long` | 257,118 | 30 | Nothing |
 | 8811 | `rivals-long` | 183,246 | 22 | Only `fast-paths-ran` |
 
-Builds shared the cores for the start of seed 8801, whose recorder stalled for 5.8 s.
+Builds shared the cores for the start of seed 8801. Its stall of 5.8 s is probably the fault `pause-clients`, which the recorder counts as one: seed 8907 has the same, with no build.
 
 - **`fast-paths-ran`** lacks only `offers_held`, as before. It is no promise.
 - **`isolation-behind-an-avatar`** is bug 94.
@@ -246,3 +246,56 @@ In `far` a purchase took 698 ms, where 655 are allowed. Its handler trades, and 
 The count held all three that succeeded, and the four were answered together. So it waited for its own object's trades, which is bug 62, and not for the failed node.
 
 `isolation-from-script-home` held this time, but nothing had been done for it, so it lies near its limit. A later fix of bug 92 stops lookups from asking healthy homes' followers. The scene has not run on that.
+
+## 6 January 2027, on the final code
+
+All eleven parts ran on "Do not take two calls to one's own object for a circle", as two streams of eight cores, with the nodes' folders in memory. They made 1,735,140 requests through 303 faults.
+No acknowledged change was lost or doubled, no answer was wrong, and every check objected to its doctored record. **The verdict is FAIL,** by the delays below.
+
+| Seed | Part | Requests | Faults | Broke |
+|---|---|---|---|---|
+| 8901 | `near` | 177,394 | 33 | Nothing |
+| 8902 | `far` | 135,449 | 22 | `bystanders-are-not-delayed`, 2 of 11,820 |
+| 8903 | `grid` | 243,117 | 55 | Nothing |
+| 8904 | `cuts` | 98,905 | 32 | `bystanders-are-not-delayed`, 1 of 9,655 |
+| 8905 | `scenes` | | | `isolation-behind-an-avatar`, 369 ms against 166. `isolation-behind-an-upgrade`, 331 ms against 289 |
+| 8906 | `long` | 257,015 | 31 | Nothing |
+| 8907 | `rivals-near` | 211,906 | 29 | Only `fast-paths-ran`, which lacks `offers_held` as before |
+| 8908 | `rivals-far` | 178,085 | 33 | The same |
+| 8909 | `rivals-cuts` | 162,630 | 38 | The same |
+| 8910 | `rivals-lone` | 101,954 | 8 | The same |
+| 8911 | `rivals-long` | 168,685 | 22 | The same |
+
+None of 104,912 bystanders got an error. `revoked-tokens-stay-dead` held in 33,175, `peeks-hold-own-purchases` in 17,242, `new-followers-miss-nothing` in 3,164 and `client-follows` in 77,796.
+`isolation-from-script-home` held, in its first run since the last fix of bug 92.
+
+- **A `compare` in `far`** took 1,337 ms, where the slowest calm one took 1,001. Its cell's field changed 16 times meanwhile, four times by plain writes, and it ended 324 ms after the last of those.
+  That fits bug 381. The paused node had woken 115 ms after it began, and had then let in the changes that it had held.
+- **A purchase in `far`** took 606 ms, against a calm 404. The same buyer made three more at that stall within 254 ms. All four counted the same apples and were answered together. That is bug 62, as with seed 8821.
+- **A booking in `cuts`** took 512 ms, against a calm 265, and began 1.3 s after the cut had healed. Four rivals' sales at its office went first, 62 to 81 ms apart, and none of their reads took over 32 ms.
+  So it is [the queue of rivals](#the-slow-booking-of-cuts) of seed 8602, and no wait for the failed node.
+- **`isolation-behind-an-avatar`** is bug 94.
+- **`isolation-behind-an-upgrade`** had held in every run since seed 8301. It is taken to be bug 86, whose wait of 100 ms equals the scene's slack. The scene records only the sum of a deploy and an event, so its steps were timed apart,
+  on the cores of `rivals-long` while that ran. The event took 22 to 26 ms with no pause, and 122 to 125 ms with one, in two trials on this code and seven on 1c91399. The deploy took 103 to 145 ms either way, and so decides the verdict:
+  three of the seven on 1c91399 were over the limit. Two more trials on this code gave no figure. One deploy took 10 s, and the other trial was cut short after a pause of about 20 s. The check sends a deploy to a random node, even the paused one, and gives it 10 s. That fits both, but the node was not recorded.
+
+### The harness
+
+| Seed | `local` with | Requests | Faults | Result |
+|---|---|---|---|---|
+| 8921 | Each usual fault, `--abandon` and a restore | 227,554 | 19 | Held |
+| 8922 | Each usual fault, `--extras values` and a restore | 280,989 | 18 | Held |
+
+Neither had `--hold-s`, so `carries-on` judged nothing. One of seed 8921's backups failed, for a cause that was not traced.
+
+### The inputs that first showed bugs 1 to 94
+
+| Group | Right | Still show | Patches, which were not run |
+|---|---|---|---|
+| `saved-data` | 23 | | 3 |
+| `wrong-answers` | 29 | `rule/left.test.luau`: the three lost updates of bug 26 | 2 |
+| `security` | 13 | | 1 |
+| `crashes` | 26 | | 3 |
+| `callers` | 14 | | 3 |
+| `isolation` | 13 | | 2 |
+| `forced-by-order` | 0 | `promises/avatar-line-spreads-pause`: bug 94 | |
