@@ -269,7 +269,7 @@ No acknowledged change was lost or doubled, no answer was wrong, and every check
 None of 104,912 bystanders got an error. `revoked-tokens-stay-dead` held in 33,175, `peeks-hold-own-purchases` in 17,242, `new-followers-miss-nothing` in 3,164 and `client-follows` in 77,796.
 `isolation-from-script-home` held, in its first run since the last fix of bug 92.
 
-- **A `compare` in `far`** took 1,337 ms, where the slowest calm one took 1,001. Its cell's field changed 16 times meanwhile, four times by plain writes, and it ended 324 ms after the last of those.
+- **A `compare` in `far`** took 1,337 ms, where the slowest calm one took 1,001. Its cell's field changed 16 times meanwhile, at least four of them by plain writes, and it ended 324 ms after the last of those.
   That fits bug 381. The paused node had woken 115 ms after it began, and had then let in the changes that it had held.
 - **A purchase in `far`** took 606 ms, against a calm 404. The same buyer made three more at that stall within 254 ms. All four counted the same apples and were answered together. That is bug 62, as with seed 8821.
 - **A booking in `cuts`** took 512 ms, against a calm 265, and began 1.3 s after the cut had healed. Four rivals' sales at its office went first, 62 to 81 ms apart, and none of their reads took over 32 ms.
