@@ -42,6 +42,7 @@ Each replays on its build. No checker was changed for them.
 | 11613332 | The same | `errors` | **Not fully traced.** An event first ran just before its 30 s were up, though its object stood idle for seconds. The seed leaves room for only 7 unheard answers, and its client had to send batches again and again. That may be the cause, but the checker's allowance for it did not apply. |
 | 11613912, 11613960 | The same | `service` | **Not fully traced.** An avatar's line refused events by its pace (`owner/precedents.rs`). `explain_refusal` does not know that error's message, so it excuses no such refusal. Whether the lines really were too slow was not checked. |
 | 11700625 | The same | `serial` | A handler that had let go needed the gate, whose holder waited for it: [bug 394](bug-394-a-destroy-deadlocks-with-one-that-let-go.md) |
+| 11618628 | The same | `age` | **Not fully traced, and may be a wrong answer beyond bug 34.** The reader's machine stood still for 586 ms with two nodes, while shards split. The age fits if that pause was left out. Whether the other node was then a follower, and why the checker's allowance did not apply, was not checked. |
 
 In 11510675 the reader's machine stood still from 2,415 to 2,515 ms. Its read was asked at 1,981 ms and got at 2,618 ms with an age of 106 ms, and no later version was answered before 2,438 ms.
 That is within [the limits for hidden pauses](../docs/promises.md#beyond-the-assumptions). The reader was a ghost, an object that the plan deletes and makes again, and `Freeze::actors` lists none of those.
