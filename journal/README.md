@@ -176,7 +176,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [33](bug-33-watch-falls-silent.md) | After a failover a watch stopped for up to a minute, and said nothing | Fixed |
 | [34](bug-34-hidden-pause.md) | A pause that the clock did not show gave an old fresh read, and too small an age | **Partly fixed** |
 | [35](bug-35-trade-misses-own-spawn.md) | A handler could not trade with what it had just spawned | Fixed |
-| [36](bug-36-losing-rolls-are-free.md) | Losing rolls were free if another object drew the prize | Fixed |
+| [36](bug-36-losing-rolls-are-free.md) | Losing rolls were free if another object drew the prize | **Partly fixed** |
 | [37](bug-37-folded-field.md) | The compiler folded a field that a metamethod had changed | Fixed |
 | [38](bug-38-script-reaches-other-creators.md) | A creator read and changed other creators' private state | Fixed |
 | [39](bug-39-game-token-spends-any-object.md) | A game token spent any object's items | Fixed |
@@ -205,7 +205,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [60](bug-60-start-never-succeeds.md) | An `_init` or `_upgrade` never succeeded after its fault had healed, or could not be given up | **Partly fixed** |
 | [61](bug-61-upgrade-never-comes.md) | An upgrade never reached a busy object, and one sleeper stopped its events | **Partly fixed** |
 | [62](bug-62-count-never-returns.md) | `world.count` neither returned nor timed out | **Partly fixed** |
-| [63](bug-63-large-results-lock-out-keys.md) | Large results locked a game server out of keyed writes for a day | Fixed |
+| [63](bug-63-large-results-lock-out-keys.md) | Large results locked a game server out of keyed writes for a day | **Partly fixed** |
 | [64](bug-64-split-stops-letters.md) | After a split, one slow call stopped a creator's other letters | Fixed |
 | [65](bug-65-branches-hold-the-core.md) | Sleeping branches held the core | Fixed |
 | [65](bug-65-listings-and-deletions-hold-the-core.md) | A listing, or a script's deletion, held the core for over 100 ms | Fixed |
@@ -242,7 +242,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [111](bug-111-refused-send-of-destroyed-sender.md) | A refused send was kept nowhere if its sender had been destroyed | Fixed |
 | [112](bug-112-split-stops-restore.md) | A split stopped a restore, and a backup replaced its link | Fixed |
 | [120](bug-120-a-callers-place-is-lost.md) | A client's later request passed its "count, call, return" | Fixed |
-| [130](bug-130-length-of-table-with-gaps.md) | `#` of a table with gaps could differ in a replay | Fixed |
+| [130](bug-130-length-of-table-with-gaps.md) | `#` of a table with gaps could differ in a replay | **Partly fixed** |
 | [131](bug-131-call-stacks-were-not-counted.md) | Call stacks counted against no budget | Fixed |
 | [132](bug-132-poison-spreads.md) | A script that crashed or hung one node took its heirs too | Fixed |
 | [140](bug-140-callees-gift-escapes-its-caller.md) | An item that a callee gave its caller landed outside the caller's order | **Partly fixed** |
@@ -256,14 +256,15 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [174](bug-174-bystander-waits.md) | A handler waits for the gate, though it shares nothing with the holder | **Open** |
 | [175](bug-175-hot-objects-time-out-when-far-apart.md) | With 40 ms between nodes, a hot object's requests timed out | Fixed |
 | [200](bug-200-avatar-stays-refused.md) | After one slow event, a part of an avatar's purchases was refused for good | Fixed |
-| [201](bug-201-reworded-error-ends-old-handler.md) | A handler that 5364db3 suspended was ended half-way if it had caught an error | Fixed |
+| [201](bug-201-reworded-error-ends-old-handler.md) | A handler that 5364db3 suspended was ended half-way if it had caught an error | **Partly fixed** |
 | [205](bug-205-another-event-drops-the-key.md) | The console bought twice if another event came before the resend | Fixed |
 | [206](bug-206-a-rotated-token-drops-the-key.md) | The console bought twice if the token was rotated before the resend | Fixed |
 | [300](bug-300-letting-go-lets-everyone-in.md) | A holder that parted a circle let in every rival | Fixed |
 | [301](bug-301-wrong-guess-refuses-a-call-back.md) | A wrong guess about a callee refused its call back | **Partly fixed** |
 | [302](bug-302-new-owner-parts-no-circle.md) | A new owner could not part a circle | Fixed |
-| [303](bug-303-views-lift-the-guard.md) | A view of `self` hid a lost update | Fixed |
+| [303](bug-303-views-lift-the-guard.md) | A view of `self` hid a lost update | **Partly fixed** |
 | [304](bug-304-empty-queue-refuses-its-worker.md) | A worker that had seen an empty queue could not take its head | Fixed |
+| [305](bug-305-waiting-call-back-is-refused.md) | A call back that had to wait was refused, though an order fitted | Fixed |
 | [310](bug-310-small-trades-wait-behind-a-large-one.md) | Small trades wait behind a large one that needs a failed server | **Open** |
 | [311](bug-311-upgrade-holds-events-for-a-failed-server.md) | An object that drains for an upgrade holds events for a failed server | **Open** |
 | [312](bug-312-held-events-outlast-a-closed-object.md) | Events that were held for an upgrade hung when a deploy closed their object | Fixed |
@@ -272,6 +273,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [322](bug-322-pools-that-a-lost-shard-can-fill.md) | Work for a lost shard could still fill three pools | Fixed |
 | [323](bug-323-restarted-followers-miss-a-hidden-pause.md) | Followers that had restarted let a hidden pause pass | Fixed |
 | [324](bug-324-a-returning-follower-misses-a-hidden-pause.md) | A follower that had long been silent let a hidden pause pass | Fixed |
+| [325](bug-325-an-ended-trade-keeps-others-back.md) | A trade that had given up kept others from scarce items | **Partly fixed** |
 | [330](bug-330-forecast-answers-for-a-callee.md) | A start heard of changes that its callee never made | Fixed |
 | [331](bug-331-stalled-callee-loses-its-offer.md) | A start's callee lost its offer with a turn that was undone | Fixed |
 | [332](bug-332-strangers-start-holds-a-shop.md) | A stranger's `_init` kept a shop from its customers | Fixed |
@@ -284,6 +286,9 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [339](bug-339-fresh-read-outlives-its-deadline.md) | A fresh read got a new timeout whenever its turn ran again | Fixed |
 | [340](bug-340-burst-deposes-an-owner.md) | A burst on a quiet cluster deposed an owner | Fixed |
 | [341](bug-341-late-queue-admits-a-request.md) | A queue that timers had long filled admitted a request | Fixed |
+| [342](bug-342-one-holder-fills-the-keys-reserve.md) | One holder's keys got all others' keyed requests refused | **Partly fixed** |
+| [343](bug-343-first-keys-are-not-the-operators.md) | A game server's first keys were not counted as the operators' | Fixed |
+| [344](bug-344-two-codes-under-one-hash.md) | Two different codes had one hash | Fixed |
 | [350](bug-350-large-shards-fail-over-late.md) | Shards that were over their budget failed over seconds late | Fixed |
 | [351](bug-351-copies-wait-for-routine-snapshots.md) | A returning node's copies waited for other members' snapshots | Fixed |
 | [352](bug-352-a-start-holds-every-log.md) | A starting node held all its logs in memory | Fixed |
@@ -300,6 +305,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [364](bug-364-two-earlier-folders-spread-their-map.md) | Two folders of an earlier world proved their map to each other | Fixed |
 | [365](bug-365-drain-puts-both-ways-in-one-row.md) | A drain put both of a client's ways in one row | Fixed |
 | [366](bug-366-two-machines-with-different-maps.md) | Two machines with different maps give none to emptied joiners | **Open** |
+| [367](bug-367-two-earlier-folders-rescue-a-shard.md) | Two folders of an earlier world rebuilt shards over the later world's copies | Fixed |
 | [370](bug-370-avatar-changes-a-calls-key.md) | A script's keyed call was `invalid` when another handler repeated it | Fixed |
 | [371](bug-371-key-of-a-whole-list.md) | `failed --key` called its own rerun `invalid` | Fixed |
 | [372](bug-372-log-stream-skips-in-silence.md) | A stream of logs skipped lines in silence | Fixed |
@@ -307,3 +313,17 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [374](bug-374-log-stream-hides-a-silent-node.md) | A stream of logs did not say that a node had stopped answering | Fixed |
 | [380](bug-380-question-delays-its-client.md) | A question to a failed callee delays its client's later requests | **Open** |
 | [381](bug-381-plain-writes-starve-a-turn.md) | Plain writes can keep a turn from ending | **Open** |
+| [390](bug-390-first-link-fails.md) | What a client sent on its only link waited 100 ms if that machine failed | Fixed |
+| [391](bug-391-newer-trades-pass-a-crowd.md) | Newer trades pass all but the oldest that waits for scarce items | **Open** |
+| [392](bug-392-calls-to-oneself-taken-for-a-circle.md) | Two calls to one's own object were taken for a circle | Fixed |
+| [393](bug-393-a-slow-callee-taken-for-a-circle.md) | A caller lets rivals in for a circle that is not there | **Open** |
+| [394](bug-394-a-destroy-deadlocks-with-one-that-let-go.md) | A handler that had let go deadlocks with a rival's `world.destroy` | **Open** |
+| [395](bug-395-old-replica-during-a-split.md) | A replica was older than its bound after a hidden pause during a split | **Open** |
+| [396](bug-396-event-waits-at-an-idle-object.md) | An event timed out though its object was often idle | **Open** |
+| [400](bug-400-one-rival-times-out-a-read.md) | One rival made a fresh read of a healthy owner time out | Fixed |
+| [410](bug-410-restore-misplaces-a-source-kept-twice.md) | A restore put a source that was kept twice at its older place | Fixed |
+| [420](bug-420-later-seats-hide-a-strange-disk.md) | Two earlier folders still rebuilt shards if the later world's seats were ahead | Fixed |
+| [421](bug-421-a-view-passes-for-a-second-check.md) | A view of `self` passes for a second check of a field | **Open** |
+| [422](bug-422-lock-and-gate-wait-for-each-other.md) | A lock's holder and the gate's holder wait for each other | **Open** |
+| [423](bug-423-read-beside-a-trade-times-out.md) | One rival makes a fresh read beside a trade time out | **Open** |
+| [424](bug-424-earlier-folders-where-a-disk-was-replaced.md) | Two earlier folders still rebuild shards if one of their nodes has had a new disk | **Open** |

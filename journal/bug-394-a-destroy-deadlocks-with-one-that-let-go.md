@@ -1,6 +1,6 @@
 # Bug 394: a handler that had let go deadlocks with a rival's `world.destroy`
 
-**Open.** It has no marked test yet, and no fix was tried.
+**Open.** No fix was tried. Its seed is marked in `crates/cli/tests/sim.rs`.
 
 **How it showed.** In seed 11700625, on "Do not take two calls to one's own object for a circle", a handler ended with `conflict` after its effect: "two handlers each need what the other has".
 

@@ -14,7 +14,14 @@ A seed replays only on its own build, and a fix shifts its schedule. So each fix
 | 5f8500a | At least 18,000, from 6000000 and 6500000 | 2 |
 | b01265e | At least 22,000, from 7000000 | 7 |
 | 9adaad4 | At least 40,000, from 8000000 | 6 |
-| After the fixes of 62b93f0's bugs | 28,000, from 9200000 | 6, all still open: [bugs 170 to 174](README.md#bugs) |
+| After the fixes of 62b93f0's bugs | 28,000, from 9200000 | 6: [bugs 170 to 174](README.md#bugs) |
+| 1c91399 | 25,000, from 11000000 | 8 |
+| 857ccc0 | 9,000, from 11100000 | 3 |
+| 6070a17 | 2,000, from 11200000 | 0 |
+| 4ecad20 | 25,000, from 11300000 | 5 |
+| 5eb918c | 7,000, from 11400000 | 4 |
+| ae9abea | 23,000, from 11500000 | 10 |
+| dbaeb58 | 26,000, from 11600000 and 11700000 | 10, all still open |
 
 ## The last sweeps
 
