@@ -54,9 +54,13 @@ pub struct Args {
     /// Also time, second by second in --json, the requests that need no object of this node's machine
     #[arg(long, value_name = "NODE")]
     apart: Option<u32>,
+    // Gives output that a program can parse. Off because text is easier to read. Turn it on in scripts and tools. Not
+    // measured, and no journal entry.
     /// Print one JSON line instead of a table
     #[arg(long, global = true)]
     json: bool,
+    // Makes many runs easy to compare. Off because it leaves figures out. Turn it on for a series of runs. Not
+    // measured, and no journal entry.
     /// Print the main figures on one line instead of a table
     #[arg(long, global = true, conflicts_with = "json")]
     brief: bool,

@@ -35,6 +35,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
+    // Lets the demo end by itself. Off so that its world stays up to be explored. Turn it on in scripts. Not measured,
+    // and no journal entry.
     /// Stop the cluster after the show
     #[arg(long)]
     exit: bool,

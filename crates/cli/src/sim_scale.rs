@@ -28,6 +28,8 @@ pub struct Args {
     /// Simulated seconds to count for, after two of warming up
     #[arg(long, default_value_t = 2, value_parser = value_parser!(u64).range(1..))]
     seconds: u64,
+    // Shows what the directory's changes cost in a large cluster. Off because the run gets longer, by an amount that
+    // was not measured. Turn it on after a change to the directory. journal/map-changes.md has its figures.
     /// Then revoke a token, join a node, drain one and cut the director's power, and report the cost of each
     #[arg(long)]
     changes: bool,

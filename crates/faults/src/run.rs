@@ -58,12 +58,16 @@ impl Load {
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Manner {
+    // Takes the proxies' work and delay out of a run, a gain that was not measured. Off because cuts need them. Turn it
+    // on for a run with no cuts. See journal/fault-harness.md.
     /// Use no proxies. Links are then as fast as they can be, and cannot be cut
     #[arg(long)]
     pub direct: bool,
     /// Hold each fault for up to this many seconds, not 2. After 30, a node's copies are rebuilt on others
     #[arg(long)]
     pub hold_s: Option<u64>,
+    // Checks that a machine that stays down delays nothing else. Off because the run then ends with a machine missing.
+    // Turn it on for a full check. The gain was not measured. See journal/final-check.md.
     /// Kill one more machine at the end, and require the world to come to rest without it
     #[arg(long)]
     pub abandon: bool,

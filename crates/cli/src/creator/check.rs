@@ -14,6 +14,8 @@ pub struct Args {
     /// Luau files, or folders of them; *.test.luau and *.d.luau files are passed over
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
+    // Gives output that a program can parse. Off because text is easier to read. Turn it on in scripts and tools. Not
+    // measured, and no journal entry.
     /// Print one line of JSON for each file
     #[arg(long)]
     json: bool,

@@ -39,9 +39,13 @@ pub struct Args {
     /// Choose other network delays and random numbers
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    // Shows more of what the tests did. Off so that failures stand out. Turn it on to debug a test. Not measured, and
+    // no journal entry.
     /// Show the prints and script errors of tests that pass, too
     #[arg(long, short)]
     verbose: bool,
+    // Gives output that a program can parse. Off because text is easier to read. Turn it on in scripts and tools. Not
+    // measured, and no journal entry.
     /// Print one line of JSON for each test
     #[arg(long)]
     json: bool,

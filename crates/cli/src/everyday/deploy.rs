@@ -27,9 +27,13 @@ pub struct Args {
     /// Deploy the one file under this name instead
     #[arg(long)]
     name: Option<String>,
+    // Saves a command for each edit. Off because every save goes live. Turn it on against a world for development. Not
+    // measured, and no journal entry.
     /// Keep running, and deploy each file again when it is saved
     #[arg(long, conflicts_with = "key")]
     watch: bool,
+    // Brings back the earlier code without its file. Off because it deploys no file. Turn it on after a bad deploy. The
+    // gain was not measured. See journal/upgrades.md.
     /// Go back to the code before the last deploy. FILE may be just the script's name
     #[arg(long, conflicts_with = "watch")]
     rollback: bool,

@@ -13,6 +13,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 pub struct Args {
     /// The node's id. It may be dead
     node: NodeId,
+    // Frees the shell during a long drain. Off because success would then not mean that the node may be stopped. Turn
+    // it on if you watch `status` instead. Not measured, and no journal entry.
     /// Return as soon as the drain has begun
     #[arg(long)]
     no_wait: bool,

@@ -33,6 +33,8 @@ Examples:
 pub struct Args {
     /// A JSON Lines file, or - for standard input
     file: PathBuf,
+    // Lets a stopped load go on. Off because it would hide a clash with an object that the file did not make. Turn it
+    // on to repeat a load of the same file. Not measured, and no journal entry.
     /// Leave objects that exist as they are, instead of failing. This resumes a load that stopped
     #[arg(long)]
     skip_existing: bool,

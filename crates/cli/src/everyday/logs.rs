@@ -23,6 +23,8 @@ pub struct Args {
     /// How many past lines to print
     #[arg(long, short = 'n', value_name = "N", default_value_t = 100, value_parser = clap::value_parser!(u16).range(1..=LIST_PAGE as i64))]
     lines: u16,
+    // Shows lines as they come. Off so that the command ends. Turn it on to watch a script at work. Not measured, and
+    // no journal entry.
     /// Keep printing new lines
     #[arg(long, short)]
     follow: bool,

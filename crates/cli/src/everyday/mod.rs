@@ -96,6 +96,8 @@ pub struct Common {
     /// How long to wait for each answer
     #[arg(long, global = true, value_name = "MS", default_value_t = 10_000, value_parser = clap::value_parser!(u64).range(1..=60_000))]
     timeout_ms: u64,
+    // Gives output that a program can parse. Off because text is easier to read. Turn it on in scripts and tools. Not
+    // measured, and no journal entry.
     /// Print answers and errors as JSON, one to a line
     #[arg(long, global = true)]
     json: bool,

@@ -191,6 +191,9 @@ pub struct SetScript {
     target: Target,
     /// The name of a deployed script
     script: Name,
+    // Starts an object afresh under its new script. Off because `_init` can wipe state: it once emptied a ledger
+    // (journal/upgrades.md). Turn it on if the script needs its `_init`, or to give up a failed start. The gain was not
+    // measured.
     /// End the object's timers and watches, and run the script's _init on its state. One with no state always does
     #[arg(long)]
     init: bool,

@@ -16,6 +16,8 @@ const TABLE_ROWS: usize = 20;
     after_help = "A creator sees only their own scripts. Figures count from each node's start.\nWithout --json, the exit code is 1 if a node is down."
 )]
 pub struct Args {
+    // Shows the whole of a large cluster. Off so that the answer fits a screen. Turn it on past 20 nodes or scripts.
+    // Not measured, and no journal entry.
     /// Print every node and script, not only the first 20 of each
     #[arg(long)]
     all: bool,

@@ -15,6 +15,8 @@ pub struct Args {
     /// Another name or address for the certificate, such as a load balancer's or *.example.net. May be repeated
     #[arg(long)]
     name: Vec<String>,
+    // Changes the certificates and keeps every token valid. Off because all nodes must then restart together. Turn it
+    // on when a key has leaked or the hosts' names have changed. Not measured, and no journal entry.
     /// Replace the authority and certificate of existing credentials, and keep the secret and tokens
     #[arg(long)]
     renew: bool,

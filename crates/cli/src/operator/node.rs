@@ -24,6 +24,9 @@ pub struct Args {
     /// Where others reach the joining node, as a line of a hosts file: "10.0.0.9 zone=east"
     #[arg(long, value_name = "LINE", requires = "join")]
     at: Option<Place>,
+    // Lets a joiner share its machine's switch. Off because a lone node does better with the switch on its core's
+    // thread: a median purchase took 1.21 to 1.61 ms, against 1.49 to 2.04 with a thread between (journal/switch.md).
+    // Turn it on for a joiner whose machine already runs a switch. The gain of sharing was not measured alone.
     /// Use the switch that already runs at the node's binary address. A founder does when it shares that address
     #[arg(long)]
     attach: bool,

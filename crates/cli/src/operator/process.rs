@@ -21,9 +21,13 @@ pub struct Process {
     /// error, warn, info or debug
     #[arg(long, value_name = "LEVEL", env = "LANTERNFALL_LOG", default_value = "info")]
     log: tracing::Level,
+    // Gives a log collector fields to index. Off because text is easier to read. Turn it on where a program reads the
+    // log. Not measured, and no journal entry.
     /// Log one JSON object a line
     #[arg(long, env = "LANTERNFALL_LOG_JSON")]
     log_json: bool,
+    // Leaves no orphan behind. Off because a service's standard input is closed, so it would exit at once. Only a
+    // parent that holds the pipe open turns it on. Not measured, and no journal entry.
     /// Exit when standard input closes, so that the process cannot outlive the `up` or `host` that started it.
     #[arg(long, hide = true)]
     tethered: bool,

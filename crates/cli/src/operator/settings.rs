@@ -17,6 +17,9 @@ pub struct Security {
     /// The folder that `lanternfall credentials` made
     #[arg(long, value_name = "DIR")]
     pub credentials: PathBuf,
+    // Saves what TLS costs, up to 9% of a core's answers (docs/performance.md). Off because tokens then travel in the
+    // clear. Turn it on only on a machine with no other users. No journal entry has the figure; journal/dependencies.md
+    // covers TLS.
     /// Do without TLS. Only a machine on loopback may
     #[arg(long)]
     pub plaintext: bool,
@@ -46,6 +49,8 @@ pub struct Tuning {
 
 #[derive(clap::Args, Default)]
 pub struct Distance {
+    // Shows on one machine how a world of distant machines behaves. Off because it only adds delay. Turn it on for
+    // trials, never to serve. journal/cost-of-fixes.md has runs at 40 ms.
     /// Add this round trip to every link between machines, to show what distance does
     #[arg(long, value_name = "MS", value_parser = milliseconds)]
     rtt_ms: Option<f64>,

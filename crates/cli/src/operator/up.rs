@@ -35,6 +35,9 @@ pub struct Args {
     /// The first of a port for each node and one for each machine, or 0 to pick free ones [default: 7400]
     #[arg(long, value_name = "P")]
     pub port: Option<u16>,
+    // Keeps tokens from other users of the machine. Off because `up` is on loopback, and with TLS `curl` needs the
+    // authority's file and a core answers up to 9% less (docs/performance.md). Turn it on if the machine is shared. No
+    // journal entry has the figure; journal/dependencies.md covers TLS.
     /// Use TLS, now and in later runs on this folder
     #[arg(long)]
     pub tls: bool,

@@ -57,6 +57,9 @@ pub struct Setup {
     pub founding_wait: Micros,
     pub snapshot_after_bytes: u64,
     pub capacities: Capacities,
+    // Exercises the slices that a server ends by time. Off so that a story's slices end at the same places whatever the
+    // seed. A third of the seeds turn it on, as should a story about those slices. journal/simulator-blind-spots.md
+    // records no real bug found by it.
     /// Whether the cores also time their work, as servers do. Otherwise they only count it.
     pub has_stopwatch: bool,
     /// The usual time of a disk job.
@@ -74,8 +77,12 @@ pub struct Setup {
     pub socket_bytes: usize,
     /// The check remembers every pair of ends, which is too much for a very large cluster.
     pub checks_contract: bool,
+    // Gives the checkers their evidence. Off because the record grows with the run, by an amount that was not measured.
+    // Turn it on wherever those checkers run, as seeds do. See journal/lines.md.
     /// Fills `Cluster::witnessed`, `witnessed_moves` and `clock_checks`.
     pub witnesses_calls: bool,
+    // Shows how a run went wrong. Off because the output is long. Turn it on to trace one failing story or seed, as in
+    // journal/open-story or seeds.md. The gain was not measured.
     /// Prints every frame, request and log line as it happens.
     pub trace: bool,
 }

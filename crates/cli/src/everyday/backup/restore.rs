@@ -19,6 +19,9 @@ Old tokens are retired. If yours is one, a new one is written to the cluster's f
 pub struct Args {
     /// A file from `lanternfall backup`, or - for standard input
     file: PathBuf,
+    // Saves handing out new tokens, a gain that was not measured. Off because a token that leaked and was revoked after
+    // the backup would work again. Turn it on if none was, or you know which to revoke again. See
+    // journal/restored-tokens.md.
     /// Let the old tokens work, if the cluster has the old credentials. Any that was revoked after the backup works again
     #[arg(long)]
     keep_tokens: bool,
