@@ -1,6 +1,6 @@
 # Bug 394: a handler that had let go deadlocks with a rival's `world.destroy`
 
-**Open.** No fix was tried. Its seed is marked in `crates/cli/tests/sim.rs`.
+**Open.** No fix was tried. It is marked in `crates/cli/tests/bugs/394-destroy.test.luau`.
 
 **How it showed.** In seed 11700625, on "Do not take two calls to one's own object for a circle", a handler ended with `conflict` after its effect: "two handlers each need what the other has".
 

@@ -35,7 +35,6 @@ fn seeds_replay_exactly_in_another_process_and_in_another_order() {
 /// A change to the core's timing can hide a bug from its seed. Then find another seed, or write the story.
 #[test]
 fn seeds_that_a_sweep_found_keep_every_promise() {
-    known_bug(394, "each need what the other has", || drop(sim(&["--seed", "11700625"])));
     known_bug(395, "lacks version 152", || drop(sim(&["--seed", "11618628"])));
     known_bug(396, "VIOLATION of errors: step 74", || drop(sim(&["--seed", "11613332"])));
 }

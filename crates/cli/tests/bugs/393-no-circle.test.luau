@@ -1,7 +1,5 @@
 -- A shop waits for a slow smith, who needs nothing of it. A call from that smith runs out of patience meanwhile.
 
-local known_bug = require("./known_bug")
-
 local SOURCE = [[return {
     order = function(self, event)
         self.state.orders += 1
@@ -47,10 +45,10 @@ test("a call from another object leaves a call back alone", function()
     assert(audit_an_order("town:clerk", "decline") == "conflict", "it was let in")
 end)
 
-test("a call from the callee sees no order without its sword", known_bug(393, "saw an order alone", function()
+test("a call from the callee sees no order without its sword", function()
     assert(audit_an_order("town:smith", "forge") ~= 1, "the audit saw an order alone")
-end))
+end)
 
-test("a call from the callee gets no call back refused", known_bug(393, "had let a rival in", function()
+test("a call from the callee gets no call back refused", function()
     audit_an_order("town:smith", "decline")
-end))
+end)
