@@ -1,6 +1,6 @@
 # Bug 303: a view of `self` hid a lost update
 
-**Partly fixed.** Three seeds of a sweep each lost an update across a sleep or a call back, with no error. All three came from counting a view of `self` as a look at every field ([bug 26](bug-26-lost-updates.md)).
+Found by a sweep of seeds. Three each lost an update across a sleep or a call back, with no error. All three came from counting a view of `self` as a look at every field ([bug 26](bug-26-lost-updates.md)).
 
 | Seed | The handler | Cause | Now |
 |---|---|---|---|
@@ -29,8 +29,14 @@ About 50 new shapes were run against this fix and against 62b93f0. They found th
 
 Handlers that a release began get none of these looks. One that an unreleased build of the same notes' format suspended may not replay, if it cleared a field and listed the state, or listed it twice. That was read, and not run.
 
-**What is left.** A loop that emits or counts each field and clears it, with no test of the value, gets `conflict` if the field has changed or appeared since an earlier round. 62b93f0 served it, and the test marks it.
-Forgetting earlier loops served a new field, but let a write from the first of two loops lose an update. Counting an argument of `world.emit` as a use of the second look is left to try.
+A loop that emitted each field and cleared it, with no test of the value, still got `conflict` if the field had changed or appeared since an earlier round. 62b93f0 served it. Now an untested second look is enough
+if the same place made the first, and every use of the value runs straight on to the write (`bytecode/rounds.rs`). No round can then have checked what this one does not.
+
+| Other ways | Why not |
+|---|---|
+| Forget earlier loops | It was tried, and let a write from the first of two loops lose an update |
+| Count an argument of `world.emit` as a use | It would let any handler lift the guard by emitting the field, as `print` once did |
+| Excuse any look that the same place repeats | One round could pay out a value and the next clear it. The test has that case |
 
 A second review ran 37 more shapes on the mended fix and on 62b93f0, with loops that count, sum, search or set a flag, and rounds over copies. Every first look that is kept was guarded, and only the known
-loop that clears fields was wrongly refused. A first look that is only tested is not guarded against a write from a view: [bug 421](bug-421-a-view-passes-for-a-second-check.md).
+loop that clears fields was wrongly refused. A first look that is only tested was not guarded against a write from a view: [bug 421](bug-421-a-view-passes-for-a-second-check.md).

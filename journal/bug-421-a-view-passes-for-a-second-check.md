@@ -1,12 +1,23 @@
-# Bug 421: a view of `self` passes for a second check of a field
+# Bug 421: a view of `self` passed for a second check of a field
 
-**Open.** An independent try at the fix of [bug 303](bug-303-views-lift-the-guard.md) found it. After an effect, two handlers each find `self.state.winner` empty, sleep, and set it from
-`world.read(self.id).state.leader`. Both succeed, and the second overwrites the first. Release 62b93f0 refused the second write. It had the same hole for a copy by `table.clone(self.state)`.
+Found by an independent try at the fix of [bug 303](bug-303-views-lift-the-guard.md).
 
-**Cause.** A first look that is only tested is not kept, and a view counts as a look at every field. So the write seems to be made from a second look at `winner`.
-A loop over `self.state` that returns on finding the key is such a first look too, since it has had a place in the code. `lanternfall check` gives no warning.
+**How it showed.** After an effect, two handlers each found `self.state.winner` empty, slept, and set it from `world.read(self.id).state.leader`. Both succeeded, and the second
+overwrote the first. Release 62b93f0 refused the second write. It had the same hole for `table.clone(self.state)`, and for a clone of a table inside the state, which hid even a first look that was kept.
 
-**What is left to try.** No fix has been tried. The guard could follow which field is taken from a view, where the key is a constant. Or a view could stop counting as a second look after a first one
-at the field itself, which would refuse `assert(self.state.n < 9)`, a sleep, and `self.state.n = view.n + 1`.
+**Cause.** A first look that is only tested is not kept, and a view counts as a look at every field. So the write seemed to be made from a second look at `winner`.
 
-**Test.** `crates/cli/tests/bugs/421-check-then-view.test.luau`, whose second case is marked.
+**Fix.** The search follows the keys that the code takes from a view or a copy (`bytecode/route.rs`). It is a second look at a value only if they lead to that value. A key is followed if it is the right constant,
+or is spelled as one of the write's own. A loop takes every key.
+
+That is not asked if the first look cannot have been a check that the second lacks: if it was a view from which the code took only other fields, or if the same place in the code made both.
+Otherwise a loop that sets `total` from other fields of a copy would have been refused.
+
+The other way was to count no view as a second look after a look at the field itself. It misses a first check that is made on a view, and refuses `self.state.n = copy.n + 1`, which 62b93f0 served.
+
+The rule closes none of [bug 26](bug-26-lost-updates.md). Its three shapes read the field itself, or never read it.
+
+**Test.** `crates/cli/tests/bugs/421-check-then-view.test.luau` has each wrong shape by four kinds of look, and right ones beside them.
+
+**Cost.** After a check and a sleep, `self.state.n = next_of(table.clone(self.state))` gets `conflict` if `n` has changed, even if that function takes `n`. So does a write from a call that was given `self.state`,
+and one from a clone of an inner table while the first look is kept. 62b93f0 served those. Reading the field itself passes. Handlers that a release began keep their rules.

@@ -1,7 +1,5 @@
 -- A view of `self` shows every field, so a write that is made from one of them need not have seen another's change.
 
-local known_bug = require("./known_bug")
-
 local function count(name: string, body: string, start: number?, is_right: boolean?)
     test(name, function()
         sim.deploy("tally", string.format([[
@@ -66,9 +64,52 @@ for name, sweep in {
     end)
 end
 
-test("so does one that drains all", known_bug(303, "changed while this handler waited", function()
-    after_new_field("for _ = 1, 2 do for key, value in self.state do world.emit(key, value); self.state[key] = nil end; world.sleep(100) end")
-end))
+for name, use in {
+    emits = "world.emit(key, value)",
+    sends = 'world.send("far:book", "note", { key, value })',
+    ["only names"] = "print(key)",
+} do
+    for field, again in { ["a new field"] = "nil", ["a changed one"] = "0" } do
+        test(`so does one that {name} {field}, and clears it`, function()
+            local round = `for key, value in self.state do {use}; self.state[key] = {again} end`
+            local state = after_new_field(`self.state.n = {again}; for _ = 1, 2 do {round}; world.sleep(100) end`)
+            expect(state.n or 0, 0)
+        end)
+    end
+end
+
+test("so does one that spares a field", function()
+    expect(after_new_field([[for _ = 1, 2 do
+        for key, value in self.state do if key ~= "a" then world.emit(key, value); self.state[key] = nil end end
+        world.sleep(100) end]]), { a = 5 })
+end)
+
+test("so does one that counts what it clears", function()
+    expect(after_new_field([[for _ = 1, 2 do
+        local sum = 0
+        for key, value in self.state do sum += value; self.state[key] = nil end
+        world.emit("sum", sum); world.sleep(100) end]]), {})
+end)
+
+test("so does one that drains a field by its name", function()
+    expect(after_new_field('for _ = 1, 2 do world.emit("n", self.state.n); self.state.n = 0; world.sleep(100) end').n, 0)
+end)
+
+for name, body in {
+    ["one round uses a field, and the next clears it"] = [[for round = 1, 2 do
+        local n = self.state.n
+        if round == 1 then world.emit("n", n) else self.state.n = 0 end
+        world.sleep(100) end]],
+    ["a loop does so"] = [[self.state.n = 1; for round = 1, 2 do
+        for key, value in self.state do if round == 1 then world.emit(key, value) else self.state[key] = nil end end
+        world.sleep(100) end]],
+    ["a check comes before the loop"] = [[if self.state.n then return end; world.sleep(100)
+        for key, value in self.state do world.emit(key, value); self.state[key] = nil end]],
+} do
+    test(`but the write is refused if {name}`, function()
+        expect_error("conflict", after_new_field, body)
+    end)
+end
 
 test("a field that the first of two loops lacked is guarded", function()
     expect_error("conflict", after_new_field, [[

@@ -1,27 +1,76 @@
--- Two handlers check that a prize is free, sleep, and name the winner from another field of a view.
+-- Two handlers check that a prize is free, sleep, and name the winner from a view. Only a look at that field is a second check.
 
-local known_bug = require("./known_bug")
-
-local function winners(value: string): number
-    sim.deploy("prize", string.format([[return { claim = function(self)
-        world.write("far:book", { add = { n = 1 } })
-        if self.state.winner then error("taken") end
-        world.sleep(100)
-        self.state.winner = %s
-    end }]], value))
-    sim.spawn("far:book")
-    sim.spawn("hall:prize", { script = "prize", state = { leader = "ada" } })
-    local count = 0
-    for _, pending in { sim.start("hall:prize", "claim"), sim.start("hall:prize", "claim") } do
-        count += if pcall(sim.wait, pending) then 1 else 0
+local function winners(body: string): number
+    sim.deploy("prize", string.format([[
+        local function view(self) return world.read(self.id).state end
+        local function leader_of(state) return state.leader end
+        local function crown(self, state) self.state.winner = state.leader end
+        local function bump(self, state) self.state.n = state.n + 1 end
+        return { claim = function(self, event)
+            world.write("far:book", { add = { n = 1 } })
+            local slot, other = event.args.slot, event.args.other
+            %s
+        end }]], (string.gsub(body, "SLEEP", "world.sleep(100)"))))
+    sim.spawn("far:book", { state = { winner = "cy" } })
+    local game = { leader = "ada", n = 0 }
+    sim.spawn("hall:prize", { script = "prize", state = { leader = "ada", n = 0, game = game, seats = { winner = {}, leader = game } } })
+    local count, event = 0, { args = { slot = "winner", other = "leader" } }
+    for _, pending in { sim.start("hall:prize", "claim", event), sim.start("hall:prize", "claim", event) } do
+        local is_served, problem = pcall(sim.wait, pending)
+        assert(is_served or problem.code == "conflict", problem)
+        count += if is_served then 1 else 0
     end
     return count
 end
 
-test("one wins if the write is made from another field", function()
-    expect(winners("self.state.leader"), 1)
-end)
+local function check(name: string, body: string, count: number)
+    test(name, function()
+        expect(winners(body), count)
+    end)
+end
 
-test("and if it is made from that field of a view", known_bug(421, "expected 1, got 2", function()
-    expect(winners("world.read(self.id).state.leader"), 1)
-end))
+local FREE = 'if self.state.winner then error("taken") end; SLEEP; '
+local GAME_IS_FREE = 'if self.state.game.winner then error("taken") end; SLEEP; '
+
+check("one wins if the write is made from another field", FREE .. "self.state.winner = self.state.leader", 1)
+check("or from another object's field of that name", FREE .. 'self.state.winner = world.read_all({ self.id, "far:book" })[2].state.winner', 1)
+check("or from a view's id", FREE .. "self.state.winner = world.read(self.id).id", 1)
+check("or from a copy of an inner table", GAME_IS_FREE .. "self.state.game.winner = table.clone(self.state.game).leader", 1)
+check("which hides no kept look either", "local n = self.state.game.n; SLEEP; self.state.game.n = n + #table.clone(self.state.game).leader", 1)
+check("a count from such a copy is right", "assert(self.state.game.n < 9); SLEEP; self.state.game.n = table.clone(self.state.game).n + 1", 2)
+check("so is a copy that is put back", "assert(self.state.game.n < 9); SLEEP; local game = table.clone(self.state.game); game.n += 1; self.state.game = game", 2)
+check("and one of the whole state", "assert(self.state.n < 9); SLEEP; local all = table.clone(self.state); all.n += 1; self.state = all", 2)
+
+for how, look in {
+    ["a view"] = "world.read(self.id).state",
+    ["a helper's view"] = "view(self)",
+    ["a copy"] = "table.clone(self.state)",
+    ["one of many views"] = 'world.read_all({ "far:book", self.id })[2].state',
+} do
+    for name, body in {
+        ["the write is made from another field"] = FREE .. "self.state.winner = LOOK.leader",
+        ["another field is tested"] = FREE .. "if LOOK.leader then self.state.winner = 'bo' end",
+        ["the look itself is tested"] = FREE .. "if LOOK then self.state.winner = 'bo' end",
+        ["the check was by a look too"] = 'if LOOK.winner then error("taken") end; SLEEP; self.state.winner = LOOK.leader',
+        ["a helper takes the other field"] = FREE .. "self.state.winner = leader_of(LOOK)",
+        ["a helper writes it"] = FREE .. "crown(self, LOOK)",
+        ["the keys are no constants"] = 'if self.state[slot] then error("taken") end; SLEEP; self.state[slot] = LOOK[other]',
+        ["the fields are inside a table"] = GAME_IS_FREE .. "local who = LOOK.game.leader; self.state.game.winner = who",
+        ["the other has that name in another table"] = GAME_IS_FREE .. "local who = LOOK.winner or 'bo'; self.state.game.winner = who",
+        ["another key leads to it"] = 'if self.state.seats[slot].n then error("taken") end; SLEEP; local n = LOOK.seats[other].n; self.state.seats[slot].n = n',
+    } do
+        check(`one wins if {name}, by {how}`, (string.gsub(body, "LOOK", look)), 1)
+    end
+    for name, body in {
+        ["the write is made from that field"] = "assert(self.state.n < 9); SLEEP; self.state.n = LOOK.n + 1",
+        ["a helper makes it"] = "assert(self.state.n < 9); SLEEP; bump(self, LOOK)",
+        ["that field is tested"] = "assert(self.state.n < 9); SLEEP; if LOOK.n < 9 then self.state.n = 9 end",
+        ["its key is no constant"] = "assert(not self.state[slot]); SLEEP; self.state[event.args.slot] = (LOOK[slot] or 0) + 1",
+        ["it is inside a table"] = "assert(not self.state.seats[slot].n); SLEEP; local n = LOOK.seats[slot].n or 0; local seat = self.state.seats[slot]; seat.n = n + 1",
+        ["a loop tests it"] = "assert(self.state.n < 9); SLEEP; for key, value in LOOK do if type(value) == 'number' then self.state[key] = value + 1 end end",
+        ["the first look was at another field"] = "assert(LOOK.leader); SLEEP; self.state.winner = LOOK.leader",
+        ["each round writes from other fields"] = "for _ = 1, 2 do self.state.winner = leader_of(LOOK) .. math.random(999); SLEEP end",
+    } do
+        check(`both are served if {name}, by {how}`, (string.gsub(body, "LOOK", look)), 2)
+    end
+end

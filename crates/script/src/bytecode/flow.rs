@@ -77,6 +77,8 @@ pub struct Step {
     pub passed: Range<usize>,
     /// A hash of how the code names the table and key, or the receiver and first argument of a method.
     pub spelling: Option<u64>,
+    /// If it gets or sets an entry: the spellings of the table, and of a key that is no constant.
+    pub index: Option<(u64, u64)>,
     /// The registers that closures share by now.
     pub shared: Registers,
 }
@@ -85,6 +87,11 @@ impl Step {
     /// What holds a value, or something made from it, after this instruction.
     pub fn carry(&self, held: Registers) -> Registers {
         held.without(self.lost) | if held.meets(self.sources) { self.results } else { Registers::default() }
+    }
+
+    /// The same, but a new table does not count as what it holds.
+    pub fn carry_plainly(&self, held: Registers) -> Registers {
+        if self.deed == Deed::Builds { held } else { self.carry(held) }
     }
 }
 
@@ -149,6 +156,8 @@ struct Reader {
     /// By register, with room for those that a loop or a method has after its first.
     origins: [Origin; REGISTERS + 4],
     spellings: [u64; REGISTERS + 4],
+    /// Where the loop begins whose variable a register holds. Spellings do not tell loops apart.
+    loops: [u64; REGISTERS + 5],
     shared: Registers,
     /// Where the values end that the last call or `...` left for an instruction that takes any number.
     open_end: usize,
@@ -163,7 +172,8 @@ fn spell(outer: u64, inner: u64) -> u64 {
 impl Reader {
     fn new() -> Reader {
         let (origins, spellings) = ([Origin::Other; _], std::array::from_fn(|register| register as u64));
-        Reader { origins, spellings, shared: Registers::default(), open_end: 0, fast_call: (usize::MAX, false) }
+        let (loops, shared) = ([0; _], Registers::default());
+        Reader { origins, spellings, loops, shared, open_end: 0, fast_call: (usize::MAX, false) }
     }
 
     /// The values from `first`, of which there are `count - 1`, or any number if `count` is 0.
@@ -216,9 +226,14 @@ impl Reader {
             _ => (Nothing, vec![], none),
         };
         let spelling = self.spelling_of(instruction, next_word, &passed);
+        let index = match instruction.op() {
+            op::GETTABLE | op::SETTABLE => Some((self.spellings[b], spell(self.spellings[c], self.loops[c]))),
+            op::GETTABLEKS | op::SETTABLEKS | op::GETTABLEN | op::SETTABLEN => Some((self.spellings[b], 0)),
+            _ => None,
+        };
         self.note(position, instruction, next_word, (&sources, results.clone()), spelling);
         let (sources, results) = (Registers::of(sources), Registers::of(results));
-        Step { deed, sources, results, lost: lost | results, passed, spelling, shared: self.shared }
+        Step { deed, sources, results, lost: lost | results, passed, spelling, index, shared: self.shared }
     }
 
     fn deed_of_call(&self, position: usize, callee: usize, arguments: Range<usize>) -> Deed {
@@ -271,7 +286,10 @@ impl Reader {
         let copied = sources.iter().filter(|it| **it < REGISTERS && self.origins[**it] == Origin::NewTable);
         copied.collect::<Vec<_>>().into_iter().for_each(|table| self.origins[*table] = Origin::Other);
         for result in results.take_while(|it| *it < REGISTERS) {
-            (self.origins[result], self.spellings[result]) = (origin, spelling);
+            (self.origins[result], self.spellings[result], self.loops[result]) = (origin, spelling, 0);
+        }
+        if instruction.op() == op::FORGPREP {
+            self.loops[a + 3..a + 5].copy_from_slice(&[unique, !unique]);
         }
         if instruction.leaves_open_list() {
             self.open_end = a + 1;

@@ -1,8 +1,9 @@
 //! Where in a script's code a thread stands.
 
-use super::Stack;
 use super::layout::RawThread;
 use super::steps::{RawFrame, RawPrototype};
+use super::{Stack, Val};
+use crate::bytecode::op::{self, Instruction};
 use std::{ptr, slice};
 
 /// How many of a thread's innermost calls `Sites` holds.
@@ -31,6 +32,21 @@ impl Site {
         let prototype = unsafe { ptr::with_exposed_provenance::<RawPrototype>(self.prototype).as_ref() }?;
         let code = unsafe { slice::from_raw_parts(prototype.code, prototype.code_words as usize) };
         Some((code, ((self.next_word - code.as_ptr().addr()) / size_of::<u32>()).checked_sub(1)?))
+    }
+
+    /// The position and the key of each of the function's instructions that gets an entry by a constant key.
+    pub fn constant_keys(&self) -> impl Iterator<Item = (usize, Val<'_>)> {
+        let (code, prototype) = (self.code().unwrap_or_default().0, self.prototype);
+        let at = |position: usize| Some((position, Instruction(*code.get(position)?)));
+        let instructions = std::iter::successors(at(0), move |(position, it)| at(position + it.words()));
+        instructions.filter_map(move |(position, instruction)| match instruction.op() {
+            op::GETTABLEN => Some((position, Val::of_number(f64::from(instruction.c()) + 1.0))),
+            op::GETTABLEKS => {
+                let constants = unsafe { (*ptr::with_exposed_provenance::<RawPrototype>(prototype)).constants };
+                Some((position, unsafe { *constants.add(code[position + 1] as usize) }))
+            }
+            _ => None,
+        })
     }
 }
 

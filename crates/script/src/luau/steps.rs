@@ -38,7 +38,7 @@ pub(super) struct RawFrame {
 #[repr(C)]
 pub(super) struct RawPrototype {
     header: [u8; 8],
-    constants: *const Val<'static>,
+    pub constants: *const Val<'static>,
     pub code: *const u32,
     unused: [usize; 15],
     pub code_words: u32,

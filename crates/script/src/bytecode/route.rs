@@ -1,0 +1,73 @@
+//! How code gets from a view or a copy of many values to one of them.
+//!
+//! A *stage* is the number of keys that have been taken on the way. The last stage is the value itself.
+
+use super::flow::{Flow, Registers};
+use super::op::{self, Instruction};
+use smallvec::{SmallVec, smallvec};
+
+/// The registers that may hold each stage, or something made from it.
+pub type Stages = SmallVec<[Registers; 1]>;
+
+/// The default is that of a read of the value itself.
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+pub struct Route {
+    pub keys: usize,
+    /// The stage that the write replaces.
+    pub written: Option<usize>,
+    /// Whether the first key picks a view from a list.
+    pub is_from_list: bool,
+    /// The instructions that have a stage's key as a constant: the address of their code, their position, and the stage.
+    pub constants: Vec<(usize, usize, usize)>,
+}
+
+impl Route {
+    pub fn nothing(&self) -> Stages {
+        smallvec![Registers::default(); self.keys + 1]
+    }
+
+    /// Adds to `after` what an instruction makes of the stages before the last. A key that is no constant must be one of
+    /// the write's own, and a loop takes every key.
+    pub fn follow(&self, (flow, position): (&Flow, usize), written_keys: &[u64], before: &Stages, after: &mut Stages) {
+        let (step, instruction) = (&flow.steps[position], Instruction(flow.code[position]));
+        for (stage, held) in before[..self.keys].iter().enumerate() {
+            let takes_key = match instruction.op() {
+                op::GETTABLEKS | op::GETTABLEN => {
+                    self.constants.contains(&(flow.code.as_ptr().addr(), position, stage))
+                }
+                op::GETTABLE => {
+                    (self.is_from_list && stage == 0) || step.index.is_some_and(|(_, key)| written_keys.contains(&key))
+                }
+                op::FORGLOOP => true,
+                _ => {
+                    after[stage] = after[stage] | step.carry_plainly(*held);
+                    continue;
+                }
+            };
+            after[stage] = after[stage] | held.without(step.lost);
+            if takes_key && held.meets(step.sources) {
+                after[stage + 1] = after[stage + 1] | step.results;
+            }
+        }
+    }
+
+    /// Whether the instruction may learn anything of the value.
+    pub fn sees(&self, flow: &Flow, position: usize, held: &Stages) -> bool {
+        let only_passes = [op::MOVE, op::RETURN, op::GETTABLEKS, op::GETTABLEN];
+        let first = if only_passes.contains(&Instruction(flow.code[position]).op()) { self.keys } else { 0 };
+        held[first..].iter().any(|held| held.meets(flow.steps[position].sources))
+    }
+}
+
+/// The keys by which the code gets to the place that this instruction assigns, as `Step::index` has them.
+pub fn keys_to(flow: &Flow, write: usize) -> Vec<u64> {
+    let mut index = flow.steps[write].index;
+    let mut keys = Vec::from_iter(index.map(|(_, key)| key));
+    for step in flow.steps[..write].iter().rev() {
+        if index.is_some_and(|(table, _)| step.spelling == Some(table)) {
+            index = step.index;
+            keys.extend(index.map(|(_, key)| key));
+        }
+    }
+    keys
+}
