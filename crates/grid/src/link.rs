@@ -17,6 +17,8 @@ pub const LARGE_BYTES: usize = 4 << 10;
 const LAG: Micros = 60 * MS;
 /// Two clocks that are each within 1% of true time differ by less than one part in this many.
 const DRIFT: u64 = 32;
+/// An echo of this age comes from a link that was idle.
+const IDLE: Micros = 500 * MS;
 
 pub struct Link {
     pub id: LinkId,
@@ -104,7 +106,15 @@ impl Link {
         self.queues[class].push(|bytes| self.writers[class].put(bytes, head, targets, payload))
     }
 
-    pub fn handle_packet(&mut self, now: Micros, head: PacketHead, has_bundles: bool) -> Conversion {
+    /// `lost_at` is when a packet on any link last seemed to come from the future, as it does once this clock has stood still.
+    /// An idle link goes on echoing a stamp from before that, so its packet gives no time. Others soon echo a later one.
+    pub fn handle_packet(
+        &mut self,
+        now: Micros,
+        head: PacketHead,
+        has_bundles: bool,
+        lost_at: &mut Micros,
+    ) -> Conversion {
         let PacketHead { sent, echo, echo_age, period } = head;
         self.peer_period = period;
         (self.last_heard, self.unanswered_since) = (Some((sent, now)), None);
@@ -119,7 +129,11 @@ impl Link {
             self.quickest_round_trip = self.quickest_round_trip.min(age);
         }
         while self.unechoed.pop_front_if(|left| *left <= echo).is_some() {}
-        Conversion { sent, sent_here: sent_here.min(now), age }
+        if sent_here > now {
+            *lost_at = now;
+        }
+        let is_dated = sent_here <= now && (echo_age < IDLE || echo > *lost_at);
+        Conversion { sent, sent_here: if is_dated { sent_here } else { 0 }, age }
     }
 
     /// On a slow line a packet may take longer than the silence that ends a link. So its parts are answered too.

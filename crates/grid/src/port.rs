@@ -140,7 +140,8 @@ impl Commands {
 pub enum Delivery<'a> {
     Frame {
         from: NodeId,
-        /// By this machine's clock, no later than the sender's stamp. It is 0 where a link has only just opened.
+        /// By this machine's clock, no later than the sender's stamp. It is 0 where a link has only just opened, or
+        /// was idle while a clock stood still.
         sent_after: Micros,
         #[serde(with = "serde_bytes")]
         frame: &'a [u8],
