@@ -7,7 +7,8 @@ use lanternfall_known_bug::known_bug;
 use lanternfall_model::protocol::{Key, ObjectView, Op, Reply, Write};
 use lanternfall_model::{Code, MS, Name, Packed, Principal, Role, SECOND};
 use lanternfall_sim::Setup;
-use lanternfall_sim::cluster::{Cluster, Crash, event_op};
+use lanternfall_sim::cluster::{Address, ClientIndex, Cluster, Crash, Fate, event_op};
+use lanternfall_world::PeerMessage;
 use serde_json::json;
 
 fn peek(cluster: &mut Cluster, id: &str) -> ObjectView {
@@ -69,15 +70,23 @@ fn the_first_peek_after_its_home_has_paused_does_not_wait_for_it() {
     known_bug(89, "it waited", || assert!(longest < Some(10 * MS), "it waited"));
 }
 
+/// If it `is_doomed`, its ways into the grid are machines 7 and 8. Otherwise one at least is another.
+fn creator_at_node_2(cluster: &mut Cluster, options: Options, is_doomed: bool) -> ClientIndex {
+    loop {
+        let holder = Principal { role: Role::Creator, name: "mara".into() };
+        let client = cluster.add_client_with(holder, false, Options { home: Some(2), ..options.clone() });
+        cluster.run_for(10 * MS);
+        if cluster.ways_of(client).iter().all(|way| [7, 8].contains(way)) == is_doomed {
+            return client;
+        }
+    }
+}
+
 /// A creator's client sends `count` peeks for a lost shard, of which the last is one too many.
 fn check_room_behind_peeks_of_a_lost_shard(options: Options, count: usize) {
     let mut cluster = world_of(Setup::new(9, 1));
     let (sign, lost) = (cluster.object_on(1, "sign", &[]), cluster.object_on(7, "lost", &[]));
-    let client = cluster.add_client_with(
-        Principal { role: Role::Creator, name: "mara".into() },
-        false,
-        Options { home: Some(2), ..options },
-    );
+    let client = creator_at_node_2(&mut cluster, options, false);
     let peek_sign = |cluster: &mut Cluster| {
         let request = cluster.peek(client, Peek::new(&*sign, 250));
         cluster.wait(request).map(drop)
@@ -189,4 +198,42 @@ fn peeks_stay_with_replicas_after_a_purchase_and_an_event_that_kept_to_its_objec
     let began = cluster.now();
     peek(&mut cluster, &board);
     assert!(cluster.now() - began < 10 * MS, "the peek went to the paused owner");
+}
+
+/// The client asks again after a reset, and the node has room for each peek only once.
+#[test]
+fn peeks_from_before_a_reset_leave_room_for_their_copies() {
+    let mut cluster = world_of(Setup::new(9, 1));
+    let (sign, slow) = (cluster.object_on(1, "sign", &[]), cluster.object_on(7, "slow", &[]));
+    let client = creator_at_node_2(&mut cluster, Options::default(), false);
+    cluster.hold(|message| matches!(message, PeerMessage::Fetched { .. }));
+    let requests = Vec::from_iter((0..6_000).map(|_| cluster.peek(client, Peek::new(&*slow, 250))));
+    cluster.run_for(100 * MS);
+    cluster.intercept(move |packet| match packet.peer_message() {
+        _ if packet.from == Address::Client(client) => Fate::Drop,
+        Some(PeerMessage::Fetched { .. }) => Fate::Hold,
+        _ => Fate::Pass,
+    });
+    cluster.peek(client, Peek::new(&*sign, 250));
+    cluster.run_for(10 * MS);
+    cluster.hold(|message| matches!(message, PeerMessage::Fetched { .. }));
+    cluster.run_for(300 * MS);
+    cluster.stop_intercepting();
+    cluster.release_held();
+    let codes = Vec::from_iter(requests.into_iter().filter_map(|it| cluster.wait(it).err()).map(|error| error.code));
+    assert_eq!((codes.len(), codes.first()), (0, None));
+}
+
+/// The client loses both its ways. Its peeks and their copies then reach the node together, on a new one.
+#[test]
+fn a_peeks_copy_is_not_refused_for_the_place_that_it_holds_itself() {
+    let mut cluster = world_of(Setup::new(9, 1));
+    let sign = cluster.object_on(1, "sign", &[]);
+    let client = creator_at_node_2(&mut cluster, Options::default(), true);
+    let first = cluster.peek(client, Peek::new(&*sign, 250));
+    cluster.wait(first).unwrap();
+    [7, 8].into_iter().for_each(|node| cluster.crash(node, Crash::PowerLoss));
+    let requests = Vec::from_iter((0..6_000).map(|_| cluster.peek(client, Peek::new(&*sign, 250))));
+    let codes = Vec::from_iter(requests.into_iter().filter_map(|it| cluster.wait(it).err()).map(|error| error.code));
+    assert_eq!((codes.len(), codes.first()), (0, None));
 }
