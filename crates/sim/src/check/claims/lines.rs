@@ -31,7 +31,7 @@ struct Line {
 pub fn explain_timeout(history: &History, request: &Attempt) -> bool {
     let (course, since) = (Course::of(history), history.ending.healed_at + LONGEST_WAIT);
     let Step { host, action, .. } = &history.plan.steps[request.tag];
-    let mut spans = Vec::new();
+    let mut spans = Vec::from_iter(wait_for_room(history, request));
     if matches!(action, Action::Handler(_) | Action::Visit(_)) {
         spans.extend(course.steps_of(request.tag).skip(1).filter_map(|step| course.waited(step)));
         let trails = shops::trails(history, host);
@@ -45,6 +45,16 @@ pub fn explain_timeout(history: &History, request: &Attempt) -> bool {
         spans.extend(runs.filter(counts).chain(rivals.iter().copied()).chain(course.drains(host)));
     }
     covers(history, spans.into_iter(), (since, request.ended)) && !was_starved(&course, request, since)
+}
+
+/// A session has room for so many open requests to a shard, and takes them in order. Those ahead are judged in their turn.
+fn wait_for_room(history: &History, request: &Attempt) -> Option<Span> {
+    let shard_of = |it: &Attempt| history.cluster.map().shard_of(&history.plan.steps[it.tag].host).id;
+    let is_ahead = |it: &&Attempt| it.by == request.by && it.began < request.began && shard_of(it) == shard_of(request);
+    let mut ends = Vec::from_iter(history.all_attempts().filter(is_ahead).map(|it| it.ended));
+    ends.sort_unstable();
+    let until = *ends.iter().nth_back(history.scenario.capacities.unheard_requests - 1)?;
+    (matches!(request.by, Party::Client(_)) && request.began < until).then_some((request.began, until))
 }
 
 /// Whether the event's `conflict` came after as long as any handler waits for claims, and with nothing applied.
