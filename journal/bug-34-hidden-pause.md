@@ -1,6 +1,6 @@
 # Bug 34: a pause that the clock did not show gave an old fresh read, and too small an age
 
-**Partly fixed.** [Some pauses](#what-no-fix-can-give) cannot be seen, and [one that a single follower sees](#what-a-fix-could-give) is ignored. Marked tests show both. 62b93f0's manual put every hidden pause beyond its assumptions.
+**Partly fixed.** [Some pauses](#what-no-fix-can-give) cannot be seen, and marked tests show them. 62b93f0's manual put every hidden pause beyond its assumptions.
 
 ## How it showed
 
@@ -32,29 +32,32 @@ A reading from an owner that lies in the reader's future also shows lost time.
   is the same as a pause just after the read.
 - Clocks are compared through messages, and a pause that is no longer than their journeys looks like a quicker journey. So one of up to 20 ms, or about two round trips to the
   followers, can go unseen and add its length to an age. A client's clock shows only the part of a pause from before its request, so the same holds if that part is short.
-- A clock that stands still with this one shows nothing. So two such followers can confirm a step before the third is heard.
+- A clock that stands still with this one shows nothing. So two such followers can confirm a step before the third is heard, whether they stood still with the owner, or for as long at another time between two echoes.
+  To wait for all three would make every failed follower stop its shard, and would not help where all four share a machine.
 
-## What a fix could give
+## Two followers that can tell
 
-It takes two followers to show a pause, so that one bad clock deposes no one. If one follower stood still too, it and a second confirm the next step, though the second has shown the loss.
-Until the third answers, that looks the same as a jump of the second's clock. `nor_does_one_whose_clock_has_stood_still_too` has that case, and all five of its events and five peeks are old. Two rules were tried on it:
+At first it took two followers to show a pause, so that one bad clock deposes no one. If one follower had stood still too, it and a second confirmed the next step, though the second had shown the loss, or had restarted ([bug 395](bug-395-old-replica-during-a-split.md)).
 
-| One follower's word is enough to | Old reads | What one fast clock would cost, by reading |
-|---|---|---|
-| Drop the node's trust in its replicas | Five events, no peek | Every node that it follows keeps fetching all its replicas again |
-| Also depose the owner | None | Every owner that it follows is deposed, again and again |
+Now a follower that has shown a loss, restarted or been away is *unsure*. It confirms nothing until two others have confirmed a later step, which the owner asks them for at once. If there are no such two, the owner steps down after the 400 ms that it waits for a quorum.
+So every step is confirmed by two followers that would have seen a pause, and one of them may have stood still.
 
-Neither was kept, since each turns one bad clock into a lasting fault of other nodes. No test that was run with them shows that cost.
-Two others have not been tried: to confirm no step by an echo that shows a loss, and to believe one follower only once in a long while.
+| Tried or weighed | Why not |
+|---|---|
+| One follower's word drops the node's trust in its replicas | Five events were still old, and one fast clock makes every node that it follows keep fetching |
+| One follower's word deposes the owner | One fast clock deposes every owner that it follows, again and again |
+| The same, but once in a long while | A second pause in that while is missed |
 
 ## Links that were idle
 
-Seed 11400807 fails `contract`, which allows for a pause only in the second after it. An idle link sends nothing, so its next packet echoes a stamp from before the pause, and the time since then on the peer's clock.
-`Link::handle_packet` adds the two, gets a time in its own future, and takes the present instead. The frame then seems to have taken no time. The allowance for drift hides that only after 32 times the pause.
-In the seed, a pause of 346 ms put the sum 211 ms ahead two seconds later, and a frame of 7 ms seemed new.
+An idle link sends nothing, so its next packet echoes a stamp from before the pause, and the time since then on the peer's clock. `Link::handle_packet` added the two, got a time in its own future, and took the present instead.
+The frame then seemed to have taken no time. The allowance for drift hides that only after 32 times the pause. One seed in 10,000 failed `contract` so, and no wrong answer is known to have followed.
 
-No wrong answer is known to follow. By a reading, a replica's age also needs a tie. A follower's copies of scripts do count their 7 s from such a time, but the owner waits a second longer, and the links between a shard's members are seldom idle.
-To treat such a packet as undated was not tried: it would miss a sum that is ahead by less than the journey. A marked test in `crates/grid/tests/grid/hidden_pause.rs` shows the case, and the checker is unchanged.
+Now a packet from the future gives no time, as on a link that has just opened. That alone would miss a sum that is ahead by less than the journey.
+So the station remembers when any link last showed that, and an echo of 500 ms or more from before then gives no time either. Younger echoes are spared, so that one peer's fast clock leaves the busy links their times.
+
+To count at most 500 ms of an echo's age was weighed. Every idle link's first frame would then seem late, which nodes take for congestion.
+A station that hears nothing after its pause until such a packet can still give it a time that is too late, by less than its journey.
 
 ## Rejected
 
@@ -65,7 +68,7 @@ The first draft of the ties asked for a reading by way of the map, and panicked 
 
 ## Tests
 
-`crates/sim/tests/stories/hidden_pause.rs`, whose last test is marked: a pause of 15 ms breaks a peek's bound of 10. A third of the simulator's storms also stop clocks, and `age` judges them with only the allowances above.
+`crates/sim/tests/stories/hidden_pause.rs`, which has two marked tests: a pause of 15 ms breaks a peek's bound of 10, and two followers stand still with their owner. `crates/grid/tests/grid/hidden_pause.rs` has the idle links. A third of the simulator's storms also stop clocks, and `age` judges them with only the allowances above.
 
 An independent review paused real nodes and switches 40 times under reads and writes, with the first and third rows in place. No read was old, and no clock was blamed. It could not stop a real clock.
 
@@ -87,4 +90,5 @@ Eight real nodes at 40 ms, short of CPU, went through 21 pauses, kills, joins an
 - A script's write has up to three commits, and each can stand behind such an entry. `isolation` allowed nothing for that, and failed 4 of 400 seeds that were given one victim and links of 10 to 20 ms.
   It now adds the time for which the step's shards really held entries, up to a round trip for each commit, and fails any longer hold.
 - An owner that holds entries when a snapshot is due makes that from its files, which takes a load of the shard.
+- While one follower is down, a quick restart of a second ends the reign, 400 ms after the last confirmed step. So does a second's clock that is over 2.5% fast, each time that it shows.
 - The wire has two more messages, and a clock in each batch, peek, view and watermark.

@@ -96,5 +96,5 @@ Each was run on seeds 1 to 300, which pass without it, under the narrowed checke
 ## Taken back
 
 For a while `age` excused a client's read after any freeze of a machine that held an owner and one of its followers, so that seed 11401044 passed. An independent review found that
-this hid [a part of bug 34 that a fix could see](bug-34-hidden-pause.md#what-a-fix-could-give), and any other fault that ages a peek in such a seed. The allowance is gone, and such seeds fail.
+this hid [a part of bug 34 that a fix could see](bug-34-hidden-pause.md#two-followers-that-can-tell), and any other fault that ages a peek in such a seed. The allowance is gone, and such seeds fail.
 The check still makes a like allowance for scripts' reads, which should go with that fix.

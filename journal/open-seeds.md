@@ -30,7 +30,7 @@ Each replays on its build. No checker was changed for them.
 | Seed | Build | Checker | Cause |
 |---|---|---|---|
 | 11400807 | 5eb918c, "Finish more of the releases' handlers, and give refolded code its own hash" | `contract` | A link was idle through a hidden pause, and its next frame seemed 7 ms too young: [bug 34](bug-34-hidden-pause.md#links-that-were-idle) |
-| 11401044 | The same | `age` | A peek was served by a machine that had stood still for 1,451 ms with three of the six nodes: [bug 34](bug-34-hidden-pause.md#what-a-fix-could-give) |
+| 11401044 | The same | `age` | A peek was served by a machine that had stood still for 1,451 ms with three of the six nodes: [bug 34](bug-34-hidden-pause.md#two-followers-that-can-tell) |
 | 11404052 | The same | `service` | The checker misses a branch of `world.all` that still waits. See below. |
 | 11500386 | ae9abea, "Send a client's waiting frames again when its second link opens" | `service` | Newer trades passed one in a crowd until it timed out: [bug 391](bug-391-newer-trades-pass-a-crowd.md) |
 | 11507502 | The same | `contract` | As 11400807. The link was idle for 1.5 s, through a pause of 102 ms, and its next frame seemed 1.4 ms too young. |
@@ -45,7 +45,7 @@ Each replays on its build. No checker was changed for them.
 | 11604044 | The same | `contract` | As 11400807. The link was idle for 2.5 s, through a pause of 135 ms, and its next frame seemed 0.4 ms too young. |
 | 11608724 | The same | `serial` | Two shops called each other. One let go by the rule of bug 393, and then read itself by an id from outside: [bug 173](bug-173-conflict-after-letting-go.md) |
 | 11611229 | The same | `isolation` | A transfer waited 2 s in a crowd, while six newer trades took the same object's coins. The paused node owned no actor: [bug 391](bug-391-newer-trades-pass-a-crowd.md) |
-| 11612275 | The same | `age` | A reader's machine stood still for 282 ms with one of its followers, and the age left that out: [bug 34](bug-34-hidden-pause.md#what-a-fix-could-give). The reader was a ghost, as in 11510675. |
+| 11612275 | The same | `age` | A reader's machine stood still for 282 ms with one of its followers, and the age left that out: [bug 34](bug-34-hidden-pause.md#two-followers-that-can-tell). The reader was a ghost, as in 11510675. |
 | 11613332 | The same | `errors` | **Not fully traced.** An event first ran just before its 30 s were up, though its object stood idle for seconds. The seed leaves room for only 7 unheard answers, and its client had to send batches again and again. That may be the cause, but the checker's allowance for it did not apply. |
 | 11613912, 11613960 | The same | `service` | **Not fully traced.** An avatar's line refused events by its pace (`owner/precedents.rs`). `explain_refusal` does not know that error's message, so it excuses no such refusal. Whether the lines really were too slow was not checked. |
 | 11700625 | The same | `serial` | A handler that had let go needed the gate, whose holder waited for it: [bug 394](bug-394-a-destroy-deadlocks-with-one-that-let-go.md) |

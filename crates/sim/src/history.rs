@@ -9,7 +9,7 @@ use crate::workload::{Action, Bound, CLIENT_TIMEOUT_MS, Handler, LANE_SUPPLY, Pa
 use lanternfall_client::session;
 use lanternfall_model::backup::{Object, Row};
 use lanternfall_model::protocol::{ObjectView, Reply};
-use lanternfall_model::{Code, Error, Items, MS, Map, Micros, Name, Packed, Value, limits};
+use lanternfall_model::{Code, Error, Items, MS, Map, Micros, Name, NodeId, Packed, Value, limits};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 
@@ -55,6 +55,8 @@ pub struct Sight {
     /// `None` for a follow, which claims no age.
     pub bound: Option<Bound>,
     pub age_ms: u32,
+    /// The node that answered a client's read.
+    pub served_by: Option<NodeId>,
     /// The steps that the view holds, and those that it would show if it held them. Both are in order.
     pub shows: Vec<Tag>,
     pub lacks: Vec<Tag>,
@@ -346,7 +348,7 @@ impl<'a> History<'a> {
             (Ok(Reply::Object(view)), Action::Read { part, bound, .. }) => {
                 let sight =
                     self.client_sight(tag, request.client, view, *part == Part::Whole, (began, ended), Some(*bound));
-                self.sights.push(sight);
+                self.sights.push(Sight { served_by: request.answered_by, ..sight });
             }
             (Ok(Reply::Deployed { .. }), _) | (Ok(Reply::Transferred { .. }), Action::Visit(_)) => {}
             (Ok(reply), _) => panic!("{} was answered with {reply:?}", self.name(tag)),
@@ -480,6 +482,7 @@ fn blank_sight(
         got_at,
         order: 0,
         bound: None,
+        served_by: None,
         age_ms,
         shows,
         lacks,

@@ -2,10 +2,11 @@
 //!
 //! A follower's answer holds its own clock, read after the stamp that it echoes was taken and before the answer arrives. That
 //! bounds the difference of the two clocks from both sides. If a later upper bound is below an earlier lower one, this clock has lost
-//! time or that one has jumped. Two followers settle which, and no step is confirmed by fewer.
+//! time or that one has jumped. Two followers settle which, either way.
 //!
-//! A follower that has restarted has no earlier bound, and that of one that has been away has worn off. Neither says anything of the
-//! time before. So each step that is confirmed needs one follower that has not restarted, come back or shown a loss since the last.
+//! A follower that has restarted has no earlier bound, and that of one that has been away has worn off. So a follower that has
+//! restarted, come back or shown a loss is *unsure*, and confirms nothing until two others have confirmed a later step. One of
+//! those two may have stood still with the owner, and the other still shows the pause. If there are no such two, the owner steps down.
 
 use super::Group;
 use crate::{context::Context, membership::Replica};
@@ -16,6 +17,7 @@ const DRIFT: Micros = 40;
 const SLACK: Micros = 2 * MS;
 /// A follower whose echoes are this far behind the others' has been away. Until then drift can hide about 15 ms.
 const AWAY: Micros = 500 * MS;
+pub const UNCHECKED: &str = "too few of its followers can tell whether this node's clock has run";
 
 #[derive(Default)]
 pub struct Difference {
@@ -27,6 +29,10 @@ pub struct Difference {
 }
 
 impl Difference {
+    pub fn is_unsure(&self, confirmed_at: Micros) -> bool {
+        self.vouches_from > confirmed_at
+    }
+
     fn note(&mut self, now: Micros, stamp: Micros, theirs: Micros, was_away: bool, is_reigning: bool) {
         let ahead = |ours: Micros| i128::from(ours) - i128::from(theirs);
         let by_now = |(least, at): (i128, Micros)| least - i128::from(now.saturating_sub(at) / DRIFT);
@@ -47,20 +53,19 @@ impl Group {
         let Some(owner) = self.owner.as_mut().filter(|it| it.term == term && (1..=cx.now).contains(&stamp)) else {
             return;
         };
-        if let Some(peer) = owner.peer_mut(from) {
-            peer.difference.note(cx.now, stamp, theirs, peer.stamp + AWAY < confirmed_at, is_reigning);
-        }
-        let is_unsure = |voter| owner.peer(voter).is_some_and(|it| it.difference.vouches_from > confirmed_at);
+        let Some(peer) = owner.peer_mut(from) else { return };
+        let was_unsure = peer.difference.is_unsure(confirmed_at);
+        peer.difference.note(cx.now, stamp, theirs, peer.stamp + AWAY < confirmed_at, is_reigning);
+        let is_unsure = |voter| owner.peer(voter).is_some_and(|it| it.difference.is_unsure(confirmed_at));
         if owner.peers.iter().filter(|it| it.difference.broken_at.is_some_and(|at| cx.since(at) < SECOND)).count() > 1 {
             cx.lost_time_at = cx.now;
             self.abdicate(cx, "this node's clock has stood still");
         } else if is_reigning
             && self.membership.quorum_value(|voter| (voter == self.me || is_unsure(voter)).into()) == 1
         {
-            self.abdicate(
-                cx,
-                "its followers have restarted or been away, and cannot tell whether this node's clock has run",
-            );
+            self.abdicate(cx, UNCHECKED);
+        } else if is_unsure(from) && !was_unsure {
+            self.beat_if(cx, |peer| !peer.difference.is_unsure(confirmed_at));
         }
     }
 }

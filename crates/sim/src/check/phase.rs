@@ -20,7 +20,7 @@ pub fn check(cluster: &mut Cluster, actor: &str, has_wall_jumped: bool, slack: M
     let times: Vec<u64> = serde_json::from_value(answer).map_err(|error| error.to_string())?;
     let [set, ticks @ ..] = &times.into_iter().map(true_time_of).collect::<Vec<_>>()[..] else { unreachable!() };
     // An owner whose clock stood still may have lost that time for good. That can only make ticks later.
-    let own = cluster.freezes.iter().filter(|freeze| freeze.actors.contains_key(actor));
+    let own = cluster.freezes.iter().filter(|freeze| freeze.stopped_owner_of(actor));
     let lost: Micros = own.map(|freeze| freeze.until - freeze.from).sum();
     let is_in_phase = ticks.iter().any(|tick| {
         // Clocks may be 1% wrong, and a handover may delay one of the last two ticks.

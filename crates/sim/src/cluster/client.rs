@@ -21,6 +21,8 @@ pub struct Request {
     /// `Micros::MAX` until there is an outcome.
     pub answered_at: Micros,
     pub outcome: Option<Outcome>,
+    /// The node whose frame brought the outcome.
+    pub answered_by: Option<NodeId>,
     /// The key that the session made for an `unstamped_key`.
     pub made_key: Option<Key>,
 }
@@ -125,7 +127,15 @@ impl Cluster {
 
     fn record(&mut self, client: ClientIndex, object: Name) -> RequestId {
         let (sent_at, answered_at) = (self.now, Micros::MAX);
-        self.requests.push(Request { client, object, sent_at, answered_at, outcome: None, made_key: None });
+        self.requests.push(Request {
+            client,
+            object,
+            sent_at,
+            answered_at,
+            outcome: None,
+            answered_by: None,
+            made_key: None,
+        });
         self.wake_client_at(client, self.now);
         self.requests.len() - 1
     }
@@ -159,21 +169,25 @@ impl Cluster {
             self.carry_out_order(station, order);
         }
         self.take_arrivals(client);
+        self.take_events(client, None);
+        let deadline = self.clients[client].endpoint.deadline();
+        self.wake_client_at(client, deadline.max(self.now + 1));
+    }
+
+    fn take_events(&mut self, client: ClientIndex, from: Option<NodeId>) {
         while let Some(event) = self.clients[client].endpoint.session.poll_event() {
             self.trace(format_args!("client {client} gets {event:?}"));
             match event {
                 session::Event::Done { tag, outcome } => {
                     let request = &mut self.requests[tag as usize];
                     assert!(request.outcome.replace(outcome).is_none(), "request {tag} was answered twice");
-                    request.answered_at = self.now;
+                    (request.answered_at, request.answered_by) = (self.now, from);
                     self.answered.push(tag as usize);
                 }
                 session::Event::KeyMade { tag, key } => self.requests[tag as usize].made_key = Some(key),
                 followed => self.clients[client].followed.push((self.now, followed)),
             }
         }
-        let deadline = self.clients[client].endpoint.deadline();
-        self.wake_client_at(client, deadline.max(self.now + 1));
     }
 
     pub(super) fn give_client(&mut self, client: ClientIndex, link: LinkId, signal: Signal) {
@@ -200,7 +214,8 @@ impl Cluster {
         let endpoint = &mut self.clients[client].endpoint;
         match item {
             Item::Frame(packet) => {
-                endpoint.session.handle_frame(self.now, from, &packet.frame).expect("a frame is valid")
+                endpoint.session.handle_frame(self.now, from, &packet.frame).expect("a frame is valid");
+                self.take_events(client, Some(from));
             }
             Item::Reset | Item::Opened => endpoint.handle_arrival(self.now, Arrival::Reset(from)),
         }

@@ -5,7 +5,7 @@ use crate::chance::spread;
 use crate::cluster::Cluster;
 use crate::workload::Plan;
 use fastrand::Rng;
-use lanternfall_model::{MS, Map, Micros, Name, NodeId, SECOND};
+use lanternfall_model::{MS, Micros, Name, NodeId, SECOND};
 
 /// A pause that its machine's clock does not show.
 #[derive(Clone, Debug)]
@@ -15,8 +15,22 @@ pub struct Freeze {
     /// When one of its nodes next got a frame. Another fault may have kept them paused.
     pub woke_at: Option<Micros>,
     pub nodes: Vec<NodeId>,
-    /// The actors that those owned, each with its owner's followers.
-    pub actors: Map<Name, Vec<NodeId>>,
+    pub reigns: Vec<FrozenReign>,
+}
+
+/// A shard that one of those nodes owned.
+#[derive(Clone, Debug)]
+pub struct FrozenReign {
+    pub owner: NodeId,
+    pub followers: Vec<NodeId>,
+    /// Its actors and ghosts.
+    pub objects: Vec<Name>,
+}
+
+impl Freeze {
+    pub fn stopped_owner_of(&self, object: &str) -> bool {
+        self.reigns.iter().any(|reign| reign.objects.iter().any(|id| id == object))
+    }
 }
 
 impl Faults {
@@ -25,21 +39,24 @@ impl Faults {
         for _ in 0..if rng.u8(..3) == 0 { rng.u8(1..=4) } else { 0 } {
             let span = if rng.bool() { rng.u64(20 * MS..300 * MS) } else { spread(&mut rng, 300 * MS, 3 * SECOND) };
             let at = plan.sendings[rng.usize(..plan.sendings.len())].at.saturating_sub(span);
-            self.at(start + at, move |faults, cluster| faults.freeze(cluster, span));
+            let objects = [&self.actors[..], &plan.ghosts].concat();
+            self.at(start + at, move |faults, cluster| faults.freeze(cluster, span, &objects));
         }
     }
 
-    fn freeze(&mut self, cluster: &mut Cluster, span: Micros) {
+    fn freeze(&mut self, cluster: &mut Cluster, span: Micros, objects: &[Name]) {
         let node = self.target(cluster);
         let (machine, from) = (cluster.host(node).machine, cluster.now());
         let nodes = cluster.machine(machine).nodes.clone();
-        let with_followers = |id: &Name| {
-            let owner = cluster.owner_of(id).filter(|owner| nodes.contains(owner))?;
-            let members = cluster.map().shard_of(id).members.iter().copied();
-            Some((id.clone(), members.filter(|member| *member != owner).collect()))
-        };
-        let actors = self.actors.iter().filter_map(with_followers).collect();
-        cluster.freezes.push(Freeze { from, until: from + span, woke_at: None, nodes, actors });
+        let mut reigns = Vec::new();
+        for status in nodes.iter().filter_map(|node| cluster.host(*node).status()) {
+            for group in status.groups.iter().filter(|group| status.owned.iter().any(|it| it.shard == group.shard)) {
+                let followers = group.voters.iter().copied().filter(|voter| *voter != status.node).collect();
+                let objects = objects.iter().filter(|id| cluster.map().shard_of(id).id == group.shard);
+                reigns.push(FrozenReign { owner: status.node, followers, objects: objects.cloned().collect() });
+            }
+        }
+        cluster.freezes.push(Freeze { from, until: from + span, woke_at: None, nodes, reigns });
         cluster.tell(format!("machine {machine}'s clock stands still for {} ms", span / MS));
         cluster.pause_machine(machine, span + 1);
         cluster.set_drift(machine, -999_999);

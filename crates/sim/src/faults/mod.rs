@@ -6,7 +6,7 @@ mod damage;
 mod freezes;
 mod grid;
 
-pub use freezes::Freeze;
+pub use freezes::{Freeze, FrozenReign};
 
 use crate::backups::{self, Taken};
 use crate::chance::{Mix, spread};

@@ -239,10 +239,10 @@ fn nor_does_one_that_has_long_been_silent() {
     assert_eq!((0..5).filter(|seed| is_old(*seed)).count(), 0, "old reads, of 5");
 }
 
-/// Node 3 is down, so node 4 alone can show the pause. The owner takes that for a jump of node 4's clock.
-#[test]
-fn nor_does_one_whose_clock_has_stood_still_too() {
-    let is_old = |seed: u64, frozen: &[u32], reading: Reading| {
+/// Node 1 reads after a pause of 180 ms that the `frozen` machines hide, during which the `restarted` nodes are killed.
+/// Node 3 stays down. It gives the old reads of five seeds, by events and by peeks.
+fn old_reads_after_a_shared_pause(frozen: &[u32], restarted: &[u32]) -> [usize; 2] {
+    let is_old = |seed: u64, reading: Reading| {
         let cluster = &mut world_of(Setup { seed, checks_contract: false, ..Setup::new(9, 1) });
         let (reader, target) = (cluster.object_on(1, "door", &[]), cluster.object_on(6, "key", &[]));
         let client = client_on_machine_1(cluster, &reader, true);
@@ -273,16 +273,50 @@ fn nor_does_one_whose_clock_has_stood_still_too() {
         if frozen.len() > 1 {
             cluster.crash(3, Crash::Kill);
         }
+        restarted.iter().for_each(|node| cluster.crash(*node, Crash::Kill));
+        restarted.iter().for_each(|node| cluster.start(*node));
         cluster.run_to(until);
         frozen.iter().for_each(|machine| cluster.set_drift(*machine, 0));
         shows_zero(cluster)
     };
-    let old_reads = |frozen: &[u32]| {
-        [Reading::Event, Reading::Peek].map(|reading| (0..5).filter(|seed| is_old(*seed, frozen, reading)).count())
-    };
-    assert_eq!(old_reads(&[1]), [0, 0]);
-    let together = old_reads(&[1, 2]);
-    known_bug(34, "too old", || assert_eq!(together, [0, 0], "too old, of 5 seeds: [events, peeks]"));
+    [Reading::Event, Reading::Peek].map(|reading| (0..5).filter(|seed| is_old(*seed, reading)).count())
+}
+
+/// Node 4 alone can show the pause, which looks the same as a jump of its clock.
+#[test]
+fn nor_does_one_whose_clock_has_stood_still_too() {
+    assert_eq!(old_reads_after_a_shared_pause(&[1], &[]), [0, 0]);
+    assert_eq!(old_reads_after_a_shared_pause(&[1, 2], &[]), [0, 0], "too old, of 5 seeds: [events, peeks]");
+}
+
+/// No follower can show the pause.
+#[test]
+fn nor_does_such_a_one_together_with_one_that_has_restarted() {
+    assert_eq!(old_reads_after_a_shared_pause(&[1, 2], &[4]), [0, 0], "too old, of 5 seeds: [events, peeks]");
+}
+
+#[test]
+fn nor_do_two_whose_clocks_have_stood_still_too() {
+    let old_reads = old_reads_after_a_shared_pause(&[1, 2, 4], &[]);
+    known_bug(34, "too old", || assert_eq!(old_reads, [0, 0], "too old, of 5 seeds: [events, peeks]"));
+}
+
+#[test]
+fn one_fast_clock_deposes_no_owner() {
+    let cluster = &mut world_of(Setup { checks_contract: false, ..Setup::new(9, 1) });
+    let door = cluster.object_on(1, "door", &[]);
+    let before = reign_on_node_1(cluster, &door);
+    cluster.set_drift(2, 100_000);
+    for round in 0..100 {
+        cluster.run_for(50 * MS);
+        cluster.set_n(&door, round);
+    }
+    assert_eq!(reign_on_node_1(cluster, &door), before);
+}
+
+fn reign_on_node_1(cluster: &Cluster, id: &Name) -> u64 {
+    let (shard, groups) = (cluster.map().shard_of(id).id, cluster.host(1).status().unwrap().groups);
+    groups.iter().find(|group| group.shard == shard).unwrap().term
 }
 
 #[test]
@@ -291,11 +325,7 @@ fn followers_that_restart_or_pause_in_turn_depose_no_owner() {
     {
         let cluster = &mut world_of(Setup { seed, ..Setup::new(9, 1) });
         let door = cluster.object_on(1, "door", &[]);
-        let reign = |cluster: &Cluster| {
-            let (shard, groups) = (cluster.map().shard_of(&door).id, cluster.host(1).status().unwrap().groups);
-            groups.iter().find(|group| group.shard == shard).unwrap().term
-        };
-        let before = reign(cluster);
+        let before = reign_on_node_1(cluster, &door);
         for (round, node) in [2, 3, 4].repeat(4).into_iter().enumerate() {
             if round % 4 == 3 {
                 cluster.pause(node, down);
@@ -308,7 +338,7 @@ fn followers_that_restart_or_pause_in_turn_depose_no_owner() {
             cluster.run_for(gap);
             cluster.set_n(&door, round as _);
         }
-        assert_eq!(reign(cluster), before, "seed {seed}");
+        assert_eq!(reign_on_node_1(cluster, &door), before, "seed {seed}");
     }
 }
 
