@@ -1,6 +1,7 @@
 # Bug 357: handlers that have had effects can outgrow the reserve
 
-**Open.**
+**Partly fixed.** A handler now waits for room for its own turns. It can still be refused by the other side of a write, call or trade, and gives up if it keeps others waiting for ten minutes.
+Found while fixing bug 356.
 
 ## How it showed
 
@@ -12,17 +13,37 @@ The last ones get `limit` after their effect. A crowd that sends or writes large
 
 A handler is admitted before anyone knows how much it will grow, and the reserve is finite.
 
-## What was tried
+## Fix
 
-| Way | Why not |
+A turn after an effect is undone if the budget would end its handler, and runs again after a pause of 0.1 to 10 s (`owner/room.rs`). It waits as a turn does for a claim, so nothing new is logged.
+A refusal counts as the budget's if the same check passes for an exempt handler. So a quota or an oversized state still fails at once. That covers state, stores, timers, watches, spawns,
+letters, the list of failures, and the room to sleep, to wait for an answer or to stand in a line.
+
+Letters drain by themselves, so a crowd that sends is only spread out. Lasting memory needs a delete or a larger node: 120 records of 30 KB do not fit in 2 MiB by any rule.
+The waiting handler stays charged to the pool that admitted it. If it moved to the sleepers' pool, each move would make room to admit another, with no bound.
+
+A refusal that the script catches is left to it, since it may be the script's cue to evict something. Inside `world.all` the turn waits, because a branch's error is only raised later.
+
+| Other ways | Why not |
 |---|---|
-| Exempt every handler that has had an effect. This was built, and the test passed. | Five creators with eight such handlers each then made nodes of 1 GiB abort, the first within 15 s. Each heir went on with the same handlers, and the shard lost two of its members. |
+| Exempt every handler that has had an effect. This was built. | Five creators with eight such handlers each then made nodes of 1 GiB abort, the first within 15 s. Each heir went on with the same handlers, and the shard lost two of its members. |
 | Set its most aside before a handler's first effect | One handler can store about 30 MB, which is more than such a node's budget |
-| Have the refused turn wait for room | Only a delete makes lasting room, so it could hold its claims and locks for ever |
 | Refuse first writes and calls once the reserve is half used | It does not stop those that have begun. It would also let greedy creators stop the calls of others, whose handlers do not grow. |
 
-Only the first was built. For letters, which drain by themselves, waking sleepers more slowly might do. That was not tried.
+## What is left
 
-## Test
+- **It keeps another handler waiting.** After ten minutes it gives up, as a start's callee does. The one that waits for its lock may be the only one that would make room, and then neither could ever end.
+  At first only those who were waiting counted. But a full shard refuses a wait for a lock, so the lock stayed taken for good.
+  A creator could also keep an operator's object locked for good, since it pays for the handlers that it starts there.
+- **The other side has no room.** The write, call or trade is refused with nothing done, and raises that in the caller. Holding it at the target would turn that into `timeout` after 2 s, which ends the caller too,
+  and leaves it in doubt. Making the call again past its timeout, as a start does, was not built.
 
-`a_crowd_of_sleepers_that_have_had_effects_all_finish` in `crates/sim/tests/stories/budget.rs`, which is marked.
+## Tests
+
+`crates/sim/tests/stories/room.rs`. The last two are marked. The first marked test asked all 120 to finish with nothing deleted, which the budget forbids.
+Its successor requires that none fails, that each finishes once as room is made, and that the shard stays within its reserve.
+
+## Cost
+
+Such a handler keeps its claim and its locks while it waits, and its caller gets `timeout` where it got `limit`. Each try replays it. One that can never fit, and keeps no one waiting, stays until its object is deleted.
+A turn after an effect that ends in a wait has its room checked twice. No format changed.

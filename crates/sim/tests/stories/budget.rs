@@ -179,18 +179,6 @@ fn a_releases_sleepers_stay_exempt_through_failovers_and_splits_and_no_others_be
 }
 
 #[test]
-fn a_crowd_of_sleepers_that_have_had_effects_all_finish() {
-    let mut yard = Yard::small();
-    let ids = Vec::from_iter((0..120).map(|number| format_name!("{}:till{number}", yard.region)));
-    let make = || Op::Create(Box::new(made_by("ann", "hoarder", json!({}))));
-    ids.iter().for_each(|id| _ = yard.cluster.call(id, make()).unwrap());
-    let sales = Vec::from_iter(ids.iter().map(|id| yard.cluster.begin_event(id, "pay_then_record", json!(1_000))));
-    let refused = sales.into_iter().filter_map(|sale| code(yard.cluster.wait(sale))).count();
-    assert!(ids.iter().all(|id| yard.cluster.field(id, "paid") == true));
-    known_bug(357, "ended half-way", || assert!(refused == 0, "{refused} ended half-way"));
-}
-
-#[test]
 fn sleepers_are_charged_for_their_arguments_and_their_old_code() {
     let capacities = Capacities { resting_bytes: 200_000, ..Capacities::default() };
     let mut yard = Yard::new(capacities);

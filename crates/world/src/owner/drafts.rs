@@ -45,6 +45,7 @@ pub struct Draft {
     paused_ms: Option<u64>,
     pub waited_ms: u64,
     pub standing: Standing,
+    pub shortage: Option<super::room::Shortage>,
     /// The other objects whose items it has counted, and whether its own has since traded such an item with one.
     pub counted: Set<Name>,
     pub has_old_count: bool,
@@ -63,6 +64,8 @@ pub enum Obstacle {
     Upgrade,
     /// Word of whether the handler that it calls may call back, or an earlier event of its client that waits for such word.
     Callee,
+    /// Room in its shard's budget.
+    Room,
 }
 
 impl Handler {

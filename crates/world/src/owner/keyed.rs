@@ -20,7 +20,7 @@ pub const SEARCH_COST: usize = 1_000;
 const CHANGE_COST: usize = 3_000;
 
 /// What a turn's `set`s will add, at most.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct StoreGrowth {
     bytes: usize,
     new_stores: Vec<Name>,

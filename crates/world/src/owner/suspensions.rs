@@ -5,6 +5,7 @@
 
 use super::Owner;
 use super::budget::code_bytes;
+use super::drafts::Obstacle;
 use super::handlers::{Frame, Handler};
 use crate::context::Context;
 use crate::ledger::{Awaited, Wait};
@@ -66,6 +67,17 @@ impl Waiting {
     }
 }
 
+impl Handler {
+    /// Its turn has been undone, and it is to count as it did before that turn, though it waits for no shard and has no heap.
+    pub fn keep_pool(&mut self) {
+        let has_rested = match &self.charges.groups {
+            Some(groups) => groups.first == RESTING,
+            None => self.recall.opening.as_ref().is_some_and(|opening| opening.wait.is_rest),
+        };
+        (self.charges.groups, self.charges.heap) = (Some(if has_rested { RESTING } else { IN_LINE }.into()), None);
+    }
+}
+
 fn rests(handler: &Handler) -> bool {
     handler.progress.waits.iter().any(|wait| matches!(wait.on, Awaited::Sleep | Awaited::Lock(_)))
 }
@@ -103,6 +115,11 @@ impl Owner {
         Groups { first: groups.next().unwrap_or(BRIEF), others: (mark == AMONG_OTHERS).then(|| groups.collect()) }
     }
 
+    /// The same, unless it sleeps or waits for a lock.
+    pub(super) fn groups_for_wait(&self, handler: &Handler, calls: &[(Ticket, Call)], cx: &Context) -> Groups {
+        if rests(handler) { RESTING.into() } else { self.groups_of(handler, calls, cx) }
+    }
+
     /// The same for an object's start. One that has stalled still counts for what it last waited for.
     pub(super) fn awaited_by_start(&self, id: &Name, cx: &Context) -> Groups {
         let Some(start) = self.unfinished_start(id).map(|start| &self.handlers.by_id[&start]) else {
@@ -132,7 +149,7 @@ impl Owner {
         heap: usize,
         cx: &mut Context,
     ) -> Result<(), Error> {
-        let groups = if rests(handler) { RESTING.into() } else { self.groups_of(handler, calls, cx) };
+        let groups = self.groups_for_wait(handler, calls, cx);
         super::durable::check_waits(handler)?;
         self.check_room_to_wait(handler, &groups, heap)?;
         (handler.charges.groups, handler.charges.heap) = (Some(groups.clone()), None);
@@ -150,7 +167,7 @@ impl Owner {
     }
 
     /// One that has had an effect must finish, so it may use the reserves, and has twice the places.
-    fn check_room_to_wait(&self, handler: &Handler, groups: &Groups, heap: usize) -> Result<(), Error> {
+    pub(super) fn check_room_to_wait(&self, handler: &Handler, groups: &Groups, heap: usize) -> Result<(), Error> {
         let (payer, had_effect, rests) = (self.payer_of(handler), handler.progress.had_effect, groups.first == RESTING);
         let (kept, charges) = (kept_bytes(handler), &handler.charges);
         let earlier = charges.bytes.as_ref().filter(|_| had_effect && charges.kept.is_some() == rests);
@@ -190,7 +207,7 @@ impl Owner {
         let (kept, Waiting { resting, passing, kept: kept_pool, code }) = (kept_bytes(handler), &mut self.waiting);
         let heap = if let Frame::Suspended(frame) = &handler.frame { frame.heap_bytes() } else { 0 };
         let groups = match &handler.charges.groups {
-            _ if handler.obstacle().is_some() => IN_LINE.into(),
+            _ if handler.obstacle().is_some_and(|obstacle| obstacle != Obstacle::Room) => IN_LINE.into(),
             Some(groups) => groups.clone(),
             None => Groups::from(if rests(handler) { RESTING } else { BRIEF }),
         };

@@ -1,0 +1,80 @@
+-- Handlers that have an effect, and then need memory.
+
+local pages = world.store("pages")
+local till = {}
+
+local ways: { [string]: (any, any, string) -> () } = {
+    state = function(self, _, load)
+        self.state.record = load
+    end,
+    store = function(_, _, load)
+        pages:set("record", load)
+    end,
+    timer = function(_, _, load)
+        world.after(1e9, "_ring", load)
+    end,
+    sleep = function(_, _, load)
+        world.sleep(1)
+        assert(#load > 0, "it keeps its load")
+    end,
+    branch = function(_, _, load)
+        world.all({
+            function()
+                world.sleep(1)
+            end,
+            function()
+                pages:set("record", load)
+            end,
+        })
+    end,
+    caught = function(self, _, load)
+        self.state.refusal = select(2, pcall(pages.set, pages, "record", load)).code
+    end,
+    locked = function(_, _, load)
+        pages:set("record", load)
+    end,
+    send = function(_, args, load)
+        world.send(args.to, "take", load)
+    end,
+    write = function(_, args, load)
+        world.write(args.to, { set = { load = load }, add = { taken = 1 } })
+    end,
+    too_large = function(self, _, load)
+        self.state.record = string.rep(load, 3)
+    end,
+}
+
+function till.sell(self: any, event: any)
+    if event.args.way == "locked" then
+        world.lock("till")
+    end
+    self.state.paid += 1
+    world.sleep(1_000)
+    world.send(self.id, "thank")
+    ways[event.args.way](self, event.args, string.rep("x", 30_000))
+    self.state.done += 1
+end
+
+function till.thank(self: any)
+    self.state.thanks += 1
+end
+
+function till.take(self: any)
+    self.state.taken += 1
+end
+
+function till.hoard(self: any, event: any)
+    self.state.paid += 1
+    world.sleep(500)
+    for page = 1, 400 do
+        pcall(pages.set, pages, `{event.args}:{page}`, string.rep("x", 2_000))
+    end
+end
+
+function till.audit()
+    world.lock("till")
+end
+
+function till._ring() end
+
+return till

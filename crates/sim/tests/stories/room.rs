@@ -1,0 +1,165 @@
+//! A handler that has had an effect waits for room in its shard's budget, and does not end half-way.
+
+use crate::strangers::{code, made_by};
+use crate::world::{World, world_of};
+use lanternfall_known_bug::known_bug;
+use lanternfall_model::limits::Capacities;
+use lanternfall_model::protocol::Op;
+use lanternfall_model::{Code, MS, Name, SECOND, format_name};
+use lanternfall_sim::cluster::RequestId;
+use lanternfall_sim::{Cluster, Setup};
+use serde_json::{Value as Json, json};
+
+const BUDGET: usize = 2 << 20;
+
+/// Node 1 owns the region, and all its objects are one creator's.
+struct Mall {
+    cluster: Cluster,
+    region: Name,
+}
+
+impl Mall {
+    fn new(seed: u64) -> Mall {
+        let capacities = Capacities::for_shards_of(BUDGET);
+        let mut cluster = world_of(Setup { capacities, seed, snapshot_after_bytes: 8 << 20, ..Setup::new(5, 1) });
+        cluster.deploy("till", include_str!("room.luau")).unwrap();
+        Mall { region: cluster.object_on(1, "mall", &[]), cluster }
+    }
+
+    fn till_in(&mut self, region: &str, name: &str) -> Name {
+        let id = format_name!("{region}:{name}");
+        let state = json!({ "paid": 0, "thanks": 0, "done": 0, "taken": 0, "refusal": "none yet" });
+        self.cluster.call(&id, Op::Create(Box::new(made_by("ann", "till", state)))).unwrap();
+        id
+    }
+
+    fn till(&mut self, name: &str) -> Name {
+        self.till_in(&self.region.clone(), name)
+    }
+
+    fn tills(&mut self, count: usize) -> Vec<Name> {
+        (0..count).map(|number| self.till(&format!("till{number}"))).collect()
+    }
+
+    /// Begins a sale, and has a hoard take the reserve while that sleeps. Gives the till, the sale and the hoard.
+    fn sell_in_a_full_shard(&mut self, way: &str) -> (Name, RequestId, Name) {
+        let (till, hoard) = (self.till("till"), self.till("hoard"));
+        let sale = self.cluster.begin_event(&till, "sell", json!({ "way": way }));
+        (0..20).for_each(|part| _ = self.cluster.begin_event(&hoard, "hoard", json!(part)));
+        self.cluster.run_for(2 * SECOND);
+        (till, sale, hoard)
+    }
+
+    /// How often a till has been paid, has sent its thanks and has finished.
+    fn counts(&mut self, till: &str) -> Json {
+        json!(["paid", "thanks", "done"].map(|field| self.cluster.field(till, field)))
+    }
+
+    fn shard_bytes(&self) -> usize {
+        self.cluster.host(self.cluster.owner_of(&self.region).unwrap()).status().unwrap().gauges.shard_bytes as usize
+    }
+}
+
+#[test]
+fn a_handler_that_has_had_an_effect_waits_for_room_and_then_finishes_once() {
+    for way in ["state", "store", "timer", "sleep", "branch", "locked"] {
+        for fails_over in [false, true] {
+            let mut mall = Mall::new(1);
+            let (till, _, hoard) = mall.sell_in_a_full_shard(way);
+            if fails_over {
+                mall.cluster.fail_over(&till);
+            }
+            mall.cluster.run_for(20 * SECOND);
+            assert_eq!(mall.counts(&till), json!([1, 0, 0]), "{way}");
+            mall.cluster.call(&hoard, Op::Delete).unwrap();
+            mall.cluster.run_for(11 * SECOND);
+            assert_eq!(mall.counts(&till), json!([1, 1, 1]), "{way}");
+        }
+    }
+}
+
+#[test]
+fn a_crowd_of_sleepers_that_have_had_effects_all_finish_as_room_is_made_and_never_outgrow_the_reserve() {
+    let mut mall = Mall::new(1);
+    let mut tills = mall.tills(120);
+    let sell = |till: &Name| mall.cluster.begin_event(till, "sell", json!({ "way": "state" }));
+    let sales = Vec::from_iter(tills.iter().map(sell));
+    for _ in 0..4 {
+        mall.cluster.run_for(3 * SECOND);
+        assert!(mall.shard_bytes() < BUDGET * 3 / 2, "{} bytes", mall.shard_bytes());
+        tills.retain(|till| mall.counts(till) != json!([1, 1, 1]) || mall.cluster.call(till, Op::Delete).is_err());
+    }
+    assert_eq!(tills, [""; 0]);
+    assert_eq!(Vec::from_iter(sales.into_iter().filter_map(|sale| code(mall.cluster.wait(sale)))), []);
+}
+
+/// Gives the errors of 120 sales that each post 30 KB to another shard at the same moment.
+fn errors_of_a_crowd_that_posts(way: &str, seed: u64) -> Vec<Code> {
+    let mut mall = Mall::new(seed);
+    let far = mall.cluster.object_on(2, "far", &[]);
+    let (tills, to) = (mall.tills(120), mall.till_in(&far, "books"));
+    let sell = |till: &Name| mall.cluster.begin_event(till, "sell", json!({ "way": way, "to": to }));
+    let sales = Vec::from_iter(tills.iter().map(sell));
+    if seed > 1 {
+        mall.cluster.run_for(SECOND + 100 * seed * MS);
+        mall.cluster.fail_over(if seed.is_multiple_of(2) { &tills[0] } else { &to });
+    }
+    let errors = Vec::from_iter(sales.into_iter().filter_map(|sale| code(mall.cluster.wait(sale))));
+    mall.cluster.run_for(5 * SECOND);
+    assert_eq!(mall.cluster.field(&to, "taken"), 120 - errors.len());
+    errors
+}
+
+#[test]
+fn a_crowd_that_sends_or_writes_large_values_after_effects_all_finish() {
+    for (way, seed) in ["send", "write"].into_iter().flat_map(|way| (1..=5).map(move |seed| (way, seed))) {
+        assert_eq!(errors_of_a_crowd_that_posts(way, seed), [], "{way}, seed {seed}");
+    }
+}
+
+#[test]
+fn a_refusal_that_is_caught_or_that_no_room_would_mend_is_not_waited_out() {
+    let mut mall = Mall::new(1);
+    let (till, sale, _) = mall.sell_in_a_full_shard("too_large");
+    assert_eq!(mall.cluster.outcome(sale).cloned().and_then(code), Some(Code::Limit));
+    assert_eq!(mall.counts(&till), json!([1, 0, 0]));
+
+    let mut mall = Mall::new(1);
+    let (till, _, _) = mall.sell_in_a_full_shard("caught");
+    assert_eq!((mall.cluster.field(&till, "refusal"), mall.counts(&till)), (json!("limit"), json!([1, 1, 1])));
+}
+
+#[test]
+fn a_handler_that_waits_for_room_ends_with_its_object() {
+    let mut mall = Mall::new(1);
+    let (till, sale, _) = mall.sell_in_a_full_shard("locked");
+    mall.cluster.call(&till, Op::Delete).unwrap();
+    assert!(mall.cluster.wait(sale).is_err_and(|error| error.code != Code::Timeout));
+}
+
+#[test]
+fn a_handler_that_waits_for_room_keeps_others_waiting_for_ten_minutes_at_most() {
+    let mut mall = Mall::new(1);
+    let (till, _, hoard) = mall.sell_in_a_full_shard("locked");
+    mall.cluster.run_for(580 * SECOND);
+    assert!(mall.cluster.event(&till, "audit", json!(null)).is_err());
+    mall.cluster.run_for(35 * SECOND);
+    mall.cluster.event(&till, "audit", json!(null)).unwrap();
+    mall.cluster.call(&hoard, Op::Delete).unwrap();
+    mall.cluster.run_for(11 * SECOND);
+    known_bug(357, "ended half-way", || assert_eq!(mall.counts(&till), json!([1, 1, 1]), "it ended half-way"));
+}
+
+#[test]
+fn a_handler_whose_write_finds_no_room_at_its_target_finishes() {
+    let mut mall = Mall::new(1);
+    let far = mall.cluster.object_on(2, "far", &[]);
+    let (seller, books) = (mall.till_in(&far, "seller"), mall.till("books"));
+    let (_, _, hoard) = mall.sell_in_a_full_shard("caught");
+    mall.cluster.begin_event(&seller, "sell", json!({ "way": "write", "to": books }));
+    mall.cluster.run_for(2 * SECOND);
+    mall.cluster.call(&hoard, Op::Delete).unwrap();
+    mall.cluster.run_for(11 * SECOND);
+    let counts = mall.counts(&seller);
+    known_bug(357, "ended half-way", || assert_eq!(counts, json!([1, 1, 1]), "it ended half-way"));
+}

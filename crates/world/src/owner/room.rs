@@ -1,0 +1,114 @@
+//! A handler that has had an effect must finish. So a turn of it that its shard's budget refuses is undone, and waits for room.
+//!
+//! It stays charged to the pool that admitted it, so a creator whose handlers pile up here is refused new ones before their
+//! effects. It gives up only if it keeps others waiting for long, since one of those might be what makes the room.
+
+use super::Owner;
+use super::drafts::Obstacle;
+use super::handlers::{Handler, Lived};
+use super::respites::HOLDING_UP_MS;
+use super::turn::Actions;
+use crate::context::Context;
+use lanternfall_model::{Error, Packed, handler_of, limits};
+use lanternfall_script::{Engine, TurnEnd};
+
+/// A new owner counts anew.
+pub struct Shortage {
+    since_ms: u64,
+    until_ms: u64,
+}
+
+impl Handler {
+    fn shortage(&self) -> Option<&Shortage> {
+        self.draft.as_ref()?.shortage.as_ref()
+    }
+}
+
+impl Owner {
+    /// Whether a check fails, and would pass in a shard with no budget.
+    pub(super) fn lacks_only_room(&mut self, mut check: impl FnMut(&mut Owner) -> Result<(), Error>) -> bool {
+        check(self).is_err() && {
+            let was_exempt = std::mem::replace(&mut self.budget.is_exempt, true);
+            let passes = check(self).is_ok();
+            self.budget.is_exempt = was_exempt;
+            passes
+        }
+    }
+
+    /// A start that fails is tried again in any case.
+    #[inline]
+    pub(super) fn may_wait_for_room(&self, handler: &Handler) -> bool {
+        let has_waited_long = || handler.shortage().is_some_and(|it| self.clock_ms >= it.since_ms + HOLDING_UP_MS);
+        handler.progress.had_effect
+            && !handler.start.is_init
+            && handler.recall.opening.is_some()
+            && self.object_of(handler).is_some()
+            && !(has_waited_long() && (self.holds_others_up(handler) || self.has_wanted_lock(handler)))
+    }
+
+    /// A full shard refuses those who would wait for a lock, but its line still names them.
+    fn has_wanted_lock(&self, handler: &Handler) -> bool {
+        let line_for = |name| self.handlers.locks.get(&handler.start.lock_key(name));
+        handler.progress.locks.iter().filter_map(line_for).any(|line| !line.is_empty())
+    }
+
+    /// Whether the budget would end the handler with this turn. A script that catches a refusal goes on, but `world.all` only
+    /// keeps a branch's error for later.
+    pub(super) fn is_short_of_room(
+        &mut self,
+        handler: &Handler,
+        end: &TurnEnd,
+        actions: &Actions,
+        cx: &Context,
+    ) -> bool {
+        let (frame, patch) = match end {
+            TurnEnd::Failed { .. } => return actions.was_short_of_room,
+            TurnEnd::Finished { patch, .. } => (None, Some(patch)),
+            TurnEnd::Suspended { handler: frame, patch } => (Some(frame), Some(patch)),
+            TurnEnd::Paused { handler: frame, .. } => (Some(frame), None),
+            TurnEnd::Preempted { .. } | TurnEnd::Restart { .. } => return false,
+        };
+        patch.is_some_and(|patch| self.lacks_room_for_state(handler, &actions.state, patch))
+            || frame.is_some_and(|frame| {
+                let groups = self.groups_for_wait(handler, &actions.calls, cx);
+                (actions.was_short_of_room && frame.is_forked())
+                    || self.lacks_only_room(|owner| owner.check_room_to_wait(handler, &groups, frame.heap_bytes()))
+            })
+    }
+
+    fn lacks_room_for_state(&mut self, handler: &Handler, old: &Packed, patch: &Packed) -> bool {
+        let (id, kind) = (&handler.start.event.object, handler.start.kind);
+        patch.has_fields()
+            && self.check_budget(&self.store.kinds[kind as usize].creator, limits::VALUE_BYTES).is_err()
+            && {
+                let state = old.patched(patch);
+                self.lacks_only_room(|owner| owner.check_state(id, kind, old.bytes().len(), &state))
+            }
+    }
+
+    /// The turn has been undone.
+    #[cold]
+    pub(super) fn wait_until_there_is_room(&mut self, handler: &mut Handler, cx: &mut Context) -> Lived {
+        if handler.shortage().is_none() {
+            let name = handler_of(&handler.start.event.name);
+            let text = format!("{name} has had an effect, and waits until its creator has room in this shard's memory");
+            self.log_line(handler.start.kind, &handler.start.event.object, true, text, cx);
+        }
+        self.drop_calls(handler, cx);
+        self.leave_contest(handler, cx);
+        handler.keep_pool();
+        let since_ms = handler.shortage().map_or(self.clock_ms, |shortage| shortage.since_ms);
+        let until_ms = self.wake_after_respite(handler.id, since_ms);
+        let draft = handler.draft.get_or_insert_default();
+        (draft.obstacle, draft.shortage) = (Some(Obstacle::Room), Some(Shortage { since_ms, until_ms }));
+        (true, 0)
+    }
+
+    pub(super) fn look_for_room(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
+        if handler.shortage().is_some_and(|shortage| self.clock_ms < shortage.until_ms) {
+            return (true, 0);
+        }
+        handler.draft.iter_mut().for_each(|draft| draft.obstacle = None);
+        self.run_again(handler, engine, cx)
+    }
+}
