@@ -1,8 +1,6 @@
 -- An offer with `want` pays for no roll that another object has drawn, so it cannot pay only for the winning ones.
 
-local known_bug = require("./known_bug")
-
-local function pull(prize, want)
+local function pull(prize, want, meanwhile)
     sim.deploy("gacha", string.format([[return {
         relay = function() return world.call("hq:helper", "roll") end,
         raise = function() error({ code = "exists", message = if math.random(3) == 1 then "dragon" else "pebble" }) end,
@@ -14,6 +12,7 @@ local function pull(prize, want)
         slow = function(self, event) world.sleep(300); return if event.args and math.random(3) > 1 then "pebble" else "dragon" end,
         sulk = function(self, event) if event.args and math.random(3) == 1 then world.sleep(300); error({ code = "overloaded", message = "" }) end end,
         sulk_until = function(self, event) self:sulk({ args = world.now() < event.args }) end,
+        nap_until = function(self, event) if world.now() < event.args and math.random(3) == 1 then world.sleep(20000) end end,
         refuse = function() error({ code = "denied", message = "dragon" }) end,
         pull = function(self, event)
             local prize = %s
@@ -27,7 +26,9 @@ local function pull(prize, want)
     sim.spawn("ada", { items = { coins = 30 } })
     for round = 1, 40 do
         local pending = sim.start("fair:gacha", "pull", { avatar = "ada", offer = { give = { coins = 10 }, want = want } })
-        if round % 4 == 0 then
+        if meanwhile then
+            meanwhile()
+        elseif round % 4 == 0 then
             sim.advance(50)
             sim.crash("fair:gacha")
         end
@@ -72,16 +73,28 @@ for name, prize in {
     end)
 end
 
-test("nor if the callee draws in a first try that frees its key, and not in the same call's second", known_bug(36, "only the winning rolls", function()
-    local items = pull([[(function(key, ends)
-        if pcall(world.call, "hq:relay", "sulk_until", ends, { key = key, timeout_ms = 100 }) then return "pebble" end
-        world.sleep(400)
-        world.call("hq:relay", "sulk_until", ends, { key = key })
+--- The callee goes by the time, so the same call draws only in its first try.
+local function tried_twice(handler, gap_ms)
+    return string.format([[(function(key, ends)
+        if pcall(world.call, "hq:relay", "%s", ends, { key = key, timeout_ms = 100 }) then return "pebble" end
+        world.sleep(%d)
+        world.call("hq:relay", "%s", ends, { key = key })
         return "dragon"
-    end)(`{world.now()}`, world.now() + 300)]], { dragon = 1 })
-    assert(items.dragon ~= 3, "ada paid for only the winning rolls")
+    end)(`{world.now()}`, world.now() + 300)]], handler, gap_ms, handler)
+end
+
+test("nor if the callee draws in a first try that frees its key, and not in the same call's second", function()
+    expect(pull(tried_twice("sulk_until", 400), { dragon = 1 }), { coins = 30 })
+end)
+
+test("nor if a failover drops that first try", function()
+    local items = pull(tried_twice("nap_until", 2000), { dragon = 1 }, function()
+        sim.advance(400)
+        sim.crash("hq:relay")
+        sim.advance(10000)
+    end)
     expect(items, { coins = 30 })
-end))
+end)
 
 test("an offer with only `give` pays for each roll", function()
     local items = pull('world.call("hq:helper", "roll")', nil)

@@ -44,3 +44,21 @@ fn a_replay_remembers_the_draw() {
     let handler = rig.replay(&rig.script.clone(), &rig.notes.clone()).unwrap();
     assert_error(rig.resume(handler, 0).outcome(), Code::Denied, "after math.random");
 }
+
+#[test]
+fn a_second_try_settles_a_timeout_only_while_its_key_must_remember_the_first() {
+    for (hours, is_settled) in [(1, true), (25, false)] {
+        let call = "world.call, 'a', 'f', nil, { key = 'k' }";
+        let body = format!("world.sleep(9e7); pcall({call}); world.sleep({hours} * 36e5); pcall({call}); PAY");
+        let mut rig = rig(&body, dragon());
+        let handler = rig.start().waits();
+        let handler = rig.resume(handler, 0).waits();
+        let (ticket, _) = rig.host.waiting.remove(0);
+        let turn = rig.engine.resume(handler, ticket, Err(Code::Timeout.because("late")), &mut rig.host);
+        let step = rig.settle(turn);
+        assert_eq!(
+            rig.finish(step).map(drop).map_err(|it| it.code),
+            if is_settled { Ok(()) } else { Err(Code::Denied) }
+        );
+    }
+}
