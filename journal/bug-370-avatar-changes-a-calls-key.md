@@ -1,5 +1,7 @@
 # Bug 370: a script's keyed call was `invalid` when another handler repeated it
 
+Found by an independent review of the fix of bug 39.
+
 ## How it showed
 
 A handler made `world.call(event.avatar, "paid", nil, { key = "prize" })`. A handler with no avatar, such as a timer that tries again, made the same call and got
@@ -26,4 +28,5 @@ One copy of the request for each keyed call to an avatar.
 
 A key that 62b93f0 had stored gave its first outcome with and without an avatar: after the upgrade, after a restore, and after its owner was killed.
 
-A known key is answered before the receiver checks that it is an avatar. So a call to a false avatar can get the outcome that the same object's call, with the same key and arguments, has already had. It runs nothing.
+A known key was answered before the receiver checked that it is an avatar. So a call to a false avatar could get the outcome of the same object's own call, with the same key and arguments.
+Its refusal could also be kept under the key, and be given to that own call. The check now comes first, and leaves the key alone. `a_call_to_a_false_avatar_neither_gets_a_keys_outcome_nor_spoils_it` tests both orders.

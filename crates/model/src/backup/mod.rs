@@ -191,8 +191,18 @@ pub struct Timer {
     pub args: Packed,
 }
 
-/// Follows a watch's `handler` if a client named its target as an avatar. No handler's own name can end so.
-pub const ON_AVATAR: &str = "#avatar";
+/// Follows the handler's name in a watch, a letter or a refused send, if a client named its target as an avatar. No handler's
+/// own name can end so.
+const ON_AVATAR: &str = "#avatar";
+
+pub fn with_avatar_mark(handler: Name, is_on_avatar: bool) -> Name {
+    if is_on_avatar { crate::format_name!("{handler}{ON_AVATAR}") } else { handler }
+}
+
+/// The handler's own name, and whether it had the mark.
+pub fn split_avatar_mark(handler: &str) -> (&str, bool) {
+    handler.strip_suffix(ON_AVATAR).map_or((handler, false), |handler| (handler, true))
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Watch {

@@ -4,7 +4,8 @@ use lanternfall_client::Call;
 use lanternfall_model::deliveries::FailedOp;
 use lanternfall_model::protocol::{Create, Op, Reply};
 use lanternfall_model::{Code, Items, MS, Packed, Principal, Role, SECOND, script_object_id};
-use lanternfall_sim::cluster::{Cluster, Crash, RequestId, Setup, event_op};
+use lanternfall_sim::cluster::{Cluster, Crash, Fate, Packet, RequestId, Setup, event_op};
+use lanternfall_world::PeerMessage;
 use serde_json::{Value as Json, json};
 
 const BOOTH: &str = "return {
@@ -32,12 +33,16 @@ const BOOTH: &str = "return {
         world.send(id, 'poke')
         self.state.codes = codes
     end,
+    pay = function(_, event) return world.call(event.avatar or 'mascot', 'pin', nil, { key = 'k' }) end,
+    pin = function(self) self.state.n += 1 return self.state._pin end,
     send = function(_, event) world.send(event.avatar, 'poke') end,
     watch = function(_, event) world.watch(event.avatar, '_seen') end,
     watch_by_name = function() world.watch('mascot', '_seen') end,
     _seen = function(self, event) self.state[event.view.id] = event.view.state end,
     _watch_lost = function(self, event) self.state[event.args.id] = event.args.code end,
     keep = function(_, event) world.after(10, '_look', event.avatar) end,
+    check_and_keep = function(_, event) world.read(event.avatar) world.after(1000, '_look', event.avatar) end,
+    look_up = function(_, event) return world.read(event.args).state._pin end,
     _look = function(self, event) self.state.seen = world.read(event.args).state._pin end,
     poke = function(self, event) assert(event.avatar == nil) self.state.n += 1 end,
 }";
@@ -91,6 +96,7 @@ fn a_handler_cannot_be_turned_on_a_creators_object_by_naming_it_as_the_avatar() 
         }
         // A script still uses its creator's object by its own choice.
         assert_eq!(ask(cluster, booth, "by_name", "ada"), Ok(json!(4711)));
+        assert_eq!(cluster.event(booth, "look_up", json!("mascot")), Ok(json!(4711)));
     }
     cluster.run_for(SECOND);
     let counts = ["ada", "mascot"].map(|id| cluster.get(id).unwrap());
@@ -127,6 +133,47 @@ fn a_send_does_not_reach_a_false_avatar_even_through_a_failover() {
 }
 
 #[test]
+fn nor_does_one_that_is_retried_or_restored() {
+    let mut cluster = fair();
+    ask(&mut cluster, BOOTHS[0], "send", "mascot").unwrap();
+    for is_restored in [false, true] {
+        cluster.run_for(SECOND);
+        if is_restored {
+            cluster = crate::restore::restored(&mut cluster);
+        }
+        assert!(matches!(cluster.call(BOOTHS[0], Op::Failed(FailedOp::Retry(None))), Ok(Reply::Count(1))));
+        cluster.run_for(SECOND);
+        assert_eq!(field(&mut cluster, "mascot", "n"), 0, "restored: {is_restored}");
+        let Ok(Reply::Failed(list)) = cluster.call(BOOTHS[0], Op::Failed(FailedOp::List)) else { panic!("no list") };
+        assert_eq!(Vec::from_iter(list.failed.iter().map(|it| it.handler.as_str())), ["poke"]);
+    }
+}
+
+#[test]
+fn nor_does_a_send_or_a_call_that_a_backup_caught_on_its_way() {
+    for handler in ["send", "call"] {
+        let mut cluster = fair();
+        let is_letters = |packet: &Packet| matches!(packet.peer_message(), Some(PeerMessage::Letters(_)));
+        cluster.intercept(move |packet| if is_letters(packet) { Fate::Hold } else { Fate::Pass });
+        ["mascot", "ada"].into_iter().for_each(|avatar| _ = begin(&mut cluster, BOOTHS[0], handler, avatar));
+        cluster.run_for(50 * MS);
+        assert_eq!(field(&mut cluster, "ada", "n"), 0);
+        let cluster = &mut crate::restore::restored(&mut cluster);
+        cluster.run_for(SECOND);
+        assert_eq!(["mascot", "ada"].map(|id| field(cluster, id, "n")), [0, 1], "{handler}");
+    }
+}
+
+#[test]
+fn a_call_to_a_false_avatar_neither_gets_a_keys_outcome_nor_spoils_it() {
+    let cluster = &mut fair();
+    for _ in 0..2 {
+        assert_eq!(ask(cluster, BOOTHS[0], "pay", "mascot"), Err(Code::Denied));
+        assert_eq!(cluster.event(BOOTHS[0], "pay", json!(null)), Ok(json!(4711)));
+    }
+}
+
+#[test]
 fn a_watch_never_sees_a_false_avatar_even_after_a_failover_or_a_restore() {
     for booth in BOOTHS {
         let mut cluster = fair();
@@ -157,6 +204,22 @@ fn an_id_that_is_kept_for_a_later_handler_shows_nothing_of_a_false_avatar() {
     let cluster = &mut fair();
     _ = ask(cluster, BOOTHS[0], "keep", "mascot");
     cluster.run_for(SECOND);
+    let seen = field(cluster, BOOTHS[0], "seen");
+    lanternfall_known_bug::known_bug(373, "its private field", || assert!(seen.is_null(), "it read its private field"));
+}
+
+/// So no check at the time of the event could be enough.
+#[test]
+fn nor_does_one_that_was_an_avatar_when_it_was_kept() {
+    let cluster = &mut fair();
+    cluster.create("bo", None, json!({}), &[]).unwrap();
+    ask(cluster, BOOTHS[0], "check_and_keep", "bo").unwrap();
+    cluster.call("bo", Op::Delete).unwrap();
+    let state = Packed::from_json(&json!({ "_pin": 4711 }));
+    cluster
+        .call("bo", Op::Create(Box::new(Create { state, creator: Some("mia".into()), ..Create::default() })))
+        .unwrap();
+    cluster.run_for(2 * SECOND);
     let seen = field(cluster, BOOTHS[0], "seen");
     lanternfall_known_bug::known_bug(373, "its private field", || assert!(seen.is_null(), "it read its private field"));
 }

@@ -165,8 +165,10 @@ impl Export<'_> {
         let Letter { session, sender, to, op, key, waiter } = Letter::clone(letter);
         self.page.bytes += wire::encode(letter).len();
         let body = match op {
-            Op::Event { name, args, .. } if waiter.is_none() => Body::Send { name, args },
-            Op::Event { name, args, offer, .. } => Body::Call { name, args, offer },
+            Op::Event { name, args, avatar, offer } => {
+                let name = backup::with_avatar_mark(name, avatar.is_some());
+                if waiter.is_none() { Body::Send { name, args } } else { Body::Call { name, args, offer } }
+            }
             Op::Write(write) => Body::Write(write),
             _ => unreachable!("scripts only write, call and send"),
         };

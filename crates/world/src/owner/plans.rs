@@ -8,10 +8,8 @@ use super::actions::limit;
 use super::turn::TurnHost;
 use crate::context::Context;
 use crate::ledger::{Timer, TimerSet, Watch, timer_bytes};
-use lanternfall_model::backup::ON_AVATAR;
-use lanternfall_model::{
-    Error, Map, Name, OPERATOR, Packed, format_name, handler_of, is_unnamed_timer_of, limits, unnamed_timer,
-};
+use lanternfall_model::backup::with_avatar_mark;
+use lanternfall_model::{Error, Map, Name, OPERATOR, Packed, handler_of, is_unnamed_timer_of, limits, unnamed_timer};
 use lanternfall_script::{Call, Host, Invocation};
 
 fn is_unnamed(name: &Name, repeats: bool, args: &Packed) -> bool {
@@ -116,7 +114,7 @@ impl Owner {
             }
             Call::Watch { id, name, max_age_ms, max_hz } => {
                 let gap_ms = max_hz.map_or(0, |hz| (1_000.0 / hz).ceil() as u32);
-                let handler = if is_named_avatar(event, &id) { format_name!("{name}{ON_AVATAR}") } else { name };
+                let handler = with_avatar_mark(name, is_named_avatar(event, &id));
                 self.watch(own, Watch { target: id, handler, max_age_ms, gap_ms }, cx);
             }
             Call::Unwatch { id } => self.unwatch(own, &id, cx),

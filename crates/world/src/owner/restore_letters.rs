@@ -1,6 +1,7 @@
 //! Puts a backup's letters on their way again, and joins each write and call to the handlers at its two ends.
 
 use super::Owner;
+use super::access::event_for;
 use super::keys::Claim;
 use super::queue::{Caller, Job};
 use crate::context::Context;
@@ -18,8 +19,8 @@ const NO_ONE: (u64, Ticket) = (0, 0);
 
 fn sender_and_op(letter: &backup::Letter) -> (Sender, Op) {
     let op = match letter.body.clone() {
-        Body::Send { name, args } => Op::Event { name, args, avatar: None, offer: None },
-        Body::Call { name, args, offer } => Op::Event { name, args, avatar: None, offer },
+        Body::Send { name, args } => event_for(&letter.to, &name, args, None),
+        Body::Call { name, args, offer } => event_for(&letter.to, &name, args, offer),
         Body::Write(write) => Op::Write(write),
     };
     let callers = letter.callers.clone().map(Into::into);

@@ -18,7 +18,7 @@ use crate::Pace;
 use crate::context::Context;
 use crate::ledger::{Effect, Start, Watch};
 use crate::replica::{Need, Part};
-use lanternfall_model::backup::{ON_AVATAR, Told};
+use lanternfall_model::backup::{Told, split_avatar_mark};
 use lanternfall_model::{Code, Error, MS, Map, Micros, Name, OPERATOR, Packed, Value, limits};
 use lanternfall_script::Invocation;
 use std::collections::BTreeSet;
@@ -193,9 +193,8 @@ impl Owner {
             });
             groups.len() - 1
         });
-        let on_avatar = watch.handler.strip_suffix(ON_AVATAR);
-        let (handler, gap_ms) = (on_avatar.unwrap_or(&watch.handler).into(), watch.gap_ms);
-        let is_on_avatar = on_avatar.is_some();
+        let (handler, is_on_avatar) = split_avatar_mark(&watch.handler);
+        let (handler, gap_ms) = (handler.into(), watch.gap_ms);
         let watcher = Watcher { handler, is_on_avatar, gap_ms, queue, told, not_before_ms: 0, is_queued: true };
         groups[at].watchers.insert(id.clone(), watcher);
         if !is_queued {
