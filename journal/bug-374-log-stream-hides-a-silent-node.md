@@ -1,5 +1,7 @@
 # Bug 374: a stream of logs did not say that a node had stopped answering
 
+Found by an independent tester.
+
 ## How it showed
 
 `logs --follow` ran through ten kills and pauses. It lacked 7 of 1,111 lines, and said nothing. Without `--follow`, the command names the nodes that do not answer.
@@ -10,15 +12,15 @@ A node's lines are only in its memory, and a stream fetches them four times a se
 
 ## Fix
 
-The stream sends `unreachable` with that list whenever a node joins it, and the command prints it. A node that is back before any fetch has failed goes unnoticed.
+The stream sends `unreachable` with that list whenever a node joins it, and the command prints it. A node may be back before any fetch has failed, so it also answers a cursor from before its start with a gap, and the stream sends `missed`.
 
 ## Tests
 
-`a_stream_of_logs_names_a_node_whose_lines_it_cannot_get` in `crates/cli/tests/http/watching.rs`.
+`a_stream_of_logs_names_a_node_whose_lines_it_cannot_get` and `a_stream_of_logs_says_that_a_restart_may_have_lost_lines` in `crates/cli/tests/http/watching.rs`.
 
 ## Cost
 
-One more kind of event on that stream.
+One more kind of event on that stream. Every restart gives `missed`, also if no line was lost.
 
 ## Independent review
 

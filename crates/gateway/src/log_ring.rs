@@ -67,14 +67,20 @@ struct Rings {
     by_creator: Map<Name, Ring>,
     bytes: usize,
     last_seq: u64,
+    /// Lines with lower numbers were an earlier process's.
+    started: u64,
     /// The last line of any ring that has been emptied and removed.
     dropped: u64,
 }
 
-#[derive(Default)]
 pub struct LogRing(Mutex<Rings>);
 
 impl LogRing {
+    /// Whatever the node had logged before it started is gone.
+    pub fn starting_at(unix_ms: u64) -> LogRing {
+        LogRing(Mutex::new(Rings { last_seq: unix_ms * 1_000, started: unix_ms * 1_000, ..Rings::default() }))
+    }
+
     pub fn push(&self, line: LogLine) {
         let rings = &mut *self.0.lock().expect("no holder of the lock panics");
         rings.last_seq = (rings.last_seq + 1).max(line.unix_ms * 1_000);
@@ -96,11 +102,11 @@ impl LogRing {
         }
     }
 
-    /// Whether a line past `after` has been dropped, of this creator or of any.
+    /// Whether a line past `after` has been dropped, of this creator or of any, or may have gone with a restart.
     pub(crate) fn has_dropped(&self, creator: Option<&Name>, after: u64) -> bool {
         let rings = self.0.lock().expect("no holder of the lock panics");
         let mut own = rings.by_creator.iter().filter(|(name, _)| creator.is_none_or(|creator| creator == *name));
-        rings.dropped > after || own.any(|(_, ring)| ring.dropped > after)
+        (1..rings.started).contains(&after) || rings.dropped > after || own.any(|(_, ring)| ring.dropped > after)
     }
 
     /// The lines that match, oldest first: the first `limit` past `after`, or without it the last `limit`.
@@ -132,7 +138,7 @@ mod tests {
 
     #[test]
     fn floods_stay_within_the_limit_and_spare_a_quiet_creator() {
-        let ring = LogRing::default();
+        let ring = LogRing::starting_at(0);
         ring.push(line("quiet", "hello".into()));
         for count in 0..40_000 {
             ring.push(line(&format!("loud{}", count % 40), "x".repeat(1_000)));

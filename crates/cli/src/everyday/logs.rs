@@ -61,7 +61,9 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     loop {
         for (event, data) in http.events("/v1/logs/watch", &query)? {
             if event == "missed" {
-                eprintln!("some lines were missed: scripts print faster than this can follow");
+                eprintln!(
+                    "lines may have been missed: a node has restarted, or scripts print faster than this can follow"
+                );
             } else if event == "unreachable" {
                 let nodes = &serde_json::from_str::<serde_json::Value>(&data)?["nodes"];
                 eprintln!("lines may be late or lost from nodes that do not answer: {nodes}");

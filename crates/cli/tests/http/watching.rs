@@ -107,6 +107,15 @@ fn a_stream_keeps_saying_that_it_cannot_reach_an_owner() {
 }
 
 #[test]
+fn a_stream_of_logs_says_that_a_restart_may_have_lost_lines() {
+    let mut cluster = world::start();
+    let mut stream = Visitor::operator(&cluster, 1).watch("/v1/logs/watch");
+    cluster.kill(2);
+    cluster.restart(2);
+    assert_eq!(stream.next("missed"), json!({}));
+}
+
+#[test]
 fn a_stream_of_logs_names_a_node_whose_lines_it_cannot_get() {
     let cluster = world::start();
     let early = Visitor::operator(&cluster, 1).watch("/v1/logs/watch");
