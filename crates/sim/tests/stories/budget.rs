@@ -347,6 +347,18 @@ fn a_game_servers_first_keys_are_the_operators_however_long_their_handlers_wait(
 }
 
 #[test]
+fn they_are_the_operators_after_a_failover_too() {
+    let mut yard = Yard::small();
+    let (book, game) = (yard.hoarder("operator"), yard.game());
+    let requests = yard.wave(game, &book, "late_page", 150);
+    yard.cluster.run_for(300 * MS);
+    yard.cluster.crash(1, Crash::Kill);
+    for request in requests {
+        assert_eq!(code(yard.cluster.wait(request)), None);
+    }
+}
+
+#[test]
 fn keys_past_the_reserve_apply_once_and_tell_the_truth_through_a_failover() {
     for crash_ms in [3, 30, 300, 505, 520, 600] {
         let mut yard = Yard::small();

@@ -75,7 +75,9 @@ impl Owner {
     /// so the reserves for that lie above whatever it holds now.
     pub(super) fn open_reserve(&mut self, cx: &Context) {
         // A key does not say whose it is. So these are the operators', until another holder uses them.
-        self.budget.operators_keys = self.store.key_use.keys().copied().collect();
+        let running =
+            self.handlers.by_id.values().filter_map(|it| Some(it.start.origin.as_ref()?.key.as_ref()?.holder));
+        self.budget.operators_keys = self.store.key_use.keys().copied().chain(running).collect();
         self.measure_records(cx);
         let (Kinds { lasting, passing, .. }, budget) = (self.counted(), self.capacities.shard_bytes);
         self.budget.opened = Baseline { budget, lasting, passing, kept: self.waiting.kept.total() };
