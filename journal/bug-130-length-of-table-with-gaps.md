@@ -1,6 +1,6 @@
 # Bug 130: `#` of a table with gaps could differ in a replay
 
-**Partly fixed.** A handler that a release began can still be ended in this way, if the table has had a table or a function as a key.
+**Partly fixed.** A handler that a release began can still be ended in this way, by several such tables that got a table or a function as a key under that release. Found while fixing bugs 38 and 50.
 
 **How it showed.** A table had gaps among its whole-number keys, and had also had a table, a function or a string as a key that was then removed. `#` of it could
 give another border when the handler was replayed, and the handler ended with "took another path". `table.insert`, `unpack` and the like use the same
@@ -15,7 +15,7 @@ cannot repeat decided that:
 
 **Fix.** The build applies six small patches to Luau's VM (`crates/luau/patches.rs`). The collector leaves removed string keys alone, so such tables act as if it had never run.
 A table that gets a key with an address is marked. Its named part is cleared in place until live keys fill it, and `#` caches nothing in it. All other tables grow as before.
-A handler that a release suspended marks no tables, so it replays as well as it did under that release.
+A handler that a release suspended marks tables from its first turn under today's build, and a note says where that is. If its replay takes another path, it is tried up to 32 more times, each on other addresses.
 
 `luau0-src` has no way to patch its sources, and does not say where they are. The build reads that from the compiler's dependency files, and compiles two files again.
 
@@ -31,7 +31,7 @@ A handler that a release suspended marks no tables, so it replays as well as it 
 when the keys were tables, and 3 when they were strings. Another checks that borders are still those of stock Luau.
 
 **Cost.** A new version of Luau needs the patches checked, and the build fails if one no longer fits. `#` of a marked table is a binary search, and its named part does not shrink while it has
-free nodes. A removed string key stays in memory until its node is used again or its table is freed. A marked table with gaps may give another border than it usually did.
+free nodes. A removed string key stays in memory until its node is used again or its table is freed. A marked table with gaps may give another border than it usually did. A release's handler that cannot be replayed is ended only after all those tries.
 
 **Independent review.** It found nothing. `crates/script/tests/engine/tables.rs` checks the patched tables against a model, with and without collections, through clones,
 sorts that remove keys, and `next` over removed ones. That was run on 1,500 seeds. For a release's handlers, the patches were read: only the collector's applies to their tables,
@@ -42,11 +42,9 @@ All finished on the patched VM, from folders and from backups. In a run that wen
 suggests that 62b93f0 had ended it. The same can happen to such a handler on main, since its notes do not hold the addresses that decided its borders.
 
 **What is left.** The documents of 62b93f0 allow such a program: a table with such keys "can be indexed", and `#` is stock Luau's.
-`a_releases_handler_gets_the_same_lengths_of_tables_with_gaps_in_a_replay` in `crates/script/tests/engine/releases.rs` is marked. It takes 900 such lengths, and showed the bug in each of 200 runs.
+`and_one_with_many_tosses` in `crates/script/tests/engine/releases.rs` is marked. The two tests before it show what the note and the further tries mend.
 
-No fix can be whole for the turns that a release ran. Its notes hold neither the addresses nor the borders, only fingerprints of what came of them. Two partial fixes have not been tried:
+With those tries, notes of one, two and three doubtful lengths each replayed in 500 of 500 runs, and notes of four in 6. Addresses are not random, so that depends on which lengths were noted.
 
-| Way | What it would mend |
-|---|---|
-| Replay such a handler a few more times when it takes another path, since each try has other addresses | Handlers with only a few doubtful borders |
-| Note the first turn that today's build runs, and mark tables from there | Tables that get their first such key after the upgrade, as in the marked test. It needs a new kind of note |
+**No fix is left to try.** A release's notes hold neither the addresses nor the lengths, only a 32-bit fingerprint of each call and of each turn's writes. In the marked test, 900 lengths go into one call,
+so the notes do not say which of them the handler had.

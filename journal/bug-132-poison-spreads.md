@@ -1,5 +1,7 @@
 # Bug 132: a script that crashed or hung one node took its heirs too
 
+**Partly fixed.** A condemned version's other handlers end half-way, and two creators can take a shared script from all. Found while fixing bugs 49 and 50.
+
 **How it showed.** In bugs 49 and 50, the handler was in the log. Each new owner ran it again, so a shard lost its quorum, and a restart did
 not help. Mending those holes would not stop the next one.
 
@@ -23,7 +25,7 @@ An heir that takes over from a stuck owner is stuck too, until its own sentry ac
 The collector's work belongs to no script, and is not watched.
 
 **Tests.** `crates/server/tests/sentry.rs` plants an abort, a panic, a stack overflow and an endless loop in a real process, and checks that a
-pause, an outside signal and an abort outside scripts blame no one. `crates/sim/tests/stories/condemned.rs` covers the other nodes. An abort, a panic and an
+pause, an outside signal and an abort outside scripts blame no one. `crates/sim/tests/stories/condemned.rs` covers the other nodes, and marks the two things that are left. An abort, a panic and an
 endless loop were also planted in `print` on a cluster of five, behind repeating timers on three objects. Two or three nodes started again, and all of
 another creator's 24 doors answered within 1.6 s, or 3.2 s for the loop. They did after a restart of all nodes too.
 
@@ -33,6 +35,9 @@ as a failed allocation, condemns the script that was running. Two creators toget
 **Why a condemned handler cannot be finished.** Its next turn needs its code, and after a failover so does its replay, which runs all that it has done again. Nothing tells which of a version's handlers
 would strike. Keeping them waiting would hold their locks and their objects' upgrades for good, since a handler never moves to other code. So each ends as one that has spent its budget does:
 earlier turns stand, no trade is left in half, and its caller and the creator's log get the error.
+
+No fix is left to try for either. To finish such a handler, or to go on serving a shared script, is to run code that has struck a node, and each further strike takes a shard's owner away.
+Both need a hole like bug 49 or 50 first, and none is known.
 
 **Independent review of the clock.** An abort and an endless loop were planted in `print` again, behind timers on three objects of five real nodes. All 24 doors answered within 1 s and 5 s,
 and after a restart of all nodes. The operator deleted one of the objects, and a changed version ran at once. A sound slice of 0.2 s was then stopped for 4 s at a time, and run for only 20 ms in

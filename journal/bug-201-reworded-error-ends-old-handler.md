@@ -1,8 +1,6 @@
 # Bug 201: a handler that 5364db3 suspended was ended half-way if it had caught an error
 
-**Partly fixed.** Such a handler still finds `pack`, `packsize` and `unpack` as a string's methods, since all scripts in a VM share that table. A marked test shows it.
-
-It was what was left of [bug 31](bug-31-caught-conflict-fails-after-upgrade.md), and an independent review reproduced it.
+It was what was left of [bug 31](bug-31-caught-conflict-fails-after-upgrade.md), and was found by an independent review.
 
 **How it showed.** Under 5364db3, a handler caught an error with `pcall`, kept its message in the state, paid a coin and slept. The nodes were upgraded. The handler
 was ended with "the handler took another path when replayed". That happened for `math.random(2, 1)`, `math.random(0)` and a function as the `args` of `world.send`.
@@ -26,7 +24,9 @@ Then each of the four programs ran the same 52,332 calls under `pcall`: 98 built
 **Fix.** A handler with that release's notes gets all of those back. Its notes do not say whether it went on under a later release, so a replay that fails is tried again with
 76422ca's words, and then with today's. Once it is given a vector, which newer code may have stored, it gets the later rules. Otherwise it could not write back what it had read.
 
-**Tests.** `a_handler_of_5364db3_gets_the_words_that_it_had` and the two after it, in `crates/script/tests/engine/releases.rs`.
+All strings of a VM share one table of methods, so such a handler still found `pack`, `packsize` and `unpack` there. Strings now get another metatable while it runs or its script loads.
+
+**Tests.** `a_handler_of_5364db3_gets_the_words_that_it_had` and the two after it, and `a_handler_of_5364db3_finds_no_newer_method_of_a_string`, in `crates/script/tests/engine/releases.rs`.
 
 **Cost.** Such a handler may be replayed three times, and its script is loaded once more, with the old globals.
 

@@ -179,10 +179,15 @@ fn its_stack_still_has_a_limit() {
 
 #[test]
 fn a_handler_of_5364db3_finds_no_newer_method_of_a_string() {
-    let mut rig = Rig::new("world.sleep(1); return ('').pack == nil", json!({}));
+    let source = "local at_load = ('').packsize ~= nil
+        return { go = function()
+            world.sleep(1)
+            return { at_load, ('').pack ~= nil, (pcall(function() return ('b'):unpack('x') end)), ('x'):upper() }
+        end }";
+    let mut rig = Rig::module(source, json!({}));
     let handler = as_first_format(&mut rig);
-    let is_absent = rig.resume(handler, 0).outcome().unwrap();
-    lanternfall_known_bug::known_bug(201, "it found `pack`", || assert_eq!(is_absent, true, "it found `pack`"));
+    assert_eq!(rig.resume(handler, 0).outcome().unwrap(), json!([false, false, false, "X"]));
+    assert_eq!(rig.run().unwrap(), json!([true, true, true, "X"]), "a new handler in the same VM has them");
 }
 
 #[test]
@@ -196,29 +201,62 @@ fn a_replay_that_needs_a_later_releases_words_still_gives_its_calls_for_a_retry(
     assert_eq!(handler.take_replayed_calls().len(), 1);
 }
 
-/// Each toss depends on where two new tables lie in memory, so the replay would have to repeat 900 by chance.
-#[test]
-fn a_releases_handler_gets_the_same_lengths_of_tables_with_gaps_in_a_replay() {
-    let body = "world.sleep(1)
-        local keys, lengths = {}, {}
-        for toss = 1, 900 do
-            local removed, kept = {}, {}
-            local list = { [removed] = true, [kept] = true, [3] = true, [4] = true }
+/// Each toss depends on where two new tables lie in memory, unless the table that has them as keys is marked.
+fn tosses(count: usize) -> String {
+    format!(
+        "local keys, lengths = {{}}, {{}}
+        for toss = 1, {count} do
+            local removed, kept = {{}}, {{}}
+            local list = {{ [removed] = true, [kept] = true, [3] = true, [4] = true }}
             list[removed] = nil
             list[2] = true
             keys[removed], keys[kept], lengths[toss] = true, true, #list
         end
-        world.send('o', 'f', lengths); world.sleep(1)";
-    let is_replayed = |format| {
-        let mut rig = Rig::new(body, json!({}));
-        let handler = rig.start().waits();
-        let handler = rig.as_format(handler, Some(format));
-        let mut handler = rig.resume(handler, 0).waits();
+        world.send('o', 'f', lengths); world.sleep(1)"
+    )
+}
+
+fn is_replayed(rig: &mut Rig) -> bool {
+    let replayed = rig.replay(&rig.script.clone(), &rig.notes.clone());
+    replayed.inspect_err(|error| assert!(error.message.contains("another path"), "{error}")).is_ok()
+}
+
+#[test]
+fn a_releases_handler_gets_the_same_lengths_of_tables_with_gaps_in_a_replay() {
+    for format in [FORMAT, THIRD_FORMAT, SECOND_FORMAT] {
+        let mut rig = Rig::new(&format!("world.sleep(1); {}; world.sleep(1)", tosses(900)), json!({}));
+        let mut handler = rig.start().waits();
+        for _ in 0..2 {
+            handler = rig.as_format(handler, Some(format));
+            handler = rig.resume(handler, 0).waits();
+        }
         rig.engine.take_notes(&mut handler, &mut rig.notes);
-        let replayed = rig.replay(&rig.script.clone(), &rig.notes.clone());
-        replayed.inspect_err(|error| assert!(error.message.contains("another path"), "{error}")).is_ok()
-    };
-    assert!(is_replayed(FORMAT));
-    let is_whole = is_replayed(THIRD_FORMAT);
+        assert!(is_replayed(&mut rig), "format {format}");
+    }
+}
+
+/// The notes say that a release's tosses gave these lengths.
+fn is_a_releases_turn_replayed(lengths: &[u8]) -> bool {
+    let noted = format!("{lengths:?}").replace('[', "{").replace(']', "}");
+    let noted = format!("world.send('o', 'f', {noted}); world.sleep(1)");
+    let source = format!("if ('...a'):match('a$') then {noted} else {} end", tosses(lengths.len()));
+    let mut rig = Rig::new(&source, json!({}));
+    let mut handler = rig.start().waits();
+    rig.engine.take_notes(&mut handler, &mut rig.notes);
+    rig.change_constant("...a", "...z");
+    rig.notes[0] = THIRD_FORMAT;
+    is_replayed(&mut rig)
+}
+
+#[test]
+fn so_does_a_turn_that_the_release_itself_ran_however_its_toss_fell() {
+    assert!(is_a_releases_turn_replayed(&[0]) && is_a_releases_turn_replayed(&[4]));
+}
+
+/// A replay would have to repeat 900 tosses by chance.
+#[test]
+fn and_one_with_many_tosses() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let is_whole = is_a_releases_turn_replayed(&[(); 900].map(|()| 4 * u8::from(random.bool())));
     lanternfall_known_bug::known_bug(130, "it was ended", || assert!(is_whole, "it was ended"));
 }

@@ -1,6 +1,7 @@
 //! A script that has crashed or hung one node is run by none.
 
 use crate::strangers::{Plaza, event, made_by};
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::protocol::{Op, Reply};
 use lanternfall_model::{Code, OPERATOR, SECOND};
 use lanternfall_script::Culprit;
@@ -34,6 +35,32 @@ fn a_shared_script_is_taken_from_other_creators_only_once_it_has_struck_for_two(
     assert_eq!(answers(cluster), [false, true, true]);
     condemn(cluster, &hash, &["cleo", "dan"]);
     assert_eq!(answers(cluster), [false; 3]);
+}
+
+#[test]
+fn a_handler_that_has_had_an_effect_ends_whole_though_another_of_its_script_strikes() {
+    let mut plaza = Plaza::new();
+    let (vat, cluster) = (plaza.id("vat"), &mut plaza.cluster);
+    let Ok(Reply::Deployed { hash }) = cluster.deploy("poison", POISON) else { panic!("it is sound") };
+    cluster.create(&vat, Some("poison"), json!({}), &[]).unwrap();
+    cluster.begin(&vat, event("linger", json!(null)));
+    cluster.run_for(SECOND / 10);
+    condemn(cluster, &hash, &[OPERATOR]);
+    cluster.run_for(3 * SECOND);
+    let state = cluster.get(&vat).unwrap().state.to_json();
+    assert_eq!(state["began"], true);
+    known_bug(132, "it ended half-way", || assert_eq!(state["ended"], true, "it ended half-way"));
+}
+
+#[test]
+fn a_creator_keeps_a_shared_script_that_has_struck_only_for_others() {
+    let mut plaza = Plaza::new();
+    let (id, cluster) = (plaza.id("eve"), &mut plaza.cluster);
+    let Ok(Reply::Deployed { hash }) = cluster.deploy("poison", POISON) else { panic!("it is sound") };
+    cluster.call(&id, Op::Create(Box::new(made_by("eve", "poison", json!({}))))).unwrap();
+    condemn(cluster, &hash, &["cleo", "dan"]);
+    let answer = cluster.event(&id, "ask", json!(null));
+    known_bug(132, "crashed or hung", || assert_eq!(answer, Ok(json!(1))));
 }
 
 #[test]
