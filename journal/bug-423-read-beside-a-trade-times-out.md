@@ -1,12 +1,16 @@
-# Bug 423: one rival makes a fresh read beside a trade time out
+# Bug 423: one rival made a fresh read beside a trade time out
 
-**Open.** It is what is left of [bug 400](bug-400-one-rival-times-out-a-read.md), and no release has it.
+It is what was left of [bug 400](bug-400-one-rival-times-out-a-read.md), and no release has it. Found by an independent review of that fix.
 
-**How it shows.** A handler reads a field, and then trades and makes a fresh read in two branches of `world.all`. The read has a timeout of 1 s and a round trip of 600 ms.
-One write to the field makes it raise `timeout`. 62b93f0 finishes it.
+**How it showed.** A handler read a field, and then traded and made a fresh read in two branches of `world.all`. The read had a timeout of 1 s and a round trip of 600 ms.
+One write to the field made it raise `timeout`. 62b93f0 finishes it.
 
-**Cause.** In a turn that trades, a read that is asked anew keeps its first deadline (`read`, in `owner/turn.rs`). That is the fix of [bug 339](bug-339-fresh-read-outlives-its-deadline.md).
+**Cause.** In a turn that traded, a read that was asked anew kept its first deadline. That was the fix of [bug 339](bug-339-fresh-read-outlives-its-deadline.md), where the owner is silent.
 
-**Fix.** None has been tried. Giving the read all its time again would bring back bug 339.
+**Fix** (`extend_read`, in `owner/reads.rs`). Whether the turn trades no longer matters. A read that is asked anew keeps the deadline of the question that was waiting.
+If that question has had its answer by then, the read gets a deadline of its own. So a silent owner still ends it on time, and a slow one has the whole timeout for each answer.
 
-**Test.** `crates/cli/tests/bugs/423-read-beside-a-trade.test.luau`.
+**Test.** `crates/cli/tests/bugs/423-read-beside-a-trade.test.luau`. Four of its five writes made it time out without the fix. The tests of bugs 339 and 400 are unchanged.
+
+**Cost.** Beside plain writes that never stop, a healthy owner's read in a turn that trades no longer ends that turn with `timeout`. That is [bug 381](bug-381-plain-writes-starve-a-turn.md), as in 62b93f0.
+The later deadline is not logged until the handler's next turn, so a failover can end such a read at the earlier one.

@@ -1,8 +1,6 @@
 -- As in bug 400, a healthy owner's answers take over half of the timeout. But this turn also trades.
 
-local known_bug = require("./known_bug")
-
-local function race(field: string)
+local function race(field: string, after_ms: number)
     sim.deploy("cell", [[return {
         run = function(self)
             local seen = self.state.n
@@ -19,7 +17,7 @@ local function race(field: string)
         sim.slow(id, ms)
     end
     local pending = sim.start("near:cell", "run")
-    sim.advance(100)
+    sim.advance(after_ms)
     sim.write("near:cell", { add = { [field] = 1 } })
     local worked, failure = pcall(sim.wait, pending)
     if not worked then
@@ -28,9 +26,11 @@ local function race(field: string)
 end
 
 test("a fresh read beside a trade outlasts a write to another field", function()
-    race("other")
+    race("other", 100)
 end)
 
-test("and one write to the field that its turn has read", known_bug(423, "ended with timeout", function()
-    race("n")
-end))
+for _, after_ms in { 30, 100, 300, 450, 580 } do
+    test(`and one write after {after_ms} ms to the field that its turn has read`, function()
+        race("n", after_ms)
+    end)
+end
