@@ -3,9 +3,9 @@
 //! An actor's code is opaque, so it may wait for any handler of its object that is under way, and each for its callees.
 //! The event takes no longer than all of those would, one after the other.
 
-use super::course::Course;
+use super::course::{Course, LONGEST_CALL};
 use crate::history::{Attempt, History};
-use crate::workload::{Action, Tag};
+use crate::workload::{Action, Step, Tag};
 use lanternfall_model::{MS, Micros};
 
 pub struct Events<'h>(Course<'h>);
@@ -41,10 +41,31 @@ impl<'h> Events<'h> {
         group.iter().flat_map(|handler| self.0.steps_of(*handler))
     }
 
+    /// Whether the callee, or one that it calls, asks for a lock that the caller has taken. Such a call can only time out.
+    fn needs_callers_lock(&self, call: Tag, callee: Tag) -> bool {
+        let (course, plan) = (&self.0, self.0.history.plan);
+        let lock_of = |step: Tag| match &plan.steps[step] {
+            Step { action: Action::Lock { name }, host, .. } => Some((host, *name)),
+            _ => None,
+        };
+        let own = plan.handler_of(call).into_iter().flat_map(|caller| course.steps_of(caller));
+        let held = Vec::from_iter(own.filter(|step| *step < call).filter_map(lock_of));
+        let is_awaited = |step: &Tag| {
+            let mut between = plan.ancestors(*step).take_while(|above| *above != call).map(|above| plan.action(above));
+            between.all(|it| matches!(it, Action::Handler(_) | Action::Call { .. } | Action::All { .. }))
+        };
+        plan.inside(callee).filter(is_awaited).filter_map(lock_of).any(|lock| held.contains(&lock))
+    }
+
     /// Each wait may come twice, since a turn may run again.
     pub fn time_allowed(&self, group: &[Tag]) -> Micros {
         let (plan, unhindered) = (self.0.history.plan, self.0.history.scenario.unhindered());
         let time = |step| match plan.action(step) {
+            Action::Call { handler } if self.needs_callers_lock(step, *handler) => {
+                let Step { timeout_ms, keyed, .. } = plan.steps[step];
+                let each = timeout_ms.map_or(LONGEST_CALL, |ms| u64::from(ms) * MS * 102 / 100) + unhindered;
+                each * if keyed { 2 } else { 1 }
+            }
             Action::Sleep { ms } | Action::Bump { ms } => 2 * ms * MS + unhindered,
             Action::Read { .. } | Action::Write { .. } | Action::Trade { .. } | Action::Call { .. } => 2 * unhindered,
             Action::Handler(_) | Action::Spin { .. } => unhindered,

@@ -107,9 +107,11 @@ fn was_starved(course: &Course, event: &Attempt, since: Micros) -> bool {
 pub fn explain_refusal(history: &History, request: &Attempt) -> bool {
     let (Party::Client(_), Some(error)) = (&request.by, &request.error) else { return false };
     let course = Course::of(history);
-    let timeout = u64::from(history.plan.steps[request.tag].timeout_ms.unwrap_or(CLIENT_TIMEOUT_MS)) * MS;
     let is_too_long = |copy: &Attempt| {
-        let (now, left) = (request.ended, (copy.began + timeout).saturating_sub(request.ended));
+        let (now, left) = (request.ended, (copy.began + time_allowed(history, request)).saturating_sub(request.ended));
+        if is_refused_by_avatars_line(request) {
+            return is_too_far_back(&course, copy, now) || is_draining(&course, copy, now);
+        }
         if error.message.contains("wait their turn") {
             // It keeps half of the time as a margin, also for the one at its head.
             let is_visit = matches!(history.plan.action(copy.tag), Action::Visit(_));
@@ -131,6 +133,33 @@ pub fn explain_refusal(history: &History, request: &Attempt) -> bool {
     // A keyed request shares the fate of a copy that it has joined.
     let is_joined = |copy: &&Attempt| copy.began <= request.ended && last_seen(copy) + SECOND >= request.began;
     history.attempts[request.tag].iter().filter(is_joined).any(is_too_long)
+}
+
+fn time_allowed(history: &History, request: &Attempt) -> Micros {
+    u64::from(history.plan.steps[request.tag].timeout_ms.unwrap_or(CLIENT_TIMEOUT_MS)) * MS
+}
+
+fn is_refused_by_avatars_line(event: &Attempt) -> bool {
+    event.error.as_ref().is_some_and(|error| error.message.contains("this avatar's events"))
+}
+
+/// An avatar's line refuses an event that would spend over a quarter of its time there.
+fn is_too_far_back(course: &Course, event: &Attempt, now: Micros) -> bool {
+    let (history, line) = (course.history, avatars_line(course, event, now));
+    let left = (event.began + time_allowed(history, event)).saturating_sub(now);
+    line.ahead > 0 && left < 4 * (line.ahead as u64 + 1) * line.turn_time(history, now)
+}
+
+/// Whether it has refused one so that had at least half of this event's time, and has not been empty since.
+fn is_draining(course: &Course, event: &Attempt, now: Micros) -> bool {
+    let (history, lag) = (course.history, course.history.scenario.unhindered());
+    of_same_avatar(history, event, now).any(|other| {
+        is_refused_by_avatars_line(other)
+            && other.ended <= now + lag
+            && time_allowed(history, event) <= 2 * time_allowed(history, other) + lag
+            && is_too_far_back(course, other, other.ended)
+            && covers(history, avatars_line(course, event, now).busy.into_iter(), (other.ended.min(now), now))
+    })
 }
 
 impl Line {
@@ -198,17 +227,38 @@ fn companions<'h>(history: &'h History, request: &'h Attempt, now: Micros) -> im
     })
 }
 
-fn line_behind_events(course: &Course, event: &Attempt, now: Micros) -> Line {
-    let (history, plan) = (course.history, course.history.plan);
+/// Those of them that are events for the same avatar.
+fn of_same_avatar<'h>(history: &'h History, event: &'h Attempt, now: Micros) -> impl Iterator<Item = &'h Attempt> {
+    let plan = history.plan;
     let avatar_of = |tag| match plan.action(tag) {
         Action::Visit(it) if it.route == Route::Event => Some(plan.market.shops[it.shop].buyers[it.buyer].clone()),
         _ => plan.avatar_of(tag),
     };
+    let avatar = avatar_of(event.tag);
+    companions(history, event, now).filter(move |it| avatar.is_some() && avatar_of(it.tag) == avatar)
+}
+
+/// The avatar's earlier events, each until its first turn has counted. A shop's trail shows only that it was answered.
+fn avatars_line(course: &Course, event: &Attempt, now: Micros) -> Line {
+    let is_member = |it: &&Attempt| it.began <= event.began && !is_refused_by_avatars_line(it);
+    let mut members = Vec::from_iter(of_same_avatar(course.history, event, now).filter(is_member));
+    members.dedup_by_key(|it| it.tag);
+    let stay = |it: &&Attempt| (it.began, course.began_at(it.tag).unwrap_or(last_seen(it)).max(it.began));
+    let (busy, earliest) =
+        (Vec::from_iter(members.iter().map(stay)), now.saturating_sub(course.history.scenario.unhindered()));
+    Line {
+        ahead: busy.iter().filter(|(_, until)| *until >= earliest).count(),
+        served: busy.iter().map(|(_, until)| *until).collect(),
+        busy,
+    }
+}
+
+fn line_behind_events(course: &Course, event: &Attempt, now: Micros) -> Line {
+    let (history, plan) = (course.history, course.history.plan);
     let trails = shops::trails(history, &plan.steps[event.tag].host);
     let visited_at = |it: &&Attempt| trails.iter().find_map(|trail| trail.began_at(it.tag));
-    let (avatar, earliest) = (avatar_of(event.tag), now.saturating_sub(history.scenario.unhindered()));
-    let is_member = |it: &&Attempt| it.began <= event.began && avatar.is_some() && avatar_of(it.tag) == avatar;
-    let members = Vec::from_iter(companions(history, event, now).filter(is_member));
+    let earliest = now.saturating_sub(history.scenario.unhindered());
+    let members = Vec::from_iter(of_same_avatar(history, event, now).filter(|it| it.began <= event.began));
     let waits = |it: &&&Attempt| last_seen(it) >= earliest && course.began_at(it.tag).is_none_or(|at| at >= earliest);
     // One that pauses before it has changed anything lets the others by.
     let keeps_place = |it: &&&Attempt| {

@@ -49,7 +49,12 @@ impl Trail<'_> {
                 Some(Call::Sleep { .. }) => sleep_counts,
                 _ => false,
             };
-            let next = self.0[index..].iter().find(|it| it.call.is_none() || time(it) > at);
+            // A turn that only sends, and is not the last, has ended one branch of a `world.all` while another still waits.
+            let goes_on = |turn: Micros| {
+                self.0.iter().filter(|it| time(it) == turn).all(|it| matches!(it.call, Some(Call::Send { .. })))
+                    && self.0.last().is_some_and(|last| time(last) > turn)
+            };
+            let next = self.0[index..].iter().find(|it| it.call.is_none() || (time(it) > at && !goes_on(time(it))));
             let until = next.map_or(Micros::MAX, |it| time(it)).min(at + LONGEST_CALL);
             (at, if waits { until } else { at } + SCRIPT_TICK)
         })
