@@ -14,6 +14,7 @@
 
 const TOKEN = "lanternfall-token";
 const UNSETTLED = "lanternfall-unsettled/";
+const CARRIED_KEYS = "?unsettled=";
 /** A little longer than the node's own deadline, so that its error arrives. */
 const ANSWER_MS = 7000;
 const RETRY_MS = 2000;
@@ -48,6 +49,7 @@ export class ApiError extends Error {
     super(`${code}: ${message}`);
     this.code = code;
     this.reason = message;
+    this.isTokenRefused = false;
   }
 }
 
@@ -58,7 +60,7 @@ export class Unsettled extends ApiError {
    * @param {() => void} forget
    */
   constructor(cause, forget) {
-    const advice = `Doing it again within ${RESEND_MINUTES} minutes is safe: it applies only once.`;
+    const advice = `Doing it again within ${RESEND_MINUTES} minutes is safe, in this tab or by its links to other nodes: it applies only once.`;
     super({ code: "timeout", message: `${cause}. It may still apply. ${advice}` });
     this.forget = forget;
   }
@@ -98,6 +100,7 @@ export async function request(path, options) {
   if (response.ok) return response;
   if (response.status === 401 && shown === token()) dispatchEvent(new Event("token-refused"));
   const error = new ApiError((await response.json()).error);
+  error.isTokenRefused = response.status === 401;
   if (error.code === "refused" && CUT_OFF.test(error.reason)) dispatchEvent(new Event("node-cut-off"));
   throw error;
 }
@@ -127,6 +130,7 @@ async function send(method, path, body, key, isResend) {
     // A refusal may come before the key is looked up, and then says nothing of the earlier try.
     const mayBeOpen = hasCode(error, "timeout", ...(isResend ? ["refused", "overloaded", "stale"] : []));
     if (mayBeOpen && !error.reason.endsWith(KEPT)) return { doubt: error.reason };
+    if (isResend && error.isTokenRefused) return { doubt: error.reason };
     throw error;
   }
 }
@@ -177,6 +181,31 @@ export async function change(method, path, body, { subject, insists } = {}) {
   if ("doubt" in outcome) throw new Unsettled(outcome.doubt, forget);
   forget();
   return { answer: outcome.answer, isEarlier };
+}
+
+/** Each node's page has its own storage, so a link to another takes the unsettled changes along in its fragment. */
+export function packUnsettled() {
+  const open = Object.entries(sessionStorage).filter(
+    ([slot, kept]) => slot.startsWith(UNSETTLED) && Date.now() < JSON.parse(kept).until,
+  );
+  return open.length > 0 ? CARRIED_KEYS + encodeURIComponent(JSON.stringify(open)) : "";
+}
+
+/** Takes them out of the address bar. */
+export function receiveUnsettled() {
+  const [rest, packed] = location.hash.split(CARRIED_KEYS);
+  if (packed === undefined) return;
+  history.replaceState(null, "", rest);
+  try {
+    for (const [slot, kept] of JSON.parse(decodeURIComponent(packed))) {
+      // Anyone can write a link.
+      const { wanted, key, until } = JSON.parse(kept);
+      const carried = { wanted, key, until: Math.min(until, Date.now() + ANSWER_MS + RESEND_MINUTES * 60_000) };
+      if (slot.startsWith(UNSETTLED)) sessionStorage.setItem(slot, JSON.stringify(carried));
+    }
+  } catch {
+    alert("That link was cut short. A change whose outcome is not known may apply twice if you make it again here.");
+  }
 }
 
 /**

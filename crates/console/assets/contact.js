@@ -1,6 +1,6 @@
 // Notices when the node that serves the page stops answering, says so, and offers the others.
 
-import { get, repeat } from "./api.js";
+import { get, packUnsettled, repeat } from "./api.js";
 import { clock, fill, h } from "./dom.js";
 import { packDrafts } from "./drafts.js";
 
@@ -18,7 +18,7 @@ function linkTo({ id, http }) {
   const link = h("a", {}, `node ${id}`);
   function aim() {
     const { fragment, left } = packDrafts();
-    link.href = `${http}/${fragment}`;
+    link.href = `${http}/${fragment}${packUnsettled()}`;
     return left;
   }
   aim();

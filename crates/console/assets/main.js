@@ -1,6 +1,6 @@
 // Chooses the page from the URL's fragment. A page stops its streams and polling when its signal aborts.
 
-import { ApiError, get, session, setToken, sleep, token } from "./api.js";
+import { ApiError, get, receiveUnsettled, session, setToken, sleep, token } from "./api.js";
 import { clusterPage } from "./cluster.js";
 import { keepContact } from "./contact.js";
 import { card, fill, form, h, input, note, problem } from "./dom.js";
@@ -76,6 +76,7 @@ function decoded(text) {
 }
 
 async function show(refusal = "") {
+  receiveUnsettled();
   receiveDrafts();
   // A fragment never reaches a server or its logs. It is taken out of the address bar so that links can be shared.
   const given = new URLSearchParams(location.hash.slice(1)).get("token");

@@ -1,7 +1,7 @@
 // A page that says "doing it again is safe" keeps its word, whatever happens before the next press.
 
 import assert from "node:assert/strict";
-import { apples, inBrowser, lanternfall, loseAnswers, press, see, signIn } from "./stage.js";
+import { apples, inBrowser, lanternfall, loseAnswers, press, see, signalNode, signIn } from "./stage.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -49,4 +49,35 @@ inBrowser("a purchase in doubt is made once, though the token is rotated before 
   await press(page, "Sign in");
   await buy(page, "hal");
   assert.equal(apples("hal"), 1, TWICE);
+});
+
+inBrowser("a resend that meets a refused token keeps its key", async (page, go) => {
+  const token = lanternfall("token", "operator", "ops").trim();
+  await go("objects/market:stall");
+  await signIn(page, token);
+  await buyUnanswered(page, "ida");
+  const error = { code: "denied", message: "the token has been revoked" };
+  await page.route("**/events/buy", (route) => route.fulfill({ status: 401, json: { error } }), { times: 1 });
+  await press(page, "Send");
+  await page.getByLabel("Token").fill(token);
+  await press(page, "Sign in");
+  await buy(page, "ida");
+  assert.equal(apples("ida"), 1, TWICE);
+});
+
+inBrowser("a resend at the node that the page links to keeps its key", async (page, go) => {
+  const token = lanternfall("token", "operator", "ops").trim();
+  await go("objects/market:stall");
+  await signIn(page, token);
+  await buyUnanswered(page, "joe");
+  signalNode(1, "SIGSTOP");
+  try {
+    await page.locator("#notice a", { hasText: "node 2" }).click();
+  } finally {
+    signalNode(1, "SIGCONT");
+  }
+  await page.getByLabel("Token").fill(token);
+  await press(page, "Sign in");
+  await buy(page, "joe");
+  assert.equal(apples("joe"), 1, TWICE);
 });
