@@ -82,6 +82,9 @@ pub async fn follow(caller: Caller, Query(filter): Query<Filter>) -> Answer {
     caller.gateway.reach.check()?;
     let place = caller.gateway.streams.enter(&caller.holder, STREAM_WEIGHT)?;
     let (backlog, cursor) = page(&caller.gateway, &filter, None).await?;
+    // The backlog is the newest lines, so a full one may not reach back to `since_ms`.
+    let is_cut = filter.since_ms.is_some() && Some(backlog.lines.len() as u32) == filter.limit;
+    let opening = is_cut.then(|| event("missed", &json!({}))).into_iter().chain(backlog.lines.into_iter().map(show));
     let filter = Filter { limit: Some(limits::LIST_PAGE as u32), ..filter };
     let start = (caller.gateway.clone(), filter, cursor, Vec::new());
     let later = stream::unfold(start, async |(gateway, filter, cursor, named)| {
@@ -99,7 +102,7 @@ pub async fn follow(caller: Caller, Query(filter): Query<Filter>) -> Answer {
         let events = missed.into_iter().chain(silence).chain(lines.into_iter().map(show));
         Some((stream::iter(events), (gateway, filter, cursor, unreachable)))
     });
-    Ok(respond(&caller, place, stream::iter(backlog.lines).map(show).chain(later.flatten())))
+    Ok(respond(&caller, place, stream::iter(opening).chain(later.flatten())))
 }
 
 fn show(entry: Entry) -> Bytes {

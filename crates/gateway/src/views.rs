@@ -22,6 +22,8 @@ struct Watched {
     shown: Option<(u64, bool)>,
     /// Whether a fresh read has found it.
     has_floor: bool,
+    /// An earlier stream may have shown it alive, at a version after the absence that this one has shown.
+    is_resumed: bool,
     check: Option<Check>,
 }
 
@@ -31,8 +33,21 @@ struct Check {
     /// The view that the read was made for, and the newest since.
     cause: Option<Update>,
     later: Option<Update>,
+    /// With `Missed` in the place of those that were lost.
     emits: Vec<Update>,
-    has_missed: bool,
+}
+
+impl Check {
+    /// `held` counts the stream's waiting emits.
+    fn hold(&mut self, update: Update, held: &mut usize) {
+        if matches!(update, Update::Emit { .. }) && *held < HELD_EMITS {
+            *held += 1;
+            self.emits.push(update);
+        } else if !matches!(self.emits.last(), Some(Update::Missed { .. })) {
+            let (Update::View { id, .. } | Update::Emit { id, .. } | Update::Missed { id }) = update;
+            self.emits.push(Update::Missed { id });
+        }
+    }
 }
 
 pub struct Views {
@@ -49,8 +64,10 @@ impl Views {
     pub fn follow(caller: Arc<Caller>, ids: &[Name], is_resumed: bool) -> Views {
         let following = caller.client().follow(&ids[0]);
         ids.iter().for_each(|id| following.add(id));
-        let check = || Check { has_missed: is_resumed, ..Check::default() };
-        let objects = ids.iter().map(|id| (id.clone(), Watched { check: Some(check()), ..Watched::default() }));
+        let missed = |id: &Name| is_resumed.then(|| Update::Missed { id: id.clone() });
+        let check = |id| Check { emits: Vec::from_iter(missed(id)), ..Check::default() };
+        let objects =
+            ids.iter().map(|id| (id.clone(), Watched { is_resumed, check: Some(check(id)), ..Watched::default() }));
         let (reads, ready) = Default::default();
         Views { caller, following, objects: objects.collect(), reads, held_emits: 0, ready }
     }
@@ -77,8 +94,8 @@ impl Views {
         match fresh.or(cause.filter(|view| matches!(view, Update::View { object: None, .. }))) {
             Some(view) => {
                 watched.show(view, &mut self.ready);
-                self.held_emits -= check.emits.len();
-                self.ready.extend(check.has_missed.then_some(Update::Missed { id }).into_iter().chain(check.emits));
+                self.held_emits -= check.emits.iter().filter(|it| matches!(it, Update::Emit { .. })).count();
+                self.ready.extend(check.emits);
             }
             // The follow has yet to hear of the deletion.
             None => watched.check = Some(check),
@@ -100,11 +117,11 @@ impl Views {
                 check.cause = Some(update);
             }
             (_, None) => self.ready.push_back(update),
-            (Update::Emit { .. }, Some(check)) if self.held_emits < HELD_EMITS => {
-                self.held_emits += 1;
-                check.emits.push(update);
+            (_, Some(check)) => {
+                // The read needs the owner too, so word of an outage cannot wait for it.
+                self.ready.extend(matches!(update, Update::Missed { .. }).then(|| update.clone()));
+                check.hold(update, &mut self.held_emits)
             }
-            (_, Some(check)) => check.has_missed = true,
         }
     }
 }
@@ -112,7 +129,10 @@ impl Views {
 impl Watched {
     fn show(&mut self, view: Update, ready: &mut VecDeque<Update>) {
         let Update::View { version, object, .. } = &view else { unreachable!("only views are shown") };
-        if self.shown.is_none_or(|(shown, existed)| *version > shown && (existed || object.is_some())) {
+        if self
+            .shown
+            .is_none_or(|(shown, existed)| *version > shown && (existed || object.is_some() || self.is_resumed))
+        {
             self.shown = Some((*version, object.is_some()));
             ready.push_back(view);
         }
@@ -126,5 +146,18 @@ async fn read_until_answered(caller: Arc<Caller>, id: Name) -> (Name, Option<Obj
             Err(error) if error.code == Code::NotFound => return (id, None),
             Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn word_of_dropped_emits_comes_after_those_that_were_held() {
+        let emit = Update::Emit { id: "a".into(), name: "aim".into(), data: lanternfall_model::Packed::NIL };
+        let (mut check, mut held) = (Check::default(), 0);
+        (0..2 * HELD_EMITS).for_each(|_| check.hold(emit.clone(), &mut held));
+        assert_eq!(check.emits, [vec![emit; HELD_EMITS], vec![Update::Missed { id: "a".into() }]].concat());
     }
 }

@@ -248,3 +248,20 @@ fn a_restore_with_a_recovered_token_ends_the_root_token_though_the_backup_lists_
     let (_, operator) = restore(&heir, &backup, &[]);
     expect(&heir, &[&operator], &[&old.file.token]);
 }
+
+#[test]
+fn a_keyed_change_to_the_tokens_gives_its_outcome_to_the_holders_next_token() {
+    let cluster = Cluster::start(4);
+    let first = make(&cluster, &cluster.file.token, "operator", "ops");
+    let ask = |token: &str| {
+        Visitor::holding(&cluster, 2, token)
+            .keyed("north")
+            .send("POST /v1/tokens", json!({ "role": "game", "name": "north" }))
+    };
+    ask(&first).ok();
+    let next = run(&cluster, &["token", "rotate", id_of(&first)]);
+    let resent = ask(&next);
+    lanternfall_known_bug::known_bug(519, "a different request", || {
+        assert!(resent.status == 200, "{}", resent.message());
+    });
+}

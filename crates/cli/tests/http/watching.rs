@@ -62,6 +62,20 @@ fn one_stream_can_watch_a_thousand_of_the_longest_ids() {
 const CRIER: &str = "return { cry = function(_, event) for _ = 1, 100 do print(event.args) end end }";
 
 #[test]
+fn a_stream_of_logs_that_cannot_begin_as_early_as_asked_says_so() {
+    let cluster = world::start();
+    cluster.ok(1, "PUT", "/v1/scripts/crier", CRIER);
+    cluster.ok(1, "PUT", "/v1/objects/town:crier", json!({ "script": "crier" }));
+    cluster.ok(1, "POST", "/v1/objects/town:crier/events/cry", json!({ "args": "hear" }));
+    let operator = Visitor::operator(&cluster, 1);
+    operator.wait_for_log("script=crier", 100);
+    let opening =
+        |query: &str| operator.watch(&format!("/v1/logs/watch?{query}")).names_until(|it| it["text"] == "hear");
+    assert_eq!(opening("since_ms=0&limit=50"), ["missed", "line"]);
+    assert_eq!([opening("since_ms=0&limit=500"), opening("limit=50")], [["line"]; 2]);
+}
+
+#[test]
 fn a_stream_of_logs_that_falls_behind_says_so() {
     let cluster = world::start();
     cluster.ok(1, "PUT", "/v1/scripts/crier", CRIER);
@@ -101,6 +115,8 @@ fn a_stream_keeps_saying_that_it_cannot_reach_an_owner() {
     // With its owner and one follower gone, the shard waits.
     keepers[2..].iter().for_each(|node| cluster.pause(*node));
     (0..3).for_each(|_| assert_eq!(stream.next("missed")["id"], "stage:light"));
+    let mut resumed = Visitor::operator(&cluster, reader).with("last-event-id", "1").watch("/v1/watch?ids=stage:light");
+    (0..2).for_each(|_| assert_eq!(resumed.next("missed")["id"], "stage:light"));
     keepers[2..].iter().for_each(|node| cluster.resume(*node));
     cluster.ok(reader, "PATCH", "/v1/objects/stage:light", json!({ "set": { "color": "blue" } }));
     while stream.next("view")["state"]["color"] != "blue" {}

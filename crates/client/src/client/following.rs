@@ -36,6 +36,7 @@ struct Unread {
     arrivals: u64,
     /// Where each object's one unread view is.
     views: Map<Name, u64>,
+    /// The objects whose last unread update is `Missed`.
     missed: Set<Name>,
     emit_bytes: usize,
 }
@@ -57,6 +58,11 @@ impl Unread {
             Ok(Update::Emit { data, .. }) => self.emit_bytes += emit_weight(data),
             Ok(Update::Missed { id }) if !self.missed.insert(id.clone()) => return,
             _ => {}
+        }
+        if let Ok(Update::View { id, .. } | Update::Emit { id, .. }) = &update
+            && place == self.arrivals
+        {
+            self.missed.remove(id);
         }
         self.updates.insert(place, update);
     }
@@ -218,6 +224,15 @@ mod tests {
             audience.add(feed.clone());
             assert_eq!(Vec::from_iter(std::iter::from_fn(|| feed.unread().pop()).flatten()), expected);
         }
+    }
+
+    #[test]
+    fn each_gap_between_unread_emits_is_marked() {
+        let emit = Update::Emit { id: "a".into(), name: "aim".into(), data: Packed::NIL };
+        let (mut unread, missed) = (Unread::default(), Update::Missed { id: "a".into() });
+        [&missed, &emit, &missed, &missed, &emit].into_iter().for_each(|update| unread.push(Ok(update.clone())));
+        let read: Vec<Update> = std::iter::from_fn(|| unread.pop()).flatten().collect();
+        assert_eq!(read, [missed.clone(), emit.clone(), missed, emit]);
     }
 
     #[test]

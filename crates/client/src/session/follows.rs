@@ -2,36 +2,50 @@
 
 use super::Event;
 use super::outbox::{IDS_PER_MESSAGE, Outbox};
-use lanternfall_model::protocol::ToNode;
+use lanternfall_model::protocol::{ObjectView, ToNode};
 use lanternfall_model::{Name, Route, ShardId};
 use std::collections::{BTreeMap, VecDeque};
 
 #[derive(Default)]
 pub struct Followed {
-    /// The version last shown, and whether the object existed then.
-    shown: Option<(u64, bool)>,
+    /// The version last shown.
+    shown: Option<u64>,
     /// Whether the present owner has answered since the last reset.
     pub is_live: bool,
-    /// Whether it has been asked since then. A view from before a reset may still arrive after it.
-    pub is_asked: bool,
+    /// Whether an emit has been shown since then.
+    pub has_emitted: bool,
+    /// The number of the first question for it since then.
+    asked: Option<u64>,
+    /// What a read has shown before the first view came. The emits that follow it may not come, so it waits for that.
+    pub floor: Option<Box<ObjectView>>,
 }
 
 impl Followed {
     pub fn interrupt(&mut self, id: &Name, events: &mut VecDeque<Event>) {
-        self.is_asked = false;
-        if std::mem::take(&mut self.is_live) {
+        self.asked = None;
+        if std::mem::take(&mut self.is_live) | std::mem::take(&mut self.has_emitted) {
             events.push_back(Event::Interrupted { id: id.clone() });
         }
     }
 
-    /// Notes a view, and says whether it is news.
-    pub fn advance(&mut self, version: u64, exists: bool) -> bool {
-        let before = self.shown;
-        if before.is_some_and(|(shown, _)| version <= shown) {
-            return false;
+    /// A follower must not be shown less than a read has shown, so it is shown that.
+    pub fn hear_read(&mut self, id: &Name, view: &ObjectView, events: &mut VecDeque<Event>) {
+        if self.shown.is_none() {
+            if self.floor.as_ref().is_none_or(|floor| floor.version < view.version) {
+                self.floor = Some(Box::new(view.clone()));
+            }
+        } else if self.advance(view.version) {
+            let object = Some(Box::new(view.clone()));
+            events.push_back(Event::View { id: id.clone(), version: view.version, object });
+            events.extend((!self.is_live).then(|| Event::Interrupted { id: id.clone() }));
         }
-        self.shown = Some((version, exists));
-        exists || before.is_none_or(|(_, existed)| existed)
+    }
+
+    /// Notes a view, and says whether it is news. A later absence is, since the object may have lived in between.
+    pub fn advance(&mut self, version: u64) -> bool {
+        let is_news = self.shown < Some(version);
+        self.shown = self.shown.max(Some(version));
+        is_news
     }
 }
 
@@ -40,6 +54,9 @@ pub struct Follows {
     objects: BTreeMap<Name, Followed>,
     /// Those that the owner has yet to be asked for.
     added: Vec<Name>,
+    /// The numbers of the last question, and of the last that an owner has taken.
+    last_asked: u64,
+    last_taken: u64,
 }
 
 impl Follows {
@@ -53,6 +70,15 @@ impl Follows {
 
     pub fn get_mut(&mut self, id: &str) -> Option<&mut Followed> {
         self.objects.get_mut(id)
+    }
+
+    pub fn note_taken(&mut self, number: u64) {
+        self.last_taken = self.last_taken.max(number);
+    }
+
+    /// Until the owner has taken its question, what comes is of an earlier follow, and a gap may lie after it.
+    pub fn if_taken(&mut self, id: &str) -> Option<&mut Followed> {
+        self.objects.get_mut(id).filter(|followed| followed.asked.is_some_and(|asked| asked <= self.last_taken))
     }
 
     pub fn insert(&mut self, id: Name, followed: Followed) {
@@ -89,9 +115,14 @@ impl Follows {
 
     pub fn send(&mut self, shard: ShardId, route: &Route, outbox: &mut Outbox) {
         let mut ids = std::mem::take(&mut self.added);
-        ids.retain(|id| self.objects.get_mut(id).map(|followed| followed.is_asked = true).is_some());
+        ids.retain(|id| self.objects.contains_key(id));
         for ids in ids.chunks(IDS_PER_MESSAGE) {
-            outbox.put(route.node, &ToNode::Follow { shard, reign: route.reign, ids: ids.to_vec() });
+            self.last_asked += 1;
+            let number = self.last_asked;
+            for id in ids {
+                self.objects.get_mut(id).expect("just kept").asked.get_or_insert(number);
+            }
+            outbox.put(route.node, &ToNode::Follow { shard, reign: route.reign, number, ids: ids.to_vec() });
         }
     }
 }

@@ -74,13 +74,21 @@ impl Session {
             ToClient::Busy { shard, reign, per_second } if self.is_current(shard, reign) => {
                 self.lanes[shard as usize].restraint.set_rate(per_second.into(), now);
             }
-            ToClient::Answers { .. } | ToClient::NotOwner { .. } | ToClient::Gap { .. } | ToClient::Busy { .. } => {}
+            ToClient::Following { shard, number } if self.knows(shard) => {
+                self.lanes[shard as usize].follows.note_taken(number)
+            }
+            ToClient::Answers { .. }
+            | ToClient::NotOwner { .. }
+            | ToClient::Gap { .. }
+            | ToClient::Busy { .. }
+            | ToClient::Following { .. } => {}
             ToClient::View { id, version, object } => self.handle_view(now, from, id, version, object),
             ToClient::Emit { id, name, data } => {
                 // Emits from a deposed owner, or from before a reset, have been reported as missed.
                 let shard = self.routes.shard_of(&id);
-                let is_asked = self.lanes[shard as usize].follows.get_mut(&id).is_some_and(|it| it.is_asked);
-                if is_asked && self.routes.route(shard).node == from {
+                let followed = self.lanes[shard as usize].follows.if_taken(&id);
+                if let Some(followed) = followed.filter(|_| self.routes.route(shard).node == from) {
+                    followed.has_emitted = true;
                     self.events.push_back(Event::Emit { id, name, data });
                 }
             }
@@ -156,11 +164,14 @@ impl Session {
         if is_from_owner {
             lane.hear(now);
         }
-        let Some(followed) = lane.follows.get_mut(&id) else {
+        if lane.follows.get_mut(&id).is_none() {
             return self.outbox.put(from, &ToNode::Unfollow { shard, ids: vec![id] });
-        };
-        followed.is_live |= is_from_owner && followed.is_asked;
-        if followed.advance(version, object.is_some()) {
+        }
+        let Some(followed) = lane.follows.if_taken(&id).filter(|_| is_from_owner) else { return };
+        followed.is_live = true;
+        let floor = followed.floor.take().filter(|floor| floor.version > version);
+        let (version, object) = floor.map_or((version, object), |floor| (floor.version, Some(floor)));
+        if followed.advance(version) {
             match object {
                 Some(_) => self.marks.note(now, &id, version),
                 None => self.marks.note_unknown(now, &id),

@@ -126,3 +126,82 @@ fn an_unanswered_peek_tries_other_nodes_and_then_times_out() {
     assert_eq!(stage.sent.iter().map(|(to, _)| *to).collect::<Set<_>>().len(), 5);
     assert_eq!(stage.code(tag), Some(Code::Timeout));
 }
+
+fn emit(stage: &mut Stage, name: &str) {
+    let owner = stage.shard("a").owner;
+    stage.tell(owner, ToClient::Emit { id: "a".into(), name: name.into(), data: Packed::EMPTY_MAP });
+}
+
+fn story(stage: &mut Stage) -> Vec<String> {
+    let word = |event| match event {
+        Event::View { version, .. } => version.to_string(),
+        Event::Emit { name, .. } => name.to_string(),
+        _ => "missed".into(),
+    };
+    stage.events.drain(..).map(word).collect()
+}
+
+#[test]
+fn a_new_follow_takes_nothing_that_was_sent_for_the_one_before() {
+    let mut stage = stage();
+    stage.session.follow(0, "a".into()).unwrap();
+    stage.run(10 * MS);
+    stream(&mut stage, 5);
+    assert_eq!(story(&mut stage), ["5"]);
+    stage.session.unfollow("a");
+    stage.session.follow(stage.now, "a".into()).unwrap();
+    stage.run(MS);
+    stream(&mut stage, 6);
+    emit(&mut stage, "sixth");
+    stage.run(10 * MS);
+    stream(&mut stage, 7);
+    emit(&mut stage, "eighth");
+    assert_eq!(story(&mut stage), ["7", "eighth"]);
+}
+
+#[test]
+fn a_peek_does_not_start_a_follow_before_its_emits_do() {
+    let mut stage = stage();
+    stage.session.follow(0, "a".into()).unwrap();
+    peek(&mut stage);
+    stage.tell(1, ToClient::Peeked { number: 1, outcome: Ok(Reply::Object(view(3))) });
+    stream(&mut stage, 8);
+    assert_eq!(story(&mut stage), ["8"]);
+}
+
+#[test]
+fn an_interrupted_follow_is_warned_again_after_a_peeks_view() {
+    let mut stage = stage();
+    stage.session.follow(0, "a".into()).unwrap();
+    stage.run(10 * MS);
+    stream(&mut stage, 5);
+    let owner = stage.shard("a").owner;
+    stage.session.handle_reset(stage.now, |node| node == owner);
+    peek(&mut stage);
+    stage.tell(1, ToClient::Peeked { number: 1, outcome: Ok(Reply::Object(view(7))) });
+    assert_eq!(story(&mut stage), ["5", "missed", "7", "missed"]);
+}
+
+#[test]
+fn a_follower_that_has_had_only_an_emit_is_told_of_a_reset() {
+    let mut stage = stage();
+    stage.session.follow(0, "a".into()).unwrap();
+    stage.run(10 * MS);
+    emit(&mut stage, "first");
+    let owner = stage.shard("a").owner;
+    stage.session.handle_reset(stage.now, |node| node == owner);
+    stage.run(MS);
+    assert_eq!(story(&mut stage), ["first", "missed"]);
+}
+
+#[test]
+fn a_later_absence_is_shown_since_another_node_may_have_shown_a_life_between() {
+    let mut stage = stage();
+    stage.session.follow(0, "a".into()).unwrap();
+    stage.run(10 * MS);
+    let owner = stage.shard("a").owner;
+    [0, 9, 9]
+        .into_iter()
+        .for_each(|version| stage.tell(owner, ToClient::View { id: "a".into(), version, object: None }));
+    assert_eq!(story(&mut stage), ["0", "9"]);
+}

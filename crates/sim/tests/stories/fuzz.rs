@@ -107,7 +107,7 @@ impl Chaos {
         let [max_age_ms, timeout_ms] = [(); 2].map(|()| extreme(rng) as u32);
         match rng.u8(..16) {
             0 => ToNode::Locate { shard },
-            1 => ToNode::Follow { shard, reign, ids },
+            1 => ToNode::Follow { shard, reign, number: 1, ids },
             2 => ToNode::Unfollow { shard, ids },
             3 => ToNode::Announce { ids },
             4 => ToNode::Peek {

@@ -220,11 +220,10 @@ fn both_sides_of_every_transfer_keep_their_history_across_a_restore() {
         // A loan that has had no effect by the freeze is rightly left out.
         assert!(old.run_until(SECOND, |old| old.answered.len() == old.requests.len()));
         let pages = back_up(&mut old, &mut random);
-        for row in pages.iter().flat_map(|page| &page.rows) {
-            let Ok(Reply::Transfers(live)) = old.call(&row.id, Op::Transfers { limit: 100 }) else { panic!() };
-            let saved = pages.iter().flat_map(|page| &page.transfers).filter(|transfer| transfer.id == row.id);
-            settled += saved.count().saturating_sub(live.len());
-        }
+        // Every loan has been answered, so a list waits only for a verdict that is saved and has not arrived.
+        let lists = ids.map(|id| old.begin(id, Op::Transfers { limit: 100 }));
+        old.run_for(200 * MS);
+        settled += lists.into_iter().filter(|list| old.outcome(*list).is_none()).count();
         let mut new = restore(&pages, &mut random);
         new.run_for(3 * SECOND);
         for id in ids {

@@ -89,7 +89,12 @@ fn a_small_frame_cannot_ask_for_a_mountain_of_answers_at_once() {
         ("peeks", wire::encode(&peek).repeat(500)),
         (
             "follows",
-            wire::encode(&ToNode::Follow { shard: batch.shard, reign: batch.reign, ids: vec![id.clone(); 500] }),
+            wire::encode(&ToNode::Follow {
+                shard: batch.shard,
+                reign: batch.reign,
+                number: 1,
+                ids: vec![id.clone(); 500],
+            }),
         ),
         ("maps", wire::encode(&ToNode::WantMap { held: 0 }).repeat(500_000)),
     ];

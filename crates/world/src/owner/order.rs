@@ -6,7 +6,7 @@
 //! |---|---|
 //! | A client's event for an avatar, whose turn has paused with changes | That client's events for that avatar |
 //! | A send, likewise | The same object's sends |
-//! | A client's burn or delete, for verdicts | All of that client's requests, for `line_patience` at most |
+//! | A client's burn, delete or write with `if_version`, for verdicts | All of that client's requests, for `line_patience` at most |
 //! | A client's request, for its object to start | The same, except plain reads and writes once the start itself has to wait |
 //!
 //! And a request for an object that does not exist has no queue, so it would pass those that are still in the queue of

@@ -42,7 +42,16 @@ impl Owner {
         let (sender, op) = sender_and_op(letter);
         let caller = Caller::Script { sender: Box::new(sender), is_send: false };
         let origin = Origin { session: 0, seq: 0, key: None, place: 0 };
-        let job = Job { origin, object: letter.to.clone(), op, caller, is_ordered: false, due_ms: None, bulk: None };
+        let job = Job {
+            origin,
+            object: letter.to.clone(),
+            op,
+            caller,
+            is_ordered: false,
+            due_ms: None,
+            bulk: None,
+            has_settled: false,
+        };
         match self.claim_key(&job, Key::Caller(letter.key.clone().unwrap_or_default().into()), Relay::None)? {
             Claim::New(claim) => Ok(Some(claim)),
             Claim::Joined | Claim::Known(_) => Ok(None),

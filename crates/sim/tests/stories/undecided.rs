@@ -1,0 +1,84 @@
+//! A purchase is answered before its buyer's owner hears the verdict. No request may take it for not made.
+
+use crate::foresight::{goods, market, set};
+use crate::world::{World, buy};
+use lanternfall_model::protocol::{Op, Reply, Supply, Write};
+use lanternfall_model::{Code, Items, MS, Name, Packed};
+use lanternfall_sim::Cluster;
+use lanternfall_world::PeerMessage;
+use serde_json::json;
+
+/// Returns the buyer, and its version from before the purchase.
+fn with_a_late_verdict() -> (Cluster, Name, u64) {
+    let (mut cluster, stall, buyer) = market();
+    let version = cluster.get(&buyer).unwrap().version;
+    cluster.hold(|message| matches!(message, PeerMessage::Commit { .. }));
+    cluster.call(&stall, buy(&buyer, json!(null))).unwrap();
+    (cluster, buyer, version)
+}
+
+fn guarded(version: u64) -> Write {
+    Write { set: Packed::from_json(&json!({ "n": 1 })), if_version: Some(version), ..Write::default() }
+}
+
+#[test]
+fn if_version_does_not_match_a_version_that_an_answered_purchase_has_ended() {
+    let mint = |write| Op::Supply(Box::new(Supply { write, mint: Items::of([("gem", 1)]), burn: Items::NONE }));
+    for op in [Op::Write, mint] {
+        let (mut cluster, buyer, version) = with_a_late_verdict();
+        let write = cluster.begin(&buyer, op(guarded(version)));
+        cluster.run_for(100 * MS);
+        cluster.let_go();
+        assert_eq!(cluster.wait(write).map_err(|error| error.code), Err(Code::Conflict));
+        assert_eq!(cluster.field(&buyer, "n"), json!(0));
+    }
+}
+
+#[test]
+fn a_guarded_write_that_keeps_its_clients_requests_waiting_is_refused() {
+    let (mut cluster, buyer, version) = with_a_late_verdict();
+    let write = cluster.begin(&buyer, Op::Write(guarded(version)));
+    let later = cluster.begin(&buyer, set(json!({ "trail": "later" })));
+    cluster.run_for(100 * MS);
+    assert!(cluster.outcome(later).is_some_and(Result::is_ok));
+    assert_eq!(cluster.wait(write).map_err(|error| error.code), Err(Code::Conflict));
+}
+
+#[test]
+fn nor_does_a_scripts_if_version_match() {
+    let (mut cluster, buyer, version) = with_a_late_verdict();
+    let source = "return { mark = function(_, event) world.write(event.args.id, event.args.write) end }";
+    cluster.deploy("clerk", source).unwrap();
+    cluster.create("clerk", Some("clerk"), json!({}), &[]).unwrap();
+    let args = json!({ "id": buyer, "write": { "set": { "n": 1 }, "if_version": version } });
+    assert_eq!(cluster.event("clerk", "mark", args).map_err(|error| error.code), Err(Code::Conflict));
+}
+
+#[test]
+fn if_version_matches_once_the_trade_is_given_up() {
+    let (mut cluster, stall, buyer) = market();
+    let source = r#"return { buy = function(_, event)
+        world.trade({ with = event.avatar, take = { coins = 10 }, give = { apple = 1 } })
+        error("closed")
+    end }"#;
+    cluster.deploy("stall", source).unwrap();
+    cluster.run_for(500 * MS);
+    let version = cluster.get(&buyer).unwrap().version;
+    cluster.hold(|message| matches!(message, PeerMessage::Abort { .. }));
+    cluster.call(&stall, buy(&buyer, json!(null))).unwrap_err();
+    cluster.await_held();
+    let write = cluster.begin(&buyer, Op::Write(guarded(version)));
+    cluster.run_for(100 * MS);
+    cluster.let_go();
+    cluster.wait(write).unwrap();
+    assert_eq!(goods(&mut cluster, [&stall, &buyer]), [[0, 5], [25, 0]]);
+}
+
+#[test]
+fn the_list_of_transfers_has_an_answered_purchase() {
+    let (mut cluster, buyer, _) = with_a_late_verdict();
+    let list = cluster.begin(&buyer, Op::Transfers { limit: 10 });
+    cluster.run_for(100 * MS);
+    cluster.let_go();
+    assert!(matches!(cluster.wait(list), Ok(Reply::Transfers(rows)) if rows.len() == 1));
+}

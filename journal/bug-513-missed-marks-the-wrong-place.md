@@ -1,0 +1,11 @@
+# Bug 513: `missed` came before the emits that were kept, and the gap after them had no mark
+
+**How it showed.** Found by an independent tester, on real processes. A stream of 40 busy objects at 40 ms had an unmarked gap in each. A slow reader of one object had 11 unmarked gaps beside 6 marks.
+
+**Cause.** The gateway holds 64 emits while it makes its first reads, and put `missed` before them. The client library added no `Missed` while an earlier one was unread, even with emits between the two.
+
+**Fix.** Both put `Missed` in the place of what was lost, and leave out only one that would directly follow another.
+
+**Test.** A unit test in each of `gateway/src/views.rs` and `client/src/client/following.rs`.
+
+**Cost.** A slow reader gets more `Missed`.

@@ -1,0 +1,11 @@
+# Bug 515: `logs --follow` skipped lines when it changed nodes, and did not say so
+
+**How it showed.** Found by an independent tester, on real processes. With its node paused and 100 lines a second, it went from a healthy node's line 178 to line 225.
+
+**Cause.** It asks the next node for the lines since its last one, and a stream begins with only the newest 1,000 of those.
+
+**Fix.** A stream that was asked for lines since a time, and whose opening is full, begins with `missed`.
+
+**Test.** `a_stream_of_logs_that_cannot_begin_as_early_as_asked_says_so` in `crates/cli/tests/http/watching.rs`.
+
+**Cost.** A needless `missed` if the lines fill the opening exactly.
