@@ -158,6 +158,37 @@ fn a_fleet_starts_from_a_hosts_file_with_tls() {
     assert!(fs::read_to_string(dir.join("data/logs/node-1.log")).unwrap().contains("handing shards over"));
 }
 
+#[test]
+fn a_host_on_a_new_disk_leaves_its_drained_founder_out() {
+    let mut cluster = Cluster::start(4);
+    cluster.ids().into_iter().for_each(|id| cluster.kill(id));
+    let port: u16 = cluster.node(1).http.rsplit_once(':').unwrap().1.parse().unwrap();
+    let dir = cluster.dir().join("fleet");
+    fs::create_dir(&dir).unwrap();
+    let line = |host| format!("127.0.0.{host} nodes=2 http={port}\n");
+    fs::write(dir.join("hosts"), String::from_iter((1..=4).map(line))).unwrap();
+    for step in ["credentials keys", "cluster-file --hosts hosts --credentials keys --plaintext --out cluster.json"] {
+        assert!(in_dir(&dir, step).output().unwrap().status.success());
+    }
+    let start = |host: u32| {
+        let command = format!("host 127.0.0.{host} --dir data-{host} --hosts hosts --credentials keys --plaintext");
+        KillOnDrop(in_dir(&dir, &command).stdout(Stdio::piped()).spawn().unwrap())
+    };
+    let is_ready = |host: &mut KillOnDrop| {
+        BufReader::new(host.0.stdout.take().unwrap()).lines().next().is_some_and(|line| line.unwrap() == "ready")
+    };
+    let mut hosts = [1, 2, 3, 4].map(start);
+    assert!(hosts.iter_mut().all(is_ready));
+    let nodes = ClusterFile::read(dir.join("cluster.json")).unwrap().nodes;
+    let drained = nodes.iter().find(|node| node.http.contains("127.0.0.4")).unwrap().id;
+    assert!(in_dir(&dir, &format!("drain {drained} --cluster cluster.json")).output().unwrap().status.success());
+    wait_for("the drain to be noted", || dir.join(format!("keys/drained-{drained}")).exists().then_some(()));
+    signal(hosts[3].0.id(), Signal::TERM);
+    hosts[3].0.wait().unwrap();
+    fs::remove_dir_all(dir.join("data-4")).unwrap();
+    assert!(is_ready(&mut start(4)), "the host gave up its healthy node");
+}
+
 struct KillOnDrop(std::process::Child);
 
 impl Drop for KillOnDrop {

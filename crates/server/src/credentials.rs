@@ -111,7 +111,7 @@ impl Credentials {
         write_private(&self.drain_mark(founder), "")
     }
 
-    pub(crate) fn check_not_drained(&self, founder: NodeId) -> Result<()> {
+    pub fn check_not_drained(&self, founder: NodeId) -> Result<()> {
         let mark = self.drain_mark(founder);
         ensure!(
             !mark.exists(),

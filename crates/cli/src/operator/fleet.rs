@@ -4,6 +4,7 @@ use super::children::{Children, Switches};
 use super::settings::{Founding, HOSTS_HELP, Tuning};
 use anyhow::{Result, ensure};
 use lanternfall_server::{
+    credentials::Credentials,
     files::write_private,
     hosts::{Hosts, Place},
 };
@@ -50,6 +51,13 @@ pub fn run_host(args: HostArgs) -> Result<()> {
         args.founding.plan(node, &origin, &args.dir.join(format!("port-{}{suffix}", place.port)), &args.tuning)?;
     }
     args.founding.plan_machines(&mut own, &args.tuning)?;
+    if args.join.is_empty() {
+        // On a new disk such a node fails, and would take the host's others with it.
+        let credentials = Credentials::read(&args.founding.security.credentials)?;
+        own.nodes.retain(|node| credentials.check_not_drained(node.id).inspect_err(|why| eprintln!("{why}")).is_ok());
+        own.machines.retain(|machine| own.nodes.iter().any(|node| node.machine == machine.id));
+        ensure!(!own.nodes.is_empty(), "every node of {} has been drained", args.host);
+    }
     let of_machines = own.machines.iter_mut().map(|machine| &mut machine.command);
     for command in own.nodes.iter_mut().map(|node| &mut node.command).chain(of_machines) {
         command.extend(args.bind.map(|address| format!("--bind={address}")));
