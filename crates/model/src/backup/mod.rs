@@ -142,6 +142,9 @@ pub struct Script {
     /// Every version that it keeps, in the order of their deploys.
     #[serde(default)]
     pub versions: Vec<String>,
+    /// The places in `versions` of those before `previous`, the one that ran last first.
+    #[serde(default)]
+    pub older: Vec<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -70,9 +70,10 @@ fn requests_of(round: Round) -> Vec<Request> {
     round.into_iter().map(|(id, it)| request(id, it)).collect()
 }
 
-/// A script's versions go in the order of their deploys. Its previous and current ones then come to the front.
+/// A script's versions go in the order of their deploys. They then come to the front in the order in which they last ran.
 fn deploys_of(script: &Script) -> Vec<&String> {
-    let last = Vec::from_iter(script.previous.iter().chain([&script.source]));
+    let older = script.older.iter().rev().filter_map(|at| script.versions.get(*at));
+    let last = Vec::from_iter(older.chain(&script.previous).chain([&script.source]));
     // A release's code and today's may be two versions of one source. They become one, in the later one's place.
     let is_latest = |(at, source): &(usize, &String)| !script.versions[at + 1..].contains(source);
     let mut sources = Vec::from_iter(script.versions.iter().enumerate().filter(is_latest).map(|(_, source)| source));

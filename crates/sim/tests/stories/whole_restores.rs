@@ -268,6 +268,24 @@ fn a_source_that_is_kept_twice_is_restored_at_the_place_of_its_later_deploy() {
 }
 
 #[test]
+fn a_restored_script_does_not_fall_back_to_a_version_that_was_rolled_back_from() {
+    let (mut old, id) = (world(1, &[]), script_object_id("operator", "door"));
+    for edition in 1..=4 {
+        old.deploy("door", &format!("return {{ edition = function() return {edition} end }}")).unwrap();
+        if edition % 2 == 0 {
+            old.call(&id, Op::Rollback).unwrap();
+        }
+    }
+    let shown = |cluster: &mut Cluster| {
+        let asked = cluster.begin(&id, Op::Source);
+        cluster.wait_for_result(asked).unwrap()
+    };
+    let before = shown(&mut old);
+    assert_eq!(before["fallback"], before["versions"][3]);
+    assert_eq!(shown(&mut crate::restore::restored(&mut old)), before);
+}
+
+#[test]
 fn records_that_cannot_be_taken_are_named_and_the_rest_is_restored() {
     let (mut old, random) = (world(1, &["ada", "bo"]), &mut Rng::with_seed(1));
     old.deploy("door", "return { ring = function() world.watch('ada', 'ring') end }").unwrap();

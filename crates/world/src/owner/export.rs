@@ -96,9 +96,11 @@ impl Export<'_> {
             let Some(current) = versions.first().map(|current| &current.script) else { return };
             let (creator, name, source) = (kind.creator.clone(), current.name.clone(), text(&current.source));
             let previous = versions.get(1).map(|previous| text(&previous.script.source));
+            let place = |number| versions.iter().filter(|other| other.number < number).count();
+            let older = versions.iter().skip(2).map(|version| place(version.number)).collect();
             versions.sort_by_key(|version| version.number);
             let versions = versions.iter().map(|version| text(&version.script.source)).collect();
-            return page.scripts.push(backup::Script { creator, name, source, previous, versions });
+            return page.scripts.push(backup::Script { creator, name, source, previous, versions, older });
         }
         let timer = |Timer { name, due_ms, every_ms, args, .. }| {
             page.bytes += 64 + Name::as_str(&name).len() + args.bytes().len();
