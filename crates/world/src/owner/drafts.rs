@@ -52,6 +52,15 @@ pub struct Draft {
     /// When it first had to count again.
     recounts_since_ms: Option<u64>,
     recounts: u32,
+    /// Its rivals' when it last paused with views in hand, and whether one of those views has ever outdated it.
+    pub deeds: Option<super::sightings::Deeds>,
+    had_older_view: bool,
+}
+
+impl Draft {
+    pub fn is_starved(&self) -> bool {
+        self.setbacks >= FAIR_RUNS
+    }
 }
 
 /// What an undone turn waits for. Nothing of its handler runs until that wakes it.
@@ -113,6 +122,7 @@ impl Owner {
         actions.is_interleaved |= frame.is_forked() && may_clash() && !handler.recall.reads_in_order();
         self.wake_for_votes(handler);
         self.keep_open(handler, cx);
+        self.handlers.viewers.note(handler);
         // Each draft could pin another version of a large state.
         actions.state = Packed::NIL;
         handler.frame = Frame::Suspended(frame);
@@ -154,6 +164,10 @@ impl Owner {
         actions: &mut Actions,
         cx: &mut Context,
     ) -> bool {
+        if self.has_older_view(handler, cx) {
+            handler.draft.as_mut().expect("it has paused").had_older_view = true;
+            return true;
+        }
         let Some(object) = self.object_of(handler) else { return true };
         let (is_changed, bytes) = (object.version != actions.version, object.state.bytes().len());
         let has_read_change = is_changed && frame.is_outdated(&object.state, object.version);
@@ -185,8 +199,11 @@ impl Owner {
         draft.setbacks = if ticket > draft.furthest { 1 } else { draft.setbacks + 1 };
         draft.furthest = draft.furthest.max(ticket);
         draft.waited_ms = draft.paused_ms.take().map_or(0, |paused_ms| self.clock_ms - paused_ms);
-        let starved = items.filter(|_| draft.setbacks >= FAIR_RUNS);
+        let starved = items.filter(|_| draft.is_starved());
         draft.standing.precedence = starved.map(|items| uses::reads(frame.looks(), actions, items));
+        if let Some(uses) = draft.standing.precedence.as_mut().filter(|_| draft.had_older_view) {
+            uses.add(Part::Object, Mode::Reads);
+        }
         // Its own object's trades are what outdate a count of another's items.
         if let Some(uses) = draft.standing.precedence.as_mut().filter(|_| draft.has_old_count) {
             // The claim must last through the count and whatever follows it.
@@ -271,6 +288,7 @@ impl Owner {
         }
         self.leave_contest(handler, cx);
         self.forget_counts(handler);
+        self.handlers.viewers.forget(handler);
         let Draft { line, sequence, .. } = *handler.draft.take().expect("just seen");
         sequence.into_iter().for_each(|sequence| self.end_precedent(sequence, handler.id));
         if let Some(line) = line {

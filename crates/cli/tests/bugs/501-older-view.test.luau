@@ -1,0 +1,124 @@
+-- A paused turn has seen the board at price 1. A rival then sees price 2, and acts on it first.
+
+local READS = {
+    ["a fresh read"] = "world.read(board, { fresh = true }).state.price",
+    ["a read of a replica"] = "world.read(board, { max_age_ms = 50 }).state.price",
+    ["a list of reads"] = "world.read_all({ board }, { fresh = true })[1].state.price",
+    ["a count"] = 'world.count(board, "gem", { fresh = true })',
+}
+local RECORDS = {
+    ["a field"] = {
+        code = "self.state.price = price",
+        last = function()
+            return sim.get("near:shop").state.price
+        end,
+    },
+    ["a store's key"] = {
+        code = 'world.store("seen"):set("price", price)',
+        last = function()
+            return sim.store("near:shop", "seen").price
+        end,
+    },
+    ["an emit"] = {
+        code = 'world.emit("price", price)',
+        last = function()
+            local emits = sim.emits("near:shop")
+            return emits[#emits].data
+        end,
+    },
+}
+local PAUSE = 'world.trade({ with = "sky:ada", give = { leaflet = 1 } })'
+
+local function open(source: string, board: string)
+    sim.deploy("shop", source)
+    sim.spawn(board, { state = { price = 1 }, items = { gem = 1 } })
+    sim.spawn("sky:ada")
+    sim.slow("sky:ada", 400)
+    sim.spawn("near:shop", { script = "shop", state = { board = board, n = 0 }, items = { leaflet = 99 } })
+end
+
+local function raise_price(board: string)
+    sim.advance(100)
+    sim.write(board, { set = { price = 2 }, mint = { gem = 1 } })
+    sim.advance(100)
+end
+
+for _, board in { "near:board", "sea:board" } do
+    for read_name, read in READS do
+        for record_name, record in RECORDS do
+            test(`{read_name} of {board} does not go back in {record_name}`, function()
+                local look = `local board = self.state.board; local price = {read}`
+                open(
+                    `return \{ slow = function(self) {look}; {PAUSE}; {record.code} end, quick = function(self) {look}; {record.code} end }`,
+                    board
+                )
+                local first = sim.start("near:shop", "slow")
+                raise_price(board)
+                sim.send("near:shop", "quick")
+                sim.wait(first)
+                sim.advance(100)
+                expect(record.last(), 2)
+            end)
+        end
+    end
+end
+
+test("nor does a watch's view", function()
+    open(
+        string.format([[return {
+            _init = function(self) world.watch(self.state.board, "_changed") end,
+            _changed = function(self, event) %s; self.state[`at{world.now()}`] = event.view.state.price end,
+            quick = function(self) self.state.quick = world.read(self.state.board, { fresh = true }).state.price end,
+        }]], PAUSE),
+        "sea:board"
+    )
+    raise_price("sea:board")
+    sim.send("near:shop", "quick")
+    sim.advance(2000)
+    local records = 0
+    for field, price in sim.get("near:shop").state do
+        if string.sub(field, 1, 2) == "at" then
+            records += 1
+            expect(price, 2)
+        end
+    end
+    assert(records > 0, "the watch never ran")
+end)
+
+-- The turn reads its own object first, so each run asks its fresh reads anew.
+for name, rival in
+    {
+        ["plain writes to another field"] = function()
+            sim.write("near:shop", { add = { other = 1 } })
+        end,
+        ["rivals that record the board"] = function()
+            sim.start("near:shop", "record")
+        end,
+        ["plain writes and rivals that emit it"] = function()
+            sim.write("near:shop", { add = { other = 1 } })
+            sim.start("near:shop", "tell")
+        end,
+    }
+do
+    test(`a turn that has viewed a busy board ends beside {name}`, function()
+        open(
+            [[return {
+                slow = function(self)
+                    local n, price = self.state.n, world.read("near:board", { fresh = true }).state.price
+                    world.read("sky:ada", { fresh = true })
+                    self.state.done = n + price
+                end,
+                record = function(self) self.state.price = world.read("near:board").state.price end,
+                tell = function() world.emit("price", world.read("near:board").state.price) end,
+            }]],
+            "near:board"
+        )
+        sim.start("near:shop", "slow")
+        for _ = 1, 60 do
+            sim.write("near:board", { add = { price = 1 } })
+            rival()
+            sim.advance(70)
+        end
+        assert(sim.get("near:shop").state.done, "the turn never ended while they lasted")
+    end)
+end
