@@ -12,7 +12,7 @@ A gift is noted as a call back is. Reading the code showed two more faults in th
 - It also passed others with its gate, which clashed with theirs and could refuse a use that fitted.
 
 A first version let in any handler that held a lock, in case the circle's call needed that lock. With rings forced into every market, such a handler saw an order without its sword.
-It now waits, so a call that needs its lock can time out.
+It now waits for all that the holder has used. Since [bug 422](bug-422-lock-and-gate-wait-for-each-other.md) it passes the gate while such a call needs its lock.
 
 **Checkers.** `claims` lets a call pass the line while a holder has let go. `serial` lets a stretch take effect before its later gifts and looks by an outside id, as it did for calls back, if it has
 called the other shop. Seed 11009399 had such an order, and the search had not been allowed to find it.

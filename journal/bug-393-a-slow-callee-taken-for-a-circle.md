@@ -11,8 +11,11 @@ What follows is as in [bug 140](bug-140-callees-gift-escapes-its-caller.md) and 
 
 **What was tried.** Without the rule, the rival's call gives up with no effect and these seeds pass. But a child's `_init` can then no longer call the parent that is calling it, which `19-styles.test.luau` requires.
 
-**Fix.** The rule is kept only for a call that a start waits for. Any other call gives up with no effect.
+**Fix.** The rule is gone. A tracer now follows a wait for a start or a lock, so a holder lets go only for a circle that a tracer has gone round. Any other call gives up with no effect.
+A call that joins a starting object's queue sends no tracer, so a start's call sends a second one when its patience ends, and waits a quarter of its timeout more.
 
-**Test.** `crates/cli/tests/bugs/393-no-circle.test.luau`, whose last two cases failed before the fix. On 62b93f0 the audit sees the order without its sword too, and the call back is not refused.
+A first fix kept the rule for calls that a start waits for. That still let in such a call by way of a slow callee, and a circle through a lock cost one call a `conflict`.
 
-**Cost.** A circle through a lock costs one call a `conflict`.
+**Test.** `crates/cli/tests/bugs/393-no-circle.test.luau`, of which three cases failed before the fix. `422-lock-and-gate.test.luau` has the circles through a lock.
+
+**Cost.** A start's call that gives up does so after up to three quarters of its timeout, and not a half.

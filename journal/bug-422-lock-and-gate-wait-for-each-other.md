@@ -1,13 +1,30 @@
 # Bug 422: a lock's holder and the gate's holder wait for each other
 
-**Open.** It is older than the fix of [bug 392](bug-392-calls-to-oneself-taken-for-a-circle.md), whose review found it. 62b93f0 has no gate, and serves both handlers at once.
+**Partly fixed.** Found by the independent review of [bug 392](bug-392-calls-to-oneself-taken-for-a-circle.md), and older than that fix. 62b93f0 has no gate, and serves both handlers at once.
 
-**How it shows.** One handler takes a lock, sleeps, and calls a handler that can call back. During the sleep, another calls its own object, directly or through a second one, and that call back takes the same lock.
+**How it showed.** One handler takes a lock, sleeps, and calls a handler that can call back. During the sleep, another calls its own object, directly or through a second one, and that call back takes the same lock.
 With no fault, both stand still for 2 s, and the second raises `timeout`. The first then ends, and the call back runs after its caller has failed.
 
-**Cause, by reading.** The first needs the gate for its call. The second holds the gate until its call back ends, and that waits for the lock.
-A tracer does not follow a wait for a lock. `break_mutual_wait` (`owner/claims/circles.rs`) acts only for a waiter that an object has sent, and a client sent this one.
+**Cause.** The first needs the gate for its call. The second holds the gate until its call back ends, and that waits for the lock.
+No tracer followed a wait for a lock.
 
-**Fix.** None has been tried.
+**Fix.** In `owner/claims/locks.rs`: while a call that holds up a claim waits for a lock, that lock's holder and its calls back pass the line, and the gate of that call's callers.
+They also pass the gate of a holder that has let go for a circle, which is what [bug 300](bug-300-letting-go-lets-everyone-in.md) had left. They never pass a use that they clash with, so the lock's holder comes before the caller in the order.
+A tracer follows a wait for a lock to its holder, which parts circles that span objects.
 
-**Test.** `crates/cli/tests/bugs/422-lock-and-gate.test.luau`. Its two marked cases do not show the bug on 62b93f0. Where the lock's holder needs no gate, both handlers end.
+If the call times out meanwhile, two handlers have the gate. Neither then waits for the other's gate, which would be a deadlock. If each goes on to need what the other has used, the later one raises `conflict`, as on 62b93f0.
+
+## What is left
+
+```luau
+audit = function(self) world.lock("books"); world.sleep(100); return self.state.visits end
+visit = function(self) self.state.visits += 1; world.call(self.id, "sign") end
+sign = function(self) world.lock("books"); self.state.signed += 1 end
+```
+
+`visit` begins during the sleep, and its first turn stands. The rest of `audit` must come after that turn, whose count it reads, and before `sign`, which needs its lock. So no order of whole handlers exists.
+62b93f0 lets `audit` see `visit` half done. Here the call times out first. To prevent it, no handler could take the gate while another holds any lock, for as long as that one sleeps.
+
+**Test.** `crates/cli/tests/bugs/422-lock-and-gate.test.luau`, of which eight cases failed before the fix. The case above is marked.
+
+**Cost.** A call that holds up a claim sends a tracer when it waits for a lock. No format changes.

@@ -52,3 +52,43 @@ end)
 test("a call from the callee gets no call back refused", function()
     audit_an_order("town:smith", "decline")
 end)
+
+test("nor is a call from the callee let in because a start waits for it", function()
+    sim.deploy("shop", SOURCE)
+    sim.deploy("inspector", [[return {
+        _init = function(self) self.state.seen = select(2, pcall(world.call, "town:smith", "relay")) == 1 end }]])
+    sim.spawn("town:shop", { script = "shop", state = { orders = 0 } })
+    sim.spawn("town:smith", { script = "shop", items = { sword = 1 } })
+    local order = sim.start("town:shop", "order", { args = "forge" })
+    sim.advance(100)
+    sim.spawn("town:inspector", { script = "inspector" })
+    sim.wait(order)
+    sim.advance(1000)
+    assert(sim.get("town:inspector").state.seen == false, "the audit saw an order alone")
+end)
+
+for _, how in { 'world.call(self.state.parent, "register")', 'world.call(self.id, "join")' } do
+    for _, waits in { 0, 3 } do
+        test(`a start that does {how} is let in by a parent that calls it after {waits} other calls`, function()
+            sim.slow("far:clerk", 20)
+            sim.deploy("child", string.format([[return {
+                _init = function(self) %s end,
+                join = function(self) world.call(self.state.parent, "register") end,
+                hello = function(self) world.write("far:clerk", { add = { n = 1 } }) end }]], how))
+            sim.deploy("parent", [[return {
+                make = function(self, event)
+                    self.state.made += 1
+                    local child = world.spawn({ name = "kid", script = "child", state = { parent = self.id } })
+                    for _ = 1, event.args do
+                        world.call("far:clerk", "register")
+                    end
+                    world.call(child, "hello")
+                end,
+                register = function(self) self.state.made += 1 end }]])
+            sim.spawn("far:clerk", { script = "parent", state = { made = 0, n = 0 } })
+            sim.spawn("home:parent", { script = "parent", state = { made = 0 } })
+            sim.send("home:parent", "make", { args = waits })
+            expect(sim.get("home:parent").state.made, 2)
+        end)
+    end
+end

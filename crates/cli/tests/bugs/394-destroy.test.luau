@@ -1,7 +1,5 @@
 -- Two shops call each other. One caller has used nothing and lets the other's call in, which then destroys its shop.
 
-local known_bug = require("./known_bug")
-
 local SOURCE = [[return {
     visit = function(self, event)
         world.call("west:shop", "greet")
@@ -23,7 +21,7 @@ local SOURCE = [[return {
     end,
     note = function(self) self.state.n += 1 end }]]
 
-test("the caller ends, and then its shop goes", known_bug(394, "each need what the other has", function()
+test("the caller ends, and then its shop goes", function()
     sim.deploy("shop", SOURCE)
     for _, id in { "east:shop", "west:shop", "town:clerk" } do
         sim.spawn(id, { script = "shop", state = { n = 0 } })
@@ -34,4 +32,4 @@ test("the caller ends, and then its shop goes", known_bug(394, "each need what t
     expect(sim.wait(visit), "visited")
     sim.wait(evict)
     expect({ sim.get("town:clerk").state.n, sim.get("west:shop").state.n }, { 4, 3 })
-end))
+end)

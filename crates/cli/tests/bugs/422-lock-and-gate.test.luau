@@ -31,7 +31,105 @@ for name, callee in { ["a call to oneself"] = "near:desk", ["a call back"] = "fa
         race("plain", callee)
     end)
 
-    test(`{name} gets a lock whose holder needs the gate`, known_bug(422, "ended with timeout", function()
+    test(`{name} gets a lock whose holder needs the gate`, function()
         race("busy", callee)
-    end))
+    end)
 end
+
+local OFFICE = [[return {
+    audit = function(self, event)
+        world.lock("books")
+        world.sleep(event.args.ms)
+        local seen = event.args.field and self.state[event.args.field]
+        world.call(event.args.to, event.args.name)
+        return seen
+    end,
+    visit = function(self, event) self.state.visits += 1; world.call(event.args.to, event.args.name) end,
+    sign = function(self) world.lock("books"); self.state.signed += 1; world.write("town:clerk", { add = { notes = 1 } }) end,
+    late_sign = function(self) world.sleep(200); world.call(self.id, "sign") end,
+    relay = function(_, event) world.sleep(200); world.call(event.from, "sign") end,
+    greet = function(self) self.state.visits += 1; world.write("town:clerk", { add = { notes = 1 } }) end,
+    back = function(_, event) world.call(event.from, "note") end,
+    late_note = function() world.sleep(200) end,
+    note = function() pcall(world.write, "town:clerk", { add = { notes = 1 } }) end,
+}]]
+
+local function open_offices()
+    sim.deploy("office", OFFICE)
+    for _, id in { "east:office", "west:office", "town:clerk" } do
+        sim.spawn(id, { script = "office", state = { visits = 0, signed = 0, notes = 0 } })
+    end
+end
+
+local function start(id: string, name: string, args: any): any
+    local pending = sim.start(id, name, { args = args })
+    sim.advance(20)
+    return pending
+end
+
+local function finish(all: { any })
+    local began = sim.now()
+    for _, one in all do
+        sim.wait(one)
+    end
+    expect(sim.now() - began < 1500, true)
+end
+
+for order, ms in { before = 100, after = 400 } do
+    for how, crashes in { [""] = false, [", and the owner crashes"] = true } do
+        test(`the lock's holder needs the gate {order} the call back needs the lock{how}`, function()
+            open_offices()
+            local audit = start("east:office", "audit", { ms = ms, to = "town:clerk", name = "back" })
+            local visit = start("east:office", "visit", { to = "west:office", name = "relay" })
+            if crashes then
+                sim.advance(150)
+                sim.crash("east:office")
+            end
+            finish({ audit, visit })
+            expect(sim.get("east:office").state.signed, 1)
+        end)
+    end
+
+    test(`a lock's holder calls an object {order} that one's call needs the lock`, function()
+        open_offices()
+        local audit = start("east:office", "audit", { ms = ms, to = "west:office", name = "greet" })
+        finish({ audit, start("west:office", "visit", { to = "east:office", name = "late_sign" }) })
+        expect({ sim.get("east:office").state.signed, sim.get("west:office").state.visits }, { 1, 2 })
+    end)
+end
+
+test("a circle's call gets a lock whose holder needs the gate", function()
+    sim.slow("west:office", 40)
+    open_offices()
+    local audit = start("east:office", "audit", { ms = 400, to = "town:clerk", name = "back" })
+    local west = sim.start("west:office", "visit", { args = { to = "east:office", name = "sign" } })
+    finish({ audit, west, start("east:office", "visit", { to = "west:office", name = "greet" }) })
+    expect(sim.get("east:office").state.signed, 1)
+end)
+
+test("both go on if the call times out while the lock's holder has passed its caller", function()
+    open_offices()
+    sim.deploy("desk", [[local function calls(name: string)
+            for _ = 1, 3 do
+                world.call("town:clerk", name)
+            end
+        end
+        return {
+            audit = function(self) world.lock("books"); world.sleep(100); self.state.audits += 1; calls("late_note") end,
+            visit = function(self)
+                pcall(world.call, self.id, "sign", nil, { timeout_ms = 200 })
+                calls("note")
+                self.state.visits += 1
+            end,
+            sign = function(self) world.lock("books"); self.state.signed += 1 end }]])
+    sim.spawn("hall:desk", { script = "desk", state = { audits = 0, visits = 0, signed = 0 } })
+    finish({ start("hall:desk", "audit"), start("hall:desk", "visit") })
+    sim.advance(100)
+    expect(sim.get("hall:desk").state, { audits = 1, visits = 1, signed = 1 })
+end)
+
+test("the lock's holder needs a field of the caller's", known_bug(422, "no answer came in time", function()
+    open_offices()
+    local audit = start("east:office", "audit", { ms = 100, field = "visits", to = "town:clerk", name = "back" })
+    finish({ audit, start("east:office", "visit", { to = "west:office", name = "relay" }) })
+end))
