@@ -1,16 +1,22 @@
--- Two shops call each other, and each call clashes with what the other shop does both before and after its own call.
--- No order of whole handlers exists, so either a call fails or one handler is seen half done.
+-- Shops call each other, and each call clashes with what the next shop does both before and after its own call.
+-- Once all their first turns stand no order of whole handlers exists, so either a call fails or one is seen half done.
 
 local known_bug = require("./known_bug")
 
-local function order_from_each_other(last: string): { any }
-    local ids, pending = { "east:shop", "west:shop" }, {}
-    for _, id in ids do
-        sim.slow(id, 20)
+local GIFT, CALL_BACK = 'world.call("town:smith", "forge")', 'world.call("town:smith", "deliver")'
+
+type Ring = { size: number?, gap_ms: number?, first: string?, last: string }
+
+local function order_from_each_other(ring: Ring)
+    local ids, pending = {}, {}
+    for index = 1, ring.size or 2 do
+        ids[index] = ({ "east:shop", "west:shop" })[index] or `side{index}:shop`
+        sim.slow(ids[index], 20)
     end
     sim.deploy("shop", string.format([[return {
         order = function(self, event)
             self.state.orders += 1
+            %s
             local seen = world.call(event.args.there, "audit")
             %s
             return seen
@@ -22,22 +28,62 @@ local function order_from_each_other(last: string): { any }
         end,
         forge = function(_, event) world.trade({ with = event.from, give = { sword = 1 } }) end,
         deliver = function(_, event) world.call(event.from, "cancel") end,
-        cancel = function(self) self.state.orders -= 1 end }]], last))
-    sim.spawn("town:smith", { script = "shop", items = { sword = 2 } })
+        cancel = function(self) self.state.orders -= 1 end }]], ring.first or "", ring.last))
+    sim.spawn("town:smith", { script = "shop", items = { sword = #ids } })
     for _, id in ids do
         sim.spawn(id, { script = "shop", state = { orders = 0, audits = 0 } })
     end
     for index, id in ids do
-        pending[index] = sim.start(id, "order", { args = { there = ids[3 - index] } })
+        pending[index] = sim.start(id, "order", { args = { there = ids[index % #ids + 1] } })
+        sim.advance(ring.gap_ms or 0)
     end
-    return { sim.wait(pending[1]), sim.wait(pending[2]) }
+    local seen = {}
+    for index, one in pending do
+        seen[index] = sim.wait(one)
+    end
+    assert(not table.find(seen, 1), "an audit saw an order alone")
+    expect(seen, table.create(#ids, 0))
 end
 
-test("no audit sees an order without its sword", known_bug(140, "saw an order alone", function()
-    local seen = order_from_each_other('world.call("town:smith", "forge")')
-    assert(seen[1] == 0 and seen[2] == 0, "an audit saw an order alone")
+for _, size in { 2, 3 } do
+    for _, gap_ms in { 0, 10, 30, 60 } do
+        test(`no audit sees an order without its sword, in a ring of {size} that begin {gap_ms} ms apart`, function()
+            order_from_each_other({ size = size, gap_ms = gap_ms, last = GIFT })
+        end)
+
+        test(`no call back is refused after its caller's effect, in a ring of {size} that begin {gap_ms} ms apart`, function()
+            order_from_each_other({ size = size, gap_ms = gap_ms, last = CALL_BACK })
+        end)
+    end
+end
+
+test("two purses that pay each other at once are both thanked", function()
+    local ids, pending = { "east:purse", "west:purse" }, {}
+    for _, id in ids do
+        sim.slow(id, 20)
+    end
+    sim.deploy("purse", [[return {
+        give = function(self, event) self.state.gold -= 10; world.call(event.args, "receive") end,
+        receive = function(self, event) self.state.gold += 10; world.call(event.from, "thanks") end,
+        thanks = function(self) self.state.gold += 1 end }]])
+    for _, id in ids do
+        sim.spawn(id, { script = "purse", state = { gold = 100 } })
+    end
+    for index, id in ids do
+        pending[index] = sim.start(id, "give", { args = ids[3 - index] })
+    end
+    for _, one in pending do
+        sim.wait(one)
+    end
+    expect({ sim.get(ids[1]).state.gold, sim.get(ids[2]).state.gold }, { 101, 101 })
+end)
+
+local WRITE = 'world.write("town:smith", { add = { told = 1 } })'
+
+test("nor is the sword missed in a circle of later calls", known_bug(140, "saw an order alone", function()
+    order_from_each_other({ first = WRITE, last = GIFT })
 end))
 
-test("no call back is refused after its caller's effect", known_bug(173, "had let a rival in", function()
-    order_from_each_other('world.call("town:smith", "deliver")')
+test("nor is a call back refused in one", known_bug(173, "had let a rival in", function()
+    order_from_each_other({ first = WRITE, last = CALL_BACK })
 end))

@@ -283,6 +283,7 @@ impl Owner {
             self.remove_letter(letter, cx);
         }
         handler.recall.forget();
+        self.handlers.claims.ranks.end_turn(handler);
         if handler.draft.is_none() {
             return;
         }

@@ -21,6 +21,7 @@ use lanternfall_script::{Call, Engine, TurnEnd};
 
 const MAY_CALL: &str = "this handler may call back";
 const NEVER_CALLS: &str = "this handler never calls back";
+const NOT_YET: &str = "an earlier caller goes first";
 /// Each run of a turn may call another handler. Past this many, the caller takes the gate.
 const QUESTIONS: usize = 3;
 
@@ -50,14 +51,26 @@ struct Open {
     letter: u64,
     /// When it stops asking if others stand behind it, and when it does in any case.
     deadlines_ms: [u64; 2],
+    question: Question,
+    began_ms: u64,
+    next: Next,
 }
 
-/// A turn needs the gate only if this callee may call back.
+enum Next {
+    /// A healthy callee will have given it by this time.
+    Answer(u64),
+    /// It has been told to let an earlier caller go first, and asks again at this time.
+    Question(u64),
+}
+
+/// What a turn must ask its callee before it stands.
 pub struct Question {
     pub callee: Callee,
     pub timeout_ms: u32,
     /// The turn has changed its object, and would have ended with no wait.
     pub keeps_place: bool,
+    /// Whatever the callee may do.
+    pub needs_gate: bool,
 }
 
 impl Word {
@@ -75,12 +88,22 @@ impl Handler {
         self.draft.as_ref().map_or(&[], |draft| &draft.standing.questions.heard)
     }
 
+    fn questions(&mut self) -> &mut Questions {
+        &mut self.draft.as_mut().expect("it asks").standing.questions
+    }
+
     pub(super) fn word_of(&self, callee: &Callee) -> Option<Word> {
         self.heard().iter().find(|(asked, _)| asked == callee).map(|(_, word)| *word)
     }
 
     pub(super) fn has_guessed(&self) -> bool {
         self.heard().iter().any(|(_, word)| *word == Word::Guess)
+    }
+
+    /// Its callee seems to have failed.
+    pub(super) fn is_asking_in_vain(&self, clock_ms: u64) -> bool {
+        let open = self.draft.as_ref().and_then(|draft| draft.standing.questions.open.as_ref());
+        open.is_some_and(|open| matches!(open.next, Next::Answer(due_ms) if due_ms < clock_ms))
     }
 
     /// A start has no rivals, and one that holds the gate has nothing to gain.
@@ -117,7 +140,17 @@ impl Owner {
     pub fn turn_away(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
         let creator = &self.store.kinds[handler.start.kind as usize].creator;
         let (may_call, cost) = engine.may_call(&handler.script, creator, &handler.start.event.name);
-        let word = if may_call { MAY_CALL } else { NEVER_CALLS };
+        let word = match handler.progress.callers.as_ref().map(|callers| &callers.claims[..]) {
+            Some(&[(rank, needs_gate), _])
+                if handler.mark() == Some(Mark::Question)
+                    && (may_call || needs_gate > 0)
+                    && self.is_outranked(handler, rank) =>
+            {
+                NOT_YET
+            }
+            _ if may_call => MAY_CALL,
+            _ => NEVER_CALLS,
+        };
         self.end(handler, Err(Code::Conflict.because(word)), cx);
         (false, cost)
     }
@@ -156,7 +189,7 @@ impl Owner {
 
     /// The turn has been undone. Its vote goes, which would hold another's items for as long as the callee is silent.
     pub fn ask(&mut self, handler: &mut Handler, question: Question, cx: &mut Context) -> Lived {
-        let Question { callee, timeout_ms, keeps_place } = question;
+        let (callee, timeout_ms, keeps_place) = (question.callee.clone(), question.timeout_ms, question.keeps_place);
         if let Err(error) = self.may_suspend(handler) {
             self.fail(handler, error, None, cx);
             return (false, 0);
@@ -164,7 +197,9 @@ impl Owner {
         self.drop_calls(handler, cx);
         self.leave_contest(handler, cx);
         self.keep_turn_in_order(handler, keeps_place && handler.session.is_some(), cx);
-        let letter = self.post_marked(&handler.start, handler.id, &callee, Mark::Question.after(Vec::new()), cx);
+        self.handlers.claims.ranks.give(handler, self.clock_ms);
+        self.handlers.claims.ranks.note_asker(handler);
+        let (letter, next) = self.post_question(handler, &question, cx);
         let deadlines_ms = [grace_ms(&callee.0, timeout_ms, cx), timeout_ms.into()].map(|ms| self.due_in(ms));
         self.handlers.deadlines.extend(deadlines_ms.map(|due_ms| (due_ms, handler.id, RUN_AGAIN)));
         if keeps_place {
@@ -173,8 +208,23 @@ impl Owner {
         let draft = handler.draft.get_or_insert_default();
         draft.obstacle = Some(Obstacle::Callee);
         draft.standing.questions.heard.push((callee, Word::Silence));
-        draft.standing.questions.open = Some(Open { letter, deadlines_ms });
+        draft.standing.questions.open = Some(Open { letter, deadlines_ms, question, began_ms: self.clock_ms, next });
         (true, 0)
+    }
+
+    fn post_question(&mut self, handler: &Handler, question: &Question, cx: &Context) -> (u64, Next) {
+        let rank = handler.rank.filter(|_| handler.may_yield()).map(|rank| (rank, u32::from(question.needs_gate)));
+        let mark = Mark::Question.after(Vec::from_iter(rank));
+        let letter = self.post_marked(&handler.start, handler.id, &question.callee, mark, cx);
+        (letter, Next::Answer(self.due_in(grace_ms(&question.callee.0, question.timeout_ms, cx))))
+    }
+
+    fn ask_again_if_due(&mut self, handler: &mut Handler, cx: &Context) {
+        let is_due = |open: &mut Open| matches!(open.next, Next::Question(due_ms) if due_ms <= self.clock_ms);
+        if let Some(mut open) = handler.questions().open.take_if(is_due) {
+            (open.letter, open.next) = self.post_question(handler, &open.question, cx);
+            handler.questions().open = Some(open);
+        }
     }
 
     /// Takes the receipt of a marked letter. Any other error will also be the call's, which may as well have the gate.
@@ -187,6 +237,17 @@ impl Owner {
         let Some(Questions { heard, open }) = handler.draft.as_mut().map(|it| &mut it.standing.questions) else {
             return;
         };
+        let is_outranked = outcome.as_ref().is_err_and(|error| *error.split_draw().1.message == *NOT_YET);
+        if let (Some(open), Some((_, word))) = (open.as_mut().filter(|it| it.letter == number), heard.last_mut()) {
+            // It asks less and less often, and for half of the call's timeout at most.
+            let waited_ms = self.clock_ms - open.began_ms;
+            if is_outranked && waited_ms < u64::from(open.question.timeout_ms) / 2 {
+                let due_ms = self.clock_ms + 1 + waited_ms / 8;
+                (*word, open.next) = (Word::MayCall, Next::Question(due_ms));
+                self.handlers.deadlines.insert((due_ms, id, RUN_AGAIN));
+                return;
+            }
+        }
         if let (Some(open), Some((_, word))) = (open.take_if(|open| open.letter == number), heard.last_mut()) {
             *word = said.unwrap_or(Word::MayCall);
             self.forget_deadlines(id, &open);
@@ -202,6 +263,7 @@ impl Owner {
 
     /// Runs the turn again, if its question has its answer or has had its time, and no earlier one is open.
     pub fn stop_asking(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
+        self.ask_again_if_due(handler, cx);
         let places = &self.handlers.claims.places;
         if places.is_behind(handler) {
             self.take_place(handler);
@@ -215,7 +277,9 @@ impl Owner {
                 return (true, 0);
             }
             let ((Callee(_, name), word), open) = heard.last_mut().zip(open.take()).expect("it has asked");
-            *word = places.guess(handler.start.script, name);
+            if *word == Word::Silence {
+                *word = places.guess(handler.start.script, name);
+            }
             self.forget_deadlines(handler.id, &open);
             // A late answer still tells later callers.
             handler.marked_letter.replace(open.letter).into_iter().for_each(|earlier| self.remove_letter(earlier, cx));
@@ -226,7 +290,10 @@ impl Owner {
     }
 
     fn forget_deadlines(&mut self, handler: u64, open: &Open) {
-        open.deadlines_ms.iter().for_each(|due_ms| _ = self.handlers.deadlines.remove(&(*due_ms, handler, RUN_AGAIN)));
+        let (Next::Answer(next_ms) | Next::Question(next_ms)) = open.next;
+        for due_ms in open.deadlines_ms.into_iter().chain([next_ms]) {
+            self.handlers.deadlines.remove(&(due_ms, handler, RUN_AGAIN));
+        }
     }
 
     pub(super) fn forget_question(&mut self, handler: &mut Handler, cx: &mut Context) {
