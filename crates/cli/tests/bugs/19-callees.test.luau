@@ -1,5 +1,7 @@
 -- A caller with nothing left to do keeps its rivals out only if its callee can call back.
 
+local known_bug = require("./known_bug")
+
 local PURSE = [[
 local purse = {}
 function purse.give(self, event) %s end
@@ -57,18 +59,34 @@ for gift, give in GIFTS do
     end
 end
 
+-- Gives how long a gift to a healthy purse took, after one to a purse that is cut off.
+local function time_beside_a_stuck(gift: string, give: (from: string, to: string) -> ()): number
+    local ids = purses(2, GIFTS[gift], "")
+    sim.deploy("agent", 'return { order = function(_, event) world.call(event.args.from, "give", event.args.to) end }')
+    sim.spawn("ring0:agent", { script = "agent" })
+    sim.cut(ids[1])
+    local stuck = sim.start(ids[0], "give", { args = ids[1] })
+    sim.advance(50)
+    local began = sim.now()
+    give(ids[0], ids[2])
+    local ms = sim.now() - began
+    expect_error("timeout", sim.wait, stuck)
+    expect(sim.now() - began < 2100, true)
+    expect({ sim.get(ids[0]).state.gold, sim.get(ids[2]).state.gold }, { 80, 110 })
+    return ms
+end
+
 for _, gift in { "pays, calls and returns", "checks first", "keeps a list" } do
-    test(`a callee that is cut off hardly delays another call of an object that {gift}`, function()
-        local ids = purses(2, GIFTS[gift], "")
-        sim.cut(ids[1])
-        local stuck = sim.start(ids[0], "give", { args = ids[1] })
-        sim.advance(50)
-        local began = sim.now()
-        sim.send(ids[0], "give", { args = ids[2] })
-        expect(sim.now() - began < 60, true)
-        expect_error("timeout", sim.wait, stuck)
-        expect(sim.now() - began < 2100, true)
-        expect({ sim.get(ids[0]).state.gold, sim.get(ids[2]).state.gold }, { 80, 110 })
+    test(`a callee that is cut off hardly delays another call of an object that {gift}`, known_bug(380, "it waited", function()
+        local ms = time_beside_a_stuck(gift, function(from, to) sim.send(from, "give", { args = to }) end)
+        assert(ms < 60, `it waited {ms} ms`)
+    end))
+
+    test(`nor does it delay another sender's call of an object that {gift}`, function()
+        local function order(from: string, to: string)
+            sim.send("ring0:agent", "order", { args = { from = from, to = to } })
+        end
+        expect(time_beside_a_stuck(gift, order) < 60, true)
     end)
 end
 

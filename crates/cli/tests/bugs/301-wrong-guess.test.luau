@@ -1,6 +1,4 @@
--- A caller stops asking a slow callee for the sake of its client's next event, and goes by another callee's word.
-
-local known_bug = require("./known_bug")
+-- A caller stops asking a slow callee for the sake of its client's next event. Another callee of that name never calls back.
 
 -- The bank's link is 300 ms long from the payment on, unless it has been `steady_ms` long all along.
 local function pay_both(thanks: string, steady_ms: number?)
@@ -38,9 +36,10 @@ test("it is served by a new owner too", function()
     expect(sim.get("near:purse").state, { gold = 80, thanks = 1 })
 end)
 
-test("so is one that changes what both have changed", known_bug(301, "had let a rival in", function()
+test("so is one that changes what both have changed", function()
     sim.wait(pay_both("self.state.gold += 1"))
-end))
+    expect({ sim.get("near:purse").state.gold, sim.get("far:bank").state.gold }, { 81, 110 })
+end)
 
 for _, ms in { 150, 300 } do
     for how, wait in { ["ends at once"] = "", ["has to wait"] = 'world.write("near:other", { add = { thanks = 1 } })' } do

@@ -7,7 +7,6 @@
 
 use super::callers::Mark;
 use super::places::grace_ms;
-use crate::Letter;
 use crate::context::Context;
 use crate::ledger::{Awaited, Wait};
 use crate::owner::Owner;
@@ -33,8 +32,6 @@ pub struct Callee(pub Name, pub Name);
 pub enum Word {
     NeverCalls,
     MayCall,
-    /// Its caller could wait no longer, and other callees of that name never call back.
-    Guess,
     /// The call's own time has run out while its caller waited to hear.
     Silence,
 }
@@ -49,7 +46,7 @@ pub struct Questions {
 
 struct Open {
     letter: u64,
-    /// When it stops asking if others stand behind it, and when it does in any case.
+    /// When it stops asking if it is sure to need the gate and others stand behind it, and when it does in any case.
     deadlines_ms: [u64; 2],
     question: Question,
     began_ms: u64,
@@ -94,10 +91,6 @@ impl Handler {
 
     pub(super) fn word_of(&self, callee: &Callee) -> Option<Word> {
         self.heard().iter().find(|(asked, _)| asked == callee).map(|(_, word)| *word)
-    }
-
-    pub(super) fn has_guessed(&self) -> bool {
-        self.heard().iter().any(|(_, word)| *word == Word::Guess)
     }
 
     /// Its callee seems to have failed.
@@ -180,7 +173,6 @@ impl Owner {
         self.wind_back(handler, cx);
         handler.needs = self.store.revision;
         self.handlers.precedents.carry_over(handler);
-        self.handlers.claims.places.note(handler.start.script, &refusal.0.1, refusal.1);
         let standing = &mut handler.draft.get_or_insert_default().standing;
         standing.had_place = had_place;
         standing.questions.heard.push(refusal);
@@ -228,12 +220,8 @@ impl Owner {
     }
 
     /// Takes the receipt of a marked letter. Any other error will also be the call's, which may as well have the gate.
-    pub fn hear(&mut self, id: u64, (number, letter): (u64, &Letter), outcome: &Outcome) {
+    pub fn hear(&mut self, id: u64, number: u64, outcome: &Outcome) {
         let Some(handler) = self.handlers.by_id.get_mut(&id) else { return };
-        let said = outcome.as_ref().err().and_then(Word::of);
-        if let (Some(word), Op::Event { name, .. }) = (said, &letter.op) {
-            self.handlers.claims.places.note(handler.start.script, name, word);
-        }
         let Some(Questions { heard, open }) = handler.draft.as_mut().map(|it| &mut it.standing.questions) else {
             return;
         };
@@ -249,15 +237,9 @@ impl Owner {
             }
         }
         if let (Some(open), Some((_, word))) = (open.take_if(|open| open.letter == number), heard.last_mut()) {
-            *word = said.unwrap_or(Word::MayCall);
+            *word = outcome.as_ref().err().and_then(Word::of).unwrap_or(Word::MayCall);
             self.forget_deadlines(id, &open);
             self.wake(id, RUN_AGAIN);
-        } else if let (Some(said), Some((_, guess))) = (said, heard.last_mut())
-            && open.is_none()
-            && handler.marked_letter == Some(number)
-        {
-            // It has stopped asking, but still waits for its turn.
-            *guess = said;
         }
     }
 
@@ -273,16 +255,12 @@ impl Owner {
         let draft = handler.draft.as_mut().expect("it asks");
         let Questions { heard, open } = &mut draft.standing.questions;
         if let Some([grace_ms, _]) = open.as_ref().map(|it| it.deadlines_ms).filter(|ms| ms[1] > self.clock_ms) {
-            if !keeps_others_back || grace_ms > self.clock_ms {
+            let (_, word) = heard.last_mut().expect("it has asked");
+            let needs_gate = *word == Word::MayCall || open.as_ref().is_some_and(|it| it.question.needs_gate);
+            if !needs_gate || !keeps_others_back || grace_ms > self.clock_ms {
                 return (true, 0);
             }
-            let ((Callee(_, name), word), open) = heard.last_mut().zip(open.take()).expect("it has asked");
-            if *word == Word::Silence {
-                *word = places.guess(handler.start.script, name);
-            }
-            self.forget_deadlines(handler.id, &open);
-            // A late answer still tells later callers.
-            handler.marked_letter.replace(open.letter).into_iter().for_each(|earlier| self.remove_letter(earlier, cx));
+            *word = Word::MayCall;
         }
         draft.obstacle = None;
         self.forget_question(handler, cx);

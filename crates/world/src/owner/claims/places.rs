@@ -1,10 +1,9 @@
 //! A turn that has changed its object keeps its place before its client's later requests, though it is undone to ask its callee.
 //!
-//! Those requests stand behind it. They must not wait long for a callee that has failed, so after a grace the caller stops
-//! asking. It goes by what callees of that name have told its script so far, and takes the gate if it has heard nothing.
+//! Those requests stand behind it, even if its callee has failed: that cannot be told from a slow one which will call back.
+//! Only a caller that will take the gate whatever it hears stops asking for their sake, after a grace.
 
 use super::LOOK_COST;
-use super::callees::Word;
 use crate::context::Context;
 use crate::owner::Owner;
 use crate::owner::drafts::Obstacle;
@@ -18,17 +17,11 @@ use std::collections::BTreeMap;
 const GRACE_MS: u64 = 100;
 /// An answer takes one to its node, and may wait for a commit at each end.
 const ROUND_TRIPS: u64 = 3;
-/// Past so many, all are forgotten.
-const REPUTES: usize = 4_096;
-/// Each turn of an object looks at all of its holders that have let go with a record.
-const RECORDS: usize = 32;
 
 #[derive(Default)]
 pub struct Places {
     /// Those who ask or stand behind one that does, by session and object. Ids rise in the order of arrival.
     rows: Map<(u64, Name), Row>,
-    /// By the caller's script and the name that it calls: whether every callee has said that it never calls back.
-    reputes: Map<(u128, Name), bool>,
 }
 
 type Row = BTreeMap<u64, Stander>;
@@ -55,7 +48,7 @@ impl Job {
     }
 }
 
-/// A guess can be wrong, so a callee that is known to be far away gets the time that a healthy one needs.
+/// The time that a healthy callee needs to answer.
 pub(super) fn grace_ms(callee: &Name, timeout_ms: u32, cx: &Context) -> u64 {
     let node = cx.link.routes.route(cx.link.routes.shard_of(callee)).node;
     let needed_ms = ROUND_TRIPS * cx.intake.distance_of(node).unwrap_or(0) / MS;
@@ -80,25 +73,9 @@ impl Places {
         self.row(handler)
             .is_some_and(|row| row.contains_key(&handler.id) && row.keys().next_back() != Some(&handler.id))
     }
-
-    pub(super) fn note(&mut self, script: u128, name: &Name, word: Word) {
-        if self.reputes.len() >= REPUTES {
-            self.reputes.clear();
-        }
-        *self.reputes.entry((script, name.clone())).or_insert(true) &= word == Word::NeverCalls;
-    }
-
-    pub(super) fn guess(&self, script: u128, name: &Name) -> Word {
-        if self.reputes.get(&(script, name.clone())) == Some(&true) { Word::Guess } else { Word::MayCall }
-    }
 }
 
 impl Owner {
-    /// Whether a caller that lets go on a guess notes who passes it, so that a call back can still be given a place.
-    pub(super) fn keeps_record_of_guess(&self, handler: &Handler) -> bool {
-        handler.has_guessed() && self.contest(handler).is_none_or(|contest| contest.passed.len() < RECORDS)
-    }
-
     /// The turn has been undone. It keeps its vote, since the wait is short.
     pub fn stand_behind(&mut self, handler: &mut Handler, cx: &mut Context) -> Lived {
         if let Err(error) = self.may_suspend(handler) {
