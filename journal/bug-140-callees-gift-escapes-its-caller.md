@@ -15,12 +15,10 @@ A trade carries its handler's callers, and the object that votes on it adds the 
 
 Two wider rules were dropped. Claiming all items for each such call would hold up the object's stall. Adding every arriving item to the holder's claim would let any transfer do so.
 
-A gift still lands as a transfer does if its call has timed out. So it does if its caller has let others in, [for a circle](bug-300-letting-go-lets-everyone-in.md) or
-[on a guess](bug-301-wrong-guess-refuses-a-call-back.md), and they have clashed both with the gift and with the caller. No order fits then, and they have already seen the caller half done.
+A gift still lands as a transfer does if its call has timed out. So it does if its caller has let others in [for a circle](bug-300-letting-go-lets-everyone-in.md), and they have clashed both with the gift and with the caller. No order fits then, and they have already seen the caller half done.
 The only other choice is to refuse the gift, which its caller has paid for. `173-no-order.test.luau` marks that case.
 
-That shows only that nothing helps once the circle has been parted. Keeping it from forming is [a fix left to try](bug-173-conflict-after-letting-go.md#what-is-left-to-try), for a circle of first calls such as the marked one.
-For a circle of later calls none exists: either a rival sees a caller half done, or a call fails after its caller's effect.
+Nothing helps once the circle has formed. [Bug 173](bug-173-conflict-after-letting-go.md#keeping-first-calls-from-forming-a-circle) has the rule that keeps first calls from forming one, and the program for which no fix exists.
 
 Seed 11400836 has such a circle, and `serial` reports it. A handler read `stock`, wrote to its book, called the other shop and then ordered a sword. That shop's call changed `stock` and counted the swords before the sword came.
 It would be rarer if a circle preferred to let go a holder with no further call ahead. That has not been tried.
