@@ -1,6 +1,6 @@
 # Bug 173: a handler got `conflict` after it had let a rival in
 
-**Partly fixed.** In seed 9222897 two shops called each other. One caller had used nothing of its shop, and seemed to have nothing left to do, so it let go to part the circle. After its call it counted its own
+**Partly fixed.** Found by a sweep of seeds. In seed 9222897 two shops called each other. One caller had used nothing of its shop, and seemed to have nothing left to do, so it let go to part the circle. After its call it counted its own
 pearls, by an id from its arguments, and got `conflict` after its effect.
 
 **Cause.** A holder that let go was always ordered before the rivals that passed it, and any later use that clashed with theirs was refused. Here it could as well have come after them.
@@ -19,16 +19,35 @@ With `self.id` a call gives up. With an id from outside the read raises `conflic
 
 Never letting go of a handler that might read itself would only move that error to the call. It would also end rings that are right today, such as "pay, call, read another" on an avatar, which is always told its own id.
 
-## What is left to try
+That argument holds once both first turns stand. A turn that stands cannot be undone, and an earlier call or write may have made it stand before the circle's callee was known:
 
-That argument holds once both first turns stand. Then no fix exists, since a turn that stands cannot be undone, and an earlier call or write may have made it stand before the circle's callee was known.
+```luau
+order = function(self)
+    self.state.orders += 1
+    local there = world.call("town:guide", "other_shop")
+    world.call(there, "audit")         -- returns that shop's orders less its swords
+    world.call("town:smith", "forge")  -- gives a sword, or calls back to cancel
+end
+```
 
-It does not cover the marked test, where the circle's call is each handler's first wait. There the turn is undone while it asks its callee, so one handler could still go wholly before the other.
-The question would have to reserve the callee's gate, with ties settled by id. That has not been tried. It needs a claim that is held for another object, and a failed caller would hold up its callee.
+Two shops that run this at once have each had an effect before either knows of the other. Each audit must then come after the other shop's sword, and before its own shop's, which is a circle in time.
+So an audit sees an order alone, or a call fails after its caller's effect. Only running one such handler at a time in the whole world would prevent it.
 
-**Test.** `crates/cli/tests/bugs/173-let-go.test.luau` replaces the pinned seed. Before the fix it failed with the seed's error.
+## Keeping first calls from forming a circle
+
+Where the circle's call is each handler's first wait, its turn can still be undone while it asks its callee. In `owner/claims/ranks.rs`, a question carries its handler's rank from a logical clock.
+The answer is "not yet" while the callee's object has a caller of an earlier rank that asks, waits in line or has the gate. Any circle has a step from a later rank to an earlier, so that caller waits, and holds nothing meanwhile.
+A handler that has changed its object and has only calls to others left now asks too, since it is the kind that would let go.
+
+The first plan was that the question reserve the callee's gate. It was dropped on paper: a failed caller would hold up its callee, and a bank with a trade in its handler would serve one shop in each round trip.
+
+The wait ends after half of the call's timeout, or after the grace of 100 ms if the client has sent more, so that a failed server behind the earlier caller is not felt for longer. Ranks are not logged, so a holder has none after a failover.
+A circle can form in those cases, and is then parted as before.
+
+**Test.** `crates/cli/tests/bugs/173-let-go.test.luau` replaces the pinned seed. Before the fix it failed with the seed's error. `173-no-order.test.luau` has 17 circles of first calls, of which nine or ten failed before the ranks.
 
 **Cost.** A turn that passes a holder which has let go logs that holder's claim again, if it has used something new. Claims have two more parts, which an earlier release cannot read.
+A handler that counts and then makes several calls takes one more round trip, and its client's later requests to the object wait for that. An outranked caller waits even if its callee would not have.
 
 **Independent review.** 24 new scripts let go in a circle and then needed their object again, through slow links, crashes and cuts. They found [bug 300](bug-300-letting-go-lets-everyone-in.md) and
 [bug 302](bug-302-new-owner-parts-no-circle.md). `173-no-order.test.luau` marks the case that has no order.

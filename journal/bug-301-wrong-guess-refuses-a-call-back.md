@@ -17,5 +17,5 @@ gold was debited and never credited. Release 62b93f0 ran that call back as a han
 **Test.** `crates/cli/tests/bugs/301-wrong-guess.test.luau`. The case of a link that turns slow failed before this fix.
 
 **Cost.** [Bug 380](bug-380-question-delays-its-client.md) has grown. A client's later requests to the object wait for a failed callee's failover, or for the call's timeout, where they waited 100 ms. Other senders do not wait.
-Six cases that held that wait to about 100 ms are now marked. Nothing changes while callees answer within 100 ms.
+Seven cases that held that wait to about 100 ms are now marked. Nothing changes while callees answer within 100 ms.
 With a callee 700 ms away and the default timeout, the event's answer is `timeout` though its work is done. That was so before this fix too, but 62b93f0 asks no question, and answered in time.

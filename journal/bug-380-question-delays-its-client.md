@@ -17,4 +17,4 @@ An independent second try found no fix either. The caller's node cannot tell a f
 it has either passed the earlier one, or come between that and its call back. So within the time that the callee is silent, one of order, atomicity and promptness must go.
 That argument leaves out later events which share nothing with the earlier one. They wait too, since a row does not know what its members use. Letting them pass has not been tried.
 
-**Test.** `crates/cli/tests/bugs/380-question.test.luau` has the bounds of 50 and 100 ms, marked, and holds the wait to the call's timeout. `19-callees.test.luau` and `120-order.test.luau` have four more marked cases.
+**Test.** `crates/cli/tests/bugs/380-question.test.luau` has the bounds of 50 and 100 ms, marked, and holds the wait to the call's timeout. `19-callees.test.luau`, `120-order.test.luau` and `140-gifts.test.luau` have five more marked cases.

@@ -78,7 +78,9 @@ end
 
 for _, gift in { "pays, calls and returns", "checks first", "keeps a list" } do
     test(`a callee that is cut off hardly delays another call of an object that {gift}`, known_bug(380, "it waited", function()
-        local ms = time_beside_a_stuck(gift, function(from, to) sim.send(from, "give", { args = to }) end)
+        local ms = time_beside_a_stuck(gift, function(from, to)
+            sim.send(from, "give", { args = to })
+        end)
         assert(ms < 60, `it waited {ms} ms`)
     end))
 
