@@ -20,3 +20,18 @@ case("a second trade", "for _ = 1, 2 do world.trade({ with = chest, give = { gem
 case("a count", 'world.count(chest, "gem")')
 case("read_all", "world.read_all({ chest })")
 case("control: a trade after a sleep", "world.sleep(0) world.trade({ with = chest, give = { gem = 1 } })")
+
+test("a view of it has its own version, which is newer than any earlier object's of that name", function()
+    sim.deploy("garden", [[return {
+        pick = function() world.destroy() end,
+        plant = function()
+            local id = world.spawn({ name = "rose", script = "garden", state = { height = 8 } })
+            local view = world.read(id)
+            return { view.version, world.write(id, { set = { height = view.state.height / 2 }, if_version = view.version }) }
+        end }]])
+    sim.spawn("r:garden", { script = "garden" })
+    local first = sim.send("r:garden", "plant")
+    sim.send("r:rose", "pick")
+    assert(sim.send("r:garden", "plant")[1] > first[2], "its version went back")
+    expect(sim.get("r:rose").state.height, 4)
+end)

@@ -112,13 +112,16 @@ fn deleting_a_script_whose_starts_all_fail_holds_up_no_one() {
     cluster.deploy("broken", "return { _init = function() error('no') end }").unwrap();
     let (region, _) = crowd(&mut cluster, Some("broken"));
     cluster.run_for(8 * SECOND);
-    cluster.begin(&script_object_id(OPERATOR, "broken"), Op::Delete);
-    let end = cluster.now() + 2 * SECOND;
-    while cluster.now() < end {
-        assert!(time_to_write(&mut cluster, &region) < 100 * MS, "a write waited for the script's objects");
-        cluster.run_for(10 * MS);
+    // Each `_init` is still owed after the deletion, until a script comes that has none.
+    for (change, timers) in [(Op::Delete, 2_000), (Op::Deploy { source: "return {}".into() }, 0)] {
+        cluster.begin(&script_object_id(OPERATOR, "broken"), change);
+        let end = cluster.now() + 2 * SECOND;
+        while cluster.now() < end {
+            assert!(time_to_write(&mut cluster, &region) < 100 * MS, "a write waited for the script's objects");
+            cluster.run_for(10 * MS);
+        }
+        assert_eq!(gauges(&cluster, &region).timers, timers, "some starts were dropped, or not tried again");
     }
-    assert_eq!(gauges(&cluster, &region).timers, 0, "some starts were not tried again");
 }
 
 #[test]

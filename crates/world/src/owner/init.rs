@@ -9,6 +9,7 @@
 use super::Owner;
 use super::claims::Mark;
 use super::queue::{Caller, Job, Work};
+use super::scripts::{is_deleted, no_such_script};
 use crate::context::Context;
 use crate::ledger::{Effect, INIT_TIMER, Start, Timer, UPGRADE_TIMER};
 use lanternfall_model::protocol::Op;
@@ -94,7 +95,7 @@ impl Owner {
     ) -> Option<(Name, Packed)> {
         if let Some(handler) = self.unfinished_start(id) {
             let has_same_version = self.handlers.by_id[&handler].script.state_version() == script.state_version();
-            if *timer == UPGRADE_TIMER || script.has_handler(&INIT) || !has_same_version {
+            if *timer == UPGRADE_TIMER || script.has_handler(&INIT) || !has_same_version || is_deleted(script) {
                 self.retry_start(handler, cx);
                 return None;
             }
@@ -103,7 +104,9 @@ impl Owner {
         if *timer == UPGRADE_TIMER {
             return self.begin_upgrade(id, script, cx).map(|args| (UPGRADE, args));
         }
-        if let Err(error) = self.make_way_for_init(id, script, cx) {
+        // Only the script that comes next can say whether there is an `_init`, and which version the state has.
+        let is_deployed = if is_deleted(script) { Err(no_such_script(&script.name)) } else { Ok(()) };
+        if let Err(error) = is_deployed.and_then(|()| self.make_way_for_init(id, script, cx)) {
             self.start_failed(id, INIT_TIMER, &error, cx);
             return None;
         }

@@ -9,11 +9,34 @@ use super::scripts::no_such_script;
 use super::upgrades::{check_fit, check_upgradable, has_other_handlers};
 use crate::context::Context;
 use crate::ledger::Effect;
-use lanternfall_model::protocol::Reply;
+use lanternfall_model::protocol::{Op, Reply};
 use lanternfall_model::{Code, Error, Name, Packed, format_name, handler_of};
 use lanternfall_script::Script;
 
+/// Where a change waits for its script to be fetched. It is no object's name, so the object goes on serving meanwhile.
+fn line_of_changes(id: &Name) -> Name {
+    format_name!("{id}/script")
+}
+
 impl Owner {
+    /// Other changes of the object's script stand behind one that waits, and so do its client's later requests.
+    #[inline]
+    pub(super) fn unless_behind_script_change(&mut self, job: Job, cx: &mut Context) -> Option<Job> {
+        let line = self.scripts.is_looking_up().then(|| line_of_changes(&job.object));
+        let Some((line, parked)) = line.and_then(|line| self.queues.parked.get(&line).map(|parked| (line, parked)))
+        else {
+            return Some(job);
+        };
+        let is_earlier = |work: &Work| matches!(work, Work::Request(it) if it.origin.session == job.origin.session && it.origin.seq < job.origin.seq);
+        let is_behind = matches!(job.op, Op::SetScript { .. }) || (job.is_ordered && parked.iter().any(is_earlier));
+        self.queues.charge(8 * parked.len());
+        if !is_behind {
+            return Some(job);
+        }
+        self.park_request(&line, job, cx);
+        None
+    }
+
     pub(super) fn change_script(&mut self, job: Job, name: Name, init: bool, cx: &mut Context) {
         let (id, before) = (job.object.clone(), self.store.revision);
         let object = self.store.objects.get(&id).expect("the request found it");
@@ -24,8 +47,7 @@ impl Owner {
             return self.refuse(job, error, before, cx);
         }
         let Some(kind) = self.bound_kind(&creator, &Some(name.clone()), cx) else {
-            // Under a name of its own, so that the object goes on serving meanwhile.
-            return self.wait_for_script(&format_name!("{id}/script"), &creator, &name, Work::Request(job), cx);
+            return self.wait_for_script(&line_of_changes(&id), &creator, &name, Work::Request(job), cx);
         };
         if self.scripts.is_deleted(kind) {
             return self.refuse(job, no_such_script(&name), before, cx);

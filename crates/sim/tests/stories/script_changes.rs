@@ -1,0 +1,163 @@
+//! Objects whose script is deleted, replaced or not yet at hand.
+
+use crate::strangers::event;
+use crate::world::{World, world};
+use lanternfall_model::protocol::Op;
+use lanternfall_model::{Code, MS, SECOND, script_object_id};
+use lanternfall_sim::Cluster;
+use serde_json::json;
+
+fn purse(init: &str) -> String {
+    format!(
+        "return {{ state_version = 2, _init = function(self) {init} end,
+        _upgrade = function(self) self.state.cents *= 100 end,
+        make = function() world.sleep(3000) world.spawn({{ name = 'own', script = 'purse', state = {{ cents = 5 }} }}) end,
+        look = function(self) return {{ self.state.ready or false, self.state.cents }} end }}"
+    )
+}
+
+const READY: &str = "self.state.ready = true";
+
+fn delete_script(cluster: &mut Cluster, name: &str) {
+    cluster.call(&script_object_id("operator", name), Op::Delete).unwrap();
+    cluster.run_for(SECOND);
+}
+
+/// The object says that it has no script, and starts once that is back.
+fn starts_after_the_deletion(cluster: &mut Cluster, id: &str) {
+    for _ in 0..2 {
+        assert_eq!(cluster.event(id, "look", json!(null)).unwrap_err().code, Code::NotFound);
+        cluster.fail_over(id);
+    }
+    cluster.deploy("purse", &purse(READY)).unwrap();
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.event(id, "look", json!(null)), Ok(json!([true, 5])));
+}
+
+#[test]
+fn an_init_that_has_failed_is_still_owed_after_its_script_was_deleted() {
+    let cluster = &mut world();
+    cluster.deploy("purse", &purse("error('typo')")).unwrap();
+    cluster.create("r:kid", Some("purse"), json!({ "cents": 5 }), &[]).unwrap();
+    assert_eq!(cluster.event("r:kid", "look", json!(null)).unwrap_err().code, Code::ScriptError);
+    delete_script(cluster, "purse");
+    starts_after_the_deletion(cluster, "r:kid");
+}
+
+#[test]
+fn so_is_that_of_an_object_that_was_spawned_meanwhile() {
+    for (maker, child) in [("maker", "r:kid"), ("purse", "r:own")] {
+        let cluster = &mut world();
+        let spawn = "world.spawn({ name = 'kid', script = 'purse', state = { cents = 5 } })";
+        cluster.deploy("maker", &format!("return {{ make = function() world.sleep(3000) {spawn} end }}")).unwrap();
+        cluster.deploy("purse", &purse(READY)).unwrap();
+        cluster.create("r:first", Some("purse"), json!({}), &[]).unwrap();
+        cluster.create("r:maker", Some(maker), json!({}), &[]).unwrap();
+        let making = cluster.begin_event("r:maker", "make", json!(null));
+        cluster.run_for(100 * MS);
+        delete_script(cluster, "purse");
+        cluster.wait(making).unwrap();
+        starts_after_the_deletion(cluster, child);
+    }
+}
+
+#[test]
+fn what_old_code_with_no_init_spawns_meanwhile_is_upgraded() {
+    let cluster = &mut world();
+    cluster.deploy("purse", &purse("").replace("state_version = 2, _init", "unused")).unwrap();
+    cluster.create("r:maker", Some("purse"), json!({}), &[]).unwrap();
+    let making = cluster.begin_event("r:maker", "make", json!(null));
+    cluster.run_for(100 * MS);
+    delete_script(cluster, "purse");
+    cluster.wait(making).unwrap();
+    cluster.deploy("purse", &purse("").replace("_init", "unused")).unwrap();
+    cluster.run_for(SECOND);
+    cluster.event("r:own", "look", json!(null)).unwrap();
+    assert_eq!(cluster.field("r:own", "cents"), 500);
+}
+
+#[test]
+fn an_init_that_is_half_done_outlasts_its_scripts_deletion() {
+    let cluster = &mut world();
+    let source = |end: &str| {
+        format!(
+            "return {{ look = function(self) return self.state.ready end, _init = function(self)
+            world.write('bank', {{ add = {{ n = 1 }} }}) {end} end }}"
+        )
+    };
+    cluster.create("bank", None, json!({ "n": 0 }), &[]).unwrap();
+    cluster.deploy("purse", &source("error('typo')")).unwrap();
+    cluster.create("r:kid", Some("purse"), json!({}), &[]).unwrap();
+    cluster.run_for(SECOND);
+    delete_script(cluster, "purse");
+    cluster.deploy("purse", &source(READY)).unwrap();
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.event("r:kid", "look", json!(null)), Ok(json!(true)));
+    assert_eq!(cluster.field("bank", "n"), 1);
+}
+
+#[test]
+fn sends_that_wait_for_new_code_keep_their_order_under_a_new_owner() {
+    const RENT: &str = "rent = function(self) self.state.rented = true world.sleep(100000) end, look = function() end";
+    for is_restored in [false, true] {
+        let mut cluster = world();
+        cluster.deploy("room", &format!("return {{ {RENT} }}")).unwrap();
+        let sends = "for n = 1, 5 do world.send('inn:room', 'credit', n) end";
+        cluster.deploy("payer", &format!("return {{ go = function() {sends} end }}")).unwrap();
+        cluster.create("inn:room", Some("room"), json!({}), &[]).unwrap();
+        cluster.create("bank:payer", Some("payer"), json!({}), &[]).unwrap();
+        cluster.begin_event("inn:room", "rent", json!(null));
+        cluster.run_for(100 * MS);
+        let new = "state_version = 2, _upgrade = function(self) self.state.log = '' end,
+            credit = function(self, event) self.state.log ..= event.args end";
+        cluster.deploy("room", &format!("return {{ {RENT}, {new} }}")).unwrap();
+        cluster.run_for(SECOND);
+        cluster.call_as_another("inn:room", event("look", json!(null))).unwrap();
+        cluster.event("bank:payer", "go", json!(null)).unwrap();
+        cluster.run_for(SECOND);
+        match is_restored {
+            true => cluster = crate::restore::restored(&mut cluster),
+            false => cluster.fail_over("inn:room"),
+        }
+        cluster.run_for(110 * SECOND);
+        assert_eq!(cluster.field("inn:room", "log"), "12345", "restored: {is_restored}");
+    }
+}
+
+fn set_script(name: &str) -> Op {
+    Op::SetScript { script: name.into(), init: false }
+}
+
+/// The object's shard has used none of the scripts.
+fn with_unused_scripts() -> Cluster {
+    let mut cluster = world();
+    for name in ["first", "second"] {
+        cluster.deploy(name, &format!("return {{ name = function() return '{name}' end }}")).unwrap();
+    }
+    cluster.create("r:x", Some("kit"), json!({ "n": 1 }), &[]).unwrap();
+    cluster
+}
+
+#[test]
+fn a_change_of_script_does_not_get_the_error_of_another() {
+    // The second must come while the first one's script is being looked for.
+    for (names, gap) in (0..8).flat_map(|gap| [(["typo", "first"], gap), (["first", "typo"], gap)]) {
+        let cluster = &mut with_unused_scripts();
+        let changes = names.map(|name| {
+            cluster.run_for(gap * MS / 8);
+            cluster.begin("r:x", set_script(name))
+        });
+        assert_eq!(changes.map(|change| cluster.wait(change).is_ok()), names.map(|name| name == "first"));
+    }
+}
+
+#[test]
+fn a_clients_later_requests_stay_behind_its_change_of_script() {
+    let cluster = &mut with_unused_scripts();
+    let names = ["first", "second", "first"];
+    let asked = names.map(|name| {
+        cluster.begin("r:x", set_script(name));
+        cluster.begin_event("r:x", "name", json!(null))
+    });
+    assert_eq!(asked.map(|event| cluster.wait_for_result(event)), names.map(|name| Ok(json!(name))));
+}
