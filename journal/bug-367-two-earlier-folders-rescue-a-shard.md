@@ -30,4 +30,4 @@ In such a world, a disk that was replaced and is then put back does not count as
 ## Independent review
 
 New cases were run in which the later world's seats were ahead. They still lost its objects, which is [bug 420](bug-420-later-seats-hide-a-strange-disk.md).
-Strangers that share no founding shard with the nodes they take for lost are not guarded against. That was read, and not run.
+Strangers that share no founding shard with the nodes they take for lost were not guarded against until [bug 424](bug-424-earlier-folders-where-a-disk-was-replaced.md).

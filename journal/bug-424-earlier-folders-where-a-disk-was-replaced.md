@@ -1,15 +1,30 @@
-# Bug 424: two earlier folders still rebuild shards if one of their nodes has had a new disk
+# Bug 424: two earlier folders still rebuilt shards if one of their nodes had had a new disk
 
-**Open.** It is what is left of bugs [367](bug-367-two-earlier-folders-rescue-a-shard.md) and [420](bug-420-later-seats-hide-a-strange-disk.md), whose fixes only hold rescues back. 62b93f0 has no rescue, and the case was not run on it.
+Found by an independent review of bug [420](bug-420-later-seats-hide-a-strange-disk.md). 62b93f0 has no rescue.
 
-**How it shows.** A world that a release founded has four nodes, and node 2's disk is replaced. After a power loss, nodes 2 and 3 start on folders of an earlier such world, which had split off two shards.
-After 3.5 s they rescue those two, and the earlier world's map spreads to all four nodes. One of four objects is then `not_found`, and stays so after the two folders are emptied.
+**How it showed.** A world that a release founded had four nodes, and node 2's disk was replaced. After a power loss, nodes 2 and 3 started on folders of an earlier such world, which had split off two shards.
+After 3.5 s they rescued those two, and the earlier world's map spread to all four nodes. One of four objects was then `not_found`, and stayed so after the two folders were emptied.
 
-It also shows with nodes 1 and 2, or 3 and 4, on such folders after both have had new disks. It did not show where the later world had replaced no disk, or all four.
+**Cause.** The fixes of bugs [367](bug-367-two-earlier-folders-rescue-a-shard.md) and 420 gave up any disk that had not been seen to be strange, and only a `Standing` in a shard of both worlds showed that.
+The later world had removed node 2's old seat, so it answered with `Removed` alone. A true disk that has no shard of the strangers' numbers shows nothing at all.
 
-**Cause.** A disk becomes strange only through its `Standing` in a shard that both worlds have (`log`'s `group/rescue.rs`). The later world has removed node 2's old seat, so in those shards it answers node 2
-with `Removed` and no `Standing` (`route`, in `node/mod.rs`). Node 2 does not believe a removal from a disk that it does not know, and drops it without doubting that disk. So nothing holds its rescues back.
+**Fix.** In a world with no id, a disk is now given up only for a reason (`log`'s `group/rescue.rs`). It is the member's own disk, or it has said one of these to this process:
 
-**Fix.** None has been tried. In a world with no id, such a removal could make its sender's disk strange.
+- it had no copy at some time in the last 30 s;
+- each of its copies has this node's disk as a member. So survivors that restart during a rescue can finish it.
 
-**Test.** `two_folders_from_an_earlier_world_do_not_rebuild_its_own_shards_where_one_of_their_nodes_has_had_a_new_disk`, in `crates/sim/tests/stories/folders.rs`.
+A disk that has just been filled by the later world still passes, so the signs of a strange disk stay. A removal that is not believed is now one of them.
+
+**Tests.** In `crates/sim/tests/stories/folders.rs`. The last two each fail without their own part of the fix.
+
+- `two_folders_from_an_earlier_world_do_not_rebuild_its_own_shards_where_one_of_their_nodes_has_had_a_new_disk`
+- `two_folders_from_an_earlier_world_do_not_rebuild_its_own_shards_on_disks_that_have_just_been_filled`, for the removal
+- `two_folders_from_an_earlier_world_do_not_rebuild_a_shard_on_disks_that_show_nothing_strange`, for the reason
+
+Two earlier folders were also started in 200 random pairs of worlds, of four to six founders, with joiners, outages and replaced disks. That found [bug 430](bug-430-a-strangers-map-splits-a-shard.md).
+With both fixes, none lost an object, and each recovered once the folders were emptied. So did 100 such worlds with two empty disks.
+
+**Cost.** A `Standing` is one byte longer. In a world with no id, a rescue waits for the operator if both survivors have missed a new disk's first 30 s or have restarted since, and that disk keeps a shard without them.
+Emptying it again ends the wait.
+
+**Limit.** Two earlier folders beside two disks that the later world has just emptied are four bad disks. They look exactly like two survivors and two empty disks, and are rescued as such.

@@ -36,6 +36,8 @@ pub const SEAT_MISSED: Micros = 500 * MS;
 /// Two members go on alone once the other two's nodes have said for this long, and lately, that their copies are lost.
 pub const RESCUE_AFTER: Micros = 3 * SECOND;
 pub const STANDING_LIFE: Micros = 5 * SECOND;
+/// A disk is new for this long after it last had no copy, so that members which start a little later hear so too.
+pub const DISK_NEW: Micros = 30 * SECOND;
 /// Members that have restarted wait this long for the fourth, which may have what their disks have forgotten.
 pub const DOUBT: Micros = 30 * SECOND;
 /// The wait begins again if they have not agreed for this long.

@@ -5,6 +5,9 @@
 //! come back. Such an owner does not reign. It only seats the new disks, in the usual steps, until three voters are left.
 //!
 //! A copy counts as lost only on the word of its own node. Silence never does.
+//!
+//! Worlds that releases founded share one id. There the two may be folders of an earlier world, and the disks that lack their
+//! shard the true ones. So a disk's word counts only if it has shown that it is of no other world, and nothing says otherwise.
 
 use super::Group;
 use crate::{
@@ -41,16 +44,16 @@ impl Losses {
 }
 
 impl Group {
-    /// Worlds that releases founded share one id. There a disk with a copy that its member does not have may be another world's,
-    /// and the true one. It is then given up in no group, since it has no copy of a shard that only the other world split off.
-    pub(super) fn note_if_strange(&self, cx: &mut Context, member: &Member, standing: &Standing) {
-        let (Replica { node, seat }, Standing { disk, held, .. }) = (member.replica, *standing);
-        if cx.world.id != World::UNNAMED || disk == member.disk || held == 0 {
+    /// A disk with a copy that its member does not have may be another world's. It is then given up in no group, since it has
+    /// no copy of a shard that only this one's world split off.
+    pub fn note_if_strange(&self, cx: &mut Context, held: Replica, disk: DiskId) {
+        let Some(member) = self.membership.newest_on(held.node) else { return };
+        if cx.world.id != World::UNNAMED || disk == member.disk || held.seat == 0 {
             return;
         }
-        if held <= seat {
+        if held.seat <= member.replica.seat {
             cx.strange_disks.insert(disk, Micros::MAX);
-        } else if !self.has_seated(Replica { node, seat: held }, disk) {
+        } else if !self.has_seated(held, disk) {
             // This copy may only be behind, so the doubt lasts no longer than the word that raised it.
             let until = cx.strange_disks.entry(disk).or_default();
             *until = (*until).max(cx.now + STANDING_LIFE);
@@ -68,7 +71,7 @@ impl Group {
     pub(super) fn lost_for(&self, cx: &Context, member: &Member) -> Option<Micros> {
         let Member { replica: Replica { node, seat }, .. } = *member;
         let Said { standing, since, .. } = self.losses.0.get(&node).filter(|it| cx.since(it.at) < STANDING_LIFE)?;
-        let Standing { disk, held, dropped, moved_on } = *standing;
+        let Standing { disk, held, dropped, moved_on, .. } = *standing;
         let is_seated = || self.has_seated(Replica { node, seat: held }, disk);
         let has_left = moved_on && (held >= seat || dropped == seat || dropped >= self.membership.next_seat);
         (standing.has_lost(member) && !has_left && (held < seat || is_seated())).then(|| cx.since(*since))
@@ -76,9 +79,13 @@ impl Group {
 
     /// The wait lets a copy that is merely behind hear so, and an operator mount a disk that was forgotten.
     pub(super) fn is_given_up(&self, cx: &Context, member: &Member) -> bool {
-        let is_strange = |disk| cx.strange_disks.get(&disk).is_some_and(|until| cx.now < *until);
         self.lost_for(cx, member).is_some_and(|span| span >= RESCUE_AFTER)
-            && !is_strange(self.losses.0[&member.replica.node].standing.disk)
+            && self.is_of_this_world(cx, member, self.losses.0[&member.replica.node].standing.disk)
+    }
+
+    fn is_of_this_world(&self, cx: &Context, member: &Member, disk: DiskId) -> bool {
+        let is_familiar = cx.world.id != World::UNNAMED || disk == member.disk || cx.familiar_disks.contains(&disk);
+        is_familiar && cx.strange_disks.get(&disk).is_none_or(|until| cx.now >= *until)
     }
 
     fn has_two_left(&self, cx: &Context, voters: &[Member]) -> bool {

@@ -5,7 +5,7 @@ use crate::{
     Machine,
     disk::{Job, Record, RecoveredLog, SnapshotMeta, snapshot_name},
     group::Group,
-    membership::{Member, Replica, Seat, Tombstone},
+    membership::{DiskId, Member, Replica, Seat, Tombstone},
     message::{Body, Chunk, ChunkAck, Item, Position, Standing},
     transfer::Receiving,
 };
@@ -24,7 +24,7 @@ impl<M: Machine> Log<M> {
         self.cx.links.send(to.node, Item { shard, from, to: to.seat, body });
     }
 
-    pub(super) fn send_standing(&mut self, shard: ShardId, to: Replica) {
+    pub(super) fn send_standing(&mut self, shard: ShardId, to: Replica, their_disk: DiskId) {
         let group = self.groups.all.get(&shard);
         let is_unsettled = self.installing.contains(&shard) || group.is_some_and(|group| group.ending.is_some());
         if is_unsettled || !self.cx.wal.is_identity_durable() {
@@ -35,7 +35,10 @@ impl<M: Machine> Log<M> {
             None => self.tombstones.get(&shard).is_some_and(|tombstone| tombstone.removed_by.is_some()),
         };
         let held = group.map_or(0, |group| group.replica().seat);
-        let standing = Standing { disk: self.cx.wal.disk(), held, dropped: self.dropped_seat(shard), moved_on };
+        let is_no_stranger = self.cx.now < self.disk_new_until
+            || self.groups.all.values().all(|group| group.membership().members().any(|it| it.disk == their_disk));
+        let standing =
+            Standing { disk: self.cx.wal.disk(), held, dropped: self.dropped_seat(shard), moved_on, is_no_stranger };
         self.reply(shard, held, to, Body::Standing(standing));
     }
 

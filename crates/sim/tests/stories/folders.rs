@@ -500,21 +500,33 @@ fn two_machines_of_a_release_that_restart_alone_with_different_maps_give_out_the
     });
 }
 
-fn unnamed_with_all_disks_replaced(seed: u64) -> Cluster {
+fn unnamed_with_disks_replaced(seed: u64, nodes: &[NodeId]) -> Cluster {
     let mut cluster = unnamed(Setup { seed, ..Setup::new(4, 1) }, &[]);
-    for node in 1..=4 {
+    for &node in nodes {
         replace_disks(&mut cluster, &[node]);
         await_ready(&mut cluster);
     }
     cluster
 }
 
-fn assert_outlives_strangers(mut cluster: Cluster, earlier: &Cluster, strangers: [NodeId; 2]) {
+fn assert_outlives_strangers(cluster: Cluster, earlier: &Cluster, strangers: [NodeId; 2]) {
+    assert_outlives_strangers_among(&cluster.nodes(), cluster, earlier, strangers);
+}
+
+fn assert_outlives_strangers_among(
+    restarted: &[NodeId],
+    mut cluster: Cluster,
+    earlier: &Cluster,
+    strangers: [NodeId; 2],
+) {
     let ids = fill(&mut cluster);
-    (1..=4).for_each(|node| cluster.crash(node, Crash::PowerLoss));
+    restarted.iter().for_each(|node| cluster.crash(*node, Crash::PowerLoss));
     strangers.iter().for_each(|node| cluster.host_mut(*node).take_folder_of(earlier.host(*node)));
-    (1..=4).for_each(|node| cluster.start(node));
+    restarted.iter().for_each(|node| cluster.start(*node));
     cluster.run_for(60 * SECOND);
+    for rescue in strangers.map(|node| format!("node {node} notes: rescue")) {
+        assert_eq!(cluster.story.iter().find(|(_, line)| line.starts_with(&rescue)), None);
+    }
     for id in &ids {
         assert_ne!(cluster.get(id).err().map(|error| error.code), Some(Code::NotFound), "{id} is lost");
     }
@@ -526,7 +538,7 @@ fn assert_outlives_strangers(mut cluster: Cluster, earlier: &Cluster, strangers:
 /// The earlier world's seats are ahead, so the later one's copies look like old disks to it.
 #[test]
 fn two_folders_from_an_earlier_world_of_a_release_do_not_rebuild_shards_over_the_later_ones_copies() {
-    let reseated = unnamed_with_all_disks_replaced(1);
+    let reseated = unnamed_with_disks_replaced(1, &[1, 2, 3, 4]);
     let grown = unnamed(Setup { seed: 1, ..Setup::new(4, 1) }, &[50, 51]);
     for (earlier, strangers) in [(&reseated, [1, 2]), (&reseated, [3, 4]), (&grown, [1, 2]), (&grown, [3, 4])] {
         assert_outlives_strangers(unnamed(Setup { seed: 2, ..Setup::new(4, 1) }, &[]), earlier, strangers);
@@ -537,17 +549,71 @@ fn two_folders_from_an_earlier_world_of_a_release_do_not_rebuild_shards_over_the
 fn two_folders_from_an_earlier_world_do_not_rebuild_its_own_shards_where_the_later_ones_seats_are_ahead() {
     let grown = unnamed(Setup { seed: 1, ..Setup::new(4, 1) }, &[50, 51]);
     for strangers in [[1, 2], [3, 4], [1, 3]] {
-        assert_outlives_strangers(unnamed_with_all_disks_replaced(2), &grown, strangers);
+        assert_outlives_strangers(unnamed_with_disks_replaced(2, &[1, 2, 3, 4]), &grown, strangers);
     }
 }
 
 #[test]
 fn two_folders_from_an_earlier_world_do_not_rebuild_its_own_shards_where_one_of_their_nodes_has_had_a_new_disk() {
     let grown = unnamed(Setup { seed: 3, ..Setup::new(4, 1) }, &[50, 51]);
-    let mut cluster = unnamed(Setup { seed: 13, ..Setup::new(4, 1) }, &[]);
-    replace_disks(&mut cluster, &[2]);
-    await_ready(&mut cluster);
-    known_bug(424, "is lost", || assert_outlives_strangers(cluster, &grown, [2, 3]));
+    assert_outlives_strangers(unnamed_with_disks_replaced(13, &[2]), &grown, [2, 3]);
+}
+
+/// The true disks are still new, so only their removals show that they have other copies.
+#[test]
+fn two_folders_from_an_earlier_world_do_not_rebuild_its_own_shards_on_disks_that_have_just_been_filled() {
+    let mut grown = unnamed_with_disks_replaced(3, &[1, 4]);
+    for joiner in [50, 51] {
+        grown.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(joiner))))).unwrap();
+    }
+    grown.run_for(3 * SECOND);
+    assert_outlives_strangers_among(&[2, 3], unnamed_with_disks_replaced(13, &[1, 4, 2, 3]), &grown, [2, 3]);
+}
+
+fn unnamed_with_joiners(setup: Setup, joiners: &[NodeId]) -> Cluster {
+    let mut cluster = unnamed(setup, &[]);
+    for &joiner in joiners {
+        cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(joiner))))).unwrap();
+        cluster.add_node(joiner);
+    }
+    cluster.run_for(8 * SECOND);
+    cluster
+}
+
+/// The strangers keep a shard with nodes 1 and 2, whose true disks have never had a shard of any number that the strangers have.
+#[test]
+fn two_folders_from_an_earlier_world_do_not_rebuild_a_shard_on_disks_that_show_nothing_strange() {
+    let grown = |seed, last| unnamed_with_joiners(Setup { seed, ..Setup::new(6, 1) }, &Vec::from_iter(7..=last));
+    let mut cluster = grown(2, 12);
+    for node in [1, 2] {
+        replace_disks(&mut cluster, &[node]);
+        await_ready(&mut cluster);
+    }
+    assert_outlives_strangers(cluster, &grown(1, 7), [6, 7]);
+}
+
+/// The directory has both strangers, so no director stops them. A shard that has only one takes it for a replaced disk.
+#[test]
+fn a_folder_from_an_earlier_world_does_not_split_or_move_a_shard_by_its_own_map() {
+    let grown = unnamed_with_joiners(Setup { seed: 92, ..Setup::new(5, 1) }, &[6, 7]);
+    assert_outlives_strangers(unnamed(Setup { seed: 93, ..Setup::new(5, 1) }, &[]), &grown, [1, 5]);
+}
+
+/// One disk is filled by its other shards long before the second is there.
+#[test]
+fn a_world_that_a_release_founded_recovers_from_two_disks_that_are_emptied_minutes_apart() {
+    for nodes in [4, 8] {
+        let mut cluster = unnamed(Setup::new(nodes, 1), &[]);
+        let ids = fill(&mut cluster);
+        let [first, second, ..] = cluster.map().shards[0].members[..] else { unreachable!() };
+        cluster.crash(second, Crash::PowerLoss);
+        replace_disks(&mut cluster, &[first]);
+        cluster.run_for(120 * SECOND);
+        cluster.host_mut(second).empty_folder();
+        cluster.start(second);
+        await_ready(&mut cluster);
+        assert_all_served(&mut cluster, &ids);
+    }
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! Whether the map that a node has started with is current, and whether it is this world's at all.
 //!
 //! Those who vouch for a node's revocations name their maps too, and count only once it has one as new. Until then its map
-//! goes to no client. Worlds that releases founded all share one id, so there the map goes to no peer either, and must be the
-//! very one that the others have. The director has every map before anyone else, so a later one than its own is a stranger's.
+//! goes to no client. Worlds that releases founded all share one id, so there the map goes to no peer either, splits and moves
+//! no shard, and must be the very one that the others have. The director has every map before anyone else, so a later one than
+//! its own is a stranger's.
 //!
 //! The other machines may be joiners that have lost their folders, and cannot start without the map. So clients are given it
 //! while one other machine has agreed for long and no one differs. That proves nothing, since both may be of an earlier world.
