@@ -24,6 +24,8 @@ A disk that has just been filled by the later world still passes, so the signs o
 Two earlier folders were also started in 200 random pairs of worlds, of four to six founders, with joiners, outages and replaced disks. That found [bug 430](bug-430-a-strangers-map-splits-a-shard.md).
 With both fixes, none lost an object, and each recovered once the folders were emptied. So did 100 such worlds with two empty disks.
 
+On real processes, with folders that 62b93f0 had written, the first case left 5 of 32 objects `not_found` before the fix. With it, no shard was rescued, and all 32 were served once the two folders were emptied.
+
 **Cost.** A `Standing` is one byte longer. In a world with no id, a rescue waits for the operator if both survivors have missed a new disk's first 30 s or have restarted since, and that disk keeps a shard without them.
 Emptying it again ends the wait.
 

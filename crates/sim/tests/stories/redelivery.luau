@@ -37,6 +37,36 @@ function depot.take_in_part(self)
     balk(self)
 end
 
+function depot.take_in_turn(self, event)
+    world.lock("trail")
+    if event.args == "bad" then
+        world.read(self.state.far, { fresh = true, timeout_ms = 300 })
+    end
+    self.state.trail ..= `{event.args} `
+end
+
+function depot.take_in_the_end(self, event)
+    balk(self)
+    while self.state.trail == "" do
+        world.sleep(10)
+    end
+    depot.take(self, event)
+end
+
+function depot.nap_and_take(self, event)
+    world.sleep(2000)
+    balk(self)
+    depot.take(self, event)
+end
+
+function depot.plan_nap(_, event)
+    world[event.args.call](event.args.ms, "nap_and_take", "nap", { id = event.args.id })
+end
+
+function depot.unplan_nap(_, event)
+    world.cancel("nap_and_take", event.args.id)
+end
+
 function depot.ask(_, event)
     return world.call(event.args, "take", "called")
 end

@@ -1,6 +1,6 @@
 //! Sends, timers and watches whose handlers fail.
 
-use crate::restore::{back_up, restore};
+use crate::restore::{back_up, restore, restored};
 use crate::strangers::{code, made_by};
 use crate::world::{World, world_of};
 use fastrand::Rng;
@@ -69,6 +69,68 @@ fn goods_that_were_paid_for_arrive_once_their_buyers_shard_is_back() {
     assert_eq!(cluster.field(&depot, "trail"), format!("other called {lost} {near} "));
     assert_eq!([&lost, &near, &depot].map(|id| cluster.count(id, "hat")), [6, 6, 3]);
     assert_eq!(failures(&mut cluster, &depot), Failures::default());
+}
+
+#[test]
+fn later_sends_wait_for_a_retry_that_takes_a_lock() {
+    for loses_owner in [false, true] {
+        let (mut cluster, shop, depot) = stage(Setup::new(9, 1));
+        let far = object(&mut cluster, 7, "far");
+        let set = Packed::from_json(&json!({ "far": far }));
+        cluster.call(&depot, Op::Write(Write { set, ..Write::default() })).unwrap();
+        [7, 8].into_iter().for_each(|node| cluster.crash(node, Crash::Kill));
+        ship(&mut cluster, &shop, &depot, "take_in_turn", json!(["bad"]));
+        cluster.run_for(320 * MS);
+        ship(&mut cluster, &shop, &depot, "take_in_turn", json!(["later"]));
+        cluster.run_for(200 * MS);
+        if loses_owner {
+            cluster.crash(1, Crash::Kill);
+            cluster.run_for(SECOND);
+            cluster.start(1);
+        }
+        cluster.run_for(3 * SECOND);
+        [7, 8].into_iter().for_each(|node| cluster.start(node));
+        cluster.run_for(20 * SECOND);
+        assert_eq!(cluster.field(&depot, "trail"), "bad later ");
+        assert_eq!(failures(&mut cluster, &depot), Failures::default());
+    }
+}
+
+#[test]
+fn a_retry_that_sleeps_can_wait_for_a_later_send() {
+    let (mut cluster, shop, depot) = stage(Setup::new(5, 1));
+    balk(&mut cluster, &depot, Some("timeout"));
+    ship(&mut cluster, &shop, &depot, "take_in_the_end", json!(["first"]));
+    ship(&mut cluster, &shop, &depot, "take", json!(["awaited"]));
+    balk(&mut cluster, &depot, None);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.field(&depot, "trail"), "awaited first ");
+}
+
+#[test]
+fn a_timer_that_is_cancelled_or_put_off_during_a_try_is_not_tried_again() {
+    let cases = [("after", Some("one"), "plan_nap"), ("after", Some("one"), "unplan_nap")]
+        .into_iter()
+        .chain([("after", None, "unplan_nap"), ("every", Some("one"), "unplan_nap")]);
+    for (call, id, ending) in cases {
+        for (tries_before, mishap) in [(0, "none"), (1, "none"), (0, "crash"), (1, "restore")] {
+            let (mut cluster, _, depot) = stage(Setup::new(5, 1));
+            balk(&mut cluster, &depot, Some("timeout"));
+            cluster.event(&depot, "plan_nap", json!({ "call": call, "ms": 100, "id": id })).unwrap();
+            cluster.run_for(SECOND + tries_before * 2 * SECOND);
+            cluster.event(&depot, ending, json!({ "call": call, "ms": 3_600_000, "id": id })).unwrap();
+            match mishap {
+                "crash" => cluster.crash(1, Crash::Kill),
+                "restore" => cluster = restored(&mut cluster),
+                _ => {}
+            }
+            cluster.run_for(3 * SECOND);
+            balk(&mut cluster, &depot, None);
+            cluster.run_for(10 * SECOND);
+            assert_eq!(cluster.field(&depot, "trail"), "", "{call} {id:?} {ending} {tries_before} {mishap}");
+            assert_eq!(failures(&mut cluster, &depot), Failures::default());
+        }
+    }
 }
 
 #[test]

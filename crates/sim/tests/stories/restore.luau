@@ -57,6 +57,22 @@ function busy.hold_lock(self: any, event: any)
     return "old code"
 end
 
+function busy.line_up(_: any, event: any)
+    for number = 1, 12 do
+        world.send(event.args.to, event.args.name, number)
+    end
+end
+
+function busy.hear_in_turn(self: any, event: any)
+    world.lock("till")
+    busy.hear(self, event)
+end
+
+function busy.hear_later(self: any, event: any)
+    world.sleep(3000)
+    busy.hear(self, event)
+end
+
 function busy.call_until_heard(self: any, event: any)
     repeat
         local is_heard, result = pcall(world.call, event.args, "hold_lock", "callee", { key = "once", timeout_ms = 9000 })

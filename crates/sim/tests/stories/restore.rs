@@ -134,6 +134,33 @@ fn restored_handlers_keep_their_locks_their_code_and_their_keys() {
 }
 
 #[test]
+fn restored_handlers_take_a_lock_and_wake_in_their_order_also_after_a_failover_or_a_second_restore() {
+    let numbers = String::from_iter((1..=12).map(|number| format!("{number} ")));
+    for (seed, is_restored_again, loses_owner) in [(0, false, false), (1, true, false), (2, false, true)] {
+        let (mut old, mut random) = (world(seed, &["sender", "till", "bed"]), Rng::with_seed(seed));
+        old.begin_event("till", "hold_lock", json!("first"));
+        for (to, name) in [("till", "hear_in_turn"), ("bed", "hear_later")] {
+            old.event("sender", "line_up", json!({ "to": to, "name": name })).unwrap();
+        }
+        old.run_for(100 * MS);
+        let mut new = restore(&back_up(&mut old, &mut random), &mut random);
+        if is_restored_again {
+            new = restore(&back_up(&mut new, &mut random), &mut random);
+        }
+        if loses_owner {
+            new.run_for(100 * MS);
+            let owner = new.owner_of("till").unwrap();
+            new.crash(owner, Crash::Kill);
+            new.run_for(SECOND);
+            new.start(owner);
+        }
+        new.run_for(5 * SECOND);
+        assert_eq!(new.field("till", "trail"), format!("first in, first out, {numbers}"));
+        assert_eq!(new.field("bed", "trail"), numbers);
+    }
+}
+
+#[test]
 fn a_keyed_transfer_that_is_in_a_backup_does_not_apply_again() {
     for is_answered in [true, false] {
         let (mut old, mut random) = (world(1, &[]), Rng::with_seed(1));

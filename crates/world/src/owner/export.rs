@@ -11,6 +11,7 @@ use crate::table::{Key, PARTS, Table};
 use lanternfall_model::backup::{self, Answer, Body, LetterId, PAGE_BYTES, Page, Row};
 use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::{Code, Error, Name, format_name, slot_of, wire};
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 const TABLES: u64 = 8;
@@ -23,6 +24,8 @@ pub fn blank_page(&Ledger { unix_ms, clock_ms, revision, .. }: &Ledger) -> Page 
 pub fn page(ledger: &Ledger, take: u64, at: u64) -> Result<Page, Error> {
     let Ledger { objects, keys, verdicts, outbox, handlers, .. } = ledger;
     let mut export = Export { ledger, take, page: blank_page(ledger) };
+    let oldest_first = LazyCell::new(|| ledger.handlers_oldest_first());
+    let rank_of = |id: &u64| oldest_first.partition_point(|older| older < id) as u32;
     for part in at >> 32..TABLES * PARTS as u64 {
         let from = at.max(part << 32);
         match part / PARTS as u64 {
@@ -34,7 +37,7 @@ pub fn page(ledger: &Ledger, take: u64, at: u64) -> Result<Page, Error> {
             4 => export.part(outbox, from, Export::letter),
             5 => export.answers(from),
             6 => export.deliveries(from),
-            _ => export.part(handlers, from, |export, _, handler| export.handler(handler)),
+            _ => export.part(handlers, from, |export, id, handler| export.handler(rank_of(id), handler)),
         }
         if export.page.next.is_some() {
             break;
@@ -203,7 +206,7 @@ impl Export<'_> {
         self.page.answers.push(Answer { letter, outcome });
     }
 
-    fn handler(&mut self, saved: &SavedHandler) {
+    fn handler(&mut self, rank: u32, saved: &SavedHandler) {
         let (Export { ledger, page, .. }, start) = (&mut *self, &saved.start);
         let (object, origin) = (start.event.object.clone(), start.origin.as_ref());
         let from_script = origin.filter(|_| start.event.from.is_some());
@@ -221,7 +224,7 @@ impl Export<'_> {
             let (hash, name) = (script.hash, script.name.clone());
             page.sources.push(backup::Source { hash, name, text: text(&script.source) });
         }
-        let frame = HandlerFrame::encode(saved, script, ledger.clock_ms);
+        let frame = HandlerFrame::encode(saved, rank, script, ledger.clock_ms);
         page.bytes += frame.len();
         page.handlers.push(backup::Handler { object, code: start.script, frame, caller });
     }

@@ -102,11 +102,12 @@ impl Owner {
                 self.set_timer(own, timer, cx);
             }
             Call::Cancel { name } => {
+                let running = self.unnamed_runs(own, &name);
                 let set = self.store.plans.get(own).into_iter().flat_map(|plans| plans.timers.unnamed(&name));
                 let retried = self.retried_timers(own).filter(|timer| is_unnamed_timer_of(timer, &name));
                 let unnamed: Vec<Name> =
                     set.chain(self.handlers.firings.unnamed(own, &name)).chain(retried).cloned().collect();
-                for name in unnamed.iter().chain([&name]) {
+                for name in unnamed.iter().chain(&running).chain([&name]) {
                     self.drop_firings(own, name, None, cx);
                     self.drop_retries_of_timer(own, name, cx);
                     self.cancel_timer(own, name, cx);

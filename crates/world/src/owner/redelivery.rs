@@ -9,7 +9,7 @@ use super::queue::{Caller, Job, Work};
 use super::watches::watch_of;
 use super::{Owner, access};
 use crate::context::Context;
-use crate::ledger::{Effect, Lane, Place, Start, lane_of};
+use crate::ledger::{Awaited, Effect, Lane, Place, Start, lane_of};
 use lanternfall_model::deliveries::{Delivery, Kind, Stage};
 use lanternfall_model::protocol::{Op, Reply};
 use lanternfall_model::{Code, Error, Map, Name, OPERATOR, Packed, Set, handler_of, limits};
@@ -61,6 +61,13 @@ impl Redelivery {
 impl Handler {
     pub fn is_kept_for_retry(&self) -> bool {
         self.retry.as_ref().is_some_and(|retry| retry.is_kept)
+    }
+
+    /// A send that is being tried again keeps later ones back while it waits for a lock, since it may yet fail again. A sleep
+    /// lets them go, as on a first try: it may be waiting for one of them.
+    pub fn keeps_its_lane(&self) -> bool {
+        let is_asleep = || self.progress.waits.iter().any(|wait| matches!(wait.on, Awaited::Sleep));
+        self.is_kept_for_retry() && self.start.event.from.is_some() && !self.progress.had_effect && !is_asleep()
     }
 }
 
@@ -294,6 +301,16 @@ impl Owner {
         while let Some(first) = self.store.undelivered_of(id).and_then(|it| it.first_in(&(Kind::Timer, name.clone()))) {
             self.forget_undelivered(id, Place::of(first), cx);
         }
+        if !self.life_of(id).is_some_and(|life| self.is_timer_running(id, life, name)) {
+            return;
+        }
+        let runs = self.runs_of_timers(id).into_iter().filter(|(_, timer)| timer == name);
+        for (run, _) in runs {
+            let handler = self.handlers.by_id.get_mut(&run).expect("just found");
+            if !std::mem::replace(&mut handler.progress.is_replaced, true) && handler.logged.is_there {
+                self.amend_progress(run, |progress| progress.is_replaced = true, cx);
+            }
+        }
     }
 
     /// The names of the object's timers that will be tried again.
@@ -327,7 +344,11 @@ impl Owner {
         }
         delivery.note_failure(error, cx.link.unix_ms);
         delivery.had_effect = handler.progress.had_effect;
-        if delivery.had_effect || !may_pass(error) || !self.has_room_to_wait(id, &delivery) {
+        let may_retry = !delivery.had_effect && may_pass(error);
+        if may_retry && handler.progress.is_replaced {
+            return;
+        }
+        if !may_retry || !self.has_room_to_wait(id, &delivery) {
             return self.add_failed(id, delivery, cx);
         }
         // All that it was told is news again.

@@ -22,6 +22,8 @@ use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_128;
 
 pub const DORMANT_UNTIL_MS: u64 = limits::COUNT_END;
+/// Each shard of a backup has one handler of a rank, and all may come to one new shard.
+const IDS_PER_RANK: u64 = 1 << 20;
 
 /// A suspended handler with nothing in it that names a shard, a session or a place in a log.
 #[derive(Serialize, Deserialize)]
@@ -36,7 +38,9 @@ pub struct HandlerFrame {
 }
 
 impl HandlerFrame {
-    pub fn encode(SavedHandler { start, notes, progress }: &SavedHandler, code: &Script, clock_ms: u64) -> Vec<u8> {
+    /// `rank` is how many of its shard's handlers are older.
+    pub fn encode(saved: &SavedHandler, rank: u32, code: &Script, clock_ms: u64) -> Vec<u8> {
+        let SavedHandler { start, notes, progress } = saved;
         let mut progress = progress.clone();
         for wait in &mut progress.waits {
             // A letter sets out again, and needs time for that.
@@ -51,12 +55,18 @@ impl HandlerFrame {
             HandlerFrame { event, depth, is_init, key, notes, progress },
             is_awaited,
             code.code_digest(),
+            rank,
         ))
     }
 
     /// That of the handler's code, if the frame has it.
     pub fn code_digest(bytes: &[u8]) -> Option<u64> {
         wire::decode::<(u8, HandlerFrame, bool, u64)>(bytes).ok().map(|(.., digest)| digest)
+    }
+
+    /// Releases did not save it.
+    fn rank(bytes: &[u8]) -> Option<u32> {
+        wire::decode::<(u8, HandlerFrame, bool, u64, u32)>(bytes).ok().map(|(.., rank)| rank)
     }
 
     /// Also says whether a caller waited for it.
@@ -250,12 +260,19 @@ impl Owner {
         let origin = (is_awaited || caller.is_some()).then_some(Origin { session: 0, seq: 0, key, place: 0 });
         let start = Arc::new(Start { event, life, kind, script: code.hash, origin, depth, is_init });
         self.keep_script(&code, cx);
-        let handler = self.handlers.next_id();
+        let handler = self.id_for_restored(HandlerFrame::rank(frame));
         let saved = SavedHandler { start: start.clone(), notes: vec![notes.clone()], progress: progress.clone() };
         self.record(Effect::Suspend(Box::new(TurnRecord { handler, start: Some(start), notes, progress })), cx);
         self.adopt_handler(handler, &Arc::new(saved));
         self.restore_waits_unless_dormant(handler, cx);
         Ok(Reply::Version(0))
+    }
+
+    /// Handlers come in any order, and their ids must be in the order that they had: locks and sleeps go by that.
+    fn id_for_restored(&mut self, rank: Option<u32>) -> u64 {
+        let Some(rank) = rank else { return self.handlers.next_id() };
+        let mut ids = (u64::from(rank) + 1) * IDS_PER_RANK..;
+        ids.find(|id| !self.handlers.by_id.contains_key(id)).expect("there are only so many handlers")
     }
 
     pub(super) fn restore_waits_unless_dormant(&mut self, handler: u64, cx: &mut Context) {
@@ -282,7 +299,9 @@ impl Owner {
     ) -> Reply {
         self.cancel_timer(id, &INIT_TIMER, cx);
         let mut is_in_init = false;
-        for handler in self.backups.dormant.remove(id).unwrap_or_default() {
+        let mut oldest_first = self.backups.dormant.remove(id).unwrap_or_default();
+        oldest_first.sort_unstable();
+        for handler in oldest_first {
             let dormant = self.handlers.by_id.get_mut(&handler).expect("nothing ends a dormant handler");
             is_in_init |= dormant.start.is_init;
             for wait in &mut dormant.progress.waits {

@@ -3,12 +3,13 @@
 use super::Owner;
 use super::handlers::Handler;
 use super::init::Retries;
+use super::lingering::LOOK_COST;
 use super::queue::Work;
 use super::takeover::{Remains, remains_of};
 use super::watches::watch_of;
 use crate::context::Context;
 use crate::ledger::{Effect, Start, Timer, is_start_timer};
-use lanternfall_model::{Error, Map, Name};
+use lanternfall_model::{Error, Map, Name, handler_of, is_unnamed_timer_of};
 use lanternfall_script::Invocation;
 use std::collections::{BTreeSet, hash_map::Entry};
 
@@ -22,6 +23,8 @@ pub struct Timers {
     /// A busy door puts its timer off at every touch. Its alarm then stays where it is, and is moved only when it rings.
     alarms: BTreeSet<(u64, Name, Name)>,
     running: Runs,
+    /// Those of them that have no name, by their handlers' names.
+    unnamed: Runs,
     pub retries: Retries,
     pub hurrying: super::hurrying::Hurrying,
 }
@@ -69,6 +72,10 @@ pub fn timer_of(Start { event, life, origin, is_init, .. }: &Start) -> Option<(N
     (has_no_sender && !is_init).then(|| (event.object.clone(), *life, event.name.clone()))
 }
 
+fn handler_if_unnamed(timer: &str) -> Option<Name> {
+    Some(handler_of(timer)).filter(|handler| is_unnamed_timer_of(timer, handler)).map(Name::from)
+}
+
 impl Timers {
     pub fn into_remains(self) -> Remains {
         remains_of(self.alarms)
@@ -103,6 +110,19 @@ impl Owner {
 
     pub(super) fn is_timer_running(&self, id: &Name, life: u32, name: &Name) -> bool {
         self.timers.running.has(id, life, name)
+    }
+
+    /// The object's handlers that timers started, each with its timer's name.
+    pub(super) fn runs_of_timers(&mut self, id: &Name) -> Vec<(u64, Name)> {
+        self.queues.charge(LOOK_COST * self.handlers_of(id).count());
+        self.handlers_of(id).filter_map(|it| timer_of(&it.start).map(|(.., name)| (it.id, name))).collect()
+    }
+
+    /// The names of this handler's unnamed timers that have fired, and whose runs have not ended.
+    pub(super) fn unnamed_runs(&mut self, id: &Name, handler: &Name) -> Vec<Name> {
+        let has_any = self.life_of(id).is_some_and(|life| self.timers.unnamed.has(id, life, handler));
+        let runs = if has_any { self.runs_of_timers(id) } else { Vec::new() };
+        runs.into_iter().map(|(_, name)| name).filter(|name| is_unnamed_timer_of(name, handler)).collect()
     }
 
     /// Says whether there is such a timer.
@@ -203,6 +223,9 @@ impl Owner {
             self.watches.running.begin(start, target);
         }
         if let Some((_, _, name)) = timer_of(start) {
+            if let Some(handler) = handler_if_unnamed(&name) {
+                self.timers.unnamed.begin(start, handler);
+            }
             self.timers.running.begin(start, name);
         } else if start.is_init && self.life_of(&start.event.object) == Some(start.life) {
             self.queues.park(&start.event.object);
@@ -218,6 +241,9 @@ impl Owner {
             self.run_watch_again(start, target);
         }
         if let Some((id, _, name)) = timer_of(start) {
+            if let Some(handler) = handler_if_unnamed(&name) {
+                self.timers.unnamed.end(start, handler);
+            }
             if self.timers.running.end(start, name.clone())
                 && let Some(alarm_ms) = self.timer(&id, &name).map(Timer::alarm_ms)
             {
