@@ -38,7 +38,17 @@ the two exchange nothing, and the joiners keep their files. These are the manual
 | A client that knows the earlier world | So does a game server that has run through a restore |
 | A joiner that comes later | So does one that was off during a restore, and it must not stop the new world ([bug 4](bug-04-earlier-worlds-folder.md)) |
 
-Only the operator knows which is meant. A founding step of its own would ask, and would break every released way to start a cluster.
+So no rule closes it and keeps the released manual true. Take a world with a joiner, stop every node, and start the founders on empty folders with their usual commands. If the operator means to restore, they must found a world:
+the manual says so, and bug 4 was reported with exactly these steps. If the folders were lost, they must not. The two cases have the same files, commands and messages.
+
+Only the operator knows which is meant, so a fix must have the operator say more than 62b93f0 asked:
+
+| Founding only when asked | Why not |
+|---|---|
+| By a flag or a command | Every released way to start a cluster would stop working. A flag that stays in a service's file brings the bug back. |
+| By removing a mark that joiners cause beside the credentials | The released steps for a restore would stop, in the middle of a disaster. Founders that lose their machines lose the mark too, so the bug would remain. |
+
+The first world's remaining copies are on its joiners, and they keep them.
 
 ## Tests
 
@@ -55,7 +65,6 @@ Only the operator knows which is meant. A founding step of its own would ask, an
 An independent review upgraded a world of 62b93f0 with joiners while two disks were replaced, which held. It found that blank founders enter the world of one folder that
 was not emptied, and then wait until all are emptied again. Their log now says so.
 
-A second review looked for a fix of what remains, and found none. A mark beside the credentials that only joiners cause would be narrower than the table's first row. But
-`switches_that_outlive_a_world_serve_the_next_ones_map` takes these very steps, with a joiner that is off and the same credentials, and requires a new world. So did the report of bug 4.
+Two more reviews looked for a fix of what remains, and found none. `switches_that_outlive_a_world_serve_the_next_ones_map` takes these very steps, with a joiner that is off and the same credentials, and requires a new world.
 
 With the fix taken out, both stories fail, and so does the simulator's `upkeep` checker on seed 71 with eight nodes. That takes a chore of its own, in which a shard's founders fail one by one. Without it, none of 500 seeds moved a shard far enough.

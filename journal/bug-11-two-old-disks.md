@@ -34,9 +34,19 @@ up their wait before the third came. `the_wait_for_the_fourth_begins_when_the_th
 
 ## What remains
 
-Say that the third member was away since before the two disks were copied, the fourth is silent, and the director has restarted since, or is this shard's own owner. Then every running
-process has the disk and the messages that it would have if the power had failed at the moment of the copy, and the fourth machine had died of it. There the three must go on, since three of four serve.
-No rule can act differently in the two cases. `two_old_disks_lose_nothing_however_late_the_fourth_is` is marked as expected to fail.
+No rule closes it and keeps promise 5, that a failed server which is someone's follower delays no one. Take members A, B, C and D, on four machines that are the whole cluster, and a moment T at which all four logs are equal.
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| At T | C stops. A's and B's disks are copied. | All four lose power, and D's machine dies of it. |
+| Then | A, B and D acknowledge a write, and stop. A and B get the copies back. | Nothing runs. |
+| At T + 1 h | A, B and C start. D stays away until later. | A, B and C start. |
+
+From T + 1 h the three have the same disks, clocks and messages in both runs, so they do the same. In run 2 only D has failed, and no disk is bad, so they must serve after some bounded wait. In run 1, let D stay away for longer than that.
+They then serve without the write, which is on D's disk alone. A longer wait only moves the bound. Waiting for an operator breaks the promise in run 2, which is within the assumptions, for the sake of run 1, which has two bad disks and is not.
+Anything that tells the runs apart must be kept outside A, B and C, and be written before each write is acknowledged. That is a fifth member, which a cluster of four machines does not have.
+
+In a larger cluster, the same holds if the director has restarted too. `two_old_disks_lose_nothing_however_late_the_fourth_is` is marked as expected to fail.
 
 The director keeps what it is told in memory. Logging it would cover a restart of the director too, but not a cluster of four, whose directory is on the same old disks, and would
 keep an idle world writing. That the fourth's node is alive proves nothing by itself, so only its commit index is used.
