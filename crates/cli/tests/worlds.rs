@@ -4,9 +4,11 @@ mod cluster;
 
 use cluster::{Cluster, has_ended, lanternfall, refusal, wait_for};
 use lanternfall_client::{Client, ClusterFile};
+use lanternfall_model::Code;
+use lanternfall_model::protocol::Create;
 use serde_json::json;
 use std::io::{BufRead, BufReader};
-use std::{fs, path::PathBuf, process::Stdio};
+use std::{fs, path::PathBuf, process::Stdio, time::Duration};
 
 #[test]
 fn a_drained_founder_refuses_to_start_on_an_empty_folder() {
@@ -28,6 +30,32 @@ fn switches_that_outlive_a_world_serve_the_next_ones_map() {
     cluster.restart_all(&founders);
     for at in 0..100 {
         cluster.ok(1, "PUT", &format!("/v1/objects/o{at}"), json!({}));
+    }
+}
+
+/// With two nodes on a machine the switches run on, and so do their links.
+#[test]
+fn a_client_that_outlives_its_world_is_told_so_and_sends_nothing_to_the_next() {
+    for nodes in ["4", "8"] {
+        let mut cluster = Cluster::start_with(&["--nodes", nodes, "--machines", "4", "--shards-per-node", "1"]);
+        let (runtime, file) = (tokio::runtime::Runtime::new().unwrap(), ClusterFile::read(cluster.path()).unwrap());
+        let client = runtime.block_on(Client::connect(&file)).unwrap().with_timeout(Duration::from_secs(60));
+        runtime.block_on(client.create("before", Create::default())).unwrap();
+        let mut following = client.follow("before");
+        runtime.block_on(following.next()).unwrap();
+
+        let founders = cluster.ids();
+        founders.iter().for_each(|node| cluster.kill(*node));
+        let _under_way = client.create("meanwhile", Create::default());
+        founders.iter().for_each(|node| fs::remove_dir_all(&cluster.node(*node).dir).unwrap());
+        cluster.restart_all(&founders);
+        let error = wait_for("the follower to be told", || following.try_next()?.err());
+        assert!(error.code == Code::Denied && error.message.contains("another world"), "{error}");
+        assert_eq!(runtime.block_on(client.create("after", Create::default())), Err(error));
+        let fresh = runtime.block_on(Client::connect(&file)).unwrap().with_timeout(Duration::from_secs(60));
+        for id in ["meanwhile", "after"] {
+            runtime.block_on(fresh.create(id, Create::default())).unwrap();
+        }
     }
 }
 

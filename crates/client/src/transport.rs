@@ -40,6 +40,8 @@ pub enum Welcome {
         client: u64,
         holder: Principal,
         map: Option<Arc<ShardMap>>,
+        /// The link is closed if the switch comes to serve another world than this.
+        world: Option<u32>,
     },
     Machine {
         machine: u64,

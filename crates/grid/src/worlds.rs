@@ -45,6 +45,11 @@ impl Worlds {
         Ok(())
     }
 
+    /// The world of the map in use, unless that is doubted or its node has none yet.
+    pub fn current(&self) -> Option<u32> {
+        self.maps.first().map(|(world, _)| *world).filter(|world| *world != NO_WORLD && world & DOUBTED == 0)
+    }
+
     /// The map to follow, unless no attached node has given one.
     pub fn choose(&mut self) -> Option<&Arc<ShardMap>> {
         self.maps.retain(|(world, _)| self.of_nodes.values().any(|other| other == world));

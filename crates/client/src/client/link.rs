@@ -5,7 +5,8 @@ use crate::transport::{self, Dialer, Hello, NODE_FRAME_BYTES, Stream, Welcome};
 use lanternfall_grid::{LinkId, StationId, Wires};
 use lanternfall_model::{Code, Error, Map, Principal, ShardMap};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::{io, sync::Arc, time::Duration};
+use std::sync::{Arc, OnceLock};
+use std::{io, time::Duration};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::timeout;
@@ -24,6 +25,8 @@ pub struct Network {
     pub token: String,
     pub nonce: u64,
     pub via: Map<String, String>,
+    /// The first that a machine has named.
+    pub world: OnceLock<u32>,
 }
 
 /// A connection that has been welcomed.
@@ -50,19 +53,30 @@ impl Network {
         let hello = Hello::Client { token: self.token.clone(), nonce: self.nonce, wants_map };
         let welcome = exchange(&mut stream, &transport::encode_opening(&hello), &mut unread).await?;
         Ok(match transport::decode_opening::<Result<Welcome, Error>>(&welcome).flatten() {
-            Ok(Welcome::Client { machine, client, holder, map }) => {
-                Ok(Opened { machine, client, holder, map, stream, unread })
+            Ok(Welcome::Client { machine, client, holder, map, world }) => {
+                self.check_world(address, world).map(|()| Opened { machine, client, holder, map, stream, unread })
             }
             Ok(Welcome::Machine { .. }) => Err(Code::Invalid.because("the node took this client for a machine")),
             Err(refusal) => Err(refusal),
         })
     }
 
+    /// Reigns, maps and sessions start again in a new world, so a client that went on there could lose or repeat requests.
+    fn check_world(&self, address: &str, theirs: Option<u32>) -> Result<(), Error> {
+        match theirs {
+            None if self.world.get().is_some() => Err(still_starting(address)),
+            Some(theirs) if theirs != *self.world.get_or_init(|| theirs) => Err(Code::Denied.because(format!(
+                "the node at {address} is of another world than this client began in, as after a restore: connect a new client"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     /// Only a client's first link asks for the map: a large cluster's is far too big to send on each.
     async fn open_first(&self, address: &str) -> Result<(Opened, Arc<ShardMap>), Error> {
         let mut opened = self.open(address, true).await?;
         let map = opened.map.take().filter(|map| map.version > 0);
-        Ok((opened, map.ok_or_else(|| Code::Refused.because(format!("the node at {address} is still starting")))?))
+        Ok((opened, map.ok_or_else(|| still_starting(address))?))
     }
 
     /// Opens whichever of `addresses` answers first. It starts with a random one, to spread clients out.
@@ -84,6 +98,10 @@ impl Network {
             }
         }
     }
+}
+
+fn still_starting(address: &str) -> Error {
+    Code::Refused.because(format!("the node at {address} is still starting"))
 }
 
 /// Sends one frame and takes one. Whatever came behind it stays in `received`.

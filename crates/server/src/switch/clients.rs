@@ -24,8 +24,17 @@ pub struct NewClient {
     pub is_gateway: bool,
 }
 
+pub struct Welcomed {
+    grant: Grant,
+    /// A node's own gateway ends with its node, so it is told of no world.
+    is_local: bool,
+    world: Option<u32>,
+}
+
 pub struct Clients {
-    pub pool: Pool<Grant>,
+    pub pool: Pool<Welcomed>,
+    /// The switch's, as of the last turn.
+    world: Option<u32>,
     id_key: hmac::Key,
     connections_max: usize,
 }
@@ -33,7 +42,7 @@ pub struct Clients {
 impl Clients {
     pub fn new(config: &Config) -> Clients {
         let connections_max = CONNECTIONS_MAX.min(Shares::of_process().clients);
-        Clients { pool: Pool::default(), connections_max, id_key: config.credentials.key("client ids") }
+        Clients { pool: Pool::default(), world: None, connections_max, id_key: config.credentials.key("client ids") }
     }
 
     pub fn count(&self) -> usize {
@@ -41,7 +50,7 @@ impl Clients {
     }
 
     pub fn check_room(&self, grant: &Grant) -> Result<(), Error> {
-        let same_holder = || self.pool.iter().filter(|(_, member)| member.tag.holder == grant.holder).count();
+        let same_holder = || self.pool.iter().filter(|(_, member)| member.tag.grant.holder == grant.holder).count();
         if self.count() >= self.connections_max {
             Err(Code::Overloaded.because(format!("the machine has {} clients already", self.connections_max)))
         } else if grant.holder.role == Role::Creator && same_holder() >= CONNECTIONS_PER_CREATOR {
@@ -65,10 +74,11 @@ impl Clients {
         let is_local = is_gateway && stream.is_within_host();
         let may_have_map = is_local || !grid.is_map_doubted();
         let (holder, map) = (grant.holder.clone(), (wants_map && may_have_map).then(|| grid.map().clone()));
-        let welcome = Welcome::Client { machine: grid.id(), client, holder, map };
+        let world = grid.world().filter(|_| !is_local);
+        let welcome = Welcome::Client { machine: grid.id(), client, holder, map, world };
         stream.queue(&encode_opening(&Ok::<_, Error>(welcome)));
         let opening = if is_local { Opening::Local } else { Opening::Accepted };
-        grid.link_opened(now, self.pool.insert(stream, grant), client, opening);
+        grid.link_opened(now, self.pool.insert(stream, Welcomed { grant, is_local, world }), client, opening);
     }
 
     pub fn deliver(&mut self, now: Micros, grid: &mut Switch) {
@@ -79,15 +89,25 @@ impl Clients {
                 grid.handle_part(now, link);
             }
             if let Some(reason) = &member.stream.failure {
-                tracing::debug!(link, holder = %member.tag.holder.name, reason, "client closed");
+                tracing::debug!(link, holder = %member.tag.grant.holder.name, reason, "client closed");
                 self.pool.remove(link);
                 grid.link_closed(now, link);
             }
         }
     }
 
+    /// A switch may outlive a world. Its clients learn of the next one when they dial again.
+    pub fn follow_world(&mut self, world: Option<u32>) {
+        if std::mem::replace(&mut self.world, world) != world && world.is_some() {
+            let others = self.pool.iter().filter(|(_, member)| !member.tag.is_local && member.tag.world != world);
+            for link in others.map(|(link, _)| link).collect::<Vec<_>>() {
+                self.pool.fail(link, "the switch has entered a world");
+            }
+        }
+    }
+
     pub fn close_revoked(&mut self, tokens: &Tokens) {
-        let revoked = self.pool.iter().filter(|(_, member)| tokens.is_revoked(member.tag.id));
+        let revoked = self.pool.iter().filter(|(_, member)| tokens.is_revoked(member.tag.grant.id));
         for link in revoked.map(|(link, _)| link).collect::<Vec<_>>() {
             self.pool.fail(link, "the token has been revoked");
         }

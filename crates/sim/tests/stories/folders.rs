@@ -500,6 +500,18 @@ fn two_machines_of_a_release_that_restart_alone_with_different_maps_give_out_the
     });
 }
 
+/// The fourth may be a joiner that has lost its folder, and waits for a map.
+#[test]
+fn a_founder_on_an_empty_folder_does_not_dispute_the_map_of_two_machines_of_a_release() {
+    let mut cluster = unnamed(Setup::new(4, 1), &[50]);
+    (1..=4).for_each(|node| cluster.crash(node, Crash::PowerLoss));
+    cluster.host_mut(3).empty_folder();
+    (1..=3).for_each(|node| cluster.start(node));
+    cluster.run_for(60 * SECOND);
+    let node = cluster.host_mut(1).node_mut().unwrap();
+    assert_eq!(node.world_for_switch(), node.world().id, "no map is given out");
+}
+
 fn unnamed_with_disks_replaced(seed: u64, nodes: &[NodeId]) -> Cluster {
     let mut cluster = unnamed(Setup { seed, ..Setup::new(4, 1) }, &[]);
     for &node in nodes {

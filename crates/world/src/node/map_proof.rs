@@ -42,6 +42,11 @@ impl Node {
         self.is_map_unproven() && self.log.world().id == World::UNNAMED
     }
 
+    /// Whether it has the founding map only for want of a folder. In a world with no id, that would seem to dispute the others'.
+    pub(super) fn is_map_a_stand_in(&self) -> bool {
+        self.began_blank && !self.is_map_proven && self.map().version == 1 && self.log.world().id == World::UNNAMED
+    }
+
     /// What its switch is to file the node's maps under.
     pub fn world_for_switch(&self) -> u32 {
         match self.world().id {
