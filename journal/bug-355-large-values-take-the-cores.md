@@ -27,4 +27,4 @@ Whether 62b93f0 is as slow was not measured: on nodes of 1 GiB it has no budget 
 
 ## Test
 
-`creators_whose_large_sends_fill_the_cores_time_no_modest_one_out` in `crates/sim/tests/stories/transit.rs`, which is marked.
+`creators_whose_large_sends_fill_the_cores_time_no_modest_one_out` in `crates/sim/tests/stories/transit.rs`, which is marked. It makes twelve writes, since a small change of timing let its first three pass.

@@ -33,7 +33,7 @@ For the last, the owner first went on streaming to a member that had left, until
 Three answers could still miss a deploy, if the asker and two members that had left had missed both changes, and the third lagged. A second review showed that in
 `nor_do_two_such_members_and_one_that_lags`. The copies now go by the log, and not by the map. An owner streams to the log's voters, and each message names the entry that last changed
 the membership. A follower answers only while its own log is at that entry, and a lookup needs three answers that name the same one. No voter is replaced before three of the four
-have seen a later entry, so those answers come from today's voters. A follower whose log holds a shard that its map lacks says nothing, since the script may be in a split's new half. That last rule has no test of its own.
+have seen a later entry, so those answers come from today's voters. A follower whose log holds a shard that its map lacks says nothing, since the script may be in a split's new half. `a_follower_whose_log_has_a_split_that_its_map_lacks_gives_no_code` fails without that rule.
 
 Holding each deploy for 8 s after a change of members would have needed no change to the wire. But a new owner does not know when the last one was.
 
@@ -59,4 +59,4 @@ A third review read the rule of three answers against a change of members whose 
 membership, so it is silent or has the deploy. No fault was found.
 
 A fourth ran the story of first uses under faults on 160 new seeds. In those where nodes had joined, it also asked for a member of the script's shard to be drained just before three of the changes.
-Of 1,920 first uses, 1,793 were served, each with the right code. The rule for splits still has no test of its own.
+Of 1,920 first uses, 1,793 were served, each with the right code.

@@ -6,10 +6,11 @@ use fastrand::Rng;
 use lanternfall_client::Call;
 use lanternfall_model::protocol::{Admin, Key, Op};
 use lanternfall_model::{Code, MAP_OBJECT, MS, Name, NodeId, OPERATOR, SECOND, ShardInfo, script_object_id};
-use lanternfall_sim::cluster::{Address, Crash, Fate, RequestId};
+use lanternfall_sim::cluster::{Address, Crash, Fate, RequestId, node_info};
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
+use std::{cell::Cell, rc::Rc};
 
 /// A script whose first edition is with the followers of node 3, and its object.
 fn deployed(cluster: &mut Cluster) -> (String, Name) {
@@ -136,6 +137,38 @@ fn nor_do_two_such_members_and_one_that_lags() {
         }
         let deploy = begin_second(&mut cluster, 0, &id, None);
         check_first_use(&mut cluster, deploy, &user, &name);
+    }
+}
+
+/// The follower hears of no new map, and its log stops at the split. A deploy in the new half would not reach its copy.
+#[test]
+fn a_follower_whose_log_has_a_split_that_its_map_lacks_gives_no_code() {
+    for joiners in [0, 10] {
+        let mut cluster = world_of(Setup::new(9, 1));
+        let (name, id) = deployed(&mut cluster);
+        let (follower, user) = (cluster.map().shard_of(&id).members[3], cluster.id_on(1, "first"));
+        let (hears_log, has_answered) = (Rc::new(Cell::new(true)), Rc::new(Cell::new(false)));
+        let (gate, witness) = (hears_log.clone(), has_answered.clone());
+        cluster.intercept(move |packet| {
+            let Some(message) = packet.peer_message() else { return Fate::Pass };
+            if matches!(message, PeerMessage::CopyAnswer { .. }) && packet.from == Address::Node(follower) {
+                witness.set(true);
+            }
+            let is_heard = match message {
+                PeerMessage::WantCopy(_) => true,
+                PeerMessage::Log(_) if gate.get() => true,
+                _ => packet.to != Address::Node(follower) && !is_from_home(&message),
+            };
+            if is_heard { Fate::Pass } else { Fate::Drop }
+        });
+        for joiner in 50..50 + joiners {
+            cluster.begin(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(joiner)))));
+        }
+        let has_split = cluster.run_until(2 * SECOND, |it| it.host(follower).status().unwrap().groups.len() > 4);
+        assert_eq!((cluster.host(follower).map().version, has_split), (1, joiners > 0));
+        hears_log.set(false);
+        drop(cluster.create(&user, Some(&name), json!({}), &[]));
+        assert_eq!(has_answered.get(), !has_split);
     }
 }
 

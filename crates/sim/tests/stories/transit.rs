@@ -246,8 +246,8 @@ fn creators_whose_large_sends_fill_the_cores_time_no_modest_one_out() {
     assert_eq!(write(&mut cluster), None);
     pairs.iter().for_each(|[from, to]| _ = cluster.begin_event(from, "flood", json!(to)));
     cluster.run_for(3 * SECOND);
-    let codes = [(); 3].map(|()| write(&mut cluster));
-    known_bug(355, "Timeout", || assert!(codes == [None; 3], "its writes ended with {codes:?}"));
+    let codes = [(); 12].map(|()| write(&mut cluster));
+    known_bug(355, "Timeout", || assert!(codes == [None; 12], "its writes ended with {codes:?}"));
 }
 
 #[test]
