@@ -167,5 +167,5 @@ fn newer_trades_do_not_starve_those_behind_the_oldest() {
     let unserved = |has_small_ones| [12, 13, 14, 15].map(|traders| unserved_in_a_crowd(traders, has_small_ones));
     assert_eq!(unserved(false), [0; 4], "the large ones alone are too many");
     let starved = unserved(true);
-    known_bug(391, "they were passed", || assert_eq!(starved, [0; 4], "they were passed until their time ran out"));
+    assert_eq!(starved, [0; 4], "they were passed until their time ran out");
 }
