@@ -64,6 +64,8 @@ A station that hears nothing after its pause until such a packet can still give 
 Followers cannot refuse a late entry: they cannot tell a stopped clock from a slow network, and its owner could still commit it in a later term.
 An owner cannot vouch only for its last confirmed step, since the age of that step is measured on the same clock.
 
+A client's clock can show a pause that two frozen followers hide, and its reads could then be fetched anew. But that needs a lower bound on the client's earlier journeys, which no one-way message gives. Jitter under load would pass for a pause, and each false alarm would fetch again all that the client reads.
+
 The first draft of the ties asked for a reading by way of the map, and panicked when a stream named a shard that the map did not have yet. `replica/tests.rs` has that case.
 
 ## Tests

@@ -12,6 +12,8 @@ The next run usually needs no round trip.
 Running again whenever the object has changed was weighed. Plain writes to any field could then starve the turn, which would widen [bug 381](bug-381-plain-writes-starve-a-turn.md). They see no views, so only handlers count.
 After three setbacks the turn's claim that lapses keeps back every rival that changes the object. No claim keeps back one that only emits or sends, so from then on those no longer outdate it, and its emit can follow a newer one.
 
+A handler that has had an effect cannot run again, which is [bug 462](bug-462-a-view-is-held-across-an-effect.md).
+
 **Test.** `crates/cli/tests/bugs/501-older-view.test.luau`: four kinds of read, near and far, into a field, a key and an emit, and a watch's view. All 25 failed without the fix. Three more hold that a busy board starves no turn.
 
 **Cost.** Every read notes a version, which is one more lookup and one allocation for the turn. That was not measured. Turns that view a busy object and then pause run twice when they overlap.

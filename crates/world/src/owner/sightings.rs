@@ -6,8 +6,9 @@
 use super::Owner;
 use super::handlers::Handler;
 use crate::context::Context;
+use crate::ledger::Role;
 use lanternfall_model::{Map, Micros, Name};
-use lanternfall_script::Query;
+use lanternfall_script::{self as script, Ahead, Engine, Looks, Query};
 
 /// Past so many, earlier runs are forgotten, and the next asks its fresh reads anew.
 const REMEMBERED: usize = 4_096;
@@ -126,6 +127,26 @@ impl Owner {
     pub(super) fn note_sightings(&self, own: &Name, query: &Query, asked: Micros, to: &mut Sightings, cx: &Context) {
         let others = query.ids().iter().filter(|id| *id != own);
         others.for_each(|id| to.note(id, self.version_seen(id, cx), (asked, cx.link.now)));
+    }
+
+    /// A turn that ends in a wait cannot run again for a newer view. So one that holds views counts as having read the
+    /// fields that its handler may yet overwrite, and its claim keeps rivals from recording newer ones there first.
+    /// Those that it reads again are spared, so that handlers which only count still run side by side.
+    pub(super) fn keep_fields_for_views(
+        &mut self,
+        handler: &Handler,
+        frame: &script::Handler,
+        looks: &mut Looks,
+        engine: &Engine,
+    ) {
+        if handler.recall.sightings.len() > 0
+            && handler.role() != Some(Role::Done)
+            && self.enclosing(handler).is_empty()
+        {
+            self.queues.charge(engine.search_ahead(frame) as usize);
+            let Ahead { read, changed, .. } = engine.ahead(frame);
+            looks.fields.extend(changed.into_iter().filter(|field| read.binary_search(field).is_err()));
+        }
     }
 
     /// Whether a rival has acted since the turn paused, and may have seen a newer version of something than it has.

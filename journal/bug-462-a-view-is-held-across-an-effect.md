@@ -1,0 +1,24 @@
+# Bug 462: a view that is held across an effect overwrites a newer one
+
+**Partly fixed.** Found while fixing [bug 501](bug-501-older-view-overwrites-newer.md). 62b93f0 has all of it.
+
+**How it showed.** A handler read a board at price 1, and then waited for a write, a call or a second trade. A rival read price 2 and recorded it. The first handler then recorded 1.
+
+**Cause.** A claim covers what its handler has used of its own object. This one had used nothing yet, and after its effect it cannot run again.
+
+**Fix** (`keep_fields_for_views`, in `owner/sightings.rs`). A turn that has seen another object and ends in a wait counts as having read each named field that the code ahead may set without reading it.
+So it claims those, exactly as if the script had read them, and a rival that sets one waits.
+
+**What is open.** Each of these is safe if the handler reads the key or field before it waits.
+
+| The record goes to | Why it is not claimed |
+|---|---|
+| A field that the code ahead also reads | Claiming those was tried. It fixed this case and passed the Luau tests, but the code cannot be told from `self.state.visits += 1`. Every door that reads its visitor, writes and counts would serve one visitor in a round trip. |
+| A store's key, or a computed field | The name is not known yet, so the claim would be on the whole object. Handlers that record under a key of their own would no longer run side by side. |
+| Anything, from a call back | Its caller may have let go, and a claim for a field that it might never set would then raise `conflict`. |
+
+To know at deploy whether a view's value can reach the write would allow the first two. That was not tried.
+
+**Test.** `crates/cli/tests/bugs/462-view-across-an-effect.test.luau`. Its four cases of a field failed without the fix, and two others are marked.
+
+**Cost.** Handlers that read another object, wait after an effect and then overwrite a field run one at a time, and wait for a failed server that the holder needs.
