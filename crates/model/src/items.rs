@@ -59,6 +59,14 @@ impl Items {
         self.combine(other, u64::saturating_sub)
     }
 
+    /// The same kinds, each with so many more. They are asked for in order.
+    pub fn raised_by(&self, mut more: impl FnMut(&[u8]) -> u64) -> Items {
+        Items(Packed::EMPTY_MAP.merge(&self.0, |item, _, count, writer| match count_in(count) {
+            0 => {}
+            count => writer.number(count.saturating_add(more(item)) as f64),
+        }))
+    }
+
     pub fn add(&mut self, other: &Items) {
         self.update(other, u64::saturating_add);
     }

@@ -3,7 +3,6 @@
 use crate::strangers::code;
 use crate::world::{World, world_of};
 use lanternfall_client::Call;
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Op, Transfer};
 use lanternfall_model::{Code, Items, MS, Micros, SECOND};
@@ -135,8 +134,7 @@ fn time_to_pay_after_one_has_given_up(is_the_banks_own: bool) -> Micros {
 #[test]
 fn a_trade_that_has_given_up_keeps_no_one_back() {
     let [own, anothers] = [true, false].map(time_to_pay_after_one_has_given_up);
-    assert!(own < 50 * MS && anothers < 350 * MS, "{own} and {anothers} µs");
-    known_bug(325, "it was kept back", || assert!(anothers < 50 * MS, "it was kept back"));
+    assert!(own < 50 * MS && anothers < 50 * MS, "{own} and {anothers} µs");
 }
 
 /// Traders each swap 99 of a bank's 100 coins for their own, all at once. Newer swaps of one coin may keep coming.
@@ -166,6 +164,5 @@ fn unserved_in_a_crowd(traders: usize, has_small_ones: bool) -> usize {
 fn newer_trades_do_not_starve_those_behind_the_oldest() {
     let unserved = |has_small_ones| [12, 13, 14, 15].map(|traders| unserved_in_a_crowd(traders, has_small_ones));
     assert_eq!(unserved(false), [0; 4], "the large ones alone are too many");
-    let starved = unserved(true);
-    assert_eq!(starved, [0; 4], "they were passed until their time ran out");
+    assert_eq!(unserved(true), [0; 4], "they were passed until their time ran out");
 }

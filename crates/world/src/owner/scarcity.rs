@@ -1,6 +1,8 @@
 //! Trades that must wait for an object. Each asks again after a pause, so by itself nothing orders them or bounds their number.
 
 use super::Owner;
+use super::holds::totals;
+use crate::{Prepare, TradeId};
 use lanternfall_model::{Code, Error, Items, MS, Map, Micros, Name};
 
 /// A trade that has not asked again for this long has ended.
@@ -11,19 +13,31 @@ const WINDOW: Micros = 250 * MS;
 const RESPITE: Micros = 50 * MS;
 /// However few holds an object may have, so many trades may ask for room in a window.
 const ASKS_MIN: usize = 256;
+/// Each ask looks at all who are before it, so only so many of the oldest have places.
+const LINE_MAX: usize = 32;
 
-/// The oldest trade that waits for an object's items.
-struct Oldest {
+/// A trade that waits for an object's items.
+struct Waiter {
+    /// What it last went by.
+    trade: TradeId,
     priority: u64,
     debit: Items,
-    /// The shard's, when it began to wait.
+    /// The shard's last ones, when it began to wait.
     revision: u64,
+    reservation: u64,
     asked: Micros,
+}
+
+impl Waiter {
+    fn is_there(&self, now: Micros) -> bool {
+        now < self.asked + SILENCE
+    }
 }
 
 #[derive(Default)]
 pub struct Scarcity {
-    oldest: Map<Name, Oldest>,
+    /// Oldest first, and none is empty.
+    lines: Map<Name, Vec<Waiter>>,
     /// How often each object has had no room for a hold since `window`.
     asks: Map<Name, usize>,
     /// The same for the window before.
@@ -44,14 +58,23 @@ impl Scarcity {
             self.earlier_asks = if now < self.window + 2 * WINDOW { asks } else { Map::default() };
             self.window = now;
             self.flooded.retain(|_, until| now < *until);
-            self.oldest.retain(|_, oldest| now < oldest.asked + SILENCE);
+            self.lines.retain(|_, line| line.iter().any(|waiter| waiter.is_there(now)));
         }
     }
 
-    /// One of the object's own trades no longer waits for its items.
-    pub fn give_up_place(&mut self, id: &Name, priority: u64) {
-        if self.oldest.get(id).is_some_and(|oldest| oldest.priority == priority) {
-            self.oldest.remove(id);
+    /// A trade no longer waits for the object's items.
+    #[inline]
+    pub fn give_up_place(&mut self, id: &Name, trade: TradeId) {
+        if !self.lines.is_empty() {
+            self.leave(id, |waiter| waiter.trade == trade);
+        }
+    }
+
+    fn leave(&mut self, id: &Name, is_it: impl Fn(&Waiter) -> bool) {
+        let Some(line) = self.lines.get_mut(id) else { return };
+        line.retain(|waiter| !is_it(waiter));
+        if line.is_empty() {
+            self.lines.remove(id);
         }
     }
 
@@ -82,42 +105,49 @@ impl Owner {
         if most > self.capacities.holds_per_object.max(ASKS_MIN) { Err(too_many(id)) } else { Ok(false) }
     }
 
-    /// Takes what `can_exchange` has said of a trade, and keeps it back if it would pass one that is being starved.
+    /// Takes what `can_exchange` has said of a trade, and keeps it back if it would take what older ones wait for.
     #[inline]
     pub(super) fn in_turn(
         &mut self,
-        (id, debit, priority): (&Name, &Items, u64),
+        (id, debit): (&Name, &Items),
+        &Prepare { trade, priority, .. }: &Prepare,
         is_ready: Result<bool, Error>,
         now: Micros,
     ) -> Result<bool, Error> {
-        if self.trades.scarcity.oldest.is_empty() && is_ready != Ok(false) {
+        if self.trades.scarcity.lines.is_empty() && is_ready != Ok(false) {
             return is_ready;
         }
         self.trades.scarcity.forget_old(now);
-        let all = &mut self.trades.scarcity.oldest;
-        if all.get(id).is_some_and(|oldest| now >= oldest.asked + SILENCE) {
-            all.remove(id);
+        let is_ready = is_ready.map(|is_free| is_free && !self.would_starve(id, debit, priority, now));
+        if is_ready != Ok(false) {
+            self.trades.scarcity.leave(id, |waiter| waiter.priority == priority);
+            return is_ready;
         }
-        match (all.get_mut(id), &is_ready) {
-            (Some(oldest), Ok(false)) if oldest.priority == priority => oldest.asked = now,
-            (Some(oldest), _) if oldest.priority == priority => _ = all.remove(id),
-            (Some(oldest), Ok(true)) if oldest.priority < priority => return Ok(!self.would_starve(id, debit)),
-            (oldest, Ok(false)) if oldest.as_ref().is_none_or(|oldest| priority < oldest.priority) => {
-                let revision = self.store.revision;
-                all.insert(id.clone(), Oldest { priority, debit: debit.clone(), revision, asked: now });
+        let (revision, reservation) = (self.store.revision, self.trades.last_reservation);
+        let line = self.trades.scarcity.lines.entry(id.clone()).or_default();
+        line.retain(|waiter| waiter.is_there(now));
+        match line.binary_search_by_key(&priority, |waiter| waiter.priority) {
+            Ok(at) => (line[at].trade, line[at].asked) = (trade, now),
+            Err(at) => {
+                line.insert(at, Waiter { trade, priority, debit: debit.clone(), revision, reservation, asked: now })
             }
-            _ => {}
         }
+        line.truncate(LINE_MAX);
         is_ready
     }
 
-    /// Whether a newer trade would take what the oldest needs. While a trade from before that one is undecided, it may be
+    /// Whether a trade would take what older ones need. While a trade from before a waiter is undecided, that may be
     /// waiting for a failed server, and so keeps no one back.
-    fn would_starve(&self, id: &Name, debit: &Items) -> bool {
-        let Oldest { priority, debit: needed, revision, .. } = &self.trades.scarcity.oldest[id];
-        let has_older = self.store.holds_on(id).iter().any(|hold| hold.number <= *revision)
-            || self.trades.reserved.get(id).is_some_and(|own| own.has_older_trade(*priority));
-        let is_shared = debit.iter().any(|(item, _)| needed.count(item) > 0);
-        !has_older && is_shared && self.can_exchange(id, &debit.plus(needed), &Items::NONE, true) != Ok(true)
+    fn would_starve(&self, id: &Name, debit: &Items, priority: u64, now: Micros) -> bool {
+        let Some(line) = self.trades.scarcity.lines.get(id) else { return false };
+        let (first_hold, own) = (self.store.holds_on(id).first(), self.trades.reserved.get(id));
+        let is_due = |waiter: &&Waiter| {
+            waiter.is_there(now)
+                && first_hold.is_none_or(|hold| hold.number > waiter.revision)
+                && own.is_none_or(|own| own.first_reservation() > waiter.reservation)
+        };
+        let older = line.iter().take_while(|waiter| waiter.priority < priority).filter(is_due);
+        let for_all = debit.raised_by(totals(older.map(|waiter| &waiter.debit), None));
+        !debit.covers(&for_all) && self.can_exchange(id, &for_all, &Items::NONE, true) != Ok(true)
     }
 }
