@@ -331,3 +331,45 @@ test(
         sim.send("hill:cub", "ping")
     end)
 )
+
+for _, creator in { "creator", "cleo" } do
+    for _, crashes in { false, true } do
+        test(`bug 507: a keyed call of {creator}'s _init is made again after an outage{if crashes then ", with a crash" else ""}`, function()
+            shop('world.read("bank:vault", { fresh = true }); self.state.n += 1')
+            local buy = 'world.call("town:shop", "buy", nil, { key = "first", timeout_ms = 5000 })'
+            pet(`{buy}; {buy}`, creator)
+            sim.advance(3000)
+            if crashes then
+                sim.crash("town:shop")
+                sim.crash("hill:pet")
+            end
+            sim.advance(3000)
+            sim.heal()
+            sim.advance(30000)
+            expect({ sim.send("hill:pet", "ping"), sim.send("town:shop", "count") }, { "ready", 1 })
+        end)
+    end
+end
+
+test("bug 507: a keyed write of an _init is made again once its target exists", function()
+    pet('for _ = 1, 2 do world.write("bank:vault", { add = { pets = 1 } }, { key = "first" }) end')
+    sim.advance(3000)
+    sim.spawn("bank:vault", { state = { pets = 0 } })
+    sim.advance(30000)
+    expect({ sim.send("hill:pet", "ping"), sim.get("bank:vault").state.pets }, { "ready", 1 })
+end)
+
+test("bug 507: a keyed call of a start's callee is made again after an outage", function()
+    registry('return world.call("town:clerk", "day", nil, { key = "day", timeout_ms = 5000 })')
+    sim.advance(8000)
+    sim.heal()
+    sim.advance(30000)
+    expect({ sim.send("hill:pet", "ping"), sim.get("hill:pet").state.born }, { "ready", 7 })
+end)
+
+test("bug 507: the key of a start's call keeps a failure that came after an effect", function()
+    shop('self.state.n += 1; world.sleep(1); error("sold out")')
+    pet('for _ = 1, 2 do pcall(world.call, "town:shop", "buy", nil, { key = "first" }) end')
+    sim.advance(3000)
+    expect({ sim.send("hill:pet", "ping"), sim.send("town:shop", "count") }, { "ready", 1 })
+end)

@@ -31,6 +31,7 @@ fn sender_and_op(letter: &backup::Letter) -> (Sender, Op) {
             depth: letter.depth,
             callers,
             is_exempt: false,
+            may_retry: false,
         },
         op,
     )
