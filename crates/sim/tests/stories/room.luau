@@ -49,7 +49,7 @@ function till.sell(self: any, event: any)
         world.lock("till")
     end
     self.state.paid += 1
-    world.sleep(1_000)
+    world.sleep(event.args.ms or 1_000)
     world.send(self.id, "thank")
     ways[event.args.way](self, event.args, string.rep("x", 30_000))
     self.state.done += 1

@@ -93,6 +93,13 @@ impl Owner {
         }
     }
 
+    /// A restore may put regions in one shard that each had a quota. So, for work under way, a creator's quotas too lie above
+    /// what the shard opened with.
+    #[inline]
+    pub(super) fn allowance(&self, is_under_way: bool) -> usize {
+        if is_under_way { self.budget.opened.lasting } else { 0 }
+    }
+
     pub(super) fn log_baseline(&mut self, cx: &Context) {
         if self.budget.is_baseline_unlogged
             && self.shard_bytes() > self.capacities.shard_bytes / 8

@@ -61,7 +61,7 @@ impl Owner {
         let old = store.map_or(0, |store| entry_bytes(key, &store.get(key)));
         let more = entry_bytes(key, value).saturating_sub(old) + if is_new { EMPTY_STORE_BYTES } else { 0 };
         let total = self.store.store_bytes_of(creator) + growth.bytes + more;
-        if more > 0 && creator != OPERATOR && total > CREATOR_STORE_BYTES {
+        if more > 0 && creator != OPERATOR && total > CREATOR_STORE_BYTES + self.allowance(self.budget.is_under_way) {
             let most = CREATOR_STORE_BYTES >> 20;
             return Err(Code::Limit.because(format!("a creator's stores may take {most} MiB in a shard")));
         }

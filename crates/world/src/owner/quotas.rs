@@ -11,12 +11,13 @@ impl Owner {
     /// Checks that the creator's objects, timers and watches may take `growth` more bytes.
     #[inline]
     pub(super) fn check_growth(&self, creator: &Name, growth: usize) -> Result<(), Error> {
-        self.check_quota(creator, growth).and_then(|()| self.check_budget(creator, growth))
+        self.check_quota(creator, growth, self.budget.is_under_way).and_then(|()| self.check_budget(creator, growth))
     }
 
     #[inline]
-    fn check_quota(&self, creator: &Name, growth: usize) -> Result<(), Error> {
-        if growth > 0 && creator != OPERATOR && self.store.bytes_of(creator) + growth > limits::CREATOR_BYTES {
+    fn check_quota(&self, creator: &Name, growth: usize, is_under_way: bool) -> Result<(), Error> {
+        let most = limits::CREATOR_BYTES + self.allowance(is_under_way);
+        if growth > 0 && creator != OPERATOR && self.store.bytes_of(creator) + growth > most {
             let most = limits::CREATOR_BYTES >> 20;
             return Err(Code::Limit.because(format!("a creator's objects may take {most} MiB in a shard")));
         }
@@ -46,13 +47,13 @@ impl Owner {
         }
         let growth = inventory_bytes(next).saturating_sub(inventory_bytes(&object.items));
         let creator = &self.store.kind_of(object).creator;
-        if !wanted && growth > 0 && self.check_quota(creator, growth + limits::CREATOR_BYTES / 2).is_err() {
+        if !wanted && growth > 0 && self.check_quota(creator, growth + limits::CREATOR_BYTES / 2, false).is_err() {
             let message =
                 format!("{id} takes no gifts of new kinds, since its creator has used half its share of a shard");
             return Err(Code::Limit.because(message));
         }
-        self.check_quota(creator, growth)?;
         // A trade that its object wants may be the second half of a handler's work.
+        self.check_quota(creator, growth, wanted)?;
         if self.has_memory_for(creator, growth, wanted) { Ok(()) } else { Err(self.out_of_memory(Code::Limit)) }
     }
 
