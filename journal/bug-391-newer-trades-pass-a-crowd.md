@@ -1,15 +1,30 @@
-# Bug 391: newer trades pass all but the oldest that waits for scarce items
+# Bug 391: newer trades passed all but the oldest that waited for scarce items
 
-**Open.** It is left over from [bug 66](bug-66-one-buyer-collapses.md), whose fix protects one waiting trade. No answer is wrong, and nothing moves in a trade that fails.
+Found by a sweep of seeds. It was left over from [bug 66](bug-66-one-buyer-collapses.md), whose fix protected one waiting trade. No answer was wrong.
 
 **How it showed.** In seed 11500386 nothing fails, and round trips take about 80 ms. Dozens of trades each want up to 11 coins of an object that began with 26. One for 9 coins was told to wait for all of its 2 s.
-Meanwhile that object gave 16 holds to trades that were no newer, and 17 to newer ones. Only 9 of the 33 were committed.
+Meanwhile that object gave 16 holds to trades that were no newer, and 17 to newer ones. Seed 11611229 is alike.
 
-**Cause.** An object remembers only its oldest waiting trade (`owner/scarcity.rs`). When that one is served, the next to ask takes its place, and keeps no one back until every earlier hold has its verdict.
-So newer trades get in between each two of a crowd, and lengthen each of its turns. In the seed an older trade was still waiting 230 ms before this one's deadline.
-A hold that its handler then drops costs the crowd a turn too.
+**Cause.** An object remembered only its oldest waiting trade. When that one was served, the next to ask took its place, and kept no one back until every earlier hold had its verdict.
+So newer trades got in between each two of a crowd, and lengthened each of its turns.
 
-**Why it stays.** It was found late, and no fix was tried. The object would have to remember all that wait, and keep newer trades back for longer, which widens [bug 310](bug-310-small-trades-wait-behind-a-large-one.md).
+**Fix** (`owner/scarcity.rs`). An object remembers its 32 oldest waiting trades, and a newer one must leave enough for all of those before it. Each still counts only once the trades from before it began to wait
+have their verdicts. For the object's own trades, that now goes by when they reserved and not by their age. Only the items that the newer trade takes are compared, so a shortage of one kind holds up no other.
 
-**Test.** `newer_trades_do_not_starve_those_behind_the_oldest`, in `crates/sim/tests/stories/scarcity.rs`, marked as expected to fail. Crowds of 12 to 15 each want 99 of a bank's 100 coins.
-Alone, all 54 are served. With a newer trade for one coin every 10 ms, 7 run out of time. The test was not run on 62b93f0, which starved even one such trade.
+Order costs throughput, since items lie idle until the first in line asks again. So the rules were compared on 12,300 random transfers among 2 to 6 objects of 26 coins each, with round trips of 60 ms,
+at loads near and past what those can serve:
+
+| A newer trade leaves enough for | Ran out of time | Took over 1.5 s |
+|---|---|---|
+| No one | 233 | 1,118 |
+| The oldest, much as before | 107 | 1,049 |
+| The two oldest that count | 58 | 1,037 |
+| The 32 oldest | 56 | 1,013 |
+| The oldest, and those that have waited 500 ms | 70 | 1,197 |
+
+A crowd that needs more rounds than its timeout has time for still loses some trades, under any order.
+
+**Test.** `newer_trades_do_not_starve_those_behind_the_oldest`, in `crates/sim/tests/stories/scarcity.rs`. Crowds of 12 to 15 each want 99 of a bank's 100 coins, beside a newer trade for one coin every 10 ms.
+Without the fix 7 of 54 ran out of time.
+
+**Cost.** In those runs 3,478 transfers took over 1 s, against 3,089. More trades can be kept back when a server fails, which widens [bug 310](bug-310-small-trades-wait-behind-a-large-one.md). No format changed.
