@@ -81,6 +81,9 @@ pub const CALLER_KEY_LIFE_MS: u64 = 24 * 60 * 60 * 1_000;
 pub struct Capacities {
     /// A shard's memory, past which creators' objects do not grow. A server works it out from its own.
     pub shard_bytes: usize,
+    /// One creator's quotas in a shard, for its objects and for their stores.
+    pub creator_bytes: usize,
+    pub creator_store_bytes: usize,
     /// The arguments, notes, locks and code that one creator's sleeping handlers keep in a shard.
     pub resting_bytes: usize,
     /// Past this much that is not yet saved, an owner takes no more work.
@@ -162,6 +165,8 @@ impl Default for Capacities {
     fn default() -> Capacities {
         Capacities {
             shard_bytes: 2 << 30,
+            creator_bytes: CREATOR_BYTES,
+            creator_store_bytes: CREATOR_STORE_BYTES,
             resting_bytes: 128 << 20,
             unsaved_bytes: 16 << 20,
             entry_bytes: 512 << 10,

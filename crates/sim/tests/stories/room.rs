@@ -4,7 +4,7 @@ use crate::restore::back_up;
 use crate::strangers::{code, made_by};
 use crate::world::{World, world_of};
 use lanternfall_known_bug::known_bug;
-use lanternfall_model::limits::{CREATOR_BYTES, Capacities};
+use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Code, MS, Name, SECOND, format_name};
 use lanternfall_sim::cluster::RequestId;
@@ -168,7 +168,8 @@ fn a_handler_whose_write_finds_no_room_at_its_target_finishes() {
 #[test]
 fn a_handler_finishes_after_a_restore_has_put_two_quotas_worth_of_its_creator_in_one_shard() {
     let random = &mut fastrand::Rng::with_seed(1);
-    let setup = |nodes| Setup { snapshot_after_bytes: 256 << 20, ..Setup::new(nodes, 1) };
+    let capacities = Capacities { creator_bytes: 500_000, creator_store_bytes: 1_000_000, ..Capacities::default() };
+    let setup = |nodes| Setup { capacities, snapshot_after_bytes: 8 << 20, ..Setup::new(nodes, 1) };
     let (mut cluster, mut smaller) = (world_of(setup(10)), Cluster::ready(setup(5)));
     cluster.deploy("till", include_str!("room.luau")).unwrap();
     let shards = |region: &Name| [&cluster, &smaller].map(|it| it.map().shard_of(region).id);
@@ -177,11 +178,14 @@ fn a_handler_finishes_after_a_restore_has_put_two_quotas_worth_of_its_creator_in
     let merges = |other: &Name| shards(other)[0] != shards(&first)[0] && shards(other)[1] == shards(&first)[1];
     let second = regions.find(merges).unwrap();
     let crate_of = || Op::Create(Box::new(made_by("ann", "till", json!({ "load": "x".repeat(60_000) }))));
-    for number in 0..CREATOR_BYTES / 2 / 60_000 + 10 {
-        [&first, &second].iter().for_each(|it| _ = cluster.call(&format!("{it}:crate{number}"), crate_of()).unwrap());
+    for region in [&first, &second] {
+        (0..5).for_each(|number| _ = cluster.call(&format!("{region}:crate{number}"), crate_of()).unwrap());
+        let hoard = format!("{region}:hoard");
+        cluster.call(&hoard, Op::Create(Box::new(made_by("ann", "till", json!({ "paid": 0 }))))).unwrap();
+        cluster.event(&hoard, "hoard", json!(1)).unwrap();
     }
     let mut mall = Mall { cluster, region: first };
-    let tills = ["state", "timer"].map(|way| {
+    let tills = ["state", "timer", "store"].map(|way| {
         let till = mall.till(way);
         mall.cluster.begin_event(&till, "sell", json!({ "way": way, "ms": 60_000 }));
         till
@@ -194,6 +198,6 @@ fn a_handler_finishes_after_a_restore_has_put_two_quotas_worth_of_its_creator_in
     mall.cluster.run_for(10 * SECOND);
     mall.cluster.fail_over(&second);
     mall.cluster.run_for(60 * SECOND);
-    assert_eq!(tills.map(|till| mall.counts(&till)), [json!([1, 1, 1]), json!([1, 1, 1])]);
+    assert_eq!(tills.map(|till| mall.counts(&till)), [(); 3].map(|()| json!([1, 1, 1])));
     assert_eq!(code(mall.cluster.call(&format!("{second}:another"), crate_of())), Some(Code::Limit));
 }

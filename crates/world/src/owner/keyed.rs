@@ -9,7 +9,7 @@ use super::requests::no_such_object;
 use super::turn::Actions;
 use crate::context::Context;
 use crate::ledger::Effect;
-use lanternfall_model::limits::{CREATOR_STORE_BYTES, STORES_PER_OBJECT};
+use lanternfall_model::limits::STORES_PER_OBJECT;
 use lanternfall_model::protocol::{Outcome, Reply};
 use lanternfall_model::stores::{EMPTY_STORE_BYTES, Found, Store, StoreQuery, entry_bytes};
 use lanternfall_model::{Code, Error, Name, OPERATOR, Packed, is_private};
@@ -61,8 +61,11 @@ impl Owner {
         let old = store.map_or(0, |store| entry_bytes(key, &store.get(key)));
         let more = entry_bytes(key, value).saturating_sub(old) + if is_new { EMPTY_STORE_BYTES } else { 0 };
         let total = self.store.store_bytes_of(creator) + growth.bytes + more;
-        if more > 0 && creator != OPERATOR && total > CREATOR_STORE_BYTES + self.allowance(self.budget.is_under_way) {
-            let most = CREATOR_STORE_BYTES >> 20;
+        if more > 0
+            && creator != OPERATOR
+            && total > self.capacities.creator_store_bytes + self.allowance(self.budget.is_under_way)
+        {
+            let most = self.capacities.creator_store_bytes >> 20;
             return Err(Code::Limit.because(format!("a creator's stores may take {most} MiB in a shard")));
         }
         self.check_budget(creator, if more > 0 { growth.bytes + more } else { 0 })?;

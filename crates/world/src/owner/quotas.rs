@@ -16,9 +16,9 @@ impl Owner {
 
     #[inline]
     fn check_quota(&self, creator: &Name, growth: usize, is_under_way: bool) -> Result<(), Error> {
-        let most = limits::CREATOR_BYTES + self.allowance(is_under_way);
+        let most = self.capacities.creator_bytes + self.allowance(is_under_way);
         if growth > 0 && creator != OPERATOR && self.store.bytes_of(creator) + growth > most {
-            let most = limits::CREATOR_BYTES >> 20;
+            let most = self.capacities.creator_bytes >> 20;
             return Err(Code::Limit.because(format!("a creator's objects may take {most} MiB in a shard")));
         }
         Ok(())
@@ -47,7 +47,10 @@ impl Owner {
         }
         let growth = inventory_bytes(next).saturating_sub(inventory_bytes(&object.items));
         let creator = &self.store.kind_of(object).creator;
-        if !wanted && growth > 0 && self.check_quota(creator, growth + limits::CREATOR_BYTES / 2, false).is_err() {
+        if !wanted
+            && growth > 0
+            && self.check_quota(creator, growth + self.capacities.creator_bytes / 2, false).is_err()
+        {
             let message =
                 format!("{id} takes no gifts of new kinds, since its creator has used half its share of a shard");
             return Err(Code::Limit.because(message));
