@@ -30,6 +30,9 @@ A refusal that the script catches is left to it, since it may be the script's cu
 | Set its most aside before a handler's first effect | One handler can store about 30 MB, which is more than such a node's budget |
 | Refuse first writes and calls once the reserve is half used | It does not stop those that have begun. It would also let greedy creators stop the calls of others, whose handlers do not grow. |
 
+The first version let another branch take its answer while a turn waited for room. That turn was then lost, and the handler kept its gate for good. A sweep of seeds with small outboxes found it,
+and the way `branches` in the tests shows it.
+
 ## What is left
 
 - **It keeps another handler waiting.** After ten minutes it gives up, as a start's callee does. The one that waits for its lock may be the only one that would make room, and then neither could ever end.

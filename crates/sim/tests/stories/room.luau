@@ -27,6 +27,19 @@ local ways: { [string]: (any, any, string) -> () } = {
             end,
         })
     end,
+    branches = function()
+        world.all({
+            function()
+                world.sleep(1_000)
+                for page = 1, 3 do
+                    pages:set(`record{page}`, string.rep("x", 60_000))
+                end
+            end,
+            function()
+                world.sleep(1_050)
+            end,
+        })
+    end,
     caught = function(self, _, load)
         self.state.refusal = select(2, pcall(pages.set, pages, "record", load)).code
     end,

@@ -45,7 +45,9 @@ impl Mall {
     /// Begins a sale, and has a hoard take the reserve while that sleeps. Gives the till, the sale and the hoard.
     fn sell_in_a_full_shard(&mut self, way: &str) -> (Name, RequestId, Name) {
         let (till, hoard) = (self.till("till"), self.till("hoard"));
-        let sale = self.cluster.begin_event(&till, "sell", json!({ "way": way }));
+        // Those branches sleep by themselves.
+        let ms = if way == "branches" { 1 } else { 1_000 };
+        let sale = self.cluster.begin_event(&till, "sell", json!({ "way": way, "ms": ms }));
         (0..20).for_each(|part| _ = self.cluster.begin_event(&hoard, "hoard", json!(part)));
         self.cluster.run_for(2 * SECOND);
         (till, sale, hoard)
@@ -63,7 +65,7 @@ impl Mall {
 
 #[test]
 fn a_handler_that_has_had_an_effect_waits_for_room_and_then_finishes_once() {
-    for way in ["state", "store", "timer", "sleep", "branch", "locked"] {
+    for way in ["state", "store", "timer", "sleep", "branch", "branches", "locked"] {
         for fails_over in [false, true] {
             let mut mall = Mall::new(1);
             let (till, _, hoard) = mall.sell_in_a_full_shard(way);
@@ -71,7 +73,7 @@ fn a_handler_that_has_had_an_effect_waits_for_room_and_then_finishes_once() {
                 mall.cluster.fail_over(&till);
             }
             mall.cluster.run_for(20 * SECOND);
-            assert_eq!(mall.counts(&till), json!([1, 0, 0]), "{way}");
+            assert_eq!(mall.counts(&till), json!([1, u8::from(way == "branches"), 0]), "{way}");
             mall.cluster.call(&hoard, Op::Delete).unwrap();
             mall.cluster.run_for(11 * SECOND);
             assert_eq!(mall.counts(&till), json!([1, 1, 1]), "{way}");
