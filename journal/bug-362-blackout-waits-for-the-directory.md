@@ -24,10 +24,11 @@ spoken, or 40 s have passed, since the power cut may have taken the last revocat
 | Nodes trust each other's lists at once | A token that was revoked just before the power cut would work for those 30 s |
 | A revocation is answered only once several nodes have synced their lists | It would mend this. It needs acknowledgements from the thread that saves the map, and a rule for whose lists make a quorum while the directory moves. It has not been tried. |
 | The directory's three members vouch from their logs, with no owner | Followers hold no state, and cannot tell which of their last entries are committed. Counting those entries could revoke a token at some nodes only, and leaving them out could miss an answered revocation. Two old disks would lack it in any case, which is what the wait is for. |
+| The three's best candidate vouches, if no entry past its commit index touches the directory | It would mend this but for two old disks, and needs no change to how a revocation is answered. The log would have to show a candidate's state and uncommitted entries to the node. It has not been tried. |
 | Lists count at once if the director had been quiet before the cut | No node can know that. The list that lacks the last revocation looks like a quiet one. |
 | A shorter wait for the directory's shard | It only trades this delay for the loss of bug 11 |
 
-A second look found no small change that keeps every revoked token out. Even a full fix would help only the shards that the absent node does not keep, and so none in a cluster of four.
+Two more looks found no small change that keeps every revoked token out. Even a full fix would help only the shards that the absent node does not keep, and so none in a cluster of four.
 
 An operator ends the wait by starting the absent node, with an empty folder if need be.
 

@@ -12,6 +12,7 @@ It makes no link into another, and once it has no link left, its calls and follo
 Starting afresh by itself was rejected. The program has seen changes that the backup may lack, and must know that.
 
 **Test.** `a_client_that_outlives_its_world_is_told_so_and_sends_nothing_to_the_next` in `crates/cli/tests/worlds.rs`, with switches that restart and that run on. It failed before the fix.
+In the first case, the old client now ends with that error.
 
 **Cost.** A welcome is a few bytes longer. A client makes no further link to a machine whose nodes all still doubt their maps. A program must connect anew after a restore, even where its old client would have gone on by luck.
 

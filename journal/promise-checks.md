@@ -286,7 +286,8 @@ None of 104,912 bystanders got an error. `revoked-tokens-stay-dead` held in 33,1
 | 8921 | Each usual fault, `--abandon` and a restore | 227,554 | 19 | Held |
 | 8922 | Each usual fault, `--extras values` and a restore | 280,989 | 18 | Held |
 
-Neither had `--hold-s`, so `carries-on` judged nothing. One of seed 8921's backups failed, for a cause that was not traced.
+Neither had `--hold-s`, so `carries-on` judged nothing. One of seed 8921's backups failed, and its record was not kept. It most likely began during that run's blackout.
+A second run of the seed had no failure in 11 backups. In six rounds of `blackout`, `kill-two`, `cut`, `partition` and `full-disk`, 5 of 20 failed. Each began while every node was down, and ended at once with `refused`, as it should.
 
 ### The inputs that first showed bugs 1 to 94
 
