@@ -25,3 +25,5 @@ One more kind of event on that stream. Every restart gives `missed`, also if no 
 ## Independent review
 
 By reading, a node is named again after a fetch that fails as a whole, and the command passes over events that it does not know. No fault was found.
+
+On real processes, a quick restart of another node gave the warning 3 times of 3. **A quick restart of the node that serves the stream was still silent in 7c7f3a84**: `logs --follow` lost 6 to 24 lines, 3 times of 3. The command reconnects with a time and no cursor, so no node checks for a gap.

@@ -13,3 +13,6 @@ A first version made the list as soon as the verdict came. Many waiting lists wo
 **Test.** `stories/undecided.rs`. The story of transfers across a restore used the short list to show that a verdict was on its way, and now uses the wait.
 
 **Cost.** These requests now wait for a failed stall, as a count does ([bug 94](bug-94-waits-forced-by-order.md)). The two kinds of `conflict` above can come for a trade that is then given up.
+
+**Independent review.** On real processes at 20 ms, with ten kills and pauses, 3,396 answered purchases were each followed by guarded writes, mints or burns, or by a list. None passed, and all 371 lists had the purchase. Without the fix, clients' writes passed in 116 of 140 rounds. Scripts' writes were refused with and without it, so that part rests on its story.
+After 1,118 trades that were given up, two writes got the documented `conflict`, both a script's. In four rounds with a paused stall, guarded writes and 160 lists waited at most 0.6 s, a key applied once, and plain writes did not wait. No fault was found.

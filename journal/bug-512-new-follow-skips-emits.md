@@ -12,3 +12,6 @@ Reading found two relatives. A follower that had had an emit but no view was not
 **Test.** Four in `crates/client/tests/session/reads.rs`, from `a_new_follow_takes_nothing_that_was_sent_for_the_one_before` on. The second joining has none.
 
 **Cost.** One more message on the wire for each `Follow`.
+
+**Independent review.** On real processes, the case with a peek is fixed: 0 of 10. **The first case was not fixed by 7c7f3a84.** A follow 10 to 15 ms after the last one's end still had an unmarked gap at 40 ms, 10 times of 10 each in Rust, over HTTP, and through another node. It had none 300 ms later, or while a third follower stayed.
+The owner keeps an emit if the object has a follower at its turn, and sends it to whoever follows once it is saved. So a newcomer gets the last follower's unsaved emits, after `Following`, and then lacks those that nobody followed.

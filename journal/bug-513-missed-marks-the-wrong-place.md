@@ -9,3 +9,5 @@
 **Test.** A unit test in each of `gateway/src/views.rs` and `client/src/client/following.rs`.
 
 **Cost.** A slow reader gets more `Missed`.
+
+**Independent review.** On real processes, three streams of 40 objects had 120 marks and no unmarked gap, and a slow reader had 16 marks and none. Nor did 754 random streams at 20 ms, with 59,829 emits and 17 kills and pauses. At 150 ms, 91 streams had five unmarked gaps, which look like [bug 512](bug-512-new-follow-skips-emits.md)'s. No fault was found in this fix.

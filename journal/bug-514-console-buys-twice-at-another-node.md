@@ -9,3 +9,5 @@
 **Test.** The last two in `crates/console/tests/resends.test.js`, seen failing first.
 
 **Cost.** The link holds the unsettled requests. They are taken out of the address bar on arrival.
+
+**Independent review.** In Chromium, the first report's 12 rounds each bought once, with a paused node, a killed one and a rotated token. So did two unsettled purchases that went with a draft over two links and through reloads, on to a third node or back to the first. A later purchase was a new one. No fault was found.

@@ -9,3 +9,5 @@
 **Test.** `a_stream_keeps_saying_that_it_cannot_reach_an_owner` in `crates/cli/tests/http/watching.rs` now opens a stream during the outage.
 
 **Cost.** `missed` can come before a stream's first view.
+
+**Independent review.** On real processes, a watch that had moved got `Missed` every 3 s through an outage of 20 s, in both rounds. In 845 random streams, about three in ten of them resumed, no emit came before a view and no view went back. No fault was found.

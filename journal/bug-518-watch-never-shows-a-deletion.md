@@ -10,3 +10,5 @@ A new stream's first `deleted` can still have an old version for a moment, since
 **Test.** `a_later_absence_is_shown_since_another_node_may_have_shown_a_life_between` in `crates/client/tests/session/reads.rs`.
 
 **Cost.** A Rust follower or a resumed stream can be shown an absence twice.
+
+**Independent review.** On real processes, the first case showed the deletion 3 times of 3. Python watchers then followed objects through 579 creations and deletions and 17 kills and pauses, and all 72 last views matched a fresh read. No fault was found.

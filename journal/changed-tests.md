@@ -80,6 +80,8 @@ The settings stand for costs. Three members that have restarted no longer serve 
 | `301-wrong-guess` | Its first three cases slow the link later, so that the caller still guesses. Their assertions are the same, and four new cases require service on a link that was always slow |
 | The story of an id that a release made again, in `tokens.rs` | It makes the same comparison after a failover too |
 | The fault harness | A restarted process has its limit on memory from its first instruction |
+| `both_sides_of_every_transfer_keep_their_history_across_a_restore` | It asserts the same of the restored lists. Its guard now counts live lists that wait for a verdict (bug 506), where it counted rows that they lacked. Run with no verdict held back, the guard counts 0 in place of 50, and fails as it should. It no longer requires an answer to those live lists, which `undecided.rs` does |
+| The stage of the client's session tests | It acknowledges each `Follow`, as an owner now does (bug 512). No assertion changed, and each older test of follows requires that something is shown, so none passes because all was dropped. It has no saves, so it cannot show an owner's unsaved emits going to a new follower |
 
 ## Planted faults
 
