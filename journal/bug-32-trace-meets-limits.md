@@ -1,6 +1,6 @@
 # Bug 32: a rival's change made a handler fail with `limit` after its trade
 
-**Partly fixed.** A handler whose trace is given up can still end with `conflict` after an effect.
+**Partly fixed.** A handler whose trace is given up can still end with `conflict` after an effect. Found by an independent tester.
 
 **How it showed.** Once a rival had changed a table, `table.find` on 19,600 cells never began, and a sum over 7,000 rows ran out
 of memory. Both worked alone.
@@ -15,7 +15,13 @@ the same writes.
 
 That last case is still an error after an effect. It takes a real rival for the same field, and nothing is lost in silence. Without the trace, nothing tells
 a value that was read afresh from a stale one, so allowing the write would lose updates. The marked test is
-`a_handler_that_reads_a_rivals_change_afresh_may_write_it_however_much_it_has_read`.
+`a_handler_that_reads_a_rivals_change_afresh_may_write_it_however_much_it_has_read`, and the one after it.
+
+A trace that kept no path for an absent key, once its table had 1,000, was tried. It passed the first marked test. But a `gsub` callback that read one field 160,000 times still ended with `conflict`,
+though it ran alone. That try would also have needed a stand-in for the absent keys, or a write from one of them could lose an update, so it was not kept.
+
+**No fix is left to try.** A callback or comparator cannot give way, and may take 6 ms untraced. Following it takes up to 12 times as long, for which the core would stand still. Not following it leaves a write that cannot be judged.
+Smaller records would only move the other sizes.
 
 **Tests.** `a_trace_makes_no_handler_meet_a_limit` and `a_handler_whose_trace_was_given_up_loses_no_update_and_replays` in
 `crates/script/tests/engine/unseen.rs`.

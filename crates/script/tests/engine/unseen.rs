@@ -117,6 +117,23 @@ fn a_handler_that_reads_a_rivals_change_afresh_may_write_it_however_much_it_has_
     known_bug(32, "Conflict", || assert_eq!(outcome(200_000), Ok(json!(6))));
 }
 
+/// The trace would hold the core for too long there, however little it kept.
+#[test]
+fn so_may_one_that_has_read_much_where_it_cannot_give_way() {
+    let outcome = |has_rival: bool| {
+        let body = "local fee = self.state.t.n; world.sleep(1); local t = self.state.t
+            string.gsub('x', 'x', function() for _ = 1, 240000 do local _ = t.n end end)
+            t.n += 1; return t.n";
+        let mut rig = Rig::new(body, json!({"t": {"n": 1}}));
+        rig.host.had_effect = true;
+        let step = rig.start();
+        rig.set(json!({"t": {"n": if has_rival { 5 } else { 1 }}}));
+        rig.finish(step).map_err(|error| error.code)
+    };
+    assert_eq!(outcome(false), Ok(json!(2)));
+    known_bug(32, "Conflict", || assert_eq!(outcome(true), Ok(json!(6))));
+}
+
 /// Statements whose results depend on what the engine leaves in a script's tables.
 fn statements(random: &mut fastrand::Rng) -> String {
     let statement = |_| {
