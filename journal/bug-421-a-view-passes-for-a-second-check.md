@@ -13,6 +13,10 @@ or is spelled as one of the write's own. A loop takes every key.
 That is not asked if the first look cannot have been a check that the second lacks: if it was a view from which the code took only other fields, or if the same place in the code made both.
 Otherwise a loop that sets `total` from other fields of a copy would have been refused.
 
+The first fix left two relatives. A copy in which the field was overwritten, and which was then put back, still passed. Putting one back now counts only if nothing may have replaced the value in it.
+And a loop that only counted a table inside the state passed for a look at each of its keys. If the first look read the key by the name that the write assigns, the loop must now test or write its values.
+Asking that of every loop would refuse one that sends each element of a queue and then empties it.
+
 The other way was to count no view as a second look after a look at the field itself. It misses a first check that is made on a view, and refuses `self.state.n = copy.n + 1`, which 62b93f0 served.
 
 The rule closes none of [bug 26](bug-26-lost-updates.md). Its three shapes read the field itself, or never read it.
@@ -20,4 +24,4 @@ The rule closes none of [bug 26](bug-26-lost-updates.md). Its three shapes read 
 **Test.** `crates/cli/tests/bugs/421-check-then-view.test.luau` has each wrong shape by four kinds of look, and right ones beside them.
 
 **Cost.** After a check and a sleep, `self.state.n = next_of(table.clone(self.state))` gets `conflict` if `n` has changed, even if that function takes `n`. So does a write from a call that was given `self.state`,
-and one from a clone of an inner table while the first look is kept. 62b93f0 served those. Reading the field itself passes. Handlers that a release began keep their rules.
+and one from a clone of an inner table while the first look is kept. So does a copy that is put back after a store by a computed key, or after a helper had it, if another of its entries has changed since a loop over them. 62b93f0 served those. Reading the field itself passes. Handlers that a release began keep their rules.

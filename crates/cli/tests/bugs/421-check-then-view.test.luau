@@ -5,6 +5,7 @@ local function winners(body: string): number
         local function view(self) return world.read(self.id).state end
         local function leader_of(state) return state.leader end
         local function crown(self, state) self.state.winner = state.leader end
+        local function seat(game, slot) game[slot] = 1 end
         local function bump(self, state) self.state.n = state.n + 1 end
         return { claim = function(self, event)
             world.write("far:book", { add = { n = 1 } })
@@ -13,7 +14,7 @@ local function winners(body: string): number
         end }]], (string.gsub(body, "SLEEP", "world.sleep(100)"))))
     sim.spawn("far:book", { state = { winner = "cy" } })
     local game = { leader = "ada", n = 0 }
-    sim.spawn("hall:prize", { script = "prize", state = { leader = "ada", n = 0, game = game, seats = { winner = {}, leader = game } } })
+    sim.spawn("hall:prize", { script = "prize", state = { leader = "ada", n = 0, list = { 0 }, game = game, seats = { winner = {}, leader = game } } })
     local count, event = 0, { args = { slot = "winner", other = "leader" } }
     for _, pending in { sim.start("hall:prize", "claim", event), sim.start("hall:prize", "claim", event) } do
         local is_served, problem = pcall(sim.wait, pending)
@@ -40,6 +41,31 @@ check("which hides no kept look either", "local n = self.state.game.n; SLEEP; se
 check("a count from such a copy is right", "assert(self.state.game.n < 9); SLEEP; self.state.game.n = table.clone(self.state.game).n + 1", 2)
 check("so is a copy that is put back", "assert(self.state.game.n < 9); SLEEP; local game = table.clone(self.state.game); game.n += 1; self.state.game = game", 2)
 check("and one of the whole state", "assert(self.state.n < 9); SLEEP; local all = table.clone(self.state); all.n += 1; self.state = all", 2)
+
+local SEAT_IS_FREE = 'if self.state.game[slot] then error("taken") end; SLEEP; '
+for name, body in {
+    ["a loop only counts its table"] = "local n = 0; for _ in self.state.game do n += 1 end; self.state.game[slot] = n",
+    ["a loop only prints it"] = "for key in pairs(self.state.game) do print(key) end; self.state.game[slot] = 1",
+    ["it is found not to be empty"] = "if next(self.state.game) then self.state.game[slot] = 1 end",
+    ["it is set in a copy that is put back"] = "local game = table.clone(self.state.game); game.winner = 1; self.state.game = game",
+    ["by a key that is no constant"] = "local game = table.clone(self.state.game); game[slot] = 1; self.state.game = game",
+    ["by a helper"] = "local game = table.clone(self.state.game); seat(game, slot); self.state.game = game",
+    ["in a view"] = "local game = view(self).game; game.winner = 1; self.state.game = game",
+    ["in a copy of all the state"] = "local all = table.clone(self.state); all.game.winner = 1; self.state = all",
+} do
+    check(`one gets a seat if {name}`, SEAT_IS_FREE .. body, 1)
+end
+for name, body in {
+    ["a loop tests its value"] = "for _, value in self.state.game do if value == 'shut' then return end end; self.state.game[slot] = 1",
+    ["a copy counts it"] = "local game = table.clone(self.state.game); game[slot] = (game[slot] or 0) + 1; self.state.game = game",
+    ["a loop drains its table"] = "for key, value in self.state.game do world.emit(key, value); self.state.game[key] = nil end; self.state.game[other] = 1",
+} do
+    check(`both are served if {name}`, SEAT_IS_FREE .. body, 2)
+end
+check("and if a copy of a list is appended to", [[assert(#self.state.list < 9); SLEEP
+    local list = table.clone(self.state.list); table.insert(list, 1); self.state.list = list]], 2)
+check("and if a list is flushed", [[assert(self.state.list[1]); SLEEP
+    for _, value in self.state.list do world.emit("value", value) end; self.state.list = {}]], 2)
 
 for how, look in {
     ["a view"] = "world.read(self.id).state",

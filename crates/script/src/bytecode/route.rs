@@ -2,7 +2,7 @@
 //!
 //! A *stage* is the number of keys that have been taken on the way. The last stage is the value itself.
 
-use super::flow::{Flow, Registers};
+use super::flow::{Deed, Flow, Place, Registers};
 use super::op::{self, Instruction};
 use smallvec::{SmallVec, smallvec};
 
@@ -51,6 +51,21 @@ impl Route {
         }
     }
 
+    /// Whether the instruction may put another value in its place, in the view or the copy.
+    pub fn replaces(&self, flow: &Flow, position: usize, held: &Stages) -> bool {
+        let (step, is_computed) = (&flow.steps[position], Instruction(flow.code[position]).op() == op::SETTABLE);
+        let is_insert =
+            |(at, it): (usize, Instruction)| it.fallback_call(at) == Some(position) && it.a() == op::FAST_INSERT;
+        held[..self.keys].iter().enumerate().any(|(stage, held)| match step.deed {
+            Deed::Stores(table) => {
+                held.has(table)
+                    && (is_computed || self.constants.contains(&(flow.code.as_ptr().addr(), position, stage)))
+            }
+            Deed::CallsHelper | Deed::CallsOther => held.meets(step.sources) && !flow.instructions().any(is_insert),
+            _ => false,
+        })
+    }
+
     /// Whether the instruction may learn anything of the value.
     pub fn sees(&self, flow: &Flow, position: usize, held: &Stages) -> bool {
         let only_passes = [op::MOVE, op::RETURN, op::GETTABLEKS, op::GETTABLEN];
@@ -59,8 +74,19 @@ impl Route {
     }
 }
 
-/// The keys by which the code gets to the place that this instruction assigns, as `Step::index` has them.
-pub fn keys_to(flow: &Flow, write: usize) -> Vec<u64> {
+/// Whether the code names what it reads and what it assigns in the same way. Returns the number of steps too.
+pub fn is_spelled_alike(read: Place, write: Place) -> (bool, usize) {
+    let Some(((code, read), (_, write))) = read.zip(write).filter(|(one, other)| std::ptr::eq(one.0, other.0)) else {
+        return (false, 0);
+    };
+    let flow = Flow::of(code);
+    let [read, write] = [read, write].map(|word| flow.steps[flow.start_of(word)].spelling);
+    (read.is_some() && read == write, code.len())
+}
+
+/// The keys by which the code gets to the place that this instruction assigns, as `Step::index` has them. If the value lies
+/// inside that, it may have been assigned in a copy by any key that the function assigns by.
+pub fn keys_to(flow: &Flow, route: &Route, write: usize) -> Vec<u64> {
     let mut index = flow.steps[write].index;
     let mut keys = Vec::from_iter(index.map(|(_, key)| key));
     for step in flow.steps[..write].iter().rev() {
@@ -68,6 +94,10 @@ pub fn keys_to(flow: &Flow, write: usize) -> Vec<u64> {
             index = step.index;
             keys.extend(index.map(|(_, key)| key));
         }
+    }
+    if route.written.is_some_and(|written| written < route.keys) {
+        let stores = flow.steps.iter().filter(|step| matches!(step.deed, Deed::Stores(_)));
+        keys.extend(stores.filter_map(|step| Some(step.index?.1)));
     }
     keys
 }

@@ -34,14 +34,14 @@ impl Site {
         Some((code, ((self.next_word - code.as_ptr().addr()) / size_of::<u32>()).checked_sub(1)?))
     }
 
-    /// The position and the key of each of the function's instructions that gets an entry by a constant key.
+    /// The position and the key of each of the function's instructions that gets or sets an entry by a constant key.
     pub fn constant_keys(&self) -> impl Iterator<Item = (usize, Val<'_>)> {
         let (code, prototype) = (self.code().unwrap_or_default().0, self.prototype);
         let at = |position: usize| Some((position, Instruction(*code.get(position)?)));
         let instructions = std::iter::successors(at(0), move |(position, it)| at(position + it.words()));
         instructions.filter_map(move |(position, instruction)| match instruction.op() {
-            op::GETTABLEN => Some((position, Val::of_number(f64::from(instruction.c()) + 1.0))),
-            op::GETTABLEKS => {
+            op::GETTABLEN | op::SETTABLEN => Some((position, Val::of_number(f64::from(instruction.c()) + 1.0))),
+            op::GETTABLEKS | op::SETTABLEKS => {
                 let constants = unsafe { (*ptr::with_exposed_provenance::<RawPrototype>(prototype)).constants };
                 Some((position, unsafe { *constants.add(code[position + 1] as usize) }))
             }
