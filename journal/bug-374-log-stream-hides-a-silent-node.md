@@ -1,6 +1,6 @@
 # Bug 374: a stream of logs did not say that a node had stopped answering
 
-Found by an independent tester.
+Found by an independent review of the fix of bug 372.
 
 ## How it showed
 
