@@ -214,3 +214,25 @@ fn followers_serve_a_script_while_its_home_has_lost_its_quorum() {
     let made = cluster.create(&cluster.id_in(shard, "late"), Some(&name), json!({}), &[]);
     known_bug(92, "it waited for the script's home", || assert!(made.is_ok(), "it waited for the script's home"));
 }
+
+#[test]
+fn an_object_that_is_made_after_a_deploy_has_its_version_though_the_news_is_late() {
+    let look = "look = function(self) return self.state.cents end";
+    let upgrade = "state_version = 2, _upgrade = function(self) self.state.cents *= 100 end";
+    for fails_over in [false, true] {
+        let mut cluster = world();
+        let purse = kept_on(&cluster, 3, OPERATOR, 1).remove(0);
+        let [old, new] = ["old", "new"].map(|name| cluster.id_on(1, name));
+        cluster.deploy(&purse, &format!("return {{ {look} }}")).unwrap();
+        cluster.create(&old, Some(&purse), json!({ "cents": 1 }), &[]).unwrap();
+        cluster.hold(|message| matches!(message, PeerMessage::Feed(_)));
+        cluster.deploy(&purse, &format!("return {{ {look}, {upgrade} }}")).unwrap();
+        if fails_over {
+            cluster.crash(1, Crash::PowerLoss);
+        }
+        cluster.create(&new, Some(&purse), json!({ "cents": 5 }), &[]).unwrap();
+        cluster.let_go();
+        cluster.run_for(2 * SECOND);
+        assert_eq!([old, new].map(|id| cluster.event(&id, "look", json!(null)).unwrap()), [100, 5]);
+    }
+}

@@ -9,7 +9,7 @@ use crate::ledger::{KeyClaim, Origin};
 use crate::{Letter, Sender};
 use lanternfall_model::backup::{self, Body, require};
 use lanternfall_model::protocol::{Key, Op, Outcome, Relay, Reply};
-use lanternfall_model::{Error, Map, Name, Set};
+use lanternfall_model::{Error, Map, Micros, Name, Set};
 use lanternfall_script::Ticket;
 
 /// Marks the number of a dormant handler's letter as the one in the backup, until the letter is posted again.
@@ -51,7 +51,7 @@ impl Owner {
             is_ordered: false,
             due_ms: None,
             bulk: None,
-            has_settled: false,
+            waited_since: Micros::MAX,
         };
         match self.claim_key(&job, Key::Caller(letter.key.clone().unwrap_or_default().into()), Relay::None)? {
             Claim::New(claim) => Ok(Some(claim)),

@@ -1,0 +1,16 @@
+# Bug 524: an object that was made after a deploy was upgraded from the version before
+
+**How it showed.** Found by an independent tester, on real processes. A region's owner was killed, and a deploy of `state_version = 2` returned. The same caller made an object with 5 cents,
+in the new shape. Its first event ran `_upgrade`, and it held 500 for good, in 35 of 72 tries.
+
+**Cause.** A shard stamps a new object with the version of the code that it has. A deploy waits 100 ms for the news to spread, and a new owner or a slow link can take longer.
+
+**Fix.** A client's creation with a script and state waits for a lookup of the script that began after the request came. Creations share lookups.
+One with no state is not checked, since the older code's `_init` and then `_upgrade` give it the right shape.
+
+Taking a lookup of up to 100 ms before would have spared most waits. It is not sound, since the deploy's 100 ms can all go on saving it, and a resend is answered at once.
+
+**Test.** `an_object_that_is_made_after_a_deploy_has_its_version_though_the_news_is_late` in `stories/script_homes.rs`, seen failing first, with no failover too.
+
+**Cost.** Such a creation takes one or two more round trips, in each of which the shard fetches the script's object. If the script's home has failed it waits as in [bug 92](bug-92-first-use-waits-for-script-home.md),
+and it is `refused` if neither the home nor three of its members answer within 2 s.
