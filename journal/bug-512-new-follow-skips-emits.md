@@ -15,3 +15,6 @@ Reading found two relatives. A follower that had had an emit but no view was not
 
 **Independent review.** On real processes, the case with a peek is fixed: 0 of 10. **The first case was not fixed by 7c7f3a84.** A follow 10 to 15 ms after the last one's end still had an unmarked gap at 40 ms, 10 times of 10 each in Rust, over HTTP, and through another node. It had none 300 ms later, or while a third follower stayed.
 The owner keeps an emit if the object has a follower at its turn, and sends it to whoever follows once it is saved. So a newcomer gets the last follower's unsaved emits, after `Following`, and then lacks those that nobody followed.
+
+**Second fix.** The first case had been checked only against a stand-in for the owner, which saves nothing. An emit now carries the number of the object's unbroken spell of followers, and is sent only within that spell.
+`a_follower_that_comes_just_after_the_last_has_left_hears_no_gap` in `stories/followers.rs` fails without that.

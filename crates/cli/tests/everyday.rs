@@ -40,7 +40,11 @@ struct Streaming(Child, Receiver<String>);
 
 impl Streaming {
     fn start(cluster: &Cluster, line: &str) -> Streaming {
-        let mut child = command(cluster, line).arg("--json").stdout(Stdio::piped()).spawn().unwrap();
+        Streaming::of(&mut command(cluster, line))
+    }
+
+    fn of(command: &mut std::process::Command) -> Streaming {
+        let mut child = command.arg("--json").stdout(Stdio::piped()).spawn().unwrap();
         let (lines, (sender, receiver)) = (BufReader::new(child.stdout.take().unwrap()).lines(), channel());
         std::thread::spawn(move || lines.map_while(Result::ok).try_for_each(|line| sender.send(line)));
         Streaming(child, receiver)
@@ -180,7 +184,8 @@ fn following_the_log_outlives_its_node() {
     fs::write(cluster.dir().join("s.luau"), "return { go = function(_, event) print(event.args) end }").unwrap();
     succeed(&mut command(&cluster, "deploy s.luau"));
     succeed(&mut command(&cluster, "spawn ada --script s"));
-    let logs = Streaming::start(&cluster, "logs --follow");
+    let warnings = cluster.dir().join("warnings");
+    let logs = Streaming::of(command(&cluster, "logs --follow").stderr(fs::File::create(&warnings).unwrap()));
     for number in 1..=4 {
         if number == 3 {
             cluster.kill(1);
@@ -188,6 +193,7 @@ fn following_the_log_outlives_its_node() {
         succeed(&mut command(&cluster, &format!("send ada go {number}")));
         assert_eq!(logs.next()["text"], number.to_string());
     }
+    assert!(fs::read_to_string(warnings).unwrap().contains("lines may have been missed"));
 }
 
 #[test]

@@ -79,7 +79,8 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
                 }
             }
         }
-        // The node has gone. The next one starts a little early, and what was shown is not shown again.
+        // The next node starts at the newest line's time, so it may pass over another node's slightly older lines.
+        eprintln!("lines may have been missed: the node that served them has gone");
         std::thread::sleep(RECONNECT_PAUSE);
         query = [&filter[..], &[("limit", LIST_PAGE.to_string()), ("since_ms", newest_ms.to_string())]].concat();
     }

@@ -107,6 +107,11 @@ impl Cluster {
         self.wake_client_at(client, self.now);
     }
 
+    pub fn unfollow(&mut self, client: ClientIndex, object: &str) {
+        self.clients[client].endpoint.session.unfollow(object);
+        self.wake_client_at(client, self.now);
+    }
+
     pub fn announce(&mut self, client: ClientIndex, region: &str, objects: Vec<Name>) {
         self.clients[client].endpoint.session.announce(region, objects);
         self.wake_client_at(client, self.now);

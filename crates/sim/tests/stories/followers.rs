@@ -44,6 +44,31 @@ fn a_follower_that_sees_a_turn_happen_gets_its_emit() {
 }
 
 #[test]
+fn a_follower_that_comes_just_after_the_last_has_left_hears_no_gap() {
+    for away_ms in 1..12 {
+        let mut cluster = world_of(Setup { disk_delay: 20 * MS, ..Setup::new(5, 1) });
+        let source = "return { ring = function(self) self.state.n += 1; world.emit('rang', self.state.n) end }";
+        cluster.deploy("bell", source).unwrap();
+        cluster.create("bell", Some("bell"), json!({ "n": 0 }), &[]).unwrap();
+        let [first, second] = [(); 2].map(|()| cluster.add_client(Principal::operator(), false));
+        cluster.follow(first, "bell");
+        cluster.run_for(200 * MS);
+        for ms in 0..40 {
+            cluster.begin_event("bell", "ring", json!(null));
+            if ms == 10 {
+                cluster.unfollow(first, "bell");
+            } else if ms == 10 + away_ms {
+                cluster.follow(second, "bell");
+            }
+            cluster.run_for(MS);
+        }
+        cluster.run_for(SECOND);
+        let (_, heard) = shown_and_heard(cluster.followed(second));
+        assert_eq!(heard, Vec::from_iter(heard[0]..=40), "it came {away_ms} ms later");
+    }
+}
+
+#[test]
 fn an_emit_that_is_being_saved_reaches_both_an_old_follower_and_one_that_joins() {
     let mut cluster = world_of(Setup { disk_delay: 10 * MS, ..Setup::new(5, 1) });
     let source = "return { ring = function(self) self.state.n += 1; world.emit('rang', self.state.n) end }";
