@@ -29,3 +29,6 @@ It would be rarer if a circle preferred to let go a holder with no further call 
 
 **Independent review.** 30 new scripts in `serial-gifts.test.luau` race gifts of seven kinds against rivals that count and spend, through slow links, crashes and cuts. Each gave what some serial order gives,
 and 62b93f0 fails 21 of them. Gifts after a circle did not, which was bug 300.
+
+**Independent review of the ranks.** In 30 rings of two to four shops on real nodes, each shop counted an order, audited the next and was given a sword. No audit saw an order alone. Before the ranks, one did in 22 rings.
+[Bug 173](bug-173-conflict-after-letting-go.md) has what the ranks cost.

@@ -51,3 +51,7 @@ A handler that counts and then makes several calls takes one more round trip, an
 
 **Independent review.** 24 new scripts let go in a circle and then needed their object again, through slow links, crashes and cuts. They found [bug 300](bug-300-letting-go-lets-everyone-in.md) and
 [bug 302](bug-302-new-owner-parts-no-circle.md). `173-no-order.test.luau` marks the case that has no order.
+
+**Independent review of the ranks.** On five nodes 40 ms apart, ten peers that pay, call and record at random had 5 `conflict`s in 120 events, against 56 before.
+But a caller also waits where there is no circle. One whose callee was waiting for a slow third object took 1.2 s, against 0.3 s. With a call timeout of 10 s and a deadline of 5 s it timed out in 10 of 10 runs, which the earlier code and 62b93f0 served.
+Ten peers that call an empty handler twice, 20 times a second, had a median of 939 ms, against 335 ms.

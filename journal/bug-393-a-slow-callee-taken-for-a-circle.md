@@ -19,3 +19,6 @@ A first fix kept the rule for calls that a start waits for. That still let in su
 **Test.** `crates/cli/tests/bugs/393-no-circle.test.luau`, of which three cases failed before the fix. `422-lock-and-gate.test.luau` has the circles through a lock.
 
 **Cost.** A start's call that gives up does so after up to three quarters of its timeout, and not a half.
+
+**Independent review.** On five nodes 40 ms apart, 30 orders waited for a slow smith while a call by way of that smith audited the shop. Every audit gave up with no effect, and every order ended.
+Before the fix all 30 audits saw an order alone, and 15 orders raised `conflict`. Calls that a start waits for were not run on real nodes.

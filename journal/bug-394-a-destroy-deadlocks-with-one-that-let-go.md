@@ -17,3 +17,6 @@ Refusing a call that may destroy, before its effect, was considered. It would al
 **Test.** `crates/cli/tests/bugs/394-destroy.test.luau` replaces the pinned seed, and failed with its error before the fix.
 
 **Cost.** In such a script, events that need the gate wait for a holder that has let go with nothing used, as they do for any other.
+
+**Independent review.** On five nodes 40 ms apart, the circle ran 60 times, with its second call up to 145 ms late. The visit ended in 39, and got `not_found` in 21. In the 13 of those that were checked, it had had no effect.
+None raised `conflict`, as 18 of 30 did before the fix.

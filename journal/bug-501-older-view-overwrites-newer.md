@@ -17,3 +17,7 @@ A handler that has had an effect cannot run again, which is [bug 462](bug-462-a-
 **Test.** `crates/cli/tests/bugs/501-older-view.test.luau`: four kinds of read, near and far, into a field, a key and an emit, and a watch's view. All 25 failed without the fix. Three more hold that a busy board starves no turn.
 
 **Cost.** Every read notes a version, which is one more lookup and one allocation for the turn. That was not measured. Turns that view a busy object and then pause run twice when they overlap.
+
+**Independent review.** On five nodes 40 ms apart, the first case gave no wrong answer in 10 runs, nor did a field in 200 events beside a busy board.
+With 50 rivals a second that only call or send, all 20 paused turns still passed on an older view after a newer one, as on 62b93f0.
+The fix also starves a busy stall. One that read an unchanged price from a board with a ticking field, counted its buyer fresh and traded, served 64 of 600 buyers in 6 s. The earlier code and 62b93f0 served all, and so does this one with a still board.
