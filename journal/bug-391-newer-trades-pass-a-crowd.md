@@ -24,7 +24,7 @@ at loads near and past what those can serve:
 
 A crowd that needs more rounds than its timeout has time for still loses some trades, under any order.
 
-**Test.** `newer_trades_do_not_starve_those_behind_the_oldest`, in `crates/sim/tests/stories/scarcity.rs`. Crowds of 12 to 15 each want 99 of a bank's 100 coins, beside a newer trade for one coin every 10 ms.
-Without the fix 7 of 54 ran out of time.
+**Test.** `newer_trades_do_not_starve_those_behind_the_oldest`, in `crates/sim/tests/stories/scarcity.rs`. Crowds of 12 to 17 each want 99 of a bank's 100 coins, beside a newer trade for one coin every 10 ms.
+With the crowds of 12 to 15 alone, 7 of 54 ran out of time without the fix, until one more byte in a log message hid that. With a line of one, 5 of the two larger crowds do.
 
 **Cost.** In those runs 3,478 transfers took over 1 s, against 3,089. More trades can be kept back when a server fails, which widens [bug 310](bug-310-small-trades-wait-behind-a-large-one.md). No format changed.

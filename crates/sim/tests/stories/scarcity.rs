@@ -162,7 +162,8 @@ fn unserved_in_a_crowd(traders: usize, has_small_ones: bool) -> usize {
 
 #[test]
 fn newer_trades_do_not_starve_those_behind_the_oldest() {
-    let unserved = |has_small_ones| [12, 13, 14, 15].map(|traders| unserved_in_a_crowd(traders, has_small_ones));
-    assert_eq!(unserved(false), [0; 4], "the large ones alone are too many");
-    assert_eq!(unserved(true), [0; 4], "they were passed until their time ran out");
+    let unserved =
+        |has_small_ones| [12, 13, 14, 15, 16, 17].map(|traders| unserved_in_a_crowd(traders, has_small_ones));
+    assert_eq!(unserved(false), [0; 6], "the large ones alone are too many");
+    assert_eq!(unserved(true), [0; 6], "they were passed until their time ran out");
 }
