@@ -46,7 +46,10 @@ and the way `branches` in the tests shows it.
 `crates/sim/tests/stories/room.rs`. The last two are marked. The first marked test asked all 120 to finish with nothing deleted, which the budget forbids.
 Its successor requires that none fails, that each finishes once as room is made, and that the shard stays within its reserve.
 
+A build that made a third of all turns after an effect wait once for room passed 300 seeds. The first version failed over a third of the first 30.
+
 ## Cost
 
 Such a handler keeps its claim and its locks while it waits, and its caller gets `timeout` where it got `limit`. Each try replays it. One that can never fit, and keeps no one waiting, stays until its object is deleted.
+A creator whose handlers pile up so has its new waiting ones refused until it makes room, and takes from the room of other creators' waiting handlers meanwhile.
 A turn after an effect that ends in a wait has its room checked twice. No format changed.

@@ -13,6 +13,7 @@ A result, or a failure after an effect, is kept as before.
 The other way was to have the retry drop the kept error. That would also free keys that already hold one. But 62b93f0 kept a failure after an effect in the same form, so the effect could be repeated.
 
 **Tests.** Those named `bug 507` in `crates/cli/tests/bugs/starts-recover.test.luau`. Six of the seven fail without the fix, and the last guards the failure after an effect.
+The first case, run again on real processes, left none of the 5 closed.
 
 **Cost.** One more flag in a letter's depth. A start that catches such an error, and calls again under the key, has the call run again.
 A backup does not hold the flag, so a call that was under way then can still keep its error, as can one that 62b93f0 made. A deploy with another key ends that.

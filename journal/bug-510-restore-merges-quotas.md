@@ -13,7 +13,7 @@ So such work has a whole quota of room after a restore. New work is refused befo
 To refuse such a restore would leave a world with no way into a smaller cluster. A baseline for each creator would be tighter, but needs a new record.
 
 **Test.** `a_handler_finishes_after_a_restore_has_put_two_quotas_worth_of_its_creator_in_one_shard` in `crates/sim/tests/stories/room.rs`, which also fails the shard over.
-It has small quotas, which are now among the `Capacities`.
+It has small quotas, which are now among the `Capacities`. It fails without the fix, and the first case, run again on real processes, delivers the sword.
 
 **Cost.** A shard that holds under an eighth of its budget takes a new baseline at each takeover. So after one, a creator's work under way can pass its quotas by what the whole shard held. The budget still bounds that.
 The counts of script names and watched objects, and the rule for gifts of new kinds, have no allowance. No format changed.

@@ -41,6 +41,18 @@ At 100,000 those cores are too few whoever buys. The same load spread over 99 bu
 A release build on 24 shared cores, at a load average of about 70, had no timeouts either. The other buyers got `overloaded` 241 times at 40,000, 1,664 times at 100,000, and 109 times at 30,000 with 40 ms.
 On five cores, buyers who came over HTTP instead, and so as another client, had no error in 510 purchases at 40,000 and in 234 at 100,000.
 
+A later run told the one buyer's share from that of the load itself. It used a release build of 95ec63b, with five nodes and the drivers on four cores of a busy machine, once for each figure.
+No purchase timed out. These are the other buyers' refusals, of about 3,000:
+
+| The flood's purchases a second | One buyer, and one client for both | 99 buyers, and one client | One buyer, and a client for the others |
+|---|---|---|---|
+| 10,000 and 40,000 | 0 | 0 | 0 |
+| 15,000 and 30,000, with 40 ms between nodes | 0 | 0 | 0 |
+| 100,000 | 1,391 | 409 | 52 |
+
+So the others are refused only at a rate that those cores cannot serve whoever buys, and mostly through the rate that a busy shard gives their client. Below that, the one buyer's excess is refused alone: 112,298 times at 30,000 with 40 ms.
+At 100,000 the one buyer still makes it worse. Only 13,000 of its purchases a second were served, against 85,000 for 99 buyers, and 39,500 when it asked for 40,000. That was not traced.
+
 ## Cost
 
 - A burst that leaves over a few hundred trades with one object waiting is refused sooner, and so are a shard's other trades with that object for 50 ms.

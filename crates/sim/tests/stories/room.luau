@@ -84,6 +84,12 @@ function till.hoard(self: any, event: any)
     end
 end
 
+function till.book_then_record(self: any, event: any)
+    world.write(event.args, { add = { taken = 1 } })
+    pages:set("record", string.rep("x", 30_000))
+    self.state.done += 1
+end
+
 function till.audit()
     world.lock("till")
 end

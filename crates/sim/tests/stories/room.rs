@@ -121,6 +121,37 @@ fn a_crowd_that_sends_or_writes_large_values_after_effects_all_finish() {
 }
 
 #[test]
+fn handlers_that_pile_up_for_want_of_room_get_new_ones_refused_before_their_effects() {
+    let mut mall = Mall::new(1);
+    let (far, another) = (mall.cluster.object_on(2, "far", &[]), format!("{}:another", mall.region));
+    mall.cluster.call(&another, Op::Create(Box::new(made_by("bob", "till", json!({ "done": 0 }))))).unwrap();
+    let (books, tills) = (mall.till_in(&far, "books"), mall.tills(200));
+    let (_, _, hoard) = mall.sell_in_a_full_shard("caught");
+    let book = |till: &Name| {
+        mall.cluster.run_for(20 * MS);
+        mall.cluster.begin_event(till, "book_then_record", json!(books))
+    };
+    let sales = Vec::from_iter(tills.iter().map(book));
+    mall.cluster.run_for(SECOND);
+    let is_refused = |sale: &&RequestId| mall.cluster.outcome(**sale).cloned().and_then(code) == Some(Code::Overloaded);
+    let begun = tills.len() - sales.iter().filter(is_refused).count();
+    assert!((20..150).contains(&begun) && mall.shard_bytes() < BUDGET * 7 / 4, "{begun}, {}", mall.shard_bytes());
+    assert_eq!(mall.cluster.field(&books, "taken"), begun);
+    let others = mall.cluster.event(&another, "book_then_record", json!(another));
+    assert!(others.is_ok(), "{others:?}");
+
+    mall.cluster.join_five();
+    mall.cluster.call(&hoard, Op::Delete).unwrap();
+    // Their records do not all fit at once.
+    let mut left = tills;
+    for _ in 0..2 {
+        mall.cluster.run_for(15 * SECOND);
+        left.retain(|till| mall.cluster.field(till, "done") != 1 || mall.cluster.call(till, Op::Delete).is_err());
+    }
+    assert_eq!((sales.len() - left.len(), mall.cluster.field(&books, "taken")), (begun, json!(begun)));
+}
+
+#[test]
 fn a_refusal_that_is_caught_or_that_no_room_would_mend_is_not_waited_out() {
     let mut mall = Mall::new(1);
     let (till, sale, _) = mall.sell_in_a_full_shard("too_large");
