@@ -1,6 +1,6 @@
 # Bug 343: a game server's first keys were not counted as the operators'
 
-Found by an independent tester.
+Found by an independent review of the fix of [bug 354](bug-354-operators-keys-fill-the-reserve.md).
 
 **How it showed.** A game server's first keyed events in a shard went to an operator's object, slept 500 ms and returned 20 KB each. The later ones got `partial`,
 although the operators' keys have no such bound.

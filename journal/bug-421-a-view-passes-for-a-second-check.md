@@ -19,7 +19,7 @@ Asking that of every loop would refuse one that sends each element of a queue an
 
 The other way was to count no view as a second look after a look at the field itself. It misses a first check that is made on a view, and refuses `self.state.n = copy.n + 1`, which 62b93f0 served.
 
-The rule closes none of [bug 26](bug-26-lost-updates.md). Its three shapes read the field itself, or never read it.
+The rule closes none of [bug 26](bug-26-lost-updates.md). Its three shapes read the field itself, or never read it. A loop that only counts, after a check that names the entry in another way than the write does, is its second shape: a second look that is tested for something else.
 
 **Test.** `crates/cli/tests/bugs/421-check-then-view.test.luau` has each wrong shape by four kinds of look, and right ones beside them.
 
