@@ -1,6 +1,6 @@
 # Bug 381: plain writes can keep a turn from ending
 
-**Open.** No answer is wrong, and 62b93f0 does the same. The interface's rules leave no fix.
+**Open.** No answer is wrong, and 62b93f0 does the same. The interface's rules leave no full fix.
 
 ## How it showed
 
@@ -22,9 +22,12 @@ run asks again. And plain writes never wait for claims, so the claim that a star
 | Plain writes wait for that claim | They would wait for the owners that the turn reads, which breaks promise 5. |
 | Keep the earlier run's fresh reads | The turn could see a write to its object, and miss a change that was acknowledged elsewhere before that write was sent. |
 | Ask for all the fresh reads at once in the next run | A later read could be older than an earlier one. One round trip could still be too long. |
+| Let the turn count from before the write | The write is already acknowledged, and others have seen it without the turn's changes. |
+| End a starved turn at its read, as after an effect | A later failure would leave its changes, and a write could land inside it. |
+| Plain writes wait for that claim, but for 25 ms at most | It would serve turns that are shorter than that, and no others. Each write to the field would pay it while a read's owner is down. It is the one way left, and was not tried. |
 | Take no claim once a plain write has passed it | Events would not wait for that run, but they would outdate the turn too. |
 
-A handler that makes its fresh reads first is not affected.
+A handler that makes its fresh reads first is not affected, unless one of them follows a read of another busy object and a trade comes later: see [bug 516](bug-516-a-second-run-sees-half-a-transfer.md).
 
 ## Test
 

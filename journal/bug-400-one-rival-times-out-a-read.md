@@ -13,7 +13,7 @@ Giving new time only to the read that woke the turn would not do, since another 
 Its slower line first took 800 ms, which failed on one seed in eight, also before the fix of 339. That is the edge of the timeout: 700 ms passes on all eight, and 850 ms on none, in 62b93f0 too.
 A new question waits for a fetch that has been under way for 100 ms (`replica/fetch.rs`). Asked at 600 ms, it leaves at 800 ms and is answered at 1,600 ms, which is its deadline.
 
-**Cost.** A turn that trades still has the cost of bug 339, which is [bug 423](bug-423-read-beside-a-trade-times-out.md).
+**Cost.** A turn that trades still had the cost of bug 339, until the fix of [bug 423](bug-423-read-beside-a-trade-times-out.md).
 A read of a silent owner that follows or runs beside another fresh read again never ends while plain writes outdate its turn. That is [bug 381](bug-381-plain-writes-starve-a-turn.md), and 62b93f0 does the same.
 
 **Independent review.** 56 new cases were run on 62b93f0, and before and after the fix: 14 kinds of turn, beside writes or events, with a slow or a cut-off owner.

@@ -8,12 +8,12 @@ They judged by reading, except where [a fault was planted](#planted-faults).
 | Change | What it let through | Now |
 |---|---|---|
 | `19-callees` allowed 120 ms in place of 50 | A call's wait for a cut-off callee | It allows 60. The old bound is bug 380's marked test |
-| `62-count` accepted `timeout` | A count after an effect that never returns | The old case is bug 62's marked test. The other checks every payment, and ends within 2,050 ms |
+| `62-count` accepted `timeout` | A count after an effect that never returns | The old case passes again. The other checks every payment, and ends within 2,050 ms |
 | The simulator's `check_ahead` went | Claims that are too wide | `19-side-by-side` draws 50 handlers that must run side by side. Seeds still miss a needless wait that ends in time |
 | `serial`'s `share_gate` | Any wait behind a gate whose other users needed the failed node, which is bug 174 | Those users add their time, and their need of that node excuses nothing. A seed that meets bug 174 fails |
 | `contract` passed over stamps for a second after any machine's freeze | An error of any size, on any link | A stamp may be late only by as much as clocks stood still. Allowing for the receiver's clock alone failed 17 of 200 seeds, since senders and hops hide time too |
 | `phase` allowed all machines' freezes, early or late | Any phase, once they added up to 850 ms | Only freezes of the timer's owner count, and only for late ticks |
-| `age` allowed a freeze's length if any other overlapped it, or if any shard had two members on that machine | More than the manual does | One of the reader's own followers must have stood still |
+| `age` allowed a freeze's length if any other overlapped it, or if any shard had two members on that machine | More than the manual does | Two of the reader's own followers must have stood still |
 
 ## Less strict
 
@@ -27,7 +27,7 @@ They judged by reading, except where [a fault was planted](#planted-faults).
 | `service`, by `explain_refusal` | That a line is still too long when its refusal arrives | The line decides when the turn is undone. That moment counts only if it is within one step's time of the answer |
 | `age` | That a view's age counts from when the script got it, just after its machine was frozen | Freezes are new, and outside the assumptions. It is bug 34's known issue. A later turn may count from its request's sending, which only `hidden_pause.rs` holds more tightly |
 | `age`, by `stood_since` | That an unseen freeze has left an age a second later in true time, if the reader was frozen again | The age is on the reader's clock. The size of the allowance is the same |
-| `age`, by `is_just_begun` | That a client's read is aged from its sending, if that was in a freeze's first 20 ms | It adds under 20 ms, and is a part of bug 34 with no marked test of its own. It is wider than that needs, since any node's freeze counts, and not only that of the node which answered |
+| `age`, by `is_just_begun` | That a client's read is aged from its sending, if that was in a freeze's first 20 ms | It adds under 20 ms, and is a part of bug 34 with no marked test of its own. Only a freeze of the node which answered counts |
 | `isolation`, by `time_for_clocks` | The old bound, for a step whose shards held entries for a check of clocks | That round trip is bug 34's cost with or without a failed node. Only time that was really spent counts, and each such hold now has a bound |
 | `contract`, by `woke_at` | That stamps are right a second after a freeze, if another fault has kept that machine paused | Its peers still echo its old clock. The size of the error is bounded as before |
 | `serial`'s `share_gate`, also in scripts that may destroy | That handlers with no field in common take no time from each other | It is bug 174's wait, with no failed node |
@@ -98,5 +98,5 @@ Each was run on seeds 1 to 300, which pass without it, under the narrowed checke
 ## Taken back
 
 For a while `age` excused a client's read after any freeze of a machine that held an owner and one of its followers, so that seed 11401044 passed. An independent review found that
-this hid [a part of bug 34 that a fix could see](bug-34-hidden-pause.md#two-followers-that-can-tell), and any other fault that ages a peek in such a seed. The allowance is gone, and such seeds fail.
-The check still makes a like allowance for scripts' reads, which should go with that fix.
+this hid [a part of bug 34 that a fix could see](bug-34-hidden-pause.md#two-followers-that-can-tell), and any other fault that ages a peek in such a seed. That part is fixed, and the like allowance for scripts' reads is gone too.
+Both now need two followers that stood still with the node which served the read.

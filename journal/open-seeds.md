@@ -21,11 +21,11 @@ A seed replays only on its own build, and a fix shifts its schedule. So each fix
 | 4ecad20 | 25,000, from 11300000 | 5 |
 | 5eb918c | 7,000, from 11400000 | 4 |
 | ae9abea | 23,000, from 11500000 | 10 |
-| dbaeb58 | 26,000, from 11600000 and 11700000 | 10, all still open |
+| dbaeb58 | 26,000, from 11600000 and 11700000 | 10 |
 
 ## The last sweeps
 
-Each replays on its build. No checker was changed for them.
+Each replays on its build, and is described as it was there. [The checkers' own mistakes](#what-the-checkers-had-wrong) have since been mended, and so have the idle links of bug 34.
 
 | Seed | Build | Checker | Cause |
 |---|---|---|---|
@@ -46,17 +46,17 @@ Each replays on its build. No checker was changed for them.
 | 11608724 | The same | `serial` | Two shops called each other. One let go by the rule of bug 393, and then read itself by an id from outside: [bug 173](bug-173-conflict-after-letting-go.md) |
 | 11611229 | The same | `isolation` | A transfer waited 2 s in a crowd, while six newer trades took the same object's coins. The paused node owned no actor: [bug 391](bug-391-newer-trades-pass-a-crowd.md) |
 | 11612275 | The same | `age` | A reader's machine stood still for 282 ms with one of its followers, and the age left that out: [bug 34](bug-34-hidden-pause.md#two-followers-that-can-tell). The reader was a ghost, as in 11510675. |
-| 11613332 | The same | `errors` | **Not fully traced.** An event first ran just before its 30 s were up, though its object stood idle for seconds. The seed leaves room for only 7 unheard answers, and its client had to send batches again and again. That may be the cause, but the checker's allowance for it did not apply. |
-| 11613912, 11613960 | The same | `service` | **Not fully traced.** An avatar's line refused events by its pace (`owner/precedents.rs`). `explain_refusal` does not know that error's message, so it excuses no such refusal. Whether the lines really were too slow was not checked. |
+| 11613332 | The same | `errors` | Seven earlier requests filled a session that had room for seven, which the checker did not allow for: [bug 396](bug-396-event-waits-at-an-idle-object.md) |
+| 11613912, 11613960 | The same | `service` | In the first, one hasty event closed an avatar's line: [bug 461](bug-461-one-hasty-event-closes-an-avatars-line.md). In the second the line really was too slow, with 12 ahead at over 2 s each, and the checker did not know that refusal. |
 | 11700625 | The same | `serial` | A handler that had let go needed the gate, whose holder waited for it: [bug 394](bug-394-a-destroy-deadlocks-with-one-that-let-go.md) |
-| 11618628 | The same | `age` | **Not fully traced, and may be a wrong answer beyond bug 34.** The reader's machine stood still for 586 ms with two nodes, while shards split. The age fits if that pause was left out. Whether the other node was then a follower, and why the checker's allowance did not apply, was not checked. |
+| 11618628 | The same | `age` | A step was confirmed by a follower that had stood still and one that had restarted: [bug 395](bug-395-old-replica-during-a-split.md) |
 
 In 11510675 the reader's machine stood still from 2,415 to 2,515 ms. Its read was asked at 1,981 ms and got at 2,618 ms with an age of 106 ms, and no later version was answered before 2,438 ms.
-That is within [the limits for hidden pauses](../docs/promises.md#beyond-the-assumptions). The reader was a ghost, an object that the plan deletes and makes again, and `Freeze::actors` lists none of those.
+That is within [the limits for hidden pauses](../docs/promises.md#beyond-the-assumptions). The reader was a ghost, an object that the plan deletes and makes again, and the checker listed none of those.
 
 In 11404052 two shops call each other. The callers have work left and the callees have had effects, so each circle ends when a call times out after 2 s, as [Rivals](../docs/script-api.md#rivals) says.
 The line's last three turns had each taken 2 s, and 11 stood in it. It refused event 416, which had 24 s left, by its rule of twice the expected wait.
-The checker took a turn to be 0.25 s. `Trail::activity` ends a call's wait at the handler's next call, which here came from the other branch after 68 ms, so the shop seemed idle for the rest.
+The checker took a turn to be 0.25 s. `Trail::activity` ended a call's wait at the handler's next call, which here came from the other branch after 68 ms, so the shop seemed idle for the rest.
 
 ## The `isolation` failures of 4ecad20
 
@@ -66,12 +66,12 @@ There were three in 25,000 seeds, from 11300000.
 |---|---|---|
 | 11322726 | A new client's first frames left on its only link, whose machine then failed. They waited 100 ms, though a second link had opened. | Fixed: [bug 390](bug-390-first-link-fails.md) |
 | 11312739 | A trade that had been withdrawn kept its place in the line for a scarce item for 250 ms. | Bug 325, in the [index](README.md#bugs) |
-| 11319718 | The plan waits for itself, and the checker does not allow for that. | The seed still fails |
+| 11319718 | The plan waits for itself, and the checker does not allow for that. | The checker is mended |
 
 In 11319718, handler 762 takes the lock `till` and calls its own object. The callee reads `total` and asks for `till`, so both tries of the call time out, after 2 s each.
 The caller holds its claim meanwhile. Event 654 writes `total`, and the `diary` that 762 has written, so it waits for that claim, as [Rivals](../docs/script-api.md#rivals) says, and ends in the same step as 762.
 The paused node had been back for 2 s, and owns none of these objects. The same three handlers, with no fault, wait 3,854 ms on 62b93f0 and 3,855 ms on 4ecad20.
-It is not bug 174, since the two share a field. `Events::time_allowed` gives each call two unhindered steps, even one that can only time out. The checker is unchanged.
+It is not bug 174, since the two share a field. `Events::time_allowed` gave each call two unhindered steps, even one that can only time out.
 
 ## Those of 9adaad4
 
@@ -102,7 +102,7 @@ The restore's fault failed one seed in 2,200, so a few hundred seeds before a co
 
 ## What the checkers had wrong
 
-Each change of a checker here was read by someone who had not written it. One, `8825554`, would have excused a stuck call back, and `13d12a7` tightens it.
+Each change of a checker that names its commit here was read by someone who had not written it. [Changed tests](changed-tests.md) has the verdicts on others. One, `8825554`, would have excused a stuck call back, and `13d12a7` tightens it.
 
 | Checker | Mistake | Mended in |
 |---|---|---|
@@ -111,6 +111,10 @@ Each change of a checker here was read by someone who had not written it. One, `
 | `age` | It looked for an undone run on a deposed owner | `6fec5f4` |
 | `order` | It let a plain write pass an event that waits for `_upgrade`, but not for `_init` | `08b0ac7` |
 | `errors`, `service`, `isolation` | They missed copies joined under a key, chains of calls, and lines that end with a reign | `8825554`, `1201d91` |
+| `errors` | It did not allow for a session that is full of earlier requests | `wait_for_room` |
+| `isolation` | It gave no time to a call whose callee asks for the caller's own lock | `needs_callers_lock` |
+| `service` | It ended a shop's wait when another branch of `world.all` ended, and did not know the refusal of an avatar's line | `Trail::activity`, `avatars_line` |
+| `age` | It knew no ghost as a reader, and made no allowance for a peek whose node had stood still with two followers | `before_freezes` |
 | The set-up | It made its own requests before a tiny log had drained, or a watch had come to rest | `caf81e3`, `5c14930` |
 
 The search of `serial` has needed a better first guess after three sweeps. One that can undo any guess would end that series, and is not built.

@@ -1,7 +1,5 @@
 -- A count of an object ends, though the counter's own object keeps trading that item with it.
 
-local known_bug = require("./known_bug")
-
 local function look(count, pay)
     sim.deploy("payer", string.format([[return {
         pay = function() world.trade({ with = "ada", give = { coins = 1 } }) end,
@@ -51,11 +49,18 @@ local function look_beside_payments(count)
     return answer
 end
 
-test("a count after an effect returns beside a trade every 30 ms", known_bug(62, "the count got timeout", function()
-    local answer = look_beside_payments(AFTER_AN_EFFECT)
-    assert(answer[1] == "counted", `the count got {answer[1]}`)
-    expect(answer[2], true)
-end))
+for name, count in {
+    ["a count"] = 'world.count("ada", "coins")',
+    ["a fresh count"] = 'world.count("ada", "coins", { fresh = true })',
+    ["a list of items"] = 'world.items("ada")',
+} do
+    for ending, rest in { ["returns"] = "", ["and a trade return"] = 'world.trade({ with = "ada", give = { coins = 1 } })' } do
+        test(`after an effect, {name} {ending} beside a trade every 30 ms`, function()
+            local code = `world.write(self.id, \{ add = \{ n = 1 } }); {count}; {rest}`
+            expect(look_beside_payments(code), { "counted", true })
+        end)
+    end
+end
 
 test("a count after an effect ends within its timeout", function()
     local timed = `local began = world.now(); local ok, got = pcall(function() {AFTER_AN_EFFECT} end); `

@@ -22,7 +22,7 @@ use lanternfall_model::{Code, Name, Packed, Set};
 use lanternfall_script::{self as script, Call, Engine, Ticket};
 
 /// A turn that has run this often and got no further goes before its rivals.
-const FAIR_RUNS: u32 = 3;
+pub const FAIR_RUNS: u32 = 3;
 /// Before so many, a count's time may have gone on waiting for rivals, and its claim has hardly been tried.
 const RECOUNTS: u32 = 12;
 const RUNS: u32 = 1_000;
