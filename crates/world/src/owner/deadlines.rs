@@ -47,9 +47,10 @@ impl Owner {
     #[inline]
     pub(super) fn watch_deadline(&mut self, handler: &mut Handler) {
         let progress = &handler.progress;
-        handler
-            .due_ms
-            .take_if(|_| progress.had_effect || progress.waits.iter().any(|it| matches!(it.on, Awaited::Sleep)));
+        handler.due_ms.take_if(|_| progress.waits.iter().any(|it| matches!(it.on, Awaited::Sleep)));
+        if let Some(due_ms) = handler.due_ms.take_if(|_| progress.had_effect) {
+            handler.due_before_effect_ms = Some(due_ms);
+        }
         if let Some(due_ms) = handler.due_ms {
             let sweep_ms = due_ms.max(self.handlers.no_sweep_before_ms);
             self.handlers.next_sweep_ms = Some(self.handlers.next_sweep_ms.map_or(sweep_ms, |ms| ms.min(sweep_ms)));

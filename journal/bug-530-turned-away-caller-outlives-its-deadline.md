@@ -1,0 +1,11 @@
+# Bug 530: a caller that was turned away applied after its deadline
+
+**How it showed.** Found by an independent tester, on real processes. A handler's call was turned away with nothing done, and the handler then stood in line for the gate. Its request timed out, and it applied 2 s later, 10 times of 10.
+
+**Cause.** A call is an effect, which ends a handler's deadline. Turning the call away took back the effect, but did not bring back the deadline.
+
+**Fix.** The handler keeps the deadline aside, and gets it back when it starts again.
+
+**Test.** `a_caller_that_is_turned_away_keeps_its_deadline` in `stories/locks.rs`, seen failing first.
+
+**Cost.** None.
