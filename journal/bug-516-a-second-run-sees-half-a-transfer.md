@@ -15,6 +15,9 @@ To keep the first run's views was weighed. That would bring back [bug 501](bug-5
 **Test.** `crates/cli/tests/bugs/516-half-a-transfer.test.luau`. Its eight cases of a transfer failed without the fix.
 
 **Cost.** Such a run takes another round trip, and asks again for its trade's vote. If plain writes outdate each run during that trade, and an object that it reads before a fresh read changes as often, that is [bug 381](bug-381-plain-writes-starve-a-turn.md).
+If events do, they go one at a time, which is what is left of [bug 525](bug-525-a-busy-view-starves-a-stall.md).
+
+**Independent review.** It found that, and [bug 528](bug-528-a-second-run-keeps-old-answers.md).
 
 **Independent review.** On five nodes 40 ms apart, the first case held in 10 runs. So did `read`, `read_all`, a bounded `items`, a store and the view of a watch before the fresh read, in 5 runs each.
 Two older answers are still mixed in, in 10 of 10 runs each, as on 62b93f0: the other side's `insufficient` after a newer count, and a fresh read after a newer `world.now()`.

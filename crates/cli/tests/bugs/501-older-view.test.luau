@@ -1,5 +1,7 @@
 -- A paused turn has seen the board at price 1. A rival then sees price 2, and acts on it first.
 
+local known_bug = require("./known_bug")
+
 local READS = {
     ["a fresh read"] = "world.read(board, { fresh = true }).state.price",
     ["a read of a replica"] = "world.read(board, { max_age_ms = 50 }).state.price",
@@ -122,3 +124,25 @@ do
         assert(sim.get("near:shop").state.done, "the turn never ended while they lasted")
     end)
 end
+
+test("an emit does not go back beside steady rivals that only emit", known_bug(501, "went back", function()
+    open(
+        [[return { tell = function(_, event)
+            local price = world.read("near:board").state.price
+            if event.args then world.read("sky:ada", { fresh = true }) end
+            world.emit("price", price)
+        end }]],
+        "near:board"
+    )
+    sim.start("near:shop", "tell", { args = true })
+    for _ = 1, 60 do
+        sim.write("near:board", { add = { price = 1 } })
+        sim.start("near:shop", "tell")
+        sim.advance(70)
+    end
+    local newest = 0
+    for _, emit in sim.emits("near:shop") do
+        assert(emit.data >= newest, "the price went back")
+        newest = emit.data
+    end
+end))

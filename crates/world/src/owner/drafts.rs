@@ -52,8 +52,8 @@ pub struct Draft {
     /// When it first had to count again.
     recounts_since_ms: Option<u64>,
     recounts: u32,
-    /// Its rivals' when it last paused with views in hand, and whether one of those views has ever outdated it.
-    pub deeds: Option<super::sightings::Deeds>,
+    /// The other objects that it has paused with views of, and whether one of those views has ever outdated it.
+    pub viewed: Set<Name>,
     had_older_view: bool,
 }
 
@@ -164,7 +164,8 @@ impl Owner {
         actions: &mut Actions,
         cx: &mut Context,
     ) -> bool {
-        if self.has_older_view(handler, cx) {
+        self.queues.charge(50 * handler.recall.sightings.len());
+        if self.handlers.viewers.has_passed(handler) {
             handler.draft.as_mut().expect("it has paused").had_older_view = true;
             return true;
         }

@@ -1,14 +1,16 @@
 //! The versions of other objects that a turn has seen, so that neither a pause nor a second run turns time back.
 //!
-//! A paused turn counts as if it ran at its end. So it runs again if a rival has acted meanwhile, and may have seen a newer
+//! A paused turn counts as if it ran at its end. So it runs again if a rival has meanwhile acted on a newer
 //! version than it holds. That run sees newer versions, and a fresh read that follows one of those must be as new.
 
 use super::Owner;
 use super::handlers::Handler;
+use super::recall::Recall;
+use super::turn::Actions;
 use crate::context::Context;
 use crate::ledger::Role;
 use lanternfall_model::{Map, Micros, Name};
-use lanternfall_script::{self as script, Ahead, Engine, Looks, Query};
+use lanternfall_script::{self as script, Ahead, Call, Engine, Looks, Query, TurnEnd};
 
 /// Past so many, earlier runs are forgotten, and the next asks its fresh reads anew.
 const REMEMBERED: usize = 4_096;
@@ -22,6 +24,17 @@ struct Sighting {
     first_wait: (Micros, Micros),
 }
 
+impl Sighting {
+    /// An object that is gone has no version to compare.
+    fn is_newer_than(&self, other: &Sighting) -> bool {
+        match (self.version, other.version) {
+            (Some(own @ 1..), Some(others @ 1..)) => own > others,
+            (Some(own), Some(others)) => own != others && self.seen_at >= other.seen_at,
+            _ => false,
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Sightings {
     of_run: Vec<(Name, Sighting)>,
@@ -29,14 +42,17 @@ pub struct Sightings {
 }
 
 impl Sightings {
+    /// Says whether an earlier run saw another version.
     #[inline]
-    pub fn note(&mut self, id: &Name, version: Option<u64>, (asked, now): (Micros, Micros)) {
-        let sighting = match self.earlier.as_ref().and_then(|earlier| earlier.get(id)) {
+    pub fn note(&mut self, id: &Name, version: Option<u64>, (asked, now): (Micros, Micros)) -> bool {
+        let earlier = self.earlier.as_ref().and_then(|earlier| earlier.get(id));
+        let sighting = match earlier {
             Some(&earlier) if earlier.version == version => earlier,
             Some(&earlier) => Sighting { version, seen_at: now, ..earlier },
             None => Sighting { version, seen_at: now, first_wait: (asked, now) },
         };
         self.of_run.push((id.clone(), sighting));
+        earlier.is_some_and(|earlier| earlier.version != version)
     }
 
     /// The run has been undone.
@@ -69,50 +85,71 @@ impl Sightings {
     }
 }
 
-/// How many of an object's turns have done anything, and how many have changed it.
-#[derive(Clone, Copy, Default)]
-pub struct Deeds {
-    any: u64,
-    changes: u64,
+/// The drafts of one object that have seen one other, and the newest of its versions that their rivals have acted on.
+#[derive(Default)]
+struct Viewed {
+    drafts: usize,
+    by_any: Option<Sighting>,
+    /// By those that changed their object's state or stores.
+    by_changers: Option<Sighting>,
 }
 
-/// For each object whose drafts hold views: how many do, and its turns' deeds since the first.
+/// By the drafts' object, and the one that they have seen.
 #[derive(Default)]
-pub struct Viewers(Map<Name, (usize, Deeds)>);
+pub struct Viewers(Map<(Name, Name), Viewed>);
 
 impl Viewers {
     /// A turn has paused.
     pub fn note(&mut self, handler: &mut Handler) {
-        if handler.recall.sightings.len() > 0 {
-            let (viewers, deeds) = self.0.entry(handler.start.event.object.clone()).or_default();
-            *viewers += usize::from(handler.draft.get_or_insert_default().deeds.replace(*deeds).is_none());
+        let Handler { start, recall, draft, .. } = handler;
+        let draft = draft.get_or_insert_default();
+        for (id, _) in recall.sightings.of_run.iter().filter(|(id, _)| draft.viewed.insert(id.clone())) {
+            self.0.entry((start.event.object.clone(), id.clone())).or_default().drafts += 1;
         }
     }
 
     pub fn forget(&mut self, handler: &Handler) {
-        if handler.draft.as_ref().is_some_and(|draft| draft.deeds.is_some()) {
-            let (viewers, _) = self.0.get_mut(&handler.start.event.object).expect("it was noted");
-            *viewers -= 1;
-            if *viewers == 0 {
-                self.0.remove(&handler.start.event.object);
+        for id in handler.draft.iter().flat_map(|draft| &draft.viewed) {
+            let pair = (handler.start.event.object.clone(), id.clone());
+            let viewed = self.0.get_mut(&pair).expect("it was noted");
+            viewed.drafts -= 1;
+            if viewed.drafts == 0 {
+                self.0.remove(&pair);
             }
         }
+    }
+
+    /// A turn counts. One that only trades and returns overwrites nothing, so it may pass those with older views.
+    #[inline]
+    pub fn note_turn(&mut self, handler: &Handler, end: &TurnEnd, actions: &Actions) {
+        if self.0.is_empty() {
+            return;
+        }
+        let (TurnEnd::Finished { patch, .. } | TurnEnd::Suspended { patch, .. }) = end else { return };
+        let has_changed = patch.has_fields() || actions.set_keys().next().is_some();
+        let has_calls = actions.calls.iter().any(|(_, call)| !matches!(call, Call::Trade { .. }));
+        let has_acted = has_changed || has_calls || matches!(end, TurnEnd::Suspended { .. });
+        for (id, seen) in handler.recall.sightings.of_run.iter().filter(|(_, it)| has_acted && it.version.is_some()) {
+            let Some(viewed) = self.0.get_mut(&(handler.start.event.object.clone(), id.clone())) else { continue };
+            for newest in [&mut viewed.by_any].into_iter().chain(has_changed.then_some(&mut viewed.by_changers)) {
+                *newest = newest.filter(|newest| !seen.is_newer_than(newest)).or(Some(*seen));
+            }
+        }
+    }
+
+    /// Whether a rival has acted on a newer version of something than this paused turn has seen.
+    pub fn has_passed(&self, handler: &Handler) -> bool {
+        // No claim keeps back a rival that only calls, sends or emits, so those could starve it.
+        let is_starved = handler.draft.as_ref().is_some_and(|draft| draft.is_starved());
+        handler.recall.sightings.of_run.iter().any(|(id, seen)| {
+            let viewed = self.0.get(&(handler.start.event.object.clone(), id.clone()));
+            let newest = viewed.and_then(|it| if is_starved { it.by_changers } else { it.by_any });
+            newest.is_some_and(|newest| newest.is_newer_than(seen))
+        })
     }
 }
 
 impl Owner {
-    /// A turn has counted that found its object at `version`.
-    #[inline]
-    pub(super) fn note_deeds(&mut self, object: &Name, has_calls: bool, version: u64) {
-        if !self.handlers.viewers.0.is_empty()
-            && let Some((_, deeds)) = self.handlers.viewers.0.get_mut(object)
-        {
-            let has_changed = self.store.objects.get(object).is_none_or(|object| object.version != version);
-            deeds.any += u64::from(has_calls || has_changed);
-            deeds.changes += u64::from(has_changed);
-        }
-    }
-
     /// What a script here would see now. It is 0 for no such object, and `None` if the node has no replica.
     #[inline]
     fn version_seen(&self, id: &Name, cx: &Context) -> Option<u64> {
@@ -124,9 +161,12 @@ impl Owner {
 
     /// A read of a script on `own` has its answer.
     #[inline]
-    pub(super) fn note_sightings(&self, own: &Name, query: &Query, asked: Micros, to: &mut Sightings, cx: &Context) {
-        let others = query.ids().iter().filter(|id| *id != own);
-        others.for_each(|id| to.note(id, self.version_seen(id, cx), (asked, cx.link.now)));
+    pub(super) fn note_sightings(&self, own: &Name, query: &Query, asked: Micros, recall: &mut Recall, cx: &Context) {
+        for id in query.ids().iter().filter(|id| *id != own) {
+            if recall.sightings.note(id, self.version_seen(id, cx), (asked, cx.link.now)) {
+                recall.forget_refusals_by(id);
+            }
+        }
     }
 
     /// A turn that ends in a wait cannot run again for a newer view. So one that holds views counts as having read the
@@ -147,19 +187,5 @@ impl Owner {
             let Ahead { read, changed, .. } = engine.ahead(frame);
             looks.fields.extend(changed.into_iter().filter(|field| read.binary_search(field).is_err()));
         }
-    }
-
-    /// Whether a rival has acted since the turn paused, and may have seen a newer version of something than it has.
-    pub(super) fn has_older_view(&mut self, handler: &Handler, cx: &Context) -> bool {
-        let Some((draft, then)) = handler.draft.as_ref().and_then(|draft| Some((draft, draft.deeds?))) else {
-            return false;
-        };
-        let (now, seen) = (self.handlers.viewers.0[&handler.start.event.object].1, &handler.recall.sightings.of_run);
-        // No claim keeps back a rival that only sends or emits, so those could starve it.
-        if if draft.is_starved() { now.changes == then.changes } else { now.any == then.any } {
-            return false;
-        }
-        self.queues.charge(50 * seen.len());
-        seen.iter().any(|(id, it)| self.version_seen(id, cx) != it.version)
     }
 }

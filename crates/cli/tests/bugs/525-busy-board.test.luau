@@ -1,0 +1,44 @@
+-- 60 buyers come to a stall, 10 ms apart and 40 ms away. It reads a board that changes as often.
+
+local known_bug = require("./known_bug")
+
+local BOARD = 'local board = world.read("near:board").state'
+local COUNT = 'world.count(event.avatar, "coins", { fresh = true })'
+local function pay(price: string): string
+    return `world.trade(\{ with = event.avatar, take = \{ coins = {price} } })`
+end
+
+local function rush(code: string)
+    sim.deploy("stall", `return \{ buy = function(self, event) {code}; world.emit("done", world.now()) end }`)
+    sim.spawn("near:board", { state = { price = 1, tick = 0 } })
+    sim.spawn("near:stall", { script = "stall", state = { visits = 0, left = 100 } })
+    for number = 1, 60 do
+        sim.spawn(`sea:buyer{number}`, { items = { coins = 100 } })
+    end
+    sim.slow("sea:buyer1", 40)
+    for number = 1, 60 do
+        sim.write("near:board", { add = { tick = 1 } })
+        sim.start("near:stall", "buy", { avatar = `sea:buyer{number}`, offer = { give = { coins = 100 } } })
+        sim.advance(10)
+    end
+    sim.advance(500)
+    local served = #sim.emits("near:stall")
+    assert(served == 60, `only {served} were served`)
+end
+
+for name, code in
+    {
+        ["a fixed price"] = `{BOARD}; {COUNT}; {pay("board.price")}`,
+        ["a price that follows the board"] = `{BOARD}; {pay("1 + board.tick % 7")}`,
+        ["a count of visits"] = `{BOARD}; world.read(event.avatar, \{ fresh = true }); self.state.visits += 1`,
+        ["a stock, with the fresh read first"] = `{COUNT}; {BOARD}; assert(self.state.left > 0); {pay("board.price")}; self.state.left -= 1`,
+    }
+do
+    test(`buyers go side by side at {name}`, function()
+        rush(code)
+    end)
+end
+
+test("and at a stock, with the board first", known_bug(525, "were served", function()
+    rush(`{BOARD}; {COUNT}; assert(self.state.left > 0); {pay("board.price")}; self.state.left -= 1`)
+end))

@@ -1,0 +1,43 @@
+-- A turn is paused at its end when something changes, and a rival then has it run again.
+
+local known_bug = require("./known_bug")
+
+local function second_run(code: string, change: () -> ()): any
+    sim.deploy("judge", string.format([[return {
+        run = function(self, event)
+            %s
+            self.state.n += 1
+            world.read("sky:witness", { fresh = true })
+            return { first, second }
+        end,
+        tick = function(self) self.state.n += 1 end,
+        look = function() world.count("sea:ada", "coins", { fresh = true }) end,
+    }]], code))
+    sim.spawn("near:judge", { script = "judge", state = { n = 0 } })
+    sim.spawn("sea:ada", { state = { bid = 0 } })
+    sim.spawn("sky:witness")
+    sim.slow("sky:witness", 400)
+    local pending = sim.start("near:judge", "run", { avatar = "sea:ada", offer = { give = { coins = 1 } } })
+    sim.advance(100)
+    change()
+    sim.send("near:judge", "tick")
+    return sim.wait(pending)
+end
+
+test("a trade is not refused for coins that the turn has just counted", function()
+    local code = [[local first = world.count("sea:ada", "coins", { fresh = true })
+        local second = pcall(world.trade, { with = "sea:ada", take = { coins = 1 } })]]
+    expect(second_run(code, function()
+        sim.write("sea:ada", { mint = { coins = 1 } })
+        sim.send("near:judge", "look")
+    end), { 1, true })
+end)
+
+test("a fresh read holds what was done before the time that the turn has just seen", known_bug(528, "missed the bid", function()
+    local bid_at
+    local seen = second_run('local first, second = world.now(), world.read("sea:ada", { fresh = true }).state.bid', function()
+        sim.write("sea:ada", { set = { bid = 1 } })
+        bid_at = sim.now()
+    end)
+    assert(seen[1] < bid_at or seen[2] == 1, "it missed the bid")
+end))

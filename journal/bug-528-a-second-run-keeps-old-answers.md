@@ -1,0 +1,16 @@
+# Bug 528: a second run kept a refusal or a fresh read that was older than what it had seen
+
+**Partly fixed.** Found by an independent tester. It is what [bug 516](bug-516-a-second-run-sees-half-a-transfer.md)'s fix left, and 62b93f0 has both parts.
+
+**How it showed.** A turn that ran again counted one coin of its avatar's, and then got `insufficient` for it. Another saw a time 200 ms after a bid was acknowledged, and then missed that bid in a fresh read.
+
+**Cause.** A second run is given the first one's failures and the date of its fresh reads, but the present time.
+
+**Fix** (`forget_refusals_by`, in `owner/recall.rs`). A run that sees another version of an object than the last did asks again for the trades that this object refused.
+
+**What is open.** A fresh read that follows `world.now()` may date from an earlier run, and so may a refusal that follows no read of the other side.
+To ask anew after every look at the clock would make each stall that stamps its sales serve one buyer at a time, as in [bug 525](bug-525-a-busy-view-starves-a-stall.md). To give a second run the first one's time was not tried. It would have to end at the first read of anything newer.
+
+**Test.** `crates/cli/tests/bugs/528-old-answers.test.luau`. The first case failed without the fix, and the clock's is marked.
+
+**Cost.** Such a trade takes one more round trip.
