@@ -1,6 +1,6 @@
 # Bug 357: handlers that have had effects can outgrow the reserve
 
-**Partly fixed.** A handler now waits for room for its own turns. It can still be refused by the other side of a write, call or trade, and gives up if it keeps others waiting for ten minutes.
+**Partly fixed.** A handler now waits for room for its own turns. It can still be refused by the other side of a write, call or trade, and gives up if the waiters hold much memory, or if it keeps others waiting for ten minutes.
 Found while fixing bug 356.
 
 ## How it showed
@@ -38,12 +38,13 @@ and the way `branches` in the tests shows it.
 - **It keeps another handler waiting.** After ten minutes it gives up, as a start's callee does. The one that waits for its lock may be the only one that would make room, and then neither could ever end.
   At first only those who were waiting counted. But a full shard refuses a wait for a lock, so the lock stayed taken for good.
   A creator could also keep an operator's object locked for good, since it pays for the handlers that it starts there.
+- **The waiters hold much memory.** Past a quarter of the budget, further ones get their error, or none could ever end: see [bug 532](bug-532-room-waiters-deadlock.md).
 - **The other side has no room.** The write, call or trade is refused with nothing done, and raises that in the caller. Holding it at the target would turn that into `timeout` after 2 s, which ends the caller too,
   and leaves it in doubt. Making the call again past its timeout, as a start does, was not built.
 
 ## Tests
 
-`crates/sim/tests/stories/room.rs`. The last two are marked. The first marked test asked all 120 to finish with nothing deleted, which the budget forbids.
+`crates/sim/tests/stories/room.rs`. Three are marked, one for each of those cases. The first marked test asked all 120 to finish with nothing deleted, which the budget forbids.
 Its successor requires that none fails, that each finishes once as room is made, and that the shard stays within its reserve.
 
 A build that made a third of all turns after an effect wait once for room passed 300 seeds. The first version failed over a third of the first 30.

@@ -90,6 +90,22 @@ function till.book_then_record(self: any, event: any)
     self.state.done += 1
 end
 
+function till.page()
+    world.sleep(200)
+    return string.rep("x", 10_000)
+end
+
+function till.report(self: any, event: any)
+    self.state.paid += 1
+    for _ = 1, 4 do
+        world.call(event.args.book, "page")
+        if event.args.sleeps then
+            world.sleep(200)
+        end
+    end
+    self.state.done += 1
+end
+
 function till.audit()
     world.lock("till")
 end

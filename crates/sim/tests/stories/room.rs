@@ -152,6 +152,23 @@ fn handlers_that_pile_up_for_want_of_room_get_new_ones_refused_before_their_effe
 }
 
 #[test]
+fn handlers_whose_own_notes_fill_the_shard_all_end_and_leave_it_to_others() {
+    for sleeps in [true, false] {
+        let mut mall = Mall::new(1);
+        let (far, another) = (mall.cluster.object_on(2, "far", &[]), format!("{}:another", mall.region));
+        mall.cluster.call(&another, Op::Create(Box::new(made_by("bob", "till", json!({ "done": 0 }))))).unwrap();
+        let (book, tills) = (mall.till_in(&far, "book"), mall.tills(100));
+        let args = json!({ "book": book, "sleeps": sleeps });
+        let reports = Vec::from_iter(tills.iter().map(|till| mall.cluster.begin_event(till, "report", args.clone())));
+        let errors = Vec::from_iter(reports.into_iter().filter_map(|report| code(mall.cluster.wait(report))));
+        assert!(errors.len() < tills.len() && !errors.contains(&Code::Timeout), "{errors:?}");
+        mall.cluster.event(&another, "book_then_record", json!(another)).unwrap();
+        mall.cluster.event(&tills[0], "report", args).unwrap();
+        known_bug(357, "ended half-way", || assert_eq!(errors, [], "they ended half-way"));
+    }
+}
+
+#[test]
 fn a_refusal_that_is_caught_or_that_no_room_would_mend_is_not_waited_out() {
     let mut mall = Mall::new(1);
     let (till, sale, _) = mall.sell_in_a_full_shard("too_large");

@@ -215,6 +215,12 @@ impl Owner {
         creator == OPERATOR || self.budget.is_exempt || self.fits(held, growth, total, self.left_for(total) + reserve)
     }
 
+    /// Those who wait for room may keep only so much of the reserves that the rest still lets handlers end, and others begin.
+    pub(super) fn has_memory_for_waiter(&self, payer: &Name, bytes: usize) -> bool {
+        let held = || self.queues.position_of(payer).map_or(0, |it| self.waiting.short.held_by(it as u64));
+        self.fits(held, bytes, self.waiting.short.total(), self.capacities.shard_bytes / 4)
+    }
+
     /// What this payer's sleepers may keep, where the budget does not bound that already. The operators' scripts sleep
     /// on others' arguments, so they need a bound too.
     pub(super) fn most_kept(&self, payer: &Name, had_effect: bool) -> Option<usize> {

@@ -1,7 +1,8 @@
 //! A handler that has had an effect must finish. So a turn of it that its shard's budget refuses is undone, and waits for room.
 //!
 //! It stays charged to the pool that admitted it, so a creator whose handlers pile up here is refused new ones before their
-//! effects. It gives up only if it keeps others waiting for long, since one of those might be what makes the room.
+//! effects. It gives up if it may itself be in the way of that room: if those who wait hold much memory between them, or if it
+//! keeps others waiting for long.
 
 use super::Owner;
 use super::drafts::Obstacle;
@@ -9,6 +10,7 @@ use super::handlers::{Handler, Lived};
 use super::respites::HOLDING_UP_MS;
 use super::turn::Actions;
 use crate::context::Context;
+use crate::pool::Charge;
 use lanternfall_model::{Error, Packed, handler_of, limits};
 use lanternfall_script::{Engine, TurnEnd};
 
@@ -16,6 +18,7 @@ use lanternfall_script::{Engine, TurnEnd};
 pub struct Shortage {
     since_ms: u64,
     until_ms: u64,
+    _held: Charge,
 }
 
 impl Handler {
@@ -44,6 +47,8 @@ impl Owner {
             && handler.recall.opening.is_some()
             && self.object_of(handler).is_some()
             && !(has_waited_long() && (self.holds_others_up(handler) || self.has_wanted_lock(handler)))
+            && (handler.shortage().is_some()
+                || self.has_memory_for_waiter(self.payer_of(handler), handler.bytes_in_reserve()))
     }
 
     /// A full shard refuses those who would wait for a lock, but its line still names them.
@@ -99,8 +104,11 @@ impl Owner {
         handler.keep_pool();
         let since_ms = handler.shortage().map_or(self.clock_ms, |shortage| shortage.since_ms);
         let until_ms = self.wake_after_respite(handler.id, since_ms);
+        let payer = self.queues.of_creator(&self.payer_of(handler).clone()) as u64;
+        let shortage =
+            Shortage { since_ms, until_ms, _held: self.waiting.short.charge(payer, handler.bytes_in_reserve()) };
         let draft = handler.draft.get_or_insert_default();
-        (draft.obstacle, draft.shortage) = (Some(Obstacle::Room), Some(Shortage { since_ms, until_ms }));
+        (draft.obstacle, draft.shortage) = (Some(Obstacle::Room), Some(shortage));
         (true, 0)
     }
 

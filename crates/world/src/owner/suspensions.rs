@@ -39,6 +39,8 @@ pub struct Waiting {
     pub passing: Pool,
     /// The former's arguments, notes, locks and code.
     pub kept: Pool,
+    /// What those who wait for room keep from the reserves.
+    pub short: Pool,
     code: Map<(u64, u128), Weak<Charge>>,
 }
 
@@ -68,13 +70,23 @@ impl Waiting {
 }
 
 impl Handler {
-    /// Its turn has been undone, and it is to count as it did before that turn, though it waits for no shard and has no heap.
-    pub fn keep_pool(&mut self) {
-        let has_rested = match &self.charges.groups {
+    /// Whether it counted among the sleepers before the turn that it is in.
+    fn has_rested(&self) -> bool {
+        match &self.charges.groups {
             Some(groups) => groups.first == RESTING,
             None => self.recall.opening.as_ref().is_some_and(|opening| opening.wait.is_rest),
-        };
-        (self.charges.groups, self.charges.heap) = (Some(if has_rested { RESTING } else { IN_LINE }.into()), None);
+        }
+    }
+
+    /// Its turn has been undone, and it is to count as it did before that turn, though it waits for no shard and has no heap.
+    pub fn keep_pool(&mut self) {
+        let group = if self.has_rested() { RESTING } else { IN_LINE };
+        (self.charges.groups, self.charges.heap) = (Some(group.into()), None);
+    }
+
+    /// What it would keep from the reserves while it waited for room. The budget itself has admitted the rest of a sleeper.
+    pub fn bytes_in_reserve(&self) -> usize {
+        if self.has_rested() { 2 * self.notes.len() } else { HANDLER_BYTES + kept_bytes(self) }
     }
 }
 
@@ -130,7 +142,7 @@ impl Owner {
 
     /// Whose share of the shard a handler takes. The operators have no bound, so a creator pays for what it has their
     /// objects do.
-    fn payer_of<'a>(&'a self, handler: &'a Handler) -> &'a Name {
+    pub(super) fn payer_of<'a>(&'a self, handler: &'a Handler) -> &'a Name {
         let creator = &self.store.kinds[handler.start.kind as usize].creator;
         let asker = handler.start.event.from.as_ref().map(|from| &from.1);
         asker.filter(|_| creator == OPERATOR).unwrap_or(creator)
@@ -204,7 +216,7 @@ impl Owner {
         }
         let payer = self.payer_of(handler).clone();
         let payer = self.queues.of_creator(&payer) as u64;
-        let (kept, Waiting { resting, passing, kept: kept_pool, code }) = (kept_bytes(handler), &mut self.waiting);
+        let (kept, Waiting { resting, passing, kept: kept_pool, code, .. }) = (kept_bytes(handler), &mut self.waiting);
         let heap = if let Frame::Suspended(frame) = &handler.frame { frame.heap_bytes() } else { 0 };
         let groups = match &handler.charges.groups {
             _ if handler.obstacle().is_some_and(|obstacle| obstacle != Obstacle::Room) => IN_LINE.into(),
