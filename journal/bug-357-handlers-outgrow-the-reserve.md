@@ -31,7 +31,8 @@ A refusal that the script catches is left to it, since it may be the script's cu
 | Refuse first writes and calls once the reserve is half used | It does not stop those that have begun. It would also let greedy creators stop the calls of others, whose handlers do not grow. |
 
 The first version let another branch take its answer while a turn waited for room. That turn was then lost, and the handler kept its gate for good. A sweep of seeds with small outboxes found it,
-and the way `branches` in the tests shows it.
+as did an independent tester, and the way `branches` in the tests shows it. Holding the other branches back then let their trades and reads run out of time,
+which the tester's case showed. Those are now withdrawn, and made anew with each run.
 
 ## What is left
 

@@ -40,6 +40,25 @@ local ways: { [string]: (any, any, string) -> () } = {
             end,
         })
     end,
+    beside_a_trade = function(_, args)
+        world.all({
+            function()
+                world.sleep(1_000)
+                world.sleep(1)
+                for page = 1, 3 do
+                    pages:set(`record{page}`, string.rep("x", 60_000))
+                end
+            end,
+            function()
+                world.sleep(990)
+                world.trade({ with = args.to, give = { coins = 1 } })
+            end,
+            function()
+                world.sleep(990)
+                world.read(args.to, { fresh = true })
+            end,
+        })
+    end,
     caught = function(self, _, load)
         self.state.refusal = select(2, pcall(pages.set, pages, "record", load)).code
     end,

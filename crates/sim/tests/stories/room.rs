@@ -5,8 +5,8 @@ use crate::strangers::{code, made_by};
 use crate::world::{World, world_of};
 use lanternfall_known_bug::known_bug;
 use lanternfall_model::limits::Capacities;
-use lanternfall_model::protocol::Op;
-use lanternfall_model::{Code, MS, Name, SECOND, format_name};
+use lanternfall_model::protocol::{Create, Op};
+use lanternfall_model::{Code, Items, MS, Name, SECOND, format_name};
 use lanternfall_sim::cluster::RequestId;
 use lanternfall_sim::{Cluster, Setup};
 use serde_json::{Value as Json, json};
@@ -166,6 +166,22 @@ fn handlers_whose_own_notes_fill_the_shard_all_end_and_leave_it_to_others() {
         mall.cluster.event(&tills[0], "report", args).unwrap();
         known_bug(357, "ended half-way", || assert_eq!(errors, [], "they ended half-way"));
     }
+}
+
+#[test]
+fn a_branchs_trade_and_read_do_not_run_out_of_time_while_another_waits_for_room() {
+    let mut mall = Mall::new(1);
+    let (far, till) = (mall.cluster.object_on(2, "far", &[]), format!("{}:rich", mall.region));
+    let rich = made_by("ann", "till", json!({ "paid": 0, "thanks": 0, "done": 0 }));
+    mall.cluster.call(&till, Op::Create(Box::new(Create { items: Items::of([("coins", 5)]), ..rich }))).unwrap();
+    mall.cluster.network.slow(&[2], &[1, 3, 4, 5], 20 * MS);
+    mall.cluster.begin_event(&till, "sell", json!({ "way": "beside_a_trade", "to": far, "ms": 1 }));
+    let (_, _, hoard) = mall.sell_in_a_full_shard("caught");
+    mall.cluster.run_for(20 * SECOND);
+    assert_eq!((mall.counts(&till), mall.cluster.count(&far, "coins")), (json!([1, 1, 0]), 0));
+    mall.cluster.call(&hoard, Op::Delete).unwrap();
+    mall.cluster.run_for(11 * SECOND);
+    assert_eq!((mall.counts(&till), mall.cluster.count(&far, "coins")), (json!([1, 1, 1]), 1));
 }
 
 #[test]

@@ -10,6 +10,7 @@ use super::handlers::{Handler, Lived};
 use super::respites::HOLDING_UP_MS;
 use super::turn::Actions;
 use crate::context::Context;
+use crate::ledger::{Awaited, Wait};
 use crate::pool::Charge;
 use lanternfall_model::{Error, Packed, handler_of, limits};
 use lanternfall_script::{Engine, TurnEnd};
@@ -19,6 +20,10 @@ pub struct Shortage {
     since_ms: u64,
     until_ms: u64,
     _held: Charge,
+}
+
+fn is_asked_anew(wait: &Wait) -> bool {
+    matches!(wait.on, Awaited::Read { .. } | Awaited::Trade { .. })
 }
 
 impl Handler {
@@ -101,6 +106,10 @@ impl Owner {
         }
         self.drop_calls(handler, cx);
         self.leave_contest(handler, cx);
+        // Its other branches could not take a view or a vote meanwhile, so they ask anew with the next run.
+        for wait in handler.progress.waits.iter().filter(|wait| is_asked_anew(wait)) {
+            self.drop_wait(handler.id, wait.clone(), cx);
+        }
         handler.keep_pool();
         let since_ms = handler.shortage().map_or(self.clock_ms, |shortage| shortage.since_ms);
         let until_ms = self.wake_after_respite(handler.id, since_ms);
@@ -117,6 +126,9 @@ impl Owner {
             return (true, 0);
         }
         handler.draft.iter_mut().for_each(|draft| draft.obstacle = None);
+        for wait in Vec::from_iter(handler.progress.waits.extract_if(.., |wait| is_asked_anew(wait))) {
+            self.wait_again(handler, wait, true, cx);
+        }
         self.run_again(handler, engine, cx)
     }
 }
