@@ -12,6 +12,8 @@ If that question has had its answer by then, the read gets a deadline of its own
 
 **Test.** `crates/cli/tests/bugs/423-read-beside-a-trade.test.luau`. Four of its five writes made it time out without the fix. The tests of bugs 339 and 400 are unchanged.
 
+**Independent review.** On real processes, a timeout of about two round trips still failed. A second fetch waits for a slow first one, and that wait counted against it. Its time now counts from when the first answer woke it, and the test has three such cases.
+
 **Cost.** Beside plain writes that never stop, a healthy owner's read in a turn that trades no longer ends that turn with `timeout`. That is [bug 381](bug-381-plain-writes-starve-a-turn.md), as in 62b93f0.
 The later deadline is not logged until the handler's next turn, so a failover can end such a read at the earlier one.
 
