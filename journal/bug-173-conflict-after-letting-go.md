@@ -44,6 +44,10 @@ The first plan was that the question reserve the callee's gate. It was dropped o
 The wait ends after half of the call's timeout, or after the grace of 100 ms if the client has sent more, so that a failed server behind the earlier caller is not felt for longer. Ranks are not logged, so a holder has none after a failover.
 A circle can form in those cases, and is then parted as before.
 
+It also forms if the later caller does not ask: one that has work left, has only read, has traded, makes an offer or forks. `173-no-order.test.luau` marks the first of these.
+Letting every first call without an offer or a fork ask was built and dropped. The Luau tests of bugs passed, but two stories failed, since the change that a handler makes before a call is then not saved until its callee answers.
+That would also spread [bug 380](bug-380-question-delays-its-client.md) to every "count, call, record". A caller that has only read or has traded keeps no place while it asks, so its client's later events could pass it where they now wait for its claim.
+
 **Test.** `crates/cli/tests/bugs/173-let-go.test.luau` replaces the pinned seed. Before the fix it failed with the seed's error. `173-no-order.test.luau` has 17 circles of first calls, of which nine or ten failed before the ranks.
 
 **Cost.** A turn that passes a holder which has let go logs that holder's claim again, if it has used something new. Claims have two more parts, which an earlier release cannot read.

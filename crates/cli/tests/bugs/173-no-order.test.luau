@@ -5,7 +5,7 @@ local known_bug = require("./known_bug")
 
 local GIFT, CALL_BACK = 'world.call("town:smith", "forge")', 'world.call("town:smith", "deliver")'
 
-type Ring = { size: number?, gap_ms: number?, first: string?, last: string }
+type Ring = { size: number?, gap_ms: number?, first: string?, last: string, second_records: boolean? }
 
 local function order_from_each_other(ring: Ring)
     local ids, pending = {}, {}
@@ -21,6 +21,13 @@ local function order_from_each_other(ring: Ring)
             %s
             return seen
         end,
+        order_and_record = function(self, event)
+            self.state.orders += 1
+            local seen = world.call(event.args.there, "audit")
+            world.call("town:smith", "forge")
+            self.state.last_seen = seen
+            return seen
+        end,
         audit = function(self)
             self.state.audits += 1
             world.write("town:smith", { add = { told = 1 } })
@@ -34,7 +41,8 @@ local function order_from_each_other(ring: Ring)
         sim.spawn(id, { script = "shop", state = { orders = 0, audits = 0 } })
     end
     for index, id in ids do
-        pending[index] = sim.start(id, "order", { args = { there = ids[index % #ids + 1] } })
+        local name = if ring.second_records and index == 2 then "order_and_record" else "order"
+        pending[index] = sim.start(id, name, { args = { there = ids[index % #ids + 1] } })
         sim.advance(ring.gap_ms or 0)
     end
     local seen = {}
@@ -86,4 +94,8 @@ end))
 
 test("nor is a call back refused in one", known_bug(173, "had let a rival in", function()
     order_from_each_other({ first = WRITE, last = CALL_BACK })
+end))
+
+test("nor is the sword missed if the later caller has work left", known_bug(140, "saw an order alone", function()
+    order_from_each_other({ gap_ms = 20, second_records = true, last = GIFT })
 end))
