@@ -17,7 +17,7 @@ gold was debited and never credited. Release 62b93f0 ran that call back as a han
 **Test.** `crates/cli/tests/bugs/301-wrong-guess.test.luau`. The case of a link that turns slow failed before this fix.
 
 **Cost.** [Bug 380](bug-380-question-delays-its-client.md) has grown. A client's later requests to the object wait for a failed callee's failover, or for the call's timeout, where they waited 100 ms. Other senders do not wait.
-Seven cases that held that wait to about 100 ms are now marked. Nothing changes while callees answer within 100 ms.
+Seven cases that held that wait to about 100 ms are now marked. In one run of the independent history check's `near` part, with 35 faults, 3 of 10,618 bystanders' requests were too slow, at 258 to 275 ms, and none failed. Nothing changes while callees answer within 100 ms.
 With a callee 700 ms away and the default timeout, the event's answer is `timeout` though its work is done. That was so before this fix too, but 62b93f0 asks no question, and answered in time.
 
 **Independent review of the fix.** On real nodes, 30 purses paid a bank whose node was paused for 200 or 1,200 ms, and then a nearby purse. Every call back was credited once.

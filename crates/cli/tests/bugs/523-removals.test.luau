@@ -1,0 +1,80 @@
+-- A cheque debits one purse and credits another. Its object's removal does not come between the two.
+
+local known_bug = require("./known_bug")
+
+local PAY = 'world.call("north:purse", "add", -40); world.call("south:purse", "add", 40)'
+
+local function deploy(cash: string, others: string?)
+    sim.deploy("cheque", string.format("return { %s cash = function(self, event) %s end }", others or "", cash))
+end
+
+local function write_cheque(cash: string)
+    sim.slow("north:purse", 100)
+    sim.deploy("purse", "return { add = function(self, event) self.state.gold += event.args; return 1 end }")
+    deploy(cash)
+    for _, id in { "north:purse", "south:purse" } do
+        sim.spawn(id, { script = "purse", state = { gold = 100 } })
+    end
+    sim.spawn("hill:cheque", { script = "cheque", state = { to = "south:purse" } })
+end
+
+local function outcome(): { any }
+    sim.advance(3000)
+    return { sim.get("north:purse").state.gold, sim.get("south:purse").state.gold, (pcall(sim.get, "hill:cheque")) }
+end
+
+for ms = 20, 220, 50 do
+    for how, crashes in { [""] = false, [", and then the owner crashes"] = true } do
+        test(`new code destroys it {ms} ms after the old began to pay{how}`, function()
+            write_cheque(`{PAY}; {PAY}`)
+            local cashing = sim.start("hill:cheque", "cash")
+            sim.advance(ms)
+            deploy(PAY, "expire = function() world.destroy() end,")
+            local expiry = sim.start("hill:cheque", "expire")
+            if crashes then
+                sim.advance(20)
+                sim.crash("hill:cheque")
+            end
+            sim.wait(cashing)
+            sim.wait(expiry)
+            expect(outcome(), { 20, 180, false })
+        end)
+    end
+end
+
+for _, rest in { PAY, 'world.call("north:purse", "add", -40); world.call(self.state.to, "add", 40)' } do
+    test(`it is refused before any effect if it destroys itself and then does {rest}`, function()
+        write_cheque(`world.destroy(); {rest}`)
+        expect_error("invalid", sim.send, "hill:cheque", "cash")
+        expect(outcome(), { 100, 100, true })
+    end)
+end
+
+for _, last in {
+    'world.call("south:purse", "add", 40)',
+    'return world.call(self.state.to, "add", 40)',
+    'world.write("south:purse", { add = { gold = 40 } }); return "cashed"',
+    'local ok = pcall(world.call, "south:purse", "add", 40); if not ok then print("lost") end; return { ok = ok }',
+    'local function pay(to) return world.call(to, "add", 40) + 1 end; return `paid {pay(self.state.to)}`',
+    'local function pay() world.call("south:purse", "add", 20) end; world.all({ pay, pay })',
+    'world.send("south:purse", "add", 40); world.sleep(10)',
+} do
+    test(`it may destroy itself and then do {last}`, function()
+        write_cheque(`world.destroy(); {last}`)
+        pcall(sim.send, "hill:cheque", "cash")
+        expect(outcome(), { 100, 140, false })
+    end)
+end
+
+test("it may destroy itself last", function()
+    write_cheque(`{PAY}; world.destroy()`)
+    sim.send("hill:cheque", "cash")
+    expect(outcome(), { 60, 140, false })
+end)
+
+test("it ends whole if it destroys itself after an effect", known_bug(523, "half paid", function()
+    write_cheque(`world.write("south:purse", \{ set = \{ told = true } }); world.destroy(); {PAY}`)
+    pcall(sim.send, "hill:cheque", "cash")
+    local north, south = table.unpack(outcome())
+    assert(north + south == 200, "it is half paid")
+end))
