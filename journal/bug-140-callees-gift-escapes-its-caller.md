@@ -21,7 +21,7 @@ The only other choice is to refuse the gift, which its caller has paid for. `173
 Nothing helps once the circle has formed. [Bug 173](bug-173-conflict-after-letting-go.md#keeping-first-calls-from-forming-a-circle) has the rule that keeps first calls from forming one, and the program for which no fix exists.
 
 Seed 11400836 has such a circle, and `serial` reports it. A handler read `stock`, wrote to its book, called the other shop and then ordered a sword. That shop's call changed `stock` and counted the swords before the sword came.
-It would be rarer if a circle preferred to let go a holder with no further call ahead. That has not been tried.
+Seed 15100275 has one whose calls are made inside `world.all`, which asks no question. To make it rarer, a circle prefers to let go a holder with no further call ahead.
 
 **Test.** `crates/cli/tests/bugs/140-gifts.test.luau`, of which 16 cases failed before the fix.
 

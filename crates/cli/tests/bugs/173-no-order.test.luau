@@ -5,7 +5,7 @@ local known_bug = require("./known_bug")
 
 local GIFT, CALL_BACK = 'world.call("town:smith", "forge")', 'world.call("town:smith", "deliver")'
 
-type Ring = { size: number?, gap_ms: number?, first: string?, last: string, second_records: boolean? }
+type Ring = { size: number?, gap_ms: number?, first: string?, last: string, second: string? }
 
 local function order_from_each_other(ring: Ring)
     local ids, pending = {}, {}
@@ -28,6 +28,11 @@ local function order_from_each_other(ring: Ring)
             self.state.last_seen = seen
             return seen
         end,
+        visit = function(self, event)
+            self.state.audits += 1
+            world.write("town:smith", { add = { told = 1 } })
+            return world.call(event.args.there, "audit")
+        end,
         audit = function(self)
             self.state.audits += 1
             world.write("town:smith", { add = { told = 1 } })
@@ -41,7 +46,7 @@ local function order_from_each_other(ring: Ring)
         sim.spawn(id, { script = "shop", state = { orders = 0, audits = 0 } })
     end
     for index, id in ids do
-        local name = if ring.second_records and index == 2 then "order_and_record" else "order"
+        local name = if index == 2 and ring.second then ring.second else "order"
         pending[index] = sim.start(id, name, { args = { there = ids[index % #ids + 1] } })
         sim.advance(ring.gap_ms or 0)
     end
@@ -97,5 +102,11 @@ test("nor is a call back refused in one", known_bug(173, "had let a rival in", f
 end))
 
 test("nor is the sword missed if the later caller has work left", known_bug(140, "saw an order alone", function()
-    order_from_each_other({ gap_ms = 20, second_records = true, last = GIFT })
+    order_from_each_other({ gap_ms = 20, second = "order_and_record", last = GIFT })
 end))
+
+for gap_ms = 0, 7 do
+    test(`in a circle of later calls {gap_ms} ms apart, the caller with no further call lets go`, function()
+        order_from_each_other({ first = WRITE, gap_ms = gap_ms, second = "visit", last = GIFT })
+    end)
+end
