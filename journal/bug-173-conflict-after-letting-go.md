@@ -41,7 +41,7 @@ A handler that has changed its object and has only calls to others left now asks
 
 The first plan was that the question reserve the callee's gate. It was dropped on paper: a failed caller would hold up its callee, and a bank with a trade in its handler would serve one shop in each round trip.
 
-The wait ends after half of the call's timeout, or after the grace of 100 ms if the client has sent more, so that a failed server behind the earlier caller is not felt for longer. Ranks are not logged, so a holder has none after a failover.
+The wait is [short](bug-526-outranked-caller-times-out.md), so that a slow or failed server behind the earlier caller is hardly felt. Ranks are not logged, so a holder has none after a failover.
 A circle can form in those cases, and is then parted as before.
 
 It also forms if the later caller does not ask: one that has work left, has only read, has traded, makes an offer or forks. `173-no-order.test.luau` marks the first of these.

@@ -13,6 +13,7 @@ They also pass the gate of a holder that has let go for a circle, which is what 
 A tracer follows a wait for a lock to its holder, which parts circles that span objects.
 
 If the call times out meanwhile, two handlers have the gate. Neither then waits for the other's gate, which would be a deadlock. If each goes on to need what the other has used, the later one raises `conflict`, as on 62b93f0.
+A first version also took an outer caller that had stopped waiting for such a second holder. In seed 12002492 a call back passed its gate, and got `conflict` after its effect. The test's last case has that shape.
 
 ## What is left
 

@@ -133,3 +133,28 @@ test("the lock's holder needs a field of the caller's", known_bug(422, "no answe
     local audit = start("east:office", "audit", { ms = 100, field = "visits", to = "town:clerk", name = "back" })
     finish({ audit, start("east:office", "visit", { to = "west:office", name = "relay" }) })
 end))
+
+test("with no lock, a call back does not pass the gate of an outer caller that has stopped waiting", function()
+    open_offices()
+    sim.deploy("desk", [[return {
+        outer = function(self)
+            self.state.ended += 0
+            pcall(world.call, self.id, "middle", nil, { timeout_ms = 100 })
+            pcall(world.call, "town:clerk", "note")
+        end,
+        middle = function(self)
+            self.state.middle = true
+            world.call("town:clerk", "late_note")
+            pcall(world.call, self.id, "inner")
+        end,
+        inner = function(self)
+            self.state.begun += 1
+            pcall(world.call, "town:clerk", "note")
+            self.state.ended += 1
+        end }]])
+    sim.spawn("hall:desk", { script = "desk", state = { begun = 0, ended = 0 } })
+    pcall(sim.send, "hall:desk", "outer")
+    sim.advance(5000)
+    local state = sim.get("hall:desk").state
+    expect(state.ended, state.begun)
+end)

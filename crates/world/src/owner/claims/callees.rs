@@ -23,6 +23,8 @@ const NEVER_CALLS: &str = "this handler never calls back";
 const NOT_YET: &str = "an earlier caller goes first";
 /// Each run of a turn may call another handler. Past this many, the caller takes the gate.
 const QUESTIONS: usize = 3;
+/// An earlier caller needs one for its own question, and counts for another after its call.
+const GRACES: u64 = 2;
 
 /// An object and one of its handlers.
 #[derive(Clone, PartialEq)]
@@ -50,6 +52,8 @@ struct Open {
     deadlines_ms: [u64; 2],
     question: Question,
     began_ms: u64,
+    /// For how long it lets earlier callers go first.
+    yields_ms: u64,
     next: Next,
 }
 
@@ -137,7 +141,7 @@ impl Owner {
             Some(&[(rank, needs_gate), _])
                 if handler.mark() == Some(Mark::Question)
                     && (may_call || needs_gate > 0)
-                    && self.is_outranked(handler, rank) =>
+                    && self.is_outranked(handler, rank, cx) =>
             {
                 NOT_YET
             }
@@ -198,13 +202,16 @@ impl Owner {
         let (letter, next) = self.post_question(handler, &question, cx);
         let deadlines_ms = [grace_ms(&callee.0, timeout_ms, cx), timeout_ms.into()].map(|ms| self.due_in(ms));
         self.handlers.deadlines.extend(deadlines_ms.map(|due_ms| (due_ms, handler.id, RUN_AGAIN)));
+        let left_ms = handler.due_ms.map_or(u64::MAX, |due_ms| due_ms.saturating_sub(self.clock_ms));
+        let yields_ms = (GRACES * grace_ms(&callee.0, timeout_ms, cx)).min(left_ms.min(timeout_ms.into()) / 4);
         if keeps_place {
             self.take_place(handler);
         }
         let draft = handler.draft.get_or_insert_default();
         draft.obstacle = Some(Obstacle::Callee);
         draft.standing.questions.heard.push((callee, Word::Silence));
-        draft.standing.questions.open = Some(Open { letter, deadlines_ms, question, began_ms: self.clock_ms, next });
+        draft.standing.questions.open =
+            Some(Open { letter, deadlines_ms, question, began_ms: self.clock_ms, yields_ms, next });
         (true, 0)
     }
 
@@ -231,9 +238,8 @@ impl Owner {
         };
         let is_outranked = outcome.as_ref().is_err_and(|error| *error.split_draw().1.message == *NOT_YET);
         if let (Some(open), Some((_, word))) = (open.as_mut().filter(|it| it.letter == number), heard.last_mut()) {
-            // It asks less and less often, and for half of the call's timeout at most.
             let waited_ms = self.clock_ms - open.began_ms;
-            if is_outranked && waited_ms < u64::from(open.question.timeout_ms) / 2 {
+            if is_outranked && waited_ms < open.yields_ms {
                 let due_ms = self.clock_ms + 1 + waited_ms / 8;
                 (*word, open.next) = (Word::MayCall, Next::Question(due_ms));
                 self.handlers.deadlines.insert((due_ms, id, RUN_AGAIN));

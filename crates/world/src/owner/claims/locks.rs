@@ -53,7 +53,11 @@ impl Owner {
         let placed = self.with_callers(handler, callers).filter(|it| it.is_placed());
         let tokens = Vec::from_iter(placed.filter_map(|it| Some(it.progress.claim.as_ref()?.token)));
         let Some(contest) = self.contest(handler).filter(|_| !tokens.is_empty()) else { return Vec::new() };
-        let is_stranger = |it: &Handler| !callers.contains(&it.id) && !tokens.iter().any(|token| it.is_under(*token));
+        let is_above = |it: &Handler| {
+            let token = it.progress.claim.as_ref().map(|claim| claim.token);
+            token.is_some_and(|token| self.with_callers(handler, callers).any(|below| below.is_under(token)))
+        };
+        let is_stranger = |it: &Handler| !is_above(it) && !tokens.iter().any(|token| it.is_under(*token));
         contest.gate_rivals(uses).filter(|id| self.handlers.by_id.get(id).is_some_and(|it| is_stranger(it))).collect()
     }
 

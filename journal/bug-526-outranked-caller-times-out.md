@@ -1,0 +1,13 @@
+# Bug 526: a caller waited for its callee's unrelated call, and timed out
+
+Found by an independent tester. It came with the ranks of [bug 173](bug-173-conflict-after-letting-go.md#keeping-first-calls-from-forming-a-circle), and no release has it.
+
+**How it showed.** With no fault and no circle, a shop's call to a bank took 1.2 s in place of 0.3, while the bank was waiting for a slow clerk. With `timeout_ms = 10000` on the call, the request itself timed out.
+
+**Cause.** Any holder of the gate with an earlier rank counted, however long ago it had called. The wait lasted for half of the call's timeout, whatever time the request had.
+
+**Fix.** A circle of first calls forms only while they are on their way. So a holder counts for one grace after its call, which is 100 ms or three round trips. The whole wait ends after two graces, or a quarter of the call's or the request's time.
+
+**Test.** `crates/cli/tests/bugs/526-outranked.test.luau`, whose two cases failed before the fix.
+
+**Cost.** A circle can form if an earlier caller's call is slower to arrive than that. It is then parted as any other.
