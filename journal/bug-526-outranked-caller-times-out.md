@@ -11,3 +11,5 @@ Found by an independent tester. It came with the ranks of [bug 173](bug-173-conf
 **Test.** `crates/cli/tests/bugs/526-outranked.test.luau`, whose two cases failed before the fix.
 
 **Cost.** A circle can form if an earlier caller's call is slower to arrive than that. It is then parted as any other.
+The ranks still slow peers that all call each other. In one run of the tester's load, ten peers 40 ms apart each counted and called another twice. At 10, 20 and 30 requests a second the medians were 469, 582 and 681 ms.
+They were 343, 335 and 446 ms before the ranks, and 472, 939 and 1,348 ms before this fix. At 40 a second, 4 of 320 requests got `overloaded`.
