@@ -12,7 +12,7 @@ A first fix covered only the object's own trades, and seed 11513789 showed the r
 A trade whose server has failed can send nothing, and keeps its place for 250 ms. That is part of [bug 310](bug-310-small-trades-wait-behind-a-large-one.md).
 
 **Test.** `a_trade_that_has_given_up_keeps_no_one_back`, in `crates/sim/tests/stories/scarcity.rs`. Without the fix its payment takes 260 ms.
-The seed takes another course in later commits, so it could not be run again with the fix.
+Seed 11513789 passes when the fix is put on the build that it failed on. The first seed takes another course in later commits, and was not run again.
 
 **Cost.** One more message for a trade that ends while it is kept back.
 

@@ -26,5 +26,6 @@ A crowd that needs more rounds than its timeout has time for still loses some tr
 
 **Test.** `newer_trades_do_not_starve_those_behind_the_oldest`, in `crates/sim/tests/stories/scarcity.rs`. Crowds of 12 to 17 each want 99 of a bank's 100 coins, beside a newer trade for one coin every 10 ms.
 With the crowds of 12 to 15 alone, 7 of 54 ran out of time without the fix, until one more byte in a log message hid that. With a line of one, 5 of the two larger crowds do.
+Seeds 11500386, 11611229 and 23000560 pass when the fix is put on the builds that they failed on. It also shifts their schedules, so that proves little alone.
 
 **Cost.** In those runs 3,478 transfers took over 1 s, against 3,089. More trades can be kept back when a server fails, which widens [bug 310](bug-310-small-trades-wait-behind-a-large-one.md). No format changed.

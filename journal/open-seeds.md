@@ -32,19 +32,19 @@ Each replays on its build, and is described as it was there. [The checkers' own 
 | 11400807 | 5eb918c, "Finish more of the releases' handlers, and give refolded code its own hash" | `contract` | A link was idle through a hidden pause, and its next frame seemed 7 ms too young: [bug 34](bug-34-hidden-pause.md#links-that-were-idle) |
 | 11401044 | The same | `age` | A peek was served by a machine that had stood still for 1,451 ms with three of the six nodes: [bug 34](bug-34-hidden-pause.md#two-followers-that-can-tell) |
 | 11404052 | The same | `service` | The checker misses a branch of `world.all` that still waits. See below. |
-| 11500386 | ae9abea, "Send a client's waiting frames again when its second link opens" | `service` | Newer trades passed one in a crowd until it timed out: [bug 391](bug-391-newer-trades-pass-a-crowd.md) |
+| 11500386 | ae9abea, "Send a client's waiting frames again when its second link opens" | `service` | Newer trades passed one in a crowd until it timed out. Fixed: [bug 391](bug-391-newer-trades-pass-a-crowd.md) |
 | 11507502 | The same | `contract` | As 11400807. The link was idle for 1.5 s, through a pause of 102 ms, and its next frame seemed 1.4 ms too young. |
 | 11508561 | The same | `serial` | Two calls to one object from itself were taken for a circle. Fixed: [bug 392](bug-392-calls-to-oneself-taken-for-a-circle.md), and the seed passes with the fix. |
 | 11510675 | The same | `age` | The checker allows for a hidden pause only if the reader is one of the plan's actors. See below. |
 | 11512390, 11520619 | The same | `serial` | A slow callee was taken for a circle: [bug 393](bug-393-a-slow-callee-taken-for-a-circle.md) |
 | 11519022 | The same | `serial` | Two shops called each other, and one that had read `stock` let go and then ordered swords: [bug 140](bug-140-callees-gift-escapes-its-caller.md) |
 | 11521199 | The same | `contract` | As 11400807. The link was idle for 2.4 s, through a pause of 107 ms, and its next frame seemed 6 ms too young. |
-| 11513789 | The same | `isolation` | Another object's trade was told to wait, timed out after 1 ms, and kept its place for 250 ms: [bug 325](bug-325-an-ended-trade-keeps-others-back.md) |
+| 11513789 | The same | `isolation` | Another object's trade was told to wait, timed out after 1 ms, and kept its place for 250 ms. Fixed: [bug 325](bug-325-an-ended-trade-keeps-others-back.md) |
 | 11522109 | The same | `isolation` | The plan waits for itself, as in 11319718 below. Handler 268 holds the lock `till` and calls one that asks for it, so its client gives up after 871 ms. |
 | 11603381 | dbaeb58, "Do not take two calls to one's own object for a circle" | `age` | All five nodes shared a machine, which stood still for 2,075 ms. A peek's age left that out: [bug 34](bug-34-hidden-pause.md#what-no-fix-can-give) |
 | 11604044 | The same | `contract` | As 11400807. The link was idle for 2.5 s, through a pause of 135 ms, and its next frame seemed 0.4 ms too young. |
 | 11608724 | The same | `serial` | Two shops called each other. One let go by the rule of bug 393, and then read itself by an id from outside: [bug 173](bug-173-conflict-after-letting-go.md) |
-| 11611229 | The same | `isolation` | A transfer waited 2 s in a crowd, while six newer trades took the same object's coins. The paused node owned no actor: [bug 391](bug-391-newer-trades-pass-a-crowd.md) |
+| 11611229 | The same | `isolation` | A transfer waited 2 s in a crowd, while six newer trades took the same object's coins. The paused node owned no actor. Fixed: [bug 391](bug-391-newer-trades-pass-a-crowd.md) |
 | 11612275 | The same | `age` | A reader's machine stood still for 282 ms with one of its followers, and the age left that out: [bug 34](bug-34-hidden-pause.md#two-followers-that-can-tell). The reader was a ghost, as in 11510675. |
 | 11613332 | The same | `errors` | Seven earlier requests filled a session that had room for seven, which the checker did not allow for: [bug 396](bug-396-event-waits-at-an-idle-object.md) |
 | 11613912, 11613960 | The same | `service` | In the first, one hasty event closed an avatar's line: [bug 461](bug-461-one-hasty-event-closes-an-avatars-line.md). In the second the line really was too slow, with 12 ahead at over 2 s each, and the checker did not know that refusal. |
