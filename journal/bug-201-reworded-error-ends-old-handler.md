@@ -36,3 +36,5 @@ The old globals now have a `world` without `store`. The review also found that a
 `a_replay_that_needs_a_later_releases_words_still_gives_its_calls_for_a_retry` tests that.
 
 A second review read those two changes. A handler that found `world.store` under a later release still finds it in the replay's second try, which has today's globals. No fault was found.
+
+**Independent review.** The real 5364db3 suspended 30 handlers that had stored whether a string has `pack`. All finished on this build, through one more restart, and a new handler found `pack` meanwhile.

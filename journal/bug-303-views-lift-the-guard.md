@@ -40,3 +40,5 @@ if the same place made the first, and every use of the value runs straight on to
 
 A second review ran 37 more shapes on the mended fix and on 62b93f0, with loops that count, sum, search or set a flag, and rounds over copies. Every first look that is kept was guarded, and only the known
 loop that clears fields was wrongly refused. A first look that is only tested was not guarded against a write from a view: [bug 421](bug-421-a-view-passes-for-a-second-check.md).
+
+**Independent review.** The shapes that were run on real nodes are under [bug 421](bug-421-a-view-passes-for-a-second-check.md). None of them was a loop that emits each field and clears it, so that rule was only read.

@@ -14,3 +14,5 @@ although the operators' keys have no such bound.
 **Cost.** A busy shard keeps eight bytes for each such holder until its reign ends. If the owner changes while a creator's very first requests wait, they count as the operators' until its next one, as its later ones already did.
 
 **Independent review.** By reading, the sum now goes by the ledger's holders, so one that is kept without keys counts for nothing. No fault was found.
+
+**Independent review.** The change for a takeover was read, and not run. No fault was found.

@@ -55,3 +55,5 @@ A build that made a third of all turns after an effect wait once for room passed
 Such a handler keeps its claim and its locks while it waits, and its caller gets `timeout` where it got `limit`. Each try replays it. One that can never fit, and keeps no one waiting, stays until its object is deleted.
 A creator whose handlers pile up so has its new waiting ones refused until it makes room, and takes from the room of other creators' waiting handlers meanwhile.
 A turn after an effect that ends in a wait has its room checked twice. No format changed.
+
+**Independent review.** On real nodes of 1 GiB, 16 shapes with trades, calls, sends, locks, spawns and timers met a full shard: with no fault, with a failover and with a restore. Fourteen finished once when room was made, and a waiting trade kept no coins reserved. Two faults were found. A branch of `world.all` that waits for room is lost if another branch gets its answer meanwhile: of ten further shapes, five ended with "took another path" and one never ended. And 200 handlers whose own notes filled the budget all still waited after eleven minutes, while their creator and another were refused in that shard. 62b93f0 finished all of those.

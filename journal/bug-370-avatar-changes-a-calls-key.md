@@ -30,3 +30,5 @@ A key that 62b93f0 had stored gave its first outcome with and without an avatar:
 
 A known key was answered before the receiver checked that it is an avatar. So a call to a false avatar could get the outcome of the same object's own call, with the same key and arguments.
 Its refusal could also be kept under the key, and be given to that own call. The check now comes first, and leaves the key alone. `a_call_to_a_false_avatar_neither_gets_a_keys_outcome_nor_spoils_it` tests both orders.
+
+**Independent review.** On real nodes, a keyed call gave its one outcome with and without an avatar. One to a false avatar was denied before and after the script made the same call by its own choice. Both held after a restore.

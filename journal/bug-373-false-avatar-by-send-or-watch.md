@@ -46,3 +46,5 @@ that handler's own send to it or watch of it, as it already could a call. The se
 
 A watch of an avatar outlived `set-script`, and stayed blind to a false one. Its target was then made three times, as the operator's, a creator's and the operator's, and only the creator's was hidden.
 By reading, the mark on a send changes neither its line nor its order. No new fault was found.
+
+**Independent review.** On real nodes, a refused send to a false avatar was retried before and after a restore. It was not delivered, and the list showed its handler without the mark.

@@ -25,3 +25,5 @@ The rule closes none of [bug 26](bug-26-lost-updates.md). Its three shapes read 
 
 **Cost.** After a check and a sleep, `self.state.n = next_of(table.clone(self.state))` gets `conflict` if `n` has changed, even if that function takes `n`. So does a write from a call that was given `self.state`,
 and one from a clone of an inner table while the first look is kept. So does a copy that is put back after a store by a computed key, or after a helper had it, if another of its entries has changed since a loop over them. 62b93f0 served those. Reading the field itself passes. Handlers that a release began keep their rules.
+
+**Independent review.** 70 shapes, each by three kinds of look, ran on real nodes of this build and of 62b93f0. They found two faults. A loop over a view passes for a second check of a field that it never uses, so two handlers both set `winner`, where 62b93f0 refused the second. And `self.state.scores[tostring(id)] = copy[tostring(id)] + 1` gets `conflict`, as does a key made by `..` or interpolation, where 62b93f0 served it.

@@ -9,3 +9,5 @@
 **Test.** `a_restored_script_does_not_fall_back_to_a_version_that_was_rolled_back_from` in `stories/whole_restores.rs`, seen failing first.
 
 **Cost.** A script that has been rolled back takes up to six more deploys in a restore.
+
+**Independent review.** On real nodes, 300 scripts each had 2 to 25 random deploys, rollbacks and deletions, and were restored. Both clusters then got the same further changes. They agreed on `fallback`, the current version and `state_versions` at each of eight steps.

@@ -9,3 +9,5 @@
 **Test.** `a_host_on_a_new_disk_leaves_its_drained_founder_out` in `crates/cli/tests/node.rs`, seen failing first.
 
 **Cost.** `host` now exits with 1 if all its founders have been drained.
+
+**Independent review.** The first case was run again on four real hosts of two nodes each. The host with a drained founder became ready on its old folder, and on an empty one.
