@@ -12,5 +12,12 @@ Taking a lookup of up to 100 ms before would have spared most waits. It is not s
 
 **Test.** `an_object_that_is_made_after_a_deploy_has_its_version_though_the_news_is_late` in `stories/script_homes.rs`, seen failing first, with no failover too.
 
-**Cost.** Such a creation takes one or two more round trips, in each of which the shard fetches the script's object. If the script's home has failed it waits as in [bug 92](bug-92-first-use-waits-for-script-home.md),
+**Cost.** Such a creation takes one or two more round trips. If the script's home has failed it waits as in [bug 92](bug-92-first-use-waits-for-script-home.md),
 and it is `refused` if neither the home nor three of its members answer within 2 s.
+
+**Independent review.** A tester found two faults that came from this fix, on real processes.
+
+- Each lookup fetched the script's whole object, so a load of 100,000 objects with 20 scripts of 20 KB took 13.3 s in place of 0.7. A lookup now names the version that it has, and gets no code back if that is current.
+  `a_shard_that_has_a_script_is_not_sent_it_again_for_each_creation` shows it. Waiting for a watermark would have cost no bytes either, but a script's come only every 1.28 s.
+- `world.spawn` took a creation that waited for an object, so it raised `exists`, and a fresh read then found nothing, in 72 of 200 races. The spawn now wins, and the creation gets `exists`.
+  `a_spawn_does_not_take_a_creation_that_waits_for_an_object` shows it.

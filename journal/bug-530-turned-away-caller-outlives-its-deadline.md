@@ -9,3 +9,6 @@
 **Test.** `a_caller_that_is_turned_away_keeps_its_deadline` in `stories/locks.rs`, seen failing first.
 
 **Cost.** None.
+
+**Independent review.** A tester found that the first fix crashed the node, if an avatar's event was turned away after its deadline. It ended the handler under its new id before its place in the avatar's line had been carried over.
+The two steps have changed places. `an_avatars_event_that_is_turned_away_after_its_deadline_ends_there` panics without that.

@@ -5,6 +5,7 @@ use lanternfall_client::Call;
 use lanternfall_model::{Code, MS, Principal, SECOND};
 use lanternfall_sim::Cluster;
 use lanternfall_sim::cluster::{RequestId, Setup, event_op};
+use lanternfall_world::PeerMessage;
 use serde_json::{Value as Json, json};
 
 const DESK: &str = r#"
@@ -87,4 +88,21 @@ fn a_caller_that_is_turned_away_keeps_its_deadline() {
     assert_eq!(cluster.wait(order).map_err(|error| error.code), Err(Code::Timeout));
     cluster.run_for(3 * SECOND);
     assert_eq!(cluster.field(&bank, "done"), json!(0), "it applied after its deadline");
+}
+
+#[test]
+fn an_avatars_event_that_is_turned_away_after_its_deadline_ends_there() {
+    let cluster = &mut office(Setup::new(5, 1));
+    let owner = cluster.owner_of("town:desk").unwrap();
+    let bank = cluster.id_on(owner % 5 + 1, "bank");
+    make(cluster, &bank);
+    cluster.create("ada", None, json!({}), &[]).unwrap();
+    cluster.hold(|message| matches!(message, PeerMessage::Receipts { .. }));
+    let order = Call::new("town:desk", event_op("order", json!(bank), Some("ada"), None)).timeout_ms(100);
+    let order = cluster.submit(0, order);
+    cluster.run_for(300 * MS);
+    cluster.let_go();
+    assert_eq!(cluster.wait(order).map_err(|error| error.code), Err(Code::Timeout));
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.field(&bank, "done"), json!(0));
 }

@@ -236,3 +236,42 @@ fn an_object_that_is_made_after_a_deploy_has_its_version_though_the_news_is_late
         assert_eq!([old, new].map(|id| cluster.event(&id, "look", json!(null)).unwrap()), [100, 5]);
     }
 }
+
+#[test]
+fn a_shard_that_has_a_script_is_not_sent_it_again_for_each_creation() {
+    let mut cluster = world();
+    let purse = kept_on(&cluster, 3, OPERATOR, 1).remove(0);
+    cluster.deploy(&purse, &format!("return {{ look = function() return '{}' end }}", "x".repeat(20_000))).unwrap();
+    let create = |cluster: &mut Cluster, name: &str| {
+        cluster.create(&cluster.id_on(1, name), Some(&purse), json!({ "cents": 1 }), &[]).unwrap();
+    };
+    create(&mut cluster, "first");
+    cluster.run_for(SECOND);
+    let sent = std::rc::Rc::new(std::cell::Cell::new(0));
+    let counted = sent.clone();
+    cluster.steer(move |message| {
+        if matches!(message, PeerMessage::Fetched { .. } | PeerMessage::CopyAnswer { .. }) {
+            counted.set(counted.get() + lanternfall_model::wire::size(message));
+        }
+        Fate::Pass
+    });
+    create(&mut cluster, "second");
+    cluster.pause(3, 100 * MS);
+    create(&mut cluster, "third");
+    assert!((1..10_000).contains(&sent.get()), "{} bytes", sent.get());
+}
+
+#[test]
+fn a_spawn_does_not_take_a_creation_that_waits_for_an_object() {
+    let mut cluster = world();
+    let source = "return { plant = function(_, event) world.spawn({ name = event.args, state = { n = 1 } }) end }";
+    cluster.deploy("garden", source).unwrap();
+    cluster.create("park:garden", Some("garden"), json!({}), &[]).unwrap();
+    cluster.hold(|message| matches!(message, PeerMessage::Fetch(_) | PeerMessage::WantCopy(_)));
+    let creation = cluster.begin("park:rose", create_op(Some("kit"), json!({ "n": 2 }), &[]));
+    cluster.run_for(50 * MS);
+    cluster.event("park:garden", "plant", json!("rose")).unwrap();
+    cluster.let_go();
+    assert_eq!(cluster.wait(creation).map_err(|error| error.code), Err(Code::Exists));
+    assert_eq!(cluster.field("park:rose", "n"), json!(1));
+}

@@ -176,11 +176,11 @@ impl Owner {
         (handler.progress.had_effect, handler.was_turned_away) = (false, true);
         self.wind_back(handler, cx);
         handler.needs = self.store.revision;
+        self.handlers.precedents.carry_over(handler);
         handler.due_ms = handler.due_before_effect_ms.take();
         if self.drop_if_overdue(handler, cx) {
             return (false, 0);
         }
-        self.handlers.precedents.carry_over(handler);
         let standing = &mut handler.draft.get_or_insert_default().standing;
         standing.had_place = had_place;
         standing.questions.heard.push(refusal);
