@@ -17,3 +17,5 @@ Seed 11513789 passes when the fix is put on the build that it failed on. The fir
 **Cost.** One more message for a trade that ends while it is kept back.
 
 **Independent review.** Of the first fix: by reading, a trade whose vote has lapsed is withdrawn too, and takes its place again when it next has to wait. No fault was found.
+
+The final fix was run on real processes in [bug 391's crowds](bug-391-newer-trades-pass-a-crowd.md), where 1,078 trades ended as `insufficient` beside 100 that needed the same items. None ran out of time, and the p99 was 1.08 s, as in dbaeb58. 62b93f0's was 0.32 s.

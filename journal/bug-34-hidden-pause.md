@@ -80,6 +80,8 @@ A sweep of seeds found [bug 323](bug-323-restarted-followers-miss-a-hidden-pause
 900 stormy seeds with three to ten stopped clocks each showed no old read. One failed `contract`, whose allowance had run out while another fault still kept the frozen machine paused. It now counts from the machine's waking.
 Eight real nodes at 40 ms, short of CPU, went through 21 pauses, kills, joins and cuts with every checker holding and no clock blamed. Bounds of 45 to 250 ms were all served, as by 62b93f0.
 
+The two-follower rule was also run on real nodes with members down, restarting and slow: see [bug 395](bug-395-old-replica-during-a-split.md).
+
 ## Cost
 
 - A read at the owner, an event that changes nothing and a trade that the other side refuses take one more round trip, to the second nearest follower, with no disk.

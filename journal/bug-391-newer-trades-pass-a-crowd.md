@@ -29,3 +29,6 @@ With the crowds of 12 to 15 alone, 7 of 54 ran out of time without the fix, unti
 Seeds 11500386, 11611229 and 23000560 pass when the fix is put on the builds that they failed on. It also shifts their schedules, so that proves little alone.
 
 **Cost.** In those runs 3,478 transfers took over 1 s, against 3,089. More trades can be kept back when a server fails, which widens [bug 310](bug-310-small-trades-wait-behind-a-large-one.md). No format changed.
+
+**Independent review.** 5,528 transfers in six crowds of 24 or 80 clients ran on five real nodes with round trips of 40 ms, most of them two-sided. None ran out of time, and every balance was exact.
+With 80 clients on four objects, the p99 fell from 3.0 s to 1.8 s, the median rose from 0.58 s to 0.86 s, and 550 succeeded against 641. That is one run each, beside dbaeb58 on a busy host.

@@ -13,3 +13,8 @@ A first guess was that the other node on the reader's machine was a follower. It
 **Fix.** It takes two: see [bug 34](bug-34-hidden-pause.md#two-followers-that-can-tell), which has the cost. To have followers report their own losses was weighed. Only those that own a shard would know of them.
 
 **Test.** `nor_does_such_a_one_together_with_one_that_has_restarted`, in `crates/sim/tests/stories/hidden_pause.rs`. Without the fix all ten of its reads are old.
+
+**Independent review.** Four real nodes served writes and fresh reads while one member was down, restarting or slow, with no added delay and with round trips of 40 ms. 35,511 writes were acknowledged, no request failed, and no read was old.
+No owner stepped down for one faulty member. With one down and a second restarting, the worst request took 0.63 s at 40 ms, against 0.27 s in 62b93f0. No clock was stopped.
+
+Owners also step down if one follower stalls within about 100 ms of another's return from a pause of 700 ms, at 40 ms. The worst request then took 0.68 s, against 0.11 s in 62b93f0. With 200 ms between the two, none stepped down.

@@ -30,3 +30,6 @@ On real processes, with folders that 62b93f0 had written, the first case left 5 
 Emptying it again ends the wait.
 
 **Limit.** Two earlier folders beside two disks that the later world has just emptied are four bad disks. They look exactly like two survivors and two empty disks, and are rescued as such.
+
+**Independent review.** On real processes, seven worlds of four or six nodes that 62b93f0 had founded each had two disks emptied: together, 40 s apart, with the survivors restarted in between, or during a blackout.
+Each served all 40 objects within 4 s. Folders of an earlier world were not tried again.

@@ -15,3 +15,6 @@ Dropping such a run outright was considered. A handler that sleeps before it act
 **Test.** `a_timer_that_is_cancelled_or_put_off_during_a_try_is_not_tried_again` in `crates/sim/tests/stories/redelivery.rs`. It failed before the fix.
 
 **Cost.** A saved handler's progress has one more tag. Setting or cancelling a timer whose handler is suspended looks through that object's handlers, and logs one more record for each run.
+
+**Independent review.** The first case gave away 0 of 10 lots. 4,058 timers that lock, sleep and often fail were set in four runs on five real nodes with 56 kills and pauses in all, and about half were cancelled.
+Each of the others applied once, and none applied twice. Those runs did not check when a cancelled timer's last try began.

@@ -14,3 +14,6 @@ A first try holds up later sends for its first turn only, as the manual says, so
 **Tests.** `later_sends_wait_for_a_retry_that_takes_a_lock`, which failed before the fix, and `a_retry_that_sleeps_can_wait_for_a_later_send`, in `crates/sim/tests/stories/redelivery.rs`.
 
 **Cost.** A pair's later sends wait for as long as a retry waits for a lock.
+
+**Independent review.** The first case kept its order on 5 of 5 boards. 6,926 sends whose handler locks and often fails each applied once, in four runs on five real nodes with 56 kills and pauses in all, and no lane stayed stuck.
+Those runs did not check order.

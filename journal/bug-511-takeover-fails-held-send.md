@@ -12,3 +12,5 @@ failed with `not_found`, and the others applied.
 **Test.** `sends_that_wait_for_new_code_keep_their_order_under_a_new_owner` in `crates/sim/tests/stories/script_changes.rs`, through a failover and a restore.
 
 **Cost.** None was found.
+
+**Independent review.** The first case was run again on real processes, and passed. After a drain and after a restore, the five sends applied in order, and none failed. No new case was tried.

@@ -21,3 +21,6 @@ and it is `refused` if neither the home nor three of its members answer within 2
   `a_shard_that_has_a_script_is_not_sent_it_again_for_each_creation` shows it. Waiting for a watermark would have cost no bytes either, but a script's come only every 1.28 s.
 - `world.spawn` took a creation that waited for an object, so it raised `exists`, and a fresh read then found nothing, in 72 of 200 races. The spawn now wins, and the creation gets `exists`.
   `a_spawn_does_not_take_a_creation_that_waits_for_an_object` shows it.
+
+With both mended, that load took 1.6 s, and the race went wrong 0 of 300 times. None of 12,608 objects that were made with state beside deploys was upgraded from too old a version, in four runs on five real nodes with 56 kills and pauses in all. 5,843 of those were made after the mending.
+The first case remains if the client makes the object empty and then writes the new shape, and the script has no `_init`: 48 of 96 were upgraded after a kill, and 0 of 96 without.
