@@ -19,3 +19,5 @@ The later deadline is not logged until the handler's next turn, so a failover ca
 
 **Independent review.** On five nodes 40 ms apart, with a timeout of 70 ms, 29 of 30 reads outlasted a write, against none before the fix.
 At 200 ms apart and 450 ms, one write still timed out 3 of 10, which 62b93f0 served. By the code, the new question spends part of its time waiting for the first fetch.
+
+**Independent review.** On dbfd1579, at 200 ms apart and 450 ms, 10 of 10 reads outlasted a write. With a paused owner and one write, 8 of 8 reads with a timeout of 150 ms were answered with `timeout` within 200 ms, at 40 ms apart.

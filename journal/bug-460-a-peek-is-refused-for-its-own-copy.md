@@ -11,3 +11,5 @@ Found while fixing [bug 34](bug-34-hidden-pause.md), whose fix shifted the rando
 **Tests.** `peeks_from_before_a_reset_leave_room_for_their_copies` and `a_peeks_copy_is_not_refused_for_the_place_that_it_holds_itself`, in `crates/sim/tests/stories/peeks.rs`.
 
 **Cost.** A peek that has moved to a full node from a silent one can wait 300 ms to move on, where it would have been refused.
+
+**Independent review.** On dbfd1579, 800 bounded reads over HTTP, made as their owner was killed, were all answered rightly. The limit on waiting peeks was not reached, so that does not test the fix itself.

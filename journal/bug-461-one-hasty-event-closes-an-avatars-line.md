@@ -11,3 +11,5 @@ Found by a sweep of seeds. No release has it.
 **Test.** `a_line_that_has_refused_one_hasty_event_still_serves_those_that_have_time`, in `crates/sim/tests/stories/steady.rs`. The seed also fails the new `service` without the fix.
 
 **Cost.** Events with long timeouts can keep a line standing, and so keep those with short ones refused, for as long as the line serves the long ones within a quarter of their time.
+
+**Independent review.** On dbfd1579, at 0 and 40 ms, one avatar sent every tenth event with a timeout of 50 ms and the others with 30 s. All 702 of the latter were served. No hasty event was refused, so that may not have reached the drain.

@@ -22,3 +22,5 @@ To know at deploy whether a view's value can reach the write would allow the fir
 **Test.** `crates/cli/tests/bugs/462-view-across-an-effect.test.luau`. Its four cases of a field failed without the fix, and two others are marked.
 
 **Cost.** Handlers that read another object, wait after an effect and then overwrite a field run one at a time, and wait for a failed server that the holder needs.
+
+**Independent review.** On dbfd1579, the cost falls on a door that counts a key, writes to or calls its visitor, and sets `open = true` or the name of the last visitor, though no two visitors view the same object. At 40 ms and 100 visitors a second it served 25 to 28 of 300, and at 0 ms and 500 a second 731 and 820 of 1,000. 62b93f0 served all. Without the count, or with `+= 1`, all were served.

@@ -24,3 +24,5 @@ A handler that has had an effect cannot run again, which is [bug 462](bug-462-a-
 **Independent review.** On five nodes 40 ms apart, the first case gave no wrong answer in 10 runs, nor did a field in 200 events beside a busy board.
 With 50 rivals a second that only call or send, all 20 paused turns still passed on an older view after a newer one, as on 62b93f0.
 The fix also starves a busy stall. One that read an unchanged price from a board with a ticking field, counted its buyer fresh and traded, served 64 of 600 buyers in 6 s. The earlier code and 62b93f0 served all, and so does this one with a still board.
+
+**Independent review.** On dbfd1579 the first case held in 10 runs. The narrower rule misses a rival that writes or calls the board and records the new price without reading it. The paused turn overwrote that in 10 of 10 runs, as on 62b93f0, and in none under the first fix.

@@ -14,3 +14,6 @@ That is the cost of bug 516's fix, which stays, since the old count can be a wro
 To give the second run the first one's views, time included, would mend this and [bug 528](bug-528-a-second-run-keeps-old-answers.md). It was not tried: those views must still be within their bounds and hold the object's own writes.
 
 **Test.** `crates/cli/tests/bugs/525-busy-board.test.luau`. Three cases failed without the fix, and the open one is marked.
+
+**Independent review.** On dbfd1579, with five nodes 40 ms apart, the first three handlers served 600 of 600. With one avatar in four on the node of the stall, near buyers keep passing far ones: a fresh count, a trade and `sold += 1` served 188 and 68 of 300, where dbaeb58 and 62b93f0 served all. Three other handlers that check no field served 184 to 262. At 0 ms all were served.
+A handler past its first effect also ran again without end, in 6 of 6 runs, if an object that it had found missing was made, seen by a rival and deleted during its trade. Its sighting of the missing object keeps the date of the first run. It ended once a rival had found the object missing too.

@@ -14,3 +14,6 @@ To ask anew after every look at the clock would make each stall that stamps its 
 **Test.** `crates/cli/tests/bugs/528-old-answers.test.luau`. The first case failed without the fix, and the clock's is marked.
 
 **Cost.** Such a trade takes one more round trip.
+
+**Independent review.** On dbfd1579, at 40 ms, the refusal was right in 10 of 10 runs, and the clock still wrong in 10 of 10. The cost is more than one round trip at a stall that reads its buyer and checks a stock. Each sale has a buyer who cannot pay ask again, if that avatar keeps changing.
+Of 250 such buyers, 192 and 175 got `timeout` or `overloaded`, and none before the fix or on 62b93f0. With one such buyer in ten, all were answered.

@@ -15,3 +15,5 @@ The tests are `crates/cli/tests/bugs/62-count.test.luau` and the story `a_count_
 An independent try ran one race that counts its partner and trades through slow links, crashes and cuts. Each gave what some serial order gives.
 
 **Independent review.** Races in new styles, judged against every serial order under cuts and crashes, found nothing.
+
+**Independent review.** On dbfd1579, at 40 ms and beside 50 payments a second, 96 of 96 counts after a write returned within 0.9 s, and none missed an acknowledged payment. 62b93f0 timed out 70. All 400 payments succeeded, as did 180 handlers that pay, write and count. The same held at 0 ms.
