@@ -18,3 +18,5 @@ The owner keeps an emit if the object has a follower at its turn, and sends it t
 
 **Second fix.** The first case had been checked only against a stand-in for the owner, which saves nothing. An emit now carries the number of the object's unbroken spell of followers, and is sent only within that spell.
 `a_follower_that_comes_just_after_the_last_has_left_hears_no_gap` in `stories/followers.rs` fails without that.
+
+**Independent review of the second fix.** On real processes with b92f5080, a watch that began 15 ms after the last one's end had no gap in 10 runs on the same node, or in 10 on another. Nor had 124 random streams at 150 ms, or about 29,000 emits through upgrades, splits and failovers. These were all over HTTP.

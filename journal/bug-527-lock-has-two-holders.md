@@ -9,3 +9,5 @@
 **Test.** `a_lock_that_comes_during_a_turn_is_kept_when_that_turn_is_undone` in `stories/locks.rs`, seen failing first.
 
 **Cost.** None.
+
+**Independent review.** On real processes with b92f5080, the first case had two holders in 0 of 10 runs, as did each of its two controls. No other case was aimed at it.

@@ -12,3 +12,5 @@
 
 **Independent review.** A tester found that the first fix crashed the node, if an avatar's event was turned away after its deadline. It ended the handler under its new id before its place in the avatar's line had been carried over.
 The two steps have changed places. `an_avatars_event_that_is_turned_away_after_its_deadline_ends_there` panics without that.
+
+On real processes, the first case and its variant applied late in 0 of 20 runs of b92f5080. The crash needed the Rust client, and came in both aimed runs. It did not come in one run of a80f60ca, or in ten runs of random scripts with avatars' events and short deadlines.
