@@ -5,8 +5,8 @@ in the new shape. Its first event ran `_upgrade`, and it held 500 for good, in 3
 
 **Cause.** A shard stamps a new object with the version of the code that it has. A deploy waits 100 ms for the news to spread, and a new owner or a slow link can take longer.
 
-**Fix.** A client's creation with a script and state waits for a lookup of the script that began after the request came. Creations share lookups.
-One with no state is not checked, since the older code's `_init` and then `_upgrade` give it the right shape.
+**Fix.** A client's creation with a script waits for a lookup of the script that began after the request came. Creations share lookups.
+The first fix spared creations with no state. A tester then made one empty and wrote the new shape to it, and 28 of 72 were upgraded. The test has that case too.
 
 Taking a lookup of up to 100 ms before would have spared most waits. It is not sound, since the deploy's 100 ms can all go on saving it, and a resend is answered at once.
 

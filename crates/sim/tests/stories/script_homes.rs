@@ -219,7 +219,7 @@ fn followers_serve_a_script_while_its_home_has_lost_its_quorum() {
 fn an_object_that_is_made_after_a_deploy_has_its_version_though_the_news_is_late() {
     let look = "look = function(self) return self.state.cents end";
     let upgrade = "state_version = 2, _upgrade = function(self) self.state.cents *= 100 end";
-    for fails_over in [false, true] {
+    for (fails_over, is_empty) in [(false, false), (true, false), (true, true)] {
         let mut cluster = world();
         let purse = kept_on(&cluster, 3, OPERATOR, 1).remove(0);
         let [old, new] = ["old", "new"].map(|name| cluster.id_on(1, name));
@@ -230,7 +230,10 @@ fn an_object_that_is_made_after_a_deploy_has_its_version_though_the_news_is_late
         if fails_over {
             cluster.crash(1, Crash::PowerLoss);
         }
-        cluster.create(&new, Some(&purse), json!({ "cents": 5 }), &[]).unwrap();
+        cluster.create(&new, Some(&purse), if is_empty { json!({}) } else { json!({ "cents": 5 }) }, &[]).unwrap();
+        if is_empty {
+            cluster.call(&new, crate::foresight::set(json!({ "cents": 5 }))).unwrap();
+        }
         cluster.let_go();
         cluster.run_for(2 * SECOND);
         assert_eq!([old, new].map(|id| cluster.event(&id, "look", json!(null)).unwrap()), [100, 5]);
