@@ -17,3 +17,6 @@ The first case, run again on real processes, left none of the 5 closed.
 
 **Cost.** One more flag in a letter's depth. A start that catches such an error, and calls again under the key, has the call run again.
 A backup does not hold the flag, so a call that was under way then can still keep its error, as can one that 62b93f0 made. A deploy with another key ends that.
+
+**Independent review.** On real processes, the first case left none of 5 objects closed. Sixteen shapes of callee then failed under a start's key, most of them after an effect: by an error, a limit, a timeout, a delete or their own destroy.
+Each object got 20 events over 6 s or more, and no effect was repeated.

@@ -17,3 +17,5 @@ It has small quotas, which are now among the `Capacities`. It fails without the 
 
 **Cost.** A shard that holds under an eighth of its budget takes a new baseline at each takeover. So after one, a creator's work under way can pass its quotas by what the whole shard held. The budget still bounds that.
 The counts of script names and watched objects, and the rule for gifts of new kinds, have no allowance. No format changed.
+
+**Independent review.** On real processes, the first case delivered the sword after a restore into 4 nodes, and into 8. Nothing further was tried.

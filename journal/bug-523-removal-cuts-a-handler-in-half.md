@@ -23,3 +23,7 @@ Two wider fixes were weighed and not built:
 **Tests.** `crates/cli/tests/bugs/523-removals.test.luau`, of which ten cases failed before the fix, and `stories/removals.rs`. Each marks one case of what is left.
 
 **Cost.** A delete of a busy object takes up to a second. A handler that destroys, calls and then uses `self` or code that the search cannot follow now raises `invalid` with no effect. It used to make that one call, and then raise `not_found`.
+
+**Independent review.** On real processes, the first case left none of 15 cheques half done. Neither did 160 deletes against eight shapes of handler, or 120 destroys by a rival against ten: in the same code, after a deploy, and with a failover.
+A `world.lock` between two calls lets either in, even if the lock is free. Two gaps were found. A delete that has waited for a trade's verdict does not then wait for the handler, which cut 24 of 60.
+And a handler that destroys, calls and then only sends or spawns is not refused, and loses that step, 10 times of 10. One call in a loop after a destroy, such as a keyed retry, now raises `invalid`, where 62b93f0 made the call.

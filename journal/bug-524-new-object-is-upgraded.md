@@ -24,3 +24,6 @@ and it is `refused` if neither the home nor three of its members answer within 2
 
 With both mended, that load took 1.6 s, and the race went wrong 0 of 300 times. None of 12,608 objects that were made with state beside deploys was upgraded from too old a version, in four runs on five real nodes with 56 kills and pauses in all. 5,843 of those were made after the mending.
 The first case remains if the client makes the object empty and then writes the new shape, and the script has no `_init`: 48 of 96 were upgraded after a kill, and 0 of 96 without.
+
+**Independent review.** After those two fixes, the load of 100,000 objects took 1.1 s, and none of 200 races gave a false `exists`. None of 24 objects was upgraded after a failover.
+Then 44,230 requests raced creations, spawns, deletes and changes of script on 12 ids, with deploys and 19 kills and pauses. No node panicked, no id stayed blocked, and no object of 453 made after a deploy answered with older code.

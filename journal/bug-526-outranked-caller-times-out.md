@@ -13,3 +13,6 @@ Found by an independent tester. It came with the ranks of [bug 173](bug-173-conf
 **Cost.** A circle can form if an earlier caller's call is slower to arrive than that. It is then parted as any other.
 The ranks still slow peers that all call each other. In one run of the tester's load, ten peers 40 ms apart each counted and called another twice. At 10, 20 and 30 requests a second the medians were 469, 582 and 681 ms.
 They were 343, 335 and 446 ms before the ranks, and 472, 939 and 1,348 ms before this fix. At 40 a second, 4 of 320 requests got `overloaded`.
+
+**Independent review.** On real processes, the first case took a median of 300 ms with a busy bank, and 319 with an idle one. Five peers 10 ms apart then called each other in five shapes, with second calls, calls back and locks.
+All 2,036 requests succeeded, the slowest in 0.63 s, and the counts agreed. In that one run, on a busy host, peers that call twice finished 269 requests, against 479 on dbaeb58 and 517 on 62b93f0.

@@ -14,3 +14,5 @@
 The two steps have changed places. `an_avatars_event_that_is_turned_away_after_its_deadline_ends_there` panics without that.
 
 On real processes, the first case and its variant applied late in 0 of 20 runs of b92f5080. The crash needed the Rust client, and came in both aimed runs. It did not come in one run of a80f60ca, or in ten runs of random scripts with avatars' events and short deadlines.
+
+**Independent review.** After the second fix, none of 20 late requests applied on real processes. The crash needs a client that keeps order, and was not tried again in this review.

@@ -15,3 +15,5 @@ To let one handler at a time overdraw was not built. One for each shard could sl
 In the first case, run again on real processes, 59 finished and 141 failed within 11 s, and both creators were then served.
 
 **Cost.** Those that fail end half-way, which stays a part of bug 357. 62b93f0 had no budget, and finished all 200.
+
+**Independent review.** On real nodes of 1 GiB, the first case ended within 11 s: 64 of 200 handlers finished, and 88 with no sleeps. The rest got `partial`, and both creators were then served.
