@@ -174,14 +174,13 @@ impl Owner {
         cx: &mut Context,
         message: impl Fn(Option<&Name>) -> String,
     ) {
+        // It is the start that has had an effect, and not those who wait for it.
+        let code = if code == Code::Partial { Code::Refused } else { code };
         self.refuse_shelved(id, |asker| code.because(message(asker)), cx);
         let retry_ms = self.timers.retries.next_ms(id);
         self.put_off_start(id, timer, retry_ms, cx);
         // No one would send a send again, and a fault must not lose it.
-        let may_pass = matches!(
-            code,
-            Code::Timeout | Code::Stale | Code::Overloaded | Code::Refused | Code::Partial | Code::Conflict
-        );
+        let may_pass = matches!(code, Code::Timeout | Code::Stale | Code::Overloaded | Code::Refused | Code::Conflict);
         let mut sends = Vec::new();
         for work in std::mem::take(self.queues.park(id)) {
             match work {

@@ -1,0 +1,11 @@
+# Bug 539: a call to a newly deployed handler got `not_found`
+
+**How it showed.** Found by an independent tester, on real processes. A deploy raised `state_version` and added a handler, while an old handler of the object waited for a call. An unrelated shop recorded a payment, called the new handler, and ended half done, 10 times of 10.
+
+**Cause.** While an upgrade waits, any call may be an old handler's call back, so it gets the old code. That also went for a handler which the old code lacks.
+
+**Fix.** Such a call waits as a client's event does, unless it is known to be a call back.
+
+**Test.** `crates/cli/tests/bugs/539-events-behind-a-start.test.luau`, seen failing first.
+
+**Cost.** A call to a handler that neither code has gets its `not_found` later.
