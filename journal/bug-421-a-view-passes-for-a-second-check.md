@@ -8,7 +8,7 @@ overwrote the first. Release 62b93f0 refused the second write. It had the same h
 **Cause.** A first look that is only tested is not kept, and a view counts as a look at every field. So the write seemed to be made from a second look at `winner`.
 
 **Fix.** The search follows the keys that the code takes from a view or a copy (`bytecode/route.rs`). It is a second look at a value only if they lead to that value. A key is followed if it is the right constant,
-or is spelled as one of the write's own. A loop takes every key.
+or is spelled as one of the write's own. So is a loop's key, since [bug 533](bug-533-loops-and-computed-keys.md).
 
 That is not asked if the first look cannot have been a check that the second lacks: if it was a view from which the code took only other fields, or if the same place in the code made both.
 Otherwise a loop that sets `total` from other fields of a copy would have been refused.
@@ -27,3 +27,4 @@ The rule closes none of [bug 26](bug-26-lost-updates.md). Its three shapes read 
 and one from a clone of an inner table while the first look is kept. So does a copy that is put back after a store by a computed key, or after a helper had it, if another of its entries has changed since a loop over them. 62b93f0 served those. Reading the field itself passes. Handlers that a release began keep their rules.
 
 **Independent review.** 70 shapes, each by three kinds of look, ran on real nodes of this build and of 62b93f0. They found two faults. A loop over a view passes for a second check of a field that it never uses, so two handlers both set `winner`, where 62b93f0 refused the second. And `self.state.scores[tostring(id)] = copy[tostring(id)] + 1` gets `conflict`, as does a key made by `..` or interpolation, where 62b93f0 served it.
+Both are [bug 533](bug-533-loops-and-computed-keys.md).

@@ -46,6 +46,7 @@ local SEAT_IS_FREE = 'if self.state.game[slot] then error("taken") end; SLEEP; '
 for name, body in {
     ["a loop only counts its table"] = "local n = 0; for _ in self.state.game do n += 1 end; self.state.game[slot] = n",
     ["a loop only prints it"] = "for key in pairs(self.state.game) do print(key) end; self.state.game[slot] = 1",
+    ["a loop tests all values for something else"] = "for _, value in self.state.game do if value == 'shut' then return end end; self.state.game[slot] = 1",
     ["it is found not to be empty"] = "if next(self.state.game) then self.state.game[slot] = 1 end",
     ["it is set in a copy that is put back"] = "local game = table.clone(self.state.game); game.winner = 1; self.state.game = game",
     ["by a key that is no constant"] = "local game = table.clone(self.state.game); game[slot] = 1; self.state.game = game",
@@ -56,7 +57,6 @@ for name, body in {
     check(`one gets a seat if {name}`, SEAT_IS_FREE .. body, 1)
 end
 for name, body in {
-    ["a loop tests its value"] = "for _, value in self.state.game do if value == 'shut' then return end end; self.state.game[slot] = 1",
     ["a copy counts it"] = "local game = table.clone(self.state.game); game[slot] = (game[slot] or 0) + 1; self.state.game = game",
     ["a loop drains its table"] = "for key, value in self.state.game do world.emit(key, value); self.state.game[key] = nil end; self.state.game[other] = 1",
 } do

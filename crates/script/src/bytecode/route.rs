@@ -21,24 +21,32 @@ pub struct Route {
     pub constants: Vec<(usize, usize, usize)>,
 }
 
+/// As `Step::index` has them.
+#[derive(Default)]
+pub struct WrittenKeys {
+    /// Those by which the code gets to the place that it assigns.
+    path: Vec<u64>,
+    /// If the value lies inside that, it may have been assigned in a copy by any key that the function assigns by.
+    inside: Vec<u64>,
+}
+
 impl Route {
     pub fn nothing(&self) -> Stages {
         smallvec![Registers::default(); self.keys + 1]
     }
 
     /// Adds to `after` what an instruction makes of the stages before the last. A key that is no constant must be one of
-    /// the write's own, and a loop takes every key.
-    pub fn follow(&self, (flow, position): (&Flow, usize), written_keys: &[u64], before: &Stages, after: &mut Stages) {
+    /// the write's own. So must a loop's, since the code may skip any other entry.
+    pub fn follow(&self, (flow, position): (&Flow, usize), written: &WrittenKeys, before: &Stages, after: &mut Stages) {
         let (step, instruction) = (&flow.steps[position], Instruction(flow.code[position]));
+        let is_in = |keys: &[u64]| step.index.is_some_and(|(_, key)| keys.contains(&key));
         for (stage, held) in before[..self.keys].iter().enumerate() {
             let takes_key = match instruction.op() {
                 op::GETTABLEKS | op::GETTABLEN => {
                     self.constants.contains(&(flow.code.as_ptr().addr(), position, stage))
                 }
-                op::GETTABLE => {
-                    (self.is_from_list && stage == 0) || step.index.is_some_and(|(_, key)| written_keys.contains(&key))
-                }
-                op::FORGLOOP => true,
+                op::GETTABLE => (self.is_from_list && stage == 0) || is_in(&written.path) || is_in(&written.inside),
+                op::FORGLOOP => is_in(&written.path),
                 _ => {
                     after[stage] = after[stage] | step.carry_plainly(*held);
                     continue;
@@ -84,20 +92,18 @@ pub fn is_spelled_alike(read: Place, write: Place) -> (bool, usize) {
     (read.is_some() && read == write, code.len())
 }
 
-/// The keys by which the code gets to the place that this instruction assigns, as `Step::index` has them. If the value lies
-/// inside that, it may have been assigned in a copy by any key that the function assigns by.
-pub fn keys_to(flow: &Flow, route: &Route, write: usize) -> Vec<u64> {
+pub fn keys_to(flow: &Flow, route: &Route, write: usize) -> WrittenKeys {
     let mut index = flow.steps[write].index;
-    let mut keys = Vec::from_iter(index.map(|(_, key)| key));
+    let mut keys = WrittenKeys { path: Vec::from_iter(index.map(|(_, key)| key)), inside: Vec::new() };
     for step in flow.steps[..write].iter().rev() {
         if index.is_some_and(|(table, _)| step.spelling == Some(table)) {
             index = step.index;
-            keys.extend(index.map(|(_, key)| key));
+            keys.path.extend(index.map(|(_, key)| key));
         }
     }
     if route.written.is_some_and(|written| written < route.keys) {
         let stores = flow.steps.iter().filter(|step| matches!(step.deed, Deed::Stores(_)));
-        keys.extend(stores.filter_map(|step| Some(step.index?.1)));
+        keys.inside.extend(stores.filter_map(|step| Some(step.index?.1)));
     }
     keys
 }

@@ -1,0 +1,26 @@
+# Bug 533: a loop over a view passed for a second check, and a computed key did not
+
+**Partly fixed.** The silent loss is mended. Two kinds of right write are refused.
+
+Found by an independent tester, in the fix of [bug 421](bug-421-a-view-passes-for-a-second-check.md).
+
+**How it showed.** After an effect, two handlers each found `votes.winner` empty, slept, picked the best other entry in a loop over a view, and set `winner`. Both succeeded, where 62b93f0 refused the second.
+And `self.state.scores[tostring(id)] = copy[tostring(id)] + 1` got `conflict`, where 62b93f0 served it.
+
+**Cause.** A loop was taken to yield every entry, so a use of any passed for a look at `winner`. And each result of an operator or a call had a spelling of its own, which never matched the write's key.
+
+**Fix** (`bytecode/route.rs` and `flow.rs`). A loop yields the value only if the write is by that loop's key. That holds for a view and a copy, and for the table itself if the first look named the value as the write does.
+Keys are compared by how they are made: through operators, interpolation and the builtins that Luau calls fast, all of which make the same of the same sources.
+
+Two results of one call had one spelling, so `local a, b = f(); self.state[a] = view[b]` passed too. They now differ.
+
+**Open.** A key from any other call is never taken for the write's, since the bytecode does not tell `string.format` from `math.random`. And a loop that finds the entry by a test of its key is refused,
+since it differs from one that skips the entry only in what that test means.
+
+A loop over the table itself still passes after a check that names the entry in another way than the write does. That is the second shape of [bug 26](bug-26-lost-updates.md).
+
+**Test.** `crates/cli/tests/bugs/533-loops-and-computed-keys.test.luau`. Without the fix, 41 of its 65 unmarked cases fail.
+Bug 421's test required that both handlers get one seat if a loop tests all values for something else. That is a lost update, and it now requires that one does.
+
+**Cost.** After an effect, a check and a sleep, a write that is made in a loop over a copy gets `conflict` if a rival has changed the value, unless it is by the loop's key. That includes a table that the loop
+rebuilds or filters, and that is then assigned whole. 62b93f0 served those, and lost the update in the wrong ones. A loop over the table itself may still rebuild it.
