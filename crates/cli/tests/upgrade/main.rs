@@ -8,6 +8,7 @@
 #[path = "../cluster/mod.rs"]
 mod cluster;
 mod contested;
+mod old_keys;
 mod unfinished;
 
 use cluster::{Cluster, lanternfall, wait_for};
