@@ -15,6 +15,8 @@ They judged by reading, except where [a fault was planted](#planted-faults).
 | `phase` allowed all machines' freezes, early or late | Any phase, once they added up to 850 ms | Only freezes of the timer's owner count, and only for late ticks |
 | `age` allowed a freeze's length if any other overlapped it, or if any shard had two members on that machine | More than the manual does | Two of the reader's own followers must have stood still |
 | Bug 391's mark in `scarcity.rs` became a plain assertion before its fix | The bug itself: one more byte in a log message let its four crowds pass without the fix | It has two larger crowds as well. It still rests on timing, so a later shift can hide the bug again |
+| `service`'s `is_too_far_back` accepted an avatar's line's first refusal with one event ahead | A refusal by a line that is too short to know its pace | Eight must stand between the line's first and the event, as in the product. A shorter line may refuse only while it drains |
+| `wait_for_room` counted peeks, and excused them | A wait for room in a session that was not full, and a peek's wait, though a peek takes no place there | Peeks neither count nor are excused |
 
 ## Less strict
 

@@ -9,12 +9,14 @@ use super::course::{Course, Span, joined};
 use super::shops;
 use crate::check::errors::LONGEST_WAIT;
 use crate::history::{Attempt, History, Party, SCRIPT_TICK};
-use crate::workload::{Action, CLIENT_TIMEOUT_MS, Step, Tag};
+use crate::workload::{Action, Bound, CLIENT_TIMEOUT_MS, Step, Tag};
 use lanternfall_model::{Code, MS, Micros, SECOND, limits};
 use lanternfall_serial::Route;
 
 /// A line goes by this many of its last turns at most, and by two at least.
 const TURNS_KEPT: usize = 16;
+/// An avatar's line begins to refuse only where so many stand between its first and the event.
+const LONG_LINE: usize = 8;
 /// A request whose client has given up may stay in line for this long.
 const SWEEP: Micros = 2 * SECOND;
 
@@ -48,13 +50,16 @@ pub fn explain_timeout(history: &History, request: &Attempt) -> bool {
 }
 
 /// A session has room for so many open requests to a shard, and takes them in order. Those ahead are judged in their turn.
+/// A peek takes no place there.
 fn wait_for_room(history: &History, request: &Attempt) -> Option<Span> {
     let shard_of = |it: &Attempt| history.cluster.map().shard_of(&history.plan.steps[it.tag].host).id;
     let is_ahead = |it: &&Attempt| it.by == request.by && it.began < request.began && shard_of(it) == shard_of(request);
-    let mut ends = Vec::from_iter(history.all_attempts().filter(is_ahead).map(|it| it.ended));
+    let takes_place = |it: &&Attempt| !matches!(history.plan.action(it.tag), Action::Read { bound: Bound::Ms(_), .. });
+    let mut ends = Vec::from_iter(history.all_attempts().filter(is_ahead).filter(takes_place).map(|it| it.ended));
     ends.sort_unstable();
     let until = *ends.iter().nth_back(history.scenario.capacities.unheard_requests - 1)?;
-    (matches!(request.by, Party::Client(_)) && request.began < until).then_some((request.began, until))
+    (matches!(request.by, Party::Client(_)) && takes_place(&request) && request.began < until)
+        .then_some((request.began, until))
 }
 
 /// Whether the event's `conflict` came after as long as any handler waits for claims, and with nothing applied.
@@ -143,8 +148,18 @@ fn is_refused_by_avatars_line(event: &Attempt) -> bool {
     event.error.as_ref().is_some_and(|error| error.message.contains("this avatar's events"))
 }
 
-/// An avatar's line refuses an event that would spend over a quarter of its time there.
+/// An avatar's line that is long begins to refuse. Those that it goes on to refuse count, while they stand in it.
 fn is_too_far_back(course: &Course, event: &Attempt, now: Micros) -> bool {
+    let earliest = now.saturating_sub(course.history.scenario.unhindered());
+    let is_ahead =
+        |it: &&Attempt| it.began <= event.began && course.began_at(it.tag).unwrap_or(last_seen(it)) >= earliest;
+    let mut ahead = Vec::from_iter(of_same_avatar(course.history, event, now).filter(is_ahead).map(|it| it.tag));
+    ahead.dedup();
+    ahead.len() > LONG_LINE && lacks_time(course, event, now)
+}
+
+/// Whether the event would spend over a quarter of its time in its avatar's line.
+fn lacks_time(course: &Course, event: &Attempt, now: Micros) -> bool {
     let (history, line) = (course.history, avatars_line(course, event, now));
     let left = (event.began + time_allowed(history, event)).saturating_sub(now);
     line.ahead > 0 && left < 4 * (line.ahead as u64 + 1) * line.turn_time(history, now)
@@ -153,11 +168,17 @@ fn is_too_far_back(course: &Course, event: &Attempt, now: Micros) -> bool {
 /// Whether it has refused one so that had at least half of this event's time, and has not been empty since.
 fn is_draining(course: &Course, event: &Attempt, now: Micros) -> bool {
     let (history, lag) = (course.history, course.history.scenario.unhindered());
+    // While it drains for hastier ones, it need not be long to refuse one for its pace.
+    let has_widened_drain = |other: &Attempt| {
+        time_allowed(history, other) < time_allowed(history, event)
+            && lacks_time(course, other, other.ended)
+            && is_draining(course, other, other.ended)
+    };
     of_same_avatar(history, event, now).any(|other| {
         is_refused_by_avatars_line(other)
             && other.ended <= now + lag
             && time_allowed(history, event) <= 2 * time_allowed(history, other) + lag
-            && is_too_far_back(course, other, other.ended)
+            && (is_too_far_back(course, other, other.ended) || has_widened_drain(other))
             && covers(history, avatars_line(course, event, now).busy.into_iter(), (other.ended.min(now), now))
     })
 }
