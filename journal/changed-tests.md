@@ -100,7 +100,7 @@ The settings stand for costs. Three members that have restarted no longer serve 
 | Bug 355's mark in `transit.rs` | It requires 12 writes in place of 3, which include those. The bug shows only in later ones, so the mark rests on timing |
 | `assert_outlives_strangers`, in `folders.rs` | It also requires that no stranger rescues a shard. Each older caller restarts the same nodes |
 | `173-no-order` | Its two marked cases pass, in rings of 2 and 3 and with four gaps. The new marked ones add a write before the call |
-| `303-second-views` | The marked drain passes, in six forms. Each first writes the field `n`, which the marked one did not |
+| `303-second-views` | The marked drain passes, in six forms. Each first writes the field `n`, which the marked one did not. That one was run again, and passes too |
 | The grid's `hidden_pause.rs` | Its marked case passes. The link is idle for 151 ms longer, and the frame comes 49 ms sooner after the pause. 31 more pauses are tried |
 | `36-rolls`, `62-count`, `301-wrong-guess`, `393-no-circle`, `421-check-then-view`, `422-lock-and-gate`, `423-read-beside-a-trade`, and the tests of bugs 34, 201, 325 and 424 | Marks came off. Each keeps its case and requires at least as much. `421-check-then-view` now also requires that the loser gets `conflict` |
 | The simulator's `phase`, its freezes and its client | A freeze records each shard's real voters, and an answer records the node that sent it. `phase` allows the same |

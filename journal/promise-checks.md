@@ -300,3 +300,38 @@ A second run of the seed had no failure in 11 backups. In six rounds of `blackou
 | `callers` | 14 | | 3 |
 | `isolation` | 13 | | 2 |
 | `forced-by-order` | 0 | `promises/avatar-line-spreads-pause`: bug 94 | |
+
+## 6 January 2027, after the fixes of circles, offers and follows
+
+All eleven parts ran once with seed 9001 on "Send an emit only within its spell of followers, and warn whenever a log stream ends". They ran one at a time on eight cores, with the nodes' folders in memory.
+Other work used the rest of the machine, and now and then those cores. They made 1,790,004 requests through 300 faults.
+No acknowledged change was lost or doubled, no check found a wrong answer, and every check objected to its doctored record. **The verdict is FAIL,** by the delays below.
+
+| Part | Requests | Faults | Broke | In the run before |
+|---|---|---|---|---|
+| `near` | 218,814 | 34 | `bystanders-are-not-delayed`, 6 of 10,646 | Held |
+| `far` | 110,728 | 17 | The same, 23 of 8,816 | 2 of 11,820 |
+| `grid` | 236,065 | 49 | The same, 6 of 46,365 | Held |
+| `cuts` | 98,316 | 32 | The same, 4 of 10,162 | 1 of 9,655 |
+| `scenes` | | | `isolation-behind-an-avatar`, 364 ms against 184. `isolation-behind-an-upgrade`, 331 ms against 328 | The same two |
+| `long` | 264,237 | 31 | Nothing | Nothing |
+| `rivals-near` | 201,182 | 29 | Only `fast-paths-ran`, which lacks `offers_held` | The same |
+| `rivals-far` | 209,701 | 38 | The same | The same |
+| `rivals-cuts` | 165,991 | 38 | The same | The same |
+| `rivals-lone` | 101,357 | 8 | The same | The same |
+| `rivals-long` | 183,613 | 24 | The same | The same |
+
+None of 100,586 bystanders got an error, and 39 were slow.
+
+- **37 of them are [bug 380](bug-380-question-delays-its-client.md),** which the run before did not show. Each was an event at a relay, behind its client's earlier "count, call, return" there whose callee was on the failed node.
+  They waited for the failover: 222 to 357 ms, and 469 to 750 ms in `far`. Events that change nothing waited too. Until bug 301 was fixed that wait ended after 100 ms, which is within the check's slack of 200.
+- **A fresh `compare` in `far`** took 1,341 ms, against a calm 872. It overlapped the paused node's return, and its cell took events and at least three plain writes meanwhile. That fits bug 381, as with seed 8902.
+- **A fresh `compare` in `cuts`** took 413 ms, against a calm 208, and began 0.86 s after the cut had healed. Seven events and one plain write for its cell overlapped it, and none of those needed the failed node.
+  That fits a turn that rivals outdate, as in [bugs 175 and 381](#the-slow-compare-bugs-175-and-381). The record does not show its runs, and the known issue names only plain writes.
+- **`isolation-behind-an-avatar`** is bug 94.
+- **`isolation-behind-an-upgrade`** is taken to be bug 86, as before. Its steps were not timed apart again.
+
+The check has no case for most of the wrong answers among the known issues, so its passes say nothing of those. The fault harness did not run.
+
+The inputs that first showed bugs 1 to 94 ran on the same program, five at a time, with the result of [the run before](#the-inputs-that-first-showed-bugs-1-to-94). 118 were right, and the 14 patches were not run.
+`rule/left.test.luau` still shows the three lost updates of bug 26, and `promises/avatar-line-spreads-pause` bug 94.
