@@ -42,14 +42,15 @@ They judged by reading, except where [a fault was planted](#planted-faults).
 | `upgrades-come` marks sleeps of seven minutes again | Nothing that 3da40e6 required | The fix that passed it was undone, and the test of that fix went with it |
 | The control of bug 73's first test, which is not in this repository | That a new follower's first view is from before a turn that is being saved | No promise names that view. `followers.rs` requires the emit of every turn after the first view, whichever that is |
 | Seven cases of `19-callees`, `380-question`, `120-order` and `140-gifts` are marked as bug 380 | That a client waits at most about 100 ms behind its own event's call to a failed node | It is a product fault, and the cost of fixing bug 301's `conflict`. The bounds are the same, and any other failure still fails them. The wait may now last until the call's timeout, which `380-question` holds. Two of the seven share no field with the stuck event, and no fix has been tried for those |
-| `errors`, by `wait_for_room` | That a client's request does not time out while a whole room of its earlier ones to that shard is open | A session takes requests in order, and only seeds with a room of 4 to 64 can fill it. It is wider than that needs: peeks count as open requests and are excused, though they take no place in a session. Those ahead are judged only if they time out too |
+| `errors`, by `wait_for_room` | That a client's request does not time out while a whole room of its earlier ones to that shard is open | A session takes requests in order, and only seeds with a room of 4 to 64 can fill it. Those ahead are judged only if they time out too |
 | `age`, by `is_shared` | That a peek keeps its age if two followers stood still with the node that served it | That is a wrong answer, but a part of bug 34 that the manual names and a marked test shows. It is wider than that needs: two followers of any one of that node's shards are enough. Ghosts now get the allowances that actors had. For scripts it is stricter, since one follower was enough |
 | `isolation`, by `needs_callers_lock` | That a call ends soon if its callee asks for a lock that the caller holds | A lock is held until its handler ends, so that call can only time out. It adds that call's own timeout, twice if keyed. It goes by the plan, so it adds that time even if the callee never reached the lock |
 | `Trail::activity`, by `goes_on` | That a shop's wait counts as over at a turn that only sends and is not its handler's last | Such a handler still waits in another branch. The span still ends at an undoing, and after one call's timeout |
-| `service`, by `is_too_far_back` and `is_draining` | That an avatar's line never refuses an event | The manual has that refusal, and the rule for draining still catches bug 461. It is wider than the manual, which lets a line hold 8 events whatever its pace: the checker accepts a first refusal with one ahead |
+| `service`, by `is_too_far_back` and `is_draining` | That an avatar's line never refuses an event | The manual has that refusal, and the rule for draining still catches bug 461. Each drain must go back to a refusal by a line of over 8 |
 | `claims`, by `locked_out` | That a lock's holder keeps to the line while a call that holds up a claim waits for its lock | That is bug 422's fix. The product itself says which handlers those are, so a fault in `locked_out` would pass `claims`. `serial` and the cases of `422-lock-and-gate` still judge what they then see |
 | The client of `check_room_behind_peeks_of_a_lost_shard`, in `peeks.rs` | That the story holds for a client whose two ways into the grid both fail | It got such a client only by a shift of random draws, and the assertions are the same. That client found bug 460, which has two stories. Neither requires that peeks which reach a node late give up their places when their client's time is up |
 | The pinned seeds of bugs 394 to 396 went | That those three seeds keep failing | Bugs 394 and 395 have stories that pass. Bug 396 was the checker's fault, and has no test |
+| `serial`'s `is_explained`, by `OUTLIVES` | That a handler which destroys its object never gets `invalid` | That refusal is bug 523's fix, and counts only with no effect. It is wider than that needs: it asks for no wait after the destroy and no work left, so a needless refusal passes |
 
 ## As strict, with a setting that is not the default
 
@@ -104,6 +105,7 @@ The settings stand for costs. Three members that have restarted no longer serve 
 | The grid's `hidden_pause.rs` | Its marked case passes. The link is idle for 151 ms longer, and the frame comes 49 ms sooner after the pause. 31 more pauses are tried |
 | `36-rolls`, `62-count`, `301-wrong-guess`, `393-no-circle`, `421-check-then-view`, `422-lock-and-gate`, `423-read-beside-a-trade`, and the tests of bugs 34, 201, 325 and 424 | Marks came off. Each keeps its case and requires at least as much. `421-check-then-view` now also requires that the loser gets `conflict` |
 | The simulator's `phase`, its freezes and its client | A freeze records each shard's real voters, and an answer records the node that sent it. `phase` allows the same |
+| The loop of `421-check-then-view` that tests all values for something else | It required two handlers to get one seat, which is a lost update. It now requires that one does, and that the other gets `conflict` |
 
 ## Planted faults
 
