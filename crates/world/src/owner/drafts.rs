@@ -52,9 +52,10 @@ pub struct Draft {
     /// When it first had to count again.
     recounts_since_ms: Option<u64>,
     recounts: u32,
-    /// The other objects that it has paused with views of, and whether one of those views has ever outdated it.
+    /// The other objects that it has paused with views of.
     pub viewed: Set<Name>,
-    had_older_view: bool,
+    /// The last of its rivals' turns, when one of those views last outdated it.
+    pub passed_by: Option<u64>,
 }
 
 impl Draft {
@@ -166,7 +167,6 @@ impl Owner {
     ) -> bool {
         self.queues.charge(50 * handler.recall.sightings.len());
         if self.handlers.viewers.has_passed(handler) {
-            handler.draft.as_mut().expect("it has paused").had_older_view = true;
             return true;
         }
         let Some(object) = self.object_of(handler) else { return true };
@@ -202,7 +202,7 @@ impl Owner {
         draft.waited_ms = draft.paused_ms.take().map_or(0, |paused_ms| self.clock_ms - paused_ms);
         let starved = items.filter(|_| draft.is_starved());
         draft.standing.precedence = starved.map(|items| uses::reads(frame.looks(), actions, items));
-        if let Some(uses) = draft.standing.precedence.as_mut().filter(|_| draft.had_older_view) {
+        if let Some(uses) = draft.standing.precedence.as_mut().filter(|_| draft.passed_by.is_some()) {
             uses.add(Part::Object, Mode::Reads);
         }
         // Its own object's trades are what outdate a count of another's items.

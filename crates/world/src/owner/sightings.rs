@@ -2,6 +2,7 @@
 //!
 //! A paused turn counts as if it ran at its end. So it runs again if a rival has meanwhile acted on a newer
 //! version than it holds. That run sees newer versions, and a fresh read that follows one of those must be as new.
+//! Each turn of a rival outdates it at most once, whatever the next run sees.
 
 use super::Owner;
 use super::handlers::Handler;
@@ -20,6 +21,8 @@ struct Sighting {
     version: Option<u64>,
     /// When any run of the turn first saw that version.
     seen_at: Micros,
+    /// When this run saw it. An object can be missing twice, with a life in between.
+    looked_at: Micros,
     /// When it first asked for the object, and when it had that answer.
     first_wait: (Micros, Micros),
 }
@@ -29,7 +32,7 @@ impl Sighting {
     fn is_newer_than(&self, other: &Sighting) -> bool {
         match (self.version, other.version) {
             (Some(own @ 1..), Some(others @ 1..)) => own > others,
-            (Some(own), Some(others)) => own != others && self.seen_at >= other.seen_at,
+            (Some(own), Some(others)) => own != others && self.looked_at >= other.looked_at,
             _ => false,
         }
     }
@@ -47,9 +50,9 @@ impl Sightings {
     pub fn note(&mut self, id: &Name, version: Option<u64>, (asked, now): (Micros, Micros)) -> bool {
         let earlier = self.earlier.as_ref().and_then(|earlier| earlier.get(id));
         let sighting = match earlier {
-            Some(&earlier) if earlier.version == version => earlier,
-            Some(&earlier) => Sighting { version, seen_at: now, ..earlier },
-            None => Sighting { version, seen_at: now, first_wait: (asked, now) },
+            Some(&earlier) if earlier.version == version => Sighting { looked_at: now, ..earlier },
+            Some(&earlier) => Sighting { version, seen_at: now, looked_at: now, ..earlier },
+            None => Sighting { version, seen_at: now, looked_at: now, first_wait: (asked, now) },
         };
         self.of_run.push((id.clone(), sighting));
         earlier.is_some_and(|earlier| earlier.version != version)
@@ -85,18 +88,28 @@ impl Sightings {
     }
 }
 
+/// A sighting that a turn has acted on, and that turn's number.
+#[derive(Clone, Copy)]
+struct Deed {
+    seen: Sighting,
+    turn: u64,
+}
+
 /// The drafts of one object that have seen one other, and the newest of its versions that their rivals have acted on.
 #[derive(Default)]
 struct Viewed {
     drafts: usize,
-    by_any: Option<Sighting>,
+    by_any: Option<Deed>,
     /// By those that changed their object's state or stores.
-    by_changers: Option<Sighting>,
+    by_changers: Option<Deed>,
 }
 
-/// By the drafts' object, and the one that they have seen.
 #[derive(Default)]
-pub struct Viewers(Map<(Name, Name), Viewed>);
+pub struct Viewers {
+    /// By the drafts' object, and the one that they have seen.
+    pairs: Map<(Name, Name), Viewed>,
+    turns: u64,
+}
 
 impl Viewers {
     /// A turn has paused.
@@ -104,17 +117,17 @@ impl Viewers {
         let Handler { start, recall, draft, .. } = handler;
         let draft = draft.get_or_insert_default();
         for (id, _) in recall.sightings.of_run.iter().filter(|(id, _)| draft.viewed.insert(id.clone())) {
-            self.0.entry((start.event.object.clone(), id.clone())).or_default().drafts += 1;
+            self.pairs.entry((start.event.object.clone(), id.clone())).or_default().drafts += 1;
         }
     }
 
     pub fn forget(&mut self, handler: &Handler) {
         for id in handler.draft.iter().flat_map(|draft| &draft.viewed) {
             let pair = (handler.start.event.object.clone(), id.clone());
-            let viewed = self.0.get_mut(&pair).expect("it was noted");
+            let viewed = self.pairs.get_mut(&pair).expect("it was noted");
             viewed.drafts -= 1;
             if viewed.drafts == 0 {
-                self.0.remove(&pair);
+                self.pairs.remove(&pair);
             }
         }
     }
@@ -122,30 +135,37 @@ impl Viewers {
     /// A turn counts. One that only trades and returns overwrites nothing, so it may pass those with older views.
     #[inline]
     pub fn note_turn(&mut self, handler: &Handler, end: &TurnEnd, actions: &Actions) {
-        if self.0.is_empty() {
+        if self.pairs.is_empty() {
             return;
         }
         let (TurnEnd::Finished { patch, .. } | TurnEnd::Suspended { patch, .. }) = end else { return };
+        self.turns += 1;
         let has_changed = patch.has_fields() || actions.set_keys().next().is_some();
         let has_calls = actions.calls.iter().any(|(_, call)| !matches!(call, Call::Trade { .. }));
         let has_acted = has_changed || has_calls || matches!(end, TurnEnd::Suspended { .. });
         for (id, seen) in handler.recall.sightings.of_run.iter().filter(|(_, it)| has_acted && it.version.is_some()) {
-            let Some(viewed) = self.0.get_mut(&(handler.start.event.object.clone(), id.clone())) else { continue };
+            let Some(viewed) = self.pairs.get_mut(&(handler.start.event.object.clone(), id.clone())) else { continue };
             for newest in [&mut viewed.by_any].into_iter().chain(has_changed.then_some(&mut viewed.by_changers)) {
-                *newest = newest.filter(|newest| !seen.is_newer_than(newest)).or(Some(*seen));
+                let deed = Deed { seen: *seen, turn: self.turns };
+                *newest = newest.filter(|newest| !seen.is_newer_than(&newest.seen)).or(Some(deed));
             }
         }
     }
 
-    /// Whether a rival has acted on a newer version of something than this paused turn has seen.
-    pub fn has_passed(&self, handler: &Handler) -> bool {
+    /// Whether a rival has acted on a newer version of something than this paused turn has seen. If so, it must run again.
+    pub fn has_passed(&self, handler: &mut Handler) -> bool {
+        let draft = handler.draft.as_mut().expect("it has paused");
         // No claim keeps back a rival that only calls, sends or emits, so those could starve it.
-        let is_starved = handler.draft.as_ref().is_some_and(|draft| draft.is_starved());
-        handler.recall.sightings.of_run.iter().any(|(id, seen)| {
-            let viewed = self.0.get(&(handler.start.event.object.clone(), id.clone()));
+        let is_starved = draft.is_starved();
+        let has_passed = handler.recall.sightings.of_run.iter().any(|(id, seen)| {
+            let viewed = self.pairs.get(&(handler.start.event.object.clone(), id.clone()));
             let newest = viewed.and_then(|it| if is_starved { it.by_changers } else { it.by_any });
-            newest.is_some_and(|newest| newest.is_newer_than(seen))
-        })
+            newest.is_some_and(|newest| Some(newest.turn) > draft.passed_by && newest.seen.is_newer_than(seen))
+        });
+        if has_passed {
+            draft.passed_by = Some(self.turns);
+        }
+        has_passed
     }
 }
 
