@@ -13,9 +13,12 @@ Running again whenever the object has changed was weighed. Plain writes to any f
 After three setbacks the turn's claim that lapses keeps back every rival that changes the object. No claim keeps back one that only calls, writes, sends or emits, so from then on those no longer outdate it, and it can act on its older view after them.
 That part is open, and has a marked test. To let them go on outdating it would starve it for as long as they come. A claim that keeps back such rivals was not tried.
 
+A tester then showed that the narrower rule missed a rival that writes to or calls the board, and never reads it. So the version in a receipt now counts too, for a turn whose code ahead sets a field without reading it.
+For other records, such as a store's key, that part is open and marked. To count every receipt was weighed and not built: the buyers of a stall that reads and adds to a ledger would outdate each other, as in bug 525.
+
 A handler that has had an effect cannot run again, which is [bug 462](bug-462-a-view-is-held-across-an-effect.md).
 
-**Test.** `crates/cli/tests/bugs/501-older-view.test.luau`: four kinds of read, near and far, into a field, a key and an emit, and a watch's view. All 25 failed without the fix. Three more hold that a busy board starves no turn.
+**Test.** `crates/cli/tests/bugs/501-older-view.test.luau`: four kinds of read, near and far, into a field, a key and an emit, and a watch's view. All 25 failed without the fix. So did the two of a rival's write and call. Three more hold that a busy board starves no turn.
 
 **Cost.** Every read notes a version, which is one more lookup and one allocation for the turn. That was not measured. A turn runs again when a later one that has seen a newer version ends first.
 

@@ -13,7 +13,10 @@ The tester's three handlers now serve 600 of 600 on five real nodes, as fast as 
 That is the cost of bug 516's fix, which stays, since the old count can be a wrong answer. With the fresh read first they go side by side.
 To give the second run the first one's views, time included, would mend this and [bug 528](bug-528-a-second-run-keeps-old-answers.md). It was not tried: those views must still be within their bounds and hold the object's own writes.
 
-**Test.** `crates/cli/tests/bugs/525-busy-board.test.luau`. Three cases failed without the fix, and the open one is marked.
+A tester also showed that a near buyer, which ends at once on a newer view, outdates every far one. The review below has the figures.
+No small sound change was found. To spare the far ones needs proof that their views reach no record, and to stop outdating them after a few runs brings back bug 501's wrong answer.
+
+**Test.** `crates/cli/tests/bugs/525-busy-board.test.luau`. Three cases failed without the fix, and the two open ones are marked.
 
 **Independent review.** On dbfd1579, with five nodes 40 ms apart, the first three handlers served 600 of 600. With one avatar in four on the node of the stall, near buyers keep passing far ones: a fresh count, a trade and `sold += 1` served 188 and 68 of 300, where dbaeb58 and 62b93f0 served all. Three other handlers that check no field served 184 to 262. At 0 ms all were served.
 A handler past its first effect also ran again without end, in 6 of 6 runs, if an object that it had found missing was made, seen by a rival and deleted during its trade. Its sighting of the missing object keeps the date of the first run. It ended once a rival had found the object missing too.

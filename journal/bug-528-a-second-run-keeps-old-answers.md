@@ -6,7 +6,8 @@
 
 **Cause.** A second run is given the first one's failures and the date of its fresh reads, but the present time.
 
-**Fix** (`forget_refusals_by`, in `owner/recall.rs`). A run that sees another version of an object than the last did asks again for the trades that this object refused.
+**Fix** (`forget_refusals_by`, in `owner/recall.rs`). A run that sees another version of an object than the last did asks again for the trades that this object refused, unless its items still fall short.
+The first fix asked again after any change, which was [bug 537](bug-537-poor-buyers-time-out.md).
 
 **What is open.** A fresh read that follows `world.now()` may date from an earlier run, and so may a refusal that follows no read of the other side.
 To ask anew after every look at the clock would make each stall that stamps its sales serve one buyer at a time, as in [bug 525](bug-525-a-busy-view-starves-a-stall.md). To give a second run the first one's time was not tried. It would have to end at the first read of anything newer.

@@ -55,3 +55,21 @@ do
         race(`{LOOK}; {WRITE}`, case.record, 100)
     end))
 end
+
+test("nor does a field that holds a view of the event's own avatar", known_bug(462, "went back", function()
+    local look = "local level = world.read(event.avatar, { fresh = true }).state.level"
+    sim.deploy(
+        "shop",
+        `return \{ visit = function(self, event) {look}; if event.args then {WRITE} end; self.state.level = level end }`
+    )
+    sim.spawn("sea:bob", { state = { level = 1 } })
+    sim.spawn("sky:ada")
+    sim.slow("sky:ada", 400)
+    sim.spawn("near:shop", { script = "shop" })
+    local first = sim.start("near:shop", "visit", { avatar = "sea:bob", args = true })
+    sim.advance(100)
+    sim.write("sea:bob", { set = { level = 2 } })
+    sim.send("near:shop", "visit", { avatar = "sea:bob" })
+    sim.wait(first)
+    assert(sim.get("near:shop").state.level == 2, "the level went back")
+end))

@@ -33,7 +33,8 @@ local PAUSE = 'world.trade({ with = "sky:ada", give = { leaflet = 1 } })'
 
 local function open(source: string, board: string)
     sim.deploy("shop", source)
-    sim.spawn(board, { state = { price = 1 }, items = { gem = 1 } })
+    sim.deploy("board", "return { raise = function(self) self.state.price = 2 end }")
+    sim.spawn(board, { script = "board", state = { price = 1 }, items = { gem = 1 } })
     sim.spawn("sky:ada")
     sim.slow("sky:ada", 400)
     sim.spawn("near:shop", { script = "shop", state = { board = board, n = 0 }, items = { leaflet = 99 } })
@@ -145,4 +146,31 @@ test("an emit does not go back beside steady rivals that only emit", known_bug(5
         assert(emit.data >= newest, "the price went back")
         newest = emit.data
     end
+end))
+
+local function pass_by(change: string, record: string)
+    open(
+        string.format([[return {
+            slow = function(self) local price = world.read("sea:board").state.price; %s; %s end,
+            quick = function(self) local price = 2; %s; %s end,
+        }]], PAUSE, record, change, record),
+        "sea:board"
+    )
+    local first = sim.start("near:shop", "slow")
+    sim.advance(100)
+    sim.send("near:shop", "quick")
+    sim.wait(first)
+end
+local WRITE = 'world.write("sea:board", { set = { price = price } })'
+
+for name, change in { write = WRITE, call = 'world.call("sea:board", "raise")' } do
+    test(`a field does not go back behind a rival's finished {name}`, function()
+        pass_by(change, RECORDS["a field"].code)
+        expect(RECORDS["a field"].last(), 2)
+    end)
+end
+
+test("nor does a store's key", known_bug(501, "went back", function()
+    pass_by(WRITE, RECORDS["a store's key"].code)
+    assert(RECORDS["a store's key"].last() == 2, "the price went back")
 end))

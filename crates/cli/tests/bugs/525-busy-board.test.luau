@@ -8,17 +8,20 @@ local function pay(price: string): string
     return `world.trade(\{ with = event.avatar, take = \{ coins = {price} } })`
 end
 
-local function rush(code: string)
+local function rush(code: string, has_near_buyers: boolean?)
     sim.deploy("stall", `return \{ buy = function(self, event) {code}; world.emit("done", world.now()) end }`)
     sim.spawn("near:board", { state = { price = 1, tick = 0 } })
     sim.spawn("near:stall", { script = "stall", state = { visits = 0, left = 100 } })
+    local function buyer(number: number): string
+        return `{if has_near_buyers and number % 4 == 0 then "near" else "sea"}:buyer{number}`
+    end
     for number = 1, 60 do
-        sim.spawn(`sea:buyer{number}`, { items = { coins = 100 } })
+        sim.spawn(buyer(number), { items = { coins = 100 } })
     end
     sim.slow("sea:buyer1", 40)
     for number = 1, 60 do
         sim.write("near:board", { add = { tick = 1 } })
-        sim.start("near:stall", "buy", { avatar = `sea:buyer{number}`, offer = { give = { coins = 100 } } })
+        sim.start("near:stall", "buy", { avatar = buyer(number), offer = { give = { coins = 100 } } })
         sim.advance(10)
     end
     sim.advance(500)
@@ -31,6 +34,7 @@ for name, code in
         ["a fixed price"] = `{BOARD}; {COUNT}; {pay("board.price")}`,
         ["a price that follows the board"] = `{BOARD}; {pay("1 + board.tick % 7")}`,
         ["a count of visits"] = `{BOARD}; world.read(event.avatar, \{ fresh = true }); self.state.visits += 1`,
+        ["a ledger that each adds to"] = `{BOARD}; {COUNT}; {pay("1")}; world.write("near:board", \{ add = \{ sold = 1 } })`,
         ["a stock, with the fresh read first"] = `{COUNT}; {BOARD}; assert(self.state.left > 0); {pay("board.price")}; self.state.left -= 1`,
     }
 do
@@ -41,4 +45,8 @@ end
 
 test("and at a stock, with the board first", known_bug(525, "were served", function()
     rush(`{BOARD}; {COUNT}; assert(self.state.left > 0); {pay("board.price")}; self.state.left -= 1`)
+end))
+
+test("and at a count of sales, with near and far buyers", known_bug(525, "were served", function()
+    rush(`{BOARD}; {COUNT}; {pay("board.price")}; self.state.visits += 1`, true)
 end))

@@ -15,7 +15,7 @@ use super::Owner;
 use super::claims::Standing;
 use super::handlers::{Frame, Handler, Lived};
 use super::turn::Actions;
-use super::{counts, uses};
+use super::{counts, sightings, uses};
 use crate::context::Context;
 use crate::ledger::{Awaited, Mode, Part};
 use lanternfall_model::{Code, Name, Packed, Set};
@@ -163,10 +163,16 @@ impl Owner {
         handler: &mut Handler,
         frame: &script::Handler,
         actions: &mut Actions,
+        engine: &Engine,
         cx: &mut Context,
     ) -> bool {
         self.queues.charge(50 * handler.recall.sightings.len());
-        if self.handlers.viewers.has_passed(handler) {
+        let may_overwrite = || {
+            let (fields, cost) = sightings::overwritten_ahead(frame, engine);
+            self.queues.charge(cost);
+            !fields.is_empty()
+        };
+        if self.handlers.viewers.has_passed(handler, may_overwrite) {
             return true;
         }
         let Some(object) = self.object_of(handler) else { return true };

@@ -10,7 +10,7 @@ use super::recall::Recall;
 use super::turn::Actions;
 use crate::context::Context;
 use crate::ledger::Role;
-use lanternfall_model::{Map, Micros, Name};
+use lanternfall_model::{Items, Map, Micros, Name};
 use lanternfall_script::{self as script, Ahead, Call, Engine, Looks, Query, TurnEnd};
 
 /// Past so many, earlier runs are forgotten, and the next asks its fresh reads anew.
@@ -102,6 +102,8 @@ struct Viewed {
     by_any: Option<Deed>,
     /// By those that changed their object's state or stores.
     by_changers: Option<Deed>,
+    /// The newest that a rival's finished write or call has left, and the number of the turn that heard of it.
+    written: Option<(u64, u64)>,
 }
 
 #[derive(Default)]
@@ -152,15 +154,31 @@ impl Viewers {
         }
     }
 
+    /// A write or a call from `own` has finished, and left `id` at this version.
+    #[inline]
+    pub fn note_receipt(&mut self, own: &Name, id: &Name, version: u64) {
+        if !self.pairs.is_empty()
+            && let Some(viewed) = self.pairs.get_mut(&(own.clone(), id.clone()))
+        {
+            self.turns += 1;
+            viewed.written = viewed.written.max(Some((version, self.turns)));
+        }
+    }
+
     /// Whether a rival has acted on a newer version of something than this paused turn has seen. If so, it must run again.
-    pub fn has_passed(&self, handler: &mut Handler) -> bool {
+    /// One that has only made that version counts if the turn `may_overwrite` a field. Otherwise the buyers of a stall
+    /// that reads and adds to a ledger would outdate each other.
+    pub fn has_passed(&self, handler: &mut Handler, mut may_overwrite: impl FnMut() -> bool) -> bool {
         let draft = handler.draft.as_mut().expect("it has paused");
         // No claim keeps back a rival that only calls, sends or emits, so those could starve it.
         let is_starved = draft.is_starved();
         let has_passed = handler.recall.sightings.of_run.iter().any(|(id, seen)| {
             let viewed = self.pairs.get(&(handler.start.event.object.clone(), id.clone()));
             let newest = viewed.and_then(|it| if is_starved { it.by_changers } else { it.by_any });
+            let written = viewed.and_then(|it| it.written).filter(|_| !is_starved && seen.version.is_some());
             newest.is_some_and(|newest| Some(newest.turn) > draft.passed_by && newest.seen.is_newer_than(seen))
+                || (written.is_some_and(|(version, turn)| Some(turn) > draft.passed_by && Some(version) > seen.version)
+                    && may_overwrite())
         });
         if has_passed {
             draft.passed_by = Some(self.turns);
@@ -169,29 +187,40 @@ impl Viewers {
     }
 }
 
+/// The fields that the code ahead may set without reading them, and the cost of the search. A count is not among them.
+pub fn overwritten_ahead(frame: &script::Handler, engine: &Engine) -> (Vec<Name>, usize) {
+    let cost = engine.search_ahead(frame) as usize;
+    let Ahead { read, mut changed, .. } = engine.ahead(frame);
+    changed.retain(|field| read.binary_search(field).is_err());
+    (changed, cost)
+}
+
 impl Owner {
-    /// What a script here would see now. It is 0 for no such object, and `None` if the node has no replica.
+    /// The version and the items that a script here would see now. The version is 0 for no such object, and there is
+    /// nothing if the node has no replica.
     #[inline]
-    fn version_seen(&self, id: &Name, cx: &Context) -> Option<u64> {
+    fn seen_now<'a>(&'a self, id: &Name, cx: &'a Context) -> Option<(u64, Option<&'a Items>)> {
         if self.has_object_slot(id) {
-            return Some(self.store.saved_row(id).object.map_or(0, |object| object.version));
+            return Some(self.store.saved_row(id).object.map_or((0, None), |it| (it.version, Some(&it.items))));
         }
-        Some(cx.replicas.newest(id)?.object.as_ref().map_or(0, |object| object.version))
+        Some(cx.replicas.newest(id)?.object.as_ref().map_or((0, None), |it| (it.version, Some(&it.items))))
     }
 
     /// A read of a script on `own` has its answer.
     #[inline]
     pub(super) fn note_sightings(&self, own: &Name, query: &Query, asked: Micros, recall: &mut Recall, cx: &Context) {
         for id in query.ids().iter().filter(|id| *id != own) {
-            if recall.sightings.note(id, self.version_seen(id, cx), (asked, cx.link.now)) {
-                recall.forget_refusals_by(id);
+            let (version, items) = self.seen_now(id, cx).unzip();
+            if recall.sightings.note(id, version, (asked, cx.link.now)) {
+                recall.forget_refusals_by(id, items.flatten());
             }
         }
     }
 
     /// A turn that ends in a wait cannot run again for a newer view. So one that holds views counts as having read the
     /// fields that its handler may yet overwrite, and its claim keeps rivals from recording newer ones there first.
-    /// Those that it reads again are spared, so that handlers which only count still run side by side.
+    /// Those that it reads again are spared, so that handlers which only count still run side by side. A view of its
+    /// own avatar does not count either, or a door would serve one visitor at a time.
     pub(super) fn keep_fields_for_views(
         &mut self,
         handler: &Handler,
@@ -199,13 +228,14 @@ impl Owner {
         looks: &mut Looks,
         engine: &Engine,
     ) {
-        if handler.recall.sightings.len() > 0
+        let avatar = handler.start.event.avatar.as_ref();
+        if handler.recall.sightings.of_run.iter().any(|(id, _)| Some(id) != avatar)
             && handler.role() != Some(Role::Done)
             && self.enclosing(handler).is_empty()
         {
-            self.queues.charge(engine.search_ahead(frame) as usize);
-            let Ahead { read, changed, .. } = engine.ahead(frame);
-            looks.fields.extend(changed.into_iter().filter(|field| read.binary_search(field).is_err()));
+            let (fields, cost) = overwritten_ahead(frame, engine);
+            self.queues.charge(cost);
+            looks.fields.extend(fields);
         }
     }
 }
