@@ -59,4 +59,4 @@ A turn after an effect that ends in a wait has its room checked twice. No format
 **Independent review.** On real nodes of 1 GiB, 16 shapes with trades, calls, sends, locks, spawns and timers met a full shard: with no fault, with a failover and with a restore. Fourteen finished once when room was made, and a waiting trade kept no coins reserved. Two faults were found. A branch of `world.all` that waits for room is lost if another branch gets its answer meanwhile: of ten further shapes, five ended with "took another path" and one never ended. And 200 handlers whose own notes filled the budget all still waited after eleven minutes, while their creator and another were refused in that shard. 62b93f0 finished all of those.
 
 **Independent review.** After the repairs, all ten shapes with branches finished on real nodes, also after a wait of about 15 s. A failover during the wait ended the same four with `timeout`, in each of 4 runs.
-In each, another branch had a trade, or a call that had been answered in time, whose deadline passed during the wait.
+In each, another branch had a trade, or a call that had been answered in time, whose deadline passed during the wait. That is [bug 542](bug-542-failover-times-out-a-held-back-branch.md).

@@ -27,3 +27,4 @@ Two wider fixes were weighed and not built:
 **Independent review.** On real processes, the first case left none of 15 cheques half done. Neither did 160 deletes against eight shapes of handler, or 120 destroys by a rival against ten: in the same code, after a deploy, and with a failover.
 A `world.lock` between two calls lets either in, even if the lock is free. Two gaps were found. A delete that has waited for a trade's verdict does not then wait for the handler, which cut 24 of 60.
 And a handler that destroys, calls and then only sends or spawns is not refused, and loses that step, 10 times of 10. One call in a loop after a destroy, such as a keyed retry, now raises `invalid`, where 62b93f0 made the call.
+Those gaps are bugs [541](bug-541-delete-after-a-verdict-skips-its-wait.md) and [543](bug-543-destroy-first-loses-a-send.md).

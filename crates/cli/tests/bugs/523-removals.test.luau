@@ -42,7 +42,15 @@ for ms = 20, 220, 50 do
     end
 end
 
-for _, rest in { PAY, 'world.call("north:purse", "add", -40); world.call(self.state.to, "add", 40)' } do
+for _, rest in {
+    PAY,
+    'world.call("north:purse", "add", -40); world.call(self.state.to, "add", 40)',
+    'world.call("north:purse", "add", -40); world.send("south:purse", "add", 40)',
+    'world.write("north:purse", { add = { gold = -40 } }); world.send("south:purse", "add", 40)',
+    'world.call("north:purse", "add", -40); world.spawn({ name = "receipt" })',
+    'local function take() world.call("north:purse", "add", -40) end; take(); pcall(world.send, "south:purse", "add", 40)',
+    'for _ = 1, 3 do if pcall(world.call, "north:purse", "add", -40, { key = "k" }) then break end end',
+} do
     test(`it is refused before any effect if it destroys itself and then does {rest}`, function()
         write_cheque(`world.destroy(); {rest}`)
         expect_error("invalid", sim.send, "hill:cheque", "cash")
@@ -58,6 +66,8 @@ for _, last in {
     'local function pay(to) return world.call(to, "add", 40) + 1 end; return `paid {pay(self.state.to)}`',
     'local function pay() world.call("south:purse", "add", 20) end; world.all({ pay, pay })',
     'world.send("south:purse", "add", 40); world.sleep(10)',
+    'world.send("south:purse", "add", 20); world.call("south:purse", "add", 20)',
+    'world.call("south:purse", "add", 40); world.emit("cashed"); return world.now()',
 } do
     test(`it may destroy itself and then do {last}`, function()
         write_cheque(`world.destroy(); {last}`)

@@ -59,6 +59,19 @@ local ways: { [string]: (any, any, string) -> () } = {
             end,
         })
     end,
+    beside_a_call = function(_, args)
+        world.all({
+            function()
+                world.sleep(1_000)
+                for page = 1, 3 do
+                    pages:set(`record{page}`, string.rep("x", 60_000))
+                end
+            end,
+            function()
+                world.call(args.to, "take_slowly")
+            end,
+        })
+    end,
     caught = function(self, _, load)
         self.state.refusal = select(2, pcall(pages.set, pages, "record", load)).code
     end,
@@ -92,6 +105,11 @@ function till.thank(self: any)
 end
 
 function till.take(self: any)
+    self.state.taken += 1
+end
+
+function till.take_slowly(self: any)
+    world.sleep(1_500)
     self.state.taken += 1
 end
 

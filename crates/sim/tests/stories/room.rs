@@ -185,6 +185,28 @@ fn a_branchs_trade_and_read_do_not_run_out_of_time_while_another_waits_for_room(
 }
 
 #[test]
+fn a_failover_does_not_time_out_the_call_or_trade_of_a_branch_that_was_held_back() {
+    let outcomes = ["beside_a_call", "beside_a_trade"].map(|way| {
+        let mut mall = Mall::new(1);
+        let (far, till) = (mall.cluster.object_on(2, "far", &[]), format!("{}:rich", mall.region));
+        let books = mall.till_in(&far, "books");
+        let rich = made_by("ann", "till", json!({ "paid": 0, "thanks": 0, "done": 0 }));
+        mall.cluster.call(&till, Op::Create(Box::new(Create { items: Items::of([("coins", 5)]), ..rich }))).unwrap();
+        mall.cluster.network.slow(&[2], &[1, 3, 4, 5], 20 * MS);
+        mall.cluster.begin_event(&till, "sell", json!({ "way": way, "to": books, "ms": 1 }));
+        let (_, _, hoard) = mall.sell_in_a_full_shard("caught");
+        mall.cluster.run_for(20 * SECOND);
+        mall.cluster.fail_over(&till);
+        mall.cluster.run_for(5 * SECOND);
+        assert_eq!(mall.counts(&till), json!([1, 1, 0]), "{way}");
+        mall.cluster.call(&hoard, Op::Delete).unwrap();
+        mall.cluster.run_for(11 * SECOND);
+        json!([mall.counts(&till), mall.cluster.field(&books, "taken"), mall.cluster.count(&books, "coins")])
+    });
+    assert_eq!(outcomes, [json!([[1, 1, 1], 1, 0]), json!([[1, 1, 1], 0, 1])]);
+}
+
+#[test]
 fn a_refusal_that_is_caught_or_that_no_room_would_mend_is_not_waited_out() {
     let mut mall = Mall::new(1);
     let (till, sale, _) = mall.sell_in_a_full_shard("too_large");

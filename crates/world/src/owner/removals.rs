@@ -45,11 +45,15 @@ impl Owner {
         matches!(job.op, Op::Delete) && self.deletes.0.len() < DELETES && self.has_half_done_handler(&job.object)
     }
 
-    /// It leaves its caller half of its time.
     pub(super) fn put_off_delete(&mut self, job: Job, cx: &mut Context) {
-        let left_ms = job.due_ms.map_or(u64::MAX, |due_ms| due_ms.saturating_sub(self.clock_ms));
         self.open_line(&job, cx.link.now);
-        self.deletes.0.push((cx.link.now + DELETE_WAIT_MS.min(left_ms / 2) * MS, job));
+        self.keep_delete_waiting(job, cx.link.now);
+    }
+
+    /// It heads its line already. It leaves its caller half of its time.
+    pub(super) fn keep_delete_waiting(&mut self, job: Job, now: Micros) {
+        let left_ms = job.due_ms.map_or(u64::MAX, |due_ms| due_ms.saturating_sub(self.clock_ms));
+        self.deletes.0.push((now + DELETE_WAIT_MS.min(left_ms / 2) * MS, job));
     }
 
     /// A client's later requests have waited long enough behind its deletes of this object.

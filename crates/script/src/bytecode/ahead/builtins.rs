@@ -55,6 +55,8 @@ pub enum Native {
     Open,
     /// A call to `world` that neither waits nor uses state, stores or items.
     Tell,
+    /// The same, with an effect that would outlast the object.
+    Send,
     GetKey,
     ListKeys,
     SetKey,
@@ -107,7 +109,8 @@ const WORLD: Listing = &[
     ("all", Native::All),
     ("destroy", Native::Destroy),
     ("store", Native::Open),
-    ("after cancel emit every now send spawn unwatch watch", Native::Tell),
+    ("after cancel emit every now unwatch watch", Native::Tell),
+    ("send spawn", Native::Send),
 ];
 const STORE: Listing = &[("get", Native::GetKey), ("count page top", Native::ListKeys), ("set", Native::SetKey)];
 
@@ -329,6 +332,7 @@ impl Values<'_> {
             Native::Rest => [Some(Use::Waits(Wait::Rest)), None],
             Native::Destroy => [Some(Use::Destroys), None],
             Native::Tell => [None, None],
+            Native::Send => [Some(Use::Sends), None],
             _ => return self.give_up(),
         };
         self.uses.extend(uses.into_iter().flatten());

@@ -54,7 +54,7 @@ impl<'a> Analysis<'a> {
                 }
                 if self.ends_turn(step.own, behind) {
                     let module = self.program.parts[self.program.functions[id as usize]].0;
-                    let has_used = self.uses.members(behind).any(|it| !matches!(it, Use::Waits(_)));
+                    let has_used = self.uses.members(behind).any(Use::may_touch_object);
                     let is_proved = only_returns || self.only_reads(ahead) || (is_plain && !self.waits(ahead));
                     let mut clashes = self.clashes(behind, ahead);
                     // An offer uses all of the object's items.
@@ -98,7 +98,7 @@ impl<'a> Analysis<'a> {
     }
 
     fn clashes(&mut self, behind: SetId, ahead: SetId) -> Vec<Claimed<'a>> {
-        let later: Vec<_> = self.uses.members(ahead).filter(|it| !matches!(it, Use::Waits(_))).collect();
+        let later: Vec<_> = self.uses.members(ahead).filter(|it| it.may_touch_object()).collect();
         if later.is_empty() {
             return Vec::new();
         }
