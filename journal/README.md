@@ -176,7 +176,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [33](bug-33-watch-falls-silent.md) | After a failover a watch stopped for up to a minute, and said nothing | Fixed |
 | [34](bug-34-hidden-pause.md) | A pause that the clock did not show gave an old fresh read, and too small an age | **Partly fixed** |
 | [35](bug-35-trade-misses-own-spawn.md) | A handler could not trade with what it had just spawned | Fixed |
-| [36](bug-36-losing-rolls-are-free.md) | Losing rolls were free if another object drew the prize | **Partly fixed** |
+| [36](bug-36-losing-rolls-are-free.md) | Losing rolls were free if another object drew the prize | Fixed |
 | [37](bug-37-folded-field.md) | The compiler folded a field that a metamethod had changed | Fixed |
 | [38](bug-38-script-reaches-other-creators.md) | A creator read and changed other creators' private state | Fixed |
 | [39](bug-39-game-token-spends-any-object.md) | A game token spent any object's items | Fixed |
@@ -204,7 +204,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [59](bug-59-throttle-never-lifts.md) | A throttle never lifted after the network had become slower | Fixed |
 | [60](bug-60-start-never-succeeds.md) | An `_init` or `_upgrade` never succeeded after its fault had healed, or could not be given up | **Partly fixed** |
 | [61](bug-61-upgrade-never-comes.md) | An upgrade never reached a busy object, and one sleeper stopped its events | **Partly fixed** |
-| [62](bug-62-count-never-returns.md) | `world.count` neither returned nor timed out | **Partly fixed** |
+| [62](bug-62-count-never-returns.md) | `world.count` neither returned nor timed out | Fixed |
 | [63](bug-63-large-results-lock-out-keys.md) | Large results locked a game server out of keyed writes for a day | **Partly fixed** |
 | [64](bug-64-split-stops-letters.md) | After a split, one slow call stopped a creator's other letters | Fixed |
 | [65](bug-65-branches-hold-the-core.md) | Sleeping branches held the core | Fixed |
@@ -244,7 +244,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [120](bug-120-a-callers-place-is-lost.md) | A client's later request passed its "count, call, return" | Fixed |
 | [130](bug-130-length-of-table-with-gaps.md) | `#` of a table with gaps could differ in a replay | **Partly fixed** |
 | [131](bug-131-call-stacks-were-not-counted.md) | Call stacks counted against no budget | Fixed |
-| [132](bug-132-poison-spreads.md) | A script that crashed or hung one node took its heirs too | Fixed |
+| [132](bug-132-poison-spreads.md) | A script that crashed or hung one node took its heirs too | **Partly fixed** |
 | [140](bug-140-callees-gift-escapes-its-caller.md) | An item that a callee gave its caller landed outside the caller's order | **Partly fixed** |
 | [141](bug-141-slow-creator-blocks-a-channel.md) | Sends that another creator was slow to take held up their creator's writes and calls | **Partly fixed** |
 | [150](bug-150-data-in-transit-has-no-budget.md) | Data in transit was in no memory budget | Fixed |
@@ -256,14 +256,14 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [174](bug-174-bystander-waits.md) | A handler waits for the gate, though it shares nothing with the holder | **Open** |
 | [175](bug-175-hot-objects-time-out-when-far-apart.md) | With 40 ms between nodes, a hot object's requests timed out | Fixed |
 | [200](bug-200-avatar-stays-refused.md) | After one slow event, a part of an avatar's purchases was refused for good | Fixed |
-| [201](bug-201-reworded-error-ends-old-handler.md) | A handler that 5364db3 suspended was ended half-way if it had caught an error | **Partly fixed** |
+| [201](bug-201-reworded-error-ends-old-handler.md) | A handler that 5364db3 suspended was ended half-way if it had caught an error | Fixed |
 | [205](bug-205-another-event-drops-the-key.md) | The console bought twice if another event came before the resend | Fixed |
 | [206](bug-206-a-rotated-token-drops-the-key.md) | The console bought twice if the token was rotated before the resend | Fixed |
 | [300](bug-300-letting-go-lets-everyone-in.md) | A holder that parted a circle let in every rival | Fixed |
-| [301](bug-301-wrong-guess-refuses-a-call-back.md) | A wrong guess about a callee refused its call back | **Partly fixed** |
+| [301](bug-301-wrong-guess-refuses-a-call-back.md) | A wrong guess about a callee refused its call back | Fixed |
 | [302](bug-302-new-owner-parts-no-circle.md) | A new owner could not part a circle | Fixed |
-| [303](bug-303-views-lift-the-guard.md) | A view of `self` hid a lost update | **Partly fixed** |
-| [304](bug-304-empty-queue-refuses-its-worker.md) | A worker that had seen an empty queue could not take its head | Fixed |
+| [303](bug-303-views-lift-the-guard.md) | A view of `self` hid a lost update | Fixed |
+| [304](bug-304-empty-queue-refuses-its-worker.md) | A worker that had seen an empty queue could not take its head | **Partly fixed** |
 | [305](bug-305-waiting-call-back-is-refused.md) | A call back that had to wait was refused, though an order fitted | Fixed |
 | [310](bug-310-small-trades-wait-behind-a-large-one.md) | Small trades wait behind a large one that needs a failed server | **Open** |
 | [311](bug-311-upgrade-holds-events-for-a-failed-server.md) | An object that drains for an upgrade holds events for a failed server | **Open** |
@@ -273,7 +273,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [322](bug-322-pools-that-a-lost-shard-can-fill.md) | Work for a lost shard could still fill three pools | Fixed |
 | [323](bug-323-restarted-followers-miss-a-hidden-pause.md) | Followers that had restarted let a hidden pause pass | Fixed |
 | [324](bug-324-a-returning-follower-misses-a-hidden-pause.md) | A follower that had long been silent let a hidden pause pass | Fixed |
-| [325](bug-325-an-ended-trade-keeps-others-back.md) | A trade that had given up kept others from scarce items | **Partly fixed** |
+| [325](bug-325-an-ended-trade-keeps-others-back.md) | A trade that had given up kept others from scarce items | Fixed |
 | [330](bug-330-forecast-answers-for-a-callee.md) | A start heard of changes that its callee never made | Fixed |
 | [331](bug-331-stalled-callee-loses-its-offer.md) | A start's callee lost its offer with a turn that was undone | Fixed |
 | [332](bug-332-strangers-start-holds-a-shop.md) | A stranger's `_init` kept a shop from its customers | Fixed |
@@ -296,7 +296,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [354](bug-354-operators-keys-fill-the-reserve.md) | The operators' keys got all keyed requests to creators' objects refused | Fixed |
 | [355](bug-355-large-values-take-the-cores.md) | Creators' large values take the cores from other creators | **Open** |
 | [356](bug-356-old-sleepers-meet-the-budget.md) | A release's sleepers ended half-way under the new budget | Fixed |
-| [357](bug-357-handlers-outgrow-the-reserve.md) | Handlers that have had effects can outgrow the reserve | **Open** |
+| [357](bug-357-handlers-outgrow-the-reserve.md) | Handlers that have had effects can outgrow the reserve | **Partly fixed** |
 | [358](bug-358-the-cache-counts-half.md) | The cache of scripts held twice its bound | Fixed |
 | [360](bug-360-refilled-node-is-never-replaced.md) | A node that died while its new disk was being filled was never replaced | Fixed |
 | [361](bug-361-client-keeps-drained-ways.md) | A client was cut off when both of its machines were drained and switched off | Fixed |
@@ -304,7 +304,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [363](bug-363-emptied-joiners-wait-for-the-directory.md) | Joiners on empty folders could not start while the directory waited for them | Fixed |
 | [364](bug-364-two-earlier-folders-spread-their-map.md) | Two folders of an earlier world proved their map to each other | Fixed |
 | [365](bug-365-drain-puts-both-ways-in-one-row.md) | A drain put both of a client's ways in one row | Fixed |
-| [366](bug-366-two-machines-with-different-maps.md) | Two machines with different maps give none to emptied joiners | **Open** |
+| [366](bug-366-two-machines-with-different-maps.md) | Two machines with different maps give none to emptied joiners | **Partly fixed** |
 | [367](bug-367-two-earlier-folders-rescue-a-shard.md) | Two folders of an earlier world rebuilt shards over the later world's copies | Fixed |
 | [370](bug-370-avatar-changes-a-calls-key.md) | A script's keyed call was `invalid` when another handler repeated it | Fixed |
 | [371](bug-371-key-of-a-whole-list.md) | `failed --key` called its own rerun `invalid` | Fixed |
@@ -314,16 +314,61 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [380](bug-380-question-delays-its-client.md) | A question to a failed callee delays its client's later requests | **Open** |
 | [381](bug-381-plain-writes-starve-a-turn.md) | Plain writes can keep a turn from ending | **Open** |
 | [390](bug-390-first-link-fails.md) | What a client sent on its only link waited 100 ms if that machine failed | Fixed |
-| [391](bug-391-newer-trades-pass-a-crowd.md) | Newer trades pass all but the oldest that waits for scarce items | **Open** |
+| [391](bug-391-newer-trades-pass-a-crowd.md) | Newer trades passed all but the oldest that waited for scarce items | Fixed |
 | [392](bug-392-calls-to-oneself-taken-for-a-circle.md) | Two calls to one's own object were taken for a circle | Fixed |
-| [393](bug-393-a-slow-callee-taken-for-a-circle.md) | A caller lets rivals in for a circle that is not there | **Open** |
-| [394](bug-394-a-destroy-deadlocks-with-one-that-let-go.md) | A handler that had let go deadlocks with a rival's `world.destroy` | **Open** |
-| [395](bug-395-old-replica-during-a-split.md) | A replica was older than its bound after a hidden pause during a split | **Open** |
-| [396](bug-396-event-waits-at-an-idle-object.md) | An event timed out though its object was often idle | **Open** |
+| [393](bug-393-a-slow-callee-taken-for-a-circle.md) | A caller lets rivals in for a circle that is not there | Fixed |
+| [394](bug-394-a-destroy-deadlocks-with-one-that-let-go.md) | A handler that had let go deadlocks with a rival's `world.destroy` | Fixed |
+| [395](bug-395-old-replica-during-a-split.md) | A follower that had stood still and one that had restarted let a hidden pause pass | Fixed |
+| [396](bug-396-event-waits-at-an-idle-object.md) | An event timed out though its object was often idle | Fixed |
 | [400](bug-400-one-rival-times-out-a-read.md) | One rival made a fresh read of a healthy owner time out | Fixed |
 | [410](bug-410-restore-misplaces-a-source-kept-twice.md) | A restore put a source that was kept twice at its older place | Fixed |
 | [420](bug-420-later-seats-hide-a-strange-disk.md) | Two earlier folders still rebuilt shards if the later world's seats were ahead | Fixed |
-| [421](bug-421-a-view-passes-for-a-second-check.md) | A view of `self` passes for a second check of a field | **Open** |
-| [422](bug-422-lock-and-gate-wait-for-each-other.md) | A lock's holder and the gate's holder wait for each other | **Open** |
-| [423](bug-423-read-beside-a-trade-times-out.md) | One rival makes a fresh read beside a trade time out | **Open** |
-| [424](bug-424-earlier-folders-where-a-disk-was-replaced.md) | Two earlier folders still rebuild shards if one of their nodes has had a new disk | **Open** |
+| [421](bug-421-a-view-passes-for-a-second-check.md) | A view of `self` passed for a second check of a field | Fixed |
+| [422](bug-422-lock-and-gate-wait-for-each-other.md) | A lock's holder and the gate's holder wait for each other | **Partly fixed** |
+| [423](bug-423-read-beside-a-trade-times-out.md) | One rival made a fresh read beside a trade time out | Fixed |
+| [424](bug-424-earlier-folders-where-a-disk-was-replaced.md) | Two earlier folders still rebuilt shards if one of their nodes had had a new disk | Fixed |
+| [430](bug-430-a-strangers-map-splits-a-shard.md) | A node on an earlier world's folder split a shard by that world's map | Fixed |
+| [460](bug-460-a-peek-is-refused-for-its-own-copy.md) | Peeks were refused for the room that their own copies took | Fixed |
+| [461](bug-461-one-hasty-event-closes-an-avatars-line.md) | One hasty event made an avatar's line refuse all others | Fixed |
+| [462](bug-462-a-view-is-held-across-an-effect.md) | A view that is held across an effect overwrites a newer one | **Partly fixed** |
+| [500](bug-500-one-offer-pays-twice.md) | One offer paid for two trades | Fixed |
+| [501](bug-501-older-view-overwrites-newer.md) | A paused turn wrote an older view over a newer one | **Partly fixed** |
+| [502](bug-502-deleted-script-skips-init.md) | An object whose script was deleted for a moment never ran `_init` | Fixed |
+| [503](bug-503-a-cancelled-timer-is-retried.md) | A timer that was cancelled or put off during a try was tried again | Fixed |
+| [504](bug-504-a-send-passes-a-retry.md) | A later send passed one that was being retried, if its handler took a lock | Fixed |
+| [505](bug-505-spawned-view-has-version-0.md) | A view of an object that the turn had spawned had version 0 | Fixed |
+| [506](bug-506-if-version-passes-a-purchase.md) | `if_version` matched a version that an answered purchase had ended | Fixed |
+| [507](bug-507-keyed-call-closes-an-object.md) | A start's keyed call kept its error, and closed the object for a day | Fixed |
+| [508](bug-508-set-script-gets-anothers-error.md) | A `set-script` got another one's `not_found` | Fixed |
+| [509](bug-509-a-restore-shuffles-handlers.md) | A restore shuffled the handlers that waited for a lock | Fixed |
+| [510](bug-510-restore-merges-quotas.md) | A restore into fewer nodes ended handlers half-way at a quota | Fixed |
+| [511](bug-511-takeover-fails-held-send.md) | A takeover failed a send that waited for new code | Fixed |
+| [512](bug-512-new-follow-skips-emits.md) | A new follow skipped emits, and did not say so | Fixed |
+| [513](bug-513-missed-marks-the-wrong-place.md) | `missed` came before the emits that were kept, and the gap after them had no mark | Fixed |
+| [514](bug-514-console-buys-twice-at-another-node.md) | The console bought twice after it had said that a resend was safe | Fixed |
+| [515](bug-515-logs-follow-skips-lines.md) | `logs --follow` skipped lines when it changed nodes, and did not say so | Fixed |
+| [516](bug-516-a-second-run-sees-half-a-transfer.md) | A turn that ran again saw half a transfer | Fixed |
+| [517](bug-517-resumed-watch-is-silent.md) | A resumed watch said nothing while the owner was out of reach | Fixed |
+| [518](bug-518-watch-never-shows-a-deletion.md) | A watch that changed nodes never showed a deletion | Fixed |
+| [519](bug-519-token-key-after-rotation.md) | A keyed change to the tokens is `invalid` under its holder's next token | **Open** |
+| [520](bug-520-a-client-outlives-its-world.md) | A Rust client that outlived a restore never reached the restored world | Fixed |
+| [521](bug-521-restore-changes-fallback.md) | After a restore, a script's `fallback` was a version that had been rolled back from | Fixed |
+| [522](bug-522-host-fails-on-a-drained-founder.md) | `host` could not start on a new disk if one of its founders had been drained | Fixed |
+| [523](bug-523-removal-cuts-a-handler-in-half.md) | Three kinds of removal ended a handler between its debit and its credit | **Partly fixed** |
+| [524](bug-524-new-object-is-upgraded.md) | An object that was made after a deploy was upgraded from the version before | Fixed |
+| [525](bug-525-a-busy-view-starves-a-stall.md) | A stall that read a busy object refused most buyers | **Partly fixed** |
+| [526](bug-526-outranked-caller-times-out.md) | A caller waited for its callee's unrelated call, and timed out | Fixed |
+| [527](bug-527-lock-has-two-holders.md) | Two handlers were inside one lock | Fixed |
+| [528](bug-528-a-second-run-keeps-old-answers.md) | A second run kept a refusal or a fresh read that was older than what it had seen | **Partly fixed** |
+| [530](bug-530-turned-away-caller-outlives-its-deadline.md) | A caller that was turned away applied after its deadline | Fixed |
+| [532](bug-532-room-waiters-deadlock.md) | Handlers that waited for room filled the shard themselves | Fixed |
+| [533](bug-533-loops-and-computed-keys.md) | A loop over a view passed for a second check, and a computed key did not | **Partly fixed** |
+| [534](bug-534-old-keys-are-invalid.md) | Some keys of older releases were `invalid` after an upgrade | **Partly fixed** |
+| [535](bug-535-a-vanished-view-reruns-for-ever.md) | A handler ran again for ever if an object that it had missed came and went | Fixed |
+| [536](bug-536-a-door-serves-one-at-a-time.md) | A door served one visitor at a time | **Partly fixed** |
+| [537](bug-537-poor-buyers-time-out.md) | A stall with a stock timed out buyers who could not pay | Fixed |
+| [539](bug-539-call-misses-a-new-handler.md) | A call to a newly deployed handler got `not_found` | Fixed |
+| [540](bug-540-event-that-never-ran-is-partial.md) | An event that never ran got `partial`, and its key kept that | Fixed |
+| [541](bug-541-delete-after-a-verdict-skips-its-wait.md) | A delete that had waited for a verdict did not wait for the handler | Fixed |
+| [542](bug-542-failover-times-out-a-held-back-branch.md) | A failover timed out a branch that was held back by a wait for room | Fixed |
+| [543](bug-543-destroy-first-loses-a-send.md) | A handler that destroyed itself, called and then sent lost the send | Fixed |

@@ -10,15 +10,15 @@ The five promises keep their words, as does "Limits on a client's order". The ru
 | A shard serves while three members are up (P25) | Three that have restarted wait 30 s for the fourth, or without limit if a disk is seen to be old | [11](bug-11-two-old-disks.md) | Yes, but two old disks then lose changes. The README's row is about that loss, and the wait is among the assumptions |
 | Events never wait for the directory (P73) | After a blackout, every request waits 30 s for an absent member of its shard | [362](bug-362-blackout-waits-for-the-directory.md) | **Perhaps.** The page names a fix that has not been tried |
 | Only a clashing claim makes a handler wait (P22) | The gate does too, with no field in common | [174](bug-174-bystander-waits.md) | Not together with P28 |
-| "Count, call, return" delays no one | Its client's later requests wait 100 ms for a failed callee | [380](bug-380-question-delays-its-client.md) | Not together with P9 and P28, by reasoning |
-| A call back runs inside its cause (P29) | It may raise `conflict` after a wrong guess or in a circle | [301](bug-301-wrong-guess-refuses-a-call-back.md), [173](bug-173-conflict-after-letting-go.md) | Not together with P21 and P28 |
-| Only plain writes and transfers land between turns (P28) | So may a callee's gift, in a circle or after a wrong guess | [140](bug-140-callees-gift-escapes-its-caller.md) | Only by refusing a gift that was paid for. The release broke this more widely |
+| "Count, call, return" delays no one | Its client's later requests to that object wait for a failed callee's failover | [380](bug-380-question-delays-its-client.md) | For events that share no field with it, **perhaps.** For others, not together with P9 and P28 |
+| A call back runs inside its cause (P29) | It may raise `conflict` in a circle | [173](bug-173-conflict-after-letting-go.md) | Not together with P21 and P28 |
+| Only plain writes and transfers land between turns (P28) | So may a callee's gift, in a circle | [140](bug-140-callees-gift-escapes-its-caller.md) | Only by refusing a gift that was paid for. The release broke this more widely |
 | A handler that has had an effect runs to its end, within its creator's quotas (P32) | It also ends if the other side of a write, call or trade has no room in its shard's budget, or if it has none itself, and the waiters hold much memory or it keeps others waiting for ten minutes | [357](bug-357-handlers-outgrow-the-reserve.md) | Exempting such handlers made nodes abort. They now wait for room |
 | Small trades do not wait for a large one | They do, and so for a failed server that it needs | [310](bug-310-small-trades-wait-behind-a-large-one.md) | Only by starving the large one |
 | After a minute the old code serves an object that waits for `_upgrade` | Handlers that would wait are then held for up to five minutes | [311](bug-311-upgrade-holds-events-for-a-failed-server.md) | Only if the upgrade may never come |
 | A backup holds up trades and scripts' messages | It holds up every change, though at first more briefly | [93](bug-93-backup-spreads-pause.md) | Not if a backup is one moment of the world |
 
-The waits of bugs 86, 89, 92 and 355, the lines of bug 17, and the rests of bugs 26, 32, 60, 61, 62 and 381 are admissions about what the release's manual left out or promised wrongly.
+The waits of bugs 86, 89, 92 and 355, the lines of bug 17, and the rests of bugs 26, 32, 60, 61, 381, 462, 501, 523 and 528 are admissions about what the release's manual left out or promised wrongly.
 Each has its row and its marked test.
 
 ## Weaker, and recorded only as a fix's cost
@@ -37,6 +37,11 @@ Each has its row and its marked test.
 | An offer with `want` ends at the handler's own draw (P35) | Also at a callee's, or a call's timeout | [36](bug-36-losing-rolls-are-free.md) | Losing rolls were free |
 | Any id may be an avatar | Only the operator's bare names | [39](bug-39-game-token-spends-any-object.md) | A game token could spend any object's items |
 | A restored object's creator sees its transfers | Only operators do, if a release wrote the backup | [46](bug-46-new-creator-reads-old-transfers.md) | The cost of keeping an earlier object's transfers private |
+| `conflict` means that `if_version` did not match | Or that an undecided trade may have ended that version | [506](bug-506-if-version-passes-a-purchase.md) | It matched after an answered purchase |
+| `world.destroy` may come anywhere | A wait after it, with work left, raises `invalid` | [523](bug-523-removal-cuts-a-handler-in-half.md) | That work was never done. The changelog has the step |
+| A watch's versions never go back | A new stream's first `deleted` can be older than an earlier stream's view | [518](bug-518-watch-never-shows-a-deletion.md) | The release did the same, and a read that finds nothing gives no version |
+| Later sends wait for one that is tried again | Not those that have begun, nor once it sleeps | [504](bug-504-a-send-passes-a-retry.md) | The release let them pass in more cases |
+| Cancelling a timer ends its retries | A try that is past its first turn still goes on | [503](bug-503-a-cancelled-timer-is-retried.md) | The release went on to further tries |
 | `#` is Luau's | A table with gaps and with tables as keys may give another border | [130](bug-130-length-of-table-with-gaps.md) | Replays differed |
 
 A write or call may now pass an earlier send to the same object ([bug 141](bug-141-slow-creator-blocks-a-channel.md)). The release kept that order, but did not promise it.
