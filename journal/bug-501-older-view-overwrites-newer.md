@@ -29,3 +29,6 @@ With 50 rivals a second that only call or send, all 20 paused turns still passed
 The fix also starves a busy stall. One that read an unchanged price from a board with a ticking field, counted its buyer fresh and traded, served 64 of 600 buyers in 6 s. The earlier code and 62b93f0 served all, and so does this one with a still board.
 
 **Independent review.** On dbfd1579 the first case held in 10 runs. The narrower rule misses a rival that writes or calls the board and records the new price without reading it. The paused turn overwrote that in 10 of 10 runs, as on 62b93f0, and in none under the first fix.
+
+**Independent review.** On 84252f0a no visit recorded an older view in 1,800 events beside rivals that read or call the board. On a80f60ca, 432 did. But counting receipts starves handlers that 62b93f0 and a80f60ca served in full.
+A stall that reads a board, reads its buyer fresh, trades and sets a field served 33 of 400 while its own timer added to another field of the board. Beside rivals that call the board and record its answer, 196 of 607 visits were served, and some of those rivals recorded out of order.

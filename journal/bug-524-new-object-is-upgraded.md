@@ -27,3 +27,5 @@ The first case remains if the client makes the object empty and then writes the 
 
 **Independent review.** After those two fixes, the load of 100,000 objects took 1.1 s, and none of 200 races gave a false `exists`. None of 24 objects was upgraded after a failover.
 Then 44,230 requests raced creations, spawns, deletes and changes of script on 12 ids, with deploys and 19 kills and pauses. No node panicked, no id stayed blocked, and no object of 453 made after a deploy answered with older code.
+
+**Independent review.** On 84252f0a none of 24 empty objects was upgraded after a kill. All 12,000 creations with a script succeeded on five nodes 40 ms apart, half of them after a node was paused or killed. With no fault their median was 135 ms, against 125 ms on 62b93f0.

@@ -24,3 +24,6 @@ Bug 421's test required that both handlers get one seat if a loop tests all valu
 
 **Cost.** After an effect, a check and a sleep, a write that is made in a loop over a copy gets `conflict` if a rival has changed the value, unless it is by the loop's key. That includes a table that the loop
 rebuilds or filters, and that is then assigned whole. 62b93f0 served those, and lost the update in the wrong ones. A loop over the table itself may still rebuild it.
+
+**Independent review.** On real processes the seven first cases were right, as were 44 of 50 further ones. Keys that branches make can pass for each other and lose an update, as on 62b93f0. So do two keys that an `if` gives the same default, and, since this fix, `tostring` of two comparisons.
+So does a key that is read from a table's field which changes before the write. A loop over a copy that writes by its key through a helper now gets `conflict`, where 62b93f0 served it.

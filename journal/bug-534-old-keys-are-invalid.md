@@ -17,3 +17,5 @@ To accept them would give a different request under a reused key the first one's
 **Test.** `crates/cli/tests/upgrade/old_keys.rs` restores a backup of 76422ca and sends its requests again. The case of `-0.0` is marked. That of `$vector` has no test.
 
 **Cost.** None.
+
+**Independent review.** After a real upgrade from 76422ca, a resent `set-script` got its first outcome, and nothing applied twice. The three requests with `-0.0` were still `invalid`.

@@ -11,3 +11,5 @@ Found by an independent tester. It came with the fix of [bug 525](bug-525-a-busy
 **Test.** `crates/cli/tests/bugs/535-vanished-view.test.luau`, which hung without the fix.
 
 **Cost.** None is known.
+
+**Independent review.** On real processes the first case ended, and its node was idle afterwards. Five runs of random handlers, with 116,282 requests, deletes, deploys and 41 kills and pauses, left no node busy or panicked, and kept every coin.

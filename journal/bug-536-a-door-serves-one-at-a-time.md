@@ -14,3 +14,5 @@ A constant is no proof against that, since the view can choose the branch that s
 **Test.** `crates/cli/tests/bugs/536-door.test.luau`. Two cases failed without the fix, and the switch's is marked.
 
 **Cost.** Bug 462 is open again for a view of the avatar, as in 62b93f0, and has a marked test for that.
+
+**Independent review.** On five nodes 40 ms apart, three doors each served 300 of 300 visitors. One that trades, then writes to its visitor and then sets a field served 20 of 300, where 62b93f0 served all. That fits the documented rule for the gate.

@@ -11,3 +11,5 @@ Found by an independent tester. It came with the fix of [bug 528](bug-528-a-seco
 **Test.** `crates/cli/tests/bugs/537-poor-buyers.test.luau`, which failed without the fix.
 
 **Cost.** None is known.
+
+**Independent review.** On five nodes 40 ms apart, all 500 moving buyers got an apple or `insufficient`, within 222 ms.

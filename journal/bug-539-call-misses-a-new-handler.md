@@ -9,3 +9,5 @@
 **Test.** `crates/cli/tests/bugs/539-events-behind-a-start.test.luau`, seen failing first.
 
 **Cost.** A call to a handler that neither code has gets its `not_found` later.
+
+**Independent review.** On real processes the first case held in 10 of 10. In 30 calls back to a handler that the old code lacks, none stood still. If the old handler outlasts the call's timeout, the call gets `timeout` and applies after the upgrade, in 9 of 9 that overlapped it.

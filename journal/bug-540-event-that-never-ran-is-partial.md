@@ -9,3 +9,5 @@
 **Test.** `crates/cli/tests/bugs/539-events-behind-a-start.test.luau`, seen failing first.
 
 **Cost.** None.
+
+**Independent review.** On real processes 10 of 10 keyed purchases got `refused`, and their resends were served once the shop was open.

@@ -11,3 +11,5 @@ It keeps its place at the head of its client's line, so that client's later requ
 **Test.** `a_delete_that_has_waited_for_a_verdict_waits_for_the_handler_too` in `stories/removals.rs`, which failed before the fix.
 
 **Cost.** Such a delete takes up to a second more.
+
+**Independent review.** On five real nodes 40 ms apart, the first case cut 0 of 30 handlers. 1,855 deletes that succeeded beside random handlers, kills and pauses lost no coin and crashed no node.
