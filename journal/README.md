@@ -372,3 +372,6 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [541](bug-541-delete-after-a-verdict-skips-its-wait.md) | A delete that had waited for a verdict did not wait for the handler | Fixed |
 | [542](bug-542-failover-times-out-a-held-back-branch.md) | A failover timed out a branch that was held back by a wait for room | Fixed |
 | [543](bug-543-destroy-first-loses-a-send.md) | A handler that destroyed itself, called and then sent lost the send | Fixed |
+| [544](bug-544-own-writes-starve-a-stall.md) | An object's own writes to a board starve its stall | **Open** |
+| [545](bug-545-keys-from-branches-pass-for-each-other.md) | Keys that branches make pass for each other, and an update is lost | **Open** |
+| [546](bug-546-late-beats-put-off-an-election.md) | A deposed owner's late messages put off the election | **Open** |

@@ -1,5 +1,6 @@
 //! The simulator's fixed seeds, run through the program.
 
+use lanternfall_known_bug::known_bug;
 use std::process::Command;
 
 fn sim(args: &[&str]) -> String {
@@ -29,4 +30,10 @@ fn seeds_replay_exactly_in_another_process_and_in_another_order() {
         text.split_once("digest").unwrap().1.to_owned()
     };
     assert_eq!(digest("1"), digest("3"));
+}
+
+/// A change to the core's timing can hide a bug from its seed. Then find another seed, or write the story.
+#[test]
+fn a_failover_after_a_brief_cut_takes_under_a_second() {
+    known_bug(546, "for the failover", || drop(sim(&["--seed", "16006854"])));
 }

@@ -88,3 +88,10 @@ test("it ends whole if it destroys itself after an effect", known_bug(523, "half
     local north, south = table.unpack(outcome())
     assert(north + south == 200, "it is half paid")
 end))
+
+test("or if it destroys itself, sends and sleeps", known_bug(523, "half paid", function()
+    write_cheque('world.destroy(); world.send("north:purse", "add", -40); world.sleep(10); world.send("south:purse", "add", 40)')
+    pcall(sim.send, "hill:cheque", "cash")
+    local north, south = table.unpack(outcome())
+    assert(north + south == 200, "it is half paid")
+end))

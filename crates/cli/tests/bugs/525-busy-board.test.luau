@@ -8,8 +8,8 @@ local function pay(price: string): string
     return `world.trade(\{ with = event.avatar, take = \{ coins = {price} } })`
 end
 
-local function rush(code: string, has_near_buyers: boolean?)
-    sim.deploy("stall", `return \{ buy = function(self, event) {code}; world.emit("done", world.now()) end }`)
+local function rush(code: string, has_near_buyers: boolean?, others: string?)
+    sim.deploy("stall", `return \{ {others or ""} buy = function(self, event) {code}; world.emit("done", world.now()) end }`)
     sim.spawn("near:board", { state = { price = 1, tick = 0 } })
     sim.spawn("near:stall", { script = "stall", state = { visits = 0, left = 100 } })
     local function buyer(number: number): string
@@ -50,3 +50,13 @@ end))
 test("and at a count of sales, with near and far buyers", known_bug(525, "were served", function()
     rush(`{BOARD}; {COUNT}; {pay("board.price")}; self.state.visits += 1`, true)
 end))
+
+test("and while the stall's own timer writes to the board", known_bug(544, "were served", function()
+    local beat = [[_init = function() world.every(20, "_beat") end,
+        _beat = function() world.write("near:board", { add = { beats = 1 } }) end,]]
+    rush(`{BOARD}; {COUNT}; {pay("board.price")}; self.state.last = event.avatar`, false, beat)
+end))
+
+test("but they do with no such timer", function()
+    rush(`{BOARD}; {COUNT}; {pay("board.price")}; self.state.last = event.avatar`)
+end)

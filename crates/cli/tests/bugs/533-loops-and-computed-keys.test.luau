@@ -80,3 +80,20 @@ test("both are served if a loop over a copy finds the entry by its name", known_
     expect(served([[assert(self.state.votes.ada < 9); SLEEP
         for who, n in table.clone(self.state.votes) do if who == "ada" then self.state.votes.ada = n + 1 end end]]), 2)
 end))
+
+for name, keys in {
+    ["an `if` gives each a default"] = 'if not from then from = "p7" end; if not to then to = "p7" end',
+    ["each is made from a comparison"] = 'from, to = tostring(from == "7"), tostring(to == "7")',
+} do
+    test(`one wins if the keys differ, and {name}`, known_bug(545, "expected 1, got 2", function()
+        expect(served(`local from, to = tostring(id), tostring(id + 1); {keys}`
+            .. "; assert(not self.state.scores[to] or self.state.scores[to] == 0); SLEEP"
+            .. "; local old = table.clone(self.state.scores); self.state.scores[to] = (old[from] or 0) + 1"), 1)
+    end))
+end
+
+test("both are served if a helper writes by the loop's key", known_bug(533, "expected 2, got 1", function()
+    expect(served([[local function put(into, key, value) into[key] = value end
+        assert(self.state.votes.ada < 9); SLEEP
+        for who, n in table.clone(self.state.votes) do put(self.state.votes, who, n + 1) end]]), 2)
+end))
