@@ -106,6 +106,8 @@ The settings stand for costs. Three members that have restarted no longer serve 
 | `36-rolls`, `62-count`, `301-wrong-guess`, `393-no-circle`, `421-check-then-view`, `422-lock-and-gate`, `423-read-beside-a-trade`, and the tests of bugs 34, 201, 325 and 424 | Marks came off. Each keeps its case and requires at least as much. `421-check-then-view` now also requires that the loser gets `conflict` |
 | The simulator's `phase`, its freezes and its client | A freeze records each shard's real voters, and an answer records the node that sent it. `phase` allows the same |
 | The loop of `421-check-then-view` that tests all values for something else | It required two handlers to get one seat, which is a lost update. It now requires that one does, and that the other gets `conflict` |
+| The board of `501-older-view`, and `rush` in `525-busy-board` | The board has a script with one handler, which only a new case calls. `rush` takes near buyers and more handlers, which only new cases pass. The older cases have the same load, timing and assertions, and the files as they were still pass after the fix of bug 543 |
+| `462-view-across-an-effect`, `523-removals`, `533-loops-and-computed-keys`, `removals.rs`, `room.rs` and `cli/tests/sim.rs` | They only gained cases, and their scripts handlers for those. The new mark of bug 462 is on a case that was right before the fix of [bug 536](bug-536-a-door-serves-one-at-a-time.md), though no test required it. Bug 546's mark is a pinned seed, so a change of timing can hide the bug and fail that test |
 
 ## Planted faults
 

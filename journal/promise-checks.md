@@ -335,3 +335,36 @@ The check has no case for most of the wrong answers among the known issues, so i
 
 The inputs that first showed bugs 1 to 94 ran on the same program, five at a time, with the result of [the run before](#the-inputs-that-first-showed-bugs-1-to-94). 118 were right, and the 14 patches were not run.
 `rule/left.test.luau` still shows the three lost updates of bug 26, and `promises/avatar-line-spreads-pause` bug 94.
+
+## 6 January 2027, after the fixes of views and half-done handlers
+
+All eleven parts ran once with seed 9101 on "Close three gaps that left a handler half done", as two streams of eight cores, with the nodes' folders in memory.
+They made 1,802,839 requests through 311 faults.
+No acknowledged change was lost or doubled, no check found a wrong answer, and every check objected to its doctored record. **The verdict is FAIL,** by the delays below.
+
+| Part | Requests | Faults | Broke | In the run before |
+|---|---|---|---|---|
+| `near` | 162,981 | 29 | `bystanders-are-not-delayed`, 11 of 10,684 | 6 of 10,646 |
+| `far` | 141,862 | 22 | The same, 5 of 11,259 | 23 of 8,816 |
+| `grid` | 284,978 | 56 | The same, 1 of 49,423 | 6 of 46,365 |
+| `cuts` | 97,656 | 32 | The same, 1 of 9,995 | 4 of 10,162 |
+| `scenes` | | | `isolation-behind-an-avatar`, 401 ms against 163 | That, and `isolation-behind-an-upgrade` |
+| `long` | 260,550 | 34 | Nothing | Nothing |
+| `rivals-near` | 211,018 | 29 | Only `fast-paths-ran`, which lacks `offers_held` and is no promise | The same |
+| `rivals-far` | 187,594 | 38 | The same | The same |
+| `rivals-cuts` | 165,295 | 38 | The same | The same |
+| `rivals-lone` | 103,780 | 8 | The same | The same |
+| `rivals-long` | 187,125 | 25 | The same | The same |
+
+None of 106,569 bystanders got an error, and 18 were slow, against 39 before. Each failure breaks P21, and fits a known issue.
+
+- **16 are [bug 380](bug-380-question-delays-its-client.md).** Each was an event at a relay, behind its client's earlier call there whose callee was on the failed node. They took 226 to 345 ms, and 521 to 534 ms in `far`.
+- **Two fresh `compare`s of one cell in `far`** took 856 and 1,419 ms, against a calm 610. They began 0.7 s after a killed node's return, and needed none of its objects.
+  Three plain writes to the cell overlapped the first, and seven the second. That fits [bug 381](#the-slow-compare-bugs-175-and-381), though the record does not show a turn's runs.
+- **`isolation-behind-an-avatar`** is bug 94.
+
+`isolation-behind-an-upgrade` held, but nothing had been done for bug 86, so that scene lies near its limit.
+The check has no case for most of the wrong answers among the known issues, so its passes say nothing of those. Nor did it show bug 544, which this program has. The fault harness did not run.
+
+The inputs that first showed bugs 1 to 94 ran on the same program, five at a time, with the same result as before. They began on the second stream's cores while the first ran `long`.
+118 were right, and the 14 patches were not run. `rule/left.test.luau` still shows the three lost updates of bug 26, and `promises/avatar-line-spreads-pause` bug 94.
