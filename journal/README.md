@@ -375,3 +375,6 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [544](bug-544-own-writes-starve-a-stall.md) | An object's own writes to a board starve its stall | **Open** |
 | [545](bug-545-keys-from-branches-pass-for-each-other.md) | Keys that branches make pass for each other, and an update is lost | **Open** |
 | [546](bug-546-late-beats-put-off-an-election.md) | A deposed owner's late messages put off the election | **Open** |
+| [547](bug-547-conflicts-with-no-known-cause.md) | Two conflicts with no cause that the checkers know | **Open** |
+| [548](bug-548-unwritable-node-keeps-its-shards.md) | A node whose disk took no writes kept its shards | **Open** |
+| [549](bug-549-slow-bystanders-in-two-seeds.md) | Events that needed no failed node were slow, in two seeds | **Open** |

@@ -22,6 +22,14 @@ A seed replays only on its own build, and a fix shifts its schedule. So each fix
 | 5eb918c | 7,000, from 11400000 | 4 |
 | ae9abea | 23,000, from 11500000 | 10 |
 | dbaeb58 | 26,000, from 11600000 and 11700000 | 10 |
+| 7c7f3a8 | 6,000, from 15100000 | 1: seed 15100275, which is what is left of bug 140 |
+| 95ec63b7 | 6,000, from 15300000 | 0 |
+| 5f1b0ff8 | 13,000, from 15400000 | 0 |
+| a80f60ca | 26,000, from 15800000 | 2, which also fail on 84252f0a. See below. |
+| 84252f0a | 51,000, from 16000000 and 16200000 | 6: [bugs 546 to 549](README.md#bugs) |
+
+In seed 15816373 (`serial`), two shops call each other, and a call sees its caller without the item that this is then given. That fits what is left of bug 140.
+Seed 15823916 (`progress`) seems to be the set-up's mistake, and is not mended. Before it mends scripts it wants every log idle within 1.25 s of healing, and the trace shows one that is still taking and committing entries.
 
 ## The last sweeps
 

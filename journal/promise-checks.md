@@ -368,3 +368,12 @@ The check has no case for most of the wrong answers among the known issues, so i
 
 The inputs that first showed bugs 1 to 94 ran on the same program, five at a time, with the same result as before. They began on the second stream's cores while the first ran `long`.
 118 were right, and the 14 patches were not run. `rule/left.test.luau` still shows the three lost updates of bug 26, and `promises/avatar-line-spreads-pause` bug 94.
+
+### The harness on 84252f0a
+
+| Seed | `local` with | Requests | Result |
+|---|---|---|---|
+| 9021 | One round of each usual fault, `--abandon` and a restore | 239,796 | Held |
+| 9022 | One round, `--extras values` and a restore | 196,459 | Held |
+
+3 of their 33 backups failed. Each round has a blackout, which fails a backup that begins during it, but these three were not traced.
