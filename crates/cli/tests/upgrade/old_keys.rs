@@ -1,15 +1,20 @@
-//! Keyed requests whose encoding has changed since 76422ca, which wrote `old_keys.jsonl` after it had served them.
+//! Keyed requests whose encoding has changed since a release served them. 76422ca wrote `old_keys.jsonl`, and 0.1.0 `first_keys.jsonl`.
 
 use super::{Cluster, folder_with_secret, get, run_on};
 use lanternfall_known_bug::known_bug;
 use serde_json::json;
 use std::path::Path;
 
+fn restored(backup: &str) -> Cluster {
+    let mut cluster = Cluster::start_in(folder_with_secret(), &["--nodes", "4"]);
+    run_on(&cluster, "restore", &Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/upgrade").join(backup));
+    cluster.file = lanternfall_client::ClusterFile::read(cluster.path()).unwrap();
+    cluster
+}
+
 #[test]
 fn requests_that_76422ca_served_get_their_outcomes_again() {
-    let mut cluster = Cluster::start_in(folder_with_secret(), &["--nodes", "4"]);
-    run_on(&cluster, "restore", &Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/upgrade/old_keys.jsonl"));
-    cluster.file = lanternfall_client::ClusterFile::read(cluster.path()).unwrap();
+    let cluster = restored("old_keys.jsonl");
     let send = |method, path, key, body| cluster.request(1, method, path, &[("idempotency-key", key)], body);
     let set_script = |body| send("PUT", "/v1/objects/r:door/script", "script", body);
     let count = |key, body| send("POST", "/v1/objects/r:tally/events/count", key, body);
@@ -19,6 +24,18 @@ fn requests_that_76422ca_served_get_their_outcomes_again() {
     assert_eq!(set_script(r#"{"script":"other"}"#).1["error"]["code"], "invalid");
     assert_eq!(count("half", r#"{"args":0.5}"#).1["result"], 1);
     let (_, answer) = count("zero", r#"{"args":-0.0}"#);
+    assert_eq!(get(&cluster, "r:tally")["state"]["n"], 2, "a request was applied twice");
+    known_bug(534, "already used with a different request", || assert_eq!(answer["result"], 2, "{answer}"));
+}
+
+#[test]
+fn requests_that_the_first_release_served_get_their_outcomes_again() {
+    let cluster = restored("first_keys.jsonl");
+    let count =
+        |key, body| cluster.request(1, "POST", "/v1/objects/r:tally/events/count", &[("idempotency-key", key)], body).1;
+
+    assert_eq!(count("list", r#"{"args":[1,2,3]}"#)["result"], 1);
+    let answer = count("vector", r#"{"args":{"$vector":[1,2,3]}}"#);
     assert_eq!(get(&cluster, "r:tally")["state"]["n"], 2, "a request was applied twice");
     known_bug(534, "already used with a different request", || assert_eq!(answer["result"], 2, "{answer}"));
 }
