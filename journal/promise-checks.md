@@ -376,4 +376,9 @@ The inputs that first showed bugs 1 to 94 ran on the same program, five at a tim
 | 9021 | One round of each usual fault, `--abandon` and a restore | 239,796 | Held |
 | 9022 | One round, `--extras values` and a restore | 196,459 | Held |
 
-3 of their 33 backups failed. Each round has a blackout, which fails a backup that begins during it, but these three were not traced.
+3 of their 33 backups failed, and the records were not kept. Both seeds were run again on the same program, without the restores. Every promise held, and 3 of 27 backups failed, each with an error and no file:
+
+| Backups | Error | Cause |
+|---|---|---|
+| 2 | `refused`, within 11 ms | Each began during the blackout, with every node down. |
+| 1 | `conflict`, after eight tries in 14 s | Shards changed owner 64 times in those 14 s, through a join, two kills, a partition and a rolling restart. The manual names this limit, as 62b93f0's did. |
