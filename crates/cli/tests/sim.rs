@@ -38,7 +38,6 @@ fn seeds_that_a_sweep_found_keep_every_promise() {
     known_bug(546, "for the failover", || drop(sim(&["--seed", "16006854"])));
     known_bug(547, "each need what the other has", || drop(sim(&["--seed", "16025561"])));
     known_bug(547, "it had no cause for conflict", || drop(sim(&["--seed", "16204716"])));
-    known_bug(548, "node 2 saves nothing", || drop(sim(&["--seed", "16015836"])));
     known_bug(549, "no claim leads to a failed node", || drop(sim(&["--seed", "16208565"])));
     known_bug(549, "took 2048 ms", || drop(sim(&["--seed", "16037639"])));
 }

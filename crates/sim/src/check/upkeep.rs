@@ -14,6 +14,13 @@ const PATIENCE: u64 = 120 * SECOND;
 
 pub fn run(cluster: &mut Cluster, rng: &mut Rng) -> Verdict {
     cluster.tell("the upkeep begins".into());
+    // A node is still running if the answer to its drain was lost. It takes no copies, so no chore may count on it.
+    for node in cluster.nodes() {
+        if cluster.map().node(node).is_none() {
+            cluster.crash(node, Crash::PowerLoss);
+            cluster.host_mut(node).is_scrapped = true;
+        }
+    }
     let ids = Vec::from_iter(cluster.map().shards.iter().map(|shard| cluster.id_in(shard.id, "upkeep")));
     for id in &ids {
         cluster.create(id, None, json!({}), &[]).map_err(|error| format!("{id} cannot be made: {error}"))?;

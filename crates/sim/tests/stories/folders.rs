@@ -260,6 +260,31 @@ fn a_node_whose_disk_takes_no_writes_is_not_ready_and_is_replaced_until_it_does(
     assert_all_served(&mut cluster, &ids);
 }
 
+/// Bug 548. A drained node is no spare, though it still runs.
+#[test]
+fn a_node_whose_disk_takes_no_writes_in_a_cluster_drained_to_four_is_replaced_once_another_joins() {
+    let (mut cluster, ids) = filled(Setup::new(5, 2));
+    let administer = |cluster: &mut Cluster, admin| cluster.call(MAP_OBJECT, Op::Admin(Box::new(admin))).unwrap();
+    let member_of = |cluster: &Cluster| cluster.map().shards.iter().filter(|it| it.members.contains(&2)).count();
+    administer(&mut cluster, Admin::Drain(1));
+    assert!(cluster.poll_until(60 * SECOND, |cluster| cluster.map().node(1).is_none()));
+    cluster.host_mut(2).disk.space = Space::FullEvenInPlace;
+    cluster.create(&cluster.id_in(0, "more"), None, json!({}), &[]).unwrap();
+    cluster.run_for(60 * SECOND);
+    assert_eq!(
+        (is_ready(&cluster, 2), &cluster.map().plan.down[..], member_of(&cluster)),
+        (false, &[2][..], ids.len())
+    );
+    for shard in 0..ids.len() as ShardId {
+        cluster.create(&cluster.id_in(shard, "later"), None, json!({}), &[]).unwrap();
+    }
+    administer(&mut cluster, Admin::Join(node_info(6)));
+    assert!(cluster.poll_until(SECOND, |cluster| cluster.map().node(6).is_some()));
+    cluster.add_node(6);
+    assert!(cluster.poll_until(60 * SECOND, |cluster| member_of(cluster) == 0 && is_ready(cluster, 6)));
+    assert_all_served(&mut cluster, &ids);
+}
+
 #[test]
 fn shards_that_have_no_quorum_hold_up_no_other_rebuild() {
     let cluster = &mut Cluster::ready(Setup::new(12, 4));
