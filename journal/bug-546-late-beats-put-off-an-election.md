@@ -1,12 +1,16 @@
 # Bug 546: a deposed owner's late messages put off the election
 
-**Open.** It is a delay, and no wrong answer.
+**How it showed.** Found by a sweep of seeds. In seed 16006854, on 84252f0a, a write waited 1,074 ms for a failover, where the promise is a second.
 
-**How it showed.** Found by a sweep of seeds. In seed 16006854 a write waited 1,074 ms for a failover, where the promise is a second.
-
-**Cause.** The owner was cut off for 262 ms, and its links came back one by one. It stepped down at 4,718 ms. Two followers got its old beats and entries only from 4,917 ms, just before an election, and gave no vote in that.
+**Cause.** The owner was cut off for 262 ms, and its links came back one by one. It stepped down at 4,718 ms. Two followers got its old beats only after they had agreed to a trial, and before the election itself.
 A follower that has just heard an owner votes for no one until that lease would have ended, so the next owner came 350 ms later.
+The owner had asked the next in line to take over, which no promise hinders. But that member had just begun an election in a later term, and ignored it.
 
-**Left to try.** The old owner was itself canvassing by then, which shows that it holds no lease. Its followers could take that as release from their promise. No fix has been tried, since leases rest on this rule.
+**Fix.** An owner that steps down by itself now tells every voter, as one that a rival has deposed always did (`leave_office` in `log`'s `group/election.rs`). The word follows its old beats, and frees each follower from its promise.
+It is sent only once the lease has ended for the rest of the term, and counts only for that owner and term.
 
-**Test.** That seed, marked, in `crates/cli/tests/sim.rs`. It has no story, so a change of timing can hide it.
+Taking the old owner's canvass as that word was considered. A canvass may come from a later boot, and comes only after a wait of its own.
+
+**Test.** `the_late_beats_of_an_owner_that_has_stepped_down_put_off_no_election` in `crates/log/tests/log/owners.rs` ends the cut at forty moments. Without the fix, two of them leave the shard with no owner for 480 to 490 ms more.
+
+**Cost.** Three small messages when an owner steps down. The wire is the same.

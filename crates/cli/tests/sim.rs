@@ -35,7 +35,6 @@ fn seeds_replay_exactly_in_another_process_and_in_another_order() {
 /// A change to the core's timing can hide a bug from its seed. Then find another seed, or write the story.
 #[test]
 fn seeds_that_a_sweep_found_keep_every_promise() {
-    known_bug(546, "for the failover", || drop(sim(&["--seed", "16006854"])));
     known_bug(547, "each need what the other has", || drop(sim(&["--seed", "16025561"])));
     known_bug(547, "it had no cause for conflict", || drop(sim(&["--seed", "16204716"])));
     known_bug(549, "no claim leads to a failed node", || drop(sim(&["--seed", "16208565"])));

@@ -125,10 +125,9 @@ impl Group {
 
     /// Steps down at once, and tells the member with the longest log not to wait.
     pub(super) fn abdicate(&mut self, cx: &mut Context, cause: &str) {
-        self.renounce(cx, cause);
         let others = self.membership.voters.iter().map(|member| member.replica).filter(|&voter| voter != self.me);
         let best = others.max_by_key(|&voter| (self.matched(voter), Reverse(self.membership.preference(voter))));
-        self.step_down(cx);
+        self.leave_office(cx, cause);
         if let Some(successor) = best {
             self.send(cx, successor, Body::TakeOver { term: self.raft.term, last_index: self.last_index() });
         }

@@ -148,6 +148,21 @@ fn an_owner_that_hears_no_one_makes_way() {
     sim.wait(600 * MS, MS, |sim| sim.owner(0).is_some_and(|owner| owner != 0));
 }
 
+/// Bug 546. The next in line hears the owner longest, so its election begins after the owner has stepped down.
+#[test]
+fn the_late_beats_of_an_owner_that_has_stepped_down_put_off_no_election() {
+    for stall in (500..700).step_by(5) {
+        let mut sim = Sim::settled(1, Setup { round_trip: 20 * MS, ..Setup::default() });
+        let heals_at = sim.now + stall * MS;
+        sim.stalls.extend([(1, 0), (2, 0), (3, 0), (0, 2), (0, 3)].map(|link| (link, heals_at)));
+        sim.run_for(300 * MS);
+        sim.stalls.insert((0, 1), heals_at);
+        sim.run_for(heals_at - sim.now);
+        let waited = sim.wait(SECOND, MS, |sim| sim.owner(0).is_some()) / MS;
+        assert!(waited < 150, "after a stall of {stall} ms there was no owner for {waited} ms more");
+    }
+}
+
 #[test]
 fn a_retiring_node_gives_up_its_shards_for_good() {
     let mut sim = Sim::settled(1, Setup { shards: 10, ..Setup::default() });

@@ -81,6 +81,8 @@ pub struct Sim {
     pub nodes: Vec<Node>,
     /// Directed links that lose everything.
     pub cuts: BTreeSet<(NodeId, NodeId)>,
+    /// Directed links that deliver nothing before the given time, and then everything in order, as TCP does after a cut.
+    pub stalls: BTreeMap<(NodeId, NodeId), Micros>,
     pub histories: BTreeMap<ShardId, History>,
     pub messages_sent: u64,
     /// The most bytes that any node has sent in one step.
@@ -106,6 +108,7 @@ impl Sim {
             random: Random::new(seed),
             now: 0,
             cuts: BTreeSet::new(),
+            stalls: BTreeMap::new(),
             histories: BTreeMap::new(),
             messages_sent: 0,
             largest_burst: 0,
@@ -388,7 +391,9 @@ impl Sim {
                     burst += frame.len();
                     self.largest_burst = self.largest_burst.max(burst);
                     self.garble.inspect(|garble| garble(&mut self.random, &mut frame));
-                    self.network.insert((now + self.setup.round_trip / 2 + extra, self.messages_sent), (id, to, frame));
+                    let left_at = self.stalls.get(&(id, to)).map_or(now, |until| now.max(*until));
+                    self.network
+                        .insert((left_at + self.setup.round_trip / 2 + extra, self.messages_sent), (id, to, frame));
                 }
             }
         }
