@@ -29,7 +29,8 @@ A seed replays only on its own build, and a fix shifts its schedule. So each fix
 | 84252f0a | 51,000, from 16000000 and 16200000 | 6: [bugs 546 to 549](README.md#bugs) |
 
 In seed 15816373 (`serial`), two shops call each other, and a call sees its caller without the item that this is then given. That fits what is left of bug 140.
-Seed 15823916 (`progress`) seems to be the set-up's mistake, and is not mended. Before it mends scripts it wants every log idle within 1.25 s of healing, and the trace shows one that is still taking and committing entries.
+Seed 15823916 (`progress`) was the set-up's mistake. Before it mended scripts it wanted every log idle within 1.25 s of healing, while a shop and its book on one node were still calling each other, with a commit for each hop.
+`await_room_in_busy_logs` requires instead that each log saves, in every second, all that it had at that second's start.
 
 ## The last sweeps
 

@@ -9,8 +9,10 @@ use lanternfall_client::Call;
 use lanternfall_model::deliveries::FailedOp;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Op, Reply};
-use lanternfall_model::{MS, Micros, SECOND};
+use lanternfall_model::{MS, Micros, NodeId, SECOND, ShardId};
 use lanternfall_world::Gauges;
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 const RECOVERY: Micros = 10 * SECOND;
 /// Handlers may queue for a lock behind calls that each wait in a circle for their whole timeout.
@@ -88,12 +90,49 @@ pub fn await_answers(cluster: &mut Cluster) -> Verdict {
 /// What the last request left to be saved may fill a small log. A deploy leaves its script in every shard's.
 pub fn await_room_in_logs(cluster: &mut Cluster) -> Verdict {
     if cluster.setup.capacities != Capacities::default() {
-        let is_unsaved = |gauges: &Gauges| gauges.unsaved_bytes > 0;
         cluster.run_for(SECOND / 4);
         let is_saved = cluster.poll_until(SECOND, |cluster| busy(cluster, is_unsaved).is_empty());
         require!(is_saved, "a log stays behind: {:?}", busy(cluster, is_unsaved));
     }
     Ok(())
+}
+
+/// The same while a storm's handlers still fill the logs. In every second, each must save all that it had at its start.
+pub fn await_room_in_busy_logs(cluster: &mut Cluster) -> Verdict {
+    if cluster.setup.capacities == Capacities::default() {
+        return Ok(());
+    }
+    cluster.run_for(SECOND / 4);
+    let end = cluster.now() + DRAINING;
+    loop {
+        let mut behind = unsaved_logs(cluster);
+        let is_saved = cluster.poll_until(SECOND, |cluster| {
+            let now = unsaved_logs(cluster);
+            behind.retain(|log, unsaved| now.get(log).is_some_and(|still| still.start < unsaved.end));
+            now.is_empty()
+        });
+        if is_saved {
+            return Ok(());
+        }
+        require!(behind.is_empty(), "a log stays behind: {behind:?}");
+        require!(cluster.now() < end, "the logs do not come to rest: {:?}", busy(cluster, is_unsaved));
+    }
+}
+
+/// By owner and shard, from the last committed index to that of the last entry.
+fn unsaved_logs(cluster: &Cluster) -> BTreeMap<(NodeId, ShardId), Range<u64>> {
+    let mut logs = BTreeMap::new();
+    for status in cluster.nodes().into_iter().filter_map(|node| cluster.host(node).status()) {
+        for owned in status.owned.iter().filter(|it| it.unsaved_entries > 0) {
+            let committed = status.groups.iter().find(|it| it.shard == owned.shard).map_or(0, |it| it.committed);
+            logs.insert((status.node, owned.shard), committed..committed + owned.unsaved_entries);
+        }
+    }
+    logs
+}
+
+fn is_unsaved(gauges: &Gauges) -> bool {
+    gauges.unsaved_bytes > 0
 }
 
 pub fn await_rest(cluster: &mut Cluster, plan: &Plan) -> Verdict {

@@ -48,7 +48,7 @@ impl Plan {
         }
         progress::await_ready(cluster).and_then(|()| progress::await_answers(cluster))?;
         for creator in &self.creators {
-            progress::await_room_in_logs(cluster)?;
+            progress::await_room_in_busy_logs(cluster)?;
             let deploy = Call::new(script_object_id(creator, "actor"), Op::Deploy { source: source(MENDING_EDITION) });
             let client = cluster.clients().find(|client| cluster.holder(*client).creator() == Some(creator.as_str()));
             let request = cluster.submit(client.expect("each creator has clients"), deploy);
