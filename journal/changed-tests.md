@@ -17,6 +17,8 @@ They judged by reading, except where [a fault was planted](#planted-faults).
 | Bug 391's mark in `scarcity.rs` became a plain assertion before its fix | The bug itself: one more byte in a log message let its four crowds pass without the fix | It has two larger crowds as well. It still rests on timing, so a later shift can hide the bug again |
 | `service`'s `is_too_far_back` accepted an avatar's line's first refusal with one event ahead | A refusal by a line that is too short to know its pace | Eight must stand between the line's first and the event, as in the product. A shorter line may refuse only while it drains |
 | `wait_for_room` counted peeks, and excused them | A wait for room in a session that was not full, and a peek's wait, though a peek takes no place there | Peeks neither count nor are excused |
+| `claims` took the product's word that a lock's holder may pass the line | Any fault in `locked_out` | The scripts' own logs must show that the holder has asked for a lock for which a called handler waits |
+| `serial` accepted `invalid` from any handler that destroys its object and has had no effect | A needless refusal | A wait that ends the turn must be able to follow the destroy, outside `world.all`. A generated handler always has a send left then |
 
 ## Less strict
 
@@ -47,10 +49,8 @@ They judged by reading, except where [a fault was planted](#planted-faults).
 | `isolation`, by `needs_callers_lock` | That a call ends soon if its callee asks for a lock that the caller holds | A lock is held until its handler ends, so that call can only time out. It adds that call's own timeout, twice if keyed. It goes by the plan, so it adds that time even if the callee never reached the lock |
 | `Trail::activity`, by `goes_on` | That a shop's wait counts as over at a turn that only sends and is not its handler's last | Such a handler still waits in another branch. The span still ends at an undoing, and after one call's timeout |
 | `service`, by `is_too_far_back` and `is_draining` | That an avatar's line never refuses an event | The manual has that refusal, and the rule for draining still catches bug 461. Each drain must go back to a refusal by a line of over 8 |
-| `claims`, by `locked_out` | That a lock's holder keeps to the line while a call that holds up a claim waits for its lock | That is bug 422's fix. The product itself says which handlers those are, so a fault in `locked_out` would pass `claims`. `serial` and the cases of `422-lock-and-gate` still judge what they then see |
 | The client of `check_room_behind_peeks_of_a_lost_shard`, in `peeks.rs` | That the story holds for a client whose two ways into the grid both fail | It got such a client only by a shift of random draws, and the assertions are the same. That client found bug 460, which has two stories. Neither requires that peeks which reach a node late give up their places when their client's time is up |
 | The pinned seeds of bugs 394 to 396 went | That those three seeds keep failing | Bugs 394 and 395 have stories that pass. Bug 396 was the checker's fault, and has no test |
-| `serial`'s `is_explained`, by `OUTLIVES` | That a handler which destroys its object never gets `invalid` | That refusal is bug 523's fix, and counts only with no effect. It is wider than that needs: it asks for no wait after the destroy and no work left, so a needless refusal passes |
 
 ## As strict, with a setting that is not the default
 

@@ -227,10 +227,14 @@ impl Act {
             || matches!(self, CountItems(..) | Trade(..) | Destroy | Invoke { way: Way::Own, .. })
     }
 
+    pub fn is_read(&self) -> bool {
+        use Act::*;
+        matches!(self, LoadOwnView(..) | Add { across: Some(_), .. } | CountItems(..) | Audit | Look(_))
+    }
+
     pub fn is_wait(&self) -> bool {
         use Act::*;
-        let is_read = matches!(self, LoadOwnView(..) | Add { across: Some(_), .. } | CountItems(..) | Audit | Look(_));
-        is_read || self.lets_others_in() || matches!(self, Trade(..) | HandBack | Tell(_) | Invoke { .. })
+        self.is_read() || self.lets_others_in() || matches!(self, Trade(..) | HandBack | Tell(_) | Invoke { .. })
     }
 
     pub fn lets_others_in(&self) -> bool {

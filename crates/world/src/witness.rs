@@ -41,6 +41,8 @@ pub enum Move {
         had_claim: bool,
         /// It is a call back, or a holder has let go for it and its like.
         is_awaited: bool,
+        /// A call that holds up a claim waits for one of its locks.
+        locks_out_a_call: bool,
     },
 }
 

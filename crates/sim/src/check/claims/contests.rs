@@ -2,9 +2,11 @@
 //!
 //! A breach costs only time, so no answer shows it. This goes by what each owner's witness saw.
 
+use super::course::Course;
 use crate::check::Verdict;
 use crate::cluster::true_time_of;
-use crate::history::History;
+use crate::history::{History, SCRIPT_TICK, number_in};
+use crate::workload::{Action, Tag};
 use lanternfall_model::{MS, Map};
 use lanternfall_world::{Mode, Move, Uses, WitnessedMove};
 
@@ -18,15 +20,36 @@ pub fn check(history: &History) -> Verdict {
             (Move::Waits(uses), Some(place)) => line[place].1 = uses,
             (Move::Waits(uses), None) => line.push((made, uses)),
             (Move::Leaves, _) => line.retain(|(waiter, _)| waiter.handler != made.handler),
-            (Move::Claims { uses, had_claim, is_awaited }, _) => {
+            (Move::Claims { uses, had_claim, is_awaited, locks_out_a_call }, _) => {
                 let passed = line[..place.unwrap_or(line.len())].iter().find(|(_, wanted)| clash(wanted, uses));
-                if let Some((waiter, _)) = passed.filter(|_| !had_claim && !is_awaited) {
+                let may_pass = || *had_claim || *is_awaited || (*locks_out_a_call && has_lock_of_call(history, made));
+                if let Some((waiter, _)) = passed.filter(|_| !may_pass()) {
                     return Err(format!("{} took its first claim before {}, which waited", name(made), name(waiter)));
                 }
             }
         }
     }
     Ok(())
+}
+
+/// Whether the scripts' own logs bear the owner out: this actor has asked for a lock, and a called handler waits for that.
+/// No called handler of a shop takes a lock.
+fn has_lock_of_call(history: &History, made: &WitnessedMove) -> bool {
+    let (course, plan, now) = (Course::of(history), history.plan, true_time_of(made.unix_ms));
+    // A restored world has no log of what came before its backup.
+    let has_begun = |step: Tag| course.began_at(step).map_or(history.ending.is_restored, |at| at <= now + SCRIPT_TICK);
+    let locks = |handler: Tag| {
+        course.steps_of(handler).filter(|step| has_begun(*step)).filter_map(|step| match plan.action(step) {
+            Action::Lock { name } => Some((step, *name)),
+            _ => None,
+        })
+    };
+    let own = number_in(&made.args, "tag") as Tag;
+    let is_called = |it: &Tag| plan.steps[*it].parent.is_some_and(|by| matches!(plan.action(by), Action::Call { .. }));
+    let calls = course.handlers_of(&made.object).filter(|it| *it != own).filter(is_called);
+    let mut awaited =
+        calls.flat_map(locks).filter(|(step, _)| course.ended_at(*step).is_none_or(|at| now <= at + SCRIPT_TICK));
+    awaited.any(|(_, name)| locks(own).any(|(_, held)| held == name))
 }
 
 fn name(made: &WitnessedMove) -> String {
