@@ -21,7 +21,9 @@ pub fn check(market: &Market, runs: &[Run], has_failed: &dyn Fn(&str) -> bool, s
     for (index, run) in runs.iter().enumerate().filter(|(_, run)| run.caller.is_none() && run.answer.is_some()) {
         let group = group_of(index, runs.len(), |one, other| may_wait(market, runs, one, other));
         let line = group_of(index, runs.len(), |one, other| {
-            may_wait(market, runs, one, other) || share_gate(market, &runs[one], &runs[other])
+            may_wait(market, runs, one, other)
+                || share_gate(market, &runs[one], &runs[other])
+                || waits_to_destroy(&runs[one], &runs[other])
         });
         let time = |member: &usize| time_alone(&runs[*member], step) + time_in_circles(runs, &line, &runs[*member]);
         let (took, allowed) = (run.ended - run.began, line.iter().map(time).sum());
@@ -97,6 +99,13 @@ fn share_gate(market: &Market, one: &Run, other: &Run) -> bool {
     };
     let needs_it = (calls_late(one) && waits(other) > 0) || (calls_late(other) && waits(one) > 0);
     one.shop == other.shop && one.overlaps(other) && needs_it
+}
+
+/// A destroy waits for each handler that is half done, or came before it in the line, even if that uses nothing of its shop.
+fn waits_to_destroy(one: &Run, other: &Run) -> bool {
+    let destroys = one.lines.iter().any(|line| matches!(line.act, Act::Destroy));
+    let claims = other.lines.iter().any(|line| matches!(line.act, Act::Tell(_) | Act::Invoke { .. }));
+    destroys && claims && one.shop == other.shop && other.began <= one.began && one.overlaps(other)
 }
 
 /// Whether the compiler may be unsure what the handler's code uses.
