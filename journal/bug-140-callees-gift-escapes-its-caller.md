@@ -23,6 +23,18 @@ Nothing helps once the circle has formed. [Bug 173](bug-173-conflict-after-letti
 Seed 11400836 has such a circle, and `serial` reports it. A handler read `stock`, wrote to its book, called the other shop and then ordered a sword. That shop's call changed `stock` and counted the swords before the sword came.
 Seed 15100275 has one whose calls are made inside `world.all`, which asks no question. To make it rarer, a circle prefers to let go a holder with no further call ahead.
 
+## Keeping the circle's call out
+
+This was built and dropped. A holder that had let go kept out any turn which would leave it passed both by a count of its items and by a clash with its own uses. No gift could then be out of order, and seeds 15816373 and 15100275 passed.
+
+But the circle was no longer parted. In the marked cases the call timed out after its caller's effect, with no fault, so the order never got its sword. That is [bug 24](bug-24-paid-then-conflict.md) again, and lasts, where the half-done view is brief.
+It also failed the eight cases of `173-no-order.test.luau` in which the holder gets no gift, and an order exists. Applying it only to holders with a further call would spare those eight, but not a holder whose further call gives nothing. Nor would it cover a gift from the circle's own call.
+Refusing the gift loses the same payment. It would also refuse after a count of some other item, since a count claims all items.
+
+**No fix is left to try.** Each choice either shows the caller half done or leaves it so.
+
+## Tests and cost
+
 **Test.** `crates/cli/tests/bugs/140-gifts.test.luau`, of which 16 cases failed before the fix.
 
 **Cost.** "Count, call, return" goes one at a time if its callee has a trade anywhere in its code. The stall, the door, the light and the standard mix make no such call. `Prepare` has one more field on the wire.

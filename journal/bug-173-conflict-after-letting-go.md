@@ -32,7 +32,8 @@ end
 
 Two shops that run this at once have each had an effect before either knows of the other. Each audit must then come after the other shop's sword, and before its own shop's, which is a circle in time.
 So an audit sees an order alone, or a call fails after its caller's effect. Only running one such handler at a time in the whole world would prevent it.
-Seed 25001103 has this shape: a handler let go at a call that followed a trade, and its next call's call back was refused.
+Seed 25001103 has this shape: a handler let go at a call that followed a trade, and its next call's call back was refused. In seed 16204716 the refused call back came from the circle's own call.
+No fix is left to try. A holder that stayed would turn the refusal into a timeout after the same effect, and [would fail circles that are served today](bug-140-callees-gift-escapes-its-caller.md#keeping-the-circles-call-out).
 
 ## Keeping first calls from forming a circle
 

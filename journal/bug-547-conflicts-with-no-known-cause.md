@@ -1,12 +1,14 @@
 # Bug 547: two conflicts with no cause that the checkers know
 
-**Open,** and not traced. No fix has been tried.
+Found by a sweep of seeds, on 84252f0a. Each is what is left of an older bug, so this number is closed and nothing was fixed under it. Both seeds still fail, since no checker excuses those bugs.
 
-**How it showed.** Found by a sweep of seeds, on 84252f0a.
+| Seed | What happened | Bug |
+|---|---|---|
+| 16025561 | Handler 516 called its own object. The callee changed `diary` and waited for the lock `till`. The lock's holder passed the gate, traded coins, and then waited for `diary`. After the call's timeout, 516 traded coins too, and failed with "two handlers each need what the other has". | [422](bug-422-lock-and-gate-wait-for-each-other.md#what-is-left) |
+| 16204716 | Run 1051 changed `seats`, called the other shop and let go to part a circle. Calls that it let in changed `seats`. Its own callee then called back to change `seats`, which fitted neither before nor after them. | [173](bug-173-conflict-after-letting-go.md#what-no-fix-can-serve) |
 
-- In seed 16025561, handler 516 failed with "two handlers each need what the other has" after a step of it had run, so `handlers` and `errors` fail. The run had a storm of faults.
-- In seed 16204716, a call two levels down raised "this handler or its caller had let a rival in", and `serial` found no cause.
+Seed 30011541 is like the first, but there the lock's holder needed an item that the caller itself had traded.
 
-Both are errors of the rules for circles, so they may be what is left of [bug 173](bug-173-conflict-after-letting-go.md) or [bug 422](bug-422-lock-and-gate-wait-for-each-other.md). They may also come from the latest changes to those rules.
+**How they were traced.** By printing every ruling on the object's turns, with its uses and blockers. The latest changes to the rules for circles were suspected, and play no part.
 
-**Test.** Marked in `crates/cli/tests/sim.rs`. There is no story, so a change of timing can hide it.
+**Tests.** Two marked cases in `422-lock-and-gate.test.luau`, and the last of `173-no-order.test.luau`, replace the pinned seeds.

@@ -1,6 +1,5 @@
 //! The simulator's fixed seeds, run through the program.
 
-use lanternfall_known_bug::known_bug;
 use std::process::Command;
 
 fn sim(args: &[&str]) -> String {
@@ -30,13 +29,4 @@ fn seeds_replay_exactly_in_another_process_and_in_another_order() {
         text.split_once("digest").unwrap().1.to_owned()
     };
     assert_eq!(digest("1"), digest("3"));
-}
-
-/// A change to the core's timing can hide a bug from its seed. Then find another seed, or write the story.
-#[test]
-fn seeds_that_a_sweep_found_keep_every_promise() {
-    known_bug(547, "each need what the other has", || drop(sim(&["--seed", "16025561"])));
-    known_bug(547, "it had no cause for conflict", || drop(sim(&["--seed", "16204716"])));
-    known_bug(549, "no claim leads to a failed node", || drop(sim(&["--seed", "16208565"])));
-    known_bug(549, "took 2048 ms", || drop(sim(&["--seed", "16037639"])));
 }

@@ -110,3 +110,25 @@ for gap_ms = 0, 7 do
         order_from_each_other({ first = WRITE, gap_ms = gap_ms, second = "visit", last = GIFT })
     end)
 end
+
+test("nor is a call back refused that the circle's own call makes", known_bug(173, "had let a rival in", function()
+    local ids, pending = { "east:hall", "west:hall" }, {}
+    sim.deploy("hall", [[return {
+        book = function(self, event)
+            self.state.seats += 1
+            world.write(event.args, { add = { told = 1 } })
+            world.call(event.args, "swap")
+        end,
+        swap = function(self, event) self.state.seats += 1; world.call(event.from, "confirm") end,
+        confirm = function(self) self.state.seats *= 2 end }]])
+    for _, id in ids do
+        sim.slow(id, 20)
+        sim.spawn(id, { script = "hall", state = { seats = 0 } })
+    end
+    for index, id in ids do
+        pending[index] = sim.start(id, "book", { args = ids[3 - index] })
+    end
+    for _, one in pending do
+        sim.wait(one)
+    end
+end))

@@ -134,6 +134,41 @@ test("the lock's holder needs a field of the caller's", known_bug(422, "no answe
     finish({ audit, start("east:office", "visit", { to = "west:office", name = "relay" }) })
 end))
 
+-- The holder passes the gate, and needs `field` once it has changed `audits`. The caller needs that after its timeout.
+local function cross(field: string): { any }
+    open_offices()
+    sim.deploy("desk", string.format([[return {
+        audit = function(self)
+            world.lock("books")
+            world.sleep(100)
+            self.state.audits += 1
+            world.call("town:clerk", "note")
+            return self.state.%s
+        end,
+        visit = function(self)
+            self.state.visits += 1
+            local is_signed = pcall(world.call, self.id, "sign")
+            self.state.audits += 1
+            return is_signed
+        end,
+        sign = function(self) self.state.asked += 1; world.lock("books"); self.state.signed += 1 end }]], field))
+    sim.spawn("hall:desk", { script = "desk", state = { audits = 0, visits = 0, signed = 0, asked = 0 } })
+    local audit, visit = start("hall:desk", "audit"), start("hall:desk", "visit")
+    return { sim.wait(audit), sim.wait(visit) }
+end
+
+test("the caller can use what the lock's holder has changed, if that holder needs nothing of the caller's", function()
+    expect(cross("signed"), { 0, true })
+end)
+
+test("and if it needs a field of the caller's", known_bug(422, "each need what the other has", function()
+    cross("visits")
+end))
+
+test("and if it needs one that the call back has changed", known_bug(422, "each need what the other has", function()
+    cross("asked")
+end))
+
 test("with no lock, a call back does not pass the gate of an outer caller that has stopped waiting", function()
     open_offices()
     sim.deploy("desk", [[return {
