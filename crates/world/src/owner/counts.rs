@@ -5,6 +5,7 @@
 
 use super::Owner;
 use super::handlers::{Handler, Handlers};
+use super::turn::TurnHost;
 use crate::ledger::Awaited;
 use lanternfall_model::{Items, Map, Name};
 use lanternfall_script::Query;
@@ -19,6 +20,23 @@ pub fn counted(on: &Awaited) -> Option<(&Name, Option<&Name>)> {
         Awaited::Read { query: Query::Count(id, item), .. } => Some((id, Some(item))),
         Awaited::Read { query: Query::Items(id), .. } => Some((id, None)),
         _ => None,
+    }
+}
+
+impl TurnHost<'_> {
+    /// Whether a transfer has changed what this run has seen of its own object's items. One can land while it is preempted.
+    #[cold]
+    pub(super) fn has_seen_other_items(&mut self) -> bool {
+        let own = &self.start.event.object;
+        let Some(now) = self.owner.store.objects.get(own).map(|object| &object.items) else { return false };
+        let mut looks = 0;
+        let is_changed = self.actions.items.as_ref().filter(|then| *then != now).is_some_and(|then| {
+            let differs = |item: &Name| then.count(item.as_bytes()) != now.count(item.as_bytes());
+            let mut counts = self.recall.calls().inspect(|_| looks += 1).filter_map(counted);
+            counts.any(|(id, item)| id == own && item.is_none_or(differs))
+        });
+        self.actions.cost += 50 * looks;
+        is_changed || self.actions.lacked.iter().any(|give| now.covers(give))
     }
 }
 
