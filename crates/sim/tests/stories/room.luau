@@ -84,6 +84,48 @@ local ways: { [string]: (any, any, string) -> () } = {
     write = function(_, args, load)
         world.write(args.to, { set = { load = load }, add = { taken = 1 } })
     end,
+    call = function(_, args, load)
+        world.call(args.to, "keep", load)
+    end,
+    sleeping_call = function(_, args, load)
+        world.call(args.to, "take_slowly", load)
+    end,
+    two_calls = function(_, args, load)
+        world.all({
+            function()
+                world.call(args.to, "keep", load)
+            end,
+            function()
+                world.write(args.to, { set = { load = load } })
+            end,
+        })
+    end,
+    trade = function(_, args)
+        world.trade({ with = args.to, give = args.give })
+    end,
+    trade_beside_a_sleep = function(_, args)
+        world.all({
+            function()
+                world.sleep(1)
+            end,
+            function()
+                world.sleep(0)
+                world.trade({ with = args.to, give = args.give })
+            end,
+        })
+    end,
+    caught_write = function(self, args, load)
+        self.state.refusal = select(2, pcall(world.write, args.to, { set = { load = load } })).code
+    end,
+    keyed_write = function(_, args, load)
+        world.write(args.to, { set = { load = load }, add = { taken = 1 } }, { key = "once" })
+    end,
+    half_a_call = function(_, args, load)
+        world.call(args.to, "take_then_keep", load)
+    end,
+    feigned = function(_, args)
+        world.call(args.to, "feign", args.refusal)
+    end,
     too_large = function(self, _, load)
         self.state.record = string.rep(load, 3)
     end,
@@ -106,6 +148,32 @@ end
 
 function till.take(self: any)
     self.state.taken += 1
+end
+
+function till.keep(self: any, event: any)
+    pages:set("kept", event.args)
+    self.state.taken += 1
+end
+
+function till.take_then_keep(self: any, event: any)
+    self.state.taken += 1
+    world.write(event.from, { add = { thanks = 1 } })
+    local _, refusal = pcall(pages.set, pages, "kept", event.args)
+    world.write(event.from, { add = { thanks = 1 } })
+    error(refusal)
+end
+
+function till.feign(_, event: any)
+    error({ code = "limit", message = event.args })
+end
+
+function till.mirror(self: any, event: any)
+    self.state.paid += 1
+    world.write(event.args.to, { set = { load = event.args.load } })
+end
+
+function till.pass_on(_, event: any)
+    world.write(event.args.to, { set = { load = event.args.load } })
 end
 
 function till.take_slowly(self: any)

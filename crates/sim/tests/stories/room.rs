@@ -239,18 +239,110 @@ fn a_handler_that_waits_for_room_keeps_others_waiting_for_ten_minutes_at_most() 
     known_bug(357, "ended half-way", || assert_eq!(mall.counts(&till), json!([1, 1, 1]), "it ended half-way"));
 }
 
+/// A seller with room of its own, and books in a full shard.
+struct Books {
+    mall: Mall,
+    seller: Name,
+    books: Name,
+    hoard: Name,
+}
+
+impl Books {
+    fn of(creator: &str) -> Books {
+        let mut mall = Mall::new(1);
+        let (seller, books) = (format_name!("{}:seller", mall.cluster.object_on(2, "far", &[])), mall.till("books"));
+        let rich = made_by(creator, "till", json!({ "paid": 0, "thanks": 0, "done": 0 }));
+        let items = Items::of(Books::goods().iter().map(|(item, _)| (item.as_str(), 1)));
+        mall.cluster.call(&seller, Op::Create(Box::new(Create { items, ..rich }))).unwrap();
+        let (_, _, hoard) = mall.sell_in_a_full_shard("caught");
+        Books { mall, seller, books, hoard }
+    }
+
+    fn goods() -> serde_json::Map<String, Json> {
+        (0..100).map(|number| (format!("{number:060}"), json!(1))).collect()
+    }
+
+    fn sell(&mut self, way: &str) -> RequestId {
+        let args = json!({ "way": way, "to": self.books, "give": Books::goods(), "ms": 1 });
+        self.mall.cluster.begin_event(&self.seller, "sell", args)
+    }
+
+    fn post(&mut self, name: &str, load: &str) -> RequestId {
+        self.mall.cluster.begin_event(&self.seller, name, json!({ "to": self.books, "load": load }))
+    }
+
+    fn make_room(&mut self) {
+        self.mall.cluster.call(&self.hoard, Op::Delete).unwrap();
+        self.mall.cluster.run_for(11 * SECOND);
+    }
+}
+
 #[test]
-fn a_handler_whose_write_finds_no_room_at_its_target_finishes() {
-    let mut mall = Mall::new(1);
-    let far = mall.cluster.object_on(2, "far", &[]);
-    let (seller, books) = (mall.till_in(&far, "seller"), mall.till("books"));
-    let (_, _, hoard) = mall.sell_in_a_full_shard("caught");
-    mall.cluster.begin_event(&seller, "sell", json!({ "way": "write", "to": books }));
-    mall.cluster.run_for(2 * SECOND);
-    mall.cluster.call(&hoard, Op::Delete).unwrap();
-    mall.cluster.run_for(11 * SECOND);
-    let counts = mall.counts(&seller);
-    known_bug(357, "ended half-way", || assert_eq!(counts, json!([1, 1, 1]), "it ended half-way"));
+fn a_handler_whose_write_call_or_trade_finds_no_room_at_its_target_finishes_once() {
+    for way in ["write", "keyed_write", "call", "sleeping_call", "two_calls", "trade", "trade_beside_a_sleep"] {
+        for failing in ["neither", "seller", "books"] {
+            let mut it = Books::of("ann");
+            it.sell(way);
+            it.mall.cluster.run_for(20 * SECOND);
+            if failing != "neither" {
+                it.mall.cluster.fail_over(if failing == "seller" { &it.seller } else { &it.books });
+                it.mall.cluster.run_for(5 * SECOND);
+            }
+            assert_eq!(it.mall.counts(&it.seller)[2], 0, "{way}, {failing}");
+            it.make_room();
+            assert_eq!(it.mall.counts(&it.seller), json!([1, 1, 1]), "{way}, {failing}");
+            let taken = it.mall.cluster.field(&it.books, "taken").as_u64().unwrap();
+            assert_eq!(taken + it.mall.cluster.count(&it.books, &format!("{:060}", 0)), 1, "{way}, {failing}");
+        }
+    }
+}
+
+#[test]
+fn a_last_write_is_made_again_but_never_after_a_rivals() {
+    let large = "x".repeat(30_000);
+    let mut it = Books::of("ann");
+    it.post("mirror", &large);
+    it.mall.cluster.run_for(3 * SECOND);
+    it.make_room();
+    assert_eq!(it.mall.cluster.field(&it.books, "load"), large);
+
+    let mut it = Books::of("ann");
+    let first = it.post("mirror", &large);
+    it.mall.cluster.run_for(500 * MS);
+    it.mall.cluster.call(&it.hoard, Op::Delete).unwrap();
+    it.post("mirror", "newer");
+    it.mall.cluster.run_for(11 * SECOND);
+    assert_eq!(it.mall.cluster.field(&it.books, "load"), "newer");
+    let error = code(it.mall.cluster.wait(first));
+    known_bug(357, "ended half-way", || assert_ne!(error, Some(Code::Limit), "it ended half-way"));
+}
+
+#[test]
+fn a_refusal_by_the_target_is_not_waited_out_if_it_is_caught_or_a_strangers_or_nothing_was_done() {
+    let mut it = Books::of("ann");
+    let sale = it.sell("caught_write");
+    it.mall.cluster.wait(sale).unwrap();
+    assert_eq!(it.mall.cluster.field(&it.seller, "refusal"), "limit");
+    let bare = it.post("pass_on", &"x".repeat(30_000));
+    assert_eq!(code(it.mall.cluster.wait(bare)), Some(Code::Limit));
+
+    let mut it = Books::of("bob");
+    for way in ["call", "trade"] {
+        let sale = it.sell(way);
+        assert_eq!(code(it.mall.cluster.wait(sale)), Some(Code::Limit), "{way}");
+    }
+    let refusal = "a shard may take 2 MiB of memory, and the creator bob has its share of this shard";
+    let args = json!({ "way": "feigned", "to": it.books, "refusal": refusal, "ms": 1 });
+    assert_eq!(it.mall.cluster.event(&it.seller, "sell", args).unwrap_err().code, Code::Limit);
+}
+
+#[test]
+fn a_callee_that_has_had_an_effect_is_not_called_again() {
+    let mut it = Books::of("ann");
+    let sale = it.sell("half_a_call");
+    assert_eq!(code(it.mall.cluster.wait(sale)), Some(Code::Limit));
+    it.make_room();
+    assert_eq!(it.mall.cluster.field(&it.books, "taken"), 1);
 }
 
 #[test]

@@ -13,6 +13,7 @@
 //! the budget at most, so they cannot take it all from the creators.
 
 use super::Owner;
+use super::refusals::no_room;
 use crate::context::Context;
 use crate::ledger::{Baseline, Effect, KeyUse};
 use lanternfall_model::{Code, Error, MS, Micros, Name, OPERATOR, Set, wire};
@@ -270,7 +271,7 @@ impl Owner {
     #[inline]
     pub(super) fn check_budget(&self, creator: &Name, growth: usize) -> Result<(), Error> {
         let fits = self.has_memory_for(creator, growth, self.budget.is_under_way);
-        if fits { Ok(()) } else { Err(self.out_of_memory(Code::Limit)) }
+        if fits { Ok(()) } else { Err(self.out_of_memory(Code::Limit, creator)) }
     }
 
     /// For a letter.
@@ -281,12 +282,12 @@ impl Owner {
         let size = if is_under_way { 2 * (quarter + self.budget.opened.passing) } else { quarter };
         let is_few = || self.fits(|| self.outbox.bytes_of(creator), growth, self.outbox.bytes(), size);
         let fits = self.has_passing_memory_for(creator, growth, is_under_way) && (creator == OPERATOR || is_few());
-        if fits || self.budget.is_exempt { Ok(()) } else { Err(self.out_of_memory(Code::Overloaded)) }
+        if fits || self.budget.is_exempt { Ok(()) } else { Err(self.out_of_memory(Code::Overloaded, creator)) }
     }
 
     #[cold]
-    pub(super) fn out_of_memory(&self, code: Code) -> Error {
+    pub(super) fn out_of_memory(&self, code: Code, creator: &Name) -> Error {
         let most = self.capacities.shard_bytes >> 20;
-        code.because(format!("a shard may take {most} MiB of memory, and this creator has its share of this one"))
+        no_room(code, &format!("a shard may take {most} MiB of memory"), creator)
     }
 }

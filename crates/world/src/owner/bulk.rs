@@ -4,6 +4,7 @@
 //! is free, and what waits for one object counts twice, so an object that takes no events leaves its senders room.
 
 use super::Owner;
+use super::refusals::no_room;
 use crate::pool::{Charge, Groups};
 use lanternfall_model::limits::LARGE_BYTES;
 use lanternfall_model::protocol::Op;
@@ -26,7 +27,7 @@ impl Owner {
         let for_object = xxh3_64_with_seed(id.as_bytes(), of_asker);
         let held = self.bulk.held_by(of_asker) + self.bulk.held_by(for_object);
         if held > 0 && held + self.bulk.total() + bytes > self.capacities.shard_bytes / 4 {
-            return Err(Code::Overloaded.because("too many of this creator's large requests are waiting in the shard"));
+            return Err(no_room(Code::Overloaded, "too many large requests are waiting", asker));
         }
         Ok(Some(Box::new(self.bulk.charge(Groups { first: of_asker, others: Some([for_object].into()) }, bytes))))
     }

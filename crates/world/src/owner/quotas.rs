@@ -57,7 +57,11 @@ impl Owner {
         }
         // A trade that its object wants may be the second half of a handler's work.
         self.check_quota(creator, growth, wanted)?;
-        if self.has_memory_for(creator, growth, wanted) { Ok(()) } else { Err(self.out_of_memory(Code::Limit)) }
+        if self.has_memory_for(creator, growth, wanted) {
+            Ok(())
+        } else {
+            Err(self.out_of_memory(Code::Limit, creator))
+        }
     }
 
     pub(super) fn charge_for_sending(&mut self, id: &Name, bytes: usize) {

@@ -129,6 +129,7 @@ impl Owner {
         for wait in Vec::from_iter(handler.progress.waits.extract_if(.., |wait| is_asked_anew(wait))) {
             self.wait_again(handler, wait, true, cx);
         }
+        handler.is_retried |= handler.recall.opening.as_ref().is_some_and(|it| self.may_call_again(handler, &it.wait));
         self.run_again(handler, engine, cx)
     }
 }

@@ -190,7 +190,7 @@ impl Owner {
             false => (Code::Overloaded, self.has_passing_memory_for(payer, growth, had_effect)),
         };
         if !has_memory {
-            return Err(self.out_of_memory(code));
+            return Err(self.out_of_memory(code, payer));
         }
         let (places, most) =
             (&self.queues.all[self.queue_of_handler(handler)].suspended, self.capacities.suspended_handlers);
