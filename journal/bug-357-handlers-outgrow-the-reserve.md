@@ -1,6 +1,6 @@
 # Bug 357: handlers that have had effects can outgrow the reserve
 
-**Partly fixed.** A handler now waits for room for its own turns. It can still be refused by the other side of a write, call or trade, and gives up if the waiters hold much memory, or if it keeps others waiting for ten minutes.
+**Partly fixed.** A handler now waits for room for its own turns, and for its writes, calls and trades. It still gives up where waiting would hang others or put writes out of order. No fix is left to try: see [What is left](#what-is-left).
 Found while fixing bug 356.
 
 ## How it showed
@@ -34,27 +34,46 @@ The first version let another branch take its answer while a turn waited for roo
 as did an independent tester, and the way `branches` in the tests shows it. Holding the other branches back then let their trades and reads run out of time,
 which the tester's case showed. Those are now withdrawn, and made anew with each run.
 
+### The other side has no room
+
+A write, call or trade that the budget refuses has done nothing, so the turn that hears of it is undone in the same way. Each try replays the handler, which gives the call once more (`owner/refusals.rs`).
+Holding the letter at its target was rejected: the caller would get `timeout` after 2 s, which ends it too, and leaves it in doubt.
+
+The refusal names the creator whose share is full, and only one that names the handler's own counts. One that must not be tried again is reworded as it arrives, so the log tells a new owner that too.
+That is done if the callee had had an effect, if a script wrote the message, or if the call was all that its handler had done. A script's key no longer keeps such a refusal, as it never kept `overloaded`.
+
+A handler that only has its answer left to take has let go of its object, and relies on its letter to land before a rival's. A build that always made the call again left a mirror with the older of two values, in silence.
+So such a handler tries only while its object is unchanged.
+
 ## What is left
 
 - **It keeps another handler waiting.** After ten minutes it gives up, as a start's callee does. The one that waits for its lock may be the only one that would make room, and then neither could ever end.
   At first only those who were waiting counted. But a full shard refuses a wait for a lock, so the lock stayed taken for good.
   A creator could also keep an operator's object locked for good, since it pays for the handlers that it starts there.
 - **The waiters hold much memory.** Past a quarter of the budget, further ones get their error, or none could ever end: see [bug 532](bug-532-room-waiters-deadlock.md).
-- **The other side has no room.** The write, call or trade is refused with nothing done, and raises that in the caller. Holding it at the target would turn that into `timeout` after 2 s, which ends the caller too,
-  and leaves it in doubt. Making the call again past its timeout, as a start does, was not built.
+- **The share is another creator's.** That creator could keep its share full, and so hold the handler's claim, which was [bug 332](bug-332-strangers-start-holds-a-shop.md). Its quota could end the handler on 62b93f0 too.
+- **It has let go, and a rival has changed its object.** Its write would land after the rival's, and the rival cannot be undone. A new owner does not know whether there was one, and gives up too.
+- **A failover came between the call and its refusal.** The log does not say whether the handler had done anything else. One that had not must fail, or bare writes would change places and pile up.
+- **The callee had had an effect or drawn a random number.** A second call would repeat that. A callee that waits for room itself gives its caller `timeout`.
+
+The first two follow from finite memory: if handlers that have begun need more than a node has, some must fail or none can end. The only other way is to exempt them, which made nodes abort.
+The rest would trade an error that the caller sees for a hang or a silent wrong answer.
 
 ## Tests
 
-`crates/sim/tests/stories/room.rs`. Three are marked, one for each of those cases. The first marked test asked all 120 to finish with nothing deleted, which the budget forbids.
+`crates/sim/tests/stories/room.rs`. Three are marked: for the first two of those cases, and for the handler that has let go. The first marked test asked all 120 to finish with nothing deleted, which the budget forbids.
 Its successor requires that none fails, that each finishes once as room is made, and that the shard stays within its reserve.
 
 A build that made a third of all turns after an effect wait once for room passed 300 seeds. The first version failed over a third of the first 30.
+
+Another build refused an eighth of all scripts' writes and calls for want of room. In 1,200 seeds it made 1,422 calls again, and no check on data or order failed.
+The checks on errors and delays did, since they allow no such refusal. A build that never tried again failed those as often, in 150 seeds.
 
 ## Cost
 
 Such a handler keeps its claim and its locks while it waits, and its caller gets `timeout` where it got `limit`. Each try replays it. One that can never fit, and keeps no one waiting, stays until its object is deleted.
 A creator whose handlers pile up so has its new waiting ones refused until it makes room, and takes from the room of other creators' waiting handlers meanwhile.
-A turn after an effect that ends in a wait has its room checked twice. No format changed.
+A turn after an effect that ends in a wait has its room checked twice. Each try of a refused call logs a letter and two records of its handler. The budget's message now names the creator. No format changed.
 
 **Independent review.** On real nodes of 1 GiB, 16 shapes with trades, calls, sends, locks, spawns and timers met a full shard: with no fault, with a failover and with a restore. Fourteen finished once when room was made, and a waiting trade kept no coins reserved. Two faults were found. A branch of `world.all` that waits for room is lost if another branch gets its answer meanwhile: of ten further shapes, five ended with "took another path" and one never ended. And 200 handlers whose own notes filled the budget all still waited after eleven minutes, while their creator and another were refused in that shard. 62b93f0 finished all of those.
 

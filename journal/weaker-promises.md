@@ -10,10 +10,10 @@ The five promises keep their words, as does "Limits on a client's order". The ru
 | A shard serves while three members are up (P25) | Three that have restarted wait 30 s for the fourth, or without limit if a disk is seen to be old | [11](bug-11-two-old-disks.md) | Yes, but two old disks then lose changes. The README's row is about that loss, and the wait is among the assumptions |
 | Events never wait for the directory (P73) | After a blackout, every request waits 30 s for an absent member of its shard | [362](bug-362-blackout-waits-for-the-directory.md) | **Perhaps.** The page names a fix that has not been tried |
 | Only a clashing claim makes a handler wait (P22) | The gate does too, with no field in common | [174](bug-174-bystander-waits.md) | Not together with P28 |
-| "Count, call, return" delays no one | Its client's later requests to that object wait for a failed callee's failover | [380](bug-380-question-delays-its-client.md) | For events that share no field with it, **perhaps.** For others, not together with P9 and P28 |
+| "Count, call, return" delays no one | Its client's later requests to that object wait for a failed callee's failover | [380](bug-380-question-delays-its-client.md) | Not together with P9 and P28, even for events that share no field with it |
 | A call back runs inside its cause (P29) | It may raise `conflict` in a circle | [173](bug-173-conflict-after-letting-go.md) | Not together with P21 and P28 |
 | Only plain writes and transfers land between turns (P28) | So may a callee's gift, in a circle | [140](bug-140-callees-gift-escapes-its-caller.md) | Only by refusing a gift that was paid for. The release broke this more widely |
-| A handler that has had an effect runs to its end, within its creator's quotas (P32) | It also ends if the other side of a write, call or trade has no room in its shard's budget, or if it has none itself, and the waiters hold much memory or it keeps others waiting for ten minutes | [357](bug-357-handlers-outgrow-the-reserve.md) | Exempting such handlers made nodes abort. They now wait for room |
+| A handler that has had an effect runs to its end, within its creator's quotas (P32) | It also ends if a shard's budget has no room and it cannot wait: the waiters hold much memory, it has kept others waiting for ten minutes, the share is another creator's, or its last write would land after a rival's | [357](bug-357-handlers-outgrow-the-reserve.md) | Exempting such handlers made nodes abort. They now wait for room |
 | Small trades do not wait for a large one | They do, and so for a failed server that it needs | [310](bug-310-small-trades-wait-behind-a-large-one.md) | Only by starving the large one |
 | After a minute the old code serves an object that waits for `_upgrade` | Handlers that would wait are then held for up to five minutes | [311](bug-311-upgrade-holds-events-for-a-failed-server.md) | Only if the upgrade may never come |
 | A backup holds up trades and scripts' messages | It holds up every change, though at first more briefly | [93](bug-93-backup-spreads-pause.md) | Not if a backup is one moment of the world |

@@ -35,3 +35,49 @@ for _, gap_ms in { 0, 50 } do
         expect(gap_ms + delay_after(gap_ms) < 2100, true)
     end)
 end
+
+-- Later events that share no field with the caller cannot pass it either.
+
+local DESK = [[return {
+    open = function(self)
+        self.state.opened += 1
+        world.spawn({ name = "child" })
+        world.send("near:book", "note", "hello,")
+        world.call("far:desk", "note", "first,")
+    end,
+    close = function(self) self.state.closed = true end,
+    part = function() world.send("near:book", "note", "goodbye,") end,
+    follow = function() world.call("far:desk", "note", "second,") end,
+    look = function() return (pcall(world.read, "near:child", { fresh = true })) end,
+    note = function(self, event) self.state.notes ..= event.args end }]]
+
+local function send_behind_a_caller(name: string): any
+    sim.slow("far:desk", 150)
+    sim.deploy("desk", DESK)
+    for _, id in { "near:desk", "near:book", "far:desk" } do
+        sim.spawn(id, { script = "desk", state = { opened = 0, notes = "" } })
+    end
+    sim.start("near:desk", "open")
+    return sim.send("near:desk", name)
+end
+
+test("a later event that sets another field is not seen without the caller's change", function()
+    send_behind_a_caller("close")
+    expect(sim.get("near:desk").state, { opened = 1, closed = true, notes = "" })
+end)
+
+test("one that uses nothing of its object sends after the caller", function()
+    send_behind_a_caller("part")
+    sim.advance(1000)
+    expect(sim.get("near:book").state.notes, "hello,goodbye,")
+end)
+
+test("one that only calls does so after the caller", function()
+    send_behind_a_caller("follow")
+    sim.advance(1000)
+    expect(sim.get("far:desk").state.notes, "first,second,")
+end)
+
+test("one that only reads another object finds what the caller has spawned", function()
+    expect(send_behind_a_caller("look"), true)
+end)
