@@ -3,8 +3,11 @@
 use super::Event;
 use super::outbox::{IDS_PER_MESSAGE, Outbox};
 use lanternfall_model::protocol::{ObjectView, ToNode};
-use lanternfall_model::{Name, Route, ShardId};
+use lanternfall_model::{Name, Route, ShardId, limits, wire};
 use std::collections::{BTreeMap, VecDeque};
+
+/// The first views that a session may have on their way, over all shards. A switch resets a client that is 64 MiB behind.
+const AWAITED_BYTES: usize = 16 << 20;
 
 #[derive(Default)]
 pub struct Followed {
@@ -16,6 +19,8 @@ pub struct Followed {
     pub has_emitted: bool,
     /// The number of the first question for it since then.
     asked: Option<u64>,
+    /// The size of its last first view.
+    bytes: Option<usize>,
     /// What a read has shown before the first view came. The emits that follow it may not come, so it waits for that.
     pub floor: Option<Box<ObjectView>>,
 }
@@ -53,7 +58,14 @@ impl Followed {
 pub struct Follows {
     objects: BTreeMap<Name, Followed>,
     /// Those that the owner has yet to be asked for.
-    added: Vec<Name>,
+    added: VecDeque<Name>,
+    /// Those whose first views are on their way, each with its likely size, and the sum of those.
+    awaited: BTreeMap<Name, usize>,
+    awaited_bytes: usize,
+    /// The size of the latest first view, which is the guess for an object that has had none.
+    usual_bytes: usize,
+    /// The least that is guessed. It grows while resets lose first views, since the guess may have been the cause.
+    least_bytes: usize,
     /// The numbers of the last question, and of the last that an owner has taken.
     last_asked: u64,
     last_taken: u64,
@@ -82,11 +94,26 @@ impl Follows {
     }
 
     pub fn insert(&mut self, id: Name, followed: Followed) {
-        self.added.push(id.clone());
+        self.added.push_back(id.clone());
         self.objects.insert(id, followed);
     }
 
+    /// Notes that the present owner has shown the object, and says whether that may let more be asked for.
+    pub fn note_view(&mut self, id: &str, object: Option<&ObjectView>) -> bool {
+        let Some(followed) = self.if_taken(id) else { return false };
+        if !std::mem::replace(&mut followed.is_live, true) {
+            self.usual_bytes = *followed.bytes.insert(wire::size(&(id, object)));
+        }
+        self.stop_awaiting(id);
+        !self.added.is_empty()
+    }
+
+    fn stop_awaiting(&mut self, id: &str) {
+        self.awaited_bytes -= self.awaited.remove(id).unwrap_or(0);
+    }
+
     pub fn remove(&mut self, id: &str) -> bool {
+        self.stop_awaiting(id);
         let was_followed = self.objects.remove(id).is_some();
         if self.added.len() > 2 * self.objects.len() {
             self.added.retain(|id| self.objects.contains_key(id));
@@ -102,6 +129,14 @@ impl Follows {
     /// The owner has forgotten these follows, because its reign ended or there was a reset.
     pub fn interrupt(&mut self, events: &mut VecDeque<Event>) {
         self.objects.iter_mut().for_each(|(id, followed)| followed.interrupt(id, events));
+        if !self.awaited.is_empty() {
+            self.least_bytes = (4 * self.least_bytes).clamp(1 << 10, limits::VALUE_BYTES);
+        }
+        self.forget_awaited();
+    }
+
+    fn forget_awaited(&mut self) {
+        (self.awaited, self.awaited_bytes) = (BTreeMap::new(), 0);
     }
 
     pub fn warn(&self, events: &mut VecDeque<Event>) {
@@ -111,11 +146,24 @@ impl Follows {
     /// The owner may have missed or refused the question for the objects that are not live.
     pub fn ask_again(&mut self) {
         self.added = self.objects.iter().filter(|(_, followed)| !followed.is_live).map(|(id, _)| id.clone()).collect();
+        self.forget_awaited();
     }
 
-    pub fn send(&mut self, shard: ShardId, route: &Route, outbox: &mut Outbox) {
-        let mut ids = std::mem::take(&mut self.added);
-        ids.retain(|id| self.objects.contains_key(id));
+    /// Asks for as many as this shard's part of `AWAITED_BYTES` has room for. The session follows `in_all` objects.
+    pub fn send(&mut self, shard: ShardId, route: &Route, in_all: usize, outbox: &mut Outbox) {
+        if self.added.is_empty() && self.awaited.is_empty() {
+            self.least_bytes = 0;
+            return;
+        }
+        let (room, mut ids) = (AWAITED_BYTES / in_all.max(1) * self.len(), Vec::new());
+        while let Some(id) = self.added.pop_front_if(|_| self.awaited_bytes < room) {
+            let Some(followed) = self.objects.get(&id).filter(|followed| !followed.is_live) else { continue };
+            let bytes = followed.bytes.unwrap_or(self.usual_bytes.max(self.least_bytes));
+            self.stop_awaiting(&id);
+            self.awaited_bytes += bytes;
+            self.awaited.insert(id.clone(), bytes);
+            ids.push(id);
+        }
         for ids in ids.chunks(IDS_PER_MESSAGE) {
             self.last_asked += 1;
             let number = self.last_asked;

@@ -167,8 +167,10 @@ impl Session {
         if lane.follows.get_mut(&id).is_none() {
             return self.outbox.put(from, &ToNode::Unfollow { shard, ids: vec![id] });
         }
-        let Some(followed) = lane.follows.if_taken(&id).filter(|_| is_from_owner) else { return };
-        followed.is_live = true;
+        if is_from_owner && lane.follows.note_view(&id, object.as_deref()) {
+            self.touch(shard);
+        }
+        let Some(followed) = self.lanes[shard as usize].follows.if_taken(&id).filter(|_| is_from_owner) else { return };
         let floor = followed.floor.take().filter(|floor| floor.version > version);
         let (version, object) = floor.map_or((version, object), |floor| (floor.version, Some(floor)));
         if followed.advance(version) {

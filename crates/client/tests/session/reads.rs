@@ -205,3 +205,39 @@ fn a_later_absence_is_shown_since_another_node_may_have_shown_a_life_between() {
         .for_each(|version| stage.tell(owner, ToClient::View { id: "a".into(), version, object: None }));
     assert_eq!(story(&mut stage), ["0", "9"]);
 }
+
+/// An owner's line holds so many bytes, and a client that is sent more is reset. Says how often that happened.
+fn follow_over_a_narrow_line(sizes: &[usize]) -> usize {
+    const LINE_BYTES: usize = 64 << 20;
+    let mut stage = stage();
+    let ids = Vec::from_iter((0..sizes.len()).map(|number| format_name!("a:{number:06}")));
+    ids.iter().for_each(|id| stage.session.follow(0, id.clone()).unwrap());
+    let (owner, mut resets) = (stage.shard("a").owner, 0);
+    for _ in 0..60 {
+        stage.run(50 * MS);
+        let asked = stage.sent.drain(..).flat_map(|(_, sent)| match sent {
+            ToNode::Follow { ids, .. } => ids,
+            _ => Vec::new(),
+        });
+        let asked = Vec::from_iter(asked.map(|id| (sizes[ids.binary_search(&id).unwrap()], id)));
+        let is_too_much = asked.iter().map(|(size, _)| size).sum::<usize>() > LINE_BYTES;
+        for (size, id) in &asked[..if is_too_much { 10 } else { asked.len() }] {
+            let object = ObjectView { id: id.clone(), state: Packed::text(&"x".repeat(*size)), ..*view(1) };
+            stage.tell(owner, ToClient::View { id: id.clone(), version: 1, object: Some(Box::new(object)) });
+        }
+        if is_too_much {
+            resets += 1;
+            stage.session.handle_reset(stage.now, |node| node == owner);
+        }
+    }
+    assert_eq!(shown(&stage).into_iter().flatten().count(), sizes.len());
+    resets
+}
+
+#[test]
+fn a_follower_of_more_than_its_line_holds_gets_every_view() {
+    assert_eq!(follow_over_a_narrow_line(&[60_000; 2_000]), 1);
+    let small_then_large = [[10; 2_000], [60_000; 2_000]].concat();
+    assert!(follow_over_a_narrow_line(&small_then_large) <= 4);
+    assert_eq!(follow_over_a_narrow_line(&[10; 20_000]), 0);
+}

@@ -1,0 +1,17 @@
+# Bug 562: a follower of over 64 MiB of objects never caught up
+
+Found by an independent tester.
+
+**How it showed.** A Rust client followed 50,000 idle objects of 2 KB over a line of 200 Mbit/s. After a minute it had 7,314 views and 367,630 `Missed`, and its writes took five times as long.
+
+**Cause.** The client asked for all its first views at once, and the owner sent them at its own pace. The switch resets a client that is 64 MiB behind. The client then asked for all again, in the same order.
+
+**Fix.** A session asks for about 16 MiB of first views at a time, shared between shards by their numbers of follows (`session/follows.rs`). It goes by each object's last size, or else by the latest view's.
+With no view seen it still asks for all, so a small follower takes no extra round trip.
+
+A fixed window of some hundred objects would have made 100,000 small follows take half a minute at 40 ms, after each failover. The first try had only the guess from the latest view, and never ended if small objects came before large ones.
+So each reset that loses first views now raises the least guess fourfold, until the client has caught up.
+
+**Test.** `a_follower_of_more_than_its_line_holds_gets_every_view` in `crates/client/tests/session/reads.rs`. It fails without the fix.
+
+**Cost.** A round trip for each 16 MiB of first views. A large follower can still be reset a few times at its start, with `Missed`. No format changed.
