@@ -165,4 +165,16 @@ async fn a_creators_follow_past_the_limit_gets_an_error_and_the_others_go_on() {
     };
     tokio::time::timeout(PATIENCE, first_updates).await.expect("following has hung");
     assert_eq!(errors, [Code::Limit]);
+
+    following.remove("garden:0");
+    // An id that is followed already gets no second view.
+    ["garden:1", "garden:1000"].into_iter().for_each(|id| following.add(id));
+    let view = async {
+        loop {
+            if let Update::View { id, .. } = following.next().await.unwrap() {
+                return id;
+            }
+        }
+    };
+    assert_eq!(tokio::time::timeout(PATIENCE, view).await.expect("the refused id was not followed"), "garden:1000");
 }

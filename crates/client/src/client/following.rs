@@ -108,11 +108,11 @@ impl Following {
         Following { client, feed: Arc::default(), ids: Mutex::default() }
     }
 
+    /// Does nothing if the object is followed already. One that was refused is tried again.
     pub fn add(&self, id: &str) {
         let mut ids = self.ids.lock().expect("no holder of the lock panics");
-        if ids.insert(id.into()) {
-            self.client.shared.mailbox.post(Command::Follow(id.into(), self.feed.clone()));
-        }
+        ids.insert(id.into());
+        self.client.shared.mailbox.post(Command::Follow(id.into(), self.feed.clone()));
     }
 
     /// Updates of the object that have already arrived are still delivered.
@@ -157,6 +157,9 @@ struct Audience {
 
 impl Audience {
     fn add(&mut self, feed: Arc<Feed>) {
+        if self.feeds.iter().any(|other| Arc::ptr_eq(other, &feed)) {
+            return;
+        }
         if let Some(view) = &self.view {
             feed.push(Ok(view.clone()));
             if self.is_behind {
