@@ -16,6 +16,6 @@ To refuse such a restore would leave a world with no way into a smaller cluster.
 It has small quotas, which are now among the `Capacities`. It fails without the fix, and the first case, run again on real processes, delivers the sword.
 
 **Cost.** A shard that holds under an eighth of its budget takes a new baseline at each takeover. So after one, a creator's work under way can pass its quotas by what the whole shard held. The budget still bounds that.
-The counts of script names and watched objects, and the rule for gifts of new kinds, have no allowance. No format changed.
+The rule for gifts of new kinds has no allowance. The other quotas got theirs with [bug 568](bug-568-restore-merges-counted-quotas.md). No format changed.
 
 **Independent review.** On real processes, the first case delivered the sword after a restore into 4 nodes, and into 8. Nothing further was tried.

@@ -126,6 +126,12 @@ local ways: { [string]: (any, any, string) -> () } = {
     feigned = function(_, args)
         world.call(args.to, "feign", args.refusal)
     end,
+    watch = function()
+        world.watch("elsewhere:sign", "_ring")
+    end,
+    spawn = function()
+        world.spawn({ name = "stand", script = "stand" })
+    end,
     too_large = function(self, _, load)
         self.state.record = string.rep(load, 3)
     end,
@@ -186,6 +192,18 @@ function till.hoard(self: any, event: any)
     world.sleep(500)
     for page = 1, 400 do
         pcall(pages.set, pages, `{event.args}:{page}`, string.rep("x", 2_000))
+    end
+end
+
+function till.watch_many(_: any, event: any)
+    for number = 1, 60 do
+        world.watch(`{event.args}:{number}`, "_ring", { max_age_ms = 60_000 })
+    end
+end
+
+function till.send_in_vain()
+    for _ = 1, 15 do
+        world.send("nowhere:sign", "take", string.rep("x", 60_000))
     end
 end
 

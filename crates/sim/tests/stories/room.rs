@@ -352,11 +352,7 @@ fn a_handler_finishes_after_a_restore_has_put_two_quotas_worth_of_its_creator_in
     let setup = |nodes| Setup { capacities, snapshot_after_bytes: 8 << 20, ..Setup::new(nodes, 1) };
     let (mut cluster, mut smaller) = (world_of(setup(10)), Cluster::ready(setup(5)));
     cluster.deploy("till", include_str!("room.luau")).unwrap();
-    let shards = |region: &Name| [&cluster, &smaller].map(|it| it.map().shard_of(region).id);
-    let mut regions = (0..).map(|number| format_name!("town{number}"));
-    let first = regions.next().unwrap();
-    let merges = |other: &Name| shards(other)[0] != shards(&first)[0] && shards(other)[1] == shards(&first)[1];
-    let second = regions.find(merges).unwrap();
+    let [first, second] = regions_that_merge(&cluster, &smaller);
     let crate_of = || Op::Create(Box::new(made_by("ann", "till", json!({ "load": "x".repeat(60_000) }))));
     for region in [&first, &second] {
         (0..5).for_each(|number| _ = cluster.call(&format!("{region}:crate{number}"), crate_of()).unwrap());
@@ -380,4 +376,69 @@ fn a_handler_finishes_after_a_restore_has_put_two_quotas_worth_of_its_creator_in
     mall.cluster.run_for(60 * SECOND);
     assert_eq!(tills.map(|till| mall.counts(&till)), [(); 3].map(|()| json!([1, 1, 1])));
     assert_eq!(code(mall.cluster.call(&format!("{second}:another"), crate_of())), Some(Code::Limit));
+}
+
+fn regions_that_merge(cluster: &Cluster, smaller: &Cluster) -> [Name; 2] {
+    let shards = |region: &Name| [cluster, smaller].map(|it| it.map().shard_of(region).id);
+    let mut regions = (0..).map(|number| format_name!("town{number}"));
+    let first = regions.next().unwrap();
+    let merges = |other: &Name| shards(other)[0] != shards(&first)[0] && shards(other)[1] == shards(&first)[1];
+    let second = regions.find(merges).unwrap();
+    [first, second]
+}
+
+/// Fills two regions of different shards, and restores them into one while a till of the first has been paid and sleeps.
+fn sell_across_a_merge(way: &str, fill: impl Fn(&mut Mall, &Name)) -> Mall {
+    let random = &mut fastrand::Rng::with_seed(1);
+    let setup = |nodes| Setup { snapshot_after_bytes: 64 << 20, ..Setup::new(nodes, 1) };
+    let (mut cluster, mut smaller) = (world_of(setup(10)), Cluster::ready(setup(5)));
+    ["till", "stand"].into_iter().for_each(|name| _ = cluster.deploy(name, include_str!("room.luau")).unwrap());
+    let regions = regions_that_merge(&cluster, &smaller);
+    let mut mall = Mall { cluster, region: regions[0].clone() };
+    regions.iter().for_each(|region| fill(&mut mall, region));
+    mall.cluster.run_for(SECOND);
+    let till = mall.till("till");
+    mall.cluster.begin_event(&till, "sell", json!({ "way": way, "ms": 30_000 }));
+    mall.cluster.run_for(100 * MS);
+    smaller.restore(&back_up(&mut mall.cluster, random), random).unwrap();
+    mall.cluster = smaller;
+    let down = Vec::from_iter(mall.cluster.nodes().into_iter().filter(|node| !mall.cluster.host(*node).is_up()));
+    down.into_iter().for_each(|node| mall.cluster.start(node));
+    mall.cluster.run_for(35 * SECOND);
+    assert_eq!(mall.cluster.field(&till, "done"), json!(1));
+    mall
+}
+
+#[test]
+fn a_handler_may_watch_after_a_restore_has_merged_its_creators_watches() {
+    let mut mall = sell_across_a_merge("watch", |mall, region| {
+        for number in 0..90 {
+            let eye = mall.till_in(region, &format!("eye{number}"));
+            mall.cluster.event(&eye, "watch_many", json!(format!("{region}-{number}"))).unwrap();
+        }
+    });
+    let newcomer = mall.till("newcomer");
+    assert_eq!(mall.cluster.event(&newcomer, "watch_many", json!("others")).unwrap_err().code, Code::Limit);
+}
+
+#[test]
+fn a_handler_may_spawn_after_a_restore_has_merged_its_creators_script_names() {
+    sell_across_a_merge("spawn", |mall, region| {
+        for number in 0..520 {
+            let script = format!("{region}-{number}");
+            mall.cluster.deploy(&script, "return {}").unwrap();
+            let create = made_by("ann", &script, json!({}));
+            mall.cluster.call(&format!("{region}:prop{number}"), Op::Create(Box::new(create))).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_handler_may_send_after_a_restore_has_merged_its_creators_failed_sends() {
+    sell_across_a_merge("state", |mall, region| {
+        for number in 0..20 {
+            let sender = mall.till_in(region, &format!("sender{number}"));
+            mall.cluster.event(&sender, "send_in_vain", json!(null)).unwrap();
+        }
+    });
 }

@@ -33,8 +33,17 @@ struct Kinds {
     keys: usize,
 }
 
+/// A creator's watched objects and script names.
+#[derive(Clone, Copy, Default)]
+pub struct Counts {
+    pub watched: usize,
+    pub script_names: usize,
+}
+
 #[derive(Default)]
 pub struct Budget {
+    /// What each creator's queue had when this reign began, or its restore ended.
+    opened_counts: Vec<Counts>,
     opened: Baseline,
     /// The ledger lacks that, and gets it once the shard is large.
     is_baseline_unlogged: bool,
@@ -83,6 +92,9 @@ impl Owner {
         let (Kinds { lasting, passing, .. }, budget) = (self.counted(), self.capacities.shard_bytes);
         self.budget.opened = Baseline { budget, lasting, passing, kept: self.waiting.kept.total() };
         self.budget.is_baseline_unlogged = true;
+        let counts =
+            |queue| Counts { watched: self.watches.made_by(queue), script_names: self.queues.all[queue].kinds };
+        self.budget.opened_counts = (0..self.queues.all.len()).map(counts).collect();
     }
 
     /// A shard that has grown under a like budget keeps the reserves that it had, or each takeover would raise them.
@@ -99,6 +111,12 @@ impl Owner {
     #[inline]
     pub(super) fn allowance(&self, is_under_way: bool) -> usize {
         if is_under_way { self.budget.opened.lasting } else { 0 }
+    }
+
+    /// The same for the quotas that are counts.
+    pub(super) fn allowed_counts(&self, creator: &Name) -> Counts {
+        let queue = self.queues.position_of(creator).filter(|_| self.budget.is_under_way);
+        queue.and_then(|queue| self.budget.opened_counts.get(queue).copied()).unwrap_or_default()
     }
 
     pub(super) fn log_baseline(&mut self, cx: &Context) {

@@ -79,7 +79,7 @@ impl Owner {
         let most = limits::SCRIPT_NAMES_PER_CREATOR;
         if creator != OPERATOR
             && !self.scripts.has_kind(creator, script)
-            && self.queues.kinds(creator) + earlier >= most
+            && self.queues.kinds(creator) + earlier >= most + self.allowed_counts(creator).script_names
         {
             return Err(Code::Limit.because(format!("a creator's objects may name {most} scripts in a shard")));
         }

@@ -99,6 +99,10 @@ pub fn watch_of(Start { event, origin, .. }: &Start) -> Option<Name> {
 }
 
 impl Watches {
+    pub fn made_by(&self, queue: usize) -> usize {
+        self.groups_made.get(&queue).copied().unwrap_or(0)
+    }
+
     pub fn len(&self) -> usize {
         self.by_target.values().flatten().map(|group| group.watchers.len()).sum()
     }
@@ -145,8 +149,9 @@ impl Owner {
             return Err(Code::Overloaded.because("too many of this creator's watches are waiting to run"));
         }
         let mut groups = self.watches.by_target.get(target).into_iter().flatten();
-        if self.watches.groups_made.get(&queue).is_some_and(|made| *made >= most)
-            && self.store.kinds[kind as usize].creator != OPERATOR
+        let creator = &self.store.kinds[kind as usize].creator;
+        if self.watches.made_by(queue) >= most + self.allowed_counts(creator).watched
+            && creator != OPERATOR
             && groups.all(|group| group.max_age_ms != rounded(max_age_ms))
         {
             return Err(Code::Limit.because(format!("a creator may watch {most} different objects from a shard")));
