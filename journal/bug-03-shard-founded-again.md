@@ -38,7 +38,7 @@ the two exchange nothing, and the joiners keep their files. These are the manual
 | A client that knows the earlier world | So does a game server that has run through a restore |
 | A joiner that comes later | So does one that was off during a restore, and it must not stop the new world ([bug 4](bug-04-earlier-worlds-folder.md)) |
 
-So no rule closes it and keeps the released manual true. Take a world with a joiner, stop every node, and start the founders on empty folders with their usual commands. If the operator means to restore, they must found a world:
+So no fix is left to try: no rule closes it and keeps the released manual true. Take a world with a joiner, stop every node, and start the founders on empty folders with their usual commands. If the operator means to restore, they must found a world:
 the manual says so, and bug 4 was reported with exactly these steps. If the folders were lost, they must not. The two cases have the same files, commands and messages.
 
 Only the operator knows which is meant, so a fix must have the operator say more than 62b93f0 asked:

@@ -34,7 +34,7 @@ up their wait before the third came. `the_wait_for_the_fourth_begins_when_the_th
 
 ## What remains
 
-No rule closes it and keeps promise 5, that a failed server which is someone's follower delays no one. Take members A, B, C and D, on four machines that are the whole cluster, and a moment T at which all four logs are equal.
+No fix is left to try. No rule closes it and keeps promise 5, that a failed server which is someone's follower delays no one. Take members A, B, C and D, on four machines that are the whole cluster, and a moment T at which all four logs are equal.
 
 | | Run 1 | Run 2 |
 |---|---|---|

@@ -44,4 +44,4 @@ and not 1.5 s. The log's wire has one more field.
 **What remains.** An independent review found the floors. A `get` of 450 KB works down to 1 Mbit/s, and not at 0.5. A rebuild works at 10 Mbit/s, and
 made no copy at 3: one chunk of each of sixteen transfers is then 3 s of the line, and a machine's frames are given up after 1 s. Such a machine could
 not keep its leases under any load either. The manual's limits name both, and each has a marked test in `slow_lines.rs`. Removing them would take
-deadlines that follow a line's progress, and those deadlines also bound the memory that a stalled peer can hold.
+deadlines that follow a line's progress, and those deadlines also bound the memory that a stalled peer can hold. That is left to try. It has not been built, since every frame of the grid passes those deadlines.

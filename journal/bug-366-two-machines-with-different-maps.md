@@ -21,7 +21,7 @@ In a world with no id, a founder that started on an empty folder says nothing of
 The later map could be given out all the same. But a folder from before a restore usually has the later one, and its clients would keep it ([bug 4](bug-04-earlier-worlds-folder.md)).
 
 The log could bear the two out, since their copies seat each other's disks. But a stranger is seated too, as a replaced disk, and keeps its map ([bug 430](bug-430-a-strangers-map-splits-a-shard.md)).
-The older map could be given out instead. Then two joiners would agree with one stranger, and make its map count. Each trades this wait for a risk of lost objects.
+The older map could be given out instead. Then two joiners would agree with one stranger, and make its map count. Each trades this wait for a risk of lost objects, so none was built, and no fix is left to try.
 
 An operator who knows that both are of one world stops them, and copies the newer `map` file over the older. The cluster was then whole after 47 s.
 

@@ -12,7 +12,7 @@ Found by an independent tester.
 **Fix** (`Op::as_released`). A `set-script` without `init` also matches its old encoding, which no request has today.
 
 **Open.** The old encodings of the other two are those of different requests of today: one with `0`, and one with `$$vector`. A stored key does not say which release wrote it.
-To accept them would give a different request under a reused key the first one's outcome, with nothing applied. That trades an error for a wrong answer, so it was not tried.
+To accept them would give a different request under a reused key the first one's outcome, with nothing applied. That trades an error for a wrong answer, so it was not tried, and no fix is left to try.
 
 **Test.** `crates/cli/tests/upgrade/old_keys.rs` restores backups of 76422ca and 5364db3, and sends their requests again. The cases of `-0.0` and `$vector` are marked.
 

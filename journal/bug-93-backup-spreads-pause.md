@@ -13,6 +13,8 @@ taker waits for that node alone before it tries again. The freeze doubles with e
 A cut with no freeze was considered, whose number rides every trade message and letter. It cannot order what clients do: one that burns in one
 shard and then mints in another carries no number between them. That is bug 110, which needs every shard to wait briefly.
 
+No fix is left to try. No shard may thaw before the last has frozen, and the taker cannot tell a failed owner from a slow one but by waiting. A shorter first freeze would only shorten that wait, and spoil more tries.
+
 **Test.** `a_node_that_is_paused_during_a_backup_holds_up_others_only_as_long_as_it_would_have_taken_to_answer` in `crates/sim/tests/stories/backup.rs`.
 
 **Cost.** A failed node still adds up to one round and 20 ms to the wait that any backup causes, and more if it spoils try after try.
