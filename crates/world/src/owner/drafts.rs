@@ -186,7 +186,7 @@ impl Owner {
             || (is_changed && self.needs_trace(handler, frame))
             || (is_changed && self.has_other_answers(&handler.start.event.object, frame.store_reads()))
             || has_other_items
-            || (handler.notes.is_empty() && self.is_view_outdated(&handler.start))
+            || (handler.notes.is_empty() && (self.is_view_outdated(&handler.start) || self.is_loss_outdated(handler)))
             || !(actions.calls.is_empty() || self.host(handler, actions, cx).0.may_still_act())
     }
 
@@ -258,7 +258,7 @@ impl Owner {
     }
 
     pub(super) fn first_turn_again(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
-        if !self.renew_view(&mut handler.start, cx) {
+        if self.is_loss_outdated(handler) || !self.renew_view(&mut handler.start, cx) {
             self.end(handler, Err(Code::Stale.because("the watch has no view to give")), cx);
             return (false, 0);
         }

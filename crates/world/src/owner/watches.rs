@@ -334,6 +334,13 @@ impl Owner {
         start.event.view.is_some() && self.watcher_of(start).is_none()
     }
 
+    /// Whether this is a watch's `_watch_lost`, and the watch has ended or been set again. A timer of that name is detached.
+    #[inline]
+    pub(super) fn is_loss_outdated(&mut self, Handler { start, is_detached, .. }: &Handler) -> bool {
+        let Some(target) = watch_of(start).filter(|_| start.event.view.is_none() && !is_detached) else { return false };
+        self.watches.watcher_mut(&start.event.object, &target).is_none_or(|watcher| watcher.told.lost.is_none())
+    }
+
     /// Gives a watch's handler that runs again the newest view. If there is none within the bound, it must not run, and
     /// the watcher is told when there is.
     pub(super) fn renew_view(&mut self, start: &mut Start, cx: &mut Context) -> bool {
