@@ -13,7 +13,7 @@ import re
 import ssl
 import threading
 import time
-from collections import Counter
+from collections import Counter, OrderedDict
 from collections.abc import Iterator, Mapping, Sequence
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from typing import Any
@@ -36,6 +36,9 @@ SAME_ERROR_MAX = 3
 KEY_BYTES = 256
 IN_DOUBT = "no answer came in time; the request may have applied, or may yet, once"
 TRANSIENT = frozenset({"overloaded", "refused", "stale", "timeout"})
+KEPT = "that is the request's outcome, and its key keeps it"
+# How many keys of calls that ended in `timeout` are remembered. The oldest is forgotten first.
+DOUBTS_MAX = 100_000
 
 
 class _BadToken(LanternfallError):
@@ -70,12 +73,38 @@ class Transport:
         self._preferred = random.randrange(len(self._nodes))
         self._lock = threading.Lock()
         self._idle: dict[int, list[HTTPConnection]] = {}
+        self._doubts: OrderedDict[str, None] = OrderedDict()
 
     def close(self) -> None:
         with self._lock:
             idle, self._idle = self._idle, {}
         for connection in itertools.chain.from_iterable(idle.values()):
             connection.close()
+
+    def change(
+        self, method: str, path: str, query: Mapping[str, Any], body: bytes | None, key: str, timeout_s: float
+    ) -> Any:
+        """A `request` whose refusal speaks for the earlier calls with its key too."""
+        try:
+            answer = self.request(method, path, query, body, key, timeout_s)
+        except LanternfallError as error:
+            if error.code not in TRANSIENT or error.message.endswith(KEPT):
+                raise
+            if error.code == "timeout":
+                self.doubt(key)
+            elif key in self._doubts:
+                raise LanternfallError("timeout", IN_DOUBT, key) from error
+            raise
+        with self._lock:
+            self._doubts.pop(key, None)
+        return answer
+
+    def doubt(self, key: str) -> None:
+        """Notes that a change under this key may have applied, or may yet."""
+        with self._lock:
+            self._doubts[key] = None
+            if len(self._doubts) > DOUBTS_MAX:
+                self._doubts.popitem(last=False)
 
     def request(
         self, method: str, path: str, query: Mapping[str, Any], body: bytes | None, key: str | None, timeout_s: float

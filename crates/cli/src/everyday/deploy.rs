@@ -44,7 +44,7 @@ pub struct Args {
     #[arg(long, value_name = "HASH", conflicts_with = "watch")]
     replaces: Option<Name>,
     #[command(flatten)]
-    once: Once,
+    pub(super) once: Once,
 }
 
 impl Args {

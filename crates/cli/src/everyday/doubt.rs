@@ -4,6 +4,9 @@ use lanternfall_client::{Call, Client, keys};
 use lanternfall_model::protocol::{Key, Reply};
 use lanternfall_model::{Code, Error};
 
+/// Begins the lasting keys that a command makes.
+const MADE_HERE: &str = "lf0-";
+
 #[derive(clap::Args)]
 pub struct Once {
     /// Apply only once, however often the command is run with this key in 24 hours. The key that a timeout names works too
@@ -32,7 +35,7 @@ impl Once {
 
 pub fn new_key() -> Key {
     let [high, low] = [(); 2].map(|()| getrandom::u64().expect("the system has randomness"));
-    Key::Caller(format!("{high:016x}{low:016x}"))
+    Key::Caller(format!("{MADE_HERE}{high:016x}{low:016x}"))
 }
 
 pub async fn request(client: &Client, call: Call, key: &Key) -> Result<Reply, Error> {
@@ -52,4 +55,22 @@ pub fn naming(key: &Key, error: Error) -> Error {
     let soon = if matches!(key, Key::Made { .. }) { " within two minutes" } else { "" };
     let advice = format!("to learn its one outcome, run the command again{soon} with --key {}", keys::format(key));
     error.code.because(format!("{}; {advice}", error.message))
+}
+
+/// For a command that was given `key`. A refusal that the key does not keep says nothing of an earlier run.
+pub fn after_earlier_run(key: &Key, failure: anyhow::Error) -> anyhow::Error {
+    let is_passing = |error: &&Error| match error.code {
+        Code::Refused | Code::Stale => error.kept() != **error,
+        code => code == Code::Overloaded,
+    };
+    let Some(&Error { code, .. }) = failure.downcast_ref().filter(is_passing) else { return failure };
+    let message = super::message_of(&failure, code);
+    match key {
+        Key::Caller(text) if !text.starts_with(MADE_HERE) => {
+            code.because(format!("{message}; an earlier run that timed out may still apply, so keep the key")).into()
+        }
+        // Only a timeout names such a key.
+        _ => naming(key, Code::Timeout.because(format!("{message}; the earlier run may have applied, or may yet")))
+            .into(),
+    }
 }

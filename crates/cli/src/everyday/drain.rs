@@ -19,7 +19,7 @@ pub struct Args {
     #[arg(long)]
     no_wait: bool,
     #[command(flatten)]
-    once: Once,
+    pub(super) once: Once,
 }
 
 pub async fn run(Args { node, no_wait, once }: Args, common: &Common) -> anyhow::Result<()> {

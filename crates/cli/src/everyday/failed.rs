@@ -28,7 +28,7 @@ pub struct Args {
     #[arg(long, value_name = "NUMBER")]
     clear: Option<Option<u64>>,
     #[command(flatten)]
-    once: Once,
+    pub(super) once: Once,
 }
 
 pub async fn run(Args { id, retry, clear, once }: Args, common: &Common) -> anyhow::Result<()> {

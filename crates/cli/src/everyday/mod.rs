@@ -19,6 +19,7 @@ mod window;
 
 use crate::terminal::{self, escaped, say, say_json, warn};
 use anyhow::Context;
+use doubt::Once;
 use lanternfall_client::{Call, Client, ClusterFile};
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Code, Error, Name};
@@ -152,8 +153,7 @@ impl Common {
         let code = error.map_or(Code::Invalid, |error| error.code);
         let message = format!("{failure:#}");
         if self.json {
-            let message = message.replacen(&format!("{}: ", code.as_str()), "", 1);
-            say_json(&json!({ "error": { "code": code, "message": message } }));
+            say_json(&json!({ "error": { "code": code, "message": message_of(failure, code) } }));
         }
         if !self.json || terminal::is_output_lost() {
             warn(format_args!("{} {}", console::style("error:").for_stderr().red().bold(), escaped(&message)));
@@ -162,7 +162,18 @@ impl Common {
     }
 }
 
+/// All that a failure says, without its code.
+fn message_of(failure: &anyhow::Error, code: Code) -> String {
+    format!("{failure:#}").replacen(&format!("{}: ", code.as_str()), "", 1)
+}
+
 impl<T: clap::Args> With<T> {
+    /// For a command that takes `--key`.
+    fn change(self, once: fn(&T) -> &Once, command: impl AsyncFnOnce(T, &Common) -> anyhow::Result<()>) -> ExitCode {
+        let Some(key) = once(&self.args).key.clone() else { return self.run(command) };
+        self.run(async |args, common| command(args, common).await.map_err(|it| doubt::after_earlier_run(&key, it)))
+    }
+
     fn run(self, command: impl AsyncFnOnce(T, &Common) -> anyhow::Result<()>) -> ExitCode {
         match runtime().block_on(command(self.args, &self.common)) {
             Ok(()) => ExitCode::SUCCESS,
@@ -181,25 +192,25 @@ pub fn run(command: Command) -> ExitCode {
         terminal::note_only_reads();
     }
     match command {
-        Command::Deploy(with) => with.run(deploy::run),
-        Command::Scripts(with) => with.run(scripts::run),
-        Command::SetScript(with) => with.run(objects::set_script),
-        Command::Spawn(with) => with.run(objects::spawn),
-        Command::Send(with) => with.run(objects::send),
+        Command::Deploy(with) => with.change(|it| &it.once, deploy::run),
+        Command::Scripts(with) => with.change(|it| &it.once, scripts::run),
+        Command::SetScript(with) => with.change(|it| &it.target.once, objects::set_script),
+        Command::Spawn(with) => with.change(|it| &it.target.once, objects::spawn),
+        Command::Send(with) => with.change(|it| &it.target.once, objects::send),
         Command::Get(with) => with.run(objects::get),
         Command::Watch(with) => with.run(objects::watch),
-        Command::Write(with) => with.run(objects::write),
-        Command::Transfer(with) => with.run(objects::transfer),
-        Command::Delete(with) => with.run(objects::delete),
+        Command::Write(with) => with.change(|it| &it.target.once, objects::write),
+        Command::Transfer(with) => with.change(|it| &it.target.once, objects::transfer),
+        Command::Delete(with) => with.change(|it| &it.target.once, objects::delete),
         Command::List(with) => with.run(objects::list),
         Command::Transfers(with) => with.run(objects::transfers),
-        Command::Failed(with) => with.run(failed::run),
+        Command::Failed(with) => with.change(|it| &it.once, failed::run),
         Command::Load(with) => with.run(load::run),
         Command::Logs(with) => with.run(logs::run),
         Command::Status(with) => with.run(status::run),
         Command::Backup(with) => with.run(backup::take::run),
         Command::Restore(with) => with.run(backup::restore::run),
-        Command::Token(with) => with.run(tokens::run),
-        Command::Drain(with) => with.run(drain::run),
+        Command::Token(with) => with.change(|it| &it.once, tokens::run),
+        Command::Drain(with) => with.change(|it| &it.once, drain::run),
     }
 }

@@ -39,11 +39,11 @@ pub fn show_items(items: &Items) -> String {
 }
 
 #[derive(clap::Args)]
-struct Target {
+pub(super) struct Target {
     /// The object: `region:name`, or a bare `name`
     id: String,
     #[command(flatten)]
-    once: Once,
+    pub(super) once: Once,
 }
 
 impl Target {
@@ -75,7 +75,7 @@ impl Target {
   lanternfall spawn cy --item coins=100 --item brass-key=1"#)]
 pub struct Spawn {
     #[command(flatten)]
-    target: Target,
+    pub(super) target: Target,
     /// The name of a deployed script
     #[arg(long)]
     script: Option<Name>,
@@ -103,7 +103,7 @@ pub async fn spawn(args: Spawn, common: &Common) -> anyhow::Result<()> {
   lanternfall send hall:auction bid '{"coins": 30}' --avatar bo --give coins=30"#)]
 pub struct Send {
     #[command(flatten)]
-    target: Target,
+    pub(super) target: Target,
     /// The handler to run
     event: Name,
     /// The event's `args`, as JSON
@@ -134,7 +134,7 @@ pub async fn send(args: Send, common: &Common) -> anyhow::Result<()> {
 #[command(group = clap::ArgGroup::new("change").args(["set", "add", "mint", "burn"]).multiple(true).required(true))]
 pub struct Write {
     #[command(flatten)]
-    target: Target,
+    pub(super) target: Target,
     /// Fields to set; null removes one
     #[arg(long, value_name = "JSON", value_parser = parse_json)]
     set: Option<Packed>,
@@ -168,7 +168,7 @@ pub async fn write(args: Write, common: &Common) -> anyhow::Result<()> {
 #[command(after_help = "Example:\n  lanternfall transfer ada bo --give brass-key=1 --take coins=5")]
 pub struct Transfer {
     #[command(flatten)]
-    target: Target,
+    pub(super) target: Target,
     /// The object on the other side
     to: Name,
     /// Items that go from ID to TO; may be repeated
@@ -188,7 +188,7 @@ pub async fn transfer(args: Transfer, common: &Common) -> anyhow::Result<()> {
 #[command(after_help = "Example:\n  lanternfall set-script hall:door sliding-door")]
 pub struct SetScript {
     #[command(flatten)]
-    target: Target,
+    pub(super) target: Target,
     /// The name of a deployed script
     script: Name,
     // Starts an object afresh under its new script. Off because `_init` can wipe state: it once emptied a ledger
@@ -207,7 +207,7 @@ pub async fn set_script(args: SetScript, common: &Common) -> anyhow::Result<()> 
 #[command(after_help = "Example:\n  lanternfall delete hall:door")]
 pub struct Delete {
     #[command(flatten)]
-    target: Target,
+    pub(super) target: Target,
 }
 
 pub async fn delete(args: Delete, common: &Common) -> anyhow::Result<()> {

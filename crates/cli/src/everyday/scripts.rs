@@ -20,7 +20,7 @@ pub struct Args {
     #[arg(long)]
     creator: Option<String>,
     #[command(flatten)]
-    once: Once,
+    pub(super) once: Once,
 }
 
 #[derive(Serialize, Deserialize)]

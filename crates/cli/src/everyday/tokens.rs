@@ -25,7 +25,7 @@ pub struct Args {
     #[command(subcommand)]
     action: Action,
     #[command(flatten)]
-    once: Once,
+    pub(super) once: Once,
 }
 
 #[derive(clap::Subcommand)]

@@ -224,3 +224,23 @@ fn a_restore_whose_answers_are_lost_for_a_while_gets_its_real_outcome() {
         assert_eq!((&was["state"], &was["items"]), (&is["state"], &is["items"]), "{path}");
     }
 }
+
+/// Bug 556.
+#[test]
+fn a_run_that_cannot_settle_a_timeout_does_not_say_that_nothing_was_done() {
+    let mut stage = Stage::start();
+    let lines = [("write ann --mint coins=1", "/v1/objects/ann"), ("deploy door.luau", "/v1/scripts/door")];
+    fs::write(stage.cluster.dir().join("door.luau"), "return {}").unwrap();
+    let keys = lines.map(|(line, path)| stage.lose_answer(line, path).split_once("--key ").unwrap().1.to_owned());
+    stage.cluster.kill_all();
+    for ((line, _), key) in lines.into_iter().zip(keys) {
+        let again = |key: &str| outcome(&mut command(&stage.cluster, &format!("{line} --key {key} --timeout-ms 500")));
+        let (exit, told) = again(&key);
+        assert_eq!((exit, &told["error"]["code"]), (3, &json!("timeout")), "{line}: {told}");
+        assert!(told["error"]["message"].as_str().unwrap().ends_with(&format!("--key {key}")), "{line}: {told}");
+        // Only its caller knows whether such a key has been used before.
+        let (exit, told) = again("order-1");
+        assert_eq!((exit, &told["error"]["code"]), (1, &json!("refused")), "{line}: {told}");
+        assert!(told["error"]["message"].as_str().unwrap().ends_with("keep the key"), "{line}: {told}");
+    }
+}
