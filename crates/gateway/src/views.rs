@@ -11,8 +11,11 @@ use lanternfall_client::{Following, Update};
 use lanternfall_model::protocol::ObjectView;
 use lanternfall_model::{Code, Error, Map, Name};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep_until};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// A fresh read waits for the verdict of every trade of its object, which a failure elsewhere can hold up.
+const REMINDER_INTERVAL: Duration = Duration::from_secs(3);
 /// Emits that may wait for their objects' views, on one stream.
 const HELD_EMITS: usize = 64;
 
@@ -55,6 +58,8 @@ pub struct Views {
     following: Following,
     objects: Map<Name, Watched>,
     reads: FuturesUnordered<BoxFuture<'static, (Name, Option<ObjectView>)>>,
+    /// When to say that the objects which are still being read may be out of date.
+    reminds_at: Instant,
     held_emits: usize,
     ready: VecDeque<Update>,
 }
@@ -69,7 +74,7 @@ impl Views {
         let objects =
             ids.iter().map(|id| (id.clone(), Watched { is_resumed, check: Some(check(id)), ..Watched::default() }));
         let (reads, ready) = Default::default();
-        Views { caller, following, objects: objects.collect(), reads, held_emits: 0, ready }
+        Views { caller, following, objects: objects.collect(), reads, reminds_at: Instant::now(), held_emits: 0, ready }
     }
 
     pub async fn next(&mut self) -> Result<Update, Error> {
@@ -80,8 +85,16 @@ impl Views {
             tokio::select! {
                 Some((id, fresh)) = self.reads.next() => self.settle(id, fresh),
                 update = self.following.next() => self.take(update?),
+                () = async { sleep_until(self.reminds_at).await }, if !self.reads.is_empty() => self.remind(),
             }
         }
+    }
+
+    fn remind(&mut self) {
+        self.reminds_at = Instant::now() + REMINDER_INTERVAL;
+        let is_being_read = |watched: &Watched| watched.check.as_ref().is_some_and(|check| check.cause.is_some());
+        let late = self.objects.iter().filter(|(_, watched)| is_being_read(watched));
+        self.ready.extend(late.map(|(id, _)| Update::Missed { id: id.clone() }));
     }
 
     /// Takes the outcome of a fresh read.
@@ -112,6 +125,9 @@ impl Views {
                 let check = check.get_or_insert_default();
                 if check.cause.is_some() {
                     return check.later = Some(update);
+                }
+                if self.reads.is_empty() {
+                    self.reminds_at = Instant::now() + REMINDER_INTERVAL;
                 }
                 self.reads.push(Box::pin(read_until_answered(self.caller.clone(), id.clone())));
                 check.cause = Some(update);

@@ -1,6 +1,6 @@
 //! Readers that move between nodes.
 
-use crate::cluster::{Cluster, lanternfall};
+use crate::cluster::{Cluster, lanternfall, wait_for};
 use crate::world::{self, Visitor, names_away_from};
 use serde_json::{Value, json};
 
@@ -120,6 +120,41 @@ fn a_stream_keeps_saying_that_it_cannot_reach_an_owner() {
     keepers[2..].iter().for_each(|node| cluster.resume(*node));
     cluster.ok(reader, "PATCH", "/v1/objects/stage:light", json!({ "set": { "color": "blue" } }));
     while stream.next("view")["state"]["color"] != "blue" {}
+}
+
+/// Bug 557. The avatar's own shard is whole, so the node's follow of it has nothing to complain of.
+#[test]
+fn a_stream_keeps_saying_that_its_first_view_waits_for_a_trade() {
+    let cluster = world::start_with(&["--nodes", "8"]);
+    let keepers_of = |id: &str| {
+        let keepers = cluster.ok(1, "GET", &format!("/v1/objects/{id}/owner"), "");
+        let keepers = [&keepers["node"]].into_iter().chain(keepers["followers"].as_array().unwrap());
+        Vec::from_iter(keepers.map(|node| node.as_u64().unwrap() as u32))
+    };
+    // On a busy machine, the stall's owner may have lost its lease before the trade begins.
+    let (mut stream, paused) = wait_for("a trade to be left undecided", || {
+        let stall = keepers_of("market:stall");
+        let is_apart = |name: &String| keepers_of(name).iter().all(|node| !stall[2..].contains(node));
+        let avatar = (0..).map(|number| format!("buyer{number}")).find(is_apart).unwrap();
+        let reader = Visitor::operator(&cluster, keepers_of(&avatar)[0]);
+        reader.send(&format!("PUT /v1/objects/{avatar}"), json!({ "items": { "coins": 1000 } }));
+        let buy = |query: &str| {
+            let line = format!("POST /v1/objects/market:stall/events/buy{query}");
+            Visitor::operator(&cluster, stall[0]).send(&line, world::PURCHASE.replace("ann", &avatar))
+        };
+        buy("").ok();
+        stall[2..].iter().for_each(|node| cluster.pause(*node));
+        buy("?timeout_ms=1000");
+        let mut stream = reader.watch(&format!("/v1/watch?ids={avatar}"));
+        if stream.names_until(|_| true) == ["missed"] {
+            return Some((stream, stall[2..].to_vec()));
+        }
+        stall[2..].iter().for_each(|node| cluster.resume(*node));
+        None
+    });
+    stream.names_until(|_| true);
+    paused.iter().for_each(|node| cluster.resume(*node));
+    stream.next("view");
 }
 
 #[test]
