@@ -382,3 +382,14 @@ The inputs that first showed bugs 1 to 94 ran on the same program, five at a tim
 |---|---|---|
 | 2 | `refused`, within 11 ms | Each began during the blackout, with every node down. |
 | 1 | `conflict`, after eight tries in 14 s | Shards changed owner 64 times in those 14 s, through a join, two kills, a partition and a rolling restart. The manual names this limit, as 62b93f0's did. |
+
+### Saved data on 9296e378
+
+This was a debug build.
+
+| Check | Result |
+|---|---|
+| The `saved-data` inputs, three at a time beside builds | 22 were right. The set-up of `large-restore-times-calls-out` got `overloaded`, so the run exited with 1. Alone, that input was right, on this build and on 9c8c2cfd. |
+| Their three patches | Not applied. Their cases are stories, in `whole_restores.rs` and `folders.rs`, and passed. |
+| `local --seed 9301 --nodes 8 --machines 4 --kinds replace-disks` | Every promise held over 557,427 requests and 42 backups. |
+| Bugs 3, 4, 5 and 9, each put back alone | `upkeep` failed on 5, 17, 4 and 8 of 60 seeds from 17100000, and on none without them. For this it ran on every seed, where it usually runs on one in 25. |

@@ -29,8 +29,8 @@ PAUSE_S_MAX = 0.5
 SOCKET_GRACE_S = 0.25
 # Nodes send a comment each second on a quiet stream.
 STREAM_SILENCE_S = 3.0
-# A node's error may be the outcome that is stored under the key, such as a handler's `stale`, and that never changes.
-# So the resends end once an error other than `overloaded` has come back quickly this many times.
+# Some errors never change, and do not say so: a read's `stale`, or an outcome that 62b93f0 stored under its key. So the
+# resends end once an error other than `overloaded` has come back quickly this many times, and once for each node.
 SAME_ERROR_MAX = 3
 # A node takes a longer key by its digest, in the same form.
 KEY_BYTES = 256
@@ -53,6 +53,10 @@ def _read_error(response: HTTPResponse, key: str | None = None) -> LanternfallEr
     except (ValueError, KeyError, TypeError):
         # A proxy's answer says nothing about what the node did.
         return LanternfallError("timeout", f"HTTP {response.status} from something that is not a node", key)
+
+
+def _is_final(error: LanternfallError) -> bool:
+    return error.code not in TRANSIENT or error.message.endswith(KEPT)
 
 
 def _key_header(key: str) -> str:
@@ -88,7 +92,7 @@ class Transport:
         try:
             answer = self.request(method, path, query, body, key, timeout_s)
         except LanternfallError as error:
-            if error.code not in TRANSIENT or error.message.endswith(KEPT):
+            if _is_final(error):
                 raise
             if error.code == "timeout":
                 self.doubt(key)
@@ -125,7 +129,7 @@ class Transport:
                 if may_have_applied and (isinstance(error, _BadToken) or error.code == "expired"):
                     # Those are not the key's outcome, and no later attempt could learn it.
                     raise LanternfallError("timeout", IN_DOUBT, key) from error
-                if error.code not in TRANSIENT:
+                if _is_final(error):
                     raise
                 failure = error
                 if error.code != "overloaded" and time.monotonic() - sent_at < wait_s / 2:
@@ -142,7 +146,8 @@ class Transport:
                 may_have_applied = key is not None
                 attempt_s *= 1.5
             self._preferred = (node + 1) % len(self._nodes)
-            if time.monotonic() + pause_s >= deadline or quick_errors[str(failure)] == SAME_ERROR_MAX:
+            is_settled = quick_errors[str(failure)] == max(SAME_ERROR_MAX, len(self._nodes))
+            if time.monotonic() + pause_s >= deadline or is_settled:
                 # `refused` and `overloaded` promise that nothing was done, which an earlier attempt may have broken.
                 if may_have_applied:
                     raise LanternfallError("timeout", IN_DOUBT, key) from failure

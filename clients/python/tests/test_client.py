@@ -9,6 +9,7 @@ from typing import ClassVar
 from lanternfall import Client, Emit, LanternfallError, Missed, Offer, View
 
 from .cluster import PROGRAM, REPOSITORY, Cluster, answer_losing_proxy, running_cluster
+from .known_bug import known_bug
 
 PRICE = Offer(give={"coins": 10}, want={"apple": 1})
 
@@ -43,6 +44,15 @@ class HealthyCluster(unittest.TestCase):
         self.assertEqual(self.client.clear_failed("yard:depot", failed[0].number), 1)
         self.assertEqual(self.client.retry_failed("yard:depot"), 1)
         self.assertEqual((self.client.get("yard:depot").state, self.client.failed("yard:depot")), ({"n": 10}, []))
+
+    def test_a_loads_key_means_the_same_over_http(self) -> None:
+        self.client.load([{"id": "quay:crate"}], key="cargo")
+        try:
+            told = str(self.client._change("POST", "/v1/objects", b'{"id": "quay:crate"}', "cargo")["created"])
+        except LanternfallError as error:
+            told = error.code
+        with known_bug(565, "exists"):
+            self.assertEqual(told, "1")
 
     def test_a_load_names_its_bad_object_and_goes_on_under_its_key(self) -> None:
         crates = [{"id": f"dock{n % 7}:crate{n}", "items": {"nails": n}} for n in range(1, 10_101)]
