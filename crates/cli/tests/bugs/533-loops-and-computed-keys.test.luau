@@ -72,8 +72,9 @@ for how, look in {
     end
 end
 
-test("both are served if a function makes the key", known_bug(533, "expected 2, got 1", function()
-    expect(served((string.gsub(counts('string.format("p%d", id)', 'string.format("p%d", id)'), "LOOK%.scores", "table.clone(self.state.scores)"))), 2)
+test("both are served if a function of the script makes the key", known_bug(533, "expected 2, got 1", function()
+    local body = 'local function slot(n) return "p" .. n end; ' .. counts("slot(id)", "slot(id)")
+    expect(served((string.gsub(body, "LOOK%.scores", "table.clone(self.state.scores)"))), 2)
 end))
 
 test("both are served if a loop over a copy finds the entry by its name", known_bug(533, "expected 2, got 1", function()
@@ -81,16 +82,69 @@ test("both are served if a loop over a copy finds the entry by its name", known_
         for who, n in table.clone(self.state.votes) do if who == "ada" then self.state.votes.ada = n + 1 end end]]), 2)
 end))
 
-for name, keys in {
-    ["an `if` gives each a default"] = 'if not from then from = "p7" end; if not to then to = "p7" end',
-    ["each is made from a comparison"] = 'from, to = tostring(from == "7"), tostring(to == "7")',
-} do
-    test(`one wins if the keys differ, and {name}`, known_bug(545, "expected 1, got 2", function()
-        expect(served(`local from, to = tostring(id), tostring(id + 1); {keys}`
-            .. "; assert(not self.state.scores[to] or self.state.scores[to] == 0); SLEEP"
-            .. "; local old = table.clone(self.state.scores); self.state.scores[to] = (old[from] or 0) + 1"), 1)
-    end))
+-- Bug 545. The entry that is checked and written is "8", or one that is not there, and the copy is read at another.
+local function crosses(before: string, read: string, between: string, written: string): string
+    return `local from, to = tostring(id), tostring(id + 1); {before}`
+        .. '; assert((self.state.scores["8"] or 0) + (self.state.scores["false"] or 0) == 0); SLEEP'
+        .. `; local old = table.clone(self.state.scores); local n = old[{read}] or 0; {between}; self.state.scores[{written}] = n + 1`
 end
+
+local IDLE = "world.now()"
+for name, body in {
+    ["an `if` gives each a default"] = crosses('if not from then from = "p7" end; if not to then to = "p7" end', "from", IDLE, "to"),
+    ["one is the other's default"] = crosses("if not to then to = from end", "from", IDLE, "to"),
+    ["each is made from a comparison"] = crosses('from, to = tostring(from == "7"), tostring(to == "7")', "from", IDLE, "to"),
+    ["a field is set in between"] = crosses("local at = { key = from }", "at.key", "at.key = to", "at.key"),
+    ["it is set by another name"] = crosses("local at = { key = from }; local all = { at }", "at.key", "all[1].key = to", "at.key"),
+    ["it is set by a computed key"] = crosses('local at = { key = from }', "at.key", 'at[string.lower("KEY")] = to', "at.key"),
+    ["a helper sets it"] = crosses("local at = { key = from }; local function step(it, key) it.key = key end", "at.key", "step(at, to)", "at.key"),
+    ["a helper is given its table's table"] = crosses("local all = { { key = from } }; local at = all[1]; local function step(it) it[1].key = tostring(8) end", "at.key", "step(all)", "at.key"),
+    ["a closure sets it"] = crosses("local at = { key = from }; local function step() at.key = to end", "at.key", "step()", "at.key"),
+    ["a closure sets the local"] = crosses("local function step() from = to end", "from", "step()", "from"),
+    ["a queue has moved on"] = crosses("local queue = { from, to }", "queue[1]", "table.remove(queue, 1)", "queue[1]"),
+    ["a list has grown"] = crosses("local seen = table.create(7, 0)", "tostring(#seen)", "table.insert(seen, 0)", "tostring(#seen)"),
+    ["they are other parts of a text"] = crosses("local both = from .. to", "both:sub(-2, -2)", IDLE, "both:sub(-2):sub(2)"),
+    ["a method's later arguments differ"] = crosses("local names = { of = function(_, _, n) return tostring(n) end }", "names:of(0, 7)", IDLE, "names:of(0, 8)"),
+    ["a method gives the next each time"] = crosses("local ids = { last = 6, take = function(it, n) it.last += n; return tostring(it.last) end }", "ids:take(1)", IDLE, "ids:take(1)"),
+    ["a loop ends between them"] = "local key, n = 6, 0; assert(self.state.scores[tostring(id + 1)] == 0); SLEEP; local old = table.clone(self.state.scores)"
+        .. "; while true do key += 1; if key == 8 then break end; n = old[tostring(key)] end; self.state.scores[tostring(key)] = n + 1",
+    ["a loop moves on"] = crosses(IDLE, "from", "for _ = 1, 2 do local _ = 0", "from") .. "; from = to end",
+} do
+    test(`one wins if the keys differ, and {name}`, function()
+        expect(served(body), 1)
+    end)
+end
+
+for name, body in {
+    ["an `if` has given it a default"] = crosses('if not to then to = "p7" end', "to", 'if n > 5 then print(n) end', "to"),
+    ["it is a field of the event, with other work in between"] = crosses(
+        "event.args.to = to",
+        "event.args.to",
+        'world.emit("scored", { to = event.args.to }); print(event); self.state.last = world.now()',
+        "event.args.to"
+    ),
+    ["it is a field of the state"] = crosses("self.state.turn = to", "self.state.turn", "self.state.last = n", "self.state.turn"),
+    ["`string.format` makes it"] = crosses(IDLE, 'string.format("%d", id + 1)', IDLE, 'string.format("%d", id + 1)'),
+    ["a string's method does"] = crosses(IDLE, "to:lower()", IDLE, "to:lower()"),
+    ["a loop over keys picks it"] = crosses(IDLE, "from", "for _, key in { from, to } do if old[key] >= most then best, n = key, old[key] end end", "best"),
+    ["a loop over numbers finds it"] = crosses(IDLE, "from", "for i = 8, 9 do local key = `{i}`; if old[key] then best, n = key, old[key]; break end end", "best"),
+} do
+    test(`both are served if the key is the same, and {name}`, function()
+        expect(served(body), 2)
+    end)
+end
+
+test("one wins if the code could have read the entry in the copy, and did not", known_bug(545, "expected 1, got 2", function()
+    expect(served(crosses(IDLE, "from", "if id == 8 then n = old[to] end", "to")), 1)
+end))
+
+test("both are served if it did", function()
+    expect(served(crosses(IDLE, "from", "if id == 7 then n = old[to] end", "to")), 2)
+end)
+
+test("both are served if the key is a field, and a helper is called in between", known_bug(533, "expected 2, got 1", function()
+    expect(served(crosses("event.args.to = to; local function note() end", "event.args.to", "note()", "event.args.to")), 2)
+end))
 
 test("both are served if a helper writes by the loop's key", known_bug(533, "expected 2, got 1", function()
     expect(served([[local function put(into, key, value) into[key] = value end

@@ -77,8 +77,8 @@ pub struct Step {
     pub passed: Range<usize>,
     /// A hash of how the code names the table and key, or the receiver and first argument of a method.
     pub spelling: Option<u64>,
-    /// If it gets or sets an entry: the spelling of the table, and how a key that is no constant is made. A loop has its own key.
-    pub index: Option<(u64, u64)>,
+    /// The spelling of the table, if it gets or sets an entry.
+    pub table: Option<u64>,
     /// The registers that closures share by now.
     pub shared: Registers,
 }
@@ -156,10 +156,6 @@ struct Reader {
     /// By register, with room for those that a loop or a method has after its first.
     origins: [Origin; REGISTERS + 4],
     spellings: [u64; REGISTERS + 4],
-    /// A hash of how each value is made, as a key. Unlike spellings, these see through operators and tell loops apart.
-    makings: [u64; REGISTERS + 5],
-    /// Those of the keys of the loops that are open, by their first registers.
-    loops: [u64; REGISTERS],
     shared: Registers,
     /// Where the values end that the last call or `...` left for an instruction that takes any number.
     open_end: usize,
@@ -167,15 +163,14 @@ struct Reader {
     fast_call: (usize, bool),
 }
 
-fn spell(outer: u64, inner: u64) -> u64 {
+pub fn spell(outer: u64, inner: u64) -> u64 {
     xxh3_64_with_seed(&inner.to_le_bytes(), outer)
 }
 
 impl Reader {
     fn new() -> Reader {
         let (origins, spellings) = ([Origin::Other; _], std::array::from_fn(|register| register as u64));
-        let (makings, shared) = (std::array::from_fn(|register| register as u64), Registers::default());
-        Reader { origins, spellings, makings, loops: [0; _], shared, open_end: 0, fast_call: (usize::MAX, false) }
+        Reader { origins, spellings, shared: Registers::default(), open_end: 0, fast_call: (usize::MAX, false) }
     }
 
     /// The values from `first`, of which there are `count - 1`, or any number if `count` is 0.
@@ -228,16 +223,10 @@ impl Reader {
             _ => (Nothing, vec![], none),
         };
         let spelling = self.spelling_of(instruction, next_word, &passed);
-        let index = match instruction.op() {
-            op::GETTABLE | op::SETTABLE => Some((self.spellings[b], self.makings[c])),
-            op::FORGLOOP => Some((self.spellings[a + 1], self.loops[a])),
-            op::GETTABLEKS | op::SETTABLEKS | op::GETTABLEN | op::SETTABLEN => Some((self.spellings[b], u64::MAX)),
-            _ => None,
-        };
-        let making = (deed == Nothing).then(|| self.making_of(instruction, next_word, &sources)).flatten();
-        self.note(position, instruction, next_word, (&sources, results.clone()), (spelling, making));
+        let table = matches!(instruction.op(), op::GETTABLE..=op::SETTABLEN).then(|| self.spellings[b]);
+        self.note(position, instruction, next_word, (&sources, results.clone()), spelling);
         let (sources, results) = (Registers::of(sources), Registers::of(results));
-        Step { deed, sources, results, lost: lost | results, passed, spelling, index, shared: self.shared }
+        Step { deed, sources, results, lost: lost | results, passed, spelling, table, shared: self.shared }
     }
 
     fn deed_of_call(&self, position: usize, callee: usize, arguments: Range<usize>) -> Deed {
@@ -265,26 +254,13 @@ impl Reader {
         }
     }
 
-    /// For an operator or a builtin, which makes the same of the same sources.
-    fn making_of(&self, instruction: Instruction, next_word: u32, sources: &[usize]) -> Option<u64> {
-        let constant = match instruction.op() {
-            op::MOVE => return Some(self.makings[sources[0]]),
-            op::GETTABLEKS | op::NAMECALL => next_word,
-            op::GETTABLEN | op::ADDK..=op::POWK | op::IDIVK | op::ANDK | op::ORK => instruction.c().into(),
-            op::SUBRK | op::DIVRK => instruction.b().into(),
-            _ => 0,
-        };
-        let makings = sources.iter().filter_map(|source| self.makings.get(*source).copied());
-        (!sources.is_empty()).then(|| makings.fold(spell(instruction.op().into(), constant.into()), spell))
-    }
-
     fn note(
         &mut self,
         position: usize,
         instruction: Instruction,
         next_word: u32,
         (sources, results): (&[usize], Range<usize>),
-        (spelling, making): (Option<u64>, Option<u64>),
+        spelling: Option<u64>,
     ) {
         let (a, b) = (usize::from(instruction.a()), usize::from(instruction.b()));
         let (unique, operands) = (spell(position as u64, u64::MAX), u64::from(instruction.0 & !0xff00));
@@ -302,14 +278,8 @@ impl Reader {
         };
         let copied = sources.iter().filter(|it| **it < REGISTERS && self.origins[**it] == Origin::NewTable);
         copied.collect::<Vec<_>>().into_iter().for_each(|table| self.origins[*table] = Origin::Other);
-        for (nth, result) in results.take_while(|it| *it < REGISTERS).enumerate() {
-            // A call's results differ from each other.
-            let making = making.unwrap_or(spelling).wrapping_add(nth as u64);
-            (self.origins[result], self.spellings[result], self.makings[result]) = (origin, spelling, making);
-        }
-        if matches!(instruction.op(), op::FORGPREP | op::FORGPREP_INEXT) {
-            self.makings[a + 3..a + 5].copy_from_slice(&[unique, !unique]);
-            self.loops[a] = unique;
+        for result in results.take_while(|it| *it < REGISTERS) {
+            (self.origins[result], self.spellings[result]) = (origin, spelling);
         }
         if instruction.leaves_open_list() {
             self.open_end = a + 1;

@@ -83,6 +83,11 @@ pub const CAPTURE_VARIABLE: u8 = 1;
 /// The operand of a `CAPTURE` that passes on one of the function's own upvalues.
 pub const CAPTURE_UPVALUE: u8 = 2;
 
+/// The constants that the operand of a `GETIMPORT` names.
+pub fn import_path(operand: u32) -> impl Iterator<Item = u32> {
+    [20, 10, 0].into_iter().take(operand as usize >> 30).map(move |shift| operand >> shift & 1023)
+}
+
 #[derive(Clone, Copy)]
 pub struct Instruction(pub u32);
 

@@ -3,7 +3,9 @@
 //! A *stage* is the number of keys that have been taken on the way. The last stage is the value itself.
 
 use super::flow::{Deed, Flow, Place, Registers};
+use super::makings::{Builtin, Makings};
 use super::op::{self, Instruction};
+use lanternfall_model::Set;
 use smallvec::{SmallVec, smallvec};
 
 /// The registers that may hold each stage, or something made from it.
@@ -19,16 +21,12 @@ pub struct Route {
     pub is_from_list: bool,
     /// The instructions that have a stage's key as a constant: the address of their code, their position, and the stage.
     pub constants: Vec<(usize, usize, usize)>,
+    /// Those that fetch a known builtin, by address and position, and in that order.
+    pub builtins: Vec<((usize, usize), Builtin)>,
 }
 
-/// As `Step::index` has them.
-#[derive(Default)]
-pub struct WrittenKeys {
-    /// Those by which the code gets to the place that it assigns.
-    path: Vec<u64>,
-    /// If the value lies inside that, it may have been assigned in a copy by any key that the function assigns by.
-    inside: Vec<u64>,
-}
+/// The instructions that take an entry by one of the write's own keys, as the address of their code and their position.
+pub type Takers = Set<(usize, usize)>;
 
 impl Route {
     pub fn nothing(&self) -> Stages {
@@ -37,16 +35,16 @@ impl Route {
 
     /// Adds to `after` what an instruction makes of the stages before the last. A key that is no constant must be one of
     /// the write's own. So must a loop's, since the code may skip any other entry.
-    pub fn follow(&self, (flow, position): (&Flow, usize), written: &WrittenKeys, before: &Stages, after: &mut Stages) {
+    pub fn follow(&self, (flow, position): (&Flow, usize), takers: &Takers, before: &Stages, after: &mut Stages) {
         let (step, instruction) = (&flow.steps[position], Instruction(flow.code[position]));
-        let is_in = |keys: &[u64]| step.index.is_some_and(|(_, key)| keys.contains(&key));
+        let is_taker = || takers.contains(&(flow.code.as_ptr().addr(), position));
         for (stage, held) in before[..self.keys].iter().enumerate() {
             let takes_key = match instruction.op() {
                 op::GETTABLEKS | op::GETTABLEN => {
                     self.constants.contains(&(flow.code.as_ptr().addr(), position, stage))
                 }
-                op::GETTABLE => (self.is_from_list && stage == 0) || is_in(&written.path) || is_in(&written.inside),
-                op::FORGLOOP => is_in(&written.path),
+                op::GETTABLE => (self.is_from_list && stage == 0) || is_taker(),
+                op::FORGLOOP => is_taker(),
                 _ => {
                     after[stage] = after[stage] | step.carry_plainly(*held);
                     continue;
@@ -92,18 +90,33 @@ pub fn is_spelled_alike(read: Place, write: Place) -> (bool, usize) {
     (read.is_some() && read == write, code.len())
 }
 
-pub fn keys_to(flow: &Flow, route: &Route, write: usize) -> WrittenKeys {
-    let mut index = flow.steps[write].index;
-    let mut keys = WrittenKeys { path: Vec::from_iter(index.map(|(_, key)| key)), inside: Vec::new() };
-    for step in flow.steps[..write].iter().rev() {
-        if index.is_some_and(|(table, _)| step.spelling == Some(table)) {
-            index = step.index;
-            keys.path.extend(index.map(|(_, key)| key));
+/// The write, and the instructions that get the tables on its way.
+fn path_to(flow: &Flow, write: usize) -> Vec<usize> {
+    let (mut path, mut table) = (vec![write], flow.steps[write].table);
+    for (position, step) in flow.steps[..write].iter().enumerate().rev() {
+        if table.is_some() && step.spelling == table {
+            table = step.table;
+            path.push(position);
         }
     }
-    if route.written.is_some_and(|written| written < route.keys) {
-        let stores = flow.steps.iter().filter(|step| matches!(step.deed, Deed::Stores(_)));
-        keys.inside.extend(stores.filter_map(|step| Some(step.index?.1)));
-    }
-    keys
+    path
+}
+
+/// Returns the number of steps too.
+pub fn takers(route: &Route, write: Place) -> (Takers, usize) {
+    let Some((code, word)) = write.filter(|_| route.keys > 0) else { return Default::default() };
+    let (flow, address) = (Flow::of(code), code.as_ptr().addr());
+    let found = |position| route.builtins.binary_search_by_key(&(address, position), |it| it.0).ok();
+    let Makings { keys, steps } = Makings::of(&flow, |position| found(position).map(|at| route.builtins[at].1));
+    let makings_at =
+        |position| keys.get(&position).into_iter().flat_map(|key| key.picked.into_iter().chain([key.making]));
+    let path = Set::from_iter(path_to(&flow, flow.start_of(word)).into_iter().flat_map(makings_at));
+    // If the value lies inside what is assigned, it may have been set in a copy by any key that the function assigns by.
+    let is_inside = route.written.is_some_and(|written| written < route.keys);
+    let stores = (0..code.len()).filter(|at| is_inside && matches!(flow.steps[*at].deed, Deed::Stores(_)));
+    let inside = Set::from_iter(stores.flat_map(makings_at));
+    let takers = keys.iter().filter(|(at, key)| {
+        path.contains(&key.making) || (Instruction(code[**at]).op() == op::GETTABLE && inside.contains(&key.making))
+    });
+    (takers.map(|(position, _)| (address, *position)).collect(), steps)
 }

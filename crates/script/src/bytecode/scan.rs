@@ -34,10 +34,7 @@ pub fn global_path<'a>(chunk: &Chunk<'a>, function: &Function, position: usize) 
     let operand = || function.code[position + 1].0;
     match function.code[position].op() {
         op::GETGLOBAL | op::SETGLOBAL => Some(vec![chunk.text_constant(function, operand())]),
-        op::GETIMPORT => {
-            let indices = [20, 10, 0].into_iter().take(operand() as usize >> 30).map(|shift| operand() >> shift & 1023);
-            Some(indices.map(|index| chunk.text_constant(function, index)).collect())
-        }
+        op::GETIMPORT => Some(op::import_path(operand()).map(|index| chunk.text_constant(function, index)).collect()),
         _ => None,
     }
 }

@@ -3,6 +3,7 @@
 use super::layout::RawThread;
 use super::steps::{RawFrame, RawPrototype};
 use super::{Stack, Val};
+use crate::bytecode::makings::Builtin;
 use crate::bytecode::op::{self, Instruction};
 use std::{ptr, slice};
 
@@ -34,18 +35,37 @@ impl Site {
         Some((code, ((self.next_word - code.as_ptr().addr()) / size_of::<u32>()).checked_sub(1)?))
     }
 
+    /// Each with its position and the word after it.
+    fn instructions(&self) -> impl Iterator<Item = (usize, Instruction, u32)> {
+        let code = self.code().unwrap_or_default().0;
+        let at = |at: usize| Some((at, Instruction(*code.get(at)?), code.get(at + 1).copied().unwrap_or(0)));
+        std::iter::successors(at(0), move |(position, it, _)| at(position + it.words()))
+    }
+
+    /// The number must come from one of the function's instructions.
+    unsafe fn constant(&self, number: u32) -> Val<'_> {
+        unsafe { *(*ptr::with_exposed_provenance::<RawPrototype>(self.prototype)).constants.add(number as usize) }
+    }
+
     /// The position and the key of each of the function's instructions that gets or sets an entry by a constant key.
     pub fn constant_keys(&self) -> impl Iterator<Item = (usize, Val<'_>)> {
-        let (code, prototype) = (self.code().unwrap_or_default().0, self.prototype);
-        let at = |position: usize| Some((position, Instruction(*code.get(position)?)));
-        let instructions = std::iter::successors(at(0), move |(position, it)| at(position + it.words()));
-        instructions.filter_map(move |(position, instruction)| match instruction.op() {
+        self.instructions().filter_map(|(position, instruction, operand)| match instruction.op() {
             op::GETTABLEN | op::SETTABLEN => Some((position, Val::of_number(f64::from(instruction.c()) + 1.0))),
-            op::GETTABLEKS | op::SETTABLEKS => {
-                let constants = unsafe { (*ptr::with_exposed_provenance::<RawPrototype>(prototype)).constants };
-                Some((position, unsafe { *constants.add(code[position + 1] as usize) }))
-            }
+            op::GETTABLEKS | op::SETTABLEKS => Some((position, unsafe { self.constant(operand) })),
             _ => None,
+        })
+    }
+
+    /// The position of each instruction that fetches a known builtin, as a global or a method.
+    pub fn builtins(&self) -> impl Iterator<Item = (usize, Builtin)> {
+        let name = |number: u32| str::from_utf8(unsafe { self.constant(number) }.text()?).ok();
+        self.instructions().filter_map(move |(position, instruction, operand)| {
+            let path = match instruction.op() {
+                op::GETIMPORT => op::import_path(operand).map(name).collect::<Option<_>>()?,
+                op::NAMECALL => vec!["string", name(operand)?],
+                _ => return None,
+            };
+            Some((position, Builtin::named(&path)?))
         })
     }
 }
