@@ -68,6 +68,31 @@ fn a_follower_that_comes_just_after_the_last_has_left_hears_no_gap() {
     }
 }
 
+/// Bug 512. The turns between its two joinings have dropped their emits.
+#[test]
+fn a_follower_that_joins_twice_before_its_first_view_misses_no_emit_after_that_view() {
+    for away_ms in 2..12 {
+        let mut cluster = world_of(Setup { disk_delay: 20 * MS, ..Setup::new(5, 1) });
+        let source = "return { ring = function(self) self.state.n += 1; world.emit('rang', self.state.n) end }";
+        cluster.deploy("bell", source).unwrap();
+        cluster.create("bell", Some("bell"), json!({ "n": 0 }), &[]).unwrap();
+        let follower = cluster.add_client(Principal::operator(), false);
+        cluster.run_for(200 * MS);
+        for ms in 0..40 {
+            cluster.begin_event("bell", "ring", json!(null));
+            if ms == 1 || ms == 4 + away_ms {
+                cluster.follow(follower, "bell");
+            } else if ms == 4 {
+                cluster.unfollow(follower, "bell");
+            }
+            cluster.run_for(MS);
+        }
+        cluster.run_for(SECOND);
+        let (shown, heard) = shown_and_heard(cluster.followed(follower));
+        assert!((shown[0] + 1..=40).all(|n| heard.contains(&n)), "it was shown {shown:?}, and heard {heard:?}");
+    }
+}
+
 #[test]
 fn an_emit_that_is_being_saved_reaches_both_an_old_follower_and_one_that_joins() {
     let mut cluster = world_of(Setup { disk_delay: 10 * MS, ..Setup::new(5, 1) });
