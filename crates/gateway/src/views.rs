@@ -1,14 +1,14 @@
 //! Turns the node's shared follow of objects into one caller's updates, which start no earlier than the call.
 //!
 //! The shared view may lag what the caller has written or seen through another node. So an object's views count only
-//! once a fresh read has set its floor. A read that finds nothing gives no version, so the next view is checked too.
+//! once a fresh read has set its floor.
 
-use crate::caller::Caller;
+use crate::caller::{Caller, unexpected};
 use crate::objects::read_fresh;
 use futures_util::future::BoxFuture;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use lanternfall_client::{Following, Update};
-use lanternfall_model::protocol::ObjectView;
+use lanternfall_model::protocol::{ObjectView, Op, Reply};
 use lanternfall_model::{Code, Error, Map, Name};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep_until};
@@ -19,23 +19,18 @@ const REMINDER_INTERVAL: Duration = Duration::from_secs(3);
 /// Emits that may wait for their objects' views, on one stream.
 const HELD_EMITS: usize = 64;
 
-#[derive(Default)]
 struct Watched {
     /// The last version shown, and whether the object existed.
     shown: Option<(u64, bool)>,
-    /// Whether a fresh read has found it.
-    has_floor: bool,
-    /// An earlier stream may have shown it alive, at a version after the absence that this one has shown.
-    is_resumed: bool,
+    /// There is one until the fresh read is answered.
     check: Option<Check>,
 }
 
 /// What has arrived while a fresh read is under way.
 #[derive(Default)]
 struct Check {
-    /// The view that the read was made for, and the newest since.
-    cause: Option<Update>,
-    later: Option<Update>,
+    /// The newest. The read begins with the first.
+    view: Option<Update>,
     /// With `Missed` in the place of those that were lost.
     emits: Vec<Update>,
 }
@@ -57,7 +52,7 @@ pub struct Views {
     caller: Arc<Caller>,
     following: Following,
     objects: Map<Name, Watched>,
-    reads: FuturesUnordered<BoxFuture<'static, (Name, Option<ObjectView>)>>,
+    reads: FuturesUnordered<BoxFuture<'static, Update>>,
     /// When to say that the objects which are still being read may be out of date.
     reminds_at: Instant,
     held_emits: usize,
@@ -71,8 +66,7 @@ impl Views {
         ids.iter().for_each(|id| following.add(id));
         let missed = |id: &Name| is_resumed.then(|| Update::Missed { id: id.clone() });
         let check = |id| Check { emits: Vec::from_iter(missed(id)), ..Check::default() };
-        let objects =
-            ids.iter().map(|id| (id.clone(), Watched { is_resumed, check: Some(check(id)), ..Watched::default() }));
+        let objects = ids.iter().map(|id| (id.clone(), Watched { shown: None, check: Some(check(id)) }));
         let (reads, ready) = Default::default();
         Views { caller, following, objects: objects.collect(), reads, reminds_at: Instant::now(), held_emits: 0, ready }
     }
@@ -83,7 +77,7 @@ impl Views {
                 return Ok(update);
             }
             tokio::select! {
-                Some((id, fresh)) = self.reads.next() => self.settle(id, fresh),
+                Some(fresh) = self.reads.next() => self.settle(fresh),
                 update = self.following.next() => self.take(update?),
                 () = async { sleep_until(self.reminds_at).await }, if !self.reads.is_empty() => self.remind(),
             }
@@ -92,45 +86,35 @@ impl Views {
 
     fn remind(&mut self) {
         self.reminds_at = Instant::now() + REMINDER_INTERVAL;
-        let is_being_read = |watched: &Watched| watched.check.as_ref().is_some_and(|check| check.cause.is_some());
+        let is_being_read = |watched: &Watched| watched.check.as_ref().is_some_and(|check| check.view.is_some());
         let late = self.objects.iter().filter(|(_, watched)| is_being_read(watched));
         self.ready.extend(late.map(|(id, _)| Update::Missed { id: id.clone() }));
     }
 
     /// Takes the outcome of a fresh read.
-    pub fn settle(&mut self, id: Name, fresh: Option<ObjectView>) {
-        let Some(watched) = self.objects.get_mut(&id) else { return };
-        let mut check = watched.check.take().unwrap_or_default();
-        watched.has_floor |= fresh.is_some();
-        let (cause, later) = (check.cause.take(), check.later.take());
-        let fresh = fresh.map(|view| Update::View { id: id.clone(), version: view.version, object: Some(view.into()) });
-        match fresh.or(cause.filter(|view| matches!(view, Update::View { object: None, .. }))) {
-            Some(view) => {
-                watched.show(view, &mut self.ready);
-                self.held_emits -= check.emits.iter().filter(|it| matches!(it, Update::Emit { .. })).count();
-                self.ready.extend(check.emits);
-            }
-            // The follow has yet to hear of the deletion.
-            None => watched.check = Some(check),
-        }
-        later.into_iter().for_each(|view| self.take(view));
+    pub fn settle(&mut self, fresh: Update) {
+        let Update::View { id, .. } = &fresh else { unreachable!("a read gives a view") };
+        let Some(watched) = self.objects.get_mut(id) else { return };
+        let check = watched.check.take().unwrap_or_default();
+        watched.show(fresh, &mut self.ready);
+        self.held_emits -= check.emits.iter().filter(|it| matches!(it, Update::Emit { .. })).count();
+        self.ready.extend(check.emits);
+        check.view.into_iter().for_each(|view| watched.show(view, &mut self.ready));
     }
 
     fn take(&mut self, update: Update) {
         let (Update::View { id, .. } | Update::Emit { id, .. } | Update::Missed { id }) = &update;
         let Some(watched) = self.objects.get_mut(id) else { return };
         match (&update, &mut watched.check) {
-            (Update::View { .. }, None) if watched.has_floor => watched.show(update, &mut self.ready),
-            (Update::View { .. }, check) => {
-                let check = check.get_or_insert_default();
-                if check.cause.is_some() {
-                    return check.later = Some(update);
+            (Update::View { .. }, None) => watched.show(update, &mut self.ready),
+            (Update::View { .. }, Some(check)) => {
+                if check.view.is_none() {
+                    if self.reads.is_empty() {
+                        self.reminds_at = Instant::now() + REMINDER_INTERVAL;
+                    }
+                    self.reads.push(Box::pin(read_until_answered(self.caller.clone(), id.clone())));
                 }
-                if self.reads.is_empty() {
-                    self.reminds_at = Instant::now() + REMINDER_INTERVAL;
-                }
-                self.reads.push(Box::pin(read_until_answered(self.caller.clone(), id.clone())));
-                check.cause = Some(update);
+                check.view = Some(update);
             }
             (_, None) => self.ready.push_back(update),
             (_, Some(check)) => {
@@ -145,21 +129,32 @@ impl Views {
 impl Watched {
     fn show(&mut self, view: Update, ready: &mut VecDeque<Update>) {
         let Update::View { version, object, .. } = &view else { unreachable!("only views are shown") };
-        if self
-            .shown
-            .is_none_or(|(shown, existed)| *version > shown && (existed || object.is_some() || self.is_resumed))
-        {
+        if self.shown.is_none_or(|(shown, existed)| *version > shown && (existed || object.is_some())) {
             self.shown = Some((*version, object.is_some()));
             ready.push_back(view);
         }
     }
 }
 
-async fn read_until_answered(caller: Arc<Caller>, id: Name) -> (Name, Option<ObjectView>) {
+pub fn update_of(view: ObjectView) -> Update {
+    Update::View { id: view.id.clone(), version: view.version, object: Some(view.into()) }
+}
+
+/// It is an error if the object is made between the two questions.
+async fn read_view_or_absence(caller: &Caller, id: &Name) -> Result<Update, Error> {
+    match read_fresh(caller, id).await {
+        Err(error) if error.code == Code::NotFound => match caller.read(id, Op::Absence).await? {
+            Reply::Version(version) => Ok(Update::View { id: id.clone(), version, object: None }),
+            _ => Err(unexpected()),
+        },
+        read => read.map(update_of),
+    }
+}
+
+async fn read_until_answered(caller: Arc<Caller>, id: Name) -> Update {
     loop {
-        match read_fresh(&caller, &id).await {
-            Ok(view) => return (id, Some(view)),
-            Err(error) if error.code == Code::NotFound => return (id, None),
+        match read_view_or_absence(&caller, &id).await {
+            Ok(fresh) => return fresh,
             Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
         }
     }

@@ -4,7 +4,7 @@ use crate::caller::Caller;
 use crate::failure::Answer;
 use crate::objects::{Id, Ids, check_ids, read_fresh};
 use crate::streams::{Place, Streams, event, respond};
-use crate::views::Views;
+use crate::views::{Views, update_of};
 use axum::body::{Body, Bytes};
 use axum::extract::{Path, Query};
 use axum::http::HeaderMap;
@@ -53,7 +53,7 @@ pub async fn one(caller: Caller, Path(id): Path<Id>, headers: HeaderMap) -> Answ
     let (caller, id) = (Arc::new(caller), Name::from(id.checked()?));
     let (place, mut views) = start(&caller, std::slice::from_ref(&id), &headers)?;
     match read_fresh(&caller, &id).await {
-        Ok(view) => views.settle(id, Some(view)),
+        Ok(view) => views.settle(update_of(view)),
         // It was deleted while the caller was away, and the stream will say so.
         Err(error) if error.code == Code::NotFound && headers.contains_key("last-event-id") => {}
         Err(error) => Err(error)?,

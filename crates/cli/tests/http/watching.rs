@@ -29,6 +29,22 @@ fn a_reader_that_switches_nodes_sees_no_version_go_back() {
     }
 }
 
+/// Bug 518. One node's shared follow keeps the version at which it first found no object.
+#[test]
+fn a_new_stream_shows_an_absence_no_older_than_an_earlier_stream_did() {
+    let cluster = world::start();
+    let [first, second] = [2, 3].map(|node| Visitor::operator(&cluster, node));
+    let path = "/v1/watch?ids=town:ghost";
+    let mut shared = first.watch(path);
+    let before = shared.next("view")["version"].as_u64();
+    cluster.ok(1, "PUT", "/v1/objects/town:neighbour", "");
+    let seen = second.watch(path).next("view")["version"].as_u64();
+    assert!(seen > before, "the shard has moved on");
+    let view = first.watch(path).next("view");
+    assert_eq!(view["deleted"], true);
+    assert!(view["version"].as_u64() >= seen, "{view} came after version {seen:?}");
+}
+
 #[test]
 fn a_watcher_that_comes_back_is_told_what_it_may_have_missed() {
     let cluster = world::start();
