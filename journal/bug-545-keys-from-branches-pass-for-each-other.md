@@ -1,6 +1,6 @@
 # Bug 545: keys that branches make passed for each other, and an update was lost
 
-Found by an independent tester, on real processes. 62b93f0 has it too.
+**Partly fixed.** Found by an independent tester, on real processes. 62b93f0 has it too.
 
 **How it showed.** Two handlers had an effect, checked `t[to]`, slept, and set it from `copy[from]`. Both were served, 10 times of 10, if an `if` had given both keys the same default,
 or if both were `tostring` of a comparison. So they were if both keys were `at.key`, and that field changed in between. `check` warns of none.
@@ -13,18 +13,23 @@ Reading found one more: a method's result was known by its receiver and first ar
 | Value | Its making |
 |---|---|
 | A register that is set in a branch or a loop | Is new where the paths meet |
-| A field, an element or a length | Is new after a store that may hit it, or a call that is given its table |
-| What `self` leads to | Is new after any call that may wait |
-| An upvalue, or what a closure shares | Is new after a call of the script's own code |
+| A field, an element, a length or an upvalue | Is new after a store that may hit it, in any table, or a call that may wait or run the script's code |
+| A local that a closure shares | Is new after such a call |
 | A call's result | Is its own, unless the function is a builtin that makes the same of the same arguments |
 
+A first try knew tables by how the code gets to them, and so refused less. It missed a field that is changed through a second name.
 Joining alone would have refused a loop that picks the best key for a write after it. So the write's key also matches what a finished loop last moved into it.
 
 Handlers that a release began are not asked this question, so they replay as before.
 
-**Test.** `crates/cli/tests/bugs/533-loops-and-computed-keys.test.luau`, from `crosses` on. Of its 15 wrong programs, 14 lost the update before the fix. Seven right ones must still be served.
+**Test.** `crates/cli/tests/bugs/533-loops-and-computed-keys.test.luau`, from `crosses` on. Of its 17 wrong programs, 16 lost the update before the fix. Seven right ones must still be served.
 
-**Cost.** After an effect, a check and a sleep, a right write from a copy gets `conflict` if its key is made twice by an `if` or a comparison, or is a field that is read twice with a call between that could have changed it.
-62b93f0 served those. A key in a local is always safe. No format changed.
+**Cost.** After an effect, a check and a sleep, a right write from a copy gets `conflict` if its key is made twice by an `if` or a comparison, or is a field that is read twice with a helper's call, a wait, a loop or a store by a computed key between.
+62b93f0 served those. A key in the function's own local is safe. No format changed.
 
-**Limits.** The search knows tables by how the code gets to them. A field that is changed through a second name, by a computed key or in a call, still passes for the same key. So does a value that a loop carries from one round's key to the next's.
+## What is left
+
+The search asks whether the code can take the entry from the copy, and not whether this run did. So a handler that reads it there only in a branch or a round that it skips still loses the update.
+The test's marked case and the one after it run such code down each path. A copy is a plain table, whose reads leave no trace, so both runs look alike to the guard.
+
+No fix is left to try. Refusing every read in a branch or a loop would refuse each loop that picks an entry, which the manual allows and the test requires.
