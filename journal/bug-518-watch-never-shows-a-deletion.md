@@ -5,10 +5,12 @@
 **Cause.** That node shared a follow which had seen the object absent at version 0, and took a later absence for no news. The client rightly dropped version 0 as old.
 
 **Fix.** A later absence is news to the session, and to a resumed stream.
-A new stream's first `deleted` can still have an old version for a moment, since the fresh read that confirms it gives none. It is true of the object.
 
-**Test.** `a_later_absence_is_shown_since_another_node_may_have_shown_a_life_between` in `crates/client/tests/session/reads.rs`.
+That left a new stream's first `deleted` with the shared follow's version, which could be older than an earlier stream had shown. The fresh read that confirmed it gave none.
+The gateway now asks the owner for one (`Op::Absence`), so every stream begins with a fresh view or a fresh absence. Its rule for resumed streams went with that.
 
-**Cost.** A Rust follower or a resumed stream can be shown an absence twice.
+**Test.** `a_later_absence_is_shown_since_another_node_may_have_shown_a_life_between` in `crates/client/tests/session/reads.rs`, and `a_new_stream_shows_an_absence_no_older_than_an_earlier_stream_did` in `crates/cli/tests/http/watching.rs`.
+
+**Cost.** A Rust follower can be shown an absence twice. A stream's first `deleted` takes one more round trip to the owner, and the wire has one more request.
 
 **Independent review.** On real processes, the first case showed the deletion 3 times of 3. Python watchers then followed objects through 579 creations and deletions and 17 kills and pauses, and all 72 last views matched a fresh read. No fault was found.
