@@ -7,24 +7,32 @@
 | The object was removed by | Fix |
 |---|---|
 | A rival's `world.destroy`, in code that a deploy had just brought. The old code could not destroy, so its handler held no claim. | `world.destroy` gives a claim on the object's existence to each handler that is half done and has none, and then waits as usual |
-| A client's delete | It waits while a handler is half done: for a second at most, for half of its own time, and for 25 ms once its client has sent more (`owner/removals.rs`) |
+| A client's delete | It waits while a handler is half done: for a second at most, for half of its own time, and for 25 ms once its client has sent more (`owner/removals.rs`). It then gets `conflict`. A delete a minute later ends the same handler, since that is how a creator stops one that runs away. |
 | The handler's own `world.destroy`, before its two calls | A turn that destroys and then waits raises `invalid` and is undone, if its handler has had no effect and its code shows work left. One last call or write still works. |
+| The same after an effect, or inside `world.all` | It goes on without its object, if its code ahead does not use that and no object has the id (`load_orphan`). It may read, write, call, send and spawn. |
+
+The first fix let a delete through after its wait, and ended every handler that had destroyed its object after an effect. The second brought the refusal and the last row.
 
 ## What is left
 
-A delete still cuts a handler that outlasts its wait, or the last of a stream of handlers that overlap. It must end at some time, since it is how a creator stops a handler that never does.
-A handler that has had an effect before its own destroy is not refused, since that would end it half done too. Nor is one inside `world.all`, whose branches may all have made their last calls.
+A handler that has destroyed its object after an effect still ends at its next wait in four cases. No fix is left to try for the first three.
 
-Two wider fixes were weighed and not built:
+| It then | Why it cannot go on |
+|---|---|
+| May use its state, stores or items | They are gone. Putting the destroy off would keep them, but rivals could then cash a spent cheque at its next sleep, or items could arrive and keep it alive. |
+| Sleeps or locks | A sleep ends with its object, as the manual says. Otherwise nothing could stop it for years. |
+| Finds its id taken | Its letters would speak for another's object. |
+| Is in a backup | By reading, a backup keeps handlers with their objects, so a restored world lacks it. That was not run. |
 
-- Putting off the handler's own destroy until it ends. Items could arrive meanwhile, and would then be lost or keep a spent cheque alive.
-- Letting a handler go on without its object. Its `self.state` is gone by then, so that serves only code which reads no more of it, and its letters would carry an id that may have a new owner.
+Refusing the destroy would end it half-way too. Refusing its first effect would refuse every handler that has such a destroy in a branch that it does not take.
 
-**Tests.** `crates/cli/tests/bugs/523-removals.test.luau`, of which ten cases failed before the fix, and `stories/removals.rs`. Each marks one case of what is left.
+**Tests.** `crates/cli/tests/bugs/523-removals.test.luau`, which marks the first two cases, and `stories/removals.rs`.
 
-**Cost.** A delete of a busy object takes up to a second. A handler that destroys, calls and then uses `self` or code that the search cannot follow now raises `invalid` with no effect. It used to make that one call, and then raise `not_found`.
+**Cost.** A delete of a busy object takes up to a second, and is refused for as long as its handlers overlap. A callee that sits out an outage can be deleted only after a minute. A failover begins that minute anew.
+A handler that has destroyed its object cannot be stopped, but ends within its 1,024 waits. No format changed.
+A handler with no effect that destroys, calls and then uses `self` or code that the search cannot follow raises `invalid`. It used to make that one call, and then raise `not_found`.
 
-**Independent review.** On real processes, the first case left none of 15 cheques half done. Neither did 160 deletes against eight shapes of handler, or 120 destroys by a rival against ten: in the same code, after a deploy, and with a failover.
+**Independent review of the first fix.** On real processes, the first case left none of 15 cheques half done. Neither did 160 deletes against eight shapes of handler, or 120 destroys by a rival against ten: in the same code, after a deploy, and with a failover.
 A `world.lock` between two calls lets either in, even if the lock is free. Two gaps were found. A delete that has waited for a trade's verdict does not then wait for the handler, which cut 24 of 60.
 And a handler that destroys, calls and then only sends or spawns is not refused, and loses that step, 10 times of 10. One call in a loop after a destroy, such as a keyed retry, now raises `invalid`, where 62b93f0 made the call.
 Those gaps are bugs [541](bug-541-delete-after-a-verdict-skips-its-wait.md) and [543](bug-543-destroy-first-loses-a-send.md).

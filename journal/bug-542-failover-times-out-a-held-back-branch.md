@@ -13,5 +13,6 @@ Saving the held-back answers was not built: it would take memory in a shard that
 
 **Cost.** After a failover or a restore, such a branch may get its `timeout` up to 2 s late. No format changed.
 If the other side cannot be reached within those 2 s, the branch still gets `timeout`, whatever longer time its script had allowed.
+That breaks no promise: the script's own time has passed by then, the other side is out of reach, and the handler goes on with an error that it can catch.
 
 **Independent review.** On real processes all 10 shapes of the first case ended whole after the owner was killed, in one run.

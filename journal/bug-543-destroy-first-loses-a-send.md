@@ -6,7 +6,8 @@ So it was with a write in place of the call, or a spawn in place of the send. 62
 **Cause.** The refusal of bug 523 asked what lay ahead for rivals, which is waits and uses of the object. A send or a spawn is neither.
 
 **Fix.** The search of the code ahead notes sends and spawns, and a turn that destroys and then waits is refused with `invalid` if one lies ahead. Claims and `check` ignore that note.
-Emits, timers and watches do not count, since they end with the object in any case. A script that is too large for the search, and that the whitelist passes, is still not refused.
+Emits, timers and watches do not count, since they end with the object in any case. A sleep or a lock is such a wait too, if a write, call, send or spawn lies ahead.
+A handler inside `world.all` is not refused, nor is one on the whitelist whose script is too large for the search. Since the second fix of bug 523 those go on, and make their sends.
 
 **Test.** Four cases in `crates/cli/tests/bugs/523-removals.test.luau` failed before the fix. Two more hold that a send before the last call, and an emit after it, are still allowed.
 
@@ -14,4 +15,4 @@ Emits, timers and watches do not count, since they end with the object in any ca
 Since the fix of bug 523, that also holds for one call in a loop, such as a keyed retry, because the search cannot count rounds. `CHANGELOG.md` has the upgrade step. No format changed.
 
 **Independent review.** On real processes the first cases cut 0 of 30 handlers. 13 further shapes were refused with no effect, among them sends in helpers, `pcall` and a metamethod, and 9 right ones were still allowed.
-A send is still lost if the wait before it is a sleep, a lock or a `world.all`, as on 62b93f0.
+A send was still lost if the wait before it was a sleep, a lock or a `world.all`, as on 62b93f0. Each now has a case in the test.

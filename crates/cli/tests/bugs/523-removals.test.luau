@@ -8,10 +8,10 @@ local function deploy(cash: string, others: string?)
     sim.deploy("cheque", string.format("return { %s cash = function(self, event) %s end }", others or "", cash))
 end
 
-local function write_cheque(cash: string)
+local function write_cheque(cash: string, others: string?)
     sim.slow("north:purse", 100)
     sim.deploy("purse", "return { add = function(self, event) self.state.gold += event.args; return 1 end }")
-    deploy(cash)
+    deploy(cash, others)
     for _, id in { "north:purse", "south:purse" } do
         sim.spawn(id, { script = "purse", state = { gold = 100 } })
     end
@@ -49,6 +49,8 @@ for _, rest in {
     'world.write("north:purse", { add = { gold = -40 } }); world.send("south:purse", "add", 40)',
     'world.call("north:purse", "add", -40); world.spawn({ name = "receipt" })',
     'local function take() world.call("north:purse", "add", -40) end; take(); pcall(world.send, "south:purse", "add", 40)',
+    'world.send("north:purse", "add", -40); world.sleep(10); world.send("south:purse", "add", 40)',
+    'world.send("north:purse", "add", -40); world.lock("till"); world.call("south:purse", "add", 40)',
     'for _ = 1, 3 do if pcall(world.call, "north:purse", "add", -40, { key = "k" }) then break end end',
 } do
     test(`it is refused before any effect if it destroys itself and then does {rest}`, function()
@@ -66,6 +68,7 @@ for _, last in {
     'local function pay(to) return world.call(to, "add", 40) + 1 end; return `paid {pay(self.state.to)}`',
     'local function pay() world.call("south:purse", "add", 20) end; world.all({ pay, pay })',
     'world.send("south:purse", "add", 40); world.sleep(10)',
+    'world.send("south:purse", "add", 40); repeat world.sleep(10) until self.state.is_spent',
     'world.send("south:purse", "add", 20); world.call("south:purse", "add", 20)',
     'world.call("south:purse", "add", 40); world.emit("cashed"); return world.now()',
 } do
@@ -82,16 +85,58 @@ test("it may destroy itself last", function()
     expect(outcome(), { 60, 140, false })
 end)
 
-test("it ends whole if it destroys itself after an effect", known_bug(523, "half paid", function()
-    write_cheque(`world.write("south:purse", \{ set = \{ told = true } }); world.destroy(); {PAY}`)
-    pcall(sim.send, "hill:cheque", "cash")
-    local north, south = table.unpack(outcome())
-    assert(north + south == 200, "it is half paid")
-end))
+local TELL = 'world.write("south:purse", { set = { told = true } })'
 
-test("or if it destroys itself, sends and sleeps", known_bug(523, "half paid", function()
-    write_cheque('world.destroy(); world.send("north:purse", "add", -40); world.sleep(10); world.send("south:purse", "add", 40)')
-    pcall(sim.send, "hill:cheque", "cash")
-    local north, south = table.unpack(outcome())
-    assert(north + south == 200, "it is half paid")
-end))
+for _, cash in {
+    `{TELL}; world.destroy(); {PAY}`,
+    `world.destroy(); world.all(\{ function() {PAY} end, function() {TELL} end })`,
+    'world.destroy(); world.all({ function() world.call("north:purse", "add", -40) end }); world.send("south:purse", "add", 40)',
+    `{TELL}; local to = self.state.to; world.destroy(); world.call("north:purse", "add", -40); world.read(to); world.send(to, "add", 40)`,
+    `{TELL}; world.destroy(); world.call("north:purse", "add", -40); world.emit("paid"); world.after(5, "cash"); world.write("south:purse", \{ add = \{ gold = 40 } })`,
+} do
+    for _, crash_ms in { false, 20, 60, 120, 200 } :: { any } do
+        test(`it ends whole after {cash}, with its owner's crash at {crash_ms} ms`, function()
+            write_cheque(`{cash}; return "cashed"`)
+            local cashing = sim.start("hill:cheque", "cash")
+            if crash_ms then
+                sim.advance(crash_ms)
+                sim.crash("hill:cheque")
+            end
+            expect(sim.wait(cashing), "cashed")
+            expect(outcome(), { 60, 140, false })
+        end)
+    end
+end
+
+test("it loses no send if its script is too large for the search that would refuse it", function()
+    local others = {}
+    for n = 1, 1500 do
+        others[n] = `h{n} = function(self, e) for _, it in e.args do self.state.f{n} = world.call(it, "a", self.state.g{n}) end end,`
+    end
+    write_cheque('world.destroy(); world.call("north:purse", "add", -40); world.send("south:purse", "add", 40)', table.concat(others, "\n"))
+    sim.send("hill:cheque", "cash")
+    expect(outcome(), { 60, 140, false })
+end)
+
+test("it does not speak for a new object with its id", function()
+    write_cheque(`{TELL}; world.destroy(); {PAY}`)
+    local cashing = sim.start("hill:cheque", "cash")
+    repeat
+        sim.advance(5)
+    until not pcall(sim.get, "hill:cheque")
+    sim.spawn("hill:cheque")
+    expect_error("not_found", sim.wait, cashing)
+    expect(outcome(), { 60, 100, true })
+end)
+
+for name, rest in {
+    ["uses its state"] = 'world.call(self.state.to, "add", 40)',
+    ["sleeps"] = 'world.sleep(10); world.call("south:purse", "add", 40)',
+} do
+    test(`it ends whole if it destroys itself after an effect, calls and then {name}`, known_bug(523, "half paid", function()
+        write_cheque(`{TELL}; world.destroy(); world.call("north:purse", "add", -40); {rest}`)
+        pcall(sim.send, "hill:cheque", "cash")
+        local north, south = table.unpack(outcome())
+        assert(north + south == 200, "it is half paid")
+    end))
+end

@@ -1,10 +1,9 @@
-//! A client's delete does not come between a handler's debit and its credit, unless the handler takes too long.
+//! A client's delete does not come between a handler's debit and its credit.
 
 use crate::strangers::event;
 use crate::world::{World, world_of};
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{MS, Micros, SECOND};
+use lanternfall_model::{Code, MS, Micros, SECOND};
 use lanternfall_sim::Setup;
 use serde_json::{Value as Json, json};
 
@@ -18,11 +17,12 @@ const SOURCE: &str = "return {
         world.call(event.args.book, 'add', { gold = 0, ms = 0 })
         world.call(event.args.book, 'add', { gold = 1, ms = 0 })
     end,
+    run = function(_, event) while true do pcall(world.call, event.args, 'add', { gold = 1, ms = 1000 }) end end,
     collect = function(_, event) world.trade({ with = event.args, take = { coins = 1 } }) end,
     add = function(self, event) self.state.gold += event.args.gold; world.sleep(event.args.ms) end }";
 
-/// Returns how long the delete took, and the purses' gold.
-fn delete_during_a_debit(debit_ms: u64, client_sends_more: bool) -> (Micros, [Json; 2]) {
+/// Returns how long the delete took, its error, and the purses' gold.
+fn delete_during_a_debit(debit_ms: u64, client_sends_more: bool) -> (Micros, Option<Code>, [Json; 2]) {
     let mut cluster = world_of(Setup::new(5, 1));
     cluster.deploy("cheque", SOURCE).unwrap();
     let ids @ [cheque, from, to] = &[cluster.id_on(1, "cheque"), cluster.id_on(2, "from"), cluster.id_on(3, "to")];
@@ -30,27 +30,45 @@ fn delete_during_a_debit(debit_ms: u64, client_sends_more: bool) -> (Micros, [Js
     cluster.begin(cheque, event("cash", json!({ "from": from, "to": to, "ms": debit_ms })));
     cluster.run_for(100 * MS);
     let (began, delete) = (cluster.now(), cluster.begin(cheque, Op::Delete));
-    if client_sends_more {
-        assert!(cluster.call(cheque, Op::Get { items: false }).is_err(), "a later request passed the delete");
-    }
-    cluster.wait(delete).unwrap();
+    let is_there = client_sends_more.then(|| cluster.call(cheque, Op::Get { items: false }).is_ok());
+    let error = cluster.wait(delete).err().map(|error| error.code);
     let took = cluster.now() - began;
-    assert!(cluster.call(cheque, Op::Get { items: false }).is_err());
+    assert!(is_there.is_none_or(|is_there| is_there == error.is_some()), "a later request passed the delete");
+    assert_eq!(cluster.call(cheque, Op::Get { items: false }).is_ok(), error.is_some());
     cluster.run_for(3 * SECOND);
-    (took, [from, to].map(|id| cluster.field(id, "gold")))
+    (took, error, [from, to].map(|id| cluster.field(id, "gold")))
 }
 
 #[test]
 fn a_delete_waits_for_a_handler_that_is_half_done() {
-    let (took, gold) = delete_during_a_debit(600, false);
-    assert_eq!(gold, [json!(4), json!(6)]);
+    let (took, error, gold) = delete_during_a_debit(600, false);
+    assert_eq!((error, gold), (None, [json!(4), json!(6)]));
     assert!(took < 600 * MS, "it took {took}");
 }
 
 #[test]
-fn it_waits_only_for_a_second_and_less_if_its_client_sends_more() {
-    assert!(delete_during_a_debit(1_800, false).0 < 1_100 * MS);
-    assert!(delete_during_a_debit(1_800, true).0 < 100 * MS);
+fn it_is_refused_after_a_second_and_sooner_if_its_client_sends_more() {
+    for (client_sends_more, longest) in [(false, 1_100 * MS), (true, 100 * MS)] {
+        let (took, error, gold) = delete_during_a_debit(1_800, client_sends_more);
+        assert_eq!((error, gold), (Some(Code::Conflict), [json!(4), json!(6)]));
+        assert!(took < longest, "it took {took}");
+    }
+}
+
+#[test]
+fn a_delete_a_minute_after_a_refused_one_stops_a_handler_that_runs_away() {
+    let mut cluster = world_of(Setup::new(5, 1));
+    cluster.deploy("cheque", SOURCE).unwrap();
+    let ids @ [cheque, purse] = &[cluster.id_on(1, "cheque"), cluster.id_on(2, "purse")];
+    ids.iter().for_each(|id| _ = cluster.create(id, Some("cheque"), json!({ "gold": 0 }), &[]).unwrap());
+    cluster.begin(cheque, event("run", json!(purse)));
+    for (pause, error) in [(SECOND, Some(Code::Conflict)), (55 * SECOND, Some(Code::Conflict)), (5 * SECOND, None)] {
+        cluster.run_for(pause);
+        assert_eq!(cluster.call(cheque, Op::Delete).err().map(|error| error.code), error);
+    }
+    let gold = cluster.field(purse, "gold");
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.field(purse, "gold"), gold);
 }
 
 #[test]
@@ -70,9 +88,4 @@ fn a_delete_that_has_waited_for_a_verdict_waits_for_the_handler_too() {
         assert_eq!((cluster.count(bank, "coins"), cluster.field(book, "gold")), (1, json!(1)), "after {ms} ms");
     }
     assert!(deleted > 10, "only {deleted} were deleted");
-}
-
-#[test]
-fn a_handler_that_outlasts_that_wait_ends_whole_too() {
-    known_bug(523, "half paid", || assert_eq!(delete_during_a_debit(1_800, false).1[1], json!(6), "it is half paid"));
 }

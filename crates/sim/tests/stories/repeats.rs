@@ -3,7 +3,7 @@
 use crate::restore::restored;
 use crate::world::{World, world};
 use lanternfall_model::protocol::{Op, Write};
-use lanternfall_model::{MS, Name, Packed, SECOND};
+use lanternfall_model::{Code, MS, Name, Packed, SECOND};
 use lanternfall_sim::Cluster;
 use lanternfall_world::PeerMessage;
 use serde_json::json;
@@ -98,6 +98,8 @@ fn a_callee_that_sits_out_an_outage_for_an_init_goes_on_after_splits_and_failove
 #[test]
 fn a_callee_that_sits_out_an_outage_can_be_deleted_and_its_start_given_up() {
     let (mut cluster, [club, member]) = club_in_an_outage();
+    assert_eq!(cluster.call(&club, Op::Delete).unwrap_err().code, Code::Conflict, "it is half done");
+    cluster.run_for(60 * SECOND);
     cluster.call(&club, Op::Delete).unwrap();
     cluster.create(&club, Some("club"), json!({ "n": 0 }), &[]).unwrap();
     open_gate(&mut cluster);

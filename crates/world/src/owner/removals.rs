@@ -1,21 +1,27 @@
 //! A handler ends with its object, so a removal must not come between two of its effects.
 //!
-//! A rival's `world.destroy` waits for claims. A client's delete waits here, but only briefly: it is how a creator stops
-//! a handler that would never end.
+//! A rival's `world.destroy` waits for claims. A client's delete waits here briefly, and is then refused. A handler that has
+//! destroyed its own object goes on, if it has no more use for it.
 
 use super::Owner;
 use super::handlers::Handler;
 use super::queue::Job;
+use super::requests::no_such_object;
+use super::turn::{Actions, NOTHING};
 use crate::context::Context;
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{MS, Micros, Name};
+use lanternfall_model::{Code, Error, MS, Micros, Name, Packed, SECOND};
+use lanternfall_script::{self as script, Answer, Call, Engine};
 
 const DELETE_WAIT_MS: u64 = 1_000;
-/// Each step looks at all that wait, and for each at this many handlers at most. Any further delete is done at once.
+/// A delete this long after a refused one ends the handler, so that one which runs away can be stopped.
+const SPARED_FOR: Micros = 60 * SECOND;
+const LOOK_COST: usize = 50;
+/// Each step looks at all that wait, and for each at this many handlers at most. Any further delete does not wait.
 const DELETES: usize = 256;
 const LOOKS: usize = 256;
 
-/// The deletes that wait, each with the time at which it is done in any case.
+/// The deletes that wait, each with the time at which it stops waiting.
 #[derive(Default)]
 pub struct Deletes(Vec<(Micros, Job)>);
 
@@ -35,7 +41,56 @@ impl Handler {
     }
 }
 
+/// For a handler that has destroyed its object. There is none if the call needs no object.
+pub(super) fn answer_for_orphan(call: &Call, id: &str) -> Option<Answer> {
+    match call {
+        Call::Read { .. } | Call::Write { .. } | Call::Call { offer: None, .. } => None,
+        Call::Send { .. } | Call::Spawn { .. } => None,
+        // These would have ended with the object.
+        Call::Emit { .. } | Call::Timer { .. } | Call::Cancel { .. } => Some(NOTHING),
+        Call::Watch { .. } | Call::Unwatch { .. } => Some(NOTHING),
+        _ => Some(Err(no_such_object(id))),
+    }
+}
+
 impl Owner {
+    /// Opens a turn of a handler that has destroyed its object, if its code will not use that. It must not speak for a new
+    /// object with the same id.
+    #[cold]
+    pub(super) fn load_orphan(
+        &mut self,
+        handler: &mut Handler,
+        frame: &script::Handler,
+        actions: &mut Actions,
+        engine: &mut Engine,
+    ) -> bool {
+        if self.store.objects.get(&handler.start.event.object).is_some() {
+            return false;
+        }
+        let (proof, _, cost) = engine.proof(&handler.script, frame);
+        self.queues.charge((cost + engine.search_ahead(frame)) as usize);
+        handler.needs = self.store.revision;
+        (actions.state, actions.version) = (Packed::EMPTY_MAP, self.store.revision);
+        actions.is_orphan = proof.is_some_and(|it| it.is_empty()) || engine.ahead(frame).is_empty();
+        actions.is_orphan
+    }
+
+    /// Refuses a delete that would cut a handler in half.
+    pub(super) fn spare_handlers(&mut self, id: &Name, now: Micros) -> Result<(), Error> {
+        let (mut looks, mut is_refused) = (0, false);
+        let half_done = self.handlers_of(id).inspect(|_| looks += 1).filter(|it| it.is_half_done());
+        for handler in Vec::from_iter(half_done.map(|it| it.id)) {
+            let handler = self.handlers.by_id.get_mut(&handler).expect("just found");
+            is_refused |= now < *handler.spared_at.get_or_insert(now) + SPARED_FOR;
+        }
+        self.queues.charge(LOOK_COST * looks);
+        if is_refused {
+            let advice = "try again, and in a minute a delete will end it if it has not finished";
+            return Err(Code::Conflict.because(format!("{id} has a handler that is half done; {advice}")));
+        }
+        Ok(())
+    }
+
     fn has_half_done_handler(&self, id: &Name) -> bool {
         self.handlers_of(id).take(LOOKS).any(Handler::is_half_done)
     }
