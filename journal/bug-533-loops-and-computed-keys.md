@@ -1,6 +1,6 @@
 # Bug 533: a loop over a view passed for a second check, and a computed key did not
 
-**Partly fixed.** The silent loss is mended. Two kinds of right write are refused.
+**Partly fixed.** The silent loss is mended. Some right writes are refused.
 
 Found by an independent tester, in the fix of [bug 421](bug-421-a-view-passes-for-a-second-check.md).
 
@@ -9,13 +9,16 @@ And `self.state.scores[tostring(id)] = copy[tostring(id)] + 1` got `conflict`, w
 
 **Cause.** A loop was taken to yield every entry, so a use of any passed for a look at `winner`. And each result of an operator or a call had a spelling of its own, which never matched the write's key.
 
-**Fix** (`bytecode/route.rs` and `flow.rs`). A loop yields the value only if the write is by that loop's key. That holds for a view and a copy, and for the table itself if the first look named the value as the write does.
+**Fix** (`bytecode/route.rs` and `makings.rs`). A loop yields the value only if the write is by that loop's key. That holds for a view and a copy, and for the table itself if the first look named the value as the write does.
 Keys are compared by how they are made: through operators, interpolation and the builtins that Luau calls fast, all of which make the same of the same sources.
 
 Two results of one call had one spelling, so `local a, b = f(); self.state[a] = view[b]` passed too. They now differ.
 
-**Open.** A key from any other call is never taken for the write's, since the bytecode does not tell `string.format` from `math.random`. And a loop that finds the entry by a test of its key is refused,
-since it differs from one that skips the entry only in what that test means.
+A second fix served three more kinds. Builtins are known by their names, so `string.format` and its like make one key twice. A helper's parameter leads back to its caller's key.
+And inside `if who == "ada"`, the loop's key is that name.
+
+**Open.** A key that the script's own function makes twice is never taken for the write's, since the function may count or draw. Nor are those that [bug 545](bug-545-keys-from-branches-pass-for-each-other.md)'s fix tells apart,
+or a loop's key that is tested in another way. Proving a function pure needs a search of the whole script, which was not built: a mistake there would lose updates, where this only raises `conflict`.
 
 A loop over the table itself still passes after a check that names the entry in another way than the write does. That is the second shape of [bug 26](bug-26-lost-updates.md).
 

@@ -13,7 +13,7 @@ Reading found one more: a method's result was known by its receiver and first ar
 | Value | Its making |
 |---|---|
 | A register that is set in a branch or a loop | Is new where the paths meet |
-| A field, an element, a length or an upvalue | Is new after a store that may hit it, in any table, or a call that may wait or run the script's code |
+| A field, an element, a length or an upvalue | Is new after a store that may hit it, in any table, or a call that may run the script's code. So it is after a wait, unless a parameter such as the event leads to it |
 | A local that a closure shares | Is new after such a call |
 | A call's result | Is its own, unless the function is a builtin that makes the same of the same arguments |
 
@@ -22,7 +22,7 @@ Joining alone would have refused a loop that picks the best key for a write afte
 
 Handlers that a release began are not asked this question, so they replay as before.
 
-**Test.** `crates/cli/tests/bugs/533-loops-and-computed-keys.test.luau`, from `crosses` on. Of its 17 wrong programs, 16 lost the update before the fix. Seven right ones must still be served.
+**Test.** `crates/cli/tests/bugs/533-loops-and-computed-keys.test.luau`, from `crosses` on. Of its 18 wrong programs, 17 lost the update before the fix. Seven right ones must still be served.
 
 **Cost.** After an effect, a check and a sleep, a right write from a copy gets `conflict` if its key is made twice by an `if` or a comparison, or is a field that is read twice with a helper's call, a wait, a loop or a store by a computed key between.
 62b93f0 served those. A key in the function's own local is safe. No format changed.

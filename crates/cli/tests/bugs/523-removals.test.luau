@@ -111,9 +111,9 @@ end
 test("it loses no send if its script is too large for the search that would refuse it", function()
     local others = {}
     for n = 1, 1500 do
-        others[n] = `h{n} = function(self, e) for _, it in e.args do self.state.f{n} = world.call(it, "a", self.state.g{n}) end end,`
+        others[n] = `s.f{n} = world.call(s.g, "a")`
     end
-    write_cheque('world.destroy(); world.call("north:purse", "add", -40); world.send("south:purse", "add", 40)', table.concat(others, "\n"))
+    write_cheque('world.destroy(); world.call("north:purse", "add", -40); world.send("south:purse", "add", 40)', `long = function(self) local s = self.state; {table.concat(others, "; ")} end,`)
     sim.send("hill:cheque", "cash")
     expect(outcome(), { 60, 140, false })
 end)

@@ -31,6 +31,7 @@ end
 
 local OPEN = 'if self.state.votes.winner then error("taken") end; SLEEP; '
 local PICK = 'if who ~= "winner" and n > most then best, most = who, n end'
+local PUT = "local function put(into, key, value) into[key] = value end; "
 local function counts(written: string, read: string): string
     return `assert(self.state.scores[{written}] < 9); SLEEP; local old = LOOK.scores; self.state.scores[{written}] = old[{read}] + 1`
 end
@@ -52,6 +53,11 @@ for how, look in {
         ["it rebuilds the table"] = OPEN .. `local new = \{}; for who, n in LOOK.votes do new[who] = n; {PICK} end; new.winner = best .. math.random(999); self.state.votes = new`,
         ["it takes another field"] = 'if self.state.winner then error("taken") end; SLEEP; for key, value in LOOK do if key == "leader" then self.state.winner = value end end',
         ["it changes its key"] = OPEN .. 'for who, n in LOOK.votes do if who == "ada" then who = "winner"; self.state.votes[who] = n end end',
+        ["it finds another entry by its name"] = OPEN .. 'for who, n in LOOK.votes do if who == "ada" then self.state.votes.winner = n end end',
+        ["it finds any but the entry"] = OPEN .. 'for who, n in LOOK.votes do if who ~= "winner" then self.state.votes.winner = n; break end end',
+        ["it finds the entry or another"] = OPEN .. 'for who, n in LOOK.votes do if n == 2 or who == "winner" then self.state.votes.winner = n; break end end',
+        ["it writes after the test's end"] = OPEN .. 'for who, n in LOOK.votes do if who == "winner" then id = 0 end; self.state.votes.winner = n; break end',
+        ["a helper writes by another key"] = PUT .. OPEN .. 'for who, n in LOOK.votes do put(self.state.votes, "winner", n, who); break end',
         ["the keys are two results of one call"] = OPEN .. "local slot, other = pair(event); local n = LOOK.votes[other]; self.state.votes[slot] = n",
         ["the keys have other prefixes"] = counts('"p" .. id', '"q" .. id'),
         ["they have other formats"] = counts("`p{id}`", "`q{id}`"),
@@ -66,6 +72,9 @@ for how, look in {
         ["it is a difference"] = "assert(self.state.list[id - 6] < 9); SLEEP; local old = LOOK.list; self.state.list[id - 6] = old[id - 6] + 1",
         ["a loop writes by its own key"] = "assert(self.state.votes.ada < 9); SLEEP; for who, n in pairs(LOOK.votes) do self.state.votes[who] = n + 1 end",
         ["it does so in a list"] = "assert(self.state.list[1] < 9); SLEEP; for at, n in ipairs(LOOK.list) do self.state.list[at] = n + 1 end",
+        ["it finds the entry by its name"] = 'assert(self.state.votes.ada < 9); SLEEP; for who, n in LOOK.votes do if who == "ada" then self.state.votes.ada = n + 1 end end',
+        ["it finds it by a local"] = "local _, me = pair(event); assert(self.state.votes[me] < 9); SLEEP; for who, n in LOOK.votes do if me == who then self.state.votes[me] = n + 1 end end",
+        ["a helper writes by the loop's key"] = PUT .. "assert(self.state.votes.ada < 9); SLEEP; for who, n in LOOK.votes do put(self.state.votes, who, n + 1) end",
         ["it picks the key to write"] = `assert(self.state.votes.ada < 9); SLEEP; for who, n in LOOK.votes do {PICK} end; self.state.votes[best] = most + 1`,
     } do
         check(`both are served if {name}, by {how}`, inner(body), look, 2)
@@ -75,11 +84,6 @@ end
 test("both are served if a function of the script makes the key", known_bug(533, "expected 2, got 1", function()
     local body = 'local function slot(n) return "p" .. n end; ' .. counts("slot(id)", "slot(id)")
     expect(served((string.gsub(body, "LOOK%.scores", "table.clone(self.state.scores)"))), 2)
-end))
-
-test("both are served if a loop over a copy finds the entry by its name", known_bug(533, "expected 2, got 1", function()
-    expect(served([[assert(self.state.votes.ada < 9); SLEEP
-        for who, n in table.clone(self.state.votes) do if who == "ada" then self.state.votes.ada = n + 1 end end]]), 2)
 end))
 
 -- Bug 545. The entry that is checked and written is "8", or one that is not there, and the copy is read at another.
@@ -101,6 +105,7 @@ for name, body in {
     ["a helper is given its table's table"] = crosses("local all = { { key = from } }; local at = all[1]; local function step(it) it[1].key = tostring(8) end", "at.key", "step(all)", "at.key"),
     ["a closure sets it"] = crosses("local at = { key = from }; local function step() at.key = to end", "at.key", "step()", "at.key"),
     ["a closure sets the local"] = crosses("local function step() from = to end", "from", "step()", "from"),
+    ["a call back sets it"] = crosses("self.state.turn = from", "self.state.turn", "world.write(self.id, { set = { turn = to } })", "self.state.turn"),
     ["a queue has moved on"] = crosses("local queue = { from, to }", "queue[1]", "table.remove(queue, 1)", "queue[1]"),
     ["a list has grown"] = crosses("local seen = table.create(7, 0)", "tostring(#seen)", "table.insert(seen, 0)", "tostring(#seen)"),
     ["they are other parts of a text"] = crosses("local both = from .. to", "both:sub(-2, -2)", IDLE, "both:sub(-2):sub(2)"),
@@ -144,10 +149,4 @@ end)
 
 test("both are served if the key is a field, and a helper is called in between", known_bug(533, "expected 2, got 1", function()
     expect(served(crosses("event.args.to = to; local function note() end", "event.args.to", "note()", "event.args.to")), 2)
-end))
-
-test("both are served if a helper writes by the loop's key", known_bug(533, "expected 2, got 1", function()
-    expect(served([[local function put(into, key, value) into[key] = value end
-        assert(self.state.votes.ada < 9); SLEEP
-        for who, n in table.clone(self.state.votes) do put(self.state.votes, who, n + 1) end]]), 2)
 end))

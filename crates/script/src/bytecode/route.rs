@@ -3,7 +3,7 @@
 //! A *stage* is the number of keys that have been taken on the way. The last stage is the value itself.
 
 use super::flow::{Deed, Flow, Place, Registers};
-use super::makings::{Builtin, Makings};
+use super::makings::{Builtin, Made, Makings};
 use super::op::{self, Instruction};
 use lanternfall_model::Set;
 use smallvec::{SmallVec, smallvec};
@@ -102,21 +102,35 @@ fn path_to(flow: &Flow, write: usize) -> Vec<usize> {
     path
 }
 
-/// Returns the number of steps too.
-pub fn takers(route: &Route, write: Place) -> (Takers, usize) {
-    let Some((code, word)) = write.filter(|_| route.keys > 0) else { return Default::default() };
-    let (flow, address) = (Flow::of(code), code.as_ptr().addr());
-    let found = |position| route.builtins.binary_search_by_key(&(address, position), |it| it.0).ok();
-    let Makings { keys, steps } = Makings::of(&flow, |position| found(position).map(|at| route.builtins[at].1));
-    let makings_at =
-        |position| keys.get(&position).into_iter().flat_map(|key| key.picked.into_iter().chain([key.making]));
-    let path = Set::from_iter(path_to(&flow, flow.start_of(word)).into_iter().flat_map(makings_at));
-    // If the value lies inside what is assigned, it may have been set in a copy by any key that the function assigns by.
-    let is_inside = route.written.is_some_and(|written| written < route.keys);
-    let stores = (0..code.len()).filter(|at| is_inside && matches!(flow.steps[*at].deed, Deed::Stores(_)));
-    let inside = Set::from_iter(stores.flat_map(makings_at));
-    let takers = keys.iter().filter(|(at, key)| {
-        path.contains(&key.making) || (Instruction(code[**at]).op() == op::GETTABLE && inside.contains(&key.making))
-    });
-    (takers.map(|(position, _)| (address, *position)).collect(), steps)
+/// The write's places have the innermost function first. Returns the number of steps too.
+pub fn takers(route: &Route, write: &[Place]) -> (Takers, usize) {
+    let (mut takers, mut all_steps, mut callees) = (Takers::default(), 0, None::<Set<u64>>);
+    for (code, word) in write.iter().filter(|_| route.keys > 0).map_while(|place| *place) {
+        let (flow, address) = (Flow::of(code), code.as_ptr().addr());
+        let found = |position| route.builtins.binary_search_by_key(&(address, position), |it| it.0).ok();
+        let (write, builtin_at) = (flow.start_of(word), |position| found(position).map(|at| route.builtins[at].1));
+        let Makings { keys, passed, equals, steps } = Makings::of(&flow, write, builtin_at);
+        let makings = |key: &Made| key.picked.into_iter().chain([key.making]);
+        let makings_at = |position| keys.get(&position).into_iter().flat_map(makings);
+        // A parameter's making is its number.
+        let mut path: Set<u64> = match &callees {
+            None => path_to(&flow, write).into_iter().flat_map(makings_at).collect(),
+            Some(path) => (0..).zip(&passed).filter(|(at, _)| path.contains(at)).flat_map(|it| makings(it.1)).collect(),
+        };
+        path.extend(Vec::from_iter(equals.iter().filter(|pair| pair.iter().any(|it| path.contains(it))).flatten()));
+        // If the value lies inside what is assigned, it may have been set in a copy by any key that the function assigns by.
+        let is_inside = callees.is_none() && route.written.is_some_and(|written| written < route.keys);
+        let stores = (0..code.len()).filter(|at| is_inside && matches!(flow.steps[*at].deed, Deed::Stores(_)));
+        let inside = Set::from_iter(stores.flat_map(makings_at));
+        let is_taken = |at: usize, key: &u64| {
+            path.contains(key) || (Instruction(code[at]).op() == op::GETTABLE && inside.contains(key))
+        };
+        takers.extend(keys.iter().filter(|(at, key)| is_taken(**at, &key.making)).map(|(at, _)| (address, *at)));
+        all_steps += steps;
+        if !path.iter().any(|making| *making <= u8::MAX.into()) {
+            break;
+        }
+        callees = Some(path);
+    }
+    (takers, all_steps)
 }
