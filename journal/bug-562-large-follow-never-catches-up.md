@@ -3,6 +3,7 @@
 Found by an independent tester.
 
 **How it showed.** A Rust client followed 50,000 idle objects of 2 KB over a line of 200 Mbit/s. After a minute it had 7,314 views and 367,630 `Missed`, and its writes took five times as long.
+Over HTTP, one creator's watches of 120 MB froze another's stream, since a gateway has one session.
 
 **Cause.** The client asked for all its first views at once, and the owner sent them at its own pace. The switch resets a client that is 64 MiB behind. The client then asked for all again, in the same order.
 
@@ -12,6 +13,6 @@ With no view seen it still asks for all, so a small follower takes no extra roun
 A fixed window of some hundred objects would have made 100,000 small follows take half a minute at 40 ms, after each failover. The first try had only the guess from the latest view, and never ended if small objects came before large ones.
 So each reset that loses first views now raises the least guess fourfold, until the client has caught up.
 
-**Test.** `a_follower_of_more_than_its_line_holds_gets_every_view` in `crates/client/tests/session/reads.rs`. It fails without the fix.
+**Test.** `a_follower_of_more_than_its_line_holds_gets_every_view` in `crates/client/tests/session/reads.rs`. It fails without the fix. On real processes, the first case then had all its views within 10 s, and the second within 20 s.
 
-**Cost.** A round trip for each 16 MiB of first views. A large follower can still be reset a few times at its start, with `Missed`. No format changed.
+**Cost.** A round trip for each 16 MiB of first views. A large follower can still be reset a few times at its start, with `Missed`. The other creator's stream then waits its turn on the slow line, 15 s in that run, which is a case of [bug 355](bug-355-large-values-take-the-cores.md). No format changed.

@@ -9,6 +9,6 @@ Of 36 that called `world.send`, 22 waited for room. A spawn would have met the q
 
 **Fix.** For work under way, the quotas of watched objects and script names lie above what that creator had when the reign began or the restore ended. The quota of failed sends takes the allowance that objects have.
 
-**Tests.** The three `..._after_a_restore_has_merged_...` in `crates/sim/tests/stories/room.rs`. Each fails without the fix.
+**Tests.** The three `..._after_a_restore_has_merged_...` in `crates/sim/tests/stories/room.rs`. Each fails without the fix. On real processes, all 80 handlers of the first case then finished.
 
 **Cost.** The two counts are not saved, so each takeover lets a creator's work under way add one more quota of them. The quota of 64 MiB still bounds its watches. New work is refused as before. No format changed.
