@@ -53,7 +53,9 @@ pub enum Native {
     All,
     Destroy,
     Open,
-    /// A call to `world` that neither waits nor uses state, stores or items.
+    /// Sets or ends a timer or a watch.
+    Plan,
+    /// A call to `world` that neither waits nor uses its object.
     Tell,
     /// The same, with an effect that would outlast the object.
     Send,
@@ -109,7 +111,8 @@ const WORLD: Listing = &[
     ("all", Native::All),
     ("destroy", Native::Destroy),
     ("store", Native::Open),
-    ("after cancel emit every now unwatch watch", Native::Tell),
+    ("after cancel every unwatch watch", Native::Plan),
+    ("emit now", Native::Tell),
     ("send spawn", Native::Send),
 ];
 const STORE: Listing = &[("get", Native::GetKey), ("count page top", Native::ListKeys), ("set", Native::SetKey)];
@@ -332,6 +335,7 @@ impl Values<'_> {
             Native::Rest => [Some(Use::Waits(Wait::Rest)), None],
             Native::Destroy => [Some(Use::Destroys), None],
             Native::Tell => [None, None],
+            Native::Plan => [Some(Use::Plans), None],
             Native::Send => [Some(Use::Sends), None],
             _ => return self.give_up(),
         };
