@@ -35,6 +35,7 @@ for name, code in
         ["a price that follows the board"] = `{BOARD}; {pay("1 + board.tick % 7")}`,
         ["a count of visits"] = `{BOARD}; world.read(event.avatar, \{ fresh = true }); self.state.visits += 1`,
         ["a ledger that each adds to"] = `{BOARD}; {COUNT}; {pay("1")}; world.write("near:board", \{ add = \{ sold = 1 } })`,
+        ["a stock, with the time first"] = `local at = world.now(); {COUNT}; assert(self.state.left > 0); {pay("1")}; self.state.left -= 1; self.state.at = at`,
         ["a stock, with the fresh read first"] = `{COUNT}; {BOARD}; assert(self.state.left > 0); {pay("board.price")}; self.state.left -= 1`,
     }
 do

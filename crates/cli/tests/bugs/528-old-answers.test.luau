@@ -33,11 +33,42 @@ test("a trade is not refused for coins that the turn has just counted", function
     end), { 1, true })
 end)
 
-test("a fresh read holds what was done before the time that the turn has just seen", known_bug(528, "missed the bid", function()
+test("a fresh read holds what was done before the time that the turn has just seen", function()
     local bid_at
     local seen = second_run('local first, second = world.now(), world.read("sea:ada", { fresh = true }).state.bid', function()
         sim.write("sea:ada", { set = { bid = 1 } })
         bid_at = sim.now()
     end)
     assert(seen[1] < bid_at or seen[2] == 1, "it missed the bid")
+end)
+
+test("also if it has looked at its own object in between", function()
+    local bid_at
+    local code = [[local first, _ = world.now(), self.state.n
+        local second = world.read("sea:ada", { fresh = true }).state.bid]]
+    local seen = second_run(code, function()
+        sim.write("sea:ada", { set = { bid = 1 } })
+        bid_at = sim.now()
+    end)
+    assert(seen[1] >= bid_at, "the time is older than the rival's change")
+    expect(seen[2], 1)
+end)
+
+test("the time after the last fresh read is the present", function()
+    local changed_at
+    local code = [[world.read("sea:ada", { fresh = true })
+        local first, second = self.state.n, world.now()]]
+    local seen = second_run(code, function()
+        changed_at = sim.now()
+    end)
+    assert(seen[1] == 1 and seen[2] >= changed_at, "the time is older than the rival's change")
+end)
+
+test("a trade is not refused for coins that came before a change that the turn has seen", known_bug(528, "was refused", function()
+    local code = [[local first = self.state.n
+        local second = pcall(world.trade, { with = "sea:ada", take = { coins = 1 } })]]
+    local seen = second_run(code, function()
+        sim.write("sea:ada", { mint = { coins = 1 } })
+    end)
+    assert(seen[1] == 0 or seen[2], "it was refused")
 end))

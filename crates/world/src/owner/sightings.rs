@@ -79,6 +79,11 @@ impl Sightings {
         self.of_run.iter().any(|(_, it)| it.seen_at > asked && !(it.first_wait.0..it.first_wait.1).contains(&asked))
     }
 
+    /// When it first saw the latest of them.
+    pub fn latest(&self) -> Micros {
+        self.of_run.iter().map(|(_, it)| it.seen_at).max().unwrap_or(0)
+    }
+
     pub fn len(&self) -> usize {
         self.of_run.len()
     }
