@@ -170,7 +170,67 @@ for name, change in { write = WRITE, call = 'world.call("sea:board", "raise")' }
     end)
 end
 
-test("nor does a store's key", known_bug(501, "went back", function()
-    pass_by(WRITE, RECORDS["a store's key"].code)
+for _, record in { "a store's key", "an emit" } do
+    test(`nor does {record} behind its write`, function()
+        pass_by(WRITE, RECORDS[record].code)
+        expect(RECORDS[record].last(), 2)
+    end)
+end
+
+test("nor does a store's key behind its call", known_bug(501, "went back", function()
+    pass_by('world.call("sea:board", "raise")', RECORDS["a store's key"].code)
     assert(RECORDS["a store's key"].last() == 2, "the price went back")
 end))
+
+-- Each of these also takes a field that does not change, so a search that missed the price would find the views alike.
+for name, code in
+    {
+        ["a field of a copy"] = "local state = view.state; local copy = state; local price = copy.price",
+        ["a computed field"] = 'local price = view.state[self.state.n == 0 and "price" or "name"]',
+        ["a computed state"] = 'local price = view[self.state.n == 0 and "state" or "id"].price',
+        ["a loop"] = 'local price; for key, value in view.state do if key == "price" then price = value end end',
+        ["a builtin"] = 'local price = rawget(view.state, "price")',
+        ["a clone"] = "local price = table.clone(view.state).price",
+        ["a table"] = "local views = { view }; local price = views[1].state.price",
+        ["a branch"] = "local state = {}; if self.state.n == 0 then state = view.state end; local price = state.price",
+        ["an or"] = "local price = (view.state or {}).price",
+        ["a later round"] = "local price, state = 0, {}; for _ = 0, self.state.n + 1 do price = state.price; state = view.state end",
+        ["a closure"] = "local _, price = pcall(function() return view.state.price end)",
+        ["an earlier closure"] = "local later; local get = { function() return later.state.price end }; later = world.read(view.id); local price = get[1]()",
+        ["pcall"] = "local _, later = pcall(world.read, view.id); local price = later.state.price",
+        ["a function's result"] = "local get = { function() return (world.read(self.state.board)) end }; local price = get[1]().state.price",
+        ["a second read"] = "local price = world.read(view.id).state.price",
+        ["the version"] = "local price = view.version > self.state.first and 2 or 1",
+    }
+do
+    test(`a price that is taken by {name} does not go back`, function()
+        local look = `local view = world.read(self.state.board); local _ = view.state.name; {code}`
+        open(
+            `return \{ slow = function(self) {look}; {PAUSE}; self.state.price = price end,\z
+            quick = function(self) self.state.price = world.read(self.state.board).state.price end }`,
+            "near:board"
+        )
+        sim.write("near:shop", { set = { first = sim.get("near:board").version } })
+        local first = sim.start("near:shop", "slow")
+        raise_price("near:board")
+        sim.send("near:shop", "quick")
+        sim.wait(first)
+        expect(RECORDS["a field"].last(), 2)
+    end)
+end
+
+test("a turn whose price has come back passes one that holds the price in between", function()
+    local look = "local price = world.read(self.state.board).state.price"
+    open(
+        `return \{ slow = function(self) {look}; {PAUSE}; self.state.price = price end, quick = function(self) {look}; self.state.price = price end }`,
+        "near:board"
+    )
+    local first = sim.start("near:shop", "slow")
+    raise_price("near:board")
+    local second = sim.start("near:shop", "slow")
+    sim.send("near:shop", "quick")
+    sim.write("near:board", { set = { price = 1 } })
+    sim.wait(first)
+    sim.wait(second)
+    expect(RECORDS["a field"].last(), 1)
+end)

@@ -44,20 +44,41 @@ do
     end)
 end
 
-test("and at a stock, with the board first", known_bug(525, "were served", function()
-    rush(`{BOARD}; {COUNT}; assert(self.state.left > 0); {pay("board.price")}; self.state.left -= 1`)
-end))
+local STOCK = "assert(self.state.left > 0); %s; self.state.left -= 1"
 
-test("and at a count of sales, with near and far buyers", known_bug(525, "were served", function()
+test("and at a stock, with the board first", function()
+    rush(`{BOARD}; {COUNT}; {STOCK:format(pay("board.price"))}`)
+end)
+
+test("and at a count of sales, with near and far buyers", function()
     rush(`{BOARD}; {COUNT}; {pay("board.price")}; self.state.visits += 1`, true)
+end)
+
+test("and at a stock whose price follows the board", known_bug(525, "were served", function()
+    rush(`{BOARD}; {COUNT}; {STOCK:format(pay("1 + board.tick % 7"))}`)
 end))
 
-test("and while the stall's own timer writes to the board", known_bug(544, "were served", function()
-    local beat = [[_init = function() world.every(20, "_beat") end,
-        _beat = function() world.write("near:board", { add = { beats = 1 } }) end,]]
-    rush(`{BOARD}; {COUNT}; {pay("board.price")}; self.state.last = event.avatar`, false, beat)
+test("and at such a price, with near and far buyers", known_bug(525, "were served", function()
+    rush(`{BOARD}; {COUNT}; {pay("1 + board.tick % 7")}; self.state.visits += 1`, true)
+end))
+
+local function beat(code: string): string
+    return `_init = function() world.every(20, "_beat") end, _beat = function() {code} end,`
+end
+local LAST = "self.state.last = event.avatar"
+
+for name, board in { near = "near:board", far = "sea:board" } do
+    test(`and while the stall's own timer writes to a {name} board`, function()
+        sim.spawn("sea:board", { state = { price = 1 } })
+        local look = `local price = world.read("{board}").state.price`
+        rush(`{look}; {COUNT}; {pay("price")}; {LAST}`, false, beat(`world.write("{board}", \{ add = \{ beats = 1 } })`))
+    end)
+end
+
+test("and while it changes the price", known_bug(544, "were served", function()
+    rush(`{BOARD}; {COUNT}; {pay("board.price")}; {LAST}`, false, beat('world.write("near:board", { add = { price = 1 } })'))
 end))
 
 test("but they do with no such timer", function()
-    rush(`{BOARD}; {COUNT}; {pay("board.price")}; self.state.last = event.avatar`)
+    rush(`{BOARD}; {COUNT}; {pay("board.price")}; {LAST}`)
 end)

@@ -15,7 +15,7 @@ use super::Owner;
 use super::claims::Standing;
 use super::handlers::{Frame, Handler, Lived};
 use super::turn::Actions;
-use super::{counts, sightings, uses};
+use super::{counts, uses};
 use crate::context::Context;
 use crate::ledger::{Awaited, Mode, Part};
 use lanternfall_model::{Code, Name, Packed, Set};
@@ -166,13 +166,7 @@ impl Owner {
         engine: &Engine,
         cx: &mut Context,
     ) -> bool {
-        self.queues.charge(50 * handler.recall.sightings.len());
-        let may_overwrite = || {
-            let (fields, cost) = sightings::overwritten_ahead(frame, engine);
-            self.queues.charge(cost);
-            !fields.is_empty()
-        };
-        if self.handlers.viewers.has_passed(handler, may_overwrite) {
+        if self.has_older_view(handler, frame, engine, cx) {
             return true;
         }
         let Some(object) = self.object_of(handler) else { return true };

@@ -3,22 +3,53 @@
 //! A paused turn counts as if it ran at its end. So it runs again if a rival has meanwhile acted on a newer
 //! version than it holds. That run sees newer versions, and a fresh read that follows one of those must be as new.
 //! Each turn of a rival outdates it at most once, whatever the next run sees.
+//! A newer version that agrees in all the fields which a read can see counts as the same one.
 
 use super::Owner;
 use super::handlers::Handler;
+use super::reads::ReadAttempt;
 use super::recall::Recall;
 use super::turn::Actions;
+use crate::Letter;
 use crate::context::Context;
 use crate::ledger::Role;
-use lanternfall_model::{Items, Map, Micros, Name};
+use lanternfall_model::protocol::{Op, Write};
+use lanternfall_model::{Items, Map, Micros, Name, Packed};
 use lanternfall_script::{self as script, Ahead, Call, Engine, Looks, Query, TurnEnd};
+use std::sync::Arc;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Past so many, earlier runs are forgotten, and the next asks its fresh reads anew.
 const REMEMBERED: usize = 4_096;
 
-#[derive(Clone, Copy)]
+/// An object as a script here would see it now.
+struct Present<'a> {
+    version: u64,
+    creator: &'a Name,
+    state: &'a Packed,
+    items: &'a Items,
+}
+
+/// The only fields that a read can see, and a hash of all that it has got.
+#[derive(Clone, PartialEq)]
+pub struct Excerpt {
+    fields: Arc<[Name]>,
+    hash: u64,
+}
+
+impl Excerpt {
+    fn of(object: &Present, fields: &Arc<[Name]>) -> Excerpt {
+        let add = |hash, field: &Name| xxh3_64_with_seed(object.state.field(field.as_bytes()), hash);
+        Excerpt { fields: fields.clone(), hash: fields.iter().fold(xxh3_64(object.creator.as_bytes()), add) }
+    }
+}
+
+#[derive(Clone)]
 struct Sighting {
     version: Option<u64>,
+    excerpt: Option<Excerpt>,
+    /// The newest version that is known to have the same excerpt.
+    holds_for: Option<u64>,
     /// When any run of the turn first saw that version.
     seen_at: Micros,
     /// When this run saw it. An object can be missing twice, with a life in between.
@@ -30,11 +61,15 @@ struct Sighting {
 impl Sighting {
     /// An object that is gone has no version to compare.
     fn is_newer_than(&self, other: &Sighting) -> bool {
-        match (self.version, other.version) {
+        match (self.holds_for, other.holds_for) {
             (Some(own @ 1..), Some(others @ 1..)) => own > others,
             (Some(own), Some(others)) => own != others && self.looked_at >= other.looked_at,
             _ => false,
         }
+    }
+
+    fn outdates(&self, other: &Sighting) -> bool {
+        self.is_newer_than(other) && (self.excerpt.is_none() || self.excerpt != other.excerpt)
     }
 }
 
@@ -47,12 +82,21 @@ pub struct Sightings {
 impl Sightings {
     /// Says whether an earlier run saw another version.
     #[inline]
-    pub fn note(&mut self, id: &Name, version: Option<u64>, (asked, now): (Micros, Micros)) -> bool {
+    pub fn note(
+        &mut self,
+        id: &Name,
+        (version, excerpt): (Option<u64>, Option<Excerpt>),
+        (asked, now): (Micros, Micros),
+    ) -> bool {
         let earlier = self.earlier.as_ref().and_then(|earlier| earlier.get(id));
-        let sighting = match earlier {
-            Some(&earlier) if earlier.version == version => Sighting { looked_at: now, ..earlier },
-            Some(&earlier) => Sighting { version, seen_at: now, looked_at: now, ..earlier },
-            None => Sighting { version, seen_at: now, looked_at: now, first_wait: (asked, now) },
+        let same = earlier.filter(|it| it.version == version || (excerpt.is_some() && it.excerpt == excerpt));
+        let sighting = Sighting {
+            version: same.map_or(version, |it| it.version),
+            excerpt,
+            holds_for: version,
+            seen_at: same.map_or(now, |it| it.seen_at),
+            looked_at: now,
+            first_wait: earlier.map_or((asked, now), |it| it.first_wait),
         };
         self.of_run.push((id.clone(), sighting));
         earlier.is_some_and(|earlier| earlier.version != version)
@@ -66,9 +110,9 @@ impl Sightings {
         self.earlier.take_if(|earlier| earlier.len() > REMEMBERED);
         let earlier = self.earlier.get_or_insert_default();
         for (id, sighting) in self.of_run.drain(..) {
-            let known = earlier.entry(id).or_insert(sighting);
+            let known = earlier.entry(id).or_insert_with(|| sighting.clone());
             if known.version != sighting.version {
-                (known.version, known.seen_at) = (sighting.version, sighting.seen_at);
+                *known = Sighting { first_wait: known.first_wait, ..sighting };
             }
         }
     }
@@ -94,7 +138,6 @@ impl Sightings {
 }
 
 /// A sighting that a turn has acted on, and that turn's number.
-#[derive(Clone, Copy)]
 struct Deed {
     seen: Sighting,
     turn: u64,
@@ -107,8 +150,28 @@ struct Viewed {
     by_any: Option<Deed>,
     /// By those that changed their object's state or stores.
     by_changers: Option<Deed>,
-    /// The newest that a rival's finished write or call has left, and the number of the turn that heard of it.
-    written: Option<(u64, u64)>,
+    /// Of a rival's write or call, of a call, and of a write to each field that a draft's read has named.
+    any: Heard,
+    called: Heard,
+    fields: Map<Name, FieldReceipts>,
+}
+
+/// The newest version in some receipts, and the number of the turn that heard of it.
+type Heard = Option<(u64, u64)>;
+
+#[derive(Default)]
+struct FieldReceipts {
+    set: Heard,
+    added: Heard,
+}
+
+impl Viewed {
+    /// The newest receipt that has set a field which the read can see, and that of any other which may have changed one.
+    fn receipts_for(&self, seen: &Sighting) -> (Heard, Heard) {
+        let Some(excerpt) = &seen.excerpt else { return (None, self.any) };
+        let fields = excerpt.fields.iter().filter_map(|field| self.fields.get(field));
+        fields.fold((None, self.called), |(set, other), it| (set.max(it.set), other.max(it.added)))
+    }
 }
 
 #[derive(Default)]
@@ -123,8 +186,12 @@ impl Viewers {
     pub fn note(&mut self, handler: &mut Handler) {
         let Handler { start, recall, draft, .. } = handler;
         let draft = draft.get_or_insert_default();
-        for (id, _) in recall.sightings.of_run.iter().filter(|(id, _)| draft.viewed.insert(id.clone())) {
-            self.pairs.entry((start.event.object.clone(), id.clone())).or_default().drafts += 1;
+        for (id, seen) in &recall.sightings.of_run {
+            let viewed = self.pairs.entry((start.event.object.clone(), id.clone())).or_default();
+            viewed.drafts += usize::from(draft.viewed.insert(id.clone()));
+            for field in seen.excerpt.iter().flat_map(|excerpt| &*excerpt.fields) {
+                viewed.fields.entry(field.clone()).or_default();
+            }
         }
     }
 
@@ -153,47 +220,55 @@ impl Viewers {
         for (id, seen) in handler.recall.sightings.of_run.iter().filter(|(_, it)| has_acted && it.version.is_some()) {
             let Some(viewed) = self.pairs.get_mut(&(handler.start.event.object.clone(), id.clone())) else { continue };
             for newest in [&mut viewed.by_any].into_iter().chain(has_changed.then_some(&mut viewed.by_changers)) {
-                let deed = Deed { seen: *seen, turn: self.turns };
-                *newest = newest.filter(|newest| !seen.is_newer_than(&newest.seen)).or(Some(deed));
+                if newest.as_ref().is_none_or(|newest| seen.is_newer_than(&newest.seen)) {
+                    *newest = Some(Deed { seen: seen.clone(), turn: self.turns });
+                }
             }
         }
     }
 
-    /// A write or a call from `own` has finished, and left `id` at this version.
+    /// A write or a call has finished, and left its target at this version.
     #[inline]
-    pub fn note_receipt(&mut self, own: &Name, id: &Name, version: u64) {
-        if !self.pairs.is_empty()
-            && let Some(viewed) = self.pairs.get_mut(&(own.clone(), id.clone()))
-        {
-            self.turns += 1;
-            viewed.written = viewed.written.max(Some((version, self.turns)));
+    pub fn note_receipt(&mut self, letter: &Letter, version: u64) {
+        if self.pairs.is_empty() {
+            return;
+        }
+        let Some(viewed) = self.pairs.get_mut(&(letter.sender.object.clone(), letter.to.clone())) else { return };
+        self.turns += 1;
+        let hear = |heard: &mut Heard| *heard = (*heard).max(Some((version, self.turns)));
+        hear(&mut viewed.any);
+        let Op::Write(Write { set, add, .. }) = &letter.op else { return hear(&mut viewed.called) };
+        for ((field, _), is_set) in set.fields().map(|it| (it, true)).chain(add.fields().map(|it| (it, false))) {
+            if let Some(receipts) = str::from_utf8(field).ok().and_then(|field| viewed.fields.get_mut(field)) {
+                hear(if is_set { &mut receipts.set } else { &mut receipts.added });
+            }
         }
     }
 
-    /// Whether a rival has acted on a newer version of something than this paused turn has seen. If so, it must run again.
-    /// One that has only made that version counts if the turn `may_overwrite` a field. Otherwise the buyers of a stall
-    /// that reads and adds to a ledger would outdate each other.
-    pub fn has_passed(&self, handler: &mut Handler, mut may_overwrite: impl FnMut() -> bool) -> bool {
-        let draft = handler.draft.as_mut().expect("it has paused");
+    /// Whether a rival has acted on a newer version of something than this paused turn has seen, or has set what it saw.
+    /// One that has only added to that, or called its object, counts if the turn `may_overwrite` a field. Otherwise the
+    /// buyers of a stall that reads and adds to a ledger would outdate each other.
+    fn has_passed(&self, handler: &Handler, mut may_overwrite: impl FnMut() -> bool) -> bool {
+        let draft = handler.draft.as_ref().expect("it has paused");
         // No claim keeps back a rival that only calls, sends or emits, so those could starve it.
         let is_starved = draft.is_starved();
-        let has_passed = handler.recall.sightings.of_run.iter().any(|(id, seen)| {
-            let viewed = self.pairs.get(&(handler.start.event.object.clone(), id.clone()));
-            let newest = viewed.and_then(|it| if is_starved { it.by_changers } else { it.by_any });
-            let written = viewed.and_then(|it| it.written).filter(|_| !is_starved && seen.version.is_some());
-            newest.is_some_and(|newest| Some(newest.turn) > draft.passed_by && newest.seen.is_newer_than(seen))
-                || (written.is_some_and(|(version, turn)| Some(turn) > draft.passed_by && Some(version) > seen.version)
-                    && may_overwrite())
-        });
-        if has_passed {
-            draft.passed_by = Some(self.turns);
-        }
-        has_passed
+        handler.recall.sightings.of_run.iter().any(|(id, seen)| {
+            let Some(viewed) = self.pairs.get(&(handler.start.event.object.clone(), id.clone())) else { return false };
+            let newest = if is_starved { &viewed.by_changers } else { &viewed.by_any };
+            let is_news = |heard: Heard| {
+                let heard = heard.filter(|_| !is_starved && seen.version.is_some());
+                heard.is_some_and(|(version, turn)| Some(turn) > draft.passed_by && Some(version) > seen.holds_for)
+            };
+            let (set, other) = viewed.receipts_for(seen);
+            newest.as_ref().is_some_and(|newest| Some(newest.turn) > draft.passed_by && newest.seen.outdates(seen))
+                || is_news(set)
+                || (is_news(other) && may_overwrite())
+        })
     }
 }
 
 /// The fields that the code ahead may set without reading them, and the cost of the search. A count is not among them.
-pub fn overwritten_ahead(frame: &script::Handler, engine: &Engine) -> (Vec<Name>, usize) {
+fn overwritten_ahead(frame: &script::Handler, engine: &Engine) -> (Vec<Name>, usize) {
     let cost = engine.search_ahead(frame) as usize;
     let Ahead { read, mut changed, .. } = engine.ahead(frame);
     changed.retain(|field| read.binary_search(field).is_err());
@@ -201,24 +276,78 @@ pub fn overwritten_ahead(frame: &script::Handler, engine: &Engine) -> (Vec<Name>
 }
 
 impl Owner {
-    /// The version and the items that a script here would see now. The version is 0 for no such object, and there is
-    /// nothing if the node has no replica.
+    /// There is nothing if the node has no replica, and `Some(None)` for no such object.
     #[inline]
-    fn seen_now<'a>(&'a self, id: &Name, cx: &'a Context) -> Option<(u64, Option<&'a Items>)> {
+    fn seen_now<'a>(&'a self, id: &Name, cx: &'a Context) -> Option<Option<Present<'a>>> {
         if self.has_object_slot(id) {
-            return Some(self.store.saved_row(id).object.map_or((0, None), |it| (it.version, Some(&it.items))));
+            return Some(self.store.saved_row(id).object.map(|it| {
+                let creator = &self.store.kind_of(it).creator;
+                Present { version: it.version, creator, state: &it.state, items: &it.items }
+            }));
         }
-        Some(cx.replicas.newest(id)?.object.as_ref().map_or((0, None), |it| (it.version, Some(&it.items))))
+        let object = cx.replicas.newest(id)?.object.as_ref();
+        Some(object.map(|it| Present { version: it.version, creator: &it.creator, state: &it.state, items: &it.items }))
     }
 
-    /// A read of a script on `own` has its answer.
+    /// A read of a script on `own` has its answer. The version of no such object is 0.
     #[inline]
-    pub(super) fn note_sightings(&self, own: &Name, query: &Query, asked: Micros, recall: &mut Recall, cx: &Context) {
+    pub(super) fn note_sightings(
+        &self,
+        own: &Name,
+        query: &Query,
+        attempt: &ReadAttempt,
+        recall: &mut Recall,
+        cx: &Context,
+    ) {
         for id in query.ids().iter().filter(|id| *id != own) {
-            let (version, items) = self.seen_now(id, cx).unzip();
-            if recall.sightings.note(id, version, (asked, cx.link.now)) {
-                recall.forget_refusals_by(id, items.flatten());
+            let seen = self.seen_now(id, cx);
+            let version = seen.as_ref().map(|object| object.as_ref().map_or(0, |it| it.version));
+            let object = seen.flatten();
+            let excerpt = object.as_ref().zip(attempt.fields.as_ref()).map(|(it, fields)| Excerpt::of(it, fields));
+            if recall.sightings.note(id, (version, excerpt), (attempt.asked, cx.link.now)) {
+                recall.forget_refusals_by(id, object.map(|it| it.items));
             }
+        }
+    }
+
+    /// Whether a paused turn must run again for a newer view.
+    pub(super) fn has_older_view(
+        &mut self,
+        handler: &mut Handler,
+        frame: &script::Handler,
+        engine: &Engine,
+        cx: &Context,
+    ) -> bool {
+        self.queues.charge(50 * handler.recall.sightings.len());
+        let has_passed = |owner: &mut Owner, handler: &Handler| {
+            owner.handlers.viewers.has_passed(handler, || {
+                let (fields, cost) = overwritten_ahead(frame, engine);
+                owner.queues.charge(cost);
+                !fields.is_empty()
+            })
+        };
+        // Renewed views would outdate rivals that are in order.
+        if !has_passed(self, handler) {
+            return false;
+        }
+        self.renew_sightings(&mut handler.recall.sightings, cx);
+        let is_older = has_passed(self, handler);
+        if is_older {
+            handler.draft.as_mut().expect("it has paused").passed_by = Some(self.handlers.viewers.turns);
+        }
+        is_older
+    }
+
+    /// Has a turn's views count as the newest versions here, if the turn could not have told them apart.
+    fn renew_sightings(&mut self, sightings: &mut Sightings, cx: &Context) {
+        for (id, seen) in &mut sightings.of_run {
+            let Some(excerpt) = &seen.excerpt else { continue };
+            let newer = self.seen_now(id, cx).flatten().filter(|it| Some(it.version) > seen.holds_for);
+            let Some(object) = newer else { continue };
+            if Excerpt::of(&object, &excerpt.fields) == *excerpt {
+                seen.holds_for = Some(object.version);
+            }
+            self.queues.charge(object.state.bytes().len());
         }
     }
 
