@@ -8,12 +8,13 @@ local WRITE = "world.write(event.avatar, { add = { visits = 1 } })"
 local function rush(code: string)
     sim.deploy("door", `return \{ greet = function() end, touch = function(self, event) {code}; world.emit("in") end }`)
     sim.spawn("near:door", { script = "door" })
-    sim.spawn("near:switch", { state = { on = true } })
+    sim.spawn("near:switch", { state = { on = true, tick = 0 } })
     for number = 1, 60 do
         sim.spawn(`sea:visitor{number}`, { script = "door", items = { key = 1 } })
     end
     sim.slow("sea:visitor1", 40)
     for number = 1, 60 do
+        sim.write("near:switch", { add = { tick = 1 } })
         sim.start("near:door", "touch", { avatar = `sea:visitor{number}` })
         sim.advance(10)
     end
@@ -30,6 +31,44 @@ test("and through one that calls them", function()
     rush(`{KEY}; world.call(event.avatar, "greet"); self.state.last = event.avatar`)
 end)
 
-test("and through one that reads a switch", known_bug(536, "were served", function()
+test("and through one that reads a switch", function()
     rush(`assert(world.read("near:switch").state.on); {WRITE}; self.state.open = true`)
+end)
+
+test("and through one that also counts their keys, and calls them", function()
+    rush(`{KEY}; assert(world.read("near:switch").state.on); world.call(event.avatar, "greet"); self.state.last = event.avatar`)
+end)
+
+test("and through one that reads a field which keeps changing", known_bug(536, "were served", function()
+    rush(`assert(world.read("near:switch").state.tick); {WRITE}; self.state.open = true`)
 end))
+
+-- A slow visitor's handler has its view, and waits. A quick one's then comes by a newer price, and waits too.
+for name, case in
+    {
+        ["a newer view"] = { change = "near:board" },
+        ["a newer view of the same avatar"] = { change = "near:ada", look = "price += world.read(event.avatar).state.price - 1" },
+        ["its own write"] = { quick = 'price = 2; world.write("near:board", { set = { price = price } })' },
+    }
+do
+    test(`a door that shares a field does not overwrite a record of {name}`, function()
+        local look = `local price = world.read("near:board").state.price; {case.look or "local _"}`
+        local quick = case.quick or 'world.write("near:log", { add = { n = 1 } })'
+        sim.deploy("door", `return \{\z
+            slow = function(self, event) {look}; world.write("sea:log", \{ add = \{ n = 1 } }); self.state.price = price end,\z
+            quick = function(self, event) {look}; {quick}; self.state.price = price end }`)
+        sim.spawn("near:door", { script = "door" })
+        for _, id in { "near:board", "near:ada", "near:log", "sea:log" } do
+            sim.spawn(id, { state = { price = 1 } })
+        end
+        sim.slow("sea:log", 400)
+        local first = sim.start("near:door", "slow", { avatar = "near:ada" })
+        sim.advance(100)
+        if case.change then
+            sim.write(case.change, { set = { price = 2 } })
+        end
+        sim.send("near:door", "quick", { avatar = "near:ada" })
+        sim.wait(first)
+        expect(sim.get("near:door").state.price, 2)
+    end)
+end

@@ -14,8 +14,8 @@ use crate::Letter;
 use crate::context::Context;
 use crate::ledger::Role;
 use lanternfall_model::protocol::{Op, Write};
-use lanternfall_model::{Items, Map, Micros, Name, Packed};
-use lanternfall_script::{self as script, Ahead, Call, Engine, Looks, Query, TurnEnd};
+use lanternfall_model::{Items, Map, Micros, Name, Packed, Set};
+use lanternfall_script::{self as script, Ahead, Call, Engine, Query, TurnEnd};
 use std::sync::Arc;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -351,25 +351,52 @@ impl Owner {
         }
     }
 
-    /// A turn that ends in a wait cannot run again for a newer view. So one that holds views counts as having read the
-    /// fields that its handler may yet overwrite, and its claim keeps rivals from recording newer ones there first.
+    /// A turn that ends in a wait cannot run again for a newer view. So one that holds views claims the
+    /// fields that its handler may yet overwrite, which keeps rivals from recording newer ones there first.
     /// Those that it reads again are spared, so that handlers which only count still run side by side. A view of its
     /// own avatar does not count either, or a door would serve one visitor at a time.
-    pub(super) fn keep_fields_for_views(
+    pub(super) fn fields_for_views(
         &mut self,
         handler: &Handler,
         frame: &script::Handler,
-        looks: &mut Looks,
         engine: &Engine,
-    ) {
-        let avatar = handler.start.event.avatar.as_ref();
-        if handler.recall.sightings.of_run.iter().any(|(id, _)| Some(id) != avatar)
-            && handler.role() != Some(Role::Done)
-            && self.enclosing(handler).is_empty()
+    ) -> Vec<Name> {
+        if handler.views_of_others().next().is_none()
+            || handler.role() == Some(Role::Done)
+            || !self.enclosing(handler).is_empty()
         {
-            let (fields, cost) = overwritten_ahead(frame, engine);
-            self.queues.charge(cost);
-            looks.fields.extend(fields);
+            return Vec::new();
         }
+        let (fields, cost) = overwritten_ahead(frame, engine);
+        self.queues.charge(cost);
+        fields
+    }
+}
+
+impl Handler {
+    fn views_of_others(&self) -> impl Iterator<Item = &(Name, Sighting)> {
+        self.recall.sightings.of_run.iter().filter(|(id, _)| Some(id) != self.start.event.avatar.as_ref())
+    }
+
+    pub fn has_viewed_avatar(&self) -> bool {
+        self.views_of_others().count() < self.recall.sightings.len()
+    }
+
+    /// Of all that this run has seen of objects other than its avatar. It has none if it may be about to change one of them.
+    pub fn hash_of_views(&self, actions: &Actions) -> Option<u64> {
+        let targets = actions.calls.iter().filter_map(|(_, call)| match call {
+            Call::Write { id, .. } | Call::Call { id, .. } | Call::Send { id, .. } => Some(id),
+            Call::Trade { with, .. } => Some(with),
+            _ => None,
+        });
+        let targets: Set<&Name> = targets.collect();
+        self.views_of_others().try_fold(0, |hash, (id, seen)| {
+            let (names, seen) = match &seen.excerpt {
+                Some(excerpt) => (&*excerpt.fields, excerpt.hash),
+                None => (&[][..], seen.version?),
+            };
+            let hash = names.iter().chain([id]).fold(hash, |hash, name| xxh3_64_with_seed(name.as_bytes(), hash));
+            (!targets.contains(id)).then(|| xxh3_64_with_seed(&seen.to_le_bytes(), hash))
+        })
     }
 }
