@@ -126,7 +126,7 @@ do
     end)
 end
 
-test("an emit does not go back beside steady rivals that only emit", known_bug(501, "went back", function()
+test("an emit does not go back beside steady rivals that only emit", function()
     open(
         [[return { tell = function(_, event)
             local price = world.read("near:board").state.price
@@ -146,7 +146,8 @@ test("an emit does not go back beside steady rivals that only emit", known_bug(5
         assert(emit.data >= newest, "the price went back")
         newest = emit.data
     end
-end))
+    expect(#sim.emits("near:shop"), 61)
+end)
 
 local function pass_by(change: string, record: string)
     open(

@@ -128,6 +128,12 @@ impl Sightings {
         self.of_run.iter().map(|(_, it)| it.seen_at).max().unwrap_or(0)
     }
 
+    /// Whether a turn that acts on these would have the other's run again.
+    pub fn outdate(&self, other: &Sightings) -> bool {
+        let oldest: Map<_, _> = other.of_run.iter().rev().map(|(id, seen)| (id, seen)).collect();
+        self.of_run.iter().any(|(id, seen)| oldest.get(id).is_some_and(|other| seen.outdates(other)))
+    }
+
     pub fn len(&self) -> usize {
         self.of_run.len()
     }
@@ -147,9 +153,7 @@ struct Deed {
 #[derive(Default)]
 struct Viewed {
     drafts: usize,
-    by_any: Option<Deed>,
-    /// By those that changed their object's state or stores.
-    by_changers: Option<Deed>,
+    newest: Option<Deed>,
     /// Of a rival's write or call, of a call, and of a write to each field that a draft's read has named.
     any: Heard,
     called: Heard,
@@ -206,23 +210,17 @@ impl Viewers {
         }
     }
 
-    /// A turn counts. One that only trades and returns overwrites nothing, so it may pass those with older views.
+    /// A turn counts.
     #[inline]
     pub fn note_turn(&mut self, handler: &Handler, end: &TurnEnd, actions: &Actions) {
-        if self.pairs.is_empty() {
+        if self.pairs.is_empty() || !has_acted(end, actions) {
             return;
         }
-        let (TurnEnd::Finished { patch, .. } | TurnEnd::Suspended { patch, .. }) = end else { return };
         self.turns += 1;
-        let has_changed = patch.has_fields() || actions.set_keys().next().is_some();
-        let has_calls = actions.calls.iter().any(|(_, call)| !matches!(call, Call::Trade { .. }));
-        let has_acted = has_changed || has_calls || matches!(end, TurnEnd::Suspended { .. });
-        for (id, seen) in handler.recall.sightings.of_run.iter().filter(|(_, it)| has_acted && it.version.is_some()) {
+        for (id, seen) in handler.recall.sightings.of_run.iter().filter(|(_, it)| it.version.is_some()) {
             let Some(viewed) = self.pairs.get_mut(&(handler.start.event.object.clone(), id.clone())) else { continue };
-            for newest in [&mut viewed.by_any].into_iter().chain(has_changed.then_some(&mut viewed.by_changers)) {
-                if newest.as_ref().is_none_or(|newest| seen.is_newer_than(&newest.seen)) {
-                    *newest = Some(Deed { seen: seen.clone(), turn: self.turns });
-                }
+            if viewed.newest.as_ref().is_none_or(|newest| seen.is_newer_than(&newest.seen)) {
+                viewed.newest = Some(Deed { seen: seen.clone(), turn: self.turns });
             }
         }
     }
@@ -250,20 +248,29 @@ impl Viewers {
     /// buyers of a stall that reads and adds to a ledger would outdate each other.
     fn has_passed(&self, handler: &Handler, mut may_overwrite: impl FnMut() -> bool) -> bool {
         let draft = handler.draft.as_ref().expect("it has paused");
-        // No claim keeps back a rival that only calls, sends or emits, so those could starve it.
+        // No claim keeps back a receipt, so those could starve it.
         let is_starved = draft.is_starved();
         handler.recall.sightings.of_run.iter().any(|(id, seen)| {
             let Some(viewed) = self.pairs.get(&(handler.start.event.object.clone(), id.clone())) else { return false };
-            let newest = if is_starved { &viewed.by_changers } else { &viewed.by_any };
             let is_news = |heard: Heard| {
                 let heard = heard.filter(|_| !is_starved && seen.version.is_some());
                 heard.is_some_and(|(version, turn)| Some(turn) > draft.passed_by && Some(version) > seen.holds_for)
             };
             let (set, other) = viewed.receipts_for(seen);
-            newest.as_ref().is_some_and(|newest| Some(newest.turn) > draft.passed_by && newest.seen.outdates(seen))
+            viewed.newest.as_ref().is_some_and(|it| Some(it.turn) > draft.passed_by && it.seen.outdates(seen))
                 || is_news(set)
                 || (is_news(other) && may_overwrite())
         })
+    }
+}
+
+/// A turn that only trades and returns overwrites nothing, so it may pass those with older views.
+pub fn has_acted(end: &TurnEnd, actions: &Actions) -> bool {
+    match end {
+        TurnEnd::Finished { patch, .. } => {
+            patch.has_fields() || actions.calls.iter().any(|(_, call)| !matches!(call, Call::Trade { .. }))
+        }
+        end => matches!(end, TurnEnd::Suspended { .. }),
     }
 }
 

@@ -69,6 +69,17 @@ impl Owner {
         Ok(())
     }
 
+    /// Whether a turn that acts would outdate the holder of the claim that lapses, which newer views have starved.
+    pub(super) fn would_pass_starved_viewer(&mut self, handler: &Handler) -> bool {
+        let holder = self.contest(handler).and_then(|it| it.holders(&Part::Precedence, Mode::Changes).next());
+        let holder = holder.and_then(|holder| self.handlers.by_id.get(&(holder & !LAPSING)));
+        let Some(holder) = holder.filter(|it| it.draft.as_ref().is_some_and(|it| it.passed_by.is_some())) else {
+            return false;
+        };
+        self.queues.charge(50 * holder.recall.sightings.len());
+        handler.recall.sightings.outdate(&holder.recall.sightings)
+    }
+
     /// Ends a handler's claim that lapses, if it has one.
     pub fn let_lapse(&mut self, handler: &mut Handler) {
         if let Some((uses, lapses_ms)) = handler.draft.as_mut().and_then(|draft| draft.standing.lapsing.take()) {
