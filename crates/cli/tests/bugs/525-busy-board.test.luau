@@ -62,6 +62,19 @@ test("and at such a price, with near and far buyers", known_bug(525, "were serve
     rush(`{BOARD}; {COUNT}; {pay("1 + board.tick % 7")}; self.state.visits += 1`, true)
 end))
 
+for name, code in
+    {
+        ["a check of the time"] = `assert(world.now() > 0); {pay("1")}`,
+        ["the time and a fresh count"] = `assert(world.now() > 0); {COUNT}; {pay("1")}; self.state.at = world.now()`,
+        ["a fresh count and the time"] = `{COUNT}; assert(world.now() > 0); {pay("1")}`,
+        ["a price that follows the time"] = pay("1 + world.now() % 97"),
+    }
+do
+    test(`and at {name}, with near and far buyers`, function()
+        rush(`{code}; self.state.visits += 1`, true)
+    end)
+end
+
 local function beat(code: string): string
     return `_init = function() world.every(20, "_beat") end, _beat = function() {code} end,`
 end

@@ -56,6 +56,10 @@ pub struct Draft {
     pub viewed: Set<Name>,
     /// The last of its rivals' turns, when one of those views last outdated it.
     pub passed_by: Option<u64>,
+    /// The last of those turns when it last paused.
+    pub paused_after: u64,
+    /// Whether it has run again for the time, after a read and after a trade.
+    pub was_retimed: [bool; 2],
 }
 
 impl Draft {
@@ -123,7 +127,7 @@ impl Owner {
         actions.is_interleaved |= frame.is_forked() && may_clash() && !handler.recall.reads_in_order();
         self.wake_for_votes(handler);
         self.keep_open(handler, cx);
-        self.handlers.viewers.note(handler);
+        self.handlers.viewers.note(handler, actions.holds_time);
         // Each draft could pin another version of a large state.
         actions.state = Packed::NIL;
         handler.frame = Frame::Suspended(frame);

@@ -12,10 +12,10 @@ use super::recall::Recall;
 use super::turn::Actions;
 use crate::Letter;
 use crate::context::Context;
-use crate::ledger::Role;
+use crate::ledger::{Awaited, Role};
 use lanternfall_model::protocol::{Op, Write};
 use lanternfall_model::{Items, Map, Micros, Name, Packed, Set};
-use lanternfall_script::{self as script, Ahead, Call, Engine, Query, TurnEnd};
+use lanternfall_script::{self as script, Ahead, Call, Engine, Query, Ticket, TurnEnd};
 use std::sync::Arc;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -154,6 +154,8 @@ struct Deed {
 struct Viewed {
     drafts: usize,
     newest: Option<Deed>,
+    /// The number of the last turn that has acted. It is kept for the drafts' own object, which stands for the clock.
+    last_turn: u64,
     /// Of a rival's write or call, of a call, and of a write to each field that a draft's read has named.
     any: Heard,
     called: Heard,
@@ -187,9 +189,13 @@ pub struct Viewers {
 
 impl Viewers {
     /// A turn has paused.
-    pub fn note(&mut self, handler: &mut Handler) {
+    pub fn note(&mut self, handler: &mut Handler, holds_time: bool) {
         let Handler { start, recall, draft, .. } = handler;
-        let draft = draft.get_or_insert_default();
+        let (draft, own) = (draft.get_or_insert_default(), &start.event.object);
+        draft.paused_after = self.turns;
+        if holds_time && draft.viewed.insert(own.clone()) {
+            self.pairs.entry((own.clone(), own.clone())).or_default().drafts += 1;
+        }
         for (id, seen) in &recall.sightings.of_run {
             let viewed = self.pairs.entry((start.event.object.clone(), id.clone())).or_default();
             viewed.drafts += usize::from(draft.viewed.insert(id.clone()));
@@ -217,12 +223,29 @@ impl Viewers {
             return;
         }
         self.turns += 1;
+        let own = &handler.start.event.object;
+        self.pairs.get_mut(&(own.clone(), own.clone())).into_iter().for_each(|clock| clock.last_turn = self.turns);
         for (id, seen) in handler.recall.sightings.of_run.iter().filter(|(_, it)| it.version.is_some()) {
             let Some(viewed) = self.pairs.get_mut(&(handler.start.event.object.clone(), id.clone())) else { continue };
             if viewed.newest.as_ref().is_none_or(|newest| seen.is_newer_than(&newest.seen)) {
                 viewed.newest = Some(Deed { seen: seen.clone(), turn: self.turns });
             }
         }
+    }
+
+    /// Whether a turn that holds a time must run again, since a rival has acted while it waited for `ticket`. Such a run
+    /// seldom waits, but one whose trade depends on the time would wait for ever, so it happens once for each kind of wait.
+    pub fn has_older_time(&self, handler: &mut Handler, ticket: Ticket) -> bool {
+        let Some(is_trade) = handler.wait(ticket).and_then(|wait| match wait.on {
+            Awaited::Read { .. } => Some(false),
+            Awaited::Trade { .. } => Some(true),
+            _ => None,
+        }) else {
+            return false;
+        };
+        let (draft, own) = (handler.draft.as_mut().expect("it has paused"), &handler.start.event.object);
+        self.pairs.get(&(own.clone(), own.clone())).is_some_and(|clock| clock.last_turn > draft.paused_after)
+            && !std::mem::replace(&mut draft.was_retimed[usize::from(is_trade)], true)
     }
 
     /// A write or a call has finished, and left its target at this version.

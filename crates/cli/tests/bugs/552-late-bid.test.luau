@@ -1,0 +1,49 @@
+-- A bid checks the time, and waits. Meanwhile a timer closes the auction.
+
+local known_bug = require("./known_bug")
+
+local CHECK = 'if world.now() >= self.state.ends then return "closed" end'
+local COUNT = 'world.count("near:bank", "coins", { fresh = true })'
+local PAY = "world.trade({ with = event.avatar, take = { coins = 10 } })"
+local RECORD = 'self.state.winner = self.state.leader or "no one"'
+
+local function bid_late(code: string, close: string)
+    sim.deploy("auction", string.format([[return {
+        open = function(self) self.state.ends = world.now() + 200; world.after(202, "_close") end,
+        bid = function(self, event) %s; self.state.leader = event.avatar; return "leading" end,
+        _close = function(self) %s end,
+    }]], code, close))
+    sim.spawn("near:auction", { script = "auction" })
+    sim.spawn("near:bank")
+    sim.spawn("sea:ada", { items = { coins = 10 } })
+    sim.slow("sea:ada", 400)
+    sim.send("near:auction", "open")
+    local answer = sim.send("near:auction", "bid", { avatar = "sea:ada", offer = { give = { coins = 10 } } })
+    assert(answer == "closed", "the bid passed the close")
+    sim.advance(1000)
+    expect(sim.get("sea:ada").items.coins, 10)
+end
+
+test("a bid that waits for its trade does not pass the close", function()
+    bid_late(`{CHECK}; {PAY}`, RECORD)
+end)
+
+test("nor a close that only emits", function()
+    bid_late(`{CHECK}; {PAY}`, 'world.emit("won", self.state.leader)')
+end)
+
+test("nor does one that waits for a replica", function()
+    bid_late(`{CHECK}; world.read(event.avatar, \{ max_age_ms = 2000 })`, RECORD)
+end)
+
+test("nor one whose fresh read comes before the check", function()
+    bid_late(`{COUNT}; {CHECK}; {PAY}`, RECORD)
+end)
+
+test("nor one whose fresh read comes after it", known_bug(552, "passed the close", function()
+    bid_late(`{CHECK}; {COUNT}; {PAY}`, RECORD)
+end))
+
+test("nor one that waits after an effect", known_bug(552, "passed the close", function()
+    bid_late(`{CHECK}; world.write(event.avatar, \{ add = \{ bids = 1 } })`, RECORD)
+end))
