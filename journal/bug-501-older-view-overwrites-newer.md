@@ -10,17 +10,22 @@
 The next run usually needs no round trip.
 
 Running again whenever the object has changed was weighed. Plain writes to any field could then starve the turn, which would widen [bug 381](bug-381-plain-writes-starve-a-turn.md). They see no views, so only handlers count.
-After three setbacks the turn's claim that lapses keeps back every rival that changes the object. No claim keeps back one that only calls, writes, sends or emits, so from then on those no longer outdate it, and it can act on its older view after them.
-That part is open, and has a marked test. To let them go on outdating it would starve it for as long as they come. A claim that keeps back such rivals was not tried.
+After three setbacks the turn's claim that lapses keeps back every rival that changes the object, and also any that would act on a newer view (`would_pass_starved_viewer`).
+Before that, rivals that only call, write, send or emit were ignored from then on, and the turn could act on its older view after them.
 
-A tester then showed that the narrower rule missed a rival that writes to or calls the board, and never reads it. So the version in a receipt now counts too, for a turn whose code ahead sets a field without reading it.
-For other records, such as a store's key, that part is open and marked. To count every receipt was weighed and not built: the buyers of a stall that reads and adds to a ledger would outdate each other, as in bug 525.
+A tester then showed that the narrower rule missed a rival that writes to or calls the board, and never reads it. So receipts count too.
+One for a `set` of a field that the turn's read names always does. One for a call, an `add` or a whole view does if the turn's code ahead sets a field without reading it.
+
+**What is open.** Those other receipts do not protect a store's key, an emit or a field that is read again. `call(board, "raise")` and `call(ledger, "add")` look alike, and so do the emits that follow them. To count both makes the buyers of a stall
+that reads and adds to a ledger outdate each other, as [bug 544](bug-544-own-writes-starve-a-stall.md) shows for fields. Nor do receipts count after three setbacks, since no claim can keep back one that is on its way.
+For keys alone, one way is left and was not tried: to note the keys that such a rival sets, and undo a turn that ends by setting one of them without reading it. For the rest, none is left.
 
 A handler that has had an effect cannot run again, which is [bug 462](bug-462-a-view-is-held-across-an-effect.md).
 
-**Test.** `crates/cli/tests/bugs/501-older-view.test.luau`: four kinds of read, near and far, into a field, a key and an emit, and a watch's view. All 25 failed without the fix. So did the two of a rival's write and call. Three more hold that a busy board starves no turn.
+**Test.** `crates/cli/tests/bugs/501-older-view.test.luau`: four kinds of read, near and far, into a field, a key and an emit, and a watch's view. All 25 failed without the fix. So did the two of a rival's write and call. So did those of a key and an emit behind a write, and of steady rivals that emit. Three more hold that a busy board starves no turn. A key behind a call is marked.
 
 **Cost.** Every read notes a version, which is one more lookup and one allocation for the turn. That was not measured. A turn runs again when a later one that has seen a newer version ends first.
+Rivals that only call, send or emit on a newer view wait while a starved turn has its run.
 
 **Independent review.** On real processes it found bug 525, and that the open part covers calls and writes too.
 

@@ -6,13 +6,16 @@
 
 **Cause.** Any view made a handler claim the fields that it might overwrite, though no two visitors viewed the same object.
 
-**Fix** (`keep_fields_for_views`, in `owner/sightings.rs`). A view of the event's own avatar makes no claim.
+**Fix** (`fields_for_views`, in `owner/sightings.rs`). A view of the event's own avatar makes no claim.
 
-**What is open.** A door that reads any other object, such as a switch, still goes one at a time. Its rivals can see a newer switch, so it could store an older view.
-A constant is no proof against that, since the view can choose the branch that sets it. To claim a field only against those who view the same object would not help, since all view the switch.
+**Second fix** (`owner/claims/views.rs`). A door that read a switch still went one at a time. Handlers that share the gate now also share such a field, if they have seen the same values of the same objects, since none then holds an older view than another.
+One that writes to, calls or trades with what it has viewed does not share, nor does one that has viewed a holder's avatar. The log keeps the claim but not the views, so after a failover newcomers wait for the holders once.
 
-**Test.** `crates/cli/tests/bugs/536-door.test.luau`. Two cases failed without the fix, and the switch's is marked.
+**What is open.** Handlers still go one at a time if what they read keeps changing, if each reads another object, or if their code is not plain. After one change, so do those that come while the earlier holders finish.
+A constant is no proof against an older view, since the view can choose the branch that sets it. To share among those with no object in common is left to try.
 
-**Cost.** Bug 462 is open again for a view of the avatar, as in 62b93f0, and has a marked test for that.
+**Test.** `crates/cli/tests/bugs/536-door.test.luau`. Two cases failed without the first fix and two without the second. Three hold that a newer record is kept, and a field that keeps changing is marked.
+
+**Cost.** Bug 462 is open again for a view of the avatar, as in 62b93f0, and has a marked test for that. A handler that joins others looks at each of them.
 
 **Independent review.** On five nodes 40 ms apart, three doors each served 300 of 300 visitors. One that trades, then writes to its visitor and then sets a field served 20 of 300, where 62b93f0 served all. That fits the documented rule for the gate.
