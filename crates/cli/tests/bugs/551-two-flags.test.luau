@@ -44,7 +44,7 @@ end
 
 test("nor do two turns that see their flags in their second runs", known_bug(551, "both entered", function()
     sim.deploy("gate", [[return {
-        want = function(self) self.state.wants = true end,
+        want = function(self) world.read("sky:witness", { fresh = true }); self.state.wants = true end,
         look = function(self, event)
             local wants, other = self.state.wants, world.read(event.args, { fresh = true }).state.wants
             world.read("sky:witness", { fresh = true })
@@ -54,12 +54,11 @@ test("nor do two turns that see their flags in their second runs", known_bug(551
     sim.spawn("near:a", { script = "gate" })
     sim.spawn("near:b", { script = "gate" })
     sim.spawn("sky:witness")
-    sim.slow("near:a", 200)
-    sim.start("near:a", "look", { args = "near:b" })
-    sim.start("near:b", "look", { args = "near:a" })
-    sim.advance(150)
+    sim.slow("sky:witness", 200)
     sim.start("near:a", "want")
     sim.start("near:b", "want")
+    sim.start("near:a", "look", { args = "near:b" })
+    sim.start("near:b", "look", { args = "near:a" })
     sim.advance(2000)
     assert(not (sim.get("near:a").state.has_entered and sim.get("near:b").state.has_entered), "both entered")
 end))
