@@ -39,7 +39,7 @@ A number that another handler has stored is state like any other, and is not fol
 **Test.** `crates/cli/tests/bugs/36-rolls.test.luau`. Seven of its ways sold dragons after the first fix. Two more did until draws were logged, one of them through the callee's failover. `crates/script/tests/engine/odds.rs` has the long sleep.
 
 **Cost.** An offer with `want` is denied after a call to any handler that draws, whatever for, and after a call that has timed out and has not returned since.
-A handler that a release suspended keeps its rule for timeouts. Receipts and handlers' notes each have a new variant.
+A handler that a release suspended keeps its rule for timeouts and callees' draws. Receipts and handlers' notes each have a new variant.
 A keyed call that draws before any effect logs two more small records, and takes a second place in its holder's quota of keys until it has its outcome.
 
 **Independent review.** On real nodes, the owner of a callee was killed after the first tries of 13 keyed calls had timed out. The seven whose first try had drawn were denied their trades, and the six that never drew were served.

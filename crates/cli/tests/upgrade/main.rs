@@ -9,6 +9,7 @@
 mod cluster;
 mod contested;
 mod old_keys;
+mod old_rules;
 mod unfinished;
 
 use cluster::{Cluster, lanternfall, wait_for};

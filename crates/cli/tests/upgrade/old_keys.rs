@@ -5,7 +5,7 @@ use lanternfall_known_bug::known_bug;
 use serde_json::json;
 use std::path::Path;
 
-fn restored(backup: &str) -> Cluster {
+pub fn restored(backup: &str) -> Cluster {
     let mut cluster = Cluster::start_in(folder_with_secret(), &["--nodes", "4"]);
     run_on(&cluster, "restore", &Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/upgrade").join(backup));
     cluster.file = lanternfall_client::ClusterFile::read(cluster.path()).unwrap();
