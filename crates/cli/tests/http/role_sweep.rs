@@ -182,7 +182,10 @@ async fn the_runtimes_own_objects_take_no_request_from_others_or_as_plain_object
         let client = connect(&cluster.file.with_token(token(&cluster, role, name))).await;
         for id in [MAP_OBJECT, "$script/operator/safe", "$script/cleo/safe", "$script/dora/../cleo/safe"] {
             let mut ops = Vec::from_iter(requests(holder, (id, "cleo")).into_iter().map(|(.., op)| op));
-            ops.extend([Op::RestoreScript { source: source() }, Op::List { after: "".into(), limit: 9 }]);
+            ops.extend([
+                Op::RestoreScript { source: source(), is_unversioned: false },
+                Op::List { after: "".into(), limit: 9 },
+            ]);
             ops.extend([Op::Admin(Box::new(Admin::Drain(4))), Op::Backup(Box::new(Backup::Capture { take: 1 }))]);
             if (holder, id) == (("creator", "cleo"), "$script/cleo/safe") {
                 ops.retain(|op| !matches!(op, Op::Delete));

@@ -2,7 +2,7 @@
 //! object has `go`. 0.1.0 wrote `first_handlers.jsonl`, and 62b93f0 `third_handlers.jsonl`.
 
 use super::old_keys::restored;
-use super::{Cluster, get, wait_for_state};
+use super::{Cluster, get, run_on, wait_for_state};
 use serde_json::{Value, json};
 
 fn finish(cluster: &Cluster, id: &str) -> Value {
@@ -25,4 +25,16 @@ fn a_handler_of_the_first_release_reads_what_it_has_spawned() {
 #[test]
 fn its_module_has_the_numbers_that_it_drew_from_a_seed() {
     assert_eq!(finish(&restored("first_handlers.jsonl"), "seeds:o")["again"], 678);
+}
+
+/// Bug 559. The script has a field of that name, which meant nothing then.
+#[test]
+fn its_scripts_own_state_version_closes_no_object_after_one_restore_or_two() {
+    let first = restored("first_handlers.jsonl");
+    let backup = first.dir().join("again.jsonl");
+    run_on(&first, "backup", &backup);
+    for cluster in [&first, &restored(backup.to_str().unwrap())] {
+        assert_eq!(cluster.ok(1, "POST", "/v1/objects/own:o/events/ping", "")["result"], "pong");
+        finish(cluster, "own:o");
+    }
 }

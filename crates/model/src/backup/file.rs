@@ -13,7 +13,8 @@ use std::io::{self, BufRead, Write};
 use xxhash_rust::xxh3::Xxh3;
 
 pub const FORMAT: u32 = 5;
-const OLDEST_FORMAT: u32 = 2;
+/// 0.1.0 wrote it.
+pub(super) const OLDEST_FORMAT: u32 = 2;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Header {

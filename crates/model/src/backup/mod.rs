@@ -145,6 +145,9 @@ pub struct Script {
     /// The places in `versions` of those before `previous`, the one that ran last first.
     #[serde(default)]
     pub older: Vec<usize>,
+    /// That of each of `versions`.
+    #[serde(default)]
+    pub state_versions: Vec<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -324,6 +327,9 @@ pub struct Source {
     pub hash: u128,
     pub name: Name,
     pub text: String,
+    /// As in `Op::RestoreScript`.
+    #[serde(default)]
+    pub is_unversioned: bool,
 }
 
 /// What all the captures together say of the trades and sends that were under way.

@@ -83,8 +83,12 @@ fn deploys_of(script: &Script) -> Vec<&String> {
     sources
 }
 
-fn deploy(id: Name, source: &str) -> Request {
-    (id, Op::RestoreScript { source: source.into() })
+fn deploy(id: Name, source: &str, is_unversioned: bool) -> Request {
+    (id, Op::RestoreScript { source: source.into(), is_unversioned })
+}
+
+fn is_unversioned(script: &Script, source: &String) -> bool {
+    script.versions.iter().rposition(|it| it == source).and_then(|at| script.state_versions.get(at)) == Some(&1)
 }
 
 fn id_of(script: &Script) -> Name {
@@ -101,7 +105,7 @@ fn to_every_shard(map: &ShardMap, make: impl Fn((Slot, Slot)) -> Backup) -> Vec<
 impl<F: Read + Seek> Restore<F> {
     /// Reads the whole file, and checks each record.
     pub fn read(mut file: F) -> io::Result<Restore<F>> {
-        let (mut header, mut summary, mut checksum, mut counters) = Default::default();
+        let (mut header, (mut summary, mut checksum, mut counters)) = (Header::default(), Default::default());
         let (mut set_aside, mut scripts, mut transfers) = (Vec::new(), Vec::new(), Vec::new());
         let (mut sources, mut mail, mut dormant) = (Map::default(), Mail::default(), Set::default());
         let (mut belonging_count, mut highest_version) = (0, 0);
@@ -132,7 +136,10 @@ impl<F: Read + Seek> Restore<F> {
                     highest_version = transfer.record.version.max(highest_version);
                     transfers.push(transfer);
                 }
-                Line::Source(source) => drop(sources.insert(source.hash, source)),
+                Line::Source(mut source) => {
+                    source.is_unversioned |= header.format == file::OLDEST_FORMAT;
+                    sources.insert(source.hash, source);
+                }
                 Line::Handler { ref object, code, .. } if !sources.contains_key(&code) => {
                     set_aside.push(SetAside::of(format!("a handler of {object}"), "its source is missing", &line));
                 }
@@ -196,7 +203,7 @@ impl<F: Read + Seek> Restore<F> {
                 _ => {}
             }
         }
-        if let Op::RestoreScript { source } = &op
+        if let Op::RestoreScript { source, .. } = &op
             && self.scripts.iter().any(|script| script.source == *source && id_of(script) == id)
         {
             self.refused_scripts.insert(id.clone());
@@ -230,13 +237,16 @@ impl<F: Read + Seek> Restore<F> {
 
     pub fn next_stage(&mut self, map: &ShardMap) -> io::Result<Option<Stage<'_>>> {
         self.reroute_strays(map);
+        let is_first = self.header.format == file::OLDEST_FORMAT;
         let Restore { file, checksum, scripts, refused_scripts, sources, mail, dormant, steps, .. } = self;
         let Some(step) = steps.pop_front() else { return Ok(None) };
         Ok(Some(match step {
             Step::Deploys(round) => Box::new(scripts.iter().filter_map(move |script| {
-                deploys_of(script).get(round).map(|source| Ok(deploy(id_of(script), source)))
+                deploys_of(script)
+                    .get(round)
+                    .map(|source| Ok(deploy(id_of(script), source, is_first || is_unversioned(script, source))))
             })),
-            Step::StandIns => Box::new(refused_scripts.iter().map(|id| Ok(deploy(id.clone(), STAND_IN)))),
+            Step::StandIns => Box::new(refused_scripts.iter().map(|id| Ok(deploy(id.clone(), STAND_IN, false)))),
             Step::Batches(requests) => Box::new(requests.into_iter().map(Ok)),
             Step::ObjectsAndKeys => {
                 let (map, shards) = (map.clone(), shard_addresses(map));

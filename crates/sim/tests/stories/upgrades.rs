@@ -372,7 +372,9 @@ fn newer_code_with_no_upgrade_is_refused_however_it_came() {
         let mut cluster = first_version();
         cluster.event(ID, "later", json!(null)).unwrap();
         match way {
-            "restored" => _ = cluster.call(&script, Op::RestoreScript { source: WITHOUT.into() }).unwrap(),
+            "restored" => {
+                _ = cluster.call(&script, Op::RestoreScript { source: WITHOUT.into(), is_unversioned: false }).unwrap()
+            }
             "deleted first" => _ = cluster.call(&script, Op::Delete).unwrap(),
             _ => deploy(&mut cluster, 2, ""),
         }

@@ -246,8 +246,11 @@ fn a_script_is_restored_past_the_limits_of_a_deploy_and_only_by_an_operator() {
         }
     }
     let source = format!("{source} -- {}", "x".repeat(1_000));
-    assert_eq!(as_cleo(&mut cluster, Op::RestoreScript { source: source.clone() }), Err(Code::Denied));
-    cluster.call(&id, Op::RestoreScript { source }).unwrap();
+    assert_eq!(
+        as_cleo(&mut cluster, Op::RestoreScript { source: source.clone(), is_unversioned: false }),
+        Err(Code::Denied)
+    );
+    cluster.call(&id, Op::RestoreScript { source, is_unversioned: false }).unwrap();
 }
 
 /// A source that a release deployed is kept twice if it is deployed again and folds otherwise.

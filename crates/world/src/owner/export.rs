@@ -102,8 +102,17 @@ impl Export<'_> {
             let place = |number| versions.iter().filter(|other| other.number < number).count();
             let older = versions.iter().skip(2).map(|version| place(version.number)).collect();
             versions.sort_by_key(|version| version.number);
+            let state_versions = versions.iter().map(|version| version.script.state_version()).collect();
             let versions = versions.iter().map(|version| text(&version.script.source)).collect();
-            return page.scripts.push(backup::Script { creator, name, source, previous, versions, older });
+            return page.scripts.push(backup::Script {
+                creator,
+                name,
+                source,
+                previous,
+                versions,
+                older,
+                state_versions,
+            });
         }
         let timer = |Timer { name, due_ms, every_ms, args, .. }| {
             page.bytes += 64 + Name::as_str(&name).len() + args.bytes().len();
@@ -222,7 +231,12 @@ impl Export<'_> {
         if page.sources.iter().all(|source| source.hash != start.script) {
             page.bytes += script.source.len();
             let (hash, name) = (script.hash, script.name.clone());
-            page.sources.push(backup::Source { hash, name, text: text(&script.source) });
+            page.sources.push(backup::Source {
+                hash,
+                name,
+                text: text(&script.source),
+                is_unversioned: script.state_version() == 1,
+            });
         }
         let frame = HandlerFrame::encode(saved, rank, script, ledger.clock_ms);
         page.bytes += frame.len();
