@@ -2,7 +2,7 @@
 //!
 //! The limits on new input do not apply. A ledger may hold more than they allow, and all that it holds must come back.
 
-use super::{Backup, Body, Key, Letter, Object, StorePart, Timer, Transfer, Watch, split_avatar_mark};
+use super::{Backup, Body, Key, Letter, Object, StorePart, Timer, Transfer, Watch, split_avatar_mark, without_marks};
 use crate::deliveries::{Delivery, Kind, Stage};
 use crate::protocol::{Outcome, Reply};
 use crate::stores::check_key;
@@ -55,7 +55,7 @@ pub(super) fn check_delivery(delivery: &Delivery) -> Result<(), Error> {
     if matches!(kind, Kind::Send | Kind::RefusedSend) {
         check_id(source)?;
     }
-    let handler = if *kind == Kind::RefusedSend { split_avatar_mark(handler).0 } else { handler };
+    let handler = if *kind == Kind::RefusedSend { without_marks(handler) } else { handler };
     check_name("creator", creator).and(check_name("handler", handler)).and(args.check_saved("a delivery's args"))
 }
 
@@ -91,7 +91,7 @@ impl Letter {
         }
         match &self.body {
             Body::Send { name, args } | Body::Call { name, args, .. } => {
-                check_name("handler", split_avatar_mark(name).0).and(args.check_saved("args"))
+                check_name("handler", without_marks(name)).and(args.check_saved("args"))
             }
             // Its receiver checks it.
             Body::Write(_) => Ok(()),

@@ -210,6 +210,15 @@ pub fn split_avatar_mark(handler: &str) -> (&str, bool) {
     handler.strip_suffix(ON_AVATAR).map_or((handler, false), |handler| (handler, true))
 }
 
+/// Follows the handler's name, before that mark, in a send that goes back to its sender since its receiver is gone.
+pub const RETURNED: &str = "#returned";
+
+/// Of a letter or a refused send.
+fn without_marks(handler: &str) -> &str {
+    let handler = split_avatar_mark(handler).0;
+    handler.strip_suffix(RETURNED).unwrap_or(handler)
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Watch {
     pub target: Name,

@@ -328,7 +328,13 @@ impl Owner {
     }
 
     fn settle_delivery(&mut self, handler: &mut Handler, error: Option<&Error>, cx: &mut Context) {
-        let Some(lane) = self.object_of(handler).and_then(|_| lane_of_handler(&handler.start)) else { return };
+        let Some(lane) = lane_of_handler(&handler.start) else { return };
+        if self.object_of(handler).is_none() {
+            if error.is_some() && !handler.progress.had_effect {
+                self.return_send(&handler.start, cx);
+            }
+            return;
+        }
         let Invocation { object: id, name, args, from, .. } = &handler.start.event;
         let mut earlier = handler.retry.take().map(|retry| retry.delivery);
         if let Some(missed) = self.first_undelivered(id, &lane).filter(|_| self.is_recurring(id, &lane)).cloned() {

@@ -1,0 +1,26 @@
+# Bug 555: a send that waited while its object went was on no list
+
+**Partly fixed.** Such a send goes back to its sender's list. Of those that wait on the object's own list, only the first 256 KiB do.
+Found by an independent tester. Release 62b93f0 has it too.
+
+**How it showed.** A pot read its total, reported it by a call, and destroyed itself. A send that came during the call waited for the claim, and was then neither counted nor listed. Of 50 such sends, the last 49 were on their sender's list.
+
+**Cause.** A send is answered when its handler begins. A handler that fails is kept on its object's list, and there was no object.
+
+**Fix.** If such a handler has had no effect, the entry that ends it posts the send back to its sender, with a mark on its name (`owner/returns.rs`). The sender's shard lists it as a refused send.
+It travels as any send does, so it arrives once, through failovers, splits and backups. A deletion does the same for the sends that wait on the object's list.
+
+The first version listed whatever came back. A creator could then have parked sends in every shard and had them all returned to one. So they now stay in their outboxes while the sender's lists are full.
+
+| Other ways | Why not |
+|---|---|
+| Answer a send only when its first turn stands | It misses one that waits for a lock or sleeps, and changes the path of every send |
+| List it under the destroyed object's id | It would need a new kind of entry, and a sender would not find it on its own list |
+
+**What is left.** An object's waiting sends may take 32 MiB, and a deletion is one log entry, so it gives back 256 KiB. The rest end with the list, as the manual says.
+A send that is being tried again is left to its handler, which is in no log, so a failover before that ends loses it too.
+A fix is left to try for both: a list that outlives its object and is emptied in slices. It changes what snapshots and backups hold.
+
+**Tests.** `crates/sim/tests/stories/returns.rs`. All but the one on a handler with an effect fail without the fix. The case of 2,000 waiting sends is marked.
+
+**Cost.** A returned send can be listed after its pair's later ones, and counts towards its creator's failures. While it waits for room there, so do that creator's later sends between the two shards. A letter's name may end in `#returned`, which an earlier release refuses in a backup.
