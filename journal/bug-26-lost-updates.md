@@ -35,7 +35,7 @@ An independent second reading found no difference within any pair but a constant
 Nor does running the handler again from its last effect, which a third reading considered and did not build. It treats the twins alike too: the second right one would raise its error after its effect, and the third has no look to find outdated.
 And a call between the look and the sleep would leave nothing to run again.
 
-What holds: each stretch between sleeps and locks is atomic, and overwriting an unseen change to a value that the handler has read is refused. `check` warns of all three shapes.
+No fix is left to try. What holds: each stretch between sleeps and locks is atomic, and overwriting an unseen change to a value that the handler has read is refused. `check` warns of all three shapes.
 
 ## Tests and cost
 

@@ -16,4 +16,4 @@
 
 A handler that fills the empty place itself, sleeps and removes place 1 can take a rival's element, as on 62b93f0.
 Refusing that was built and dropped: it would also refuse a worker that joins a bounded queue and takes whichever job is first, which is the same code.
-The test's last two cases run that one program. One requires the rival's job to be taken, and the other, which is marked, requires it to stay. No guard can pass both.
+The test's last two cases run that one program. One requires the rival's job to be taken, and the other, which is marked, requires it to stay. No guard can pass both, so no fix is left to try.

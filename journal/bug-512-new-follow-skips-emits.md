@@ -9,7 +9,7 @@ A peek's older view became the first view, though the emits after it were never 
 
 Reading found two relatives. A follower that had had an emit but no view was not told of a reset. And one that joined twice before its first view got that view as of its first joining.
 
-**Test.** Four in `crates/client/tests/session/reads.rs`, from `a_new_follow_takes_nothing_that_was_sent_for_the_one_before` on. The second joining has none.
+**Test.** Four in `crates/client/tests/session/reads.rs`, from `a_new_follow_takes_nothing_that_was_sent_for_the_one_before` on. `a_follower_that_joins_twice_before_its_first_view_misses_no_emit_after_that_view` in `stories/followers.rs` has the second joining, and fails without its fix.
 
 **Cost.** One more message on the wire for each `Follow`.
 

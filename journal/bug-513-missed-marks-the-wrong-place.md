@@ -6,7 +6,7 @@
 
 **Fix.** Both put `Missed` in the place of what was lost, and leave out only one that would directly follow another.
 
-**Test.** A unit test in each of `gateway/src/views.rs` and `client/src/client/following.rs`.
+**Test.** A unit test in each of `gateway/src/views.rs` and `client/src/client/following.rs`. The gateway's fails if `Missed` is put first.
 
 **Cost.** A slow reader gets more `Missed`.
 

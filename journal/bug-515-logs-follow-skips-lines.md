@@ -12,6 +12,6 @@
 
 **Independent review.** On real processes, the first case now warns. **Two relatives were still silent in 7c7f3a84**, since the command resumes from one time for all nodes and not from a cursor. With nodes 100 ms apart, a far node's newer line made it skip 4 or 5 lines of a healthy near node, 3 times of 3. With lines of 1,900 bytes a node keeps fewer than 1,000, so the opening is never full, and over 500 were lost, 2 times of 2. Each time it named only the node that had failed.
 
-**Second fix.** The command now says that it may have missed lines whenever its stream ends. Logs are kept in memory and promise only that warning. `following_the_log_outlives_its_node` in `crates/cli/tests/everyday.rs` requires it.
+**Second fix.** The command now says that it may have missed lines whenever its stream ends. Logs are kept in memory and promise only that warning. `following_the_log_outlives_its_node` in `crates/cli/tests/everyday.rs` fails without it.
 
 **Independent review of the second fix.** On real processes with b92f5080, the three cases that were silent each warned, 2 times of 2. They still lose lines, and over 500 of the long ones.

@@ -9,7 +9,7 @@
 That left a new stream's first `deleted` with the shared follow's version, which could be older than an earlier stream had shown. The fresh read that confirmed it gave none.
 The gateway now asks the owner for one (`Op::Absence`), so every stream begins with a fresh view or a fresh absence. Its rule for resumed streams went with that.
 
-**Test.** `a_later_absence_is_shown_since_another_node_may_have_shown_a_life_between` in `crates/client/tests/session/reads.rs`, and `a_new_stream_shows_an_absence_no_older_than_an_earlier_stream_did` in `crates/cli/tests/http/watching.rs`.
+**Test.** `a_later_absence_is_shown_since_another_node_may_have_shown_a_life_between` in `crates/client/tests/session/reads.rs`, and `a_new_stream_shows_an_absence_no_older_than_an_earlier_stream_did` in `crates/cli/tests/http/watching.rs`, which showed version 7 after 12 before the second fix.
 
 **Cost.** A Rust follower can be shown an absence twice. A stream's first `deleted` takes one more round trip to the owner, and the wire has one more request.
 

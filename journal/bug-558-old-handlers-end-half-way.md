@@ -8,6 +8,6 @@ Found by an independent tester, on real processes. Each had paid a coin and was 
 | 0.1.0 | Spawned an object and read it, which raised `not_found`. | [Bug 505](bug-505-spawned-view-has-version-0.md)'s fix took away the made-up view, and does not end these handlers' turns. | They get that view again. Ending the turn would freeze tables that they keep. |
 | 0.1.0 | Had stored a constant that its script drew from a seed. Its replay took another path. | The top-level code ran with today's generator. | It gets the first one when it is loaded for such a handler. |
 
-**Test.** The first three in `crates/cli/tests/upgrade/old_rules.rs`, on backups that those releases wrote.
+**Test.** The first three in `crates/cli/tests/upgrade/old_rules.rs`, on backups that those releases wrote. Each failed before the fix.
 
 **Cost.** Those handlers keep bugs 36 and 505 until they end. No format changed.

@@ -8,7 +8,7 @@ Found by an independent tester, on real processes.
 
 **Fix.** A backup has the state version of each script and of each handler's source. A restore drops the field's value if that is 1, or if 0.1.0 wrote the backup.
 
-**Test.** The last in `crates/cli/tests/upgrade/old_rules.rs`. It restores a backup of 0.1.0, and then one of the restored world.
+**Test.** The last in `crates/cli/tests/upgrade/old_rules.rs`. It restores a backup of 0.1.0, and then one of the restored world. It failed before the fix.
 
 **Cost.** Two more fields in a backup, and one in a restore's request.
 
