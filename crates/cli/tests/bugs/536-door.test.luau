@@ -11,6 +11,7 @@ local function rush(code: string)
     sim.spawn("near:switch", { state = { on = true, tick = 0 } })
     for number = 1, 60 do
         sim.spawn(`sea:visitor{number}`, { script = "door", items = { key = 1 } })
+        sim.spawn(`near:pass{number}`, { state = { number = number } })
     end
     sim.slow("sea:visitor1", 40)
     for number = 1, 60 do
@@ -37,6 +38,10 @@ end)
 
 test("and through one that also counts their keys, and calls them", function()
     rush(`{KEY}; assert(world.read("near:switch").state.on); world.call(event.avatar, "greet"); self.state.last = event.avatar`)
+end)
+
+test("and through one that reads each one's pass", function()
+    rush(`assert(world.read("near:pass" .. string.sub(event.avatar, 12)).state.number); {WRITE}; self.state.open = true`)
 end)
 
 test("and through one that reads a field which keeps changing", known_bug(536, "were served", function()

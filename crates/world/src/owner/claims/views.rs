@@ -1,4 +1,4 @@
-//! The fields that a handler claims for its views' sake. Handlers with the same views share them, since none of those
+//! The fields that a handler claims for its views' sake. Handlers whose views agree share them, since none of those
 //! can overwrite a record of a newer view. Such a claim reads *some* of its field, and a sharer changes only some.
 
 use super::{LOOK_COST, LOOKS};
@@ -14,33 +14,30 @@ impl Handler {
         if fields.is_empty() {
             return;
         }
-        self.hash_of_views = self.hash_of_views(actions);
+        self.footprint = self.footprint(actions);
         for field in fields.into_iter().map(Part::Field) {
             let is_used = [Mode::Reads, Mode::Changes].into_iter().any(|mode| used.0.contains(&(field.clone(), mode)));
-            used.add(field, if self.hash_of_views.is_none() || is_used { Mode::Reads } else { Mode::ReadsSome });
+            used.add(field, if self.footprint.is_none() || is_used { Mode::Reads } else { Mode::ReadsSome });
         }
     }
 }
 
 impl Owner {
-    /// Lets a handler that would share the gate join the holders of such fields, if they all have its views.
+    /// Lets a handler that would share the gate join the holders of such fields, if their views all agree with its own.
     pub(super) fn join_viewers(&mut self, handler: &Handler, wanted: &mut Uses) {
-        let Some(contest) = self.contest(handler) else { return };
-        let (avatar, mut looks) = (handler.start.event.avatar.as_ref().filter(|_| handler.has_viewed_avatar()), 0);
-        let mut has_same_views = |holder: u64| {
+        let (Some(contest), Some(own)) = (self.contest(handler), &handler.footprint) else { return };
+        let mut looks = 0;
+        let mut agrees = |holder: u64| {
             looks += 1;
             let holder = self.handlers.by_id.get(&holder).filter(|_| looks <= LOOKS);
-            holder.is_some_and(|it| {
-                it.hash_of_views == handler.hash_of_views
-                    && (avatar.is_none() || it.start.event.avatar.as_ref() != avatar)
-            })
+            holder.and_then(|it| it.footprint.as_ref()).is_some_and(|it| own.agrees_with(it))
         };
         for field in Vec::from_iter(viewers_fields(wanted).cloned()) {
-            if contest.holders(&field, Mode::ReadsSome).all(&mut has_same_views) {
+            if contest.holders(&field, Mode::ReadsSome).all(&mut agrees) {
                 share(field, wanted);
             }
         }
-        self.queues.charge(LOOK_COST * looks);
+        self.queues.charge(LOOK_COST * looks * own.len().div_ceil(4));
     }
 }
 
