@@ -26,6 +26,7 @@ A handler that has had an effect cannot run again, which is [bug 462](bug-462-a-
 
 **Cost.** Every read notes a version, which is one more lookup and one allocation for the turn. That was not measured. A turn runs again when a later one that has seen a newer version ends first.
 Rivals that only call, send or emit on a newer view wait while a starved turn has its run.
+Buyers that each read a field of a near board, make a fresh count, trade and `set` that field to a new value now go one at a time: 23 of 60 were served in the time that served all before. That joins bug 544.
 
 **Independent review.** On real processes it found bug 525, and that the open part covers calls and writes too.
 

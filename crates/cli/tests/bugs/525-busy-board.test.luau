@@ -92,6 +92,10 @@ test("and while it changes the price", known_bug(544, "were served", function()
     rush(`{BOARD}; {COUNT}; {pay("board.price")}; {LAST}`, false, beat('world.write("near:board", { add = { price = 1 } })'))
 end))
 
+test("and while each sets the price", known_bug(544, "were served", function()
+    rush(`{BOARD}; {COUNT}; local _ = board.price; {pay("1")}; world.write("near:board", \{ set = \{ price = world.now() } })`)
+end))
+
 test("but they do with no such timer", function()
     rush(`{BOARD}; {COUNT}; {pay("board.price")}; {LAST}`)
 end)
