@@ -42,8 +42,7 @@ Holding the letter at its target was rejected: the caller would get `timeout` af
 The refusal names the creator whose share is full, and only one that names the handler's own counts. One that must not be tried again is reworded as it arrives, so the log tells a new owner that too.
 That is done if the callee had had an effect, if a script wrote the message, or if the call was all that its handler had done. A script's key no longer keeps such a refusal, as it never kept `overloaded`.
 
-A handler that only has its answer left to take has let go of its object, and relies on its letter to land before a rival's. A build that always made the call again left a mirror with the older of two values, in silence.
-So such a handler tries only while its object is unchanged.
+An object's letters arrive in order, so a write or call is made again only while it is its object's last letter. The first rule for that was too weak: see [bug 569](bug-569-retried-write-lands-late.md).
 
 ## What is left
 
@@ -52,8 +51,9 @@ So such a handler tries only while its object is unchanged.
   A creator could also keep an operator's object locked for good, since it pays for the handlers that it starts there.
 - **The waiters hold much memory.** Past a quarter of the budget, further ones get their error, or none could ever end: see [bug 532](bug-532-room-waiters-deadlock.md).
 - **The share is another creator's.** That creator could keep its share full, and so hold the handler's claim, which was [bug 332](bug-332-strangers-start-holds-a-shop.md). Its quota could end the handler on 62b93f0 too.
-- **It has let go, and a rival has changed its object.** Its write would land after the rival's, and the rival cannot be undone. A new owner does not know whether there was one, and gives up too.
-- **A failover came between the call and its refusal.** The log does not say whether the handler had done anything else. One that had not must fail, or bare writes would change places and pile up.
+- **Its object has posted a later letter, or has a new owner.** The write or call would land after that one, which cannot be undone. A new owner does not know whether there was one. So on a busy object only trades are made again.
+  Telling targets apart, and logging that a letter has been passed, would spare some of these, but not the kind.
+- **A start waits for it.** Its [own rules](bug-60-start-never-succeeds.md) make a call again after `overloaded`, and not after `limit`.
 - **The callee had had an effect or drawn a random number.** A second call would repeat that. A callee that waits for room itself gives its caller `timeout`.
 
 The first two follow from finite memory: if handlers that have begun need more than a node has, some must fail or none can end. The only other way is to exempt them, which made nodes abort.
@@ -61,7 +61,7 @@ The rest would trade an error that the caller sees for a hang or a silent wrong 
 
 ## Tests
 
-`crates/sim/tests/stories/room.rs`. Three are marked: for the first two of those cases, and for the handler that has let go. The first marked test asked all 120 to finish with nothing deleted, which the budget forbids.
+`crates/sim/tests/stories/room.rs`. Four are marked: for the first two of those cases, for a later letter and for a new owner. The first marked test asked all 120 to finish with nothing deleted, which the budget forbids.
 Its successor requires that none fails, that each finishes once as room is made, and that the shard stays within its reserve.
 
 A build that made a third of all turns after an effect wait once for room passed 300 seeds. The first version failed over a third of the first 30.

@@ -13,7 +13,7 @@ The five promises keep their words, as does "Limits on a client's order". The ru
 | "Count, call, return" delays no one | Its client's later requests to that object wait for a failed callee's failover | [380](bug-380-question-delays-its-client.md) | Not together with P9 and P28, even for events that share no field with it |
 | A call back runs inside its cause (P29) | It may raise `conflict` in a circle | [173](bug-173-conflict-after-letting-go.md) | Not together with P21 and P28 |
 | Only plain writes and transfers land between turns (P28) | So may a callee's gift, in a circle | [140](bug-140-callees-gift-escapes-its-caller.md) | Only by refusing a gift that was paid for. The release broke this more widely |
-| A handler that has had an effect runs to its end, within its creator's quotas (P32) | It also ends if a shard's budget has no room and it cannot wait: the waiters hold much memory, it has kept others waiting for ten minutes, the share is another creator's, or its last write would land after a rival's | [357](bug-357-handlers-outgrow-the-reserve.md) | Exempting such handlers made nodes abort. They now wait for room |
+| A handler that has had an effect runs to its end, within its creator's quotas (P32) | It also ends if a shard's budget has no room and it cannot wait: the waiters hold much memory, it has kept others waiting for ten minutes, the share is another creator's, or its write or call might land after a later one of its object's | [357](bug-357-handlers-outgrow-the-reserve.md) | Exempting such handlers made nodes abort. They now wait for room |
 | Small trades do not wait for a large one | They do, and so for a failed server that it needs | [310](bug-310-small-trades-wait-behind-a-large-one.md) | Only by starving the large one |
 | After a minute the old code serves an object that waits for `_upgrade` | Handlers that would wait are then held for up to five minutes | [311](bug-311-upgrade-holds-events-for-a-failed-server.md) | Only if the upgrade may never come |
 | A backup holds up trades and scripts' messages | It holds up every change, though at first more briefly | [93](bug-93-backup-spreads-pause.md) | Not if a backup is one moment of the world |

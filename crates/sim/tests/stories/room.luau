@@ -90,13 +90,13 @@ local ways: { [string]: (any, any, string) -> () } = {
     sleeping_call = function(_, args, load)
         world.call(args.to, "take_slowly", load)
     end,
-    two_calls = function(_, args, load)
+    call_beside_a_sleep = function(_, args, load)
         world.all({
             function()
                 world.call(args.to, "keep", load)
             end,
             function()
-                world.write(args.to, { set = { load = load } })
+                world.sleep(50)
             end,
         })
     end,
@@ -176,6 +176,25 @@ end
 function till.mirror(self: any, event: any)
     self.state.paid += 1
     world.write(event.args.to, { set = { load = event.args.load } })
+end
+
+function till.mirror_later(self: any, event: any)
+    self.state.paid += 1
+    world.sleep(1)
+    world.write(event.args.to, { set = { load = event.args.load } })
+end
+
+function till.mirror_and_record(self: any, event: any)
+    till.mirror(self, event)
+    self.state.done += 1
+end
+
+function till.send_on(_, event: any)
+    world.send(event.args.to, "show", event.args.load)
+end
+
+function till.show(self: any, event: any)
+    self.state.load = event.args
 end
 
 function till.pass_on(_, event: any)

@@ -279,7 +279,8 @@ impl Books {
 
 #[test]
 fn a_handler_whose_write_call_or_trade_finds_no_room_at_its_target_finishes_once() {
-    for way in ["write", "keyed_write", "call", "sleeping_call", "two_calls", "trade", "trade_beside_a_sleep"] {
+    for way in ["write", "keyed_write", "call", "sleeping_call", "call_beside_a_sleep", "trade", "trade_beside_a_sleep"]
+    {
         for failing in ["neither", "seller", "books"] {
             let mut it = Books::of("ann");
             it.sell(way);
@@ -290,7 +291,14 @@ fn a_handler_whose_write_call_or_trade_finds_no_room_at_its_target_finishes_once
             }
             assert_eq!(it.mall.counts(&it.seller)[2], 0, "{way}, {failing}");
             it.make_room();
-            assert_eq!(it.mall.counts(&it.seller), json!([1, 1, 1]), "{way}, {failing}");
+            let counts = it.mall.counts(&it.seller);
+            let check = || assert_eq!(counts, json!([1, 1, 1]), "it ended half-way: {way}, {failing}");
+            if failing == "seller" && !way.starts_with("trade") {
+                known_bug(357, "ended half-way", check);
+                assert_eq!(it.mall.cluster.field(&it.books, "taken"), 0, "{way}");
+                continue;
+            }
+            check();
             let taken = it.mall.cluster.field(&it.books, "taken").as_u64().unwrap();
             assert_eq!(taken + it.mall.cluster.count(&it.books, &format!("{:060}", 0)), 1, "{way}, {failing}");
         }
@@ -315,6 +323,25 @@ fn a_last_write_is_made_again_but_never_after_a_rivals() {
     assert_eq!(it.mall.cluster.field(&it.books, "load"), "newer");
     let error = code(it.mall.cluster.wait(first));
     known_bug(357, "ended half-way", || assert_ne!(error, Some(Code::Limit), "it ended half-way"));
+}
+
+#[test]
+fn a_refused_write_never_lands_after_a_later_letter_of_its_object() {
+    for first in ["mirror", "mirror_later", "mirror_and_record"] {
+        for (second, fails_over) in [("pass_on", false), ("send_on", false), ("pass_on", true)] {
+            let mut it = Books::of("ann");
+            it.post(first, &"x".repeat(30_000));
+            it.mall.cluster.run_for(20 * SECOND);
+            it.mall.cluster.call(&it.hoard, Op::Delete).unwrap();
+            it.post(second, "newer");
+            if fails_over {
+                it.mall.cluster.run_for(50 * MS);
+                it.mall.cluster.fail_over(&it.seller);
+            }
+            it.mall.cluster.run_for(11 * SECOND);
+            assert!(it.mall.cluster.field(&it.books, "load") == "newer", "{first}, {second}, {fails_over}");
+        }
+    }
 }
 
 #[test]

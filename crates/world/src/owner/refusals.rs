@@ -3,14 +3,16 @@
 //! The turn that hears of it is undone and waits, as `room` says. Each try replays the handler, which gives the call once more.
 //! Only a refusal that names the handler's own creator counts, or a stranger could keep it waiting. One that must not be
 //! tried again is reworded as it arrives, so a new owner knows that too.
+//!
+//! An object's letters arrive in order. So a write or call is made again only if it is known to be its object's last letter.
 
 use super::Owner;
 use super::handlers::{Frame, Handler};
 use super::turn::{Actions, Waiting};
 use crate::context::Context;
-use crate::ledger::{Awaited, Role, Wait};
-use lanternfall_model::{Code, Error, Name};
-use lanternfall_script::Host;
+use crate::ledger::{Awaited, Wait};
+use lanternfall_model::{Code, Error, Map, Name};
+use lanternfall_script::{Call, Host, Ticket};
 
 const BEFORE_CREATOR: &str = ", and the creator ";
 const AFTER_CREATOR: &str = " has its share of this shard";
@@ -35,15 +37,41 @@ pub fn for_good(error: Error) -> Error {
     }
 }
 
+/// The handler and call that wait for each object's last letter, by its life. If two objects share that, they only give up sooner.
+#[derive(Default)]
+pub struct LastLetters(Map<u32, (u64, Ticket)>);
+
+impl LastLetters {
+    /// No one waits for a send.
+    #[inline]
+    pub fn note(&mut self, life: u32, waiter: Option<(u64, Ticket)>) {
+        match waiter {
+            Some(waiter) => self.0.insert(life, waiter),
+            None => self.0.remove(&life),
+        };
+    }
+
+    #[inline]
+    pub fn forget(&mut self, handler: &Handler) {
+        if self.0.get(&handler.start.life).is_some_and(|(id, _)| *id == handler.id) {
+            self.0.remove(&handler.start.life);
+        }
+    }
+
+    fn is_last(&self, handler: &Handler, ticket: Ticket) -> bool {
+        self.0.get(&handler.start.life) == Some(&(handler.id, ticket))
+    }
+}
+
 impl Owner {
     pub(super) fn is_own_shortage(&self, kind: u32, error: &Error) -> bool {
         short_creator(error).is_some_and(|creator| creator == self.store.kinds[kind as usize].creator)
     }
 
-    /// A handler that has let go of its object relies on its letter to go before its rivals'. So none may have changed that.
+    /// One that may stall has rules of its own for that.
     pub(super) fn may_call_again(&self, handler: &Handler, wait: &Wait) -> bool {
         matches!(&wait.on, Awaited::Turn(Err(error)) if self.is_own_shortage(handler.start.kind, error))
-            && (handler.role() != Some(Role::Done) || self.object_of(handler).map(|it| it.version) == handler.done_at)
+            && !handler.may_stall()
     }
 
     /// The handler has been replayed for that. If its own shard refuses a call now, the earlier refusal stands.
@@ -52,10 +80,14 @@ impl Owner {
         let Frame::Suspended(frame) = &mut handler.frame else { unreachable!("it has been replayed") };
         let mut actions = Actions::new(Waiting::AlwaysEnds, handler.progress.locks.len());
         for (ticket, call) in frame.take_replayed_calls() {
-            let is_refused = |wait: &Wait| wait.ticket == ticket && self.may_call_again(handler, wait);
-            if handler.progress.waits.iter().any(is_refused)
-                && self.host(handler, &mut actions, cx).0.call(ticket, call).is_none()
-            {
+            if !handler.progress.waits.iter().any(|wait| wait.ticket == ticket && self.may_call_again(handler, wait)) {
+                continue;
+            }
+            if !matches!(call, Call::Trade { .. }) && !self.handlers.last_letters.is_last(handler, ticket) {
+                if let Some(Wait { on: Awaited::Turn(Err(error)), .. }) = handler.wait(ticket) {
+                    *error = for_good(error.clone());
+                }
+            } else if self.host(handler, &mut actions, cx).0.call(ticket, call).is_none() {
                 let wait = self.take_wait(handler, ticket);
                 self.drop_wait(handler.id, wait, cx);
             }
