@@ -21,6 +21,10 @@ since it would otherwise have waited. So are later ones to the same object. A ch
 **What is left.** A pair's sends must keep their order, and the channel's order is all that keeps it. Letting some sends pass would need the receiver to know, across failovers
 and splits, which pairs have one left behind. That has not been built. The later sends are late, and none is lost.
 
+**A further try.** A build put the sends into the second batches too. The later send still waited, and calls timed out in two tests that pass today: the batches go a window at a time, so everything stood behind the slow sends again.
+Leaving out only the sends to slow objects would avoid that. But two chains could then end a batch at the same letter and hold different sends, so one lost batch could swap a pair's sends.
+That needs chains with identities, or batches of their own. It is the fix that is left, and was not built, since it risks a promised order to save a delay that 62b93f0 has too.
+
 **Tests.** The last six in `crates/sim/tests/stories/channels.rs`, where the case of later sends is marked.
 
 **Cost.** One more field in two messages. A write or call that passes is up to 50 ms late, and may run before an earlier send to the same object.

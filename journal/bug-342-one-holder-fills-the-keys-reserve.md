@@ -16,6 +16,8 @@ if one holder had taken its share and the operators' objects then grew. 62b93f0 
 | Count by creator | A stored key does not say whose it is |
 | Answer `partial` sooner | That takes a result from a caller whose change stands, and does nothing for small outcomes |
 
+No small fix is left. A key must keep its outcome for a day, and the shard's memory has a bound, so some key must be refused once both are used up. A larger reserve only moves that point.
+
 **Tests.** `one_creators_late_results_leave_room_for_keys_to_the_others_objects`, whose end is marked, and `one_holders_small_outcomes_leave_room_for_others_keys_when_the_operators_objects_grow`,
 in `crates/sim/tests/stories/budget.rs`.
 

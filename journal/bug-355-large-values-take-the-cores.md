@@ -22,7 +22,7 @@ The charge for a logged byte was raised from 4 units to 40, 400 and 4,000. In th
 
 ## What a fix needs
 
-A rate of bytes for each creator's turns, which falls while frames are late. That is a new mechanism, and it was not tried. The checker is unchanged.
+A rate of bytes for each creator's turns, which falls while frames are late. That is a new mechanism, and it was not tried. No smaller fix is known, and a rate that is set wrongly would slow every creator. The checker is unchanged.
 Whether 62b93f0 is as slow was not measured: on nodes of 1 GiB it has no budget to keep it alive under this load.
 
 ## Test

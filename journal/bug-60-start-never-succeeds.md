@@ -39,6 +39,10 @@ breaks a circle of claims. Nor does a callee wait whose call was made by 62b93f0
 A callee gives up after a day, or after ten minutes if it keeps another handler waiting, since two of them could be waiting for each other. One that fails in its
 own code after an effect has met no fault that could heal. Neither can be called again, as [bug 27](bug-27-start-repeats-a-call.md) explains. A deploy or `set-script --init` ends all of these.
 
+**A further try.** A build let every forecast that ends in a failure count, also one that had used the state. That mended the start which sleeps, uses its state and raises an error of its own.
+But a start that catches the error and waits for a plain write to help it no longer began in the outage, which a test holds it to. The two differ only in whether that write comes, so the change was dropped.
+No small fix is left. The other five marked cases need an effect to be repeated or taken back, or a claim to be kept without bound.
+
 **Tests.** `crates/cli/tests/bugs/starts-recover.test.luau`, where each of these six cases is marked, and two on starts in the stories' `channels.rs`.
 
 **Cost.** A start's callee keeps its claim and locks through an outage, so its rivals can time out for ten minutes, where it used to end half-way after two seconds.

@@ -21,6 +21,13 @@ stops an object's events, and could last a month. The bound of five minutes is a
 The first version served with the code of the handler that had ended the wait, also after the ledger had forgotten that code. A takeover then
 panicked. It now takes the code of a handler that is still there.
 
+**Two further tries,** both dropped. No small fix is left.
+
+| Try | Result |
+|---|---|
+| Drain for an hour | The case with sleeps of seven minutes passed. But sends then wait for up to an hour, which is bug 333 again, and sleeps of over an hour are left. |
+| Hold events whether or not they have time | Events were turned away in the other marked case, and timed out in one that passes today |
+
 **Tests.** `crates/cli/tests/bugs/upgrades-come.test.luau`, where both cases are marked.
 
 **Cost.** While an object drains, its events that wait for anything are delayed, up to 500 ms before their deadlines. So are their avatars' later ones.

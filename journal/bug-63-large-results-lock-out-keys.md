@@ -23,6 +23,11 @@ events are refused, and other keyed requests go on. At first such a key forgot i
 An independent review found the lock-out again on nodes of 1 GiB, where large results filled the shard's memory before the quota.
 They must now fit [the budget itself](bug-52-memory-outside-quotas.md), and keys have a reserve beyond it.
 
+## What is left
+
+No small fix is left. A result's size is known only after its handler's effects. So the shard must keep it without bound, forget it, which was bug 353, or refuse that holder's next events before they begin.
+Only the last loses nothing and keeps the node alive.
+
 ## Test
 
 `large_results_do_not_lock_a_game_server_out_of_its_keyed_requests`, in `crates/sim/tests/stories/budget.rs`.

@@ -52,6 +52,7 @@ No purchase timed out. These are the other buyers' refusals, of about 3,000:
 
 So the others are refused only at a rate that those cores cannot serve whoever buys, and mostly through the rate that a busy shard gives their client. Below that, the one buyer's excess is refused alone: 112,298 times at 30,000 with 40 ms.
 At 100,000 the one buyer still makes it worse. Only 13,000 of its purchases a second were served, against 85,000 for 99 buyers, and 39,500 when it asked for 40,000. That was not traced.
+No small fix is known for the others' refusals there. A shard gives its rate to a client, and not to a buyer, so it would have to count each avatar's refused trades before it admits an event.
 
 ## Cost
 
