@@ -79,3 +79,7 @@ A turn after an effect that ends in a wait has its room checked twice. Each try 
 
 **Independent review.** After the repairs, all ten shapes with branches finished on real nodes, also after a wait of about 15 s. A failover during the wait ended the same four with `timeout`, in each of 4 runs.
 In each, another branch had a trade, or a call that had been answered in time, whose deadline passed during the wait. That is [bug 542](bug-542-failover-times-out-a-held-back-branch.md).
+
+**Independent review of the call that is made again.** On real nodes of 1 GiB, 54 handlers with writes, calls and trades met a full shard: with no fault, a failover, a restore, and four kills and pauses while room was made. So did 28 in the full shard itself, and 36 with callees, most of which had effects. Nothing applied twice.
+One failover ended three with the error, as a failover between a call and its refusal may. A write could land after a later one, which is [bug 569](bug-569-retried-write-lands-late.md).
+A handler with no earlier effect still ends half-way if one branch of `world.all` is refused while another's call lands.

@@ -38,3 +38,7 @@ A handler with no effect that destroys, calls and then uses `self` or code that 
 A `world.lock` between two calls lets either in, even if the lock is free. Two gaps were found. A delete that has waited for a trade's verdict does not then wait for the handler, which cut 24 of 60.
 And a handler that destroys, calls and then only sends or spawns is not refused, and loses that step, 10 times of 10. One call in a loop after a destroy, such as a keyed retry, now raises `invalid`, where 62b93f0 made the call.
 Those gaps are bugs [541](bug-541-delete-after-a-verdict-skips-its-wait.md) and [543](bug-543-destroy-first-loses-a-send.md).
+
+**Independent review of the second fix.** On real processes, 39 shapes of handler went on after their own destroy: with no fault, a failover, a restart of all nodes, a deploy, and an id that was taken and freed again. In each run 38 finished once, and the one that destroys again ended.
+A restore left all 39 half done, which confirms the last row of the table. A handler that runs away was deleted after 62 s.
+One timer that sets itself again and then calls is enough for handlers to overlap: 37 deletes in 75 s were refused, each with the advice to wait a minute. Another script freed the object.

@@ -30,3 +30,5 @@ rebuilds or filters, and that is then assigned whole. 62b93f0 served those, and 
 
 **Independent review.** On real processes the seven first cases were right, as were 44 of 50 further ones. Keys that branches make can pass for each other and lose an update, as on 62b93f0. So do two keys that an `if` gives the same default, and, since this fix, `tostring` of two comparisons.
 So does a key that is read from a table's field which changes before the write. A loop over a copy that writes by its key through a helper now gets `conflict`, where 62b93f0 served it.
+
+**Independent review of the second fix.** On real processes, right writes by `string.format`, by `lower`, through a helper in a loop, and inside `if key == to` are now served. `put(t, to, get(copy, to) + 1)`, with two helpers, still gets `conflict`.

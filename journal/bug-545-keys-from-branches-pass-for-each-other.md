@@ -33,3 +33,6 @@ The search asks whether the code can take the entry from the copy, and not wheth
 The test's marked case and the one after it run such code down each path. A copy is a plain table, whose reads leave no trace, so both runs look alike to the guard.
 
 No fix is left to try. Refusing every read in a branch or a loop would refuse each loop that picks an entry, which the manual allows and the test requires.
+
+**Independent review.** On real processes the first six cases were right. Of 43 further wrong programs, 7 still lose the update, as they did before the fix and on 62b93f0.
+In four a metamethod makes or changes the key, in one it is read from a buffer that changes, and in two the value comes from another round of a loop. Of 13 right programs, one is newly refused, as the cost says.

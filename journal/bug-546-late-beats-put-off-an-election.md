@@ -14,3 +14,6 @@ Taking the old owner's canvass as that word was considered. A canvass may come f
 **Test.** `the_late_beats_of_an_owner_that_has_stepped_down_put_off_no_election` in `crates/log/tests/log/owners.rs` ends the cut at forty moments. Without the fix, two of them leave the shard with no owner for 480 to 490 ms more.
 
 **Cost.** Three small messages when an owner steps down. The wire is the same.
+
+**Independent review.** Two runs of the black-box history check on real processes had 175,000 requests and 65 faults, most of them cut or stuttering links and pauses. Every check on order, ages and versions held.
+The machine was crowded and two checks on bystanders failed in one run, so the runs say nothing about the time of a failover. No disk was stuck.

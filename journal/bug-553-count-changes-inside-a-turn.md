@@ -15,3 +15,6 @@ A first version had no limit on runs. Under steady transfers it held up its crea
 **Test.** `stories/long_turns.rs`. Before the fix, 25 of its 40 races saw two different counts.
 
 **Cost.** A long turn that looks at one item twice may run up to eleven times, and fails if transfers of that item come faster than it lasts. A turn that is not preempted pays for one test of a flag at a count of its own object.
+
+**Independent review.** On real processes, 20 shapes of long turn ran 20 times each beside transfers, at two rates. The two counts agreed in all 15 shapes that make them in one turn, among them branches, `pcall`, locks and `world.items`. One of those ran only at the higher rate.
+They differed in the five in which an effect or an open sleep ends the turn at a count. Each effect applied once. No turn reached the limit of ten runs, so that is not checked here.

@@ -11,3 +11,5 @@ Found by an independent tester, on real processes. Each had paid a coin and was 
 **Test.** The first three in `crates/cli/tests/upgrade/old_rules.rs`, on backups that those releases wrote. Each failed before the fix.
 
 **Cost.** Those handlers keep bugs 36 and 505 until they end. No format changed.
+
+**Independent review.** On real processes the three cases and their controls finished, from folders and from backups. Nine worlds from the three releases were whole after an upgrade or a restore. No new shape was tried.

@@ -13,3 +13,5 @@ Found by an independent tester, on real processes.
 **Cost.** Two more fields in a backup, and one in a restore's request.
 
 **Limit.** A backup by 76422ca or 62b93f0 does not say which release compiled a script, so it restores as it did under those releases. A deploy without the field should then open the objects, which was not run.
+
+**Independent review.** On real processes the first case's objects answered after the upgrade and after a restore. Nine worlds from the three releases, with rollbacks, were whole.

@@ -12,3 +12,5 @@ Of 36 that called `world.send`, 22 waited for room. A spawn would have met the q
 **Tests.** The three `..._after_a_restore_has_merged_...` in `crates/sim/tests/stories/room.rs`. Each fails without the fix. On real processes, all 80 handlers of the first case then finished.
 
 **Cost.** The two counts are not saved, so each takeover lets a creator's work under way add one more quota of them. The quota of 64 MiB still bounds its watches. New work is refused as before. No format changed.
+
+**Independent review.** On real processes the first case, 16 shards restored into 4, left none of 78 handlers half done. The quota of script names was not tried.
