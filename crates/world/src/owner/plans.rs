@@ -12,7 +12,7 @@ use lanternfall_model::backup::with_avatar_mark;
 use lanternfall_model::{Error, Map, Name, OPERATOR, Packed, handler_of, is_unnamed_timer_of, limits, unnamed_timer};
 use lanternfall_script::{Call, Host, Invocation};
 
-pub(super) fn is_unnamed(name: &Name, repeats: bool, args: &Packed) -> bool {
+fn is_unnamed(name: &Name, repeats: bool, args: &Packed) -> bool {
     !args.is_nil() && !repeats && handler_of(name) == name
 }
 

@@ -71,7 +71,7 @@ impl Owner {
         self.queues.charge((cost + engine.search_ahead(frame)) as usize);
         handler.needs = self.store.revision;
         (actions.state, actions.version) = (Packed::EMPTY_MAP, self.store.revision);
-        actions.is_orphan = proof.is_some_and(|it| it.needs_no_object()) || engine.ahead(frame).needs_no_object();
+        actions.is_orphan = proof.is_some_and(|it| it.is_empty()) || engine.ahead(frame).is_empty();
         actions.is_orphan
     }
 
