@@ -12,7 +12,8 @@ With no view seen it still asks for all, so a small follower takes no extra roun
 
 A fixed window of some hundred objects would have made 100,000 small follows take half a minute at 40 ms, after each failover. The first try had only the guess from the latest view, and never ended if small objects came before large ones.
 So each reset that loses first views now raises the least guess fourfold, until the client has caught up.
+At first that held only for objects of unknown size. An independent tester then showed the loop for objects that had grown since their first views, so it holds for all.
 
-**Test.** `a_follower_of_more_than_its_line_holds_gets_every_view` in `crates/client/tests/session/reads.rs`. It fails without the fix. On real processes, the first case then had all its views within 10 s, and the second within 20 s.
+**Tests.** `a_follower_of_more_than_its_line_holds_gets_every_view` and the next in `crates/client/tests/session/reads.rs`. Each fails without its fix. On real processes, the first case then had all its views within 10 s, and the second within 20 s.
 
 **Cost.** A round trip for each 16 MiB of first views. A large follower can still be reset a few times at its start, with `Missed`. The other creator's stream then waits its turn on the slow line, 15 s in that run, which is a case of [bug 355](bug-355-large-values-take-the-cores.md). No format changed.

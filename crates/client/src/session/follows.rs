@@ -123,7 +123,9 @@ impl Follows {
 
     /// Removes the objects for which `has_moved` is true.
     pub fn take_moved(&mut self, has_moved: impl Fn(&str) -> bool) -> Vec<(Name, Followed)> {
-        self.objects.extract_if(.., |id, _| has_moved(id)).collect()
+        let moved = Vec::from_iter(self.objects.extract_if(.., |id, _| has_moved(id)));
+        moved.iter().for_each(|(id, _)| self.stop_awaiting(id));
+        moved
     }
 
     /// The owner has forgotten these follows, because its reign ended or there was a reset.
@@ -158,7 +160,7 @@ impl Follows {
         let (room, mut ids) = (AWAITED_BYTES / in_all.max(1) * self.len(), Vec::new());
         while let Some(id) = self.added.pop_front_if(|_| self.awaited_bytes < room) {
             let Some(followed) = self.objects.get(&id).filter(|followed| !followed.is_live) else { continue };
-            let bytes = followed.bytes.unwrap_or(self.usual_bytes.max(self.least_bytes));
+            let bytes = followed.bytes.unwrap_or(self.usual_bytes).max(self.least_bytes);
             self.stop_awaiting(&id);
             self.awaited_bytes += bytes;
             self.awaited.insert(id.clone(), bytes);
