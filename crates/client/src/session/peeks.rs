@@ -25,6 +25,14 @@ pub struct Asked {
 }
 
 impl Asked {
+    pub fn since(&self) -> Micros {
+        self.first.1
+    }
+
+    pub fn left_ms(&self, now: Micros) -> u32 {
+        (self.deadline.saturating_sub(now) / MS).max(1) as u32
+    }
+
     fn send(&self, number: u64, now: Micros, has_own_clock: bool, outbox: &mut Outbox) {
         let Peek { id, max_age_ms, min_version, .. } = self.peek.clone();
         // The node gives up a little sooner, so that its reason arrives in time.

@@ -85,6 +85,8 @@ struct Overlap {
     reads: usize,
     version: u64,
     newest: Option<Box<ObjectView>>,
+    /// When a read last found nothing. Such an answer has no version to compare.
+    absent_at: Option<Micros>,
 }
 
 /// The newest view shown of each object that has a read under way.
@@ -102,8 +104,21 @@ impl Overlaps {
         }
     }
 
+    pub fn was_absent_since(&self, id: &str, since: Micros) -> bool {
+        self.0.get(id).is_some_and(|overlap| overlap.absent_at >= Some(since))
+    }
+
+    /// Ends a read that shows nothing, since another takes its place.
+    pub fn give_up(&mut self, id: &str) {
+        let overlap = self.0.get_mut(id).expect("every read begins");
+        overlap.reads -= 1;
+        if overlap.reads == 0 {
+            self.0.remove(id);
+        }
+    }
+
     /// The outcome to show for a read that has ended.
-    pub fn end(&mut self, id: &str, wanted: Wanted, outcome: Outcome) -> Outcome {
+    pub fn end(&mut self, now: Micros, id: &str, wanted: Wanted, outcome: Outcome) -> Outcome {
         let overlap = self.0.get_mut(id).expect("every read begins");
         let outcome = match outcome {
             Ok(Reply::Object(view)) if view.age_ms > wanted.max_age_ms || view.version < wanted.min_version => {
@@ -115,10 +130,11 @@ impl Overlaps {
             },
             other => other,
         };
-        overlap.reads -= 1;
-        if overlap.reads == 0 {
-            self.0.remove(id);
-        } else if let Ok(Reply::Object(view)) = &outcome {
+        if outcome.as_ref().is_err_and(|error| error.code == Code::NotFound) {
+            overlap.absent_at = Some(now);
+        }
+        self.give_up(id);
+        if let Ok(Reply::Object(view)) = &outcome {
             self.show(id, view.version, Some(view));
         }
         outcome

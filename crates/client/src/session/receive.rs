@@ -1,7 +1,6 @@
 //! What a session does with each thing that it hears.
 
 use super::lane::Lane;
-use super::reads::Wanted;
 use super::{Event, Session, WANT_MAP_INTERVAL};
 use lanternfall_model::directory::MapNews;
 use lanternfall_model::protocol::{ObjectView, Outcome, Reply, ToClient, ToNode};
@@ -95,7 +94,7 @@ impl Session {
             ToClient::Told { number, answer } => self.events.push_back(Event::Told { number, answer }),
             ToClient::Peeked { number, outcome } => {
                 if let Some(asked) = self.peeks.answer(now, number, from, outcome.is_ok()) {
-                    self.finish_read(now, asked.tag, &asked.peek.id, Wanted::ANY, outcome);
+                    self.finish_peek(now, asked, outcome);
                 }
             }
         }

@@ -1,4 +1,4 @@
-use crate::stage::{Stage, event};
+use crate::stage::{Shard, Stage, event};
 use lanternfall_client::session::{Event, Options};
 use lanternfall_client::{Call, Peek};
 use lanternfall_model::protocol::*;
@@ -207,9 +207,9 @@ fn a_later_absence_is_shown_since_another_node_may_have_shown_a_life_between() {
 }
 
 /// An owner's line holds so many bytes, and a client that is sent more is reset. Says how often that happened.
-fn follow_over_a_narrow_line(sizes: &[usize]) -> usize {
+fn follow_over_a_narrow_line(stage: &mut Stage, version: u64, sizes: &[usize]) -> usize {
     const LINE_BYTES: usize = 64 << 20;
-    let mut stage = stage();
+    stage.events.clear();
     let ids = Vec::from_iter((0..sizes.len()).map(|number| format_name!("a:{number:06}")));
     ids.iter().for_each(|id| stage.session.follow(0, id.clone()).unwrap());
     let (owner, mut resets) = (stage.shard("a").owner, 0);
@@ -220,24 +220,82 @@ fn follow_over_a_narrow_line(sizes: &[usize]) -> usize {
             _ => Vec::new(),
         });
         let asked = Vec::from_iter(asked.map(|id| (sizes[ids.binary_search(&id).unwrap()], id)));
+        // The owner says that it has taken a question before it answers.
+        stage.run(5 * MS);
         let is_too_much = asked.iter().map(|(size, _)| size).sum::<usize>() > LINE_BYTES;
         for (size, id) in &asked[..if is_too_much { 10 } else { asked.len() }] {
-            let object = ObjectView { id: id.clone(), state: Packed::text(&"x".repeat(*size)), ..*view(1) };
-            stage.tell(owner, ToClient::View { id: id.clone(), version: 1, object: Some(Box::new(object)) });
+            let object = ObjectView { id: id.clone(), state: Packed::text(&"x".repeat(*size)), ..*view(version) };
+            stage.tell(owner, ToClient::View { id: id.clone(), version, object: Some(Box::new(object)) });
         }
         if is_too_much {
             resets += 1;
             stage.session.handle_reset(stage.now, |node| node == owner);
         }
     }
-    assert_eq!(shown(&stage).into_iter().flatten().count(), sizes.len());
+    assert_eq!(shown(stage).into_iter().flatten().count(), sizes.len());
     resets
 }
 
 #[test]
 fn a_follower_of_more_than_its_line_holds_gets_every_view() {
-    assert_eq!(follow_over_a_narrow_line(&[60_000; 2_000]), 1);
+    assert_eq!(follow_over_a_narrow_line(&mut stage(), 1, &[60_000; 2_000]), 1);
     let small_then_large = [[10; 2_000], [60_000; 2_000]].concat();
-    assert!(follow_over_a_narrow_line(&small_then_large) <= 4);
-    assert_eq!(follow_over_a_narrow_line(&[10; 20_000]), 0);
+    assert!(follow_over_a_narrow_line(&mut stage(), 1, &small_then_large) <= 4);
+    assert_eq!(follow_over_a_narrow_line(&mut stage(), 1, &[10; 20_000]), 0);
+}
+
+#[test]
+fn so_does_one_whose_objects_have_grown_when_their_owner_changes() {
+    let mut stage = stage();
+    follow_over_a_narrow_line(&mut stage, 1, &[10; 2_000]);
+    stage.fail_over("a");
+    let (shard, &Shard { owner, reign, .. }) = (stage.map.shard_of("a").id, &*stage.shard("a"));
+    stage.session.handle_reset(stage.now, |_| true);
+    stage.tell(owner, ToClient::Owner { shard, reign, clock_ms: 0, map_version: stage.map.version });
+    assert!(follow_over_a_narrow_line(&mut stage, 2, &[60_000; 2_000]) <= 4);
+}
+
+#[test]
+fn a_peek_that_a_not_found_has_overtaken_asks_the_owner() {
+    let mut stage = stage();
+    let (first, second) = (peek(&mut stage), peek(&mut stage));
+    stage.tell(1, ToClient::Peeked { number: 2, outcome: Err(Code::NotFound.because("it is gone")) });
+    stage.tell(1, ToClient::Peeked { number: 1, outcome: Ok(Reply::Object(view(5))) });
+    stage.run(10 * MS);
+    assert_eq!(stage.code(second), Some(Code::NotFound));
+    assert!(!stage.outcomes.contains_key(&first), "it shows the object alive");
+    assert_eq!(stage.requests_sent(), 1);
+    stage.run(3 * SECOND);
+    assert_eq!(stage.code(first), Some(Code::Timeout));
+}
+
+#[test]
+fn follows_that_a_split_has_moved_leave_their_shard_room_for_new_ones() {
+    let mut stage = stage();
+    let old = stage.map.shard_of("a").clone();
+    let regions = Vec::from_iter((0..200).map(|n| format!("r{n}")).filter(|id| stage.map.shard_of(id).id == old.id));
+    let before = stage.map.clone();
+    stage.split("a");
+    let after = std::mem::replace(&mut stage.map, before);
+    let [stays, moves] =
+        [true, false].map(|stays| regions.iter().find(|id| (after.shard_of(id).id == old.id) == stays));
+    let (stays, moves) = (stays.unwrap(), moves.unwrap());
+
+    // One large view makes the guess for the others large.
+    let ids = Vec::from_iter((0..400).map(|n| format_name!("{moves}:{n}")));
+    stage.session.follow(stage.now, ids[0].clone()).unwrap();
+    stage.run(500 * MS);
+    let large = ObjectView { id: ids[0].clone(), state: Packed::text(&"x".repeat(60_000)), ..*view(1) };
+    let owner = stage.shard("a").owner;
+    stage.tell(owner, ToClient::View { id: ids[0].clone(), version: 1, object: Some(Box::new(large)) });
+    ids.iter().for_each(|id| stage.session.follow(stage.now, id.clone()).unwrap());
+    stage.run(10 * MS);
+    stage.map = after.clone();
+    stage.tell(owner, ToClient::Map(directory::MapNews::Whole(after)));
+    stage.run(500 * MS);
+
+    stage.session.follow(stage.now, stays.as_str().into()).unwrap();
+    stage.run(500 * MS);
+    let asks = |sent: &ToNode| matches!(sent, ToNode::Follow { ids, .. } if ids.iter().any(|id| id == stays));
+    assert!(stage.sent.iter().any(|(_, sent)| asks(sent)));
 }
