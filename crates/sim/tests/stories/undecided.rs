@@ -2,8 +2,10 @@
 
 use crate::foresight::{goods, market, set};
 use crate::world::{World, buy};
+use lanternfall_client::Call;
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::protocol::{Op, Reply, Supply, Write};
-use lanternfall_model::{Code, Items, MS, Name, Packed};
+use lanternfall_model::{Code, Items, MS, Name, Packed, Principal};
 use lanternfall_sim::Cluster;
 use lanternfall_world::PeerMessage;
 use serde_json::json;
@@ -81,4 +83,38 @@ fn the_list_of_transfers_has_an_answered_purchase() {
     cluster.run_for(100 * MS);
     cluster.let_go();
     assert!(matches!(cluster.wait(list), Ok(Reply::Transfers(rows)) if rows.len() == 1));
+}
+
+/// Another client reads the buyer, and each of `rounds` verdicts comes only once the next purchase has been answered
+/// and counted. Gives the apples and the count that the read shows.
+fn read_among_purchases(rounds: u64) -> (u64, u64) {
+    let (mut cluster, stall, _) = market();
+    let buyer = cluster.object_on(3, "regular", &[("coins", 50)]);
+    let reader = cluster.add_client(Principal::operator(), false);
+    cluster.hold(|message| matches!(message, PeerMessage::Commit { .. }));
+    cluster.call(&stall, buy(&buyer, json!(null))).unwrap();
+    let read = cluster.submit(reader, Call::new(buyer.clone(), Op::Get { items: true }));
+    cluster.run_for(10 * MS);
+    for bought in 2..2 + rounds {
+        let verdicts = cluster.take_held();
+        cluster.call(&stall, buy(&buyer, json!(null))).unwrap();
+        cluster.set_n(&buyer, bought);
+        verdicts.into_iter().for_each(|verdict| cluster.deliver(verdict));
+        cluster.run_for(10 * MS);
+    }
+    let Some(Ok(Reply::Object(view))) = cluster.outcome(read) else { panic!("later purchases keep the read waiting") };
+    (view.items.count(b"apple"), view.state.to_json()["n"].as_u64().unwrap())
+}
+
+#[test]
+fn a_read_waits_only_for_the_trades_from_before_it() {
+    assert!(read_among_purchases(4).0 >= 1);
+}
+
+#[test]
+fn a_read_that_shows_a_write_shows_the_purchase_that_was_answered_before_that() {
+    known_bug(571, "counted but not shown", || {
+        let (apples, counted) = read_among_purchases(1);
+        assert!(apples >= counted, "an apple is counted but not shown");
+    });
 }
