@@ -14,3 +14,4 @@ The gateway now asks the owner for one (`Op::Absence`), so every stream begins w
 **Cost.** A Rust follower can be shown an absence twice. A stream's first `deleted` takes one more round trip to the owner, and the wire has one more request.
 
 **Independent review.** On real processes, the first case showed the deletion 3 times of 3. Python watchers then followed objects through 579 creations and deletions and 17 kills and pauses, and all 72 last views matched a fresh read. No fault was found.
+After the second fix, 2,268 new streams were opened beside 1,134 creations and deletions, with kills, pauses and joins. Of those, 1,066 began with an absence, and none with a version older than one already shown.

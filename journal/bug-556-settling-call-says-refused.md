@@ -20,3 +20,5 @@ So that refusal speaks for its own call, as over HTTP. The manual and the comman
 **Tests.** `Settling` in `clients/python/tests/test_outcomes.py`, and `a_run_that_cannot_settle_a_timeout_does_not_say_that_nothing_was_done` in `crates/cli/tests/http/doubts.rs`. Both failed before the fix.
 
 **Cost.** A Python client remembers up to 100,000 keys in doubt. A brief key that is passed in gets `timeout` in place of a refusal even if its first call was refused.
+
+**Independent review.** On real processes, Python and the CLI each said `timeout` again during the outage and gave the result after it, with one purchase in each of the 4 cases. Among 21,752 requests under kills, pauses and a join, none that was refused had applied.

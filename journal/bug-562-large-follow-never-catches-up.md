@@ -17,3 +17,6 @@ At first that held only for objects of unknown size. An independent tester then 
 **Tests.** `a_follower_of_more_than_its_line_holds_gets_every_view` and the next in `crates/client/tests/session/reads.rs`. Each fails without its fix. On real processes, the first case then had all its views within 10 s, and the second within 20 s.
 
 **Cost.** A round trip for each 16 MiB of first views. A large follower can still be reset a few times at its start, with `Missed`. The other creator's stream then waits its turn on the slow line, 15 s in that run, which is a case of [bug 355](bug-355-large-values-take-the-cores.md). No format changed.
+
+**Independent review.** Real processes showed two faults in the first fix. Objects that grew after their first view kept their old size as the guess, so after a failover the resets went on for 50 s in 2 runs of 3. With the least guess applied to them too, 2 runs of 2 caught up within 20 s.
+And a split left moved objects in their old shard's window, so later follows there never started. That hit 8 of 77 clients, against none of 77 before the fix, and none of 77 that took them out of it. Removing and adding 95,021 follows under kills, pauses and joins left all 3,000 last views right.

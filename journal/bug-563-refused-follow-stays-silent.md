@@ -11,3 +11,5 @@ Found by an independent tester.
 **Test.** The second half of `a_creators_follow_past_the_limit_gets_an_error_and_the_others_go_on` in `crates/cli/tests/http/library.rs`. It fails without the fix.
 
 **Cost.** A message to the driver for each repeated `add`.
+
+**Independent review.** On real processes, the refused object got its view when it was added again after two removals. No fault was found in that one run.

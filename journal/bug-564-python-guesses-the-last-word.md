@@ -12,3 +12,5 @@ And with three cut-off nodes listed in a row, a read of a healthy object raised 
 **Test.** `LastWords` in `clients/python/tests/test_outcomes.py`. Both cases failed before the fix.
 
 **Cost.** With more than three nodes, an error that never changes and has no such mark takes longer to be raised, up to `timeout_s`.
+
+**Independent review.** On real processes, a kept `timeout` was raised with its mark within 0.2 s, 3 times of 3, and a read got past a cut-off machine. No fault was found. Outcomes stored by 62b93f0 were not tried.
