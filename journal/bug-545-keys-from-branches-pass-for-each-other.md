@@ -30,7 +30,12 @@ Handlers that a release began are not asked this question, so they replay as bef
 ## What is left
 
 The search asks whether the code can take the entry from the copy, and not whether this run did. So a handler that reads it there only in a branch or a round that it skips still loses the update.
-The test's marked case and the one after it run such code down each path. A copy is a plain table, whose reads leave no trace, so both runs look alike to the guard.
+Two cases of the test run such code down each path. A copy is a plain table, whose reads leave no trace, so both runs look alike to the guard.
+
+No fix is left to try for that. Refusing every read in a branch or a loop would refuse each loop that picks an entry, which the manual allows and the test requires.
+
+A key that a metamethod or a buffer changes between its two makings passes too, as an independent tester found (bug 576). Builtins and fields are taken to run none of the script's code. Two cases are marked.
+One fix is left, and was not built: match no key that is made twice in a script that names a metatable or a buffer. It would raise `conflict` after an effect for `copy[event.avatar]` in every script that has a class.
 
 No fix is left to try. Refusing every read in a branch or a loop would refuse each loop that picks an entry, which the manual allows and the test requires.
 

@@ -143,7 +143,16 @@ test("one wins if the code could have read the entry in the copy, and did not", 
     expect(served(crosses(IDLE, "from", "if id == 8 then n = old[to] end", "to")), 1)
 end))
 
-test("both are served if it did", function()
+for name, body in {
+    metamethod = crosses("local at = setmetatable({ key = from }, { __tostring = function(it) return it.key end })", "tostring(at)", "at.key = to", "tostring(at)"),
+    buffer = crosses("local at = buffer.fromstring(from)", "string.char(buffer.readu8(at, 0))", "buffer.writestring(at, 0, to)", "string.char(buffer.readu8(at, 0))"),
+} do
+    test(`one wins if a {name} changes the key`, known_bug(545, "expected 1, got 2", function()
+        expect(served(body), 1)
+    end))
+end
+
+test("both are served if the code takes the branch that reads the entry", function()
     expect(served(crosses(IDLE, "from", "if id == 7 then n = old[to] end", "to")), 2)
 end)
 
