@@ -7,7 +7,7 @@
 | The object was removed by | Fix |
 |---|---|
 | A rival's `world.destroy`, in code that a deploy had just brought. The old code could not destroy, so its handler held no claim. | `world.destroy` gives a claim on the object's existence to each handler that is half done and has none, and then waits as usual |
-| A client's delete | It waits while a handler is half done: for a second at most, for half of its own time, and for 25 ms once its client has sent more (`owner/removals.rs`). It then gets `conflict`. A delete a minute later ends the same handler, since that is how a creator stops one that runs away. |
+| A client's delete | It waits while a handler is half done: for a second at most, for half of its own time, and for 25 ms once its client has sent more (`owner/removals.rs`). It then gets `conflict`. A delete a minute later ends the handlers, since that is how a creator stops an object that runs away ([bug 575](bug-575-busy-object-is-never-deleted.md)). |
 | The handler's own `world.destroy`, before its two calls | A turn that destroys and then waits raises `invalid` and is undone, if its handler has had no effect and its code shows work left. One last call or write still works. |
 | The same after an effect, or inside `world.all` | It goes on without its object, if its code ahead does not use that and no object has the id (`load_orphan`). It may read, write, call, send and spawn. |
 
@@ -24,13 +24,15 @@ A handler that has destroyed its object after an effect still ends at its next w
 | Finds its id taken | Its letters would speak for another's object. |
 | Is in a backup | By reading, a backup keeps handlers with their objects, so a restored world lacks it. That was not run. |
 
+A delete that is repeated after that minute still cuts what is half done, and `stories/removals.rs` marks that. Holding back the object's new handlers meanwhile would spare the short ones. That is left to try.
+
 In the simulator, 13 shapes of going on were run from nine kinds of start, with crashes and a deploy. All 432 runs without a sleeping branch ended whole. The 36 with one were cut.
 
 Refusing the destroy would end it half-way too. Refusing its first effect would refuse every handler that has such a destroy in a branch that it does not take.
 
-**Tests.** `crates/cli/tests/bugs/523-removals.test.luau`, which marks the first two cases, and `stories/removals.rs`. The cases of going on failed before the second fix, and all four stories fail with the delete's wait and refusal undone.
+**Tests.** `crates/cli/tests/bugs/523-removals.test.luau`, which marks the first two cases, and `stories/removals.rs`. The cases of going on failed before the second fix, and the first four stories fail with the delete's wait and refusal undone.
 
-**Cost.** A delete of a busy object takes up to a second, and is refused for as long as its handlers overlap. A callee that sits out an outage can be deleted only after a minute. A failover begins that minute anew.
+**Cost.** A delete of a busy object takes up to a second, and is refused for a minute if its handlers keep overlapping. A callee that sits out an outage can be deleted only after a minute. A failover begins that minute anew.
 A handler that has destroyed its object cannot be stopped, but ends within its 1,024 waits. No format changed.
 A handler with no effect that destroys, calls and then uses `self` or code that the search cannot follow raises `invalid`. It used to make that one call, and then raise `not_found`.
 

@@ -37,7 +37,5 @@ No fix is left to try for that. Refusing every read in a branch or a loop would 
 A key that a metamethod or a buffer changes between its two makings passes too, as an independent tester found (bug 576). Builtins and fields are taken to run none of the script's code. Two cases are marked.
 One fix is left, and was not built: match no key that is made twice in a script that names a metatable or a buffer. It would raise `conflict` after an effect for `copy[event.avatar]` in every script that has a class.
 
-No fix is left to try. Refusing every read in a branch or a loop would refuse each loop that picks an entry, which the manual allows and the test requires.
-
 **Independent review.** On real processes the first six cases were right. Of 43 further wrong programs, 7 still lose the update, as they did before the fix and on 62b93f0.
 In four a metamethod makes or changes the key, in one it is read from a buffer that changes, and in two the value comes from another round of a loop. Of 13 right programs, one is newly refused, as the cost says.

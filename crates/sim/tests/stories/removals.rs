@@ -2,6 +2,7 @@
 
 use crate::strangers::event;
 use crate::world::{World, world_of};
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Code, MS, Micros, SECOND};
 use lanternfall_sim::Setup;
@@ -18,6 +19,11 @@ const SOURCE: &str = "return {
         world.call(event.args.book, 'add', { gold = 1, ms = 0 })
     end,
     run = function(_, event) while true do pcall(world.call, event.args, 'add', { gold = 1, ms = 1000 }) end end,
+    keep_cashing = function(_, event)
+        world.after(100, 'keep_cashing', event.args)
+        world.call(event.args.from, 'add', { gold = -1, ms = 300 })
+        world.call(event.args.to, 'add', { gold = 1, ms = 0 })
+    end,
     collect = function(_, event) world.trade({ with = event.args, take = { coins = 1 } }) end,
     add = function(self, event) self.state.gold += event.args.gold; world.sleep(event.args.ms) end }";
 
@@ -69,6 +75,23 @@ fn a_delete_a_minute_after_a_refused_one_stops_a_handler_that_runs_away() {
     let gold = cluster.field(purse, "gold");
     cluster.run_for(5 * SECOND);
     assert_eq!(cluster.field(purse, "gold"), gold);
+}
+
+/// Bug 575.
+#[test]
+fn so_does_it_stop_handlers_that_keep_overlapping_unless_the_refusal_is_old() {
+    let mut cluster = world_of(Setup::new(5, 1));
+    cluster.deploy("cheque", SOURCE).unwrap();
+    let ids @ [cheque, from, to] = &[cluster.id_on(1, "cheque"), cluster.id_on(2, "from"), cluster.id_on(3, "to")];
+    ids.iter().for_each(|id| _ = cluster.create(id, Some("cheque"), json!({ "gold": 0 }), &[]).unwrap());
+    cluster.begin(cheque, event("keep_cashing", json!({ "from": from, "to": to })));
+    for (pause, error) in [(SECOND, Some(Code::Conflict)), (600 * SECOND, Some(Code::Conflict)), (60 * SECOND, None)] {
+        cluster.run_for(pause);
+        assert_eq!(cluster.call(cheque, Op::Delete).err().map(|error| error.code), error);
+    }
+    cluster.run_for(SECOND);
+    let gold: i64 = [from, to].map(|id| cluster.field(id, "gold").as_i64().unwrap()).iter().sum();
+    known_bug(523, "half paid", || assert_eq!(gold, 0, "it is half paid"));
 }
 
 #[test]

@@ -10,24 +10,42 @@ use super::requests::no_such_object;
 use super::turn::{Actions, NOTHING};
 use crate::context::Context;
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{Code, Error, MS, Micros, Name, Packed, SECOND};
+use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Packed, SECOND};
 use lanternfall_script::{self as script, Answer, Call, Engine};
+use std::collections::VecDeque;
 
 const DELETE_WAIT_MS: u64 = 1_000;
-/// A delete this long after a refused one ends the handler, so that one which runs away can be stopped.
+/// A delete this long after a refused one ends the handlers, so that an object which runs away can be stopped.
 const SPARED_FOR: Micros = 60 * SECOND;
+/// A refusal that is older than this has been given up, and forces nothing.
+const REFUSAL_LIFE: Micros = 10 * SPARED_FOR;
 const LOOK_COST: usize = 50;
 /// Each step looks at all that wait, and for each at this many handlers at most. Any further delete does not wait.
 const DELETES: usize = 256;
 const LOOKS: usize = 256;
 
-/// The deletes that wait, each with the time at which it stops waiting.
 #[derive(Default)]
-pub struct Deletes(Vec<(Micros, Job)>);
+pub struct Deletes {
+    /// Each with the time at which it stops waiting.
+    waiting: Vec<(Micros, Job)>,
+    /// When a delete was first refused for each object and life, and the same objects by that time.
+    refused: Map<(Name, u32), Micros>,
+    refused_order: VecDeque<(Name, u32)>,
+}
 
 impl Deletes {
+    fn first_refusal(&mut self, object: (Name, u32), now: Micros) -> Micros {
+        while let Some(old) = self.refused_order.pop_front_if(|it| self.refused[&*it] + REFUSAL_LIFE <= now) {
+            self.refused.remove(&old);
+        }
+        *self.refused.entry(object).or_insert_with_key(|object| {
+            self.refused_order.push_back(object.clone());
+            now
+        })
+    }
+
     pub fn deadline(&self) -> Micros {
-        self.0.iter().map(|(due, _)| *due).min().unwrap_or(Micros::MAX)
+        self.waiting.iter().map(|(due, _)| *due).min().unwrap_or(Micros::MAX)
     }
 }
 
@@ -77,15 +95,12 @@ impl Owner {
 
     /// Refuses a delete that would cut a handler in half.
     pub(super) fn spare_handlers(&mut self, id: &Name, now: Micros) -> Result<(), Error> {
-        let (mut looks, mut is_refused) = (0, false);
-        let half_done = self.handlers_of(id).inspect(|_| looks += 1).filter(|it| it.is_half_done());
-        for handler in Vec::from_iter(half_done.map(|it| it.id)) {
-            let handler = self.handlers.by_id.get_mut(&handler).expect("just found");
-            is_refused |= now < *handler.spared_at.get_or_insert(now) + SPARED_FOR;
-        }
+        let mut looks = 0;
+        let half_done = self.handlers_of(id).inspect(|_| looks += 1).find(|it| it.is_half_done());
+        let life = half_done.map(|handler| handler.start.life);
         self.queues.charge(LOOK_COST * looks);
-        if is_refused {
-            let advice = "try again, and in a minute a delete will end it if it has not finished";
+        if life.is_some_and(|life| now < self.deletes.first_refusal((id.clone(), life), now) + SPARED_FOR) {
+            let advice = "try again, and after a minute a delete will end any that still is";
             return Err(Code::Conflict.because(format!("{id} has a handler that is half done; {advice}")));
         }
         Ok(())
@@ -97,7 +112,7 @@ impl Owner {
 
     #[inline]
     pub(super) fn must_delete_wait(&self, job: &Job) -> bool {
-        matches!(job.op, Op::Delete) && self.deletes.0.len() < DELETES && self.has_half_done_handler(&job.object)
+        matches!(job.op, Op::Delete) && self.deletes.waiting.len() < DELETES && self.has_half_done_handler(&job.object)
     }
 
     pub(super) fn put_off_delete(&mut self, job: Job, cx: &mut Context) {
@@ -108,20 +123,20 @@ impl Owner {
     /// It heads its line already. It leaves its caller half of its time.
     pub(super) fn keep_delete_waiting(&mut self, job: Job, now: Micros) {
         let left_ms = job.due_ms.map_or(u64::MAX, |due_ms| due_ms.saturating_sub(self.clock_ms));
-        self.deletes.0.push((now + DELETE_WAIT_MS.min(left_ms / 2) * MS, job));
+        self.deletes.waiting.push((now + DELETE_WAIT_MS.min(left_ms / 2) * MS, job));
     }
 
     /// A client's later requests have waited long enough behind its deletes of this object.
     pub(super) fn hurry_deletes(&mut self, id: &Name, session: u64, now: Micros) {
-        let own = self.deletes.0.iter_mut().filter(|(_, job)| (&job.object, job.origin.session) == (id, session));
+        let own = self.deletes.waiting.iter_mut().filter(|(_, job)| (&job.object, job.origin.session) == (id, session));
         own.for_each(|(due, _)| *due = now);
     }
 
     #[inline]
     pub(super) fn continue_deletes(&mut self, cx: &mut Context) {
-        for (due, job) in std::mem::take(&mut self.deletes.0) {
+        for (due, job) in std::mem::take(&mut self.deletes.waiting) {
             if self.is_mid_turn(&job.object) || (cx.link.now < due && self.has_half_done_handler(&job.object)) {
-                self.deletes.0.push((due, job));
+                self.deletes.waiting.push((due, job));
             } else {
                 self.perform_settled(job, cx.link.now, cx);
                 self.end_piece();
