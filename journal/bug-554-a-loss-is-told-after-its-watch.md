@@ -15,4 +15,4 @@ A timer that a script has given that name is left alone.
 **Cost.** None.
 
 **Independent review.** On real processes, 144 losses waited for a handler that kept, ended or set the watch again in twelve ways: with no fault, a failover and a deploy. No loss that was owed went untold.
-None was told late, except by a `_watch_lost` that had begun before the change and then slept. The build before the fix told too many in 83 of 144.
+None was told late, except by a `_watch_lost` that had begun before the change and then slept. The build before the fix told too many in 71 of 144.

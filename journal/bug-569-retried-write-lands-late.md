@@ -12,3 +12,7 @@ Trades are still made again, since they are no letters and keep no order.
 **Test.** `a_refused_write_never_lands_after_a_later_letter_of_its_object` in `crates/sim/tests/stories/room.rs`.
 
 **Cost.** More handlers end half-way, which stays a part of bug 357. Each letter changes one entry of a table in memory.
+
+**Independent review.** On real processes the earlier write landed last in none of the 74 pairs that first showed it or were its controls, and in none of six whose later letter came from a timer, a `pcall` or a branch.
+It still lands after the send of a child that a later handler has spawned, but that is another object's letter. Nothing applied twice in 54 handlers and 36 with callees.
+The cost showed in 14 of the 54, in which another branch of `world.all` had posted a later letter. They now end half-way, as before bug 357's last fix.
