@@ -38,3 +38,6 @@ The fix also starves a busy stall. One that read an unchanged price from a board
 
 **Independent review.** On 84252f0a no visit recorded an older view in 1,800 events beside rivals that read or call the board. On a80f60ca, 432 did. But counting receipts starves handlers that 62b93f0 and a80f60ca served in full.
 A stall that reads a board, reads its buyer fresh, trades and sets a field served 33 of 400 while its own timer added to another field of the board. Beside rivals that call the board and record its answer, 196 of 607 visits were served, and some of those rivals recorded out of order.
+
+**Independent review.** On 3f9489f9 and 39621966, 17 kinds of handler recorded a rising price in 8,500 events at 40 ms, with 19 kills and pauses. No record went back, where 62b93f0 showed over 40 in 1,000 events.
+Buyers that read a field, read fresh, trade and `set` that field served 147 and 173 of 200, and all on 84252f0a. That is the cost given above.

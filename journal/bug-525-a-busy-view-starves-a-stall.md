@@ -24,3 +24,6 @@ To spare far buyers needs proof that the price reaches no record, but it decides
 
 **Independent review.** On dbfd1579, with five nodes 40 ms apart, the first three handlers served 600 of 600. With one avatar in four on the node of the stall, near buyers keep passing far ones: a fresh count, a trade and `sold += 1` served 188 and 68 of 300, where dbaeb58 and 62b93f0 served all. Three other handlers that check no field served 184 to 262. At 0 ms all were served.
 A handler past its first effect also ran again without end, in 6 of 6 runs, if an object that it had found missing was made, seen by a rival and deleted during its trade. Its sighting of the missing object keeps the date of the first run. It ended once a rival had found the object missing too.
+
+**Independent review.** On 3f9489f9, at 40 ms, the first three handlers served 600 of 600 beside a busy board. Of six handlers with near and far buyers, five served 300 of 300 and one 296.
+A stall that reads an unchanged price from a ticking board, reads fresh and checks a stock served 200 of 200, against 17 on 84252f0a.

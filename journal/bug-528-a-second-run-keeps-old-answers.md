@@ -22,3 +22,6 @@ The second must ask again, and the first then starves its poor buyers, which was
 
 **Independent review.** On dbfd1579, at 40 ms, the refusal was right in 10 of 10 runs, and the clock still wrong in 10 of 10. The cost is more than one round trip at a stall that reads its buyer and checks a stock. Each sale has a buyer who cannot pay ask again, if that avatar keeps changing.
 Of 250 such buyers, 192 and 175 got `timeout` or `overloaded`, and none before the fix or on 62b93f0. With one such buyer in ten, all were answered.
+
+**Independent review.** On 3f9489f9 the first two cases were right in 20 of 20 runs. But the earlier time gave a new wrong answer. A turn took the time, read fresh, worked out the span since `self.state.last`, set that field and traded.
+When a rival set `last` during the trade, the second run had the old time and the new field, so the span was negative in 10 of 10 runs. 84252f0a and 62b93f0 gave 0 of 10, and erred only for a rival that came during the read.

@@ -19,3 +19,6 @@ A constant is no proof against an older view, since the view can choose the bran
 **Cost.** Bug 462 is open again for a view of the avatar, as in 62b93f0, and has a marked test for that. A handler that joins others looks at each of them.
 
 **Independent review.** On five nodes 40 ms apart, three doors each served 300 of 300 visitors. One that trades, then writes to its visitor and then sets a field served 20 of 300, where 62b93f0 served all. That fits the documented rule for the gate.
+
+**Independent review.** On 3f9489f9 six doors served 300 of 300 at 40 ms. There and on 39621966, in 6,400 events of random handlers with views, timers and calls back, some under kills, none hung, and the one `conflict` was for a call back's write.
+But sharing let an older view win again. A handler that shared a field read the board after its call and recorded price 2, and a slower sharer then wrote 1, in 10 of 10 runs and in none on 84252f0a. On 39621966 a first read of any other object was enough to share.

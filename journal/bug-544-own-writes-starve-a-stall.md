@@ -19,3 +19,5 @@ Without that, 432 of 1,800 events stored an older view over a newer one, in sile
 **Test.** `crates/cli/tests/bugs/525-busy-board.test.luau`. The timer's two cases failed without the fix, and two in which the price changes are marked.
 
 **Cost.** That of bug 525's second fix.
+
+**Independent review.** On 3f9489f9, at 40 ms, the stall served 400 of 400 beside its own timer's writes, as fast as with no timer.

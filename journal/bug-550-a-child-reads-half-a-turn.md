@@ -11,3 +11,5 @@ Found by an independent tester. 62b93f0 has it.
 **Test.** `crates/cli/tests/bugs/550-child-reads-its-parent.test.luau`. Both cases failed without the fix.
 
 **Cost.** An `_init` that reads another object waits for one commit of the log.
+
+**Independent review.** On 3f9489f9 the first case was right in 150 of 150 runs. On 4e8a73c1 so were a child's `read_all`, a read in its timer and one by its own child, 15 times each. The first view of a watch that `_init` sets still lacked the parent's turn in 14 of 15, as before the fix. That view is within its bound.

@@ -15,3 +15,6 @@ and `rivals_buy_exactly_the_stock_with_one_vote_each` failed. Left to try: have 
 **Test.** `crates/cli/tests/bugs/551-two-flags.test.luau`. Ten cases failed without the fix, and that of second runs is marked.
 
 **Cost.** Any other fresh read by an object with unsaved changes takes one commit of the log longer, within its own timeout.
+
+**Independent review.** On 3f9489f9 both entered in 0 of 280 rounds, and on 4e8a73c1 in 0 of 160 through watches, children, sends, calls, `read_all` and branches. A flag that is set in the read's own turn is still missed, as before.
+But that fix let one handler end in each commit of the log. At 40 ms, "lock, read a neighbour fresh, count" served 32 of 200, and "sleep, check, read, count" 26. Timers and sends that check, read and count fell as far behind. 84252f0a and 62b93f0 served all.

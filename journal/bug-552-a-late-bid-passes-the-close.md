@@ -22,3 +22,6 @@ A stall that checks a cooldown beside a ticking timer makes the same calls as th
 **Test.** `crates/cli/tests/bugs/552-late-bid.test.luau`. Four cases failed without the fix, and two are marked. `525-busy-board.test.luau` holds that four stalls which read the clock serve near and far buyers.
 
 **Cost.** On a busy object such a turn runs twice. If its trade depends on the time, or it must ask a fresh read anew, it also makes those round trips twice. A span that it measures across the pause reads as nothing.
+
+**Independent review.** On 3f9489f9 no late bid was paid in 20 runs. Sixteen stalls that read the clock each served 200 of 200 at 40 ms, four of them at about twice the delay.
+One that checks a stock, with a price that changes every 10 ms, served 34 of 200, against 103 on 84252f0a and 77 on 62b93f0.

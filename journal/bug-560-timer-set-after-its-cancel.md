@@ -21,3 +21,5 @@ The figures are from the simulator unless they name real nodes. In a *ring*, obj
 The last is a fix, at that cost, except against a rival that holds a claim or is called by a holder. No cheaper one is known for sends, since the code ahead does not show whether their order matters.
 
 **Test.** `crates/cli/tests/bugs/560-timers-in-claims.test.luau`, which also requires that rings end side by side.
+
+**Independent review.** On 3f9489f9 the seat was right in 20 of 20 runs. But "trade, write, set a timer" served 7 of 200 at 40 ms, and of two objects that count, call each other and set a timer, 8 of 10 handlers ended half-way. With the fix undone, on 4e8a73c1, 14 such crowds were served in full and ten kinds of circle all finished.
