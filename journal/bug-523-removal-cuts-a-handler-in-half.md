@@ -22,7 +22,7 @@ A handler that has destroyed its object after an effect still ends at its next w
 | May use its state, stores or items | They are gone. Putting the destroy off would keep them, but rivals could then cash a spent cheque at its next sleep, or items could arrive and keep it alive. |
 | Sleeps or locks | A sleep ends with its object, as the manual says. Otherwise nothing could stop it for years. |
 | Finds its id taken | Its letters would speak for another's object. |
-| Is in a backup | By reading, a backup keeps handlers with their objects, so a restored world lacks it. That was not run. |
+| Is in a backup | A backup keeps handlers with their objects, so a restored world lacks it. `stories/removals.rs` marks that. A restore that takes handlers with no object is left to try. |
 
 A delete that is repeated after that minute still cuts what is half done, and `stories/removals.rs` marks that. Holding back the object's new handlers meanwhile would spare the short ones. That is left to try.
 

@@ -1,5 +1,6 @@
 //! A client's delete does not come between a handler's debit and its credit.
 
+use crate::restore::restored;
 use crate::strangers::event;
 use crate::world::{World, world_of};
 use lanternfall_known_bug::known_bug;
@@ -22,6 +23,12 @@ const SOURCE: &str = "return {
     keep_cashing = function(_, event)
         world.after(100, 'keep_cashing', event.args)
         world.call(event.args.from, 'add', { gold = -1, ms = 300 })
+        world.call(event.args.to, 'add', { gold = 1, ms = 0 })
+    end,
+    cash_once = function(_, event)
+        world.call(event.args.to, 'add', { gold = 0, ms = 0 })
+        world.destroy()
+        world.call(event.args.from, 'add', { gold = -1, ms = 1500 })
         world.call(event.args.to, 'add', { gold = 1, ms = 0 })
     end,
     collect = function(_, event) world.trade({ with = event.args, take = { coins = 1 } }) end,
@@ -111,4 +118,21 @@ fn a_delete_that_has_waited_for_a_verdict_waits_for_the_handler_too() {
         assert_eq!((cluster.count(bank, "coins"), cluster.field(book, "gold")), (1, json!(1)), "after {ms} ms");
     }
     assert!(deleted > 10, "only {deleted} were deleted");
+}
+
+#[test]
+fn a_handler_that_has_destroyed_its_object_ends_whole_in_a_restored_world_too() {
+    let mut old = world_of(Setup::new(5, 1));
+    old.deploy("cheque", SOURCE).unwrap();
+    let ids @ [cheque, from, to] = &[old.id_on(1, "cheque"), old.id_on(2, "from"), old.id_on(3, "to")];
+    ids.iter().for_each(|id| _ = old.create(id, Some("cheque"), json!({ "gold": 5 }), &[]).unwrap());
+    old.begin(cheque, event("cash_once", json!({ "from": from, "to": to })));
+    old.run_for(100 * MS);
+    let new = restored(&mut old);
+    let [old, new] = [old, new].map(|mut cluster| {
+        cluster.run_for(3 * SECOND);
+        [from, to].map(|id| cluster.field(id, "gold"))
+    });
+    assert_eq!(old, [4, 6]);
+    known_bug(523, "half paid", || assert_eq!(new, [4, 6], "it is half paid"));
 }
