@@ -3,7 +3,7 @@
 use crate::strangers::{Plaza, code, event, request};
 use crate::world::World;
 use lanternfall_model::protocol::{Batch, Op, ToNode};
-use lanternfall_model::{Code, MS, SECOND, wire};
+use lanternfall_model::{Code, MS, SECOND, format_name, limits, wire};
 use lanternfall_sim::cluster::Crash;
 use serde_json::json;
 
@@ -115,4 +115,17 @@ fn a_send_that_is_never_taken_does_not_pin_later_outcomes_without_end() {
     assert!(plaza.gauges().unheard_outcomes < 2_200, "{}", plaza.gauges().unheard_outcomes);
     plaza.cluster.run_for(20 * SECOND);
     assert_eq!(plaza.cluster.event(&caller, "call", json!({ "id": callee, "name": "ping" })), Ok(json!(null)));
+}
+
+#[test]
+fn a_creator_at_its_limit_of_follows_may_ask_for_one_of_them_again() {
+    let mut plaza = Plaza::new();
+    let (Batch { shard, reign, .. }, _) = plaza.batch();
+    let most = limits::FOLLOWS_PER_CREATOR_CONNECTION;
+    for (number, (range, refusals)) in (1..).zip([(0..most, 0), (0..1, 0), (most..most + 1, 1)]) {
+        let ids = range.map(|at| format_name!("{}:{at}", plaza.region)).collect();
+        plaza.cluster.send_raw(plaza.mallory, 1, wire::encode(&ToNode::Follow { shard, reign, number, ids }));
+        plaza.cluster.run_for(100 * MS);
+        assert_eq!(plaza.cluster.refused_frames.len(), refusals);
+    }
 }

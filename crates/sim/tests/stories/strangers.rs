@@ -13,7 +13,7 @@ use std::{cell::RefCell, rc::Rc};
 /// Node 1 owns the region. A step takes as long as its largest budget, so a busy core shows in virtual time.
 pub struct Plaza {
     pub cluster: Cluster,
-    region: Name,
+    pub region: Name,
     /// The creator `mallory`.
     pub mallory: ClientIndex,
 }
