@@ -1,11 +1,18 @@
 # Bug 560: a handler lets its rivals in while it has a timer to set
 
-**Open.** Found by an independent tester. Release 62b93f0 has it too.
+**Partly fixed.** Found by an independent tester. Release 62b93f0 has it too.
 
 **How it showed.** `reserve` set `holder`, made a call, and then set the timer `_expire`. During the call, `confirm` read `holder`, took the coins and cancelled `_expire`. The timer was set after that and cleared `holder`, so the buyer paid for no seat.
 Sends do the same. Two handlers that each set a price, call and send the price to a sign can leave the sign with the older one.
 
 **Cause.** Both searches of the code ahead take timers, watches, sends, emits and spawns for no use of the object. The handler seems done at its call, and drops its claim.
+
+**Fix.** A handler that is done, but may yet set a timer or a watch, keeps its uses as `Part::Kept`. Only a bystander's turn that cancels a timer or ends a watch waits for those, if it clashes with one.
+No call that holds up a claim waits, so no circle forms. Handlers that keep their uses do not wait for each other, but newcomers stand behind a waiting cancel.
+
+**Cost.** Such a cancel waits for one call, also if it is for another timer, and so do the newcomers behind it. The holder's logged claim is larger, and has a part that an earlier release cannot read.
+
+**What is left.** Sends, emits and spawns. Also a cancel by a handler that holds a claim, is called by a holder, or itself has only a timer left to set, and a rival that sets the same timer.
 
 ## What was tried
 
@@ -20,6 +27,6 @@ The figures are from the simulator unless they name real nodes. In a *ring*, obj
 
 The last is a fix, at that cost, except against a rival that holds a claim or is called by a holder. No cheaper one is known for sends, since the code ahead does not show whether their order matters.
 
-**Test.** `crates/cli/tests/bugs/560-timers-in-claims.test.luau`, which also requires that rings end side by side.
+**Test.** `crates/cli/tests/bugs/560-timers-in-claims.test.luau`, of which 24 cases failed before the fix. It also requires that rings end side by side. The sign and a cancel in a call are marked.
 
 **Independent review.** On 3f9489f9 the seat was right in 20 of 20 runs. But "trade, write, set a timer" served 7 of 200 at 40 ms, and of two objects that count, call each other and set a timer, 8 of 10 handlers ended half-way. With the fix undone, on 4e8a73c1, 14 such crowds were served in full and ten kinds of circle all finished.
