@@ -6,15 +6,14 @@
 
 **Cause.** An object's next turn runs ahead of the log, but others see only what is saved. Each read was answered while both flags were unsaved.
 
-**Fix** (`awaits_save`, in `owner/reads.rs`). A fresh read waits until its own object's changes so far are saved, and counts as asked then.
-One in the first turn of an event, call or send does not wait if it comes before any look at its own object. Its sender can have seen only what is saved.
+**Fix** (`awaits_save`, in `owner/reads.rs`). A fresh read waits until its handler's own changes to the state and stores are saved, and counts as asked then. A single timer's handler also waits for its object's changes from before it fired.
 
-**What is open.** Nor does a read of such a turn that a second run asks anew. To have it wait too was tried. But each sale of a stall that checks its stock and then reads fresh took a round trip more,
-and `rivals_buy_exactly_the_stock_with_one_vote_each` failed. Left to try: have the other object's owner hold the answer until its own changes are saved.
+**What is open.** A handler can see an unsaved flag that a rival has set. To wait for rivals' changes too was tried, and fixed that. But a crowd then takes a commit for each handler, which was [bug 572](bug-572-fresh-reads-take-a-commit-each.md).
+Left to try: have the other object's owner hold the answer until its own changes are saved. That needs a new kind of fetch, for which no watermark may vouch.
 
-**Test.** `crates/cli/tests/bugs/551-two-flags.test.luau`. Ten cases failed without the fix, and that of second runs is marked.
+**Test.** `crates/cli/tests/bugs/551-two-flags.test.luau`. Eight cases failed without the fix, and three of a rival's flag are marked.
 
-**Cost.** Any other fresh read by an object with unsaved changes takes one commit of the log longer, within its own timeout.
+**Cost.** Such a read takes one commit of the log longer, within its own timeout. A handler that holds a lock, a claim or the gate across it keeps its rivals waiting for that long, even if it reads a neighbour.
 
 **Independent review.** On 3f9489f9 both entered in 0 of 280 rounds, and on 4e8a73c1 in 0 of 160 through watches, children, sends, calls, `read_all` and branches. A flag that is set in the read's own turn is still missed, as before.
 But that fix let one handler end in each commit of the log. At 40 ms, "lock, read a neighbour fresh, count" served 32 of 200, and "sleep, check, read, count" 26. Timers and sends that check, read and count fell as far behind. 84252f0a and 62b93f0 served all.

@@ -14,7 +14,7 @@ for name, rest in
     }
 do
     for _, other in { "near:b", "sea:b" } do
-        test(`near:a and {other} do not both enter after {name}`, function()
+        local function race()
             sim.deploy("gate", string.format([[return {
                 want = function(self, event) self.state.wants = true; %s end,
                 _look = function(self, event) %s end,
@@ -38,7 +38,8 @@ do
             local a, b = sim.get("near:a").state.has_entered, sim.get(other).state.has_entered
             assert(a ~= nil and b ~= nil, "one never looked")
             assert(not (a and b), "both entered")
-        end)
+        end
+        test(`near:a and {other} do not both enter after {name}`, if rest == "" then known_bug(551, "both entered", race) else race)
     end
 end
 

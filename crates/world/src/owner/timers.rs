@@ -214,7 +214,10 @@ impl Owner {
         let event = Invocation { object: id, name, args, ..Invocation::default() };
         let start = Start { event, life, kind, script: script.hash, origin: None, depth: 0, is_init };
         self.timer_began(&start);
-        Some(Handler::new(start, script, true))
+        // It may go on with the work of the turn that has set it.
+        let object = self.store.objects.get(&start.event.object).filter(|_| timer.every_ms.is_none() && !is_init);
+        let last_change = object.map_or(0, |object| object.revision);
+        Some(Handler { last_change, ..Handler::new(start, script, true) })
     }
 
     /// A handler has begun, here or under an earlier owner. It may be a timer's or a watch's.

@@ -1,0 +1,14 @@
+# Bug 572: handlers that read a neighbour fresh took a commit each
+
+Found by an independent tester. It came with the first fix of [bug 551](bug-551-two-fresh-reads-miss-each-other.md), and no release has it.
+
+**How it showed.** A handler took a lock, read a neighbour fresh and counted. At 100 events a second and 40 ms it served 32 of 200. Handlers that came by a sleep, a timer or a send fared the same.
+
+**Cause.** A fresh read waited until all of its object's changes were saved, and each handler's count was such a change for the next.
+
+**Fix** (`last_change`, in `owner/handlers.rs`). It waits only for its own handler's changes, or for those from before its timer fired. That revision is fixed, so a second run does not wait again.
+All five of the tester's crowds are served in full on five real nodes, as fast as before bug 551's fix.
+
+**Test.** `crates/sim/tests/stories/fresh_crowds.rs`, which failed without the fix.
+
+**Cost.** Bug 551 is open again for a flag that a rival has set, as in 62b93f0.
