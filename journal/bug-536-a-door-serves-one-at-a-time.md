@@ -8,13 +8,13 @@
 
 **Fix** (`fields_for_views`, in `owner/sightings.rs`). A view of the event's own avatar makes no claim.
 
-**Second fix** (`owner/claims/views.rs`). A door that read a switch still went one at a time. Handlers that share the gate now also share such a field, if they have seen the same of every object that both have viewed, since none then holds an older view than another.
-One that writes to, calls or trades with what a holder has viewed does not share, nor the other way round. The log keeps the claim but not the views, so after a failover newcomers wait for the holders once.
+**Second fix** (`owner/claims/views.rs`). A door that read a switch still went one at a time. Handlers that share the gate now also share such a field, if they have seen the same values of the same objects, since none then holds an older view than another.
+Only those share that wait for a write to an object which they have not viewed, and read nothing after it. Any other could learn something newer, which was [bug 579](bug-579-a-sharer-learns-a-newer-price.md). Nor does one that has viewed a holder's avatar. The log keeps the claim but not the views, so after a failover newcomers wait for the holders once.
 
-**What is open.** Handlers still go one at a time if what they read keeps changing, if their code is not plain, if they read it after an effect, or if they make over 16 reads and calls. After one change, so do those that come while the earlier holders finish.
-A constant is no proof against an older view, since the view can choose the branch that sets it. No fix is left to try for those that keeps bug 462's cases right.
+**What is open.** Handlers still go one at a time if what they read keeps changing, if each reads another object, if they call, trade or read again, or if their code is not plain. After one change, so do those that come while the earlier holders finish.
+A constant is no proof against an older view, since the view can choose the branch that sets it. To share among those with no object in common was tried, widened bug 579, and was undone. No fix is left to try that keeps bug 462's cases right.
 
-**Test.** `crates/cli/tests/bugs/536-door.test.luau`. Two cases failed without the first fix and three without the second. Three hold that a newer record is kept, and a field that keeps changing is marked.
+**Test.** `crates/cli/tests/bugs/536-door.test.luau`. Two cases failed without the first fix and one without the second. Five hold that a newer record is kept. A call, and a field that keeps changing, are marked.
 
 **Cost.** Bug 462 is open again for a view of the avatar, as in 62b93f0, and has a marked test for that. A handler that joins others looks at each of them.
 

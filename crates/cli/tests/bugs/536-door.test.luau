@@ -11,7 +11,6 @@ local function rush(code: string)
     sim.spawn("near:switch", { state = { on = true, tick = 0 } })
     for number = 1, 60 do
         sim.spawn(`sea:visitor{number}`, { script = "door", items = { key = 1 } })
-        sim.spawn(`near:pass{number}`, { state = { number = number } })
     end
     sim.slow("sea:visitor1", 40)
     for number = 1, 60 do
@@ -36,13 +35,9 @@ test("and through one that reads a switch", function()
     rush(`assert(world.read("near:switch").state.on); {WRITE}; self.state.open = true`)
 end)
 
-test("and through one that also counts their keys, and calls them", function()
+test("and through one that also counts their keys, and calls them", known_bug(536, "were served", function()
     rush(`{KEY}; assert(world.read("near:switch").state.on); world.call(event.avatar, "greet"); self.state.last = event.avatar`)
-end)
-
-test("and through one that reads each one's pass", function()
-    rush(`assert(world.read("near:pass" .. string.sub(event.avatar, 12)).state.number); {WRITE}; self.state.open = true`)
-end)
+end))
 
 test("and through one that reads a field which keeps changing", known_bug(536, "were served", function()
     rush(`assert(world.read("near:switch").state.tick); {WRITE}; self.state.open = true`)
@@ -53,6 +48,11 @@ for name, case in
     {
         ["a newer view"] = { change = "near:board" },
         ["a newer view of the same avatar"] = { change = "near:ada", look = "price += world.read(event.avatar).state.price - 1" },
+        ["a read after its wait"] = {
+            quick = 'world.write("far:log", { add = { n = 1 } }); price = world.read("near:board").state.price',
+            later = "near:board",
+        },
+        ["a call's result"] = { quick = 'price = world.call("near:quoter", "quote")' },
         ["its own write"] = { quick = 'price = 2; world.write("near:board", { set = { price = price } })' },
     }
 do
@@ -63,16 +63,24 @@ do
             slow = function(self, event) {look}; world.write("sea:log", \{ add = \{ n = 1 } }); self.state.price = price end,\z
             quick = function(self, event) {look}; {quick}; self.state.price = price end }`)
         sim.spawn("near:door", { script = "door" })
-        for _, id in { "near:board", "near:ada", "near:log", "sea:log" } do
+        for _, id in { "near:board", "near:ada", "near:log", "far:log", "sea:log" } do
             sim.spawn(id, { state = { price = 1 } })
         end
+        sim.deploy("quoter", "return { quote = function() return 2 end }")
+        sim.spawn("near:quoter", { script = "quoter" })
         sim.slow("sea:log", 400)
+        sim.slow("far:log", 100)
         local first = sim.start("near:door", "slow", { avatar = "near:ada" })
         sim.advance(100)
         if case.change then
             sim.write(case.change, { set = { price = 2 } })
         end
-        sim.send("near:door", "quick", { avatar = "near:ada" })
+        local second = sim.start("near:door", "quick", { avatar = "near:ada" })
+        if case.later then
+            sim.advance(20)
+            sim.write(case.later, { set = { price = 2 } })
+        end
+        sim.wait(second)
         sim.wait(first)
         expect(sim.get("near:door").state.price, 2)
     end)

@@ -14,14 +14,13 @@ use crate::Letter;
 use crate::context::Context;
 use crate::ledger::{Awaited, Role};
 use lanternfall_model::protocol::{Op, Write};
-use lanternfall_model::{Items, Map, Micros, Name, Packed};
+use lanternfall_model::{Items, Map, Micros, Name, Packed, Set};
 use lanternfall_script::{self as script, Ahead, Call, Engine, Query, Ticket, TurnEnd};
 use std::sync::Arc;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Past so many, earlier runs are forgotten, and the next asks its fresh reads anew.
 const REMEMBERED: usize = 4_096;
-const TOUCHES_MAX: usize = 16;
 
 /// An object as a script here would see it now.
 struct Present<'a> {
@@ -392,7 +391,7 @@ impl Owner {
         frame: &script::Handler,
         engine: &Engine,
     ) -> Vec<Name> {
-        if handler.recall.sightings.of_run.iter().all(|(id, _)| Some(id) == handler.start.event.avatar.as_ref())
+        if handler.views_of_others().next().is_none()
             || handler.role() == Some(Role::Done)
             || !self.enclosing(handler).is_empty()
         {
@@ -405,44 +404,28 @@ impl Owner {
 }
 
 impl Handler {
-    /// There is none if it is too large to compare with a crowd's, or if earlier turns may have seen or changed more.
-    pub fn footprint(&self, actions: &Actions) -> Option<Footprint> {
+    fn views_of_others(&self) -> impl Iterator<Item = &(Name, Sighting)> {
+        self.recall.sightings.of_run.iter().filter(|(id, _)| Some(id) != self.start.event.avatar.as_ref())
+    }
+
+    pub fn has_viewed_avatar(&self) -> bool {
+        self.views_of_others().count() < self.recall.sightings.len()
+    }
+
+    /// Of all that this run has seen of objects other than its avatar. It has none if it may be about to change one of them.
+    pub fn hash_of_views(&self, actions: &Actions) -> Option<u64> {
         let targets = actions.calls.iter().filter_map(|(_, call)| match call {
-            Call::Write { id, .. } | Call::Call { id, .. } | Call::Send { id, .. } => Some((id, Touch::Changed)),
-            Call::Trade { with, .. } => Some((with, Touch::Changed)),
+            Call::Write { id, .. } | Call::Send { id, .. } => Some(id),
             _ => None,
         });
-        let touch = |seen: &Sighting| seen.excerpt.clone().map_or(Touch::Version(seen.version), Touch::Excerpt);
-        let views = self.recall.sightings.of_run.iter().map(|(id, seen)| (id, touch(seen)));
-        let touches = views.chain(targets).take(TOUCHES_MAX + 1).map(|(id, touch)| (id.clone(), touch));
-        Some(Footprint(touches.collect())).filter(|it| it.0.len() <= TOUCHES_MAX && !self.progress.had_effect)
-    }
-}
-
-/// What a turn has seen of other objects, and which of them it may change.
-pub struct Footprint(Box<[(Name, Touch)]>);
-
-#[derive(PartialEq)]
-enum Touch {
-    Version(Option<u64>),
-    Excerpt(Excerpt),
-    Changed,
-}
-
-impl Footprint {
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
-    fn of<'a>(&'a self, id: &'a Name) -> impl Iterator<Item = &'a Touch> {
-        self.0.iter().filter(move |(other, _)| other == id).map(|(_, touch)| touch)
-    }
-
-    /// Whether neither turn holds an older view than the other does, or a view of something that the other changes.
-    pub fn agrees_with(&self, other: &Footprint) -> bool {
-        self.0.iter().all(|(id, touch)| match touch {
-            Touch::Changed => other.of(id).all(|it| *it == Touch::Changed),
-            _ => other.of(id).next().is_none() || self.of(id).eq(other.of(id)),
+        let targets: Set<&Name> = targets.collect();
+        self.views_of_others().try_fold(0, |hash, (id, seen)| {
+            let (names, seen) = match &seen.excerpt {
+                Some(excerpt) => (&*excerpt.fields, excerpt.hash),
+                None => (&[][..], seen.version?),
+            };
+            let hash = names.iter().chain([id]).fold(hash, |hash, name| xxh3_64_with_seed(name.as_bytes(), hash));
+            (!targets.contains(id)).then(|| xxh3_64_with_seed(&seen.to_le_bytes(), hash))
         })
     }
 }

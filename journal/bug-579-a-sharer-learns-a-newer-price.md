@@ -1,0 +1,13 @@
+# Bug 579: a handler that shared a field recorded a newer price, and lost it
+
+Found by an independent tester. It came with the second fix of [bug 536](bug-536-a-door-serves-one-at-a-time.md). 62b93f0 has it too, as part of bug 462.
+
+**How it showed.** Two handlers read price 1, waited, and set a field. One read the board again after its wait, or got the price from a call, and recorded 2. The slower one then recorded 1, in 10 of 10 runs.
+
+**Cause.** Handlers shared the field by what their first turns had seen. That assumed that plain code learns nothing later, but it may read another object, and a call has a result.
+
+**Fix** (`claim_for_views`, in `owner/claims/views.rs`). Only a handler that has no read ahead, and no call or trade, shares. Sharing among handlers that have viewed different objects is undone.
+
+**Test.** "a read after its wait" and "a call's result" in `crates/cli/tests/bugs/536-door.test.luau`. Both failed without the fix.
+
+**Cost.** A door that reads a switch and calls its visitor, or reads each visitor's pass, serves one at a time again.
