@@ -9,16 +9,15 @@
 **Fix** (`forget_refusals_by`, in `owner/recall.rs`). A run that sees another version of an object than the last did asks again for the trades that this object refused, unless its items still fall short.
 The first fix asked again after any change, which was [bug 537](bug-537-poor-buyers-time-out.md).
 
-**Fix of the clock** (`earlier_time`, in `owner/turn.rs`). A second run that has seen nothing newer, and is about to take up the first one's fresh read, is told the time at which that read was asked. It is as if the read had taken longer.
-Any other run gets the present time, and then asks its fresh reads anew. To ask anew after every look at the clock would make each stall that stamps its sales serve one buyer at a time.
-The first try also gave the earlier time after a newer view in another branch of `world.all`. The simulator's check of ages failed on 2 of 600 seeds.
+**What is open.** A fresh read that follows `world.now()` may date from an earlier run. To give that run the time at which the read was asked was tried, and undone as [bug 577](bug-577-a-second-run-turns-the-clock-back.md).
+A run that goes on to read its object's newer state needs the present time, and then only a new read fits. That would make each stall that stamps its sales serve one buyer at a time, as in [bug 525](bug-525-a-busy-view-starves-a-stall.md).
 
-**What is open.** A refusal that follows no read of the other side may date from an earlier run. A stall that checks its stock and a handler that checks a flag `was_paid` both read a changed field, and then make the same trade.
-The second must ask again, and the first then starves its poor buyers, which was tried and is bug 537. A vote stays true because it holds the items, but a refusal holds nothing. No fix is left to try.
+A refusal that follows no read of the other side may be as old. A stall that checks its stock and a handler that checks a flag `was_paid` both read a changed field, and then make the same trade.
+The second must ask again, and the first then starves its poor buyers, which was tried and is bug 537. A vote stays true because it holds the items, but a refusal holds nothing. For neither part is a fix left to try that keeps the stall concurrent.
 
-**Test.** `crates/cli/tests/bugs/528-old-answers.test.luau`. The count's case and the clock's failed without their fixes, and the refusal's is marked.
+**Test.** `crates/cli/tests/bugs/528-old-answers.test.luau`. The count's case failed without the fix, and the clock's and the refusal's are marked.
 
-**Cost.** Such a trade takes one more round trip. The time before a fresh read is as old in a second run as in the first.
+**Cost.** Such a trade takes one more round trip.
 
 **Independent review.** On dbfd1579, at 40 ms, the refusal was right in 10 of 10 runs, and the clock still wrong in 10 of 10. The cost is more than one round trip at a stall that reads its buyer and checks a stock. Each sale has a buyer who cannot pay ask again, if that avatar keeps changing.
 Of 250 such buyers, 192 and 175 got `timeout` or `overloaded`, and none before the fix or on 62b93f0. With one such buyer in ten, all were answered.

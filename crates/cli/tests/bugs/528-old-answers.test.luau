@@ -33,16 +33,16 @@ test("a trade is not refused for coins that the turn has just counted", function
     end), { 1, true })
 end)
 
-test("a fresh read holds what was done before the time that the turn has just seen", function()
+test("a fresh read holds what was done before the time that the turn has just seen", known_bug(528, "missed the bid", function()
     local bid_at
     local seen = second_run('local first, second = world.now(), world.read("sea:ada", { fresh = true }).state.bid', function()
         sim.write("sea:ada", { set = { bid = 1 } })
         bid_at = sim.now()
     end)
     assert(seen[1] < bid_at or seen[2] == 1, "it missed the bid")
-end)
+end))
 
-test("also if it has looked at its own object in between", function()
+test("but it does if the turn has looked at its own object in between", function()
     local bid_at
     local code = [[local first, _ = world.now(), self.state.n
         local second = world.read("sea:ada", { fresh = true }).state.bid]]
@@ -52,6 +52,17 @@ test("also if it has looked at its own object in between", function()
     end)
     assert(seen[1] >= bid_at, "the time is older than the rival's change")
     expect(seen[2], 1)
+end)
+
+test("a second run's time is no older than its object's state", function()
+    local changed_at
+    local code = [[local first = world.now()
+        world.read("sea:ada", { fresh = true })
+        local second = self.state.n]]
+    local seen = second_run(code, function()
+        changed_at = sim.now()
+    end)
+    assert(seen[2] == 1 and seen[1] >= changed_at, "the time is older than the rival's change")
 end)
 
 test("the time after the last fresh read is the present", function()

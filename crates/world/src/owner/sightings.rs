@@ -123,11 +123,6 @@ impl Sightings {
         self.of_run.iter().any(|(_, it)| it.seen_at > asked && !(it.first_wait.0..it.first_wait.1).contains(&asked))
     }
 
-    /// When it first saw the latest of them.
-    pub fn latest(&self) -> Micros {
-        self.of_run.iter().map(|(_, it)| it.seen_at).max().unwrap_or(0)
-    }
-
     /// Whether a turn that acts on these would have the other's run again.
     pub fn outdate(&self, other: &Sightings) -> bool {
         let oldest: Map<_, _> = other.of_run.iter().rev().map(|(id, seen)| (id, seen)).collect();

@@ -1,0 +1,13 @@
+# Bug 577: a second run held a time from before its own object's state
+
+Found by an independent tester. It came with a fix of [bug 528](bug-528-a-second-run-keeps-old-answers.md), and no release has it.
+
+**How it showed.** A turn took the time, read fresh, worked out the span since `self.state.last`, set that field and traded. A rival set `last` during the trade. The second run's span was negative, in 10 of 10 runs.
+
+**Cause.** That run was told the time of the first one's fresh read, so that it need not ask again. It then read its object's present state.
+
+**Fix.** That change is undone, and every run gets the present time. A rival that comes during the first run's read can still do this, which is [bug 552](bug-552-a-late-bid-passes-the-close.md).
+
+**Test.** "a second run's time is no older than its object's state" in `crates/cli/tests/bugs/528-old-answers.test.luau`, which failed without the fix.
+
+**Cost.** The clock's part of bug 528 is open again, as in 62b93f0.
