@@ -30,3 +30,5 @@ The last is a fix, at that cost, except against a rival that holds a claim or is
 **Test.** `crates/cli/tests/bugs/560-timers-in-claims.test.luau`, of which 24 cases failed before the fix. It also requires that rings end side by side. The sign and a cancel in a call are marked.
 
 **Independent review.** On 3f9489f9 the seat was right in 20 of 20 runs. But "trade, write, set a timer" served 7 of 200 at 40 ms, and of two objects that count, call each other and set a timer, 8 of 10 handlers ended half-way. With the fix undone, on 4e8a73c1, 14 such crowds were served in full and ten kinds of circle all finished.
+
+**Independent review.** With the second fix, on 5595b83c, the seat was right in 20 of 20 runs, and those crowds and circles all finished. But where half of the events count, call and set a timer, and half count and cancel another timer, 56 of 200 were served at 40 ms. With a trade for the count and one cancel in ten, 49 were. 84252f0a served all.

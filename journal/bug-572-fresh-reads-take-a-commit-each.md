@@ -12,3 +12,5 @@ All five of the tester's crowds are served in full on five real nodes, as fast a
 **Test.** `crates/sim/tests/stories/fresh_crowds.rs`, which failed without the fix.
 
 **Cost.** Bug 551 is open again for a flag that a rival has set, as in 62b93f0.
+
+**Independent review.** On 5595b83c the five crowds each served 200 of 200 at 40 ms. Both objects entered in 0 of 128 rounds through children, sends, calls, writes, `read_all` and branches. With the read in a watch's handler they did in 31 of 32, which is the open part of bug 551.

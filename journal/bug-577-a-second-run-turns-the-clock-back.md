@@ -11,3 +11,5 @@ Found by an independent tester. It came with a fix of [bug 528](bug-528-a-second
 **Test.** "a second run's time is no older than its object's state" in `crates/cli/tests/bugs/528-old-answers.test.luau`, which failed without the fix.
 
 **Cost.** The clock's part of bug 528 is open again, as in 62b93f0.
+
+**Independent review.** On 5595b83c no span was negative in 20 runs with a rival during the trade. With a rival during the read all 10 were, much as on 62b93f0. Eight stalls that read the clock each served 200 of 200 at 40 ms.

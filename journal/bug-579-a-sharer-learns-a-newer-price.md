@@ -11,3 +11,5 @@ Found by an independent tester. It came with the second fix of [bug 536](bug-536
 **Test.** "a read after its wait" and "a call's result" in `crates/cli/tests/bugs/536-door.test.luau`. Both failed without the fix.
 
 **Cost.** A door that reads a switch and calls its visitor, or reads each visitor's pass, serves one at a time again.
+
+**Independent review.** On 5595b83c the newer price stood in 70 of 70 runs, with seven kinds of rival.
