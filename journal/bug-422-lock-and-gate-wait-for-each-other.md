@@ -27,7 +27,7 @@ sign = function(self) world.lock("books"); self.state.signed += 1 end
 62b93f0 lets `audit` see `visit` half done. Here the call times out first. To prevent it, no handler could take the gate while another holds any lock, for as long as that one sleeps.
 
 If the lock's holder has passed the gate and claimed something before it meets the clash, the caller may need that after its timeout. The caller then ends with `conflict`, after its effect, even if it catches the timeout.
-Seeds 16025561 and 30011541 of 84252f0a show it ([bug 547](bug-547-conflicts-with-no-known-cause.md)). Only keeping the holder out would prevent it, which brings back the timeout for every holder that would not have clashed. No fix is left for a clash with what the caller itself has used.
+Seeds 16025561 and 30011541 of 84252f0a show it ([bug 547](bug-547-conflicts-with-no-known-cause.md)). In seed 33004832 it is the lock's holder that ends so. `locks` then fails too, but only because that holder never made its last mark. Only keeping the holder out would prevent it, which brings back the timeout for every holder that would not have clashed. No fix is left for a clash with what the caller itself has used.
 
 One narrower fix is left, and was not built. In seeds 16025561 and 16037639 the clash was only with what the call back had changed just before it asked for the lock. That turn could be undone until the lock is free.
 It would have to keep its place in the lock's line with no turn standing, or a busy lock would starve calls back that are served today. A call back that takes its lock first avoids this shape.

@@ -11,7 +11,7 @@ In "check, spawn, call, record", a rival passes the check and raises `exists`. A
 An independent tester found on real nodes that it was worse than the bug (bugs 573 and 574). Two objects that each set a timer, called the other to set the same one and then counted got `conflict` after their effects, in 8 of 10 events.
 Of 200 handlers that set one timer, called and counted, 11 were served. Timers' runs that call first took the gate, and so went one at a time.
 
-**One fix is left to try.** A handler could hold its timers without the gate, and only a cancel or the timer's own run would wait for that, and only as a bystander. That closes no circle. Steady setters could starve such a cancel, unless they stood in line behind it.
+**One fix is left to try.** A handler could hold its timers without the gate, and only a cancel or the timer's own run would wait for that, and only as a bystander. The like try at [bug 560](bug-560-timer-set-after-its-cancel.md#what-was-tried) shows its risks: a circle through a lock, and a cancel that starves or holds up a crowd.
 
 **Test.** Marked in `crates/cli/tests/bugs/560-timers-in-claims.test.luau`.
 

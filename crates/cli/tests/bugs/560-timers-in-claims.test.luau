@@ -31,57 +31,12 @@ end
 local SEAT = [[
     function it.first(self) self.state.holder = "ada"; world.call("far:log", "note"); %s end
     function it.rival(self) %s; return self.state.holder end
-    function it._later(self, event) if event.view.state.price then self.state.holder = nil end end
     function it._expire(self) self.state.holder = nil end]]
 
-local STYLES = { plainly = "%s", ["in a loop"] = "for _ = 1, #self.id - 6 do %s end", ["in a pcall"] = "pcall(function() %s end)" }
-
-for style, form in STYLES do
-    for how, crashes in { [""] = false, [", and the owner crashes"] = true } do
-        for name, plan in {
-            ["a timer"] = { 'world.after(2000, "_expire")', 'world.cancel("_expire")' },
-            ["a timer with an id"] = { 'world.after(2000, "_expire", 1, { id = "a" })', 'world.cancel("_expire", "a")' },
-            ["a repeating timer"] = { 'world.every(2000, "_expire")', 'world.cancel("_expire")' },
-            ["a watch"] = { 'world.watch("far:sign", "_later")', 'world.unwatch("far:sign")' },
-        } do
-            test(`{name} that is set {style} after a call is there for a rival to end{how}`, function()
-                local answer = race(string.format(SEAT, string.format(form, plan[1]), plan[2]), crashes)
-                sim.write("far:sign", { set = { price = 3 } })
-                sim.advance(1000)
-                expect({ answer, sim.get("hall:it").state.holder }, { "ada", "ada" })
-            end)
-        end
-    end
-end
-
-test("and for one that ends it in a call", known_bug(560, "the seat went", function()
-    local relay = '\nfunction it.relay(self) self.state.seen += 1; return world.call("hall:it", "rival") end'
-    open(string.format(SEAT, 'world.after(2000, "_expire")', 'world.cancel("_expire")') .. relay)
-    sim.spawn("west:it", { script = "it", state = { seen = 0 } })
-    sim.start("hall:it", "first")
-    sim.advance(40)
-    local answer = sim.send("west:it", "relay")
-    sim.advance(5000)
-    assert(answer == sim.get("hall:it").state.holder, "the seat went after it was confirmed")
+test("a timer that is set after a call is there for a rival to cancel", known_bug(560, "the seat went", function()
+    local answer, state = race(string.format(SEAT, 'world.after(2000, "_expire")', 'world.cancel("_expire")'))
+    assert(answer == state.holder, "the seat went after it was confirmed")
 end))
-
-test("a stream of handlers that have timers to set does not starve a cancel", function()
-    open([[
-        function it.go(self) self.state.seen += 1; world.call("far:log", "note", 100); world.after(9000, "_stop") end
-        function it.stop(self) world.cancel("_stop"); self.state.stopped_at = self.state.seen end
-        function it._stop() end]])
-    local pending = {}
-    for n = 1, 100 do
-        pending[n] = sim.start("hall:it", if n == 10 then "stop" else "go")
-        sim.advance(20)
-    end
-    expect(sim.get("hall:it").state.stopped_at, 9)
-    local began = sim.now()
-    for _, one in pending do
-        sim.wait(one)
-    end
-    expect(sim.now() - began < 350, true)
-end)
 
 for name, ms in { ["is cancelled"] = 2000, fires = 10 } do
     test(`a timer {name} only after the handler that set it`, known_bug(561, "open for good", function()

@@ -55,8 +55,6 @@ pub enum Native {
     Open,
     /// A call to `world` that neither waits nor uses state, stores or items.
     Tell,
-    /// The same, and it sets a timer or a watch.
-    Plan,
     /// The same, with an effect that would outlast the object.
     Send,
     GetKey,
@@ -111,8 +109,7 @@ const WORLD: Listing = &[
     ("all", Native::All),
     ("destroy", Native::Destroy),
     ("store", Native::Open),
-    ("cancel emit now unwatch", Native::Tell),
-    ("after every watch", Native::Plan),
+    ("after cancel emit every now unwatch watch", Native::Tell),
     ("send spawn", Native::Send),
 ];
 const STORE: Listing = &[("get", Native::GetKey), ("count page top", Native::ListKeys), ("set", Native::SetKey)];
@@ -335,7 +332,6 @@ impl Values<'_> {
             Native::Rest => [Some(Use::Waits(Wait::Rest)), None],
             Native::Destroy => [Some(Use::Destroys), None],
             Native::Tell => [None, None],
-            Native::Plan => [Some(Use::Plans), None],
             Native::Send => [Some(Use::Sends), None],
             _ => return self.give_up(),
         };
