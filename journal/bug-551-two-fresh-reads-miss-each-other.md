@@ -17,3 +17,5 @@ Left to try: have the other object's owner hold the answer until its own changes
 
 **Independent review.** On 3f9489f9 both entered in 0 of 280 rounds, and on 4e8a73c1 in 0 of 160 through watches, children, sends, calls, `read_all` and branches. A flag that is set in the read's own turn is still missed, as before.
 But that fix let one handler end in each commit of the log. At 40 ms, "lock, read a neighbour fresh, count" served 32 of 200, and "sleep, check, read, count" 26. Timers and sends that check, read and count fell as far behind. 84252f0a and 62b93f0 served all.
+
+**Independent review.** With the fix of bug 572, on 5595b83c, both entered in 0 of 128 rounds through sends, calls, writes, children, `read_all` and branches. With the read in a watch's handler they did in 30 of 32, and on 84252f0a in 31.

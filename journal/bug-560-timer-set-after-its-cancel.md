@@ -27,3 +27,5 @@ None is known for sends, since the code ahead does not show whether their order 
 **Independent review.** On 3f9489f9 the seat was right in 20 of 20 runs. But "trade, write, set a timer" served 7 of 200 at 40 ms, and of two objects that count, call each other and set a timer, 8 of 10 handlers ended half-way. With the fix undone, on 4e8a73c1, 14 such crowds were served in full and ten kinds of circle all finished.
 
 **Independent review.** With the second fix, on 5595b83c, the seat was right in 20 of 20 runs, and those crowds and circles all finished. But where half of the events count, call and set a timer, and half count and cancel another timer, 56 of 200 were served at 40 ms. With a trade for the count and one cancel in ten, 49 were. 84252f0a served all.
+
+**Independent review.** On 5595b83c the seat was right in 80 of 80 runs in which its owner was killed or paused during the call. But in two runs 20 of 20 joins timed out after their effect when the holder of a lock that their callee needed called the cancel. Joins and leaves were served 118 and 96 of 300, and a cancel behind joins that claim holders had called timed out both times. 84252f0a and 62b93f0 served all.

@@ -14,3 +14,5 @@ All five of the tester's crowds are served in full on five real nodes, as fast a
 **Cost.** Bug 551 is open again for a flag that a rival has set, as in 62b93f0.
 
 **Independent review.** On 5595b83c the five crowds each served 200 of 200 at 40 ms. Both objects entered in 0 of 128 rounds through children, sends, calls, writes, `read_all` and branches. With the read in a watch's handler they did in 31 of 32, which is the open part of bug 551.
+
+**Independent review.** On 5595b83c ten timers that read fresh went on through two kills and two pauses of their owner. At 40 ms, one that reads a neighbour fresh, counts and sets itself again for 10 ms ran 48 times in 2.5 s. "Lock, count, take a second lock, read fresh" served 58 of 200. 84252f0a and 62b93f0 reached 200 in both. A `world.every` of 20 ms kept its pace.

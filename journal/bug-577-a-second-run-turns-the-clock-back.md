@@ -13,3 +13,5 @@ Found by an independent tester. It came with a fix of [bug 528](bug-528-a-second
 **Cost.** The clock's part of bug 528 is open again, as in 62b93f0.
 
 **Independent review.** On 5595b83c no span was negative in 20 runs with a rival during the trade. With a rival during the read all 10 were, much as on 62b93f0. Eight stalls that read the clock each served 200 of 200 at 40 ms.
+
+**Independent review.** On 5595b83c two handlers that take the time before a fresh read gave the same counts as on 84252f0a and 62b93f0, with a rival at each of three moments and ten runs for each. Five controls held in 150 of 150.

@@ -13,3 +13,5 @@ Found by an independent tester. It came with the second fix of [bug 536](bug-536
 **Cost.** A door that reads a switch and calls its visitor, or reads each visitor's pass, serves one at a time again.
 
 **Independent review.** On 5595b83c the newer price stood in 70 of 70 runs, with seven kinds of rival.
+
+**Independent review.** On 5595b83c the newer price stood in 80 of 80 runs of ten more rivals, which read in a function, count, sleep, write again or copy a key. But a sharer can still copy a field of its own object, in which a watch has put the newer price. The slower one overwrote that in 10 of 10 runs, as on 62b93f0, and in none on 84252f0a.
