@@ -380,3 +380,46 @@ fn a_peek_keeps_its_bound_after_a_hidden_pause_that_passes_for_jitter() {
     assert_eq!(control, 0);
     known_bug(34, "too old", || assert_eq!(hidden, 0, "too old"));
 }
+
+/// Node 1 shares its machine with the object's owner, so it takes that owner's lease for good when they wake.
+#[test]
+fn a_reign_that_begins_after_a_peek_does_not_vouch_for_its_replica() {
+    let is_too_old = |seed: &u64| {
+        let cluster = &mut world_of(Setup { seed: *seed, checks_contract: false, ..Setup::on_machines(10, 5, 1) });
+        let target = cluster.object_on(6, "key", &[]);
+        let client = client_on_machine_1(cluster, &target, false);
+        // Only node 1 gets the client's peeks, and at last no fetch or stream from another machine.
+        let keep_apart = |cluster: &mut Cluster, holds: fn(&PeerMessage) -> bool| {
+            cluster.intercept(move |packet| match (packet.from, packet.to) {
+                (Address::Client(from), to) if from == client && to != Address::Node(1) => Fate::Stall,
+                (Address::Node(1 | 6), _) => Fate::Pass,
+                (_, Address::Node(1 | 6)) if packet.peer_message().is_some_and(|it| holds(&it)) => Fate::Drop,
+                _ => Fate::Pass,
+            });
+        };
+        let peek =
+            |cluster: &mut Cluster, ms| cluster.peek(client, Peek { timeout_ms: 6_000, ..Peek::new(&*target, ms) });
+        keep_apart(cluster, |_| false);
+        for _ in 0..8 {
+            let request = peek(cluster, 100);
+            cluster.wait(request).unwrap();
+            cluster.run_for(50 * MS);
+        }
+        let until = cluster.now() + 800 * MS;
+        cluster.set_drift(1, -999_999);
+        cluster.pause_machine(1, 800 * MS);
+        cluster.run_for(500 * MS);
+        cluster.set_n(&target, 1);
+        let written_at = cluster.now();
+        cluster.run_to(until - 100 * MS);
+        let request = peek(cluster, 5_000);
+        keep_apart(cluster, |_| true);
+        cluster.run_to(until);
+        cluster.set_drift(1, 0);
+        cluster.run_for(150 * MS);
+        keep_apart(cluster, |it| matches!(it, PeerMessage::Fetched { .. } | PeerMessage::Feed(_)));
+        let Ok(Reply::Object(view)) = cluster.wait(request) else { return false };
+        view.state.to_json()["n"] == json!(0) && u64::from(view.age_ms) * MS < cluster.now() - written_at
+    };
+    assert_eq!(Vec::from_iter((0..10).filter(is_too_old)), [0u64; 0]);
+}
