@@ -32,6 +32,16 @@ In seed 15816373 (`serial`), two shops call each other, and a call sees its call
 Seed 15823916 (`progress`) was the set-up's mistake. Before it mended scripts it wanted every log idle within 1.25 s of healing, while a shop and its book on one node were still calling each other, with a commit for each hop.
 `await_room_in_busy_logs` requires instead that each log saves, in every second, all that it had at that second's start.
 
+## Later failures
+
+| Seed | Build | Checker | Cause |
+|---|---|---|---|
+| 30011541 | 84252f0a | `handlers` | A lock's holder and the caller whose gate it had passed each needed what the other had: [bug 422](bug-422-lock-and-gate-wait-for-each-other.md#what-is-left) |
+| 33004832 | 84252f0a, 4e8a73c1 | `locks`, `handlers` | The same. No lock had two holders |
+| 33005586 | 4e8a73c1 | `serial` | A use was refused after a holder had let go. That fits [bug 173](bug-173-conflict-after-letting-go.md), and was not traced further |
+| 33001523, 33007810 | 4e8a73c1 | `isolation`, `service` | A read in `world.all` seemed to take 199 ms, and another to time out after none. Both fit a second run that was told its first run's time, which was a try at [bug 528](bug-528-a-second-run-keeps-old-answers.md) |
+| 34000945 | 5595b83c | `age` | A new reign's check released an old peek. Fixed: [bug 630](bug-630-a-new-reign-releases-an-old-peek.md) |
+
 ## The last sweeps
 
 Each replays on its build, and is described as it was there. [The checkers' own mistakes](#what-the-checkers-had-wrong) have since been mended, and so have the idle links of bug 34.
