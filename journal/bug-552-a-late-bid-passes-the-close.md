@@ -6,14 +6,15 @@
 
 **Cause.** A paused turn counts as if it ran at its end, but the clock was not among its reads.
 
-**Fix** (`has_older_time`, in `owner/sightings.rs`). A paused turn that has looked at the clock since its last fresh read runs again, if a rival has meanwhile done more than trade. That run gets the present time and keeps its vote, so it usually ends at once.
+**Fix** (`has_older_time`, in `owner/sightings.rs`). A paused turn that has looked at the clock, with no fresh read after any such look, runs again, if a rival has meanwhile done more than trade. That run gets the present time and keeps its vote, so it usually ends at once.
 It happens once after a read and once after the trade, so the clock alone never starves a turn.
+The first version also reran a turn that looked at the clock both before and after a fresh read. That run kept the read, which widened bug 528, and a test now holds against it.
 
 **What is open.** Each of these is safe if the closing handler sets a field that the bid checks.
 
 | The bid | Why it does not run again |
 |---|---|
-| Makes a fresh read after the check | A newer time needs a newer read, or it is [bug 528](bug-528-a-second-run-keeps-old-answers.md). That run would pause with an old time again. Only a claim ends that, and buyers would then go one at a time, as in [bug 525](bug-525-a-busy-view-starves-a-stall.md). |
+| Makes a fresh read after a look at the clock | A newer time needs a newer read, or it is [bug 528](bug-528-a-second-run-keeps-old-answers.md). That run would pause with an old time again. Only a claim ends that, and buyers would then go one at a time, as in [bug 525](bug-525-a-busy-view-starves-a-stall.md). |
 | Pauses again in its second run, as for a price that follows the time | The same |
 | Waits after an effect | It cannot. A claim on the fields that it may set would serve one handler in a round trip wherever the clock is read. |
 

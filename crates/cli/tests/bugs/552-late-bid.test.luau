@@ -47,3 +47,26 @@ end))
 test("nor one that waits after an effect", known_bug(552, "passed the close", function()
     bid_late(`{CHECK}; world.write(event.avatar, \{ add = \{ bids = 1 } })`, RECORD)
 end))
+
+test("a turn does not run again for a time that its fresh read would be older than", function()
+    sim.deploy("judge", [[return {
+        run = function()
+            local at, bid = world.now(), world.read("sea:ada", { fresh = true }).state.bid
+            world.now()
+            world.read("sky:witness", { max_age_ms = 2000 })
+            return { at, bid }
+        end,
+        tick = function(self) self.state.ticked = true end,
+    }]])
+    sim.spawn("near:judge", { script = "judge" })
+    sim.spawn("sea:ada", { state = { bid = 0 } })
+    sim.spawn("sky:witness")
+    sim.slow("sky:witness", 400)
+    local pending = sim.start("near:judge", "run")
+    sim.advance(100)
+    sim.write("sea:ada", { set = { bid = 1 } })
+    local bid_at = sim.now()
+    sim.send("near:judge", "tick")
+    local seen = sim.wait(pending)
+    assert(seen[1] < bid_at or seen[2] == 1, "it missed the bid")
+end)
