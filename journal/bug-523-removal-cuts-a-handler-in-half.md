@@ -44,3 +44,7 @@ Those gaps are bugs [541](bug-541-delete-after-a-verdict-skips-its-wait.md) and 
 **Independent review of the second fix.** On real processes, 39 shapes of handler went on after their own destroy: with no fault, a failover, a restart of all nodes, a deploy, and an id that was taken and freed again. In each run 38 finished once, and the one that destroys again ended.
 A restore left all 39 half done, which confirms the last row of the table. A handler that runs away was deleted after 62 s.
 One timer that sets itself again and then calls is enough for handlers to overlap: 37 deletes in 75 s were refused, each with the advice to wait a minute. Another script freed the object.
+
+**A further independent review of the second fix.** On real processes, ten runs sent 84,414 requests to random handlers that lock, call, trade and destroy, beside deletes, new objects under the same ids and upgrades. Six runs had kills or pauses, and two had full memory budgets.
+No node panicked, no marked step ran twice, and all 4,433 confirmed events were whole. So were 60 handlers that went on while nodes joined, and 12 through deploys, a deleted script and a restart.
+Of 71 shapes that use what they kept of their object, each saw the true value or ended, also with a failover. One cost is new: a rival that waits for the lock of such a handler waits until that ends, and so got `timeout` in place of `not_found`, 10 times of 10.

@@ -27,3 +27,6 @@ A fix is left to try for both: a list that outlives its object and is emptied in
 
 **Independent review.** On real processes, 140 sends met a destroy or a delete while they waited for a claim, a lock, a sleep, a read or a retry, or after an effect. Each ran once or was listed once, and none did both.
 That held with no fault, with a kill of either owner or of all nodes at about that moment, and after a restore. Scripts and clients cannot use a name with the mark. Full lists were not tried.
+
+**Independent review with full lists.** On real processes, up to 5,000 small sends or 1,000 of 30 KB came back while their senders' lists were full. They waited, also through a restart of all nodes or a restore, and the lists had the right counts once they were cleared.
+Calls and writes between the two shards went on meanwhile. A later send to another creator's object waited, as the manual says.

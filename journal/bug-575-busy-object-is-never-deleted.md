@@ -11,3 +11,5 @@ Found by an independent tester, in the second fix of [bug 523](bug-523-removal-c
 **Test.** `so_does_it_stop_handlers_that_keep_overlapping_unless_the_refusal_is_old` in `stories/removals.rs`.
 
 **Cost.** A delete that is repeated for a minute now ends short handlers half-way too, as every delete did under 62b93f0.
+
+**Independent review.** On real processes, six busy objects were all deleted, the first case after 61 s. A refusal did not count for a new object under the same id. A refused delete keeps its `conflict` under its key, so each new try needs a new key.

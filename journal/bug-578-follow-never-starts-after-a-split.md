@@ -11,3 +11,5 @@ Found by an independent tester. [Bug 562's fix](bug-562-large-follow-never-catch
 **Test.** `follows_that_a_split_has_moved_leave_their_shard_room_for_new_ones` in `crates/client/tests/session/reads.rs`. It fails without the fix.
 
 **Cost.** None.
+
+**Independent review.** On real processes, the first case left none of 42 clients with a stuck follow. A gateway with busy streams of large objects gave a new stream all of its 200 views, after joins and after failovers.

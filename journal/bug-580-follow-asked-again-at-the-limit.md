@@ -11,3 +11,5 @@ Found by an independent tester, by reading. It was shown in the simulator, and n
 **Test.** `a_creator_at_its_limit_of_follows_may_ask_for_one_of_them_again` in `crates/sim/tests/stories/quotas.rs`. It fails without the fix.
 
 **Cost.** None.
+
+**Independent review.** On real processes, three creators each kept 1,000 follows of one shard through six rounds of changes with cut links, pauses and failovers, with no error. One more follow was refused, and a swap was served. The run does not show that a session asked for a follow twice.
