@@ -140,3 +140,16 @@ for name, rest in {
         assert(north + south == 200, "it is half paid")
     end))
 end
+
+test("a rival that waits for its lock is told at once that the object is gone", known_bug(581, "it got timeout", function()
+    write_cheque(
+        `world.lock("till"); world.call("north:purse", "add", 0); world.destroy(); for _ = 1, 40 do world.call("north:purse", "add", 0) end`,
+        'rival = function() world.lock("till") end,'
+    )
+    sim.deploy("asker", 'return { ask = function() return select(2, pcall(world.call, "hill:cheque", "rival", nil, { timeout_ms = 1500 })).code end }')
+    sim.spawn("hill:asker", { script = "asker" })
+    sim.start("hill:cheque", "cash")
+    sim.advance(60)
+    local code = sim.send("hill:asker", "ask")
+    assert(code == "not_found", `it got {code}`)
+end))
