@@ -1,6 +1,6 @@
 # Bug 572: handlers that read a neighbour fresh took a commit each
 
-Found by an independent tester. It came with the first fix of [bug 551](bug-551-two-fresh-reads-miss-each-other.md), and no release has it.
+**Partly fixed.** Found by an independent tester. It came with the first fix of [bug 551](bug-551-two-fresh-reads-miss-each-other.md), and no release has it.
 
 **How it showed.** A handler took a lock, read a neighbour fresh and counted. At 100 events a second and 40 ms it served 32 of 200. Handlers that came by a sleep, a timer or a send fared the same.
 
@@ -9,7 +9,10 @@ Found by an independent tester. It came with the first fix of [bug 551](bug-551-
 **Fix** (`last_change`, in `owner/handlers.rs`). It waits only for its own handler's changes, or for those from before its timer fired. That revision is fixed, so a second run does not wait again.
 All five of the tester's crowds are served in full on five real nodes, as fast as before bug 551's fix.
 
-**Test.** `crates/sim/tests/stories/fresh_crowds.rs`, which failed without the fix.
+**What is open.** A single timer that reads fresh, counts and sets itself again waits for its last tick's count: 48 of 200 ticks ran in 2.5 s at 40 ms. Handlers that count and then read fresh under a lock served 58 of 200.
+Both have the shape of bug 551's flag, so they must wait here. The way that is left to try for that bug would mend them too.
+
+**Test.** `crates/sim/tests/stories/fresh_crowds.rs`. The crowds failed without the fix, and the timer's case is marked.
 
 **Cost.** Bug 551 is open again for a flag that a rival has set, as in 62b93f0.
 

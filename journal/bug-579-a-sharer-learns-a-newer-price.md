@@ -6,11 +6,11 @@ Found by an independent tester. It came with the second fix of [bug 536](bug-536
 
 **Cause.** Handlers shared the field by what their first turns had seen. That assumed that plain code learns nothing later, but it may read another object, and a call has a result.
 
-**Fix** (`claim_for_views`, in `owner/claims/views.rs`). Only a handler that has no read ahead, and no call or trade, shares. Sharing among handlers that have viewed different objects is undone.
+**Fix** (`claim_for_views`, in `owner/claims/views.rs`). Only a handler that has no read ahead, and no call or trade, shares. That includes its own fields and keys, since a tester showed that a watch can put a newer price there. Sharing among handlers that have viewed different objects is undone.
 
-**Test.** "a read after its wait" and "a call's result" in `crates/cli/tests/bugs/536-door.test.luau`. Both failed without the fix.
+**Test.** The cases of a later read, a field and a call's result in `crates/cli/tests/bugs/536-door.test.luau`. All three failed without the fix.
 
-**Cost.** A door that reads a switch and calls its visitor, or reads each visitor's pass, serves one at a time again.
+**Cost.** A door that reads a switch and calls its visitor, or counts after its write, or reads each visitor's pass, serves one at a time again.
 
 **Independent review.** On 5595b83c the newer price stood in 70 of 70 runs, with seven kinds of rival.
 

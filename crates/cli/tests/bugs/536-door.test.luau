@@ -52,6 +52,10 @@ for name, case in
             quick = 'world.write("far:log", { add = { n = 1 } }); price = world.read("near:board").state.price',
             later = "near:board",
         },
+        ["a field that has been set during its wait"] = {
+            quick = 'world.write("far:log", { add = { n = 1 } }); price = self.state.seen',
+            later = "near:door",
+        },
         ["a call's result"] = { quick = 'price = world.call("near:quoter", "quote")' },
         ["its own write"] = { quick = 'price = 2; world.write("near:board", { set = { price = price } })' },
     }
@@ -78,7 +82,7 @@ do
         local second = sim.start("near:door", "quick", { avatar = "near:ada" })
         if case.later then
             sim.advance(20)
-            sim.write(case.later, { set = { price = 2 } })
+            sim.write(case.later, { set = if case.later == "near:door" then { seen = 2 } else { price = 2 } })
         end
         sim.wait(second)
         sim.wait(first)
