@@ -372,9 +372,39 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [541](bug-541-delete-after-a-verdict-skips-its-wait.md) | A delete that had waited for a verdict did not wait for the handler | Fixed |
 | [542](bug-542-failover-times-out-a-held-back-branch.md) | A failover timed out a branch that was held back by a wait for room | Fixed |
 | [543](bug-543-destroy-first-loses-a-send.md) | A handler that destroyed itself, called and then sent lost the send | Fixed |
-| [544](bug-544-own-writes-starve-a-stall.md) | An object's own writes to a board starve its stall | **Open** |
-| [545](bug-545-keys-from-branches-pass-for-each-other.md) | Keys that branches make pass for each other, and an update is lost | **Open** |
-| [546](bug-546-late-beats-put-off-an-election.md) | A deposed owner's late messages put off the election | **Open** |
-| [547](bug-547-conflicts-with-no-known-cause.md) | Two conflicts with no cause that the checkers know | **Open** |
-| [548](bug-548-unwritable-node-keeps-its-shards.md) | A node whose disk took no writes kept its shards | **Open** |
-| [549](bug-549-slow-bystanders-in-two-seeds.md) | Events that needed no failed node were slow, in two seeds | **Open** |
+| [544](bug-544-own-writes-starve-a-stall.md) | An object's own writes to a board starve its stall | **Partly fixed** |
+| [545](bug-545-keys-from-branches-pass-for-each-other.md) | Keys that branches make passed for each other, and an update was lost | **Partly fixed** |
+| [546](bug-546-late-beats-put-off-an-election.md) | A deposed owner's late messages put off the election | Fixed |
+| [547](bug-547-conflicts-with-no-known-cause.md) | Two conflicts with no cause that the checkers know | Fixed |
+| [548](bug-548-unwritable-node-keeps-its-shards.md) | A node whose disk took no writes kept its shards | Fixed |
+| [549](bug-549-slow-bystanders-in-two-seeds.md) | Events that needed no failed node were slow, in two seeds | Fixed |
+| [550](bug-550-a-child-reads-half-a-turn.md) | A spawned object's read of its parent lacked the turn that made it | Fixed |
+| [551](bug-551-two-fresh-reads-miss-each-other.md) | Two objects each set a flag, and their fresh reads both missed the other's | **Partly fixed** |
+| [552](bug-552-a-late-bid-passes-the-close.md) | A paused turn kept an old time, so a paid bid landed after the close | **Partly fixed** |
+| [553](bug-553-count-changes-inside-a-turn.md) | An object's own items changed in the middle of a long turn | Fixed |
+| [554](bug-554-a-loss-is-told-after-its-watch.md) | `_watch_lost` ran after its watch had ended | Fixed |
+| [555](bug-555-waiting-send-vanishes.md) | A send that waited while its object went was on no list | **Partly fixed** |
+| [556](bug-556-settling-call-says-refused.md) | The call that settles a `timeout` said `refused` of a change that applied | Fixed |
+| [557](bug-557-new-watch-waits-for-a-trade.md) | A new HTTP watch stood still behind an undecided trade, and did not say so | Fixed |
+| [558](bug-558-old-handlers-end-half-way.md) | Three kinds of a release's suspended handler ended half-way after the upgrade | Fixed |
+| [559](bug-559-restore-closes-old-objects.md) | A restore closed the objects of a 0.1.0 script that has its own `state_version` | Fixed |
+| [560](bug-560-timer-set-after-its-cancel.md) | A handler lets its rivals in while it has a timer to set | **Open** |
+| [561](bug-561-timers-are-in-no-claim.md) | A timer that a waiting handler has set is in no claim | **Open** |
+| [562](bug-562-large-follow-never-catches-up.md) | A follower of over 64 MiB of objects never caught up | Fixed |
+| [563](bug-563-refused-follow-stays-silent.md) | An object that a `Following` had been refused could not be added again | Fixed |
+| [564](bug-564-python-guesses-the-last-word.md) | The Python client guessed which errors were final | Fixed |
+| [565](bug-565-python-loads-key.md) | A Python load's key means something else over HTTP | **Open** |
+| [566](bug-566-python-watch-outlives-a-restore.md) | A Python watch that outlived a restore kept showing the old world | Fixed |
+| [567](bug-567-sleeper-is-lost-in-a-handover.md) | An event that has only slept is lost when its owner changes | **Open** |
+| [568](bug-568-restore-merges-counted-quotas.md) | A restore into fewer shards ended handlers at the quotas that bug 510 had left | Fixed |
+| [569](bug-569-retried-write-lands-late.md) | A write that was made again landed after a later one | Fixed |
+| [570](bug-570-peek-after-not-found.md) | A peek showed an object alive after another read had said `not_found` | Fixed |
+| [571](bug-571-read-shows-a-write-without-its-trade.md) | A read that waits for a verdict can show a write without the trade that came before it | **Open** |
+| [572](bug-572-fresh-reads-take-a-commit-each.md) | Handlers that read a neighbour fresh took a commit each | **Partly fixed** |
+| [575](bug-575-busy-object-is-never-deleted.md) | An object whose handlers keep overlapping could never be deleted | Fixed |
+| [577](bug-577-a-second-run-turns-the-clock-back.md) | A second run held a time from before its own object's state | Fixed |
+| [578](bug-578-follow-never-starts-after-a-split.md) | After a split, new follows in the old shard never started | Fixed |
+| [579](bug-579-a-sharer-learns-a-newer-price.md) | A handler that shared a field recorded a newer price, and lost it | Fixed |
+| [580](bug-580-follow-asked-again-at-the-limit.md) | A client at its limit of follows was refused when it asked for one again | Fixed |
+| [581](bug-581-lock-waiter-outlives-its-object.md) | A handler that waits for a destroyed object's lock times out | **Open** |
+| [630](bug-630-a-new-reign-releases-an-old-peek.md) | After a hidden pause, a new reign's check released a peek with too small an age | Fixed |
