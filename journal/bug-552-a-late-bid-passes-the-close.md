@@ -26,3 +26,6 @@ A stall that checks a cooldown beside a ticking timer makes the same calls as th
 
 **Independent review.** On 3f9489f9 no late bid was paid in 20 runs. Sixteen stalls that read the clock each served 200 of 200 at 40 ms, four of them at about twice the delay.
 One that checks a stock, with a price that changes every 10 ms, served 34 of 200, against 103 on 84252f0a and 77 on 62b93f0.
+
+**Independent review.** On bab7c241 a turn that looks at the clock before and after a fresh read missed an earlier change in 0 of 20 runs, against 15 on 5595b83c. With that read in a branch of `world.all` it missed 10 of 10, as on 62b93f0. The first case paid no late bid in 20 runs, nor did eleven more shapes in 110.
+The narrowing has its stated cost: a bid that looks at the clock, reads fresh and then checks the clock was paid late in 20 of 20 runs, as on 84252f0a, and in none on 5595b83c.

@@ -15,3 +15,6 @@ Found by an independent tester. It came with the second fix of [bug 536](bug-536
 **Independent review.** On 5595b83c the newer price stood in 70 of 70 runs, with seven kinds of rival.
 
 **Independent review.** On 5595b83c the newer price stood in 80 of 80 runs of ten more rivals, which read in a function, count, sleep, write again or copy a key. But a sharer can still copy a field of its own object, in which a watch has put the newer price. The slower one overwrote that in 10 of 10 runs, as on 62b93f0, and in none on 84252f0a.
+
+**Independent review.** On bab7c241 the copied price stood in 10 of 10 runs, and in 78 of 78 with thirteen ways to read a field or key after the wait. Four of those lost it on 5595b83c.
+A door that reads any field after its write, even one that never changes, served 16 or 17 of 200 at 40 ms, as on 84252f0a, against 200 on 5595b83c. It served all 200 if it read the field first.

@@ -14,3 +14,6 @@ But its node was deposed too, and then won a shard again. That reign's first che
 **Cost.** A peek that is waiting for a check when its node loses all its earlier reigns needs the object's owner.
 
 **Not tried.** A deposed neighbour that still vouches after the new reign has begun might mislead a later peek.
+
+**Independent review.** bab7c241 was sent about 103,000 peeks during 106 pauses, kills and joins, with splits, beside 5595b83c under the same faults. None hung, timed out or gave too small an age, and the delays were alike: at most 3.3 s, against 3.2 s.
+At a round trip of 40 ms on a busy machine, 489 got `stale`, against 414. In the two runs that recorded bounds, all of those had asked for 50 ms. A pause that hides from the clock was not tried, so this checks the fix's cost and not its effect.
