@@ -1,6 +1,6 @@
 # What the fixes since 62b93f0 cost
 
-Each bug's page has its own cost. This page has their sum. 62b93f0 and the code of "Give verdicts on three more changes to tests and checkers" took turns
+Each bug's page has its own cost. This page has their sum. 62b93f0 and bab7c241 took turns
 on one idle 32-core AMD EPYC machine, three runs each. Both were built with thin link-time optimisation. No run had an error or a wrong answer.
 
 ```sh
@@ -9,17 +9,18 @@ scripts/measure world --rate 200000 --seconds 6 --nodes 8 --machines 4
 
 | Load | Version | Answers/s for each server core | Median, ms | Worst p99, ms |
 |---|---|---|---|---|
-| `world --rate 200000 --seconds 6` | Now | 44,854 / 46,640 / 49,553 | 13.9 / 13.8 / 13.5 | 39 / 39 / 38 |
-| | 62b93f0 | 55,263 / 51,792 / 59,002 | 10.0 / 10.2 / 9.7 | 31 / 32 / 30 |
-| `market --rate 80000 --seconds 5` | Now | 19,577 / 18,526 / 20,890 | 26.4 / 28.4 / 26.6 | 48 / **59** / 47 |
-| | 62b93f0 | 20,909 / 20,156 / 22,144 | 23.3 / 23.3 / 22.5 | 47 / 47 / 43 |
-| `world --rtt-ms 40 --rate 50000 --seconds 5` | Now | 21,311 / 22,987 / 22,896 | 92 / 91 / 91 | 192 / 192 / 192 |
-| | 62b93f0 | 24,092 / 23,693 / 26,303 | 49 / 49 / 49 | 167 / 167 / 166 |
+| `world --rate 200000 --seconds 6` | Now | 47,723 / 40,412 / 50,431 | 13.8 / 14.9 / 13.3 | 38 / 43 / 37 |
+| | 62b93f0 | 52,598 / 61,048 / 55,598 | 10.2 / 9.5 / 10.0 | 32 / 30 / 31 |
+| `market --rate 80000 --seconds 5` | Now | 22,821 / 17,783 / 20,181 | 25.3 / 29.6 / 26.8 | 44 / **57** / **50.4** |
+| | 62b93f0 | 20,736 / 21,512 / 21,196 | 23.2 / 22.9 / 23.4 | 45 / 41 / 44 |
+| `world --rtt-ms 40 --rate 50000 --seconds 5` | Now | 22,457 / 21,734 / 21,607 | 91 / 91 / 91 | 192 / 192 / 192 |
+| | 62b93f0 | 26,875 / 25,333 / 24,496 | 49 / 49 / 49 | 166 / 166 / 167 |
 
-- By the medians a core serves 0.84, 0.94 and 0.95 times as much. Pair by pair it is 0.81 to 0.97.
-- Purchases at 80,000 a second missed the limit of 50 ms in one run of three. They take one more leg ([bug 91](bug-91-offer-holds-coins-for-failed-stall.md)).
+- By the medians a core serves 0.86, 0.95 and 0.86 times as much. Pair by pair it is 0.66 to 1.10.
+- A set of runs on 5595b83c, a few commits earlier, is left out, since the host withheld 52 to 288 core-seconds from four of its six runs. In the worst of them, 29% of the mix's requests failed, and 6% on 62b93f0. No answer was wrong.
+- Purchases at 80,000 a second missed the limit of 50 ms in two runs of three. They take one more leg ([bug 91](bug-91-offer-holds-coins-for-failed-stall.md)).
 - At 40 ms the mix's median is one round trip longer, which fits [bug 34](bug-34-hidden-pause.md): an answer that changes nothing waits for two followers. Neither cause was confirmed by a revert.
-- The three commands together took 85 s, and 59 s on 62b93f0. That lies outside the measured seconds. It was 72 s before the latest fixes, which fits the lookups of [bug 524](bug-524-new-object-is-upgraded.md) while a world is loaded, and was not traced.
+- The three commands together took 85 s, and 59 s on 62b93f0. That lies outside the measured seconds. About half of the rise came with [bug 524's](bug-524-new-object-is-upgraded.md) fix and fits its lookups while a world is loaded. It was not traced.
 
 | Concurrency and availability that were lost | Bug |
 |---|---|
@@ -40,4 +41,7 @@ scripts/measure world --rate 200000 --seconds 6 --nodes 8 --machines 4
 | While one follower is down, a quick restart of a second ends the owner's reign | [34](bug-34-hidden-pause.md) |
 | A client's creation of an object with a script takes a round trip or two to the script's home | [524](bug-524-new-object-is-upgraded.md) |
 | A write with `if_version` and a list of transfers wait for their object's undecided trades | [506](bug-506-if-version-passes-a-purchase.md) |
-| A delete waits up to a second for its object's handlers | [523](bug-523-removal-cuts-a-handler-in-half.md) |
+| A delete waits up to a second for its object's handlers, and can get `conflict` for a minute | [523](bug-523-removal-cuts-a-handler-in-half.md) |
+| A fresh read waits until its handler's earlier changes are saved | [551](bug-551-two-fresh-reads-miss-each-other.md), [572](bug-572-fresh-reads-take-a-commit-each.md) |
+| Some turns that read the clock and then pause run twice | [552](bug-552-a-late-bid-passes-the-close.md) |
+| A follower takes a round trip for each 16 MiB of first views | [562](bug-562-large-follow-never-catches-up.md) |
