@@ -51,6 +51,11 @@ They judged by reading, except where [a fault was planted](#planted-faults).
 | `service`, by `is_too_far_back` and `is_draining` | That an avatar's line never refuses an event | The manual has that refusal, and the rule for draining still catches bug 461. Each drain must go back to a refusal by a line of over 8 |
 | The client of `check_room_behind_peeks_of_a_lost_shard`, in `peeks.rs` | That the story holds for a client whose two ways into the grid both fail | It got such a client only by a shift of random draws, and the assertions are the same. That client found bug 460, which has two stories. Neither requires that peeks which reach a node late give up their places when their client's time is up |
 | The pinned seeds of bugs 394 to 396 went | That those three seeds keep failing | Bugs 394 and 395 have stories that pass. Bug 396 was the checker's fault, and has no test |
+| `serial`'s `waits_to_destroy` | That a destroy takes no time from earlier handlers that use nothing of its shop | The old bound was wrong: bug 20's fix makes it wait for them. Their need of a failed node still excuses nothing. It goes by the plan, so it also adds the time of a handler whose only call is its last step, and for a destroy that is never reached. `549-destroy-in-line` bounds the wait |
+| `await_room_in_busy_logs`, before a seed mends its scripts | That all logs are idle at once within 1.25 s. They now have 120 s | The old wait was wrong, since nothing promises idle logs while handlers still call each other. A log must still save within a second all that it had, so a stuck or slow one fails as before. The other callers keep the old wait |
+| `upkeep` first switches off nodes that have left the map | That its chores hold beside a drained node that still runs | It took such a node for a spare (bug 548). Only seeds that lost a drain's answer had one. No limit changed, and a story of `folders.rs` requires the replacement once a node has joined |
+| The six pinned seeds of bugs 546 to 549 went | That those seeds keep failing | Bug 546 has a test in the log's `owners.rs`, and two seeds were the checkers' mistakes. The other three are parts of bugs 173 and 422, which have marked cases. On 39621966, seeds 16204716 and 16037639 still fail, and 16025561 passes with no fix of its cause |
+| `a_callee_that_sits_out_an_outage_can_be_deleted_and_its_start_given_up` | That the delete succeeds at once. It must get `conflict`, and succeed a minute later | The old story required a delete to cut a half-done handler, which is bug 523. All that follows is the same. The minute is a real cost of that fix |
 
 ## As strict, with a setting that is not the default
 
@@ -108,6 +113,11 @@ The settings stand for costs. Three members that have restarted no longer serve 
 | The loop of `421-check-then-view` that tests all values for something else | It required two handlers to get one seat, which is a lost update. It now requires that one does, and that the other gets `conflict` |
 | The board of `501-older-view`, and `rush` in `525-busy-board` | The board has a script with one handler, which only a new case calls. `rush` takes near buyers and more handlers, which only new cases pass. The older cases have the same load, timing and assertions, and the files as they were still pass after the fix of bug 543 |
 | `462-view-across-an-effect`, `523-removals`, `533-loops-and-computed-keys`, `removals.rs`, `room.rs` and `cli/tests/sim.rs` | They only gained cases, and their scripts handlers for those. The new mark of bug 462 is on a case that was right before the fix of [bug 536](bug-536-a-door-serves-one-at-a-time.md), though no test required it. Bug 546's mark is a pinned seed, so a change of timing can hide the bug and fail that test |
+| The deletes of `removals.rs` | They required a delete to succeed after its wait, which is bug 523. They now require `conflict` and whole gold within the same times. The old mark's assertion is among them |
+| Bug 357's marked write in `room.rs` | It passes, as one of seven ways under three faults, with a wait of 20 s in place of 2. Five of those 21 cases were marked again when [bug 569](bug-569-retried-write-lands-late.md) was fixed, and a write and a call side by side gave way to a call beside a sleep. No test of 9c8c2cfd required those |
+| `501-older-view`, `523-removals`, `525-busy-board`, `528-old-answers`, `533-loops-and-computed-keys` and `536-door` | Fourteen marks came off. The files of 9c8c2cfd were run on 39621966: those 14 failed only because their bugs no longer show, and the other 129 cases passed. One case of bug 523 is now refused with no effect, where the mark asked only for whole gold. The door's switch now has a field that keeps changing, which is harder |
+| `claims`, by `has_lock_of_call`, and `serial`'s `may_suspend_after` | Each adds a condition to an old allowance, so both are only stricter |
+| The log's simulated network, `old_keys.rs`, and the callers of `RestoreScript` | Only their set-up changed. No older test stalls a link |
 
 ## Planted faults
 

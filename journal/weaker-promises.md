@@ -14,11 +14,15 @@ The five promises keep their words, as does "Limits on a client's order". The ru
 | A call back runs inside its cause (P29) | It may raise `conflict` in a circle | [173](bug-173-conflict-after-letting-go.md) | Not together with P21 and P28 |
 | Only plain writes and transfers land between turns (P28) | So may a callee's gift, in a circle | [140](bug-140-callees-gift-escapes-its-caller.md) | Only by refusing a gift that was paid for. The release broke this more widely |
 | A handler that has had an effect runs to its end, within its creator's quotas (P32) | It also ends if a shard's budget has no room and it cannot wait: the waiters hold much memory, it has kept others waiting for ten minutes, the share is another creator's, or its write or call might land after a later one of its object's | [357](bug-357-handlers-outgrow-the-reserve.md) | Exempting such handlers made nodes abort. They now wait for room |
+| The same | A caller ends with `conflict` if its call back has timed out at a lock, and it then needs what that lock's holder has used | [422](bug-422-lock-and-gate-wait-for-each-other.md) | Not together with P28, if the clash is with what the caller itself has used. **Perhaps** if it is with the call back: the page names a fix that was not built |
+| A handler that has slept runs to its end | One that has had no effect is lost if its owner changes after its caller has given up | [567](bug-567-sleeper-is-lost-in-a-handover.md) | **Perhaps.** The page weighs two fixes, and neither was built. The release did not keep it either |
+| Handlers that check, trade and record run side by side | Some that hold a view of a busy object go one at a time, and a crowd gets `overloaded` | [525](bug-525-a-busy-view-starves-a-stall.md), [536](bug-536-a-door-serves-one-at-a-time.md), [544](bug-544-own-writes-starve-a-stall.md) | The release could act on an older view. Only shapes that the code shows to be safe run side by side again |
+| A write after a second look is served | It gets `conflict` if the look was at a copy, by a key that the search cannot match with the write's | [533](bug-533-loops-and-computed-keys.md) | Only for more shapes. The release took any copy for a look, and lost updates |
 | Small trades do not wait for a large one | They do, and so for a failed server that it needs | [310](bug-310-small-trades-wait-behind-a-large-one.md) | Only by starving the large one |
 | After a minute the old code serves an object that waits for `_upgrade` | Handlers that would wait are then held for up to five minutes | [311](bug-311-upgrade-holds-events-for-a-failed-server.md) | Only if the upgrade may never come |
 | A backup holds up trades and scripts' messages | It holds up every change, though at first more briefly | [93](bug-93-backup-spreads-pause.md) | Not if a backup is one moment of the world |
 
-The waits of bugs 86, 89, 92 and 355, the lines of bug 17, and the rests of bugs 26, 32, 60, 61, 381, 462, 501, 523 and 528 are admissions about what the release's manual left out or promised wrongly.
+The waits of bugs 86, 89, 92 and 355, the lines of bug 17, and the rests of bugs 26, 32, 60, 61, 381, 462, 501, 523, 528, 545, 551, 552, 555, 560, 561 and 565 are admissions about what the release's manual left out or promised wrongly.
 Each has its row and its marked test.
 
 ## Weaker, and recorded only as a fix's cost
@@ -38,8 +42,13 @@ Each has its row and its marked test.
 | Any id may be an avatar | Only the operator's bare names | [39](bug-39-game-token-spends-any-object.md) | A game token could spend any object's items |
 | A restored object's creator sees its transfers | Only operators do, if a release wrote the backup | [46](bug-46-new-creator-reads-old-transfers.md) | The cost of keeping an earlier object's transfers private |
 | `conflict` means that `if_version` did not match | Or that an undecided trade may have ended that version | [506](bug-506-if-version-passes-a-purchase.md) | It matched after an answered purchase |
-| `world.destroy` may come anywhere | A wait after it, with work left, raises `invalid` | [523](bug-523-removal-cuts-a-handler-in-half.md) | That work was never done. The changelog has the step |
-| A watch's versions never go back | A new stream's first `deleted` can be older than an earlier stream's view | [518](bug-518-watch-never-shows-a-deletion.md) | The release did the same, and a read that finds nothing gives no version |
+| `world.destroy` may come anywhere | Before any effect, a wait after it with work left raises `invalid` | [523](bug-523-removal-cuts-a-handler-in-half.md) | That work was never done. The changelog has the step |
+| A delete fails only if its object holds items or is trading | It gets `conflict` while a handler is half done: for a minute, or for as long as such handlers overlap | [523](bug-523-removal-cuts-a-handler-in-half.md) | It cut handlers between a debit and its credit. The changelog has the step |
+| A turn may count its own items as often as it likes | A long turn's second count raises `timeout` once transfers have outdated it ten times | [553](bug-553-count-changes-inside-a-turn.md) | The two counts differed, and runs without limit held up other events |
+| A fresh read waits only for the other object | It may first wait for its own object's log, as does every read by a new object | [550](bug-550-a-child-reads-half-a-turn.md), [551](bug-551-two-fresh-reads-miss-each-other.md) | Reads missed changes that came before them |
+| Timers and watches are in no claim | They are, so "count, call, set a timer" goes one at a time | [560](bug-560-timer-set-after-its-cancel.md) | P28 requires it |
+| A send waits only for its pair's earlier ones | While a returned send finds its sender's lists full, that creator's later sends between the two shards wait | [555](bug-555-waiting-send-vanishes.md) | Such sends were lost, and lists without a bound could fill a shard |
+| A Python `watch` is endless | It raises `denied` if its object goes back to an earlier version | [566](bug-566-python-watch-outlives-a-restore.md) | It fell silent after a restore |
 | Later sends wait for one that is tried again | Not those that have begun, nor once it sleeps | [504](bug-504-a-send-passes-a-retry.md) | The release let them pass in more cases |
 | Cancelling a timer ends its retries | A try that is past its first turn still goes on | [503](bug-503-a-cancelled-timer-is-retried.md) | The release went on to further tries |
 | `#` is Luau's | A table with gaps and with tables as keys may give another border | [130](bug-130-length-of-table-with-gaps.md) | Replays differed |
