@@ -54,8 +54,10 @@ They judged by reading, except where [a fault was planted](#planted-faults).
 | `serial`'s `waits_to_destroy` | That a destroy takes no time from earlier handlers that use nothing of its shop | The old bound was wrong: bug 20's fix makes it wait for them. Their need of a failed node still excuses nothing. It goes by the plan, so it also adds the time of a handler whose only call is its last step, and for a destroy that is never reached. `549-destroy-in-line` bounds the wait |
 | `await_room_in_busy_logs`, before a seed mends its scripts | That all logs are idle at once within 1.25 s. They now have 120 s | The old wait was wrong, since nothing promises idle logs while handlers still call each other. A log must still save within a second all that it had, so a stuck or slow one fails as before. The other callers keep the old wait |
 | `upkeep` first switches off nodes that have left the map | That its chores hold beside a drained node that still runs | It took such a node for a spare (bug 548). Only seeds that lost a drain's answer had one. No limit changed, and a story of `folders.rs` requires the replacement once a node has joined |
-| The six pinned seeds of bugs 546 to 549 went | That those seeds keep failing | Bug 546 has a test in the log's `owners.rs`, and two seeds were the checkers' mistakes. The other three are parts of bugs 173 and 422, which have marked cases. On 39621966, seeds 16204716 and 16037639 still fail, and 16025561 passes with no fix of its cause |
+| The six pinned seeds of bugs 546 to 549 went | That those seeds keep failing | Bug 546 has a test in the log's `owners.rs`, and two seeds were the checkers' mistakes. The other three are parts of bugs 173 and 422, which have marked cases. On bab7c241, seeds 16204716 and 16037639 still fail, and 16025561 passes with no fix of its cause |
 | `a_callee_that_sits_out_an_outage_can_be_deleted_and_its_start_given_up` | That the delete succeeds at once. It must get `conflict`, and succeed a minute later | The old story required a delete to cut a half-done handler, which is bug 523. All that follows is the same. The minute is a real cost of that fix |
+| `560-timers-in-claims` lost 59 passing cases | That timers and watches are part of a claim | Their fix was undone, and no test of 9c8c2cfd required them. Marked cases show timers, sends and spawns, but none shows a watch. Its crowds are new ones, and the four old ones still pass on bab7c241 |
+| One case of `528-old-answers`, two of `551-two-flags` and one of `536-door` are marked again, and the door that reads passes went | What fixes since 9c8c2cfd had given | Those fixes caused bugs 577, 572 and 579, and were undone or narrowed. These are product faults, which the README lists. The marked cases keep their load and assertions. No test of 9c8c2cfd required any of the five |
 
 ## As strict, with a setting that is not the default
 
@@ -115,9 +117,11 @@ The settings stand for costs. Three members that have restarted no longer serve 
 | `462-view-across-an-effect`, `523-removals`, `533-loops-and-computed-keys`, `removals.rs`, `room.rs` and `cli/tests/sim.rs` | They only gained cases, and their scripts handlers for those. The new mark of bug 462 is on a case that was right before the fix of [bug 536](bug-536-a-door-serves-one-at-a-time.md), though no test required it. Bug 546's mark is a pinned seed, so a change of timing can hide the bug and fail that test |
 | The deletes of `removals.rs` | They required a delete to succeed after its wait, which is bug 523. They now require `conflict` and whole gold within the same times. The old mark's assertion is among them |
 | Bug 357's marked write in `room.rs` | It passes, as one of seven ways under three faults, with a wait of 20 s in place of 2. Five of those 21 cases were marked again when [bug 569](bug-569-retried-write-lands-late.md) was fixed, and a write and a call side by side gave way to a call beside a sleep. No test of 9c8c2cfd required those |
-| `501-older-view`, `523-removals`, `525-busy-board`, `528-old-answers`, `533-loops-and-computed-keys` and `536-door` | Fourteen marks came off. The files of 9c8c2cfd were run on 39621966: those 14 failed only because their bugs no longer show, and the other 129 cases passed. One case of bug 523 is now refused with no effect, where the mark asked only for whole gold. The door's switch now has a field that keeps changing, which is harder |
+| `501-older-view`, `523-removals`, `525-busy-board`, `528-old-answers`, `533-loops-and-computed-keys` and `536-door` | Thirteen marks came off. The files of 9c8c2cfd were run on bab7c241: those 13 failed only because their bugs no longer show, and the other 132 cases passed. One case of bug 523 is now refused with no effect, where the mark asked only for whole gold. The door's switch now has a field that keeps changing, which is harder |
 | `claims`, by `has_lock_of_call`, and `serial`'s `may_suspend_after` | Each adds a condition to an old allowance, so both are only stricter |
 | The log's simulated network, `old_keys.rs`, and the callers of `RestoreScript` | Only their set-up changed. No older test stalls a link |
+| `follow_over_a_narrow_line`, in the client's `reads.rs` | It waits 5 ms, so that the stage acknowledges a `Follow` before its views, as a real owner does. Its sizes, rounds and bounds on resets are the same |
+| The crowds of `fresh_crowds.rs`, and the door's races in `536-door` | The crowds moved into a helper, with the same load and 900 ms. The races start their second event and then wait for it, and have three more cases |
 
 ## Planted faults
 

@@ -18,11 +18,13 @@ The five promises keep their words, as does "Limits on a client's order". The ru
 | A handler that has slept runs to its end | One that has had no effect is lost if its owner changes after its caller has given up | [567](bug-567-sleeper-is-lost-in-a-handover.md) | **Perhaps.** The page weighs two fixes, and neither was built. The release did not keep it either |
 | Handlers that check, trade and record run side by side | Some that hold a view of a busy object go one at a time, and a crowd gets `overloaded` | [525](bug-525-a-busy-view-starves-a-stall.md), [536](bug-536-a-door-serves-one-at-a-time.md), [544](bug-544-own-writes-starve-a-stall.md) | The release could act on an older view. Only shapes that the code shows to be safe run side by side again |
 | A write after a second look is served | It gets `conflict` if the look was at a copy, by a key that the search cannot match with the write's | [533](bug-533-loops-and-computed-keys.md) | Only for more shapes. The release took any copy for a look, and lost updates |
+| A fresh read waits only for the other object | It first waits until its handler's changes are saved, so some timers and crowds go at the pace of the log | [572](bug-572-fresh-reads-take-a-commit-each.md) | **Perhaps,** by the way that is left to try for [bug 551](bug-551-two-fresh-reads-miss-each-other.md). The release could miss a change |
+| A handler that waits for a destroyed object's lock gets `not_found` | Only once the holder ends, so its caller may get `timeout` | [581](bug-581-lock-waiter-outlives-its-object.md) | **Perhaps.** The page names a fix that has not been tried |
 | Small trades do not wait for a large one | They do, and so for a failed server that it needs | [310](bug-310-small-trades-wait-behind-a-large-one.md) | Only by starving the large one |
 | After a minute the old code serves an object that waits for `_upgrade` | Handlers that would wait are then held for up to five minutes | [311](bug-311-upgrade-holds-events-for-a-failed-server.md) | Only if the upgrade may never come |
 | A backup holds up trades and scripts' messages | It holds up every change, though at first more briefly | [93](bug-93-backup-spreads-pause.md) | Not if a backup is one moment of the world |
 
-The waits of bugs 86, 89, 92 and 355, the lines of bug 17, and the rests of bugs 26, 32, 60, 61, 381, 462, 501, 523, 528, 545, 551, 552, 555, 560, 561 and 565 are admissions about what the release's manual left out or promised wrongly.
+The waits of bugs 86, 89, 92 and 355, the lines of bug 17, and the rests of bugs 26, 32, 60, 61, 381, 462, 501, 523, 528, 545, 551, 552, 555, 560, 561, 565 and 571 are admissions about what the release's manual left out or promised wrongly.
 Each has its row and its marked test.
 
 ## Weaker, and recorded only as a fix's cost
@@ -43,10 +45,10 @@ Each has its row and its marked test.
 | A restored object's creator sees its transfers | Only operators do, if a release wrote the backup | [46](bug-46-new-creator-reads-old-transfers.md) | The cost of keeping an earlier object's transfers private |
 | `conflict` means that `if_version` did not match | Or that an undecided trade may have ended that version | [506](bug-506-if-version-passes-a-purchase.md) | It matched after an answered purchase |
 | `world.destroy` may come anywhere | Before any effect, a wait after it with work left raises `invalid` | [523](bug-523-removal-cuts-a-handler-in-half.md) | That work was never done. The changelog has the step |
-| A delete fails only if its object holds items or is trading | It gets `conflict` while a handler is half done: for a minute, or for as long as such handlers overlap | [523](bug-523-removal-cuts-a-handler-in-half.md) | It cut handlers between a debit and its credit. The changelog has the step |
+| A delete fails only if its object holds items or is trading | It gets `conflict` for up to a minute while handlers are half done, and each new try needs a new key | [523](bug-523-removal-cuts-a-handler-in-half.md), [575](bug-575-busy-object-is-never-deleted.md) | It cut handlers between a debit and its credit. The changelog has the step |
 | A turn may count its own items as often as it likes | A long turn's second count raises `timeout` once transfers have outdated it ten times | [553](bug-553-count-changes-inside-a-turn.md) | The two counts differed, and runs without limit held up other events |
-| A fresh read waits only for the other object | It may first wait for its own object's log, as does every read by a new object | [550](bug-550-a-child-reads-half-a-turn.md), [551](bug-551-two-fresh-reads-miss-each-other.md) | Reads missed changes that came before them |
-| Timers and watches are in no claim | They are, so "count, call, set a timer" goes one at a time | [560](bug-560-timer-set-after-its-cancel.md) | P28 requires it |
+| A read waits only for the other object | A new object's reads first wait until it is saved | [550](bug-550-a-child-reads-half-a-turn.md) | They missed the turn that made it |
+| A Rust `get` never goes back, even if the id is deleted (P13, P14) | One that is under way when another read says `not_found` may still find the object | [570](bug-570-peek-after-not-found.md) | `not_found` has no version. The release's `peek` did so too |
 | A send waits only for its pair's earlier ones | While a returned send finds its sender's lists full, that creator's later sends between the two shards wait | [555](bug-555-waiting-send-vanishes.md) | Such sends were lost, and lists without a bound could fill a shard |
 | A Python `watch` is endless | It raises `denied` if its object goes back to an earlier version | [566](bug-566-python-watch-outlives-a-restore.md) | It fell silent after a restore |
 | Later sends wait for one that is tried again | Not those that have begun, nor once it sleeps | [504](bug-504-a-send-passes-a-retry.md) | The release let them pass in more cases |
