@@ -393,3 +393,43 @@ This was a debug build.
 | Their three patches | Not applied. Their cases are stories, in `whole_restores.rs` and `folders.rs`, and passed. |
 | `local --seed 9301 --nodes 8 --machines 4 --kinds replace-disks` | Every promise held over 557,427 requests and 42 backups. |
 | Bugs 3, 4, 5 and 9, each put back alone | `upkeep` failed on 5, 17, 4 and 8 of 60 seeds from 17100000, and on none without them. For this it ran on every seed, where it usually runs on one in 25. |
+
+## 6 January 2027, on 39621966 and on bab7c241
+
+All eleven parts ran once on each program, with the nodes' folders in memory. bab7c241 is the last change to the product.
+No acknowledged change was lost or doubled, no check found a wrong answer, and every check objected to its doctored record. **Both verdicts are FAIL,** by the delays below.
+
+| | 39621966 | bab7c241 |
+|---|---|---|
+| Seed | 9801 | 9901 |
+| Cores | One stream of eight, of which other work could use four | Two streams of eight, which only a few short tests shared |
+| Requests | 1,741,943 | 1,801,761 |
+| Faults | 298 | 305 |
+| Bystanders that got an error | 0 of 103,945 | 0 of 103,456 |
+| Slow bystanders in `near` | 5 of 12,200 | 3 of 11,644 |
+| In `far` | 19 of 9,650 | 19 of 11,074 |
+| In `grid` | 6 of 49,168 | 10 of 45,279 |
+| In `cuts` | 6 of 8,921 | 5 of 10,280 |
+| In `long` | 2 of 3,737 | None |
+| `isolation-behind-an-avatar` | 350 ms against 166 | 412 ms against 185 |
+| `isolation-behind-an-upgrade` | Held | 329 ms against 307 |
+| The five `rivals` parts | Only `fast-paths-ran` broke, which lacks `offers_held` and is no promise | The same |
+
+The other 78 of the 82 checks held in both runs. On bab7c241, `single-order` judged 570,078 things, `one-outcome` 401,776, `bounded-age` 368,455, `shops-never-oversell` 259,970 and `restore-keeps-the-rules` 735,567.
+
+Each failure but `fast-paths-ran` is a delay under P21. The record shows no claims and no runs of a turn, so the causes below are those that fit its times.
+
+- **35 and 34 slow bystanders are [bug 380](bug-380-question-delays-its-client.md).** Each was an event at a relay, behind an earlier call there whose callee was on the failed node, and ended within 100 ms of that call. They took 225 to 391 ms, and 485 to 760 ms in `far`.
+- **Three fresh `compare`s in `far`** took 974 ms in the first run, against a calm 695, and 1,357 and 1,411 ms in the second, against 867. Each began after the failed node's return, and overlapped at least two plain writes to its cell. That fits [bug 381](#the-slow-compare-bugs-175-and-381).
+- **Two events at one cell in `far`,** in the first run, took 353 and 362 ms against a calm 132. A `compare` of that cell, which needed the killed node, had been under way for over a second. That fits the claim of a starved turn, whose rivals bug 94 lists.
+- **A purchase in `far`,** in the second run, took 729 ms against a calm 476. It began 2.6 s after the killed node's return. The same buyer made four more at that stall within 340 ms, and all five counted the same apples at one version.
+  So its count waited for its own object's trades, as with seeds 8821 and 8902. That is the cost of [bug 62](bug-62-count-never-returns.md)'s rule, and no wait for a failed node. The README has no row for it.
+- **`isolation-behind-an-avatar`** is bug 94.
+- **`isolation-behind-an-upgrade`** is taken to be bug 86, as before. Its steps were not timed apart again.
+
+The check has no case for most of the wrong answers among the known issues, so its passes say nothing of those. The fault harness was not a part of these runs.
+
+The inputs that first showed bugs 1 to 94 ran on both programs, five and six at a time, with the same result as before. 118 were right, and the 14 patches were not run.
+`rule/left.test.luau` still shows the three lost updates of bug 26, and `promises/avatar-line-spreads-pause` bug 94.
+
+Releases 5364db3, 76422ca and 62b93f0 each made a four-node world with suspended handlers, and were killed. bab7c241 opened their folders, restored their backups, and restored its own backups of the upgraded worlds. All nine worlds were whole. They had no load and no joiners.

@@ -48,7 +48,7 @@ Each has its row and its marked test.
 | A delete fails only if its object holds items or is trading | It gets `conflict` for up to a minute while handlers are half done, and each new try needs a new key | [523](bug-523-removal-cuts-a-handler-in-half.md), [575](bug-575-busy-object-is-never-deleted.md) | It cut handlers between a debit and its credit. The changelog has the step |
 | A turn may count its own items as often as it likes | A long turn's second count raises `timeout` once transfers have outdated it ten times | [553](bug-553-count-changes-inside-a-turn.md) | The two counts differed, and runs without limit held up other events |
 | A read waits only for the other object | A new object's reads first wait until it is saved | [550](bug-550-a-child-reads-half-a-turn.md) | They missed the turn that made it |
-| A Rust `get` never goes back, even if the id is deleted (P13, P14) | One that is under way when another read says `not_found` may still find the object | [570](bug-570-peek-after-not-found.md) | `not_found` has no version. The release's `peek` did so too |
+| A Rust `get` never goes back, even if the id is deleted (P13, P14) | One that is under way when another read says `not_found` may still find the object | [570](bug-570-peek-after-not-found.md) | `not_found` has no version, and a second try would come after the client's later writes |
 | A send waits only for its pair's earlier ones | While a returned send finds its sender's lists full, that creator's later sends between the two shards wait | [555](bug-555-waiting-send-vanishes.md) | Such sends were lost, and lists without a bound could fill a shard |
 | A Python `watch` is endless | It raises `denied` if its object goes back to an earlier version | [566](bug-566-python-watch-outlives-a-restore.md) | It fell silent after a restore |
 | Later sends wait for one that is tried again | Not those that have begun, nor once it sleeps | [504](bug-504-a-send-passes-a-retry.md) | The release let them pass in more cases |
