@@ -1,6 +1,6 @@
 # Bug 547: two conflicts with no cause that the checkers know
 
-Found by a sweep of seeds, on 84252f0a. Each is what is left of an older bug, so this number is closed and nothing was fixed under it. Both seeds still fail, since no checker excuses those bugs.
+Found by a sweep of seeds, on 84252f0a. Each is what is left of an older bug, so this number is closed and nothing was fixed under it. No checker excuses those bugs. Both seeds fail on that build, and a later build's timing may hide them.
 
 | Seed | What happened | Bug |
 |---|---|---|

@@ -38,6 +38,16 @@ test("a timer that is set after a call is there for a rival to cancel", known_bu
     assert(answer == state.holder, "the seat went after it was confirmed")
 end))
 
+test("a watch that is set after a call is there for a rival to end", known_bug(560, "still watched", function()
+    local answer, state = race([[
+        function it.first(self) self.state.target = "far:sign"; world.call("far:log", "note"); world.watch("far:sign", "_seen") end
+        function it.rival(self) local target = self.state.target; world.unwatch("far:sign"); self.state.target = nil; return target end
+        function it._seen(self) self.state.seen += 1 end]])
+    sim.wait(sim.start("far:sign", "show", { args = 3 }))
+    sim.advance(2000)
+    assert(answer == nil or sim.get("hall:it").state.seen == state.seen, "the sign is still watched")
+end))
+
 for name, ms in { ["is cancelled"] = 2000, fires = 10 } do
     test(`a timer {name} only after the handler that set it`, known_bug(561, "open for good", function()
         local _, state = race(string.format([[
