@@ -407,4 +407,5 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [579](bug-579-a-sharer-learns-a-newer-price.md) | A handler that shared a field recorded a newer price, and lost it | Fixed |
 | [580](bug-580-follow-asked-again-at-the-limit.md) | A client at its limit of follows was refused when it asked for one again | Fixed |
 | [581](bug-581-lock-waiter-outlives-its-object.md) | A handler that waits for a destroyed object's lock times out | **Open** |
+| [582](bug-582-circle-stands-still.md) | Two objects that call each other in mid-work stand still until a timeout | **Open** |
 | [630](bug-630-a-new-reign-releases-an-old-peek.md) | After a hidden pause, a new reign's check released a peek with too small an age | Fixed |

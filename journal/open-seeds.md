@@ -27,6 +27,12 @@ A seed replays only on its own build, and a fix shifts its schedule. So each fix
 | 5f1b0ff8 | 13,000, from 15400000 | 0 |
 | a80f60ca | 26,000, from 15800000 | 2, which also fail on 84252f0a. See below. |
 | 84252f0a | 51,000, from 16000000 and 16200000 | 6: [bugs 546 to 549](README.md#bugs) |
+| 84252f0a | 23,000, from 30000000 | 1, among the [later failures](#later-failures), as are those below |
+| 86fba9f8 | 6,000, from 31000000 | 0 |
+| 3f9489f9 | 7,000, from 32000000 | 0 |
+| 4e8a73c1 | 8,000, from 33000000 | 4 |
+| 5595b83c | 19,000, from 34000000 | 1 |
+| bab7c241 | 27,000, from 35000000 | 1 |
 
 In seed 15816373 (`serial`), two shops call each other, and a call sees its caller without the item that this is then given. That fits what is left of bug 140.
 Seed 15823916 (`progress`) was the set-up's mistake. Before it mended scripts it wanted every log idle within 1.25 s of healing, while a shop and its book on one node were still calling each other, with a commit for each hop.
@@ -41,6 +47,7 @@ Seed 15823916 (`progress`) was the set-up's mistake. Before it mended scripts it
 | 33005586 | 4e8a73c1 | `serial` | A use was refused after a holder had let go. That fits [bug 173](bug-173-conflict-after-letting-go.md), and was not traced further |
 | 33001523, 33007810 | 4e8a73c1 | `isolation`, `service` | A read in `world.all` seemed to take 199 ms, and another to time out after none. Both fit a second run that was told its first run's time, which was a try at [bug 528](bug-528-a-second-run-keeps-old-answers.md) |
 | 34000945 | 5595b83c | `age` | A new reign's check released an old peek. Fixed: [bug 630](bug-630-a-new-reign-releases-an-old-peek.md) |
+| 35022225 | bab7c241 | `age` | A script's view said 15 ms and lacked a change of 41 ms before. It came 1 ms after one machine's hidden pause of 33 ms, while another's clock stood still. That fits [bug 34](bug-34-hidden-pause.md), and was not traced further |
 
 ## The last sweeps
 

@@ -433,3 +433,14 @@ The inputs that first showed bugs 1 to 94 ran on both programs, five and six at 
 `rule/left.test.luau` still shows the three lost updates of bug 26, and `promises/avatar-line-spreads-pause` bug 94.
 
 Releases 5364db3, 76422ca and 62b93f0 each made a four-node world with suspended handlers, and were killed. bab7c241 opened their folders, restored their backups, and restored its own backups of the upgraded worlds. All nine worlds were whole. They had no load and no joiners.
+
+### The harness on bab7c241
+
+| Seed | `local` with | Requests | Result |
+|---|---|---|---|
+| 41 | One round of each usual fault, `--abandon` and a restore | 172,646 | Held |
+| 42 | One round, `--extras values` and a restore | 183,941 | Held. One of its 11 backups was refused, in the blackout |
+| 43, 46 | `--extras hoard` and `runaway`, with no fault | 46,647; 51,501 | Held |
+| 44, 45 | `--extras sleepers` and `trap`, with no fault | 45,704; 63,290 | **`fair-shares` failed,** 5 and 2 times: [bug 582](bug-582-circle-stands-still.md) |
+
+Seeds 44 and 45 were run again to keep their records, and failed again. They also fail on 84252f0a.
