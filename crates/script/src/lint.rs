@@ -1,8 +1,5 @@
 //! Finds a script's mistakes without deploying it.
 
-use crate::ahead::STEPS_MAX;
-use crate::bytecode::ahead::rivals::Claimed;
-use crate::bytecode::ahead::{Analysis, Program};
 use crate::bytecode::hazards::{Hazard, hazards};
 use crate::bytecode::{Chunk, scan};
 use crate::compile::{self, Unit};
@@ -88,46 +85,18 @@ fn explain(hazard: Hazard) -> String {
     )
 }
 
-/// The calls at which a handler makes other runs of itself wait, in order of line.
+/// The calls at which a handler may make its object's others wait, in order of line.
 pub fn notes(source: &str) -> Vec<Finding> {
-    let units = compile::to_units(source).unwrap_or_default();
-    let program = Program::read(units.iter().map(|unit| (unit.module, &unit.bytecode[..])));
-    let Some(program) = program.filter(|_| !units.is_empty()) else { return Vec::new() };
-    let mut analysis = Analysis::of(&program, STEPS_MAX);
-    if analysis.is_spent() {
-        let message = "this script is too intricate to tell what its handlers use after a wait, so they may run one at a \
-                       time around every call, write, read and trade";
-        return vec![Finding { module: None, line: 1, message: message.into() }];
+    let mut findings = Vec::new();
+    for unit in &compile::to_units(source).unwrap_or_default() {
+        let uses = Chunk::read(&unit.bytecode).map(|chunk| scan::global_uses(&chunk)).unwrap_or_default();
+        let waits = uses.iter().filter(|global| matches!(global.path[..], ["world", "call" | "write"]));
+        let message =
+            "this object's other handlers wait until this is answered, unless it is all that the handler does";
+        findings.extend(waits.map(|global| unit.finding(global.line, message)));
     }
-    let notes = analysis.claims().into_iter().map(|((module, line), claimed)| {
-        let claimed = claimed.into_iter().map(name_of).collect::<Vec<_>>().join(", ");
-        let message = match claimed.is_empty() {
-            true => {
-                "this object's other handlers that wait are held until this call is answered, since the code around \
-                     it is not plain enough to tell what it will use"
-                    .into()
-            }
-            false => {
-                format!(
-                    "rivals for {claimed} wait until this call is answered, since the handler has work left after it"
-                )
-            }
-        };
-        Finding { module: module.map(Name::new), line, message }
-    });
-    notes.collect()
-}
-
-fn name_of(claimed: Claimed) -> String {
-    match claimed {
-        Claimed::Field(Some(field)) => format!("self.state.{field}"),
-        Claimed::Field(None) => "the same field of self.state[...]".into(),
-        Claimed::Store(Some(store)) => format!("the same key or list of the store `{store}`"),
-        Claimed::Store(None) => "the same key or list of a store".into(),
-        Claimed::WholeState => "any field of self.state".into(),
-        Claimed::Items => "the items that it has counted or offered".into(),
-        Claimed::Object => "this object (which it may destroy)".into(),
-    }
+    findings.sort();
+    findings
 }
 
 fn unknown_globals(stack: Stack, unit: &Unit) -> Vec<Finding> {

@@ -72,6 +72,7 @@ declare world: {
     emit: (name: string, data: any?) -> (),
     spawn: (object: { name: string, script: string?, state: State? }) -> string,
     destroy: () -> (),
+    release: () -> (),
     store: (name: string) -> Store,
 }
 

@@ -51,6 +51,9 @@ fn is_explained(history: &History, attempt: &Attempt, error: &Error) -> bool {
         (Code::Stale, Action::Read { .. } | Action::Write { guarded: true, .. }) => true,
         (Code::Conflict | Code::NotFound, Action::Rollback) => rollbacks::may_find_no_earlier(history, attempt),
         (Code::Exists, Action::Claim | Action::Create { .. }) => true,
+        (Code::Conflict, Action::Call { .. } | Action::Write { .. }) if error.message.contains("in circle") => {
+            !plan.inside(handler).any(|tag| history.happened[tag])
+        }
         (Code::Conflict, Action::Bump { .. } | Action::Write { guarded: true, .. }) => true,
         (Code::Conflict, Action::Call { .. }) => claims::gave_up(history, attempt),
         (Code::Conflict, Action::Handler(_)) if claims::lines::explain_giving_up(history, attempt) => true,
