@@ -10,6 +10,7 @@ mod cluster;
 mod contested;
 mod old_keys;
 mod old_rules;
+mod overlapping;
 mod unfinished;
 
 use cluster::{Cluster, lanternfall, wait_for};
@@ -20,8 +21,9 @@ use std::{fs, process::Command};
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 /// In each archive but the first release's.
 const BACKUP: &str = "backup.jsonl";
-/// The archives that lack the handlers of `contested`.
-const BEFORE_CLAIMS: [&str; 2] = ["world-0.1.0.tar.gz", "world-76422ca.tar.gz"];
+/// Oldest first. Each archive holds one more kind of unfinished work than the one before.
+const RELEASES: [&str; 4] = ["0.1.0", "76422ca", "62b93f0", "7cc21189"];
+const FINISHERS: [fn(&Cluster); 3] = [unfinished::finish, contested::finish, overlapping::finish];
 const REGIONS: [&str; 2] = ["early", "late"];
 const NODE_FOLDERS: [&str; 4] = ["node-1", "node-2", "node-3", "node-4"];
 
@@ -175,33 +177,31 @@ fn run_on(cluster: &Cluster, command: &str, file: &Path) -> Value {
     serde_json::from_slice(&output.stdout).unwrap()
 }
 
-/// Each release's folder, and whether it has the handlers of `contested`.
-fn releases() -> impl Iterator<Item = (tempfile::TempDir, bool)> {
-    let archives: Vec<_> = fs::read_dir(FIXTURES).unwrap().map(|entry| entry.unwrap().path()).collect();
-    assert!(archives.len() >= 3);
-    archives.into_iter().map(|archive| {
-        println!("opening {}", archive.display());
+/// Each release's folder, and what finishes the work that it holds.
+fn releases() -> impl Iterator<Item = (tempfile::TempDir, &'static [fn(&Cluster)])> {
+    assert_eq!(fs::read_dir(FIXTURES).unwrap().count(), RELEASES.len());
+    RELEASES.into_iter().enumerate().map(|(earlier, release)| {
+        println!("opening {release}");
         let folder = folder_with_secret();
-        tar("-xzf", &archive, folder.path(), &[]);
-        (folder, !BEFORE_CLAIMS.iter().any(|name| archive.ends_with(name)))
+        tar("-xzf", &archive_of(release), folder.path(), &[]);
+        (folder, &FINISHERS[..earlier])
     })
+}
+
+fn archive_of(release: &str) -> PathBuf {
+    Path::new(FIXTURES).join(format!("world-{release}.tar.gz"))
 }
 
 #[test]
 fn every_released_versions_folder_opens_with_everything_in_it() {
-    for (folder, has_claims) in releases() {
+    for (folder, finishers) in releases() {
         let is_first_release = !folder.path().join(BACKUP).exists();
         let holding = |extension, id| files_holding(folder.path(), extension, id);
         assert_eq!([holding("snapshot", "early:receipt"), holding("snapshot", "late:keeper")], [4, 0]);
         assert!(holding("log", "late:receipt") >= 3);
 
         let cluster = Cluster::start_in(folder, &[]);
-        if !is_first_release {
-            unfinished::finish(&cluster);
-        }
-        if has_claims {
-            contested::finish(&cluster);
-        }
+        finishers.iter().for_each(|finish| finish(&cluster));
         REGIONS.iter().for_each(|region| find_everything(&cluster, region));
         assert_eq!((token_status(&cluster, "kept"), token_status(&cluster, "revoked")), (200, 401));
         if is_first_release {
@@ -217,14 +217,11 @@ fn every_released_versions_folder_opens_with_everything_in_it() {
 fn every_released_versions_backup_restores_with_everything_in_it() {
     let folders: Vec<_> = releases().filter(|(folder, _)| folder.path().join(BACKUP).exists()).collect();
     assert!(!folders.is_empty());
-    for (folder, has_claims) in folders {
+    for (folder, finishers) in folders {
         let mut cluster = Cluster::start_in(folder_with_secret(), &["--nodes", "4"]);
         run_on(&cluster, "restore", &folder.path().join(BACKUP));
         cluster.file = lanternfall_client::ClusterFile::read(cluster.path()).unwrap();
-        unfinished::finish(&cluster);
-        if has_claims {
-            contested::finish(&cluster);
-        }
+        finishers.iter().for_each(|finish| finish(&cluster));
         REGIONS.iter().for_each(|region| find_everything(&cluster, region));
         assert_eq!((token_status(&cluster, "kept"), token_status(&cluster, "revoked")), (401, 401));
     }
@@ -242,6 +239,7 @@ fn write_a_releases_fixture() {
     cluster.ok(1, "PUT", "/v1/objects/tokens", json!({"state": {"kept": kept, "revoked": revoked}}));
     unfinished::begin(&cluster, "early");
     contested::begin(&cluster, "early");
+    overlapping::begin(&cluster, "early");
     furnish(&cluster, "early");
     wait_for("every member to take a snapshot", || {
         cluster.ok(1, "PATCH", "/v1/objects/early:keeper", json!({"set": {"padding": "x".repeat(2_000)}}));
@@ -250,11 +248,14 @@ fn write_a_releases_fixture() {
     cluster.kill_all_and_restart();
     unfinished::begin(&cluster, "late");
     contested::begin(&cluster, "late");
+    overlapping::begin(&cluster, "late");
     furnish(&cluster, "late");
     unfinished::begin_brief_waits(&cluster);
+    overlapping::begin_streams(&cluster);
     println!("{}", run_on(&cluster, "backup", &cluster.dir().join(BACKUP)));
     unfinished::check_nothing_has_finished(&cluster);
     contested::check_nothing_has_finished(&cluster);
+    overlapping::check_nothing_has_finished(&cluster);
     let timer_is_pending = |region| get(&cluster, &format!("{region}:keeper"))["state"]["rang"].is_null();
     assert!(REGIONS.iter().all(timer_is_pending), "this machine is too busy");
     cluster.kill_all();
@@ -264,6 +265,6 @@ fn write_a_releases_fixture() {
     let mut shape: Value = serde_json::from_slice(&fs::read(&shape_file).unwrap()).unwrap();
     shape["port"] = 0.into();
     fs::write(shape_file, shape.to_string()).unwrap();
-    let archive = Path::new(FIXTURES).join(format!("world-{release}.tar.gz"));
+    let archive = archive_of(&release);
     tar("-czf", &archive, cluster.dir(), &[&["--owner=0", "--group=0", "up.json", BACKUP], &NODE_FOLDERS[..]].concat());
 }
