@@ -21,7 +21,7 @@ fn entries() -> [Vec<u8>; 2] {
     let (id, other, name) = (|| Name::from("r:a"), || Name::from("s:b"), || Name::from("tick"));
     let (coins, state) = (|count| Items::of([("coins", count)]), || Packed::map([("open", Packed::number(1.0))]));
     let (trade, outcome) = (TradeId { shard: 1, reign: 1, number: 1 }, || Ok(Reply::Version(1)));
-    let timer = Timer { name: name(), due_ms: 9, every_ms: None, args: state(), alarm_lead_ms: 0 };
+    let timer = Timer::new(name(), 9, None, state());
     let watch = Watch { target: other(), handler: name(), max_age_ms: 250, gap_ms: 0 };
     let start =
         Start { event: Invocation::default(), life: 2, kind: 0, script: 1, origin: None, depth: 0, is_init: false };

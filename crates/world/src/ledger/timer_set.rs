@@ -1,4 +1,4 @@
-//! One object's timers, in order of name.
+//! One object's timers. They are found by name, and stored in the order in which they were set.
 
 use super::Timer;
 use lanternfall_model::{Name, is_unnamed_timer_of, unnamed_timer};
@@ -18,6 +18,7 @@ pub enum TimerSet {
 pub struct Many {
     by_name: BTreeMap<Name, Timer>,
     args_bytes: usize,
+    last_rank: u64,
 }
 
 fn args_bytes(timer: &Timer) -> usize {
@@ -53,25 +54,36 @@ impl TimerSet {
         }
     }
 
-    /// Returns the timer that it replaces.
+    /// Returns the timer that it replaces. It keeps that one's rank if both are due at the same time.
     #[inline]
-    pub fn insert(&mut self, timer: Timer) -> Option<Timer> {
+    pub fn insert(&mut self, mut timer: Timer) -> Option<Timer> {
+        let last_rank = match self {
+            TimerSet::Few(few) => few.iter().map(|set| set.rank).max().unwrap_or(0),
+            TimerSet::Many(many) => many.last_rank,
+        };
+        timer.rank = self.get(&timer.name).filter(|old| old.due_ms == timer.due_ms).map_or(last_rank + 1, |old| old.rank);
+        self.insert_ranked(timer)
+    }
+
+    #[inline]
+    fn insert_ranked(&mut self, timer: Timer) -> Option<Timer> {
         match self {
             TimerSet::Few(few) if let Some(at) = few.iter().position(|set| set.name == timer.name) => {
                 Some(std::mem::replace(&mut few[at], timer))
             }
             TimerSet::Few(few) if few.len() < FEW => {
                 few.reserve_exact(1);
-                few.insert(few.partition_point(|set| set.name < timer.name), timer);
+                few.push(timer);
                 None
             }
             TimerSet::Few(few) => {
                 let all = std::mem::take(few).into_iter().chain([timer]);
                 *self = TimerSet::Many(Box::default());
-                all.for_each(|timer| _ = self.insert(timer));
+                all.for_each(|timer| _ = self.insert_ranked(timer));
                 None
             }
             TimerSet::Many(many) => {
+                many.last_rank = many.last_rank.max(timer.rank);
                 many.args_bytes += args_bytes(&timer);
                 many.by_name.insert(timer.name.clone(), timer).inspect(|old| many.args_bytes -= args_bytes(old))
             }
@@ -92,6 +104,12 @@ impl TimerSet {
             TimerSet::Many(many) => (&[][..], Some(many.by_name.values())),
         };
         few.iter().chain(many.into_iter().flatten())
+    }
+
+    pub fn in_order_of_setting(&self) -> Vec<&Timer> {
+        let mut timers = Vec::from_iter(self.iter());
+        timers.sort_unstable_by_key(|timer| timer.rank);
+        timers
     }
 
     /// The names of this handler's unnamed timers.
@@ -117,8 +135,8 @@ impl TimerSet {
 impl Serialize for TimerSet {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self {
-            TimerSet::Few(few) => serializer.collect_seq(few),
-            TimerSet::Many(many) => serializer.collect_seq(many.by_name.values()),
+            TimerSet::Few(few) if few.is_sorted_by_key(|timer| timer.rank) => serializer.collect_seq(few),
+            _ => serializer.collect_seq(self.in_order_of_setting()),
         }
     }
 }

@@ -80,7 +80,7 @@ impl Owner {
         if self.running.handlers.claims.gates[&key].writes.len() >= self.books.capacities.parked_per_object {
             return self.refuse_for_load(job, "too many writes wait for a handler of this object", cx);
         }
-        self.open_line(&job, cx.link.now);
+        self.bar_lane(&job);
         if let Some(holder) = self.blocker_of_write(&job).filter(|id| !self.ask_for(*id, cx) && job.callers().is_some())
         {
             self.trace_past(holder, Vec::new(), cx);
@@ -112,7 +112,7 @@ impl Owner {
                 if self.key_of(&job).as_ref() == Some(&key) && self.must_wait_at(&job, place) {
                     self.running.handlers.claims.gates.get_mut(&key).expect("just seen").writes.push((job, place));
                 } else if self.is_version_in_doubt(&job) {
-                    self.end_line(&job, cx.link.now);
+                    self.unbar_lane(&job);
                     self.refuse_version_in_doubt(job, cx);
                 } else {
                     self.perform_settled(job, cx.link.now, cx);
@@ -125,5 +125,23 @@ impl Owner {
             }
             self.wake_at(key);
         }
+    }
+}
+
+impl Job {
+    pub fn is_declared_call(&self) -> bool {
+        false
+    }
+}
+
+impl crate::owner::running::handlers::Handler {
+    pub fn is_declared_call(&self) -> bool {
+        false
+    }
+}
+
+impl Owner {
+    pub fn is_job_a_call_back(&self, job: &Job) -> bool {
+        job.callers().is_some_and(|callers| self.handlers_of(&job.object).any(|it| self.calls_back(callers, it)))
     }
 }

@@ -1,0 +1,218 @@
+//! A handler's place in its lane, from the first time that it waits until its first turn stands for good.
+//!
+//! `schedule::lanes` says what the lanes are. A turn that would end while another is ahead of it is undone, keeps its
+//! answers, and runs again when it is first.
+
+use crate::context::Context;
+use crate::owner::Owner;
+use crate::owner::running::drafts::Obstacle;
+use crate::owner::running::handlers::{Handler, Lived};
+use crate::owner::running::waits::RUN_AGAIN;
+use crate::owner::schedule::lanes::{Bar, Drafts, Followers, LaneId, Source};
+use crate::owner::triggers::timers::is_timer;
+use lanternfall_model::{Code, Error, MS};
+use std::collections::hash_map::Entry;
+
+/// A shorter lane says too little about its pace to refuse anyone.
+const LONG_LANE: usize = 8;
+
+#[derive(Default)]
+pub struct Precedence {
+    /// The lane among whose drafts it stands.
+    lane: Option<LaneId>,
+    bars_lane: bool,
+    bars_client: Option<Bar>,
+    /// Its first turn has stood. If it starts again after a sleep, it has long since had its place.
+    pub is_over: bool,
+}
+
+impl Handler {
+    fn is_send(&self) -> bool {
+        self.start.origin.is_none() && self.start.depth == 0 && self.start.event.from.is_some()
+    }
+
+    fn bar(&self) -> Bar {
+        if self.is_send() { Bar::Send } else { Bar::Handler }
+    }
+
+    /// A try after a failed one is in no lane, and a call that is not declared has had its wait before it started.
+    #[inline]
+    fn source(&self) -> Option<Source<'_>> {
+        let event = &self.start.event;
+        match (self.session, &event.from) {
+            _ if self.precedence.is_over || self.is_kept_for_retry() => None,
+            (Some(session), _) => Some(Source::Avatar(session, event.avatar.as_ref()?)),
+            (None, Some(from)) => (self.is_send() || self.is_declared_call()).then(|| Source::Object(&from.0)),
+            (None, None) => is_timer(&self.start).then_some(Source::Timers),
+        }
+    }
+}
+
+fn too_many() -> Error {
+    Code::Overloaded.because("too many of this avatar's events are waiting for this object")
+}
+
+impl Owner {
+    #[inline]
+    fn lane_of(&self, handler: &Handler) -> Option<LaneId> {
+        let new = || Some(self.schedule.lanes.id(&handler.start.event.object, handler.source()?));
+        handler.precedence.lane.or_else(new)
+    }
+
+    /// A call that has started beside a send is a call back.
+    fn passes_send(&self, handler: &Handler, lane: LaneId) -> bool {
+        handler.start.depth > 0 && self.schedule.lanes.has_bar(lane, Bar::Send)
+    }
+
+    /// The first of its lane, unless it is that itself.
+    #[inline]
+    pub(in crate::owner) fn ahead_in_lane(&self, handler: &Handler) -> Option<u64> {
+        if self.schedule.lanes.drafts.is_empty() {
+            return None;
+        }
+        let lane = self.lane_of(handler)?;
+        let Drafts { first, rest } = self.schedule.lanes.drafts.get(&lane)?;
+        let is_only_send = || rest.as_ref().is_none_or(|it| it.handlers.is_empty()) && self.passes_send(handler, lane);
+        (*first != handler.id && !is_only_send()).then_some(*first)
+    }
+
+    #[inline]
+    pub(in crate::owner) fn is_behind(&self, handler: &Handler) -> bool {
+        self.ahead_in_lane(handler).is_some()
+    }
+
+    /// The handler's first turn has paused or been undone, so others will run before it ends.
+    #[inline]
+    pub(in crate::owner) fn join_lane(&mut self, handler: &mut Handler) {
+        let Some(lane) = self.lane_of(handler).filter(|_| handler.precedence.lane.is_none()) else { return };
+        handler.precedence.lane = Some(lane);
+        let passes_send = self.passes_send(handler, lane);
+        match self.schedule.lanes.drafts.entry(lane) {
+            Entry::Vacant(empty) => _ = empty.insert(Drafts { first: handler.id, rest: None }),
+            Entry::Occupied(drafts) => {
+                let Drafts { first, rest } = drafts.into_mut();
+                let later = &mut rest.get_or_insert_default().handlers;
+                let send = passes_send.then(|| std::mem::replace(later.back_mut().unwrap_or(first), handler.id));
+                later.push_back(send.unwrap_or(handler.id));
+            }
+        }
+        // A send counts as received once it starts. This one may yet fail, and the next must then be logged behind it.
+        if handler.is_send() {
+            self.keep_place(handler);
+        }
+    }
+
+    /// Keeps the later requests of its lane from starting, since its changes would only outdate them.
+    pub(in crate::owner) fn keep_place(&mut self, handler: &mut Handler) {
+        self.join_lane(handler);
+        let lane = handler.precedence.lane.filter(|_| !handler.precedence.bars_lane && !is_timer(&handler.start));
+        if let Some(lane) = lane {
+            handler.precedence.bars_lane = true;
+            self.set_bar(lane, handler.bar(), handler.start.kind);
+        }
+    }
+
+    /// Says which of its client's later requests must wait, whatever their avatars.
+    #[inline]
+    pub(in crate::owner) fn bar_client(&mut self, handler: &mut Handler, bar: Option<Bar>) {
+        let bar = bar.filter(|_| !handler.precedence.is_over);
+        let Some(session) = handler.session.filter(|_| bar != handler.precedence.bars_client) else { return };
+        let object = &handler.start.event.object;
+        let lane = self.schedule.lanes.id(object, Source::Client(session));
+        if let Some(bar) = bar {
+            self.set_bar(lane, bar, handler.start.kind);
+        }
+        if let Some(old) = std::mem::replace(&mut handler.precedence.bars_client, bar) {
+            self.lift_bar(lane, old, object);
+        }
+    }
+
+    /// The turn has been undone, since it would have ended early.
+    pub(super) fn wait_in_lane(&mut self, handler: &mut Handler, cx: &mut Context) -> Lived {
+        if let Err(error) = self.may_suspend(handler).and_then(|()| self.check_pace_of_lane(handler)) {
+            self.fail(handler, error, None, cx);
+            return (false, 0);
+        }
+        self.leave_contest(handler, cx);
+        self.keep_open(handler, cx);
+        self.bar_client(handler, None);
+        handler.draft.get_or_insert_default().obstacle = Some(Obstacle::Lane);
+        (true, 0)
+    }
+
+    fn followers(&mut self, lane: Option<LaneId>) -> Option<&mut Followers> {
+        self.schedule.lanes.drafts.get_mut(&lane?)?.rest.as_deref_mut()
+    }
+
+    /// Refuses a turn that would spend over half of its time waiting.
+    fn check_pace_of_lane(&mut self, handler: &Handler) -> Result<(), Error> {
+        let now_ms = self.books.now_ms;
+        let (Some(due_ms), Some(followers)) = (handler.due_ms, self.followers(self.lane_of(handler))) else {
+            return Ok(());
+        };
+        let ahead = followers.handlers.partition_point(|id| *id < handler.id);
+        let wait_ms = followers.pace.turn_time() * (ahead as u64 + 2) / MS;
+        if ahead >= LONG_LANE && due_ms < now_ms + 2 * wait_ms { Err(too_many()) } else { Ok(()) }
+    }
+
+    /// The vote of a turn that was undone has lapsed.
+    pub(super) fn note_lapse_in_lane(&mut self, id: u64) {
+        let handler = self.running.handlers.by_id.get(&id).filter(|it| it.obstacle() == Some(Obstacle::Lane));
+        if let Some(followers) = self.followers(handler.and_then(|handler| handler.precedence.lane)) {
+            followers.lapsed.push(id);
+        }
+    }
+
+    /// The handler starts again under a new id, and keeps its place.
+    pub(super) fn rename_in_lane(&mut self, handler: &Handler, id: u64) {
+        let Some(lane) = handler.precedence.lane else { return };
+        let Drafts { first, rest } = self.schedule.lanes.drafts.get_mut(&lane).expect("it has joined");
+        let mut places = [first].into_iter().chain(rest.iter_mut().flat_map(|rest| &mut rest.handlers));
+        *places.find(|place| **place == handler.id).expect("it has joined") = id;
+    }
+
+    /// The handler's first turn stands for good, or the handler has ended.
+    #[inline]
+    pub(in crate::owner) fn leave_lane(&mut self, handler: &mut Handler, cx: &Context) {
+        self.bar_client(handler, None);
+        let was = std::mem::replace(&mut handler.precedence, Precedence { is_over: true, ..Precedence::default() });
+        let Some(lane) = was.lane else { return };
+        let (event, is_empty) = (&handler.start.event, self.remove_from_lane(lane, handler.id));
+        if was.bars_lane {
+            self.lift_bar(lane, handler.bar(), &event.object);
+        } else if is_empty && event.from.is_some() {
+            self.unpark_lane(lane, &event.object, &self.books.kinds[handler.start.kind as usize].creator.clone());
+        }
+        if is_timer(&handler.start) {
+            self.cover_missed_ticks(&event.object, &event.name, cx);
+        }
+    }
+
+    /// Wakes the next, and says whether none is left.
+    fn remove_from_lane(&mut self, lane: LaneId, id: u64) -> bool {
+        let Entry::Occupied(mut entry) = self.schedule.lanes.drafts.entry(lane) else { unreachable!("it has joined") };
+        let Drafts { first, rest } = entry.get_mut();
+        let Some(followers) = rest.as_deref_mut().filter(|rest| !rest.handlers.is_empty()) else {
+            entry.remove();
+            return true;
+        };
+        if *first != id {
+            followers.handlers.remove(followers.handlers.iter().position(|other| *other == id).expect("it has joined"));
+            return false;
+        }
+        let (next, now_ms) = (followers.handlers.pop_front().expect("just seen"), self.books.now_ms);
+        let undone = |id: &u64| self.running.handlers.by_id.get(id).filter(|it| it.obstacle() == Some(Obstacle::Lane));
+        let since_ms = std::mem::replace(&mut followers.first_since_ms, undone(&next).map(|_| now_ms));
+        followers.pace.note(since_ms.map_or(0, |since_ms| (now_ms - since_ms) * MS));
+        *first = next;
+        let mut lapsed = std::mem::take(&mut followers.lapsed);
+        lapsed.retain(|id| *id != next && undone(id).is_some());
+        lapsed.sort_unstable();
+        // It goes before later ones that have their answers, which would otherwise end early.
+        if let Some(next) = undone(&next) {
+            self.schedule.queues.push_resume_first(self.queue_of_handler(next), next.id, RUN_AGAIN);
+        }
+        lapsed.into_iter().for_each(|id| self.wake(id, RUN_AGAIN));
+        false
+    }
+}

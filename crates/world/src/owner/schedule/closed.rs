@@ -1,0 +1,131 @@
+//! Keeps a sender's order at an object that is closed: it waits for its script or its start, or does not exist.
+//!
+//! Events are parked at such an object. Their sender's reads and writes stay behind them until the start itself has to
+//! wait, since a write may be what mends it.
+//!
+//! A request for an object that does not exist has no queue, so it would pass those that are still in the queue of a
+//! deleted object, or of one that is about to be made.
+
+use crate::owner::Owner;
+use crate::owner::schedule::queue::{Caller, Job, Work};
+use lanternfall_model::protocol::Op;
+use lanternfall_model::{Map, Micros, Name, Set};
+
+/// For objects that do not exist: the queue that may hold requests for them, and when the last joined it.
+#[derive(Default)]
+pub struct Orphans(Map<Name, (usize, Micros)>);
+
+/// Gathers each sender's requests, by their numbers, at the place of its first.
+pub fn restore_order<T>(works: &mut [T], job_of: fn(&T) -> Option<&Job>) {
+    let (mut firsts, mut at) = (Map::default(), 0_usize);
+    works.sort_by_cached_key(|work| {
+        at += 1;
+        job_of(work).map_or((at, 0), |job| (*firsts.entry(job.sent_by()).or_insert(at), job.origin.seq))
+    });
+}
+
+impl Job {
+    /// An object's letters change their session at a split, but their numbers go on rising.
+    fn sent_by(&self) -> (u64, Option<Name>) {
+        match &self.caller {
+            Caller::Script { sender, .. } => (0, Some(sender.object.clone())),
+            Caller::Client(..) => (self.origin.session, None),
+        }
+    }
+
+    pub fn is_event(&self) -> bool {
+        matches!(self.op, Op::Event { .. })
+    }
+
+    fn is_plain(&self) -> bool {
+        self.op.is_read() || matches!(self.op, Op::Write(_) | Op::Supply(_) | Op::Transfer(_))
+    }
+
+    /// Whether both are one client's events for one avatar, or one object's sends and calls.
+    fn shares_lane_with(&self, other: &Job) -> bool {
+        let (Op::Event { avatar, .. }, Op::Event { avatar: other_avatar, .. }) = (&self.op, &other.op) else {
+            return false;
+        };
+        let is_letter = matches!(self.caller, Caller::Script { .. });
+        self.sent_by() == other.sent_by() && (is_letter || (self.is_ordered && avatar == other_avatar))
+    }
+}
+
+impl Owner {
+    /// Whether an earlier event of its lane waits for the object to start. It must wait there too, or that one could
+    /// later join the lane behind it.
+    pub(super) fn follows_parked_event(&mut self, job: &Job) -> bool {
+        let Some(parked) = self.schedule.queues.parked.get(&job.object) else { return false };
+        let is_earlier = |work: &Work| matches!(work, Work::Request(earlier) if job.shares_lane_with(earlier));
+        let (follows, looks) = (parked.iter().any(is_earlier), parked.len());
+        self.schedule.queues.charge(8 * looks);
+        follows
+    }
+
+    /// Whether the request must stay behind one of its sender's that waits for the object to start.
+    pub(in crate::owner) fn is_behind_parked(&self, job: &Job) -> bool {
+        let has_code = self
+            .books
+            .objects
+            .get(&job.object)
+            .is_some_and(|it| self.code.scripts.kinds[it.kind as usize].script.is_some());
+        let has_begun =
+            has_code && self.books.start_timer(&job.object).is_none_or(|timer| timer.due_ms > self.books.now_ms);
+        let mut is_behind = false;
+        for work in self.schedule.queues.parked[&job.object].iter().filter(|_| job.source().is_some()) {
+            match work {
+                Work::Request(it) if it.sent_by() != job.sent_by() => {}
+                // A later one is only there if this one has been let pass. Parking it again would put it behind that.
+                Work::Request(it) if it.origin.seq > job.origin.seq => return false,
+                Work::Request(it) => is_behind |= !it.is_event() || !has_begun || !job.is_plain(),
+                _ => {}
+            }
+        }
+        is_behind
+    }
+
+    /// The object's start has to wait, so the plain requests that stood behind its events go on.
+    pub(in crate::owner) fn let_plain_requests_go(&mut self, id: &Name) {
+        let (Some(parked), Some(object)) = (self.schedule.queues.parked.get_mut(id), self.books.objects.get(id)) else {
+            return;
+        };
+        let mut held = Set::default();
+        let passes = |work: &mut Work| {
+            let Work::Request(job) = work else { return false };
+            if !job.is_plain() && !job.is_event() {
+                held.insert(job.origin.session);
+            }
+            job.is_plain() && !held.contains(&job.origin.session)
+        };
+        let (plain, creator): (Vec<_>, _) =
+            (parked.extract_if(.., passes).collect(), self.books.kind_of(object).creator.clone());
+        if !plain.is_empty() {
+            for work in &plain {
+                let Work::Request(job) = work else { unreachable!("only requests pass") };
+                self.schedule.queues.uncount_parked(id, job);
+            }
+            let queue = self.schedule.queues.of_creator(&creator);
+            self.schedule.queues.put_back(queue, plain, self.schedule.queues.rounds.now);
+        }
+    }
+
+    pub(super) fn note_orphans(&mut self, id: &Name, queue: usize, now: Micros) {
+        if self.schedule.queues.all[queue].oldest().is_some() && self.books.objects.get(id).is_none() {
+            self.schedule.orphans.0.insert(id.clone(), (queue, now));
+        }
+    }
+
+    /// For a request whose object does not exist: the queue that holds its client's earlier one.
+    pub(super) fn queue_of_orphans(&mut self, job: &Job, now: Micros) -> Option<usize> {
+        let (queue, joined) = self.schedule.orphans.0.get_mut(&job.object).filter(|_| job.is_ordered)?;
+        self.callers.sessions.has_unanswered_before(&job.origin, &job.object).then(|| {
+            *joined = now;
+            *queue
+        })
+    }
+
+    pub(in crate::owner) fn forget_old_orphans(&mut self) {
+        let queues = &self.schedule.queues.all;
+        self.schedule.orphans.0.retain(|_, (queue, joined)| queues[*queue].may_hold_work_from(*joined));
+    }
+}

@@ -1,0 +1,299 @@
+//! Keeps each sender's requests to an object in order, where the object's queue does not.
+//!
+//! The queue starts requests in order, but one that has to wait leaves it. It then stands in its sender's *lane* until its
+//! first turn stands for good, and nothing behind it takes effect meanwhile.
+//!
+//! | The lane of | Holds |
+//! |---|---|
+//! | A client | Its requests that have not begun: those that wait for the gate, a sharer or a verdict |
+//! | One of that client's avatars | That avatar's events |
+//! | Another object | Its sends, writes and declared calls |
+//! | The object's timers | Their runs, as they fell due |
+//!
+//! A lane has two parts. Its *drafts* run side by side, since most end in order by themselves: two purchases get their
+//! votes as they asked for them. `running::precedence` undoes one that would end early. A request that cannot be a draft,
+//! or that would only be outdated, does not start at all. It is parked until the lane has no *bar*.
+
+use crate::context::Context;
+use crate::owner::Owner;
+use crate::owner::schedule::pace::Pace;
+use crate::owner::schedule::queue::{Caller, Job, Work};
+use lanternfall_model::protocol::Op;
+use lanternfall_model::{MS, Map, Micros, Name, Seeded, format_name};
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, VecDeque};
+use std::hash::BuildHasher;
+
+/// A secret hash of the object and the sender, so that no one can aim at another's lane.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct LaneId(u64);
+
+#[derive(Clone, Copy)]
+pub enum Source<'a> {
+    Client(u64),
+    Avatar(u64, &'a Name),
+    Object(&'a Name),
+    Timers,
+}
+
+/// What keeps a lane's later requests from starting.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Bar {
+    /// A write, burn or delete that waits.
+    Plain,
+    /// A handler whose first turn has not stood.
+    Handler,
+    /// The same for a send. Calls back pass it, since it may be waiting for their caller.
+    Send,
+    /// An event that waits for a sharer. Other events pass it, or two that name one key would stop all the rest.
+    Clash,
+}
+
+#[derive(Default)]
+pub struct Lanes {
+    hasher: Seeded,
+    pub drafts: Map<LaneId, Drafts>,
+    barred: Map<LaneId, Barred>,
+    /// When those behind a client's burn or delete will have waited long enough, with its session and object.
+    impatient: BTreeSet<(Micros, u64, Name)>,
+}
+
+/// A lane's handlers, oldest first. Most lanes have only a first, and so allocate nothing.
+#[derive(Default)]
+pub struct Drafts {
+    pub first: u64,
+    pub rest: Option<Box<Followers>>,
+}
+
+#[derive(Default)]
+pub struct Followers {
+    pub handlers: VecDeque<u64>,
+    /// Those of them whose votes have lapsed. They ask again side by side, or a steady load would outrun them.
+    pub lapsed: Vec<u64>,
+    /// Only a first that was undone is timed. Others end as fast as they came, which says nothing of the lane.
+    pub first_since_ms: Option<u64>,
+    pub pace: Pace,
+}
+
+#[derive(Default)]
+struct Barred {
+    /// Of its object.
+    creator: Name,
+    /// How many there are of each `Bar`. There is none between one's end and the next one's start.
+    bars: [usize; 4],
+    since_ms: u64,
+    /// How many have gone on since its last bar was lifted. All but the one that set the next took no time.
+    passed: usize,
+    pace: Pace,
+    /// It lasts while requests are parked, so that they do not wait anew for each burn among them.
+    patient_until: Option<Micros>,
+}
+
+impl LaneId {
+    /// Its requests are parked under this. No id has a space.
+    pub fn name(self) -> Name {
+        format_name!(" {:x}", self.0)
+    }
+}
+
+impl Barred {
+    fn has(&self, bar: Bar) -> bool {
+        self.bars[bar as usize] > 0
+    }
+
+    fn is_clear(&self) -> bool {
+        self.bars == [0; 4]
+    }
+}
+
+impl Job {
+    /// The sender whose order it keeps, if it keeps any.
+    #[inline]
+    pub fn source(&self) -> Option<Source<'_>> {
+        match &self.caller {
+            Caller::Script { sender, .. } => Some(Source::Object(&sender.object)),
+            Caller::Client(..) => self.is_ordered.then_some(Source::Client(self.origin.session)),
+        }
+    }
+
+    /// Whether its sender's later requests must stay behind it, if it waits outside the queue.
+    pub fn bars_its_lane(&self) -> bool {
+        self.source().is_some() && !self.op.is_read()
+    }
+}
+
+impl Lanes {
+    #[inline]
+    pub fn id(&self, object: &Name, source: Source) -> LaneId {
+        let hash = |name: &Name| name.quick_hash(&self.hasher);
+        let sender = match source {
+            Source::Client(session) => (0, session, 0),
+            Source::Avatar(session, avatar) => (1, session, hash(avatar)),
+            Source::Object(sender) => (2, 0, hash(sender)),
+            Source::Timers => (3_u8, 0, 0),
+        };
+        LaneId(self.hasher.hash_one((hash(object), sender)))
+    }
+
+    pub fn deadline(&self) -> Option<Micros> {
+        self.impatient.first().map(|(due, ..)| *due)
+    }
+
+    pub fn has_bar(&self, lane: LaneId, bar: Bar) -> bool {
+        self.barred.get(&lane).is_some_and(|barred| barred.has(bar))
+    }
+
+    /// The oldest handler in the lane of `sender`'s letters.
+    pub fn first_of_letters(&self, object: &Name, sender: &Name) -> Option<u64> {
+        self.drafts.get(&self.id(object, Source::Object(sender))).map(|drafts| drafts.first)
+    }
+
+    /// Lets go of the lanes that have had no bar since their parked requests left.
+    pub fn forget_idle(&mut self) {
+        self.barred.retain(|_, barred| !barred.is_clear());
+    }
+}
+
+impl Owner {
+    /// The lane in which a request must wait, if any.
+    #[inline]
+    pub(in crate::owner) fn lane_ahead_of(&mut self, job: &Job) -> Option<LaneId> {
+        let lanes = &self.schedule.lanes;
+        match (job.source()?, &job.op) {
+            (Source::Object(sender), _) => self.lane_ahead_of_letter(job, sender),
+            _ if lanes.barred.is_empty() => None,
+            (client, Op::Event { avatar, .. }) => {
+                let of_avatar = avatar.as_ref().map(|it| lanes.id(&job.object, Source::Avatar(job.origin.session, it)));
+                let of_client = lanes.id(&job.object, client);
+                self.if_barred(of_client, Some(Bar::Clash)).or_else(|| self.if_barred(of_avatar?, None))
+            }
+            (client, _) => self.if_barred(lanes.id(&job.object, client), None),
+        }
+    }
+
+    fn lane_ahead_of_letter(&mut self, job: &Job, sender: &Name) -> Option<LaneId> {
+        let lanes = &self.schedule.lanes;
+        if lanes.barred.is_empty() && lanes.drafts.is_empty() {
+            return None;
+        }
+        let lane = lanes.id(&job.object, Source::Object(sender));
+        if lanes.has_bar(lane, Bar::Send) && self.is_job_a_call_back(job) {
+            let parked = self.schedule.queues.parked.get(&lane.name()).map_or(&[][..], Vec::as_slice);
+            let leads = |work: &Work| matches!(work, Work::Request(it) if it.is_declared_call() || !it.is_event());
+            let is_behind = parked.iter().any(leads)
+                || lanes.has_bar(lane, Bar::Plain)
+                || lanes.drafts.get(&lane).is_some_and(|drafts| drafts.rest.as_ref().is_some_and(|it| !it.handlers.is_empty()));
+            return is_behind.then_some(lane);
+        }
+        // Only declared calls start beside each other.
+        let has_drafts = lanes.drafts.contains_key(&lane);
+        let must_wait = has_drafts && (!job.is_declared_call() || self.schedule.queues.is_parked(&lane.name()));
+        if must_wait { Some(lane) } else { self.if_barred(lane, None) }
+    }
+
+    /// A request may pass one kind of bar, but never a request that is parked behind it.
+    fn if_barred(&mut self, lane: LaneId, passes: Option<Bar>) -> Option<LaneId> {
+        let barred = self.schedule.lanes.barred.get_mut(&lane)?;
+        if barred.is_clear() {
+            barred.passed += 1;
+            return None;
+        }
+        let passed = passes.map_or(0, |bar| barred.bars[bar as usize]);
+        (barred.bars.iter().sum::<usize>() > passed || self.schedule.queues.is_parked(&lane.name())).then_some(lane)
+    }
+
+    /// Parks a request, or refuses it if it would not reach the front in time.
+    pub(in crate::owner) fn park_in_lane(&mut self, lane: LaneId, job: Job, cx: &mut Context) {
+        if self.follows_parked_event(&job) {
+            return self.park_at_object(job, cx);
+        }
+        let (name, lanes) = (lane.name(), &mut self.schedule.lanes);
+        if let Some(barred) = lanes.barred.get_mut(&lane) {
+            let ahead = self.schedule.queues.parked.get(&name).map_or(0, Vec::len) as u64;
+            if job.due_ms.is_some_and(|due_ms| due_ms < self.books.now_ms + barred.pace.turn_time() * ahead / MS) {
+                return self.refuse_for_load(job, "too many of this client's requests are waiting for this object", cx);
+            }
+            if job.is_ordered && barred.has(Bar::Plain) {
+                let until = *barred.patient_until.get_or_insert(cx.link.now + self.books.capacities.line_patience);
+                lanes.impatient.insert((until, job.origin.session, job.object.clone()));
+            }
+        }
+        self.park_request(&name, job, cx);
+    }
+
+    pub(in crate::owner) fn set_bar(&mut self, lane: LaneId, bar: Bar, kind: u32) {
+        let barred = self.schedule.lanes.barred.entry(lane).or_default();
+        if barred.is_clear() {
+            (1..std::mem::take(&mut barred.passed)).for_each(|_| barred.pace.note(0));
+            (barred.creator, barred.since_ms) = (self.books.kinds[kind as usize].creator.clone(), self.books.now_ms);
+        }
+        barred.bars[bar as usize] += 1;
+    }
+
+    /// With the last bar of a kind, all that are parked go back to the queue. Those that are still barred park again.
+    pub(in crate::owner) fn lift_bar(&mut self, lane: LaneId, bar: Bar, object: &Name) {
+        let (name, now) = (lane.name(), self.schedule.queues.rounds.now);
+        let Entry::Occupied(mut entry) = self.schedule.lanes.barred.entry(lane) else { unreachable!("it was set") };
+        let barred = entry.get_mut();
+        barred.bars[bar as usize] -= 1;
+        if barred.has(bar) {
+            return;
+        }
+        if !self.schedule.queues.is_parked(&name) {
+            if barred.is_clear() {
+                entry.remove();
+            }
+            return;
+        }
+        if barred.is_clear() {
+            barred.pace.note((self.books.now_ms - barred.since_ms) * MS);
+            // A burn whose verdict came in time shows that the lane moves.
+            barred.patient_until.take_if(|until| now < *until);
+        }
+        let creator = barred.creator.clone();
+        self.unpark_lane(lane, object, &creator);
+    }
+
+    pub(in crate::owner) fn unpark_lane(&mut self, lane: LaneId, object: &Name, creator: &Name) {
+        let (name, now) = (lane.name(), self.schedule.queues.rounds.now);
+        let Some(parked) = self.schedule.queues.parked.get_mut(&name) else { return };
+        // A request may have come from another lane after later ones. A logged send is older than all of them.
+        parked.sort_by_key(|work| if let Work::Request(job) = work { job.origin.seq } else { 0 });
+        let queue = self.requeue(&name, creator, now);
+        self.note_orphans(object, queue, now);
+    }
+
+    /// A write, burn or delete is about to wait outside the queue.
+    pub(in crate::owner) fn bar_lane(&mut self, job: &Job) {
+        let (Some(object), Some(source)) = (self.books.objects.get(&job.object), job.source()) else { return };
+        if job.bars_its_lane() {
+            self.set_bar(self.schedule.lanes.id(&job.object, source), Bar::Plain, object.kind);
+        }
+    }
+
+    /// That wait is over, and the request is done before any queued work.
+    pub(in crate::owner) fn unbar_lane(&mut self, job: &Job) {
+        let lanes = &self.schedule.lanes;
+        let lane = job.source().filter(|_| job.bars_its_lane()).map(|source| lanes.id(&job.object, source));
+        if let Some(lane) = lane.filter(|lane| lanes.has_bar(*lane, Bar::Plain)) {
+            self.lift_bar(lane, Bar::Plain, &job.object);
+        }
+    }
+
+    /// A verdict may need a failed server, and the requests behind a burn or delete do not.
+    pub(in crate::owner) fn hurry_lanes(&mut self, cx: &mut Context) {
+        while self.schedule.lanes.deadline().is_some_and(|due| due <= cx.link.now) {
+            let lanes = &mut self.schedule.lanes;
+            let (due, session, object) = lanes.impatient.pop_first().expect("just seen");
+            let barred = lanes.barred.get(&lanes.id(&object, Source::Client(session)));
+            if barred.and_then(|barred| barred.patient_until).is_none_or(|until| until > due) {
+                continue;
+            }
+            if self.is_mid_turn(&object) {
+                self.schedule.lanes.impatient.insert((cx.link.now + MS, session, object));
+            } else {
+                self.stop_settling(&object, session, cx);
+            }
+        }
+    }
+}
