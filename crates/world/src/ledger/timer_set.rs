@@ -61,7 +61,8 @@ impl TimerSet {
             TimerSet::Few(few) => few.iter().map(|set| set.rank).max().unwrap_or(0),
             TimerSet::Many(many) => many.last_rank,
         };
-        timer.rank = self.get(&timer.name).filter(|old| old.due_ms == timer.due_ms).map_or(last_rank + 1, |old| old.rank);
+        timer.rank =
+            self.get(&timer.name).filter(|old| old.due_ms == timer.due_ms).map_or(last_rank + 1, |old| old.rank);
         self.insert_ranked(timer)
     }
 

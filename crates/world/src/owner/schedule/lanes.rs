@@ -182,7 +182,10 @@ impl Owner {
             let leads = |work: &Work| matches!(work, Work::Request(it) if it.is_declared_call() || !it.is_event());
             let is_behind = parked.iter().any(leads)
                 || lanes.has_bar(lane, Bar::Plain)
-                || lanes.drafts.get(&lane).is_some_and(|drafts| drafts.rest.as_ref().is_some_and(|it| !it.handlers.is_empty()));
+                || lanes
+                    .drafts
+                    .get(&lane)
+                    .is_some_and(|drafts| drafts.rest.as_ref().is_some_and(|it| !it.handlers.is_empty()));
             return is_behind.then_some(lane);
         }
         // Only declared calls start beside each other.
