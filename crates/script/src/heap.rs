@@ -6,6 +6,8 @@
 use crate::library;
 use crate::luau::{Thread, Vm};
 use crate::meter::Meter;
+use crate::plain::Builtins;
+use std::cell::OnceCell;
 
 /// A new coroutine, with its stack.
 pub const THREAD_BYTES: usize = 1_300;
@@ -29,6 +31,7 @@ pub struct Heap {
     in_cycle: bool,
     /// How many have begun.
     cycles: u32,
+    builtins: OnceCell<Builtins>,
 }
 
 impl Heap {
@@ -45,7 +48,12 @@ impl Heap {
             next_step_at_bytes,
             in_cycle: false,
             cycles: 0,
+            builtins: OnceCell::new(),
         }
+    }
+
+    pub fn builtins(&self) -> &Builtins {
+        self.builtins.get_or_init(|| Builtins::of_library(self.vm.main()))
     }
 
     pub fn held_bytes(&self) -> usize {

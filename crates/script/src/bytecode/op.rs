@@ -10,6 +10,7 @@ pub const GETGLOBAL: u8 = 7;
 pub const SETGLOBAL: u8 = 8;
 pub const GETUPVAL: u8 = 9;
 pub const SETUPVAL: u8 = 10;
+pub const CLOSEUPVALS: u8 = 11;
 pub const GETIMPORT: u8 = 12;
 pub const GETTABLE: u8 = 13;
 pub const SETTABLE: u8 = 14;
@@ -32,8 +33,10 @@ pub const JUMPIFNOTEQ: u8 = 30;
 pub const JUMPIFNOTLE: u8 = 31;
 pub const JUMPIFNOTLT: u8 = 32;
 pub const ADD: u8 = 33;
+pub const SUB: u8 = 34;
 pub const MUL: u8 = 35;
 pub const ADDK: u8 = 39;
+pub const SUBK: u8 = 40;
 pub const MULK: u8 = 41;
 pub const POWK: u8 = 44;
 pub const AND: u8 = 45;
@@ -87,6 +90,7 @@ pub fn import_path(operand: u32) -> impl Iterator<Item = u32> {
 }
 
 #[derive(Clone, Copy)]
+#[repr(transparent)]
 pub struct Instruction(pub u32);
 
 impl Instruction {
@@ -135,6 +139,11 @@ impl Instruction {
             _ => return None,
         };
         (position + 1).checked_add_signed(offset as isize)
+    }
+
+    /// For an instruction that has a `target`.
+    pub fn always_jumps(self) -> bool {
+        matches!(self.op(), JUMP | JUMPBACK | JUMPX | LOADB)
     }
 
     /// This jump with another offset, if that fits.

@@ -13,14 +13,6 @@ pub struct Function {
     pub number: usize,
 }
 
-/// Where a thread stands in one of its functions.
-pub struct Frame<'a> {
-    pub module: Option<&'a [u8]>,
-    pub function: u32,
-    /// 0 if it has not begun.
-    pub resumes_at: u32,
-}
-
 impl<'a> Stack<'a> {
     /// The slot of the running native function's upvalue, counted from 1.
     pub fn upvalue(self, number: Slot) -> Slot {
@@ -46,20 +38,6 @@ impl<'a> Stack<'a> {
         let info = self.info(-1, c"ps")?;
         let number = info.bytecodeid.try_into().ok()?;
         Some(Function { module: module_of(&info).map(|name| String::from_utf8_lossy(name).into_owned()), number })
-    }
-
-    /// The frames of a thread that is not running, innermost first. A native function has none. A thread that has not
-    /// begun has one for the function on top, which is None if that is native.
-    pub fn frames(self) -> impl Iterator<Item = Option<Frame<'a>>> {
-        let frame = move |level: c_int, info: ffi::lua_Debug| {
-            let function = info.bytecodeid.try_into().ok()?;
-            let resumes_at = usize::try_from(level).map_or(0, |level| unsafe { self.position(level) });
-            let module = unsafe { CStr::from_ptr(info.source) }.to_bytes().strip_prefix(b"@");
-            Some(Frame { module, function, resumes_at })
-        };
-        let has_begun = unsafe { ffi::lua_stackdepth(self.raw) } > 0;
-        let first = (!has_begun).then(|| frame(-1, self.info(-1, c"ps")?));
-        (0..).map_while(move |level| Some(frame(level, self.info(level, c"ps")?))).filter(Option::is_some).chain(first)
     }
 
     /// The line that the innermost function of the script itself has reached. Its modules' lines are not its own.

@@ -62,12 +62,6 @@ impl<'a> Stack<'a> {
         unsafe { ffi::lua_singlestep(self.raw, is_on.into()) }
     }
 
-    /// The position in its code where the Luau function `level` calls up will go on.
-    pub(super) unsafe fn position(self, level: usize) -> u32 {
-        let frame = unsafe { &*(*self.raw.cast::<RawThread>()).frame.cast::<RawFrame>().sub(level) };
-        unsafe { frame.next_word.offset_from((*frame.prototype).code) as u32 }
-    }
-
     /// Only for the hook, while a Luau function is running.
     pub(super) unsafe fn next_step(self) -> Option<Step<'a>> {
         let frame = unsafe { &*(*self.raw.cast::<RawThread>()).frame.cast::<RawFrame>() };

@@ -33,6 +33,7 @@ pub struct Mock {
     pub pauses_reads: bool,
     /// Whether every read gets `not_found`.
     pub finds_nothing: bool,
+    pub wants_looks: bool,
     pub creator: &'static str,
     pub calls: Vec<Call>,
     pub waiting: Vec<(Ticket, Call)>,
@@ -111,6 +112,10 @@ impl Host for Mock {
 
     fn has_had_effect(&self) -> bool {
         self.had_effect
+    }
+
+    fn wants_looks(&self) -> bool {
+        self.wants_looks
     }
 
     fn prefetch(&mut self, ids: &[Name]) {

@@ -1,0 +1,115 @@
+//! What each function of the library can do to the handler's object, if its arguments are only data.
+
+use crate::luau::{Known, Stack, Table, Val};
+use lanternfall_model::Map;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Builtin {
+    /// It uses no part, changes no table and never waits.
+    Pure,
+    /// It changes the table that is its first argument.
+    Edit,
+    Pcall,
+    /// It runs functions that it is given, and those may wait.
+    Indirect,
+    Read,
+    ReadAll,
+    /// A write, a call or a trade.
+    Request,
+    Send,
+    Emit,
+    Spawn,
+    SetTimer,
+    Cancel,
+    Watch,
+    Open,
+    Get,
+    Set,
+    List,
+}
+
+/// Each with its library and its names there. No name stands for the whole library.
+const KNOWN: [(Builtin, &str, &str); 25] = [
+    (Builtin::Pure, "", "assert error next print rawequal select tonumber tostring type typeof unpack"),
+    (Builtin::Pure, "bit32", ""),
+    (Builtin::Pure, "math", ""),
+    (Builtin::Pure, "string", ""),
+    (Builtin::Pure, "utf8", ""),
+    (Builtin::Pure, "vector", ""),
+    (Builtin::Pure, "table", "clone concat create find getn isfrozen maxn pack unpack"),
+    (Builtin::Pure, "world", "now"),
+    (Builtin::Edit, "table", "clear insert remove sort"),
+    (Builtin::Pcall, "", "pcall"),
+    (Builtin::Indirect, "", "xpcall"),
+    (Builtin::Indirect, "world", "all"),
+    (Builtin::Read, "world", "read count items"),
+    (Builtin::ReadAll, "world", "read_all"),
+    (Builtin::Request, "world", "write call trade"),
+    (Builtin::Send, "world", "send"),
+    (Builtin::Emit, "world", "emit"),
+    (Builtin::Spawn, "world", "spawn"),
+    (Builtin::SetTimer, "world", "after every"),
+    (Builtin::Cancel, "world", "cancel"),
+    (Builtin::Watch, "world", "watch unwatch"),
+    (Builtin::Open, "world", "store"),
+    (Builtin::Get, STORE, "get"),
+    (Builtin::Set, STORE, "set"),
+    (Builtin::List, STORE, "count page top"),
+];
+/// Stands for the methods of stores.
+const STORE: &str = ":";
+
+/// Those of one VM, by identity, so that neither an alias nor a script's own global of the same name misleads.
+pub struct Builtins(Map<usize, Builtin>);
+
+impl Builtins {
+    #[cold]
+    pub fn of_library(stack: Stack) -> Builtins {
+        stack.push_globals();
+        let globals = stack.at(-1);
+        stack.pop(1);
+        let mut all = Map::default();
+        for (builtin, library, names) in KNOWN {
+            let library = match library {
+                "" => globals.table(),
+                STORE => store_methods(stack),
+                _ => globals.table().and_then(|globals| globals.field(stack.new_text(library.as_bytes())).table()),
+            };
+            for (name, function) in library.expect("the library is installed").fields() {
+                if names.is_empty() || names.split(' ').any(|listed| name.utf8() == Some(listed)) {
+                    all.insert(function.identity(), builtin);
+                }
+            }
+        }
+        // Constants such as `math.pi` have no identity.
+        all.remove(&0);
+        Builtins(all)
+    }
+
+    pub fn get(&self, function: Val) -> Option<Builtin> {
+        self.0.get(&function.identity()).copied()
+    }
+}
+
+pub fn store_methods(stack: Stack<'_>) -> Option<Table<'_>> {
+    fallback_of(stack, stack.known_table(Known::StoreMeta)).table()
+}
+
+fn fallback_of<'a>(stack: Stack<'a>, metatable: Table<'a>) -> Val<'a> {
+    metatable.field(stack.key(b"__index"))
+}
+
+/// The value of `table[key]` for a key that is text. None if finding it would call a function.
+pub fn look_up<'a>(stack: Stack<'a>, mut table: Table<'a>, key: Val<'a>) -> Option<Val<'a>> {
+    /// Tables may fall back on each other in a ring.
+    const FALLBACKS_MAX: usize = 4;
+    for _ in 0..FALLBACKS_MAX {
+        let value = table.field(key);
+        let fallback = table.metatable().filter(|_| value.is_nil()).map(|it| fallback_of(stack, it));
+        match fallback.filter(|fallback| !fallback.is_nil()) {
+            Some(fallback) => table = fallback.table()?,
+            None => return Some(value),
+        }
+    }
+    None
+}

@@ -1,0 +1,64 @@
+//! Proves what a handler can still do after its one write or call, so that it need not hold its object meanwhile.
+//!
+//! The proof is a whitelist. `walk` follows the code from where the handler waits, through each of its open calls, and
+//! starts from the values that are live there. It accepts only forward jumps, the `builtins` that it knows, and helpers
+//! that it can follow in the same way. Such code is *plain*. Anything else gives no proof, and the handler then has its
+//! object to itself, so a gap in the list costs only waiting. The host checks the parts that the handler then uses.
+//!
+//! `leaves` lists the handlers that are safe to call without holding: they cannot call back.
+
+mod builtins;
+mod calls;
+mod leaves;
+mod walk;
+
+pub use builtins::Builtins;
+pub use leaves::leaves;
+
+use crate::heap::Heap;
+use crate::run::Run;
+use lanternfall_model::Name;
+
+/// Of looking at one instruction or one value, in the engine's units.
+const STEP_COST: u64 = 20;
+
+/// All that a handler can do from its answer to its end.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Ahead {
+    /// It waits no more. Each part is listed once, and none is if the handler only returns.
+    Uses(Vec<(Reach, Access)>),
+    /// It may wait for views of other objects, and uses no part of its own.
+    ReadsOfOthers,
+}
+
+/// A part of the handler's object. Where a key or a name is not known yet, all of its kind stand for it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reach {
+    Field(Name),
+    /// A store and a key.
+    Key(Name, Name),
+    Store(Name),
+    Timer(Name),
+    Timers,
+    Watch(Name),
+    Watches,
+    Sends,
+    Emits,
+    Spawns,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Access {
+    Reads,
+    /// A field that is first used, and only changed, by `+=` or `-=`. Sends, emits and spawns are always counted.
+    Counts,
+    Changes,
+}
+
+/// None unless the code ahead of a handler that waits is plain. Also returns the cost.
+pub fn ahead(heap: &Heap, run: &Run) -> (Option<Ahead>, u64) {
+    let Some(stack) = run.only_branch(heap) else { return (None, 0) };
+    let mut walk = walk::Walk::new(heap, run);
+    let ahead = walk.open_calls(stack).and_then(|()| walk.found());
+    (ahead, STEP_COST * walk.steps as u64)
+}
