@@ -40,14 +40,18 @@ pub use tokens::{Grant, Tokens, claims_of};
 
 use lanternfall_client::{ClusterFile, Options};
 use lanternfall_model::{Code, Error, Map, NodeId, ShardMap};
-use lanternfall_world::Status;
+use lanternfall_world::{Node, Status};
 use std::{io, sync::Arc, time::Duration};
 use tokio::sync::mpsc::Receiver;
+
+pub type CoreJob = Box<dyn FnOnce(&mut Node) + Send>;
 
 /// What the gateway needs from the node that it runs in.
 pub trait LocalNode: Send + Sync + 'static {
     /// Asks the core for its status. Must not block.
     fn status(&self) -> tokio::sync::oneshot::Receiver<Status>;
+    /// Runs the job on the core's thread, before its next step. Must not block.
+    fn with_core(&self, job: CoreJob);
     /// Asks the machine's switch for its status. It may block.
     fn switch_status(&self) -> Option<SwitchStatus>;
 }
@@ -96,9 +100,21 @@ impl Gateway {
     }
 
     async fn status(&self) -> Result<Status, Error> {
-        let status = tokio::time::timeout(STATUS_TIMEOUT, self.config.local.status()).await;
-        status.ok().and_then(Result::ok).ok_or_else(|| Code::Refused.because("the node's core is not running"))
+        answer_of_core(self.config.local.status()).await
     }
+
+    /// For an operator's rare commands, which must work while no shard has an owner. The job may still run after an error.
+    #[allow(dead_code, reason = "its callers follow")]
+    async fn ask_core<T: Send + 'static>(&self, job: impl FnOnce(&mut Node) -> T + Send + 'static) -> Result<T, Error> {
+        let (asker, answer) = tokio::sync::oneshot::channel();
+        self.config.local.with_core(Box::new(move |core| drop(asker.send(job(core)))));
+        answer_of_core(answer).await
+    }
+}
+
+async fn answer_of_core<T>(answer: tokio::sync::oneshot::Receiver<T>) -> Result<T, Error> {
+    let answer = tokio::time::timeout(STATUS_TIMEOUT, answer).await;
+    answer.ok().and_then(Result::ok).ok_or_else(|| Code::Refused.because("the node's core is not running"))
 }
 
 /// Serves for ever, on any tokio runtime with I/O and time.

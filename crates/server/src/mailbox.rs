@@ -1,5 +1,6 @@
 //! How the side threads reach the core thread. Waking it is a system call, so they do that only while it waits.
 
+use lanternfall_gateway::CoreJob;
 use lanternfall_model::{Error, Micros};
 use lanternfall_script::Script;
 use lanternfall_world::{ClientId, DiskDone, Status};
@@ -18,6 +19,8 @@ pub enum Mail {
     ToClient(ClientId, Vec<u8>),
     /// The answer comes with the time that it took.
     WantStatus(tokio::sync::oneshot::Sender<(Status, Micros)>),
+    /// Something brief that a side thread needs done on the core.
+    WithCore(CoreJob),
     /// Hand the shards over, and stop.
     Retire,
 }
