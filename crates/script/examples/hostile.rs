@@ -62,7 +62,7 @@ fn hoard(growth: &str) {
             match turn.end {
                 TurnEnd::Preempted { handler } => turn = rig.engine.proceed(handler, &mut rig.host),
                 TurnEnd::Suspended { handler, .. } | TurnEnd::Paused { handler, .. } => match rig.host.waiting.pop() {
-                    Some((ticket, call @ Call::Sleep { ms: 1 })) => {
+                    Some((ticket, call @ Call::Sleep { ms: 1, .. })) => {
                         turn = rig.engine.resume(handler, ticket, answer(&call), &mut rig.host);
                     }
                     _ => break held.push(handler),

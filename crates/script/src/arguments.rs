@@ -22,6 +22,7 @@ pub struct Options {
     // script turns it on when it cannot act on a view of bounded age. It also costs the owner a round trip to its
     // followers (journal/bug-34-hidden-pause.md). The gain was not measured.
     pub fresh: bool,
+    pub hold: Option<bool>,
     pub key: Option<Name>,
     pub offer: Option<Box<Offer>>,
     pub max_hz: Option<f64>,
@@ -206,6 +207,8 @@ impl<'a> Arguments<'a> {
             }
             "fresh" if stack.kind(slot) == Kind::Bool => options.fresh = stack.is_true(slot),
             "fresh" => return Err(self.expected(slot, "opts.fresh", "true or false")),
+            "hold" if stack.kind(slot) == Kind::Bool => options.hold = Some(stack.is_true(slot)),
+            "hold" => return Err(self.expected(slot, "opts.hold", "true or false")),
             "key" => {
                 let key = self.text(slot, "opts.key")?;
                 if key.is_empty() || key.len() > KEY_BYTES {

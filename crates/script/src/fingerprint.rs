@@ -65,8 +65,8 @@ pub fn of_call(call: &Call) -> [u8; 4] {
         Call::Trade { with, give, take, timeout_ms } => {
             kind(7).name(with).bytes(give.0.bytes()).bytes(take.0.bytes()).word(*timeout_ms)
         }
-        Call::Lock { name } => kind(8).name(name),
-        Call::Sleep { ms } => kind(9).word(*ms),
+        Call::Lock { name, .. } => kind(8).name(name),
+        Call::Sleep { ms, .. } => kind(9).word(*ms),
         Call::Send { id, name, args } => kind(10).name(id).name(name).bytes(args.bytes()),
         Call::Watch { id, name, max_age_ms, max_hz } => {
             kind(11).name(id).name(name).word(*max_age_ms).option(max_hz.map(f64::to_bits), Fingerprint::word)

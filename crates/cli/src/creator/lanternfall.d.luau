@@ -38,6 +38,8 @@ export type WatchEvent = Event & { view: View }
 
 export type ReadOptions = { timeout_ms: number?, max_age_ms: number?, fresh: boolean? }
 export type TimerOptions = { id: (string | number)? }
+--- `hold = true` keeps other handlers out during the wait. `hold = false` lets them in, whatever the handler changes later.
+export type HoldOptions = { hold: boolean? }
 export type Change = { set: State?, add: { [string]: number }?, if_version: number? }
 
 export type StoreEntry = { key: string, value: any }
@@ -66,8 +68,8 @@ declare world: {
     after: (ms: number, name: string, args: any?, opts: TimerOptions?) -> (),
     every: (ms: number, name: string, args: any?, opts: TimerOptions?) -> (),
     cancel: (name: string, id: (string | number)?) -> (),
-    lock: (name: string) -> (),
-    sleep: (ms: number) -> (),
+    lock: (name: string, opts: HoldOptions?) -> (),
+    sleep: (ms: number, opts: HoldOptions?) -> (),
     now: () -> number,
     emit: (name: string, data: any?) -> (),
     spawn: (object: { name: string, script: string?, state: State? }) -> string,

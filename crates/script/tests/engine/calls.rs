@@ -90,7 +90,7 @@ fn every_call_reaches_the_host() {
         r#"Send { id: "a", name: "hi", args: [1] }"#,
         "max_age_ms: 250, max_hz: Some(5.0)",
         r#"ms: 50, repeats: true, args: "x""#,
-        "Sleep { ms: 1 }",
+        "Sleep { ms: 1, hold: None }",
         r#"data: {"s":1}"#,
         r#"give: Items({}), take: Items({"coins":2}), timeout_ms: 9"#,
         r#"Count("a", "k"), max_age_ms: None"#,

@@ -10,7 +10,7 @@ pub const FIRST_FORMAT: u8 = 2;
 pub const SECOND_FORMAT: u8 = 3;
 /// Release 62b93f0's, and today's.
 pub const THIRD_FORMAT: u8 = 4;
-pub const FORMAT: u8 = 5;
+pub const FORMAT: u8 = 6;
 
 pub fn packed(json: Json) -> Packed {
     Packed::from_json(&json)

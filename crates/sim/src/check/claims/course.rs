@@ -172,7 +172,7 @@ impl<'h> Course<'h> {
         let upgrades = calls.clone().filter(|it| number_in(&it.args, "to") > 0);
         let upgraded_at = upgrades.map(|it| true_time_of(it.unix_ms)).max().unwrap_or(0);
         calls.filter_map(move |it| {
-            let (at, Some(Call::Sleep { ms })) = (true_time_of(it.unix_ms), &it.call) else { return None };
+            let (at, Some(Call::Sleep { ms, .. })) = (true_time_of(it.unix_ms), &it.call) else { return None };
             (at < upgraded_at).then(|| (at, upgraded_at.min(at + ms * MS * 102 / 100)))
         })
     }
