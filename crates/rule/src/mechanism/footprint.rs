@@ -1,0 +1,86 @@
+//! The parts of an object that a stretch has used, or will use.
+
+use super::Mistake;
+use crate::program::Op;
+
+/// The numbers of the parts, after the two fields.
+pub const TIMERS: usize = 2;
+const ITEMS: usize = 4;
+const SENDS: usize = 5;
+
+/// Each set has a bit for each part.
+#[derive(Clone, Copy, Default, Hash, PartialEq)]
+pub struct Footprint {
+    pub reads: u8,
+    pub changes: u8,
+    /// What a sharer will only add to.
+    pub counts: u8,
+}
+
+impl Footprint {
+    pub const NONE: Footprint = Footprint { reads: 0, changes: 0, counts: 0 };
+    pub const ALL: Footprint = Footprint { changes: !0, ..Footprint::NONE };
+    /// A view reads both fields.
+    pub const VIEW: Footprint = Footprint { reads: 0b11, ..Footprint::NONE };
+
+    pub fn change(part: usize) -> Footprint {
+        Footprint { changes: 1 << part, ..Footprint::NONE }
+    }
+
+    pub fn of(op: Op, mistake: Mistake) -> Footprint {
+        match op {
+            Op::Get(field) => Footprint { reads: 1 << field, ..Footprint::NONE },
+            Op::Put(field) | Op::Set(field, _) | Op::Add(field) => Footprint::change(field),
+            Op::After(_) | Op::Cancel if mistake != Mistake::TimersAreNoPart => Footprint::change(TIMERS),
+            Op::Also(_) if mistake != Mistake::TimersAreNoPart => Footprint::change(TIMERS + 1),
+            Op::Trade if mistake != Mistake::ItemsAreNoPart => Footprint::change(ITEMS),
+            Op::Send(..) if mistake != Mistake::SendsAreNoPart => Footprint::change(SENDS),
+            _ => Footprint::NONE,
+        }
+    }
+
+    /// What the whitelist would find in these lines.
+    pub fn ahead(lines: &[Op], has_looked: bool, mistake: Mistake) -> Footprint {
+        let mut ahead = Footprint::NONE;
+        for &op in lines {
+            let used = Footprint::of(op, mistake);
+            let is_count = match op {
+                Op::Add(_) => ahead.reads & used.changes == 0 && mistake != Mistake::NothingIsACount,
+                Op::Send(..) => !has_looked || mistake == Mistake::SendsAlwaysCount,
+                _ => mistake == Mistake::AnyChangeIsACount,
+            };
+            // Reading back what it has just counted is part of the count.
+            ahead.reads |= used.reads & !ahead.counts;
+            if is_count {
+                ahead.counts |= used.changes;
+            } else {
+                ahead.changes |= used.changes;
+            }
+        }
+        ahead
+    }
+
+    pub fn with(self, other: Footprint) -> Footprint {
+        let Footprint { reads, changes, counts } = other;
+        Footprint { reads: self.reads | reads, changes: self.changes | changes, counts: self.counts | counts }
+    }
+
+    pub fn is_empty(self) -> bool {
+        self == Footprint::NONE
+    }
+
+    fn parts(self) -> u8 {
+        self.reads | self.changes | self.counts
+    }
+
+    /// Two uses of a part clash unless both are reads, or both are counts.
+    pub fn clashes(self, other: Footprint) -> bool {
+        let spoils = |one: Footprint, other: Footprint| one.changes & other.parts() | one.counts & other.reads != 0;
+        spoils(self, other) || spoils(other, self)
+    }
+
+    /// Whether a run that has used this has gone beyond what was proved of it.
+    pub fn exceeds(self, proved: Footprint) -> bool {
+        self.reads & !proved.parts() | self.changes & !(proved.changes | proved.counts) != 0
+    }
+}

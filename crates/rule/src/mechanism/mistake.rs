@@ -1,0 +1,101 @@
+//! The mistakes that can be planted in the mechanism. Each leaves out one clause, and `cases` shows what goes wrong then.
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Mistake {
+    None,
+
+    // The gate.
+    WritesAlwaysPass,
+    CallBackUsesAreForgotten,
+    LateCallBackEnters,
+    OnlyOneBranchIsCalledBack,
+    UsesAreNotLogged,
+    GateIsNotLogged,
+    TimersAreNoPart,
+    FiringIsNoPart,
+    SendsAreNoPart,
+    ItemsAreNoPart,
+    CalleeViewsAReplica,
+    CalleesViewJoinsNothing,
+    CalleesViewIsNotLogged,
+
+    // Passing.
+    NoOnePasses,
+    PasserClashes,
+    PasserReadsAChange,
+    PasserViews,
+    PasserReadsTheClock,
+    PasserIgnoresCallsBack,
+    PasserLeavesItsLane,
+    PasserTriesAgain,
+    PausedLookIsPassed,
+    TimersPass,
+
+    // Lanes.
+    NoLanes,
+    WritePassesItsClientsEvent,
+    WritePassesAClashingEvent,
+    LateWriteLandsLast,
+    LettersPassSends,
+    CallBackWaitsForSends,
+    CallBackPassesDeclared,
+    DeclaredPassEachOther,
+    TimersPassEachOther,
+
+    // Drafts.
+    OnlyFieldsOutdateADraft,
+    FreshAnswerComparesValues,
+    FreshAnswerIgnoresClockAndViews,
+    FreshAnswerOutlivesAReceipt,
+    FreshAnswerOutlivesADeclared,
+    EveryDeclaredSpoilsAnswers,
+    FreshAnswerIsNotRaised,
+    FreshReadSeesOnlyWhatIsSaved,
+    RefusalIsAlwaysReused,
+    CancelledTimerRuns,
+    WatchKeepsItsView,
+    VotesNeverLapse,
+    VotesOutwaitDeclared,
+    VotesOutwaitKnocks,
+
+    // Declared letters.
+    AnyWriteLetsGo,
+    LetterToItselfLetsGo,
+    AnyCalleeIsALeaf,
+    LeafReadsFresh,
+    LeafViewsItsCaller,
+    LeafIsNotEnforced,
+    ReadsPassDeclared,
+    CallsPassDeclared,
+    DeclaredAreNotLogged,
+    DeclaredWaitForEachOther,
+    HolderOutwaitsAFailure,
+
+    // Sharing.
+    NothingAheadIsKept,
+    NothingSoFarIsKept,
+    AnyChangeIsACount,
+    NothingIsACount,
+    CountsAreNeverKept,
+    SharersIgnoreCounts,
+    SendsAlwaysCount,
+    WritesPassSharers,
+    DraftsPassSharers,
+    HolderJoinsSharers,
+    FootprintIsNotLogged,
+    ProofIsNotEnforced,
+    SharersResumeInAnyOrder,
+    SharerHasPaid,
+
+    // Circles.
+    CirclesAreNotParted,
+    HolderComesStraightBack,
+    RestartAfterAChange,
+    TracerIgnoresDeclared,
+    TracerIgnoresLanes,
+    TracerIgnoresSharers,
+    NoKnock,
+    KnocksAtItself,
+    KnockHoldsNothing,
+    SendKeepsItsLane,
+}

@@ -1,0 +1,91 @@
+//! What an owner does with a request that has reached it.
+//!
+//! The model keeps no line. A request that cannot be served now is simply tried again at every later step.
+
+use super::footprint::Footprint;
+use super::handler::{Changes, Handler, Reply, Request, Wait};
+use super::{Mistake, Setting, World};
+use crate::ids::{self, Id};
+use crate::program::{Ask, only, picture};
+
+impl World {
+    pub(super) fn serve(&self, request: Request, setting: Setting) -> Option<World> {
+        let (Request { id, ask, .. }, mistake) = (request, setting.mistake);
+        let Some(object) = ask.target() else { return Some(self.with(|world| world.mint_or_tick(request))) };
+        let owner = &self.owners[object];
+        if setting.scenario.cut_off == Some(object) || self.has_begun(object, id) || self.is_held_back(request, setting)
+        {
+            return None;
+        }
+        match ask {
+            Ask::Run(..) => self.begin_request(request, setting),
+            _ if self.keeper(request, mistake).is_some() => None,
+            Ask::Write(_, field, value) => Some(self.with(|world| {
+                let owner = &mut world.owners[object];
+                if owner.is_call_back(id, mistake) {
+                    owner.join_top(Footprint::change(field));
+                }
+                owner.apply(id, Changes { fields: only(field, value), ..Changes::default() }, mistake);
+                owner.answer(id, Reply::Done(Vec::new(), owner.version()));
+            })),
+            _ => Some(self.with(|world| world.owners[object].answer(id, Reply::Done(vec![picture(owner.fields)], 0)))),
+        }
+    }
+
+    fn mint_or_tick(&mut self, request: Request) {
+        self.done.push(request.id);
+        self.done.sort_unstable();
+        match request.ask {
+            Ask::Mint => self.minted += 1,
+            _ => self.clock += 1,
+        }
+    }
+
+    fn has_begun(&self, object: usize, id: Id) -> bool {
+        self.owners[object].reply(id).is_some() || self.owners[object].find(id).is_some()
+    }
+
+    /// Whether its lane keeps it from even beginning. A handler may run as a draft behind its lane, if the gate is free.
+    fn is_held_back(&self, request: Request, setting: Setting) -> bool {
+        let (object, is_handler) = (request.target(), matches!(request.ask, Ask::Run(..)));
+        let owner = &self.owners[object];
+        if request.from.is_some() {
+            return !(is_handler && owner.gate.is_empty()) && self.ahead_in_lane(object, request.id, setting).is_some();
+        }
+        let (first, second) = ids::PIPED;
+        if !setting.scenario.is_piped || request.id != second || setting.mistake == Mistake::WritePassesItsClientsEvent
+        {
+            return false;
+        }
+        let has_met_sharer = owner.handler(first).is_some_and(|it| it.wait == Wait::Declared && !it.is_logged);
+        let must_follow = !is_handler && setting.mistake != Mistake::WritePassesAClashingEvent;
+        !self.has_begun(object, first) || (has_met_sharer && must_follow)
+    }
+
+    /// The holder or sharer that stands in the request's way. A handler may still pass such a holder.
+    pub(super) fn keeper(&self, request: Request, mistake: Mistake) -> Option<Id> {
+        let owner = &self.owners[request.target()];
+        let holder = owner.top().filter(|_| !owner.admits(request.id, mistake));
+        match request.ask {
+            Ask::Run(..) => holder,
+            Ask::Write(_, field, _) => {
+                let used = Footprint::change(field);
+                let clashes = used.clashes(owner.held(Mistake::None)) && mistake != Mistake::WritesAlwaysPass;
+                let sharer = owner.sharers_against(used, Footprint::NONE).first().copied();
+                holder.filter(|_| clashes).or(sharer.filter(|_| mistake != Mistake::WritesPassSharers))
+            }
+            _ => None,
+        }
+    }
+
+    /// Gives nothing for a plain request, or for a handler that can neither enter nor pass.
+    pub(super) fn begin_request(&self, request: Request, setting: Setting) -> Option<World> {
+        let Ask::Run(object, program) = request.ask else { return None };
+        self.begin(object, Handler { is_leaf: request.is_declared, ..Handler::new(request.id, program) }, setting)
+    }
+
+    pub(super) fn begin(&self, object: usize, handler: Handler, setting: Setting) -> Option<World> {
+        let id = handler.id;
+        self.with(|world| world.owners[object].keep(handler)).run(object, id, setting)
+    }
+}

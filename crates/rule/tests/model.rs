@@ -1,0 +1,127 @@
+//! What the model must show.
+
+use lanternfall_rule::cases::{self, Case};
+use lanternfall_rule::{A, B, CONFLICT, Mistake, Rule, Scenario, TIMEOUT, Verdict, X, Y};
+use lanternfall_rule::{generate, is_served_beside_a_failure, judge};
+use std::ops::Range;
+use std::sync::Mutex;
+
+/// The seeds of a long run, if one is asked for.
+fn long_sweep() -> Option<Range<u64>> {
+    let text = std::env::var("LANTERNFALL_RULE_SEEDS").ok()?;
+    let range = text.split_once("..").and_then(|(from, to)| Some(from.parse().ok()?..to.parse().ok()?));
+    Some(range.expect("LANTERNFALL_RULE_SEEDS is FROM..TO"))
+}
+
+fn verdict(scenario: &Scenario, mistake: Mistake, rule: Rule) -> Verdict {
+    judge(scenario, mistake, rule, 5_000_000).expect("a named case is small enough to finish")
+}
+
+/// Asserts that the mechanism keeps the rule.
+fn sound(name: &str, scenario: &Scenario, rule: Rule) -> Verdict {
+    let verdict = verdict(scenario, Mistake::None, rule);
+    assert_eq!(verdict.fault, None, "{name}");
+    verdict
+}
+
+#[test]
+fn each_clause_is_needed() {
+    for Case { name, mistake, scenario } in cases::mistakes() {
+        // The rule itself lets counts land in any order, so that one mistake shows only against the stricter reading.
+        let rule = if mistake == Mistake::SharersResumeInAnyOrder { Rule::Alone } else { Rule::AsWritten };
+        sound(name, &scenario, rule);
+        assert!(verdict(&scenario, mistake, rule).fault.is_some(), "even with {mistake:?}, never: {name}");
+    }
+}
+
+#[test]
+fn a_crowd_waits_side_by_side() {
+    for Case { name, mistake, scenario } in cases::crowds() {
+        let Verdict { was_held, overlap, .. } = sound(name, &scenario, Rule::AsWritten);
+        assert_eq!((was_held, overlap), (false, 3), "{name}");
+        assert!(mistake == Mistake::None || verdict(&scenario, mistake, Rule::AsWritten).was_held, "{mistake:?}");
+    }
+}
+
+#[test]
+fn a_rival_whose_callee_is_cut_off_is_passed() {
+    for Case { name, mistake, scenario } in cases::beside_a_failure() {
+        sound(name, &scenario, Rule::AsWritten);
+        assert!(is_served_beside_a_failure(&scenario, Mistake::None), "{name}");
+        assert!(mistake == Mistake::None || !is_served_beside_a_failure(&scenario, mistake), "{name}: {mistake:?}");
+    }
+}
+
+#[test]
+fn no_prize_is_given_twice_or_left_uncounted() {
+    for (most, Case { name, scenario, .. }) in cases::prizes() {
+        for outcome in sound(name, &scenario, Rule::AsWritten).outcomes {
+            let (given, counted) = (outcome.fields[B][X], outcome.fields[A][X]);
+            assert!(given <= most && counted == given, "{name}: {outcome:?}");
+        }
+    }
+}
+
+#[test]
+fn ordinary_circles_give_no_conflict() {
+    for Case { name, mistake, scenario } in cases::served_circles() {
+        assert!(!sound(name, &scenario, Rule::AsWritten).can_conflict(), "{name}");
+        assert!(mistake == Mistake::None || verdict(&scenario, mistake, Rule::AsWritten).can_conflict(), "{mistake:?}");
+    }
+}
+
+#[test]
+fn other_circles_end_in_conflict() {
+    for Case { name, scenario, .. } in cases::circles_that_conflict() {
+        assert!(sound(name, &scenario, Rule::AsWritten).can_conflict(), "{name}");
+    }
+}
+
+#[test]
+fn a_payment_arrives_once_or_its_payer_is_told() {
+    // The later ones take a minute.
+    let count = if long_sweep().is_some() { usize::MAX } else { 2 };
+    for scenario in cases::payments().iter().take(count) {
+        for outcome in sound("payments", scenario, Rule::AsWritten).outcomes {
+            let missing: i8 = outcome.fields.iter().map(|fields| fields[X] - fields[Y]).sum();
+            let (refused, in_doubt) = (outcome.answers_with(CONFLICT) as i8, outcome.answers_with(TIMEOUT) as i8);
+            assert!((refused..=refused + in_doubt).contains(&missing), "{outcome:?}");
+        }
+    }
+}
+
+#[test]
+fn the_rule_is_no_looser_than_the_mechanism_needs() {
+    for (cases, stricter) in
+        [(cases::visible_overlaps(), Rule::Alone), (cases::older_than_the_line(), Rule::NothingOld)]
+    {
+        for Case { name, scenario, .. } in cases {
+            sound(name, &scenario, Rule::AsWritten);
+            assert!(verdict(&scenario, Mistake::None, stricter).fault.is_some(), "{stricter:?} would do for: {name}");
+        }
+    }
+}
+
+#[test]
+fn drawn_scenarios_keep_the_rule() {
+    let (seeds, most_states) = long_sweep().map_or((0..1_000, 5_000), |seeds| (seeds, 60_000));
+    let (unclaimed, verdicts) = (Mutex::new(seeds.clone()), Mutex::new(Vec::new()));
+    let claim = || unclaimed.lock().unwrap().next();
+    std::thread::scope(|threads| {
+        for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
+            threads.spawn(|| {
+                while let Some(seed) = claim() {
+                    let (scenario, rule) = generate(seed);
+                    let Some(verdict) = judge(&scenario, Mistake::None, rule, most_states) else { continue };
+                    let fault = verdict.fault.map(|fault| format!("seed {seed}, {rule:?}: {fault}\n  {scenario:?}"));
+                    verdicts.lock().unwrap().push((verdict.states, fault));
+                }
+            });
+        }
+    });
+    let (states, faults): (Vec<_>, Vec<_>) = verdicts.into_inner().unwrap().into_iter().unzip();
+    let faults = Vec::from_iter(faults.into_iter().flatten());
+    println!("{} of seeds {seeds:?} were small enough, with {} states", states.len(), states.iter().sum::<usize>());
+    assert!(faults.is_empty(), "{}", faults.join("\n"));
+    assert!(states.len() >= seeds.count() * 3 / 4, "too many scenarios were too large to say anything");
+}
