@@ -1,411 +1,82 @@
 # The journal
 
-One page for each design decision and [bug](#bugs): the problem, the options with their numbers, and the wrong guesses. A page describes the code
-of its day. The [manual](../README.md#documentation) describes today's.
+One page for each design decision: the problem, the options with their numbers, and the wrong guesses. A page describes the code of its day, and the
+[manual](../README.md#documentation) describes today's. [Bugs](bugs/README.md) and [runs](#runs) have folders of their own.
 
 ## The design
 
-| Decision | Outcome |
-|---|---|
-| [Which family of design](design-family.md) | One owner for each object, and replicas whose age is vouched for |
-| [Exactly once](exactly-once.md) | A batch names the owner's reign, so an event that changes nothing logs nothing |
-| [Which refusals a key keeps](kept-refusals.md) | Those of its handler or trade. A passing one from before they began leaves it free |
-| [Trades](trade-protocol.md) | Two-phase commit with reserved quantities, and no lock |
-| [A replica's age](replica-ages.md) | Watermarks from the owner. Relays were built first, and the grid replaced them |
-| [Seeing one's own changes](own-changes.md) | A read waits only for its own object's changes |
-| [Which clock leases read](clocks.md) | The raw monotonic clock, plus the time spent suspended |
-| [Running ahead of the log](running-ahead.md) | Two whole ledgers, since replaced by one live copy |
-| [One live copy](one-live-copy.md) | Followers store bytes, and load to take over. The standard mix costs 0.86 times the CPU |
-| [Early answers](early-answers.md) | A script's write or call can be answered after two commits, not three |
-| [Fewer legs](fewer-legs.md) | A trade begins before its handler, an offer goes beside its event, and a last write's receiver answers |
-| [Backups](backup.md) | Shards put off trades' and scripts' messages until each has cloned its ledger |
+- [Which family of design](design-family.md): one owner for each object, and replicas whose age is vouched for
+- [Exactly once](exactly-once.md), and [which refusals a key keeps](kept-refusals.md)
+- [Trades](trade-protocol.md): two-phase commit with reserved quantities
+- [A replica's age](replica-ages.md), [seeing one's own changes](own-changes.md), and [which clock leases read](clocks.md)
+- [One live copy](one-live-copy.md), which replaced [two whole ledgers](running-ahead.md)
+- [Early answers](early-answers.md) and [fewer legs](fewer-legs.md)
+- [Backups](backup.md)
 
 ## Handlers
 
-| Decision | Outcome |
-|---|---|
-| [Turns](turns.md) | A paused turn runs again with its vote in hand, where a lock allowed 12 sales a second |
-| [Claims](claims.md) | A handler that waits with work left claims what it has used, so handlers act one at a time |
-| [The code ahead](code-ahead.md) | Values are followed through the whole script's bytecode, when a turn first ends in a wait |
-| [Hidden reads and second looks](second-looks.md) | An unknown builtin reads all of its tables, and a write is traced to the read that made it |
-| [Who waits behind a paused handler](lines.md) | A line for each avatar and each sender. Work with no effect is dropped at its deadline |
-| [Failed sends, timers and watches](failed-deliveries.md) | They wait in a table of their own, are retried for a day, and are then listed |
-| [Surviving a crash](handler-replay.md) | A handler's inputs are noted, and it is run again |
-| [`_init`, timers and watches](timers.md) | An object stays parked until `_init` succeeds. Ticks keep their phase, and a watch has one run at a time |
-| [Upgrades](upgrades.md) | `_upgrade` waits for handlers that have had effects, and a failed start goes on from its saved turns |
+- [Turns](turns.md): atomic until the first effect
+- [Claims](claims.md), and the search of [the code ahead](code-ahead.md)
+- [Who waits behind a paused handler](lines.md)
+
+- [Hidden reads and second looks](second-looks.md)
+
+- [Surviving a crash](handler-replay.md) by replaying inputs
+- [Failed sends, timers and watches](failed-deliveries.md)
+
+- [`_init`, timers and watches](timers.md)
+- [Upgrades, and starts that fail](upgrades.md)
 
 ## Scripts and their data
 
-| Decision | Outcome |
-|---|---|
-| [The engine](script-engine.md) | Luau through its C API, unpatched, with its bytecode rewritten |
-| [Budgets](script-budgets.md) | Work is counted, and a server also reads its clock |
-| [Iteration order](iteration-order.md) | Loops are rewritten to go in sorted order |
-| [Values](values.md) | What would change silently between events is refused. Zero keeps its sign, and `_` is private at any depth |
-| [Stores](stores.md) | Two persistent B-trees, whose tables are live |
-| [Large inventories](large-inventories.md) | One ordered pass over up to 6,000 kinds. A purchase stays linear in them |
-| [Modules](modules.md) | The deployer joins the texts, and the compiler keeps them as separate chunks |
-| [Listing and deleting scripts](deleting-scripts.md) | Every shard is asked, and a deletion is the deploy of a marker |
-| [Creators' tests](creator-tests.md) | The real core in the simulator, with a troubled region on nodes of its own |
+- [The engine](script-engine.md), its [budgets](script-budgets.md) and its [order of iteration](iteration-order.md)
+- [Values](values.md), [stores](stores.md) and [large inventories](large-inventories.md)
+- [Modules](modules.md), and [listing and deleting scripts](deleting-scripts.md)
+- [Creators' tests](creator-tests.md)
 
 ## The log and the directory
 
-| Decision | Outcome |
-|---|---|
-| [The replicated log](replicated-log.md) | raft-rs behind five guards, with staggered elections |
-| [The log on disk](log-on-disk.md) | Segments of our own, which tell a torn write from damage |
-| [Writing the log](writing-the-log.md) | Whole blocks through io_uring, started by a kernel worker. It saves about 5%, not the 15% hoped for |
-| [Founding, replacing and splitting](replacing-members.md) | A member is a seat on one disk, and no seat is used twice |
-| [Pacing and syncs](pacing-and-syncs.md) | More spare segments and full link-time optimisation. Staggered snapshots changed nothing |
-| [Pacing snapshots](snapshot-pacing.md) | The next waits until the log has grown by half the size of the last |
-| [Takeovers and bystanders](takeover-stall.md) | Steps are short for a second, and the backlog gives way |
-| [The directory](directory.md) | The map is an object in an ordinary shard, and copies go on a ring |
-| [Maps as changes](map-changes.md) | Each change is multicast, and a node that is behind asks any other |
-| [Slow machines](slow-machines.md) | They lend their shards and keep their copies. The aim is not yet met in full |
+- [The replicated log](replicated-log.md): raft-rs behind five guards
+- [The log on disk](log-on-disk.md), [writing it](writing-the-log.md), [its syncs](pacing-and-syncs.md) and [its snapshots](snapshot-pacing.md)
+- [Founding, replacing and splitting groups](replacing-members.md)
+- [Takeovers and bystanders](takeover-stall.md), and [what waits after one](takeover-backlog.md)
+- [The directory](directory.md), and [maps as changes](map-changes.md)
+- [Slow machines](slow-machines.md), and [those that return](returning-machine.md)
 
 ## The network
 
-| Decision | Outcome |
-|---|---|
-| [Links between nodes](peer-links.md) | Datagrams straight to the owner, since replaced by the grid |
-| [The grid](grid.md) | A switch on each machine, linked to its row and column, with a budget of packets |
-| [One path or two](grid-paths.md) | Every bundle takes both, for about 1% of a machine |
-| [Fewer bytes and bundles](bytes-and-bundles.md) | Short heads, streams on one path, and shortcuts for busy clients. A third fewer bytes, and no less CPU |
-| [Where a request waits](grid-pacing.md) | On commits in a row and on starved machines, not on nodes' turns |
-| [The switch](switch.md) | Unix sockets, and a lone node's switch on its core's thread. A lone purchase got slower |
-| [The event loop](event-loop.md) | A busy node let its input gather for 2 ms, until the beat |
-| [The beat](beat.md) | One timer for a busy machine, which runs freely and finds its own period. Less CPU, and no shorter waits |
-| [Resends between nodes](resends.md) | One rule, on a reset, a new reign or a new map. Silence only brings a probe |
-| [The client's resends](client-resends.md) | It asks who owns the shard after 100 ms, and resends on evidence |
-| [The client on the grid](client-on-the-grid.md) | Two links, and no sweep of resends |
-| [A node waits for its switch](lines-and-credit.md) | A line for each class, and no turn begins while one is past its credit |
-| [What waits after a failover](takeover-backlog.md) | The first in line gets the entries that it lacks, and the backlog is served by deadline |
-| [A returning machine](returning-machine.md) | The grid's backlog goes once, on one path, and the log's is rationed |
+- [The grid](grid.md), which replaced [direct links](peer-links.md): its [paths](grid-paths.md), [waits](grid-pacing.md), [bytes](bytes-and-bundles.md) and [simulation](grid-in-the-simulator.md)
+- [The switch](switch.md), [a node's credit there](lines-and-credit.md), and [the beat](beat.md)
+- [One rule for sending again](resends.md)
+- [The client on the grid](client-on-the-grid.md), and [when it resends](client-resends.md)
 
-## Load
+## Load and speed
 
-| Decision | Outcome |
-|---|---|
-| [Sharing a node](fair-shares.md) | A queue for each creator in each shard, and quotas |
-| [Overload](overload.md) | Queues refuse by waiting time, and a busy shard tells its clients a rate |
-| [Load is not failure](load-is-not-failure.md) | A node says how late its input is, and its peers wait longer for it |
-| [The wrong answers of the inline trial](inline-wrong-answers.md) | They were `limit` errors from 100,000 paused handlers. That refusal is now `overloaded` |
-| [What small pages cost](cost-of-small-pages.md) | 3 to 7% of the CPU, which later work has won back |
-| [The core's speed](core-speed.md) | The cost was mostly instructions, not cache misses, and the gain was small |
-| [Loading memory ahead](loading-ahead.md) | After the beat, an event's cost is cache misses. Prefetching saves 7 to 13% |
-| [A node's memory over an hour](node-memory.md) | It is nearly level after 20 minutes, and returning freed memory sooner saves an eighth |
-| [The engine's speed](engine-speed.md) | Six steps halved an event's instructions |
-| [The cost of HTTP](http-speed.md) | Fewer layers, and no key for an event that changes nothing, doubled key checks |
+- [What an event costs, and its floor](cost-and-floor.md)
+- [The core](core-speed.md), [the engine](engine-speed.md), [the event loop](event-loop.md), [HTTP](http-speed.md) and [loading memory ahead](loading-ahead.md)
+- [Fair shares](fair-shares.md), [refusing work](overload.md), and why [load is not failure](load-is-not-failure.md)
+- [Every bound](bounds.md) of release 7cc21189
 
 ## Callers and security
 
-| Decision | Outcome |
-|---|---|
-| [HTTP keys](http-keys.md) | Brief keys run on the shard's clock, and quotas are for a holder and a creator |
-| [Unfinished uploads](http-uploads.md) | A body is charged its declared size before it is read |
-| [Hash seeds](hash-seeds.md) | A seed for each table, and Luau's collisions are charged to the handler |
-| [Revoking tokens](token-register.md) | The director keeps a register, and revokes a whole family at once |
-| [Tokens after a restore](restored-tokens.md) | A restore begins a new era, which ends all older tokens |
-| [The console](console-safety.md) | A press owns its key, and a deploy names the version that it replaces |
+- [HTTP keys](http-keys.md) and [uploads](http-uploads.md)
+- [The register of tokens](token-register.md), and [tokens after a restore](restored-tokens.md)
+- [Hashes that strangers can aim at](hash-seeds.md)
+- [A console that neither repeats nor loses a change](console-safety.md)
+- [Reading the code against its dependencies](dependencies.md)
 
-## Checking and measuring
+## Checking
 
-| Decision | Outcome |
-|---|---|
-| [The simulator](simulator.md) | Every change leaves its own trace, so most rules compare sets |
-| [Its blind spots](simulator-blind-spots.md) | Generated scripts, required service and small capacities |
-| [The grid in the simulator](grid-in-the-simulator.md) | Real switches, and a second layer that spoils single frames |
-| [The serial check](serial-check.md) | Generated handlers must agree with a model that runs whole stretches one at a time |
-| [Open seeds](open-seeds.md) | What each large sweep found in the product and in its checkers. None of 200,000 has passed whole |
-| [The fault harness](fault-harness.md) | Separate checkers on real processes, which see only what clients see |
-| [The last check of the promises](final-check.md) | No run within the assumptions lost or repeated a change |
-| [Dependencies](dependencies.md) | Reading the code against its libraries found three mismatches |
-| [The load driver](load-driver.md) | It is open-loop, and knows each right answer |
-| [The baseline](baseline.md) | Commit `19d7646`, and the first comparison with it |
-| [Timing each feature](feature-timing.md) | Only listing was quadratic, and one scan now sorts 16 pages |
-| [Runs of up to 2,000 nodes](scale-runs.md) | Before the grid, machines ran out of packets first |
-| [Packets at scale](simulated-scale.md) | On the grid, a simulated machine of 1,000 sends about 8,500 a second |
-| [The list of promises](promises.md) | What the design and the manual promised at 62b93f0 |
-| [Checks of the promises](promise-checks.md) | Each independent run on real processes, and what broke |
-| [Earlier runs of the harness and simulator](harness-runs.md) | The logs that the manual used to keep |
-| [Tests that changed with the fixes](changed-tests.md) | An independent review of whether each is as strict |
-| [Promises that are weaker](weaker-promises.md) | Each line of the manual that gives less than at 62b93f0, and why |
-| [The pass through the roles](roles-pass.md) | Each request with each kind of token |
-| [Opening the releases' worlds](upgrade-check.md) | Folders and backups that the three releases made under load |
-| [What the fixes cost](cost-of-fixes.md) | 10 to 15% of a core's rate, and a round trip for each read |
-| What was admitted of [backups](admitted-backups.md), [disks](admitted-disks.md), [memory](admitted-memory.md) and [scripts](admitted-scripts.md) | Which were shown, and which mended |
+- [The simulator](simulator.md), [its blind spots](simulator-blind-spots.md), and [its check of handlers](serial-check.md)
+- [The fault harness](fault-harness.md) and [the load driver](load-driver.md)
+- [Changed tests](changed-tests.md), each with an independent verdict
+- [What 62b93f0 promised](promises.md), and [where the manual then promised less](weaker-promises.md)
+- What the manual once admitted about [backups](admitted-backups.md), [disks](admitted-disks.md), [memory](admitted-memory.md) and [scripts](admitted-scripts.md)
+- [The wrong answers of the inline trial](inline-wrong-answers.md)
+- [The manual's shape](manual.md), and [each release's changes in full](releases.md)
 
-## Bugs
+## Runs
 
-Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100 were found later.
-
-| Bug | What happened | State |
-|---|---|---|
-| [1](bug-01-odd-value-spoils-backup.md) | One odd value made a whole backup impossible to restore | Fixed |
-| [2](bug-02-quota-spoils-backup.md) | A script near its limit, or a full quota of keys, made a backup impossible to restore | Fixed |
-| [3](bug-03-shard-founded-again.md) | A shard that had moved was founded again, and acknowledged writes vanished | **Partly fixed** |
-| [4](bug-04-earlier-worlds-folder.md) | One folder from before a restore deleted the healthy nodes' copies | Fixed |
-| [5](bug-05-ready-with-doubled-copies.md) | Replacing disks one machine at a time lost shards | Fixed |
-| [6](bug-06-half-restored-world-is-backed-up.md) | A half-restored world was backed up, over the whole backup | Fixed |
-| [7](bug-07-restore-mixes-two-files.md) | `restore` mixed two backups, and spoiled the cluster when it read a pipe | Fixed |
-| [8](bug-08-failed-sends-dropped.md) | Saved sends that failed were dropped past 1,000 | Fixed |
-| [9](bug-09-dead-disk-stays-ready.md) | A node whose disk took no writes stayed ready, and was never replaced | Fixed |
-| [10](bug-10-two-empty-disks.md) | Two empty disks ended a shard that had lost nothing | Fixed |
-| [11](bug-11-two-old-disks.md) | Two old disks lost changes that a third still had | **Partly fixed** |
-| [12](bug-12-restore-forgets-clock.md) | After a restore an expired key applied again, and a version went back | Fixed |
-| [13](bug-13-restore-retires-live-session.md) | After a restore, one lost frame ended a creator's letters for good | Fixed |
-| [14](bug-14-large-restore-times-calls-out.md) | A large restore made calls time out | Fixed |
-| [15](bug-15-restore-lists-event-as-timer.md) | A restore turned a client's event into a failed timer | Fixed |
-| [16](bug-16-backups-are-kept-from-being-taken.md) | One creator, or two interrupted backups, kept backups from being taken | Fixed |
-| [17](bug-17-slow-lines.md) | On a slow line a rebuild drowned in its resends, and a large answer never arrived | **Partly fixed** |
-| [18](bug-18-rebuilds-wait-for-dead-shards.md) | Shards that had no quorum kept others from being rebuilt | Fixed |
-| [19](bug-19-call-back-oversells.md) | A check whose record was made by a call back oversold | Fixed |
-| [20](bug-20-destroy-cuts-handler-short.md) | A rival's `world.destroy` ended a handler between its debit and its credit | Fixed |
-| [21](bug-21-offer-is-no-use.md) | An offer was no use of items | Fixed |
-| [22](bug-22-record-is-not-foreseen.md) | The search for the code ahead missed a record | Fixed |
-| [23](bug-23-late-call-back.md) | A call back that outlasted its call ran between a check and its record | Fixed |
-| [24](bug-24-paid-then-conflict.md) | A buyer got `conflict` after paying | Fixed |
-| [25](bug-25-rival-takes-deposit.md) | A rival took a deposit when an outer caller gave up | Fixed |
-| [26](bug-26-lost-updates.md) | Updates were silently lost across a sleep, against a plain write, and between branches | **Partly fixed** |
-| [27](bug-27-start-repeats-a-call.md) | A failed `_init` or `_upgrade` applied one write or call twice | Fixed |
-| [28](bug-28-replay-fails-after-payment.md) | A handler's replay failed after it had taken payment | Fixed |
-| [29](bug-29-watch-repeats-a-view.md) | A watch's handler ran again on the same version after a failover | Fixed |
-| [30](bug-30-destroyed-object-is-read.md) | A script read an object that its own call had destroyed | Fixed |
-| [31](bug-31-caught-conflict-fails-after-upgrade.md) | A handler that 76422ca suspended was ended half-way | Fixed |
-| [32](bug-32-trace-meets-limits.md) | A rival's change made a handler fail with `limit` after its trade | **Partly fixed** |
-| [33](bug-33-watch-falls-silent.md) | After a failover a watch stopped for up to a minute, and said nothing | Fixed |
-| [34](bug-34-hidden-pause.md) | A pause that the clock did not show gave an old fresh read, and too small an age | **Partly fixed** |
-| [35](bug-35-trade-misses-own-spawn.md) | A handler could not trade with what it had just spawned | Fixed |
-| [36](bug-36-losing-rolls-are-free.md) | Losing rolls were free if another object drew the prize | Fixed |
-| [37](bug-37-folded-field.md) | The compiler folded a field that a metamethod had changed | Fixed |
-| [38](bug-38-script-reaches-other-creators.md) | A creator read and changed other creators' private state | Fixed |
-| [39](bug-39-game-token-spends-any-object.md) | A game token spent any object's items | Fixed |
-| [40](bug-40-revoked-token-at-new-node.md) | A revoked token minted coins through a node that had just started | Fixed |
-| [41](bug-41-open-load-outlives-token.md) | A revoked token went on minting through an open bulk load | Fixed |
-| [42](bug-42-health-checks-depose-owner.md) | Health checks with no token deposed an owner | Fixed |
-| [43](bug-43-oversized-request-stalls-http.md) | One oversized request stalled other holders' HTTP | Fixed |
-| [44](bug-44-game-token-erases-private-fields.md) | A game token erased nested private fields | Fixed |
-| [45](bug-45-errors-show-private-fields.md) | Error messages showed private fields to game servers | Fixed |
-| [46](bug-46-new-creator-reads-old-transfers.md) | A new creator of an id read the old object's transfers | Fixed |
-| [47](bug-47-restore-spares-revoked-root.md) | A restore could leave a revoked root token working | Fixed |
-| [48](bug-48-idle-connections-take-descriptors.md) | Idle connections with no token used up the log's descriptors | Fixed |
-| [49](bug-49-caught-error-aborts-nodes.md) | One caught error aborted a node and its heir | Fixed |
-| [50](bug-50-unmetered-work.md) | Unmetered work for one script hung most of a cluster | Fixed |
-| [51](bug-51-oversized-entry.md) | A log entry of over 64 MiB took a shard down | Fixed |
-| [52](bug-52-claims-grow-without-limit.md) | A claim grew without limit | Fixed |
-| [52](bug-52-memory-outside-quotas.md) | Memory outside the quotas killed all four members | Fixed |
-| [52](bug-52-reads-escape-memory-budget.md) | The ids of reads escaped the memory budget | Fixed |
-| [53](bug-53-takeovers-never-end.md) | Takeovers of a large shard never ended | Fixed |
-| [54](bug-54-one-object-stops-a-channel.md) | One object whose `_init` waited stopped another creator's calls, and could not be deleted | Fixed |
-| [55](bug-55-avatar-times-out-for-good.md) | After one slow event or failover, all of an avatar's purchases timed out for good | Fixed |
-| [56](bug-56-stranger-freezes-an-avatar.md) | Any creator could make any avatar unreadable | Fixed |
-| [57](bug-57-runaway-timers.md) | No one could stop runaway timers | Fixed |
-| [58](bug-58-deleted-sleepers.md) | A deleted object's sleepers blocked their creator for 30 days | Fixed |
-| [59](bug-59-throttle-never-lifts.md) | A throttle never lifted after the network had become slower | Fixed |
-| [60](bug-60-start-never-succeeds.md) | An `_init` or `_upgrade` never succeeded after its fault had healed, or could not be given up | **Partly fixed** |
-| [61](bug-61-upgrade-never-comes.md) | An upgrade never reached a busy object, and one sleeper stopped its events | **Partly fixed** |
-| [62](bug-62-count-never-returns.md) | `world.count` neither returned nor timed out | Fixed |
-| [63](bug-63-large-results-lock-out-keys.md) | Large results locked a game server out of keyed writes for a day | **Partly fixed** |
-| [64](bug-64-split-stops-letters.md) | After a split, one slow call stopped a creator's other letters | Fixed |
-| [65](bug-65-branches-hold-the-core.md) | Sleeping branches held the core | Fixed |
-| [65](bug-65-listings-and-deletions-hold-the-core.md) | A listing, or a script's deletion, held the core for over 100 ms | Fixed |
-| [66](bug-66-one-buyer-collapses.md) | One buyer in many trades collapsed, and a large trade starved | Fixed |
-| [67](bug-67-crowd-of-clients.md) | A few thousand quiet clients timed out on small machines | Fixed |
-| [68](bug-68-lost-output-exits-0.md) | Commands exited with 0, half done, when they could not print | Fixed |
-| [69](bug-69-refused-but-applied.md) | `token` said `refused`, and Python said `denied`, of a change that applied | Fixed |
-| [70](bug-70-brief-key-on-command-line.md) | A brief key applied twice through the command line | Fixed |
-| [71](bug-71-stream-freezes-on-cut-off-node.md) | A stream on a cut-off node looked alive, and never changed | Fixed |
-| [72](bug-72-peek-lacks-own-purchase.md) | A `peek` lacked the client's own purchase | Fixed |
-| [73](bug-73-follower-misses-an-emit.md) | A follower missed an emit, and was not told | Fixed |
-| [74](bug-74-console-repeats-changes.md) | The console bought twice, or showed an old answer as a new success | Fixed |
-| [75](bug-75-console-loses-scripts.md) | The console rolled back to rejected code, and lost or hid scripts | Fixed |
-| [76](bug-76-commands-stick-to-cut-off-node.md) | Commands stuck to a cut-off node, and blamed the healthy ones | Fixed |
-| [77](bug-77-load-never-finishes.md) | `load` never finished an ordinary file | Fixed |
-| [78](bug-78-keyed-load-cannot-be-finished.md) | A keyed bulk load could not be finished after a refusal | Fixed |
-| [79](bug-79-creator-follow-limit-hangs.md) | A creator's 1,001st follow hung the client | Fixed |
-| [80](bug-80-python-old-connections.md) | The Python client timed out on its own old connections | Fixed |
-| [81](bug-81-http-deploy-skips-check.md) | A deploy over HTTP accepted what `check` refuses | Fixed |
-| [82](bug-82-resent-deploy-is-called-invalid.md) | A keyed deploy that had applied was called `invalid` when it was resent | Fixed |
-| [83](bug-83-client-stays-behind-partition.md) | A client stayed with two cut-off machines, and lost the whole world | Fixed |
-| [84](bug-84-waiting-work-uses-up-quotas.md) | Work that waited for a failed node used up the quotas of work that did not | Fixed |
-| [85](bug-85-one-request-pins-the-rest.md) | One waiting request stopped its client's others, and other callers' over HTTP | Fixed |
-| [86](bug-86-upgrade-spreads-a-pause.md) | After a deploy, all of an object's events waited for a failed server | **Partly fixed** |
-| [87](bug-87-paths-meet.md) | With uneven rows, a paused machine stalled those who only passed through it | Fixed |
-| [88](bug-88-count-waits-for-other-item.md) | A count of one item waited for a hold on another | Fixed |
-| [89](bug-89-peeks-wait-for-paused-home.md) | Every peek of a client waited for one paused node | **Partly fixed** |
-| [90](bug-90-burn-line-spreads-pause.md) | A client's events waited behind its burn | Fixed |
-| [91](bug-91-offer-holds-coins-for-failed-stall.md) | A purchase that was sent after its stall had failed held the buyer's coins | Fixed |
-| [92](bug-92-first-use-waits-for-script-home.md) | A script's first use waited for the node that keeps it | **Partly fixed** |
-| [93](bug-93-backup-spreads-pause.md) | A backup spread one node's pause to all trades and calls | **Partly fixed** |
-| [94](bug-94-waits-forced-by-order.md) | A promised order makes some requests wait for a failed server | **Open** |
-| [110](bug-110-backup-crosses-order.md) | A backup could hold a later change and lack an earlier one | Fixed |
-| [111](bug-111-refused-send-of-destroyed-sender.md) | A refused send was kept nowhere if its sender had been destroyed | Fixed |
-| [112](bug-112-split-stops-restore.md) | A split stopped a restore, and a backup replaced its link | Fixed |
-| [120](bug-120-a-callers-place-is-lost.md) | A client's later request passed its "count, call, return" | Fixed |
-| [130](bug-130-length-of-table-with-gaps.md) | `#` of a table with gaps could differ in a replay | **Partly fixed** |
-| [131](bug-131-call-stacks-were-not-counted.md) | Call stacks counted against no budget | Fixed |
-| [132](bug-132-poison-spreads.md) | A script that crashed or hung one node took its heirs too | **Partly fixed** |
-| [140](bug-140-callees-gift-escapes-its-caller.md) | An item that a callee gave its caller landed outside the caller's order | **Partly fixed** |
-| [141](bug-141-slow-creator-blocks-a-channel.md) | Sends that another creator was slow to take held up their creator's writes and calls | **Partly fixed** |
-| [150](bug-150-data-in-transit-has-no-budget.md) | Data in transit was in no memory budget | Fixed |
-| [160](bug-160-load-behind-first-fetch.md) | A load that arrived before its script held the core for seconds | Fixed |
-| [170](bug-170-read-all-is-stale-with-no-fault.md) | `world.read_all` raised `stale` with no fault | Fixed |
-| [171](bug-171-event-times-out-after-healing.md) | An event timed out long after the cluster had healed | Fixed |
-| [172](bug-172-joiner-is-ready-on-an-empty-disk.md) | Nodes that had joined were ready at once on empty disks | Fixed |
-| [173](bug-173-conflict-after-letting-go.md) | A handler got `conflict` after it had let a rival in | **Partly fixed** |
-| [174](bug-174-bystander-waits.md) | A handler waits for the gate, though it shares nothing with the holder | **Open** |
-| [175](bug-175-hot-objects-time-out-when-far-apart.md) | With 40 ms between nodes, a hot object's requests timed out | Fixed |
-| [200](bug-200-avatar-stays-refused.md) | After one slow event, a part of an avatar's purchases was refused for good | Fixed |
-| [201](bug-201-reworded-error-ends-old-handler.md) | A handler that 5364db3 suspended was ended half-way if it had caught an error | Fixed |
-| [205](bug-205-another-event-drops-the-key.md) | The console bought twice if another event came before the resend | Fixed |
-| [206](bug-206-a-rotated-token-drops-the-key.md) | The console bought twice if the token was rotated before the resend | Fixed |
-| [300](bug-300-letting-go-lets-everyone-in.md) | A holder that parted a circle let in every rival | Fixed |
-| [301](bug-301-wrong-guess-refuses-a-call-back.md) | A wrong guess about a callee refused its call back | Fixed |
-| [302](bug-302-new-owner-parts-no-circle.md) | A new owner could not part a circle | Fixed |
-| [303](bug-303-views-lift-the-guard.md) | A view of `self` hid a lost update | Fixed |
-| [304](bug-304-empty-queue-refuses-its-worker.md) | A worker that had seen an empty queue could not take its head | **Partly fixed** |
-| [305](bug-305-waiting-call-back-is-refused.md) | A call back that had to wait was refused, though an order fitted | Fixed |
-| [310](bug-310-small-trades-wait-behind-a-large-one.md) | Small trades wait behind a large one that needs a failed server | **Open** |
-| [311](bug-311-upgrade-holds-events-for-a-failed-server.md) | An object that drains for an upgrade holds events for a failed server | **Open** |
-| [312](bug-312-held-events-outlast-a-closed-object.md) | Events that were held for an upgrade hung when a deploy closed their object | Fixed |
-| [320](bug-320-hidden-pause-looks-like-strain.md) | After a pause that its clock hid, a node seemed strained for minutes | Fixed |
-| [321](bug-321-peeks-of-a-lost-shard-fill-the-pools.md) | Peeks that waited for a lost shard got all other peeks refused | Fixed |
-| [322](bug-322-pools-that-a-lost-shard-can-fill.md) | Work for a lost shard could still fill three pools | Fixed |
-| [323](bug-323-restarted-followers-miss-a-hidden-pause.md) | Followers that had restarted let a hidden pause pass | Fixed |
-| [324](bug-324-a-returning-follower-misses-a-hidden-pause.md) | A follower that had long been silent let a hidden pause pass | Fixed |
-| [325](bug-325-an-ended-trade-keeps-others-back.md) | A trade that had given up kept others from scarce items | Fixed |
-| [330](bug-330-forecast-answers-for-a-callee.md) | A start heard of changes that its callee never made | Fixed |
-| [331](bug-331-stalled-callee-loses-its-offer.md) | A start's callee lost its offer with a turn that was undone | Fixed |
-| [332](bug-332-strangers-start-holds-a-shop.md) | A stranger's `_init` kept a shop from its customers | Fixed |
-| [333](bug-333-upgrade-holds-sends-for-hours.md) | One long sleep held an object's sends for hours | Fixed |
-| [334](bug-334-destroyed-senders-lists-cannot-be-emptied.md) | The lists that destroyed objects left could not be found, and emptying one was called a failure | Fixed |
-| [335](bug-335-late-call-back-never-reaches-a-start.md) | A late call back never reached a start that had caught its timeout | Fixed |
-| [336](bug-336-writes-swap-after-a-split.md) | After a split, two handlers' writes to one object applied in reverse | Fixed |
-| [337](bug-337-sends-swap-after-a-split.md) | After a split, one object's sends applied out of order | Fixed |
-| [338](bug-338-vote-given-back-never-lapses.md) | A vote that a long turn had taken and given back never lapsed | Fixed |
-| [339](bug-339-fresh-read-outlives-its-deadline.md) | A fresh read got a new timeout whenever its turn ran again | Fixed |
-| [340](bug-340-burst-deposes-an-owner.md) | A burst on a quiet cluster deposed an owner | Fixed |
-| [341](bug-341-late-queue-admits-a-request.md) | A queue that timers had long filled admitted a request | Fixed |
-| [342](bug-342-one-holder-fills-the-keys-reserve.md) | One holder's keys got all others' keyed requests refused | **Partly fixed** |
-| [343](bug-343-first-keys-are-not-the-operators.md) | A game server's first keys were not counted as the operators' | Fixed |
-| [344](bug-344-two-codes-under-one-hash.md) | Two different codes had one hash | Fixed |
-| [350](bug-350-large-shards-fail-over-late.md) | Shards that were over their budget failed over seconds late | Fixed |
-| [351](bug-351-copies-wait-for-routine-snapshots.md) | A returning node's copies waited for other members' snapshots | Fixed |
-| [352](bug-352-a-start-holds-every-log.md) | A starting node held all its logs in memory | Fixed |
-| [353](bug-353-a-key-forgets-its-outcome.md) | A key forgot an outcome that its caller had been given | Fixed |
-| [354](bug-354-operators-keys-fill-the-reserve.md) | The operators' keys got all keyed requests to creators' objects refused | Fixed |
-| [355](bug-355-large-values-take-the-cores.md) | Creators' large values take the cores from other creators | **Open** |
-| [356](bug-356-old-sleepers-meet-the-budget.md) | A release's sleepers ended half-way under the new budget | Fixed |
-| [357](bug-357-handlers-outgrow-the-reserve.md) | Handlers that have had effects can outgrow the reserve | **Partly fixed** |
-| [358](bug-358-the-cache-counts-half.md) | The cache of scripts held twice its bound | Fixed |
-| [360](bug-360-refilled-node-is-never-replaced.md) | A node that died while its new disk was being filled was never replaced | Fixed |
-| [361](bug-361-client-keeps-drained-ways.md) | A client was cut off when both of its machines were drained and switched off | Fixed |
-| [362](bug-362-blackout-waits-for-the-directory.md) | After a blackout, every token waits for an absent member of the directory | **Open** |
-| [363](bug-363-emptied-joiners-wait-for-the-directory.md) | Joiners on empty folders could not start while the directory waited for them | Fixed |
-| [364](bug-364-two-earlier-folders-spread-their-map.md) | Two folders of an earlier world proved their map to each other | Fixed |
-| [365](bug-365-drain-puts-both-ways-in-one-row.md) | A drain put both of a client's ways in one row | Fixed |
-| [366](bug-366-two-machines-with-different-maps.md) | Two machines with different maps give none to emptied joiners | **Partly fixed** |
-| [367](bug-367-two-earlier-folders-rescue-a-shard.md) | Two folders of an earlier world rebuilt shards over the later world's copies | Fixed |
-| [370](bug-370-avatar-changes-a-calls-key.md) | A script's keyed call was `invalid` when another handler repeated it | Fixed |
-| [371](bug-371-key-of-a-whole-list.md) | `failed --key` called its own rerun `invalid` | Fixed |
-| [372](bug-372-log-stream-skips-in-silence.md) | A stream of logs skipped lines in silence | Fixed |
-| [373](bug-373-false-avatar-by-send-or-watch.md) | A game token turned a script's sends and watches on a creator's object | **Partly fixed** |
-| [374](bug-374-log-stream-hides-a-silent-node.md) | A stream of logs did not say that a node had stopped answering | Fixed |
-| [380](bug-380-question-delays-its-client.md) | A question to a failed callee delays its client's later requests | **Open** |
-| [381](bug-381-plain-writes-starve-a-turn.md) | Plain writes can keep a turn from ending | **Open** |
-| [390](bug-390-first-link-fails.md) | What a client sent on its only link waited 100 ms if that machine failed | Fixed |
-| [391](bug-391-newer-trades-pass-a-crowd.md) | Newer trades passed all but the oldest that waited for scarce items | Fixed |
-| [392](bug-392-calls-to-oneself-taken-for-a-circle.md) | Two calls to one's own object were taken for a circle | Fixed |
-| [393](bug-393-a-slow-callee-taken-for-a-circle.md) | A caller lets rivals in for a circle that is not there | Fixed |
-| [394](bug-394-a-destroy-deadlocks-with-one-that-let-go.md) | A handler that had let go deadlocks with a rival's `world.destroy` | Fixed |
-| [395](bug-395-old-replica-during-a-split.md) | A follower that had stood still and one that had restarted let a hidden pause pass | Fixed |
-| [396](bug-396-event-waits-at-an-idle-object.md) | An event timed out though its object was often idle | Fixed |
-| [400](bug-400-one-rival-times-out-a-read.md) | One rival made a fresh read of a healthy owner time out | Fixed |
-| [410](bug-410-restore-misplaces-a-source-kept-twice.md) | A restore put a source that was kept twice at its older place | Fixed |
-| [420](bug-420-later-seats-hide-a-strange-disk.md) | Two earlier folders still rebuilt shards if the later world's seats were ahead | Fixed |
-| [421](bug-421-a-view-passes-for-a-second-check.md) | A view of `self` passed for a second check of a field | Fixed |
-| [422](bug-422-lock-and-gate-wait-for-each-other.md) | A lock's holder and the gate's holder wait for each other | **Partly fixed** |
-| [423](bug-423-read-beside-a-trade-times-out.md) | One rival made a fresh read beside a trade time out | Fixed |
-| [424](bug-424-earlier-folders-where-a-disk-was-replaced.md) | Two earlier folders still rebuilt shards if one of their nodes had had a new disk | Fixed |
-| [430](bug-430-a-strangers-map-splits-a-shard.md) | A node on an earlier world's folder split a shard by that world's map | Fixed |
-| [460](bug-460-a-peek-is-refused-for-its-own-copy.md) | Peeks were refused for the room that their own copies took | Fixed |
-| [461](bug-461-one-hasty-event-closes-an-avatars-line.md) | One hasty event made an avatar's line refuse all others | Fixed |
-| [462](bug-462-a-view-is-held-across-an-effect.md) | A view that is held across an effect overwrites a newer one | **Partly fixed** |
-| [500](bug-500-one-offer-pays-twice.md) | One offer paid for two trades | Fixed |
-| [501](bug-501-older-view-overwrites-newer.md) | A paused turn wrote an older view over a newer one | **Partly fixed** |
-| [502](bug-502-deleted-script-skips-init.md) | An object whose script was deleted for a moment never ran `_init` | Fixed |
-| [503](bug-503-a-cancelled-timer-is-retried.md) | A timer that was cancelled or put off during a try was tried again | Fixed |
-| [504](bug-504-a-send-passes-a-retry.md) | A later send passed one that was being retried, if its handler took a lock | Fixed |
-| [505](bug-505-spawned-view-has-version-0.md) | A view of an object that the turn had spawned had version 0 | Fixed |
-| [506](bug-506-if-version-passes-a-purchase.md) | `if_version` matched a version that an answered purchase had ended | Fixed |
-| [507](bug-507-keyed-call-closes-an-object.md) | A start's keyed call kept its error, and closed the object for a day | Fixed |
-| [508](bug-508-set-script-gets-anothers-error.md) | A `set-script` got another one's `not_found` | Fixed |
-| [509](bug-509-a-restore-shuffles-handlers.md) | A restore shuffled the handlers that waited for a lock | Fixed |
-| [510](bug-510-restore-merges-quotas.md) | A restore into fewer nodes ended handlers half-way at a quota | Fixed |
-| [511](bug-511-takeover-fails-held-send.md) | A takeover failed a send that waited for new code | Fixed |
-| [512](bug-512-new-follow-skips-emits.md) | A new follow skipped emits, and did not say so | Fixed |
-| [513](bug-513-missed-marks-the-wrong-place.md) | `missed` came before the emits that were kept, and the gap after them had no mark | Fixed |
-| [514](bug-514-console-buys-twice-at-another-node.md) | The console bought twice after it had said that a resend was safe | Fixed |
-| [515](bug-515-logs-follow-skips-lines.md) | `logs --follow` skipped lines when it changed nodes, and did not say so | Fixed |
-| [516](bug-516-a-second-run-sees-half-a-transfer.md) | A turn that ran again saw half a transfer | Fixed |
-| [517](bug-517-resumed-watch-is-silent.md) | A resumed watch said nothing while the owner was out of reach | Fixed |
-| [518](bug-518-watch-never-shows-a-deletion.md) | A watch that changed nodes never showed a deletion | Fixed |
-| [519](bug-519-token-key-after-rotation.md) | A keyed change to the tokens is `invalid` under its holder's next token | **Open** |
-| [520](bug-520-a-client-outlives-its-world.md) | A Rust client that outlived a restore never reached the restored world | Fixed |
-| [521](bug-521-restore-changes-fallback.md) | After a restore, a script's `fallback` was a version that had been rolled back from | Fixed |
-| [522](bug-522-host-fails-on-a-drained-founder.md) | `host` could not start on a new disk if one of its founders had been drained | Fixed |
-| [523](bug-523-removal-cuts-a-handler-in-half.md) | Three kinds of removal ended a handler between its debit and its credit | **Partly fixed** |
-| [524](bug-524-new-object-is-upgraded.md) | An object that was made after a deploy was upgraded from the version before | Fixed |
-| [525](bug-525-a-busy-view-starves-a-stall.md) | A stall that read a busy object refused most buyers | **Partly fixed** |
-| [526](bug-526-outranked-caller-times-out.md) | A caller waited for its callee's unrelated call, and timed out | Fixed |
-| [527](bug-527-lock-has-two-holders.md) | Two handlers were inside one lock | Fixed |
-| [528](bug-528-a-second-run-keeps-old-answers.md) | A second run kept a refusal or a fresh read that was older than what it had seen | **Partly fixed** |
-| [530](bug-530-turned-away-caller-outlives-its-deadline.md) | A caller that was turned away applied after its deadline | Fixed |
-| [532](bug-532-room-waiters-deadlock.md) | Handlers that waited for room filled the shard themselves | Fixed |
-| [533](bug-533-loops-and-computed-keys.md) | A loop over a view passed for a second check, and a computed key did not | **Partly fixed** |
-| [534](bug-534-old-keys-are-invalid.md) | Some keys of older releases were `invalid` after an upgrade | **Partly fixed** |
-| [535](bug-535-a-vanished-view-reruns-for-ever.md) | A handler ran again for ever if an object that it had missed came and went | Fixed |
-| [536](bug-536-a-door-serves-one-at-a-time.md) | A door served one visitor at a time | **Partly fixed** |
-| [537](bug-537-poor-buyers-time-out.md) | A stall with a stock timed out buyers who could not pay | Fixed |
-| [539](bug-539-call-misses-a-new-handler.md) | A call to a newly deployed handler got `not_found` | Fixed |
-| [540](bug-540-event-that-never-ran-is-partial.md) | An event that never ran got `partial`, and its key kept that | Fixed |
-| [541](bug-541-delete-after-a-verdict-skips-its-wait.md) | A delete that had waited for a verdict did not wait for the handler | Fixed |
-| [542](bug-542-failover-times-out-a-held-back-branch.md) | A failover timed out a branch that was held back by a wait for room | Fixed |
-| [543](bug-543-destroy-first-loses-a-send.md) | A handler that destroyed itself, called and then sent lost the send | Fixed |
-| [544](bug-544-own-writes-starve-a-stall.md) | An object's own writes to a board starve its stall | **Partly fixed** |
-| [545](bug-545-keys-from-branches-pass-for-each-other.md) | Keys that branches make passed for each other, and an update was lost | **Partly fixed** |
-| [546](bug-546-late-beats-put-off-an-election.md) | A deposed owner's late messages put off the election | Fixed |
-| [547](bug-547-conflicts-with-no-known-cause.md) | Two conflicts with no cause that the checkers know | Fixed |
-| [548](bug-548-unwritable-node-keeps-its-shards.md) | A node whose disk took no writes kept its shards | Fixed |
-| [549](bug-549-slow-bystanders-in-two-seeds.md) | Events that needed no failed node were slow, in two seeds | Fixed |
-| [550](bug-550-a-child-reads-half-a-turn.md) | A spawned object's read of its parent lacked the turn that made it | Fixed |
-| [551](bug-551-two-fresh-reads-miss-each-other.md) | Two objects each set a flag, and their fresh reads both missed the other's | **Partly fixed** |
-| [552](bug-552-a-late-bid-passes-the-close.md) | A paused turn kept an old time, so a paid bid landed after the close | **Partly fixed** |
-| [553](bug-553-count-changes-inside-a-turn.md) | An object's own items changed in the middle of a long turn | Fixed |
-| [554](bug-554-a-loss-is-told-after-its-watch.md) | `_watch_lost` ran after its watch had ended | Fixed |
-| [555](bug-555-waiting-send-vanishes.md) | A send that waited while its object went was on no list | **Partly fixed** |
-| [556](bug-556-settling-call-says-refused.md) | The call that settles a `timeout` said `refused` of a change that applied | Fixed |
-| [557](bug-557-new-watch-waits-for-a-trade.md) | A new HTTP watch stood still behind an undecided trade, and did not say so | Fixed |
-| [558](bug-558-old-handlers-end-half-way.md) | Three kinds of a release's suspended handler ended half-way after the upgrade | Fixed |
-| [559](bug-559-restore-closes-old-objects.md) | A restore closed the objects of a 0.1.0 script that has its own `state_version` | Fixed |
-| [560](bug-560-timer-set-after-its-cancel.md) | A handler lets its rivals in while it has a timer to set | **Open** |
-| [561](bug-561-timers-are-in-no-claim.md) | A timer that a waiting handler has set is in no claim | **Open** |
-| [562](bug-562-large-follow-never-catches-up.md) | A follower of over 64 MiB of objects never caught up | Fixed |
-| [563](bug-563-refused-follow-stays-silent.md) | An object that a `Following` had been refused could not be added again | Fixed |
-| [564](bug-564-python-guesses-the-last-word.md) | The Python client guessed which errors were final | Fixed |
-| [565](bug-565-python-loads-key.md) | A Python load's key means something else over HTTP | **Open** |
-| [566](bug-566-python-watch-outlives-a-restore.md) | A Python watch that outlived a restore kept showing the old world | Fixed |
-| [567](bug-567-sleeper-is-lost-in-a-handover.md) | An event that has only slept is lost when its owner changes | **Open** |
-| [568](bug-568-restore-merges-counted-quotas.md) | A restore into fewer shards ended handlers at the quotas that bug 510 had left | Fixed |
-| [569](bug-569-retried-write-lands-late.md) | A write that was made again landed after a later one | Fixed |
-| [570](bug-570-peek-after-not-found.md) | A peek showed an object alive after another read had said `not_found` | Fixed |
-| [571](bug-571-read-shows-a-write-without-its-trade.md) | A read that waits for a verdict can show a write without the trade that came before it | **Open** |
-| [572](bug-572-fresh-reads-take-a-commit-each.md) | Handlers that read a neighbour fresh took a commit each | **Partly fixed** |
-| [575](bug-575-busy-object-is-never-deleted.md) | An object whose handlers keep overlapping could never be deleted | Fixed |
-| [577](bug-577-a-second-run-turns-the-clock-back.md) | A second run held a time from before its own object's state | Fixed |
-| [578](bug-578-follow-never-starts-after-a-split.md) | After a split, new follows in the old shard never started | Fixed |
-| [579](bug-579-a-sharer-learns-a-newer-price.md) | A handler that shared a field recorded a newer price, and lost it | Fixed |
-| [580](bug-580-follow-asked-again-at-the-limit.md) | A client at its limit of follows was refused when it asked for one again | Fixed |
-| [581](bug-581-lock-waiter-outlives-its-object.md) | A handler that waits for a destroyed object's lock times out | **Open** |
-| [582](bug-582-circle-stands-still.md) | Two objects that call each other in mid-work stand still until a timeout | **Open** |
-| [630](bug-630-a-new-reign-releases-an-old-peek.md) | After a hidden pause, a new reign's check released a peek with too small an age | Fixed |
+- Speed: [the baseline](runs/baseline.md), [figures up to 62b93f0](runs/figures-to-62b93f0.md), [the cost of the fixes since](runs/cost-of-fixes.md), [each feature](runs/feature-timing.md), [small pages](runs/cost-of-small-pages.md), [memory over an hour](runs/node-memory.md)
+- Scale: [from 32 to 2,000 nodes](runs/scale-runs.md), and [packets in the simulator](runs/simulated-scale.md)
+- Promises: [the harness](runs/harness-runs.md), [the check of 62b93f0](runs/final-check.md), [later checks](runs/promise-checks.md), [open seeds](runs/open-seeds.md), [upgrades](runs/upgrade-check.md), [roles](runs/roles-pass.md)

@@ -114,9 +114,9 @@ The settings stand for costs. Three members that have restarted no longer serve 
 | The simulator's `phase`, its freezes and its client | A freeze records each shard's real voters, and an answer records the node that sent it. `phase` allows the same |
 | The loop of `421-check-then-view` that tests all values for something else | It required two handlers to get one seat, which is a lost update. It now requires that one does, and that the other gets `conflict` |
 | The board of `501-older-view`, and `rush` in `525-busy-board` | The board has a script with one handler, which only a new case calls. `rush` takes near buyers and more handlers, which only new cases pass. The older cases have the same load, timing and assertions, and the files as they were still pass after the fix of bug 543 |
-| `462-view-across-an-effect`, `523-removals`, `533-loops-and-computed-keys`, `removals.rs`, `room.rs` and `cli/tests/sim.rs` | They only gained cases, and their scripts handlers for those. The new mark of bug 462 is on a case that was right before the fix of [bug 536](bug-536-a-door-serves-one-at-a-time.md), though no test required it. Bug 546's mark is a pinned seed, so a change of timing can hide the bug and fail that test |
+| `462-view-across-an-effect`, `523-removals`, `533-loops-and-computed-keys`, `removals.rs`, `room.rs` and `cli/tests/sim.rs` | They only gained cases, and their scripts handlers for those. The new mark of bug 462 is on a case that was right before the fix of [bug 536](bugs/536-a-door-serves-one-at-a-time.md), though no test required it. Bug 546's mark is a pinned seed, so a change of timing can hide the bug and fail that test |
 | The deletes of `removals.rs` | They required a delete to succeed after its wait, which is bug 523. They now require `conflict` and whole gold within the same times. The old mark's assertion is among them |
-| Bug 357's marked write in `room.rs` | It passes, as one of seven ways under three faults, with a wait of 20 s in place of 2. Five of those 21 cases were marked again when [bug 569](bug-569-retried-write-lands-late.md) was fixed, and a write and a call side by side gave way to a call beside a sleep. No test of 9c8c2cfd required those |
+| Bug 357's marked write in `room.rs` | It passes, as one of seven ways under three faults, with a wait of 20 s in place of 2. Five of those 21 cases were marked again when [bug 569](bugs/569-retried-write-lands-late.md) was fixed, and a write and a call side by side gave way to a call beside a sleep. No test of 9c8c2cfd required those |
 | `501-older-view`, `523-removals`, `525-busy-board`, `528-old-answers`, `533-loops-and-computed-keys` and `536-door` | Thirteen marks came off. The files of 9c8c2cfd were run on bab7c241: those 13 failed only because their bugs no longer show, and the other 132 cases passed. One case of bug 523 is now refused with no effect, where the mark asked only for whole gold. The door's switch now has a field that keeps changing, which is harder |
 | `claims`, by `has_lock_of_call`, and `serial`'s `may_suspend_after` | Each adds a condition to an old allowance, so both are only stricter |
 | The log's simulated network, `old_keys.rs`, and the callers of `RestoreScript` | Only their set-up changed. No older test stalls a link |
@@ -138,5 +138,5 @@ Each was run on seeds 1 to 300, which pass without it, under the narrowed checke
 ## Taken back
 
 For a while `age` excused a client's read after any freeze of a machine that held an owner and one of its followers, so that seed 11401044 passed. An independent review found that
-this hid [a part of bug 34 that a fix could see](bug-34-hidden-pause.md#two-followers-that-can-tell), and any other fault that ages a peek in such a seed. That part is fixed, and the like allowance for scripts' reads is gone too.
+this hid [a part of bug 34 that a fix could see](bugs/34-hidden-pause.md#two-followers-that-can-tell), and any other fault that ages a peek in such a seed. That part is fixed, and the like allowance for scripts' reads is gone too.
 Both now need two followers that stood still with the node which served the read.

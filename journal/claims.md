@@ -82,4 +82,4 @@ requests were refused while the stock lasted, and 18 to 28 timed out.
 A fourth run, of 5ae4323, also sold 200, and that build served 153, 5 and 5,000 a second in the table's overloaded and last rows.
 
 Instructions for each request in `crates/sim/examples/cost.rs`, against 76422ca, with the deadlines, retries and guards of the same week: purchases +1.5%,
-doors +2.7%, writes +0.4% and key checks +4.6%. No function accounts for more than a third of that. [On real processes](cost-of-small-pages.md) the rise is larger.
+doors +2.7%, writes +0.4% and key checks +4.6%. No function accounts for more than a third of that. [On real processes](runs/cost-of-small-pages.md) the rise is larger.

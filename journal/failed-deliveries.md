@@ -16,7 +16,7 @@ the warehouse's trade timed out, a line went to the creator's log, and the goods
 entry that logs or ends the handler removes the row. A saved handler therefore needed no new field. The price is that a
 handler which has slept, and then fails after a failover, begins its day again.
 
-**Draining.** Only a send that has failed holds the next, until it has an effect or sleeps ([bug 504](bug-504-a-send-passes-a-retry.md)). The others start as new sends do. One at a time,
+**Draining.** Only a send that has failed holds the next, until it has an effect or sleeps ([bug 504](bugs/504-a-send-passes-a-retry.md)). The others start as new sends do. One at a time,
 a warehouse 40 ms from its buyers could empty only 25 a second, and a busier one would never have caught up after an outage.
 
 **Bounds.** These rows have their own quota, so a stranger's failing sends cannot stop a creator's state from growing. Lists of

@@ -3,7 +3,7 @@
 **Problem.** A purchase and a remote write each crossed the network four times and waited for two commits. Together they are 4% of the
 standard mix, and set its worst p99. A purchase also ran Luau twice, once up to its trade and once after it.
 
-**Choice.** Three separate changes. The second was [taken out again](bug-91-offer-holds-coins-for-failed-stall.md), with its file. None changes what is stored, and each falls back to the usual way.
+**Choice.** Three separate changes. The second was [taken out again](bugs/91-offer-holds-coins-for-failed-stall.md), with its file. None changes what is stored, and each falls back to the usual way.
 
 | Change | In | Gains | Costs |
 |---|---|---|---|

@@ -41,4 +41,4 @@ A script can still get a result that differs between runs if it tries:
 - `#t` of a table with gaps depends on the table's capacity.
 
 Either can only make that script's own replay fail its check, or change its own results. The first is mended in
-[bug 28](bug-28-replay-fails-after-payment.md), and the second is [bug 130](bug-130-length-of-table-with-gaps.md).
+[bug 28](bugs/28-replay-fails-after-payment.md), and the second is [bug 130](bugs/130-length-of-table-with-gaps.md).

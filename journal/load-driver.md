@@ -2,7 +2,7 @@
 
 The main number is a rate of right answers within a latency limit. A driver can flatter it in three ways: by slowing down
 when the cluster does, by not looking at the answers, and by sending easier traffic than the world has.
-[docs/workloads.md](../docs/workloads.md) says what was built against each. This is how it went.
+[docs/workloads.md](../docs/testing.md) says what was built against each. This is how it went.
 
 ## Checks that know the answer
 
@@ -70,3 +70,16 @@ digits and not three, rounded up. A busy driver also sends every millisecond. It
 A start time on the command line needs agreeing clocks and a guess at how long the fill takes. Instead the drivers meet at
 an object in the cluster, where a write's `add` sums their numbers exactly once. The same step adds up the audit, so that each
 driver can say whether the whole world conserved its items.
+
+## Why the standard mix has its numbers
+
+| Choice | Why |
+|---|---|
+| 70% of objects are in regions of 100, and 30% are avatars | Enough avatars for any rate up to 2 million a second in a world of a million |
+| 0.15 avatars are online for each request a second, and at least 0.75% of the objects | The full world has 3 million avatars, 400 million objects and 20 million events a second. With its share of avatars alone, a fast run would give each one twenty times as many events for each cold read |
+| Groups of five move to a region drawn at random every 20 s, out of step with each other | Ids hash to nodes, so avatars are placed independently of regions |
+| 1% of regions draw ten times the mean, 9% three times, and the rest 0.7 times | Crowds are uneven |
+| Six objects in each region, one of each kind, get 80% of its events | A few objects get most events |
+| An avatar on its region's own node is drawn again | In a small cluster, many "remote" reads would otherwise be local |
+| The ten are the avatar's group and a rival group in another region, wherever they hash to | Each move then reaches two nodes' replicas |
+| Every door opens, every lamp changes, and reads return the field that moves change | No event gets to skip the log, and no replica is idle |

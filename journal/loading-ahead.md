@@ -40,7 +40,7 @@ depends on the library's layout.
 
 | Idea | Why not |
 |---|---|
-| Merge settled memory into huge pages on another thread | Huge pages from the start bound its gain. In clusters whose nodes shared cores with those of the same build without them, they changed the CPU by -5.6 to +2.9% over six runs, and added 24 to 35% to the memory. [Earlier](cost-of-small-pages.md) they had saved 3 to 7% |
+| Merge settled memory into huge pages on another thread | Huge pages from the start bound its gain. In clusters whose nodes shared cores with those of the same build without them, they changed the CPU by -5.6 to +2.9% over six runs, and added 24 to 35% to the memory. [Earlier](runs/cost-of-small-pages.md) they had saved 3 to 7% |
 | jemalloc, whose freed blocks are reused while they are still in the cache | The allocator takes 5% of a node. With jemalloc preloaded, six such runs changed by -9.2 to +3.8%, which is noise. It did use 4 to 16% less memory, so it is the next thing to try if a node outgrows 200 MB |
 | Warm the avatar's string in Luau's table | Two misses there are 7% of a key check and 3% of the mix. Finding the bucket ahead needs a copy of Luau's hash |
 | Check a snapshot without building its ledger | It would save about 2% of the mix. But the check is worth having because it is the very code that a takeover runs |

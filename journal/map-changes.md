@@ -27,7 +27,7 @@ The stored form is 76422ca's bytes followed by the changes since, so the log too
 
 The revocation's 139 KB is the map's object being made, once in a cluster's life, and logged on three followers. Those runs' waits
 are alike because their processors were unlimited. The old code's run with 2,000 nodes was stopped unfinished after 25 minutes.
-[The new code's](simulated-scale.md#changes-at-scale) took eight.
+[The new code's](runs/simulated-scale.md#changes-at-scale) took eight.
 
 **Drains** waited until all shards were settled at once. The director now remembers who each shard may count on. A new director
 knows nothing of a shard that has no owner, so for those it takes the leaving node's word that it keeps no copy.

@@ -1,5 +1,7 @@
 # How nodes reach each other
 
+**Replaced by [the grid](grid.md).**
+
 [The grid](grid.md) has since replaced these links.
 
 **Problem.** One of 2,000 nodes has 1,999 peers, and small machines run out of packets before they run out of anything
@@ -56,7 +58,7 @@ The standard mix, one run each, starting from cold links. These machines are ful
 This decided it. On loopback UDP looked like a modest gain that might not be worth a second transport. On real machines
 the thousands of TLS handshakes that a first burst of load sets off were enough to cost healthy owners their leases. At 512 nodes,
 direct TCP never finished filling the world. That network's tunnels were also cold and failing then, so TCP may not have been the
-cause ([scale-runs.md](scale-runs.md)). Shared links were not tried on separate machines.
+cause ([scale-runs.md](runs/scale-runs.md)). Shared links were not tried on separate machines.
 
 ## With 1% of packets lost
 

@@ -1,6 +1,6 @@
 # What release 62b93f0 promises
 
-The list against which [each check of the promises](promise-checks.md) is judged. An independent review took it from the README and
+The list against which [each check of the promises](runs/promise-checks.md) is judged. An independent review took it from the README and
 `docs/` of that release, without the source, and a second one compared it with them again and added P89 to P103 and L23 to L29.
 Later documents may promise more, and never less.
 

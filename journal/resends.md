@@ -3,7 +3,7 @@
 **Problem.** The core took any message for lost if its answer was late. Fetches, subscriptions, letters, prepares, votes,
 commits and reports each had a timer, of 100 to 300 ms or the next report, and each also probed the shard's four members.
 So an owner that was only slow got everything again, which made it slower. On 128 nodes, probes and fetches had raised
-messages from 1,200 to 8,700 a second for each node ([scale-runs.md](scale-runs.md)). `36e81ad` is the last commit before the
+messages from 1,200 to 8,700 a second for each node ([scale-runs.md](runs/scale-runs.md)). `36e81ad` is the last commit before the
 trades' timers went, and `50ebe29` has them all.
 
 The grid delivers in order or reports a reset. That is not enough alone: a message that arrives is still lost if the reign

@@ -1,5 +1,7 @@
 # How an owner runs ahead of its log
 
+**Replaced by [one live copy](one-live-copy.md).**
+
 **Problem.** A hot object must take its next event before the last one is saved. But replicas and snapshots may see only
 saved state, and a deposed owner must forget whatever was not saved.
 

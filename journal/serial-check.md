@@ -109,7 +109,7 @@ One that does share is inside if its last work on the shop came before its cause
 ## Waits that need no failed node
 
 `isolation` blamed two waits that no failure caused. In seed 11002404 two shops' handlers called each other with work left, and each callee had had an effect, so only timeouts parted them. The check now allows a
-timeout for each such call that failed while the other shop was calling. And in a script that may destroy its shop, a handler with a later wait takes the gate though it uses nothing, which is [bug 174](bug-174-bystander-waits.md).
+timeout for each such call that failed while the other shop was calling. And in a script that may destroy its shop, a handler with a later wait takes the gate though it uses nothing, which is [bug 174](bugs/174-bystander-waits.md).
 
 ## Faults that cost only time
 

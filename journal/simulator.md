@@ -104,7 +104,7 @@ The first three runs were stopped to take up a newer build, so their counts are 
   whose other founders had all been drained. The seed passes on `d4d532a`.
 
 A clean 80,000 did not mean that the build was clean. Seed 6,110,037, from another range, fails `once` on `d4d532a`:
-a script's guarded write applies twice. `8bdbded` fixes it; see [the last check](final-check.md).
+a script's guarded write applies twice. `8bdbded` fixes it; see [the last check](runs/final-check.md).
 
 ## A sweep of the wider seeds
 

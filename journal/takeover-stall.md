@@ -2,7 +2,7 @@
 
 **Problem.** At 70% of peak load, scripts that need nothing of a failed node should see their p99 at most double. It more
 than doubled in 9 of 24 faults. The real-clock limit on steps did not help. On `aaca152` the peak was also about twice as high on
-the machines used, and the p99 more than doubled in 12 of 16. Later figures are in [the harness's runs](harness-runs.md#one-node-fails-under-load).
+the machines used, and the p99 more than doubled in 12 of 16. Later figures are in [the harness's runs](runs/harness-runs.md#one-node-fails-under-load).
 
 All runs here are of `harness outage`, on two 8-core EPYC virtual machines, without link-time optimisation. One had 20,000
 objects a node and 130,000 requests a second, and the other 200,000 and 104,000.

@@ -1,5 +1,5 @@
 --!strict
--- Who is where in the standard mix. docs/workloads.md gives the reason for each number.
+-- Who is where in the standard mix. journal/load-driver.md gives the reason for each number.
 
 local common = require("./common")
 

@@ -26,12 +26,12 @@ pub struct Args {
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
     // Finds every failing seed in one sweep. Off because the first failure is enough to fail a test. Turn it on for a
-    // large sweep, as in journal/open-seeds.md. The gain was not measured.
+    // large sweep, as in journal/runs/open-seeds.md. The gain was not measured.
     /// Run every seed even after one fails, and print one line for each that does
     #[arg(long)]
     keep_going: bool,
     // Shows how a run went wrong. Off because the output is long. Turn it on to trace one failing seed, as in
-    // journal/open-seeds.md. The gain was not measured.
+    // journal/runs/open-seeds.md. The gain was not measured.
     /// Print every step, frame and answer of one seed
     #[arg(long, conflicts_with = "seeds")]
     trace: bool,

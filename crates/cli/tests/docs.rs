@@ -41,6 +41,31 @@ fn the_luau_in_the_manual_is_from_the_examples() {
     }
 }
 
+fn anchors(page: &Path) -> Vec<String> {
+    let text = fs::read_to_string(page).unwrap().to_lowercase();
+    let headings = text.lines().filter(|line| line.starts_with('#')).map(|line| line.trim_start_matches('#').trim());
+    headings.map(|it| it.replace(' ', "-").replace(|c: char| !c.is_alphanumeric() && !"-_".contains(c), "")).collect()
+}
+
+#[test]
+fn every_link_leads_somewhere() {
+    let pages = fs::read_dir(repository().join("docs")).unwrap().map(|file| file.unwrap().path());
+    let others = ["README.md", "CHANGELOG.md", "journal/README.md"].map(|page| repository().join(page));
+    let mut broken = Vec::new();
+    for page in pages.filter(|page| page.extension().is_some_and(|it| it == "md")).chain(others) {
+        let text = fs::read_to_string(&page).unwrap();
+        let links = text.split("](").skip(1).map(|rest| rest.split(')').next().unwrap());
+        for link in links.filter(|link| !link.contains("://")) {
+            let (file, anchor) = link.split_once('#').unwrap_or((link, ""));
+            let target = if file.is_empty() { page.clone() } else { page.with_file_name(file) };
+            if !target.exists() || (!anchor.is_empty() && !anchors(&target).contains(&anchor.into())) {
+                broken.push(format!("{}: {link}", page.file_name().unwrap().display()));
+            }
+        }
+    }
+    assert!(broken.is_empty(), "{broken:#?}");
+}
+
 #[test]
 fn the_examples_are_clean_and_pass_their_tests() {
     for arguments in [&["check", "examples", "crates/cli/demo"][..], &["test", "examples"]] {

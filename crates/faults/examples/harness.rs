@@ -53,7 +53,7 @@ enum Command {
         #[command(flatten)]
         background: Background,
         // Overloads a cluster that has room beyond its latency limit. Off because the usual peak is the rate within
-        // that limit. Turn it on if three times that peak is not refused. journal/harness-runs.md has runs of both
+        // that limit. Turn it on if three times that peak is not refused. journal/runs/harness-runs.md has runs of both
         // kinds.
         /// Go on from that peak to all that the cluster can answer, however late, and offer three times that
         #[arg(long)]

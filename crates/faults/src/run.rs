@@ -67,7 +67,7 @@ pub struct Manner {
     #[arg(long)]
     pub hold_s: Option<u64>,
     // Checks that a machine that stays down delays nothing else. Off because the run then ends with a machine missing.
-    // Turn it on for a full check. The gain was not measured. See journal/final-check.md.
+    // Turn it on for a full check. The gain was not measured. See journal/runs/final-check.md.
     /// Kill one more machine at the end, and require the world to come to rest without it
     #[arg(long)]
     pub abandon: bool,

@@ -20,7 +20,7 @@ pub struct Options {
     pub max_age_ms: Option<u32>,
     // Gives the owner's newest state. Off because a replica answers with no round trip, and while the owner is down. A
     // script turns it on when it cannot act on a view of bounded age. It also costs the owner a round trip to its
-    // followers (journal/bug-34-hidden-pause.md). The gain was not measured.
+    // followers (journal/bugs/34-hidden-pause.md). The gain was not measured.
     pub fresh: bool,
     pub hold: Option<bool>,
     pub key: Option<Name>,

@@ -1,7 +1,7 @@
 //! The fault simulator: the real core, real Luau, the real disk format and real client sessions on virtual time.
 //!
 //! [`Cluster`] is the simulated machinery, which tests can script. [`run_seed`] draws a scenario, a workload and faults
-//! from one number, plays them on a cluster, and has the checkers judge the history. `docs/simulator.md` says more.
+//! from one number, plays them on a cluster, and has the checkers judge the history. `docs/testing.md` says more.
 
 mod asks;
 mod backups;

@@ -50,7 +50,7 @@ pub struct Tuning {
 #[derive(clap::Args, Default)]
 pub struct Distance {
     // Shows on one machine how a world of distant machines behaves. Off because it only adds delay. Turn it on for
-    // trials, never to serve. journal/cost-of-fixes.md has runs at 40 ms.
+    // trials, never to serve. journal/runs/cost-of-fixes.md has runs at 40 ms.
     /// Add this round trip to every link between machines, to show what distance does
     #[arg(long, value_name = "MS", value_parser = milliseconds)]
     rtt_ms: Option<f64>,

@@ -82,7 +82,7 @@ pub struct Setup {
     /// Fills `Cluster::witnessed`, `witnessed_moves` and `clock_checks`.
     pub witnesses_calls: bool,
     // Shows how a run went wrong. Off because the output is long. Turn it on to trace one failing story or seed, as in
-    // journal/open-story or seeds.md. The gain was not measured.
+    // journal/runs/open-seeds.md. The gain was not measured.
     /// Prints every frame, request and log line as it happens.
     pub trace: bool,
 }

@@ -1,0 +1,33 @@
+# Bug 380: a question to a failed callee delays its client's later requests
+
+**Open.** No fix is left to try that risks no wrong answer. An independent review of changed tests found it. A client's next call to a healthy object waits until the failed callee has a new owner, or until the first call's timeout. On 62b93f0 it took 3 or 4 ms.
+
+**Cause.** A "count, call, return" first asks its callee whether it can call back, with its turn undone ([bug 19](19-call-back-oversells.md)). Its client's later requests to the object stand behind it
+([bug 120](120-a-callers-place-is-lost.md)), until it hears. Only the callee's node knows the answer, so each way to save that time brings back a wrong answer:
+
+| Way | What it costs |
+|---|---|
+| Let the later requests pass | The client's order, which is bug 120 |
+| Take the gate, at once or after 100 ms | Every sender's clashing events wait for the callee, and the client's plain requests pass those that stand in the line |
+| Go by what callees of that name have said, at once or after 100 ms | A callee of another script gets `conflict` for its call back, after the caller's effect. That was [bug 301](301-wrong-guess-refuses-a-call-back.md). |
+
+The first was reasoned, and the others built. The delay is the lesser bug. Remembering each callee's own answer would spare those that have been called before, but would be wrong after a deploy.
+
+An independent second try found no fix either. The caller's node cannot tell a failed callee from a slow one that will call back and use the field that both events change. If the later event ends before the callee is heard,
+it has either passed the earlier one, or come between that and its call back. So within the time that the callee is silent, one of order, atomicity and promptness must go.
+
+That argument leaves out later events which share no field with the earlier one. A third try let later requests pass, and gave it only such events. Each kind then got a wrong answer, which 62b93f0 does not give:
+
+| The later event | What was seen |
+|---|---|
+| Sets another field | Its change was answered and read without the earlier one's |
+| Only sends | The pair's sends arrived in the wrong order |
+| Only calls | The callee got the two calls in the wrong order |
+| Only reads another object | It did not find an object that the earlier event spawns |
+
+The earlier turn has been undone, so nothing that it did is there yet, and its next run may do other things than its first. That leaves no event that is safe to let pass.
+Nor would passing mend the history check or five of the seven marked cases, whose later events change the same field as the earlier one. The history check also requires their order.
+
+Remembering a callee's answer, and using it only once the callee has been silent for 100 ms, was weighed again and not built. It would refuse a call back after a debit whenever a deploy had come since.
+
+**Test.** `crates/cli/tests/bugs/380-question.test.luau` has the bounds of 50 and 100 ms, marked, and holds the wait to the call's timeout. Its last four cases are those of the table. `19-callees.test.luau`, `120-order.test.luau` and `140-gifts.test.luau` have five more marked cases.

@@ -1,0 +1,146 @@
+# Open seeds
+
+The goal is 200,000 new seeds with no failure under the strict checkers. The last sweep has open failures.
+A seed replays only on its own build, and a fix shifts its schedule. So each fix of the product has a test that fails without it.
+
+| Build | Seeds | Failed |
+|---|---|---|
+| 06f4687 | About 1,000, from 20000 | 13 |
+| 6e5a4ce | 24,000, from 1000000 | 65 |
+| 5ae4323 | At least 187,500, from 3000000 | 35 |
+| d06c1bb | 200,000, from 4000000 | 107, of which 94 came from one fix |
+| 55d1784 | At least 5,000, from 5000000 | 1 |
+| 292cebf | At least 5,000, from 5100000 | 0 |
+| 5f8500a | At least 18,000, from 6000000 and 6500000 | 2 |
+| b01265e | At least 22,000, from 7000000 | 7 |
+| 9adaad4 | At least 40,000, from 8000000 | 6 |
+| After the fixes of 62b93f0's bugs | 28,000, from 9200000 | 6: [bugs 170 to 174](../bugs/README.md) |
+| 1c91399 | 25,000, from 11000000 | 8 |
+| 857ccc0 | 9,000, from 11100000 | 3 |
+| 6070a17 | 2,000, from 11200000 | 0 |
+| 4ecad20 | 25,000, from 11300000 | 5 |
+| 5eb918c | 7,000, from 11400000 | 4 |
+| ae9abea | 23,000, from 11500000 | 10 |
+| dbaeb58 | 26,000, from 11600000 and 11700000 | 10 |
+| 7c7f3a8 | 6,000, from 15100000 | 1: seed 15100275, which is what is left of bug 140 |
+| 95ec63b7 | 6,000, from 15300000 | 0 |
+| 5f1b0ff8 | 13,000, from 15400000 | 0 |
+| a80f60ca | 26,000, from 15800000 | 2, which also fail on 84252f0a. See below. |
+| 84252f0a | 51,000, from 16000000 and 16200000 | 6: [bugs 546 to 549](../bugs/README.md) |
+| 84252f0a | 23,000, from 30000000 | 1, among the [later failures](#later-failures), as are those below |
+| 86fba9f8 | 6,000, from 31000000 | 0 |
+| 3f9489f9 | 7,000, from 32000000 | 0 |
+| 4e8a73c1 | 8,000, from 33000000 | 4 |
+| 5595b83c | 19,000, from 34000000 | 1 |
+| bab7c241 | 27,000, from 35000000 | 1 |
+
+In seed 15816373 (`serial`), two shops call each other, and a call sees its caller without the item that this is then given. That fits what is left of bug 140.
+Seed 15823916 (`progress`) was the set-up's mistake. Before it mended scripts it wanted every log idle within 1.25 s of healing, while a shop and its book on one node were still calling each other, with a commit for each hop.
+`await_room_in_busy_logs` requires instead that each log saves, in every second, all that it had at that second's start.
+
+## Later failures
+
+| Seed | Build | Checker | Cause |
+|---|---|---|---|
+| 30011541 | 84252f0a | `handlers` | A lock's holder and the caller whose gate it had passed each needed what the other had: [bug 422](../bugs/422-lock-and-gate-wait-for-each-other.md#what-is-left) |
+| 33004832 | 84252f0a, 4e8a73c1 | `locks`, `handlers` | The same. No lock had two holders |
+| 33005586 | 4e8a73c1 | `serial` | A use was refused after a holder had let go. That fits [bug 173](../bugs/173-conflict-after-letting-go.md), and was not traced further |
+| 33001523, 33007810 | 4e8a73c1 | `isolation`, `service` | A read in `world.all` seemed to take 199 ms, and another to time out after none. Both fit a second run that was told its first run's time, which was a try at [bug 528](../bugs/528-a-second-run-keeps-old-answers.md) |
+| 34000945 | 5595b83c | `age` | A new reign's check released an old peek. Fixed: [bug 630](../bugs/630-a-new-reign-releases-an-old-peek.md) |
+| 35022225 | bab7c241 | `age` | A script's view said 15 ms and lacked a change of 41 ms before. It came 1 ms after one machine's hidden pause of 33 ms, while another's clock stood still. That fits [bug 34](../bugs/34-hidden-pause.md), and was not traced further |
+
+## The last sweeps
+
+Each replays on its build, and is described as it was there. [The checkers' own mistakes](#what-the-checkers-had-wrong) have since been mended, and so have the idle links of bug 34.
+
+| Seed | Build | Checker | Cause |
+|---|---|---|---|
+| 11400807 | 5eb918c, "Finish more of the releases' handlers, and give refolded code its own hash" | `contract` | A link was idle through a hidden pause, and its next frame seemed 7 ms too young: [bug 34](../bugs/34-hidden-pause.md#links-that-were-idle) |
+| 11401044 | The same | `age` | A peek was served by a machine that had stood still for 1,451 ms with three of the six nodes: [bug 34](../bugs/34-hidden-pause.md#two-followers-that-can-tell) |
+| 11404052 | The same | `service` | The checker misses a branch of `world.all` that still waits. See below. |
+| 11500386 | ae9abea, "Send a client's waiting frames again when its second link opens" | `service` | Newer trades passed one in a crowd until it timed out. Fixed: [bug 391](../bugs/391-newer-trades-pass-a-crowd.md) |
+| 11507502 | The same | `contract` | As 11400807. The link was idle for 1.5 s, through a pause of 102 ms, and its next frame seemed 1.4 ms too young. |
+| 11508561 | The same | `serial` | Two calls to one object from itself were taken for a circle. Fixed: [bug 392](../bugs/392-calls-to-oneself-taken-for-a-circle.md), and the seed passes with the fix. |
+| 11510675 | The same | `age` | The checker allows for a hidden pause only if the reader is one of the plan's actors. See below. |
+| 11512390, 11520619 | The same | `serial` | A slow callee was taken for a circle: [bug 393](../bugs/393-a-slow-callee-taken-for-a-circle.md) |
+| 11519022 | The same | `serial` | Two shops called each other, and one that had read `stock` let go and then ordered swords: [bug 140](../bugs/140-callees-gift-escapes-its-caller.md) |
+| 11521199 | The same | `contract` | As 11400807. The link was idle for 2.4 s, through a pause of 107 ms, and its next frame seemed 6 ms too young. |
+| 11513789 | The same | `isolation` | Another object's trade was told to wait, timed out after 1 ms, and kept its place for 250 ms. Fixed: [bug 325](../bugs/325-an-ended-trade-keeps-others-back.md) |
+| 11522109 | The same | `isolation` | The plan waits for itself, as in 11319718 below. Handler 268 holds the lock `till` and calls one that asks for it, so its client gives up after 871 ms. |
+| 11603381 | dbaeb58, "Do not take two calls to one's own object for a circle" | `age` | All five nodes shared a machine, which stood still for 2,075 ms. A peek's age left that out: [bug 34](../bugs/34-hidden-pause.md#what-no-fix-can-give) |
+| 11604044 | The same | `contract` | As 11400807. The link was idle for 2.5 s, through a pause of 135 ms, and its next frame seemed 0.4 ms too young. |
+| 11608724 | The same | `serial` | Two shops called each other. One let go by the rule of bug 393, and then read itself by an id from outside: [bug 173](../bugs/173-conflict-after-letting-go.md) |
+| 11611229 | The same | `isolation` | A transfer waited 2 s in a crowd, while six newer trades took the same object's coins. The paused node owned no actor. Fixed: [bug 391](../bugs/391-newer-trades-pass-a-crowd.md) |
+| 11612275 | The same | `age` | A reader's machine stood still for 282 ms with one of its followers, and the age left that out: [bug 34](../bugs/34-hidden-pause.md#two-followers-that-can-tell). The reader was a ghost, as in 11510675. |
+| 11613332 | The same | `errors` | Seven earlier requests filled a session that had room for seven, which the checker did not allow for: [bug 396](../bugs/396-event-waits-at-an-idle-object.md) |
+| 11613912, 11613960 | The same | `service` | In the first, one hasty event closed an avatar's line: [bug 461](../bugs/461-one-hasty-event-closes-an-avatars-line.md). In the second the line really was too slow, with 12 ahead at over 2 s each, and the checker did not know that refusal. |
+| 11700625 | The same | `serial` | A handler that had let go needed the gate, whose holder waited for it: [bug 394](../bugs/394-a-destroy-deadlocks-with-one-that-let-go.md) |
+| 11618628 | The same | `age` | A step was confirmed by a follower that had stood still and one that had restarted: [bug 395](../bugs/395-old-replica-during-a-split.md) |
+
+In 11510675 the reader's machine stood still from 2,415 to 2,515 ms. Its read was asked at 1,981 ms and got at 2,618 ms with an age of 106 ms, and no later version was answered before 2,438 ms.
+That is within [the limits for hidden pauses](../../docs/promises.md#beyond-the-assumptions). The reader was a ghost, an object that the plan deletes and makes again, and the checker listed none of those.
+
+In 11404052 two shops call each other. The callers have work left and the callees have had effects, so each circle ends when a call times out after 2 s, as [Rivals](../../docs/script-api.md#rivals) says.
+The line's last three turns had each taken 2 s, and 11 stood in it. It refused event 416, which had 24 s left, by its rule of twice the expected wait.
+The checker took a turn to be 0.25 s. `Trail::activity` ended a call's wait at the handler's next call, which here came from the other branch after 68 ms, so the shop seemed idle for the rest.
+
+## The `isolation` failures of 4ecad20
+
+There were three in 25,000 seeds, from 11300000.
+
+| Seed | Cause | State |
+|---|---|---|
+| 11322726 | A new client's first frames left on its only link, whose machine then failed. They waited 100 ms, though a second link had opened. | Fixed: [bug 390](../bugs/390-first-link-fails.md) |
+| 11312739 | A trade that had been withdrawn kept its place in the line for a scarce item for 250 ms. | Bug 325, in the [index](../bugs/README.md) |
+| 11319718 | The plan waits for itself, and the checker does not allow for that. | The checker is mended |
+
+In 11319718, handler 762 takes the lock `till` and calls its own object. The callee reads `total` and asks for `till`, so both tries of the call time out, after 2 s each.
+The caller holds its claim meanwhile. Event 654 writes `total`, and the `diary` that 762 has written, so it waits for that claim, as [Rivals](../../docs/script-api.md#rivals) says, and ends in the same step as 762.
+The paused node had been back for 2 s, and owns none of these objects. The same three handlers, with no fault, wait 3,854 ms on 62b93f0 and 3,855 ms on 4ecad20.
+It is not bug 174, since the two share a field. `Events::time_allowed` gave each call two unhindered steps, even one that can only time out.
+
+## Those of 9adaad4
+
+These replay only on that build. Their causes are among bugs 19 to 26, or were in the checkers. This is what was known at the time.
+
+| Checker | Seeds | What is known |
+|---|---|---|
+| `serial` | 8019930, 8033115, 8033143 | No order explains a read, a count or a trade. Not traced, so they may be wrong answers. |
+| `timers` | 8025729 | A timer "never fired". The log shows its handler failing four times on purpose, and then beginning. Not traced further. |
+| `serial` | 8003565, 8011481 | A `conflict` with no cause that the model knows. By their reports, `would_lose_update` misses a call back that timed out before the first read. The refusal is right in the second. In the first it is safe but needless: the guard seems not to tell two passes of a loop apart. |
+
+## What the product had wrong
+
+| Seeds | Fault | Mended in |
+|---|---|---|
+| 16 of `5ae4323`'s | A handler tried a call again under its key. The try joined the first, whose call back then waited for its own caller. | `561b878` |
+| 94 of `d06c1bb`'s | That fix knew a call by its key, but a backup gives keys to calls that had none. After a restore, a call back was taken for a rival. | `8b18976` |
+| 3007526, 4053713, 5006178 | A client's event passed its write, in three ways in which parked work goes back into a queue | `3efed10`, `5d421d4`, `ff4bbad` |
+| 3128032 | A client with no credit left heard of its switch's restart only after 10 s | `6a7c88c` |
+| 3158663 | One lost frame drew a whole resend for each later batch | `ef5c834` |
+| 3048989 | A refused `world.destroy` gave the wrong reason | `e3dfbc2` |
+| 7300011, of a build between sweeps | A bundle that outlived its switch hid a loss | `8958415` |
+| 6002579 | A turn ran again, and its second trade got the undone run's timeout | `d10e9f1` |
+| 6007880 | A client whose first open link was a shortcut had no way to other machines for 100 ms | `11ea1ed` |
+| 6 of `b01265e`'s | A new watch showed a view without its object's own write, of which the client had been told early | `8506662` |
+
+The restore's fault failed one seed in 2,200, so a few hundred seeds before a commit would rarely have shown it. Only a large sweep guards a change to claims or order.
+
+## What the checkers had wrong
+
+Each change of a checker that names its commit here was read by someone who had not written it. [Changed tests](../changed-tests.md) has the verdicts on others. One, `8825554`, would have excused a stuck call back, and `13d12a7` tightens it.
+
+| Checker | Mistake | Mended in |
+|---|---|---|
+| `serial` | Its search guessed wrongly whether a call back had run inside its cause, and it undoes only six guesses | `3718899`, `b4c3f5d`, `bf11000`, `b3f1e13` |
+| `serial` | It counted a finished branch of `world.all` as work left, and missed a caller's code ahead in a circle | `db768d7`, `6d208c2` |
+| `age` | It looked for an undone run on a deposed owner | `6fec5f4` |
+| `order` | It let a plain write pass an event that waits for `_upgrade`, but not for `_init` | `08b0ac7` |
+| `errors`, `service`, `isolation` | They missed copies joined under a key, chains of calls, and lines that end with a reign | `8825554`, `1201d91` |
+| `errors` | It did not allow for a session that is full of earlier requests | `wait_for_room` |
+| `isolation` | It gave no time to a call whose callee asks for the caller's own lock | `needs_callers_lock` |
+| `service` | It ended a shop's wait when another branch of `world.all` ended, and did not know the refusal of an avatar's line | `Trail::activity`, `avatars_line` |
+| `age` | It knew no ghost as a reader, and made no allowance for a peek whose node had stood still with two followers | `before_freezes` |
+| The set-up | It made its own requests before a tiny log had drained, or a watch had come to rest | `caf81e3`, `5c14930` |
+
+The search of `serial` has needed a better first guess after three sweeps. One that can undo any guess would end that series, and is not built.
