@@ -17,9 +17,8 @@ pub struct Security {
     /// The folder that `lanternfall credentials` made
     #[arg(long, value_name = "DIR")]
     pub credentials: PathBuf,
-    // Saves what TLS costs, up to 9% of a core's answers (docs/performance.md). Off because tokens then travel in the
-    // clear. Turn it on only on a machine with no other users. No journal entry has the figure; journal/dependencies.md
-    // covers TLS.
+    // Saves what TLS costs, up to 9% of a core's answers (journal/runs/figures-to-62b93f0.md). Off because tokens then
+    // travel in the clear. Turn it on only on a machine with no other users.
     /// Do without TLS. Only a machine on loopback may
     #[arg(long)]
     pub plaintext: bool,

@@ -36,8 +36,8 @@ pub struct Args {
     #[arg(long, value_name = "P")]
     pub port: Option<u16>,
     // Keeps tokens from other users of the machine. Off because `up` is on loopback, and with TLS `curl` needs the
-    // authority's file and a core answers up to 9% less (docs/performance.md). Turn it on if the machine is shared. No
-    // journal entry has the figure; journal/dependencies.md covers TLS.
+    // authority's file and a core answers up to 9% less (journal/runs/figures-to-62b93f0.md). Turn it on if the machine
+    // is shared.
     /// Use TLS, now and in later runs on this folder
     #[arg(long)]
     pub tls: bool,
