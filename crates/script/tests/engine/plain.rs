@@ -288,7 +288,7 @@ fn covers(proved: &Reach, used: &Reach) -> bool {
 fn check_proof(body: &str, n: i64) -> Option<(Ahead, Option<i64>)> {
     compile("s", &source(body)).ok()?;
     let mut rig = rig(body);
-    rig.host.wants_looks = true;
+    (rig.host.wants_looks, rig.host.had_effect) = (true, true);
     let Step::Waits(handler) = rig.start() else { return None };
     let ahead = rig.engine.ahead(&handler).0?;
     rig.set(json!({ "n": n }));
