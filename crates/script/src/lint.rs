@@ -4,8 +4,10 @@ use crate::bytecode::hazards::{Hazard, hazards};
 use crate::bytecode::{Chunk, scan};
 use crate::compile::{self, Unit};
 use crate::heap::Heap;
+use crate::library::Library;
 use crate::luau::{Kind, Stack};
-use crate::{library, spelling};
+use crate::meter::Mode;
+use crate::{library, module, plain, spelling};
 use lanternfall_model::{Code, Error, Name, source};
 use serde::Serialize;
 
@@ -85,17 +87,16 @@ fn explain(hazard: Hazard) -> String {
     )
 }
 
-/// The calls at which a handler may make its object's others wait, in order of line.
+/// The writes and calls at which a handler goes one at a time, each with the reason and a remedy. In order of line.
 pub fn notes(source: &str) -> Vec<Finding> {
-    let mut findings = Vec::new();
-    for unit in &compile::to_units(source).unwrap_or_default() {
-        let uses = Chunk::read(&unit.bytecode).map(|chunk| scan::global_uses(&chunk)).unwrap_or_default();
-        let waits = uses.iter().filter(|global| matches!(global.path[..], ["world", "call" | "write"]));
-        let message =
-            "this object's other handlers wait until this is answered, unless it is all that the handler does";
-        findings.extend(waits.map(|global| unit.finding(global.line, message)));
-    }
+    let mut heap = Heap::new(None);
+    let Ok(script) = compile::compile_in(&mut heap, compile::Purpose::Restore, "script", source) else {
+        return Vec::new();
+    };
+    let Ok(loaded) = module::load(&mut heap, &script, Library::Current, Mode::Reload) else { return Vec::new() };
+    let mut findings = plain::advice(&heap, &loaded.handlers, &script.handlers);
     findings.sort();
+    findings.dedup();
     findings
 }
 

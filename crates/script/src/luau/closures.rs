@@ -2,7 +2,8 @@
 
 use super::layout::RawThread;
 use super::{Kind, Stack, Table, Val};
-use crate::bytecode::op::Instruction;
+use crate::bytecode::op::{self, Instruction};
+use lanternfall_model::Name;
 use mlua::ffi;
 use std::ffi::c_int;
 use std::marker::PhantomData;
@@ -40,9 +41,19 @@ struct RawPrototype {
     constants: *const Val<'static>,
     code: *const Instruction,
     children: *const *const RawPrototype,
-    unused: [usize; 14],
-    /// The numbers of words of code, of children, of locals, of upvalues and of constants.
-    sizes: [u32; 5],
+    before_lines: [usize; 4],
+    /// Each word's line is its offset plus the base of its span.
+    line_offsets: *const u8,
+    line_bases: *const u32,
+    before_source: [usize; 2],
+    source: usize,
+    before_counts: [usize; 5],
+    code_words: u32,
+    child_count: u32,
+    other_counts: [u32; 2],
+    constant_count: u32,
+    line_bytes: u32,
+    span_log2: u32,
 }
 
 /// A `CallInfo`.
@@ -92,7 +103,7 @@ impl<'a> Val<'a> {
 
 impl<'a> Prototype<'a> {
     pub fn code(self) -> &'a [Instruction] {
-        unsafe { slice::from_raw_parts(self.0.code, self.0.sizes[0] as usize) }
+        unsafe { slice::from_raw_parts(self.0.code, self.0.code_words as usize) }
     }
 
     /// Each instruction with its position. Some are followed by a second word, which is skipped.
@@ -102,12 +113,29 @@ impl<'a> Prototype<'a> {
     }
 
     pub fn constant(self, number: u32) -> Option<Val<'a>> {
-        (number < self.0.sizes[4]).then(|| unsafe { *self.0.constants.add(number as usize) })
+        (number < self.0.constant_count).then(|| unsafe { *self.0.constants.add(number as usize) })
     }
 
-    /// One of the functions that are written inside it.
-    pub fn child(self, number: u32) -> Option<Prototype<'a>> {
-        (number < self.0.sizes[1]).then(|| Prototype(unsafe { &**self.0.children.add(number as usize) }))
+    /// The function of which the instruction at `position` makes a closure.
+    pub fn made_at(self, position: usize) -> Option<Prototype<'a>> {
+        let (op, number) = (self.code()[position].op(), self.code()[position].d() as u32);
+        if op == op::DUPCLOSURE {
+            return Some(self.constant(number)?.closure()?.prototype());
+        }
+        (number < self.0.child_count).then(|| Prototype(unsafe { &**self.0.children.add(number as usize) }))
+    }
+
+    /// The instructions that give that closure its upvalues.
+    pub fn captures(self, position: usize) -> impl Iterator<Item = &'a Instruction> {
+        self.code()[position + 1..].iter().take_while(|instruction| instruction.op() == op::CAPTURE)
+    }
+
+    /// The module of an instruction, unless it is in the script itself, and its line.
+    pub fn place(self, position: usize) -> (Option<Name>, u32) {
+        let RawPrototype { line_offsets, line_bases, span_log2, source, .. } = *self.0;
+        assert!(position < self.code().len() && !line_offsets.is_null(), "each instruction has a line");
+        let line = unsafe { *line_bases.add(position >> span_log2) + u32::from(*line_offsets.add(position)) };
+        (Val::new(ffi::LUA_TSTRING, source as u64).utf8().and_then(|it| it.strip_prefix('@')).map(Name::new), line)
     }
 
     pub fn parameters(self) -> usize {

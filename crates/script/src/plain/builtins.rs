@@ -14,8 +14,9 @@ pub enum Builtin {
     Indirect,
     Read,
     ReadAll,
-    /// A write, a call or a trade.
-    Request,
+    Write,
+    Call,
+    Trade,
     Send,
     Emit,
     Spawn,
@@ -29,7 +30,7 @@ pub enum Builtin {
 }
 
 /// Each with its library and its names there. No name stands for the whole library.
-const KNOWN: [(Builtin, &str, &str); 25] = [
+const KNOWN: [(Builtin, &str, &str); 27] = [
     (Builtin::Pure, "", "assert error next print rawequal select tonumber tostring type typeof unpack"),
     (Builtin::Pure, "bit32", ""),
     (Builtin::Pure, "math", ""),
@@ -44,7 +45,9 @@ const KNOWN: [(Builtin, &str, &str); 25] = [
     (Builtin::Indirect, "world", "all"),
     (Builtin::Read, "world", "read count items"),
     (Builtin::ReadAll, "world", "read_all"),
-    (Builtin::Request, "world", "write call trade"),
+    (Builtin::Write, "world", "write"),
+    (Builtin::Call, "world", "call"),
+    (Builtin::Trade, "world", "trade"),
     (Builtin::Send, "world", "send"),
     (Builtin::Emit, "world", "emit"),
     (Builtin::Spawn, "world", "spawn"),

@@ -24,7 +24,7 @@ impl<'a> Walk<'a> {
             (Builtin::Pcall, [function, rest @ ..]) => self.call(path, *function, rest).and_then(|it| self.data(it)),
             (Builtin::Open, [name, ..]) => name.text().map(Held::Store),
             (method @ (Builtin::Get | Builtin::Set | Builtin::List), [store, rest @ ..]) => {
-                let (store, key) = (self.name_of_store(*store)?, rest.first().and_then(|key| key.name()));
+                let (store, key) = (self.name_of_store(*store)?, rest.first().and_then(|key| self.name_of(*key)));
                 let part = match key.filter(|_| method != Builtin::List) {
                     Some(key) => Reach::Key(store, key),
                     None => Reach::Store(store),
@@ -42,10 +42,11 @@ impl<'a> Walk<'a> {
     fn call_helper(&mut self, path: &Path<'a>, helper: Closure<'a>, arguments: &[Held<'a>]) -> Option<Held<'a>> {
         (self.depth < DEPTH_MAX).then_some(())?;
         self.spend(helper.prototype().registers() / 4)?;
-        let mut inside = Path::entering(helper, arguments.iter().copied().take(helper.prototype().parameters()));
+        let mut inside =
+            Path::entering(helper.prototype(), arguments.iter().copied().take(helper.prototype().parameters()));
         inside.counted = path.counted.clone();
         self.depth += 1;
-        let result = self.follow(helper, 0, inside)?;
+        let result = self.follow(&helper, 0, inside)?;
         self.depth -= 1;
         Some(result)
     }
@@ -81,7 +82,7 @@ impl<'a> Walk<'a> {
     /// A read of the handler's own object would use all of it, so the id must be known.
     fn read(&mut self, id: Held<'a>) -> Option<()> {
         self.reads_others = true;
-        (id.name()? != self.run.object).then_some(())
+        (self.name_of(id)? != self.run.object).then_some(())
     }
 
     fn name_of_store(&self, store: Held<'a>) -> Option<Name> {

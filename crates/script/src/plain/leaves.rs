@@ -102,7 +102,7 @@ impl<'a> Search<'a> {
         let mut origins = [Origin::Unknown; 256];
         for (position, instruction) in prototype.instructions() {
             let (a, b) = (usize::from(instruction.a()), usize::from(instruction.b()));
-            let (operand, number) = (code.get(position + 1).map_or(0, |word| word.0), instruction.d() as u32);
+            let operand = code.get(position + 1).map_or(0, |word| word.0);
             let global = |table: Val<'a>, name| look_up(self.stack, table.table()?, prototype.constant(name)?);
             let origin = match instruction.op() {
                 op::GETUPVAL => upvalues[b],
@@ -116,11 +116,12 @@ impl<'a> Search<'a> {
                     Origin::Member(name)
                 }
                 op::NEWCLOSURE | op::DUPCLOSURE => {
-                    let prototype = match instruction.op() {
-                        op::NEWCLOSURE => prototype.child(number)?,
-                        _ => prototype.constant(number)?.closure()?.prototype(),
+                    let capture = |it: &Instruction| match it.a() {
+                        op::CAPTURE_UPVALUE => upvalues[usize::from(it.b())],
+                        _ => Origin::Unknown,
                     };
-                    let upvalues = captured(&code[position + 1..], upvalues);
+                    let upvalues = prototype.captures(position).map(capture).collect();
+                    let prototype = prototype.made_at(position)?;
                     reached.unsearched.push(Function { prototype, globals: *globals, upvalues });
                     Origin::Inside
                 }
@@ -155,7 +156,7 @@ impl<'a> Search<'a> {
                     globals: closure.globals(),
                     upvalues: closure.upvalues().map(Origin::Value).collect(),
                 }),
-                (_, Some(Builtin::Request | Builtin::Indirect)) => return None,
+                (_, Some(Builtin::Write | Builtin::Call | Builtin::Trade | Builtin::Indirect)) => return None,
                 (_, Some(Builtin::Pcall)) => self.call(&origins[1..], reached)?,
                 (_, Some(Builtin::Read | Builtin::ReadAll)) => reached.has_read = true,
                 _ => (function.kind() == Kind::Function).then_some(())?,
@@ -163,12 +164,4 @@ impl<'a> Search<'a> {
         }
         Some(())
     }
-}
-
-/// The upvalues of a new closure, from the instructions that follow its making.
-fn captured<'a>(following: &[Instruction], outer: &[Origin<'a>]) -> Vec<Origin<'a>> {
-    let captures = following.iter().take_while(|instruction| instruction.op() == op::CAPTURE);
-    captures
-        .map(|it| if it.a() == op::CAPTURE_UPVALUE { outer[usize::from(it.b())] } else { Origin::Unknown })
-        .collect()
 }

@@ -5,13 +5,16 @@
 //! that it can follow in the same way. Such code is *plain*. Anything else gives no proof, and the handler then has its
 //! object to itself, so a gap in the list costs only waiting. The host checks the parts that the handler then uses.
 //!
-//! `leaves` lists the handlers that are safe to call without holding: they cannot call back.
+//! `leaves` lists the handlers that are safe to call without holding: they cannot call back. `advice` tells a
+//! creator what both will find.
 
+mod advice;
 mod builtins;
 mod calls;
 mod leaves;
 mod walk;
 
+pub use advice::advice;
 pub use builtins::Builtins;
 pub use leaves::leaves;
 

@@ -6,7 +6,7 @@ use super::builtins::{Builtin, look_up, store_methods};
 use super::{Access, Ahead, Builtins, Reach};
 use crate::bytecode::op::{self, Instruction};
 use crate::heap::Heap;
-use crate::luau::{Closure, Kind, Known, OpenCall, Stack, Val};
+use crate::luau::{Closure, Kind, Known, OpenCall, Prototype, Stack, Table, Upvalue, Val};
 use crate::run::Run;
 use crate::value::marks::Mark;
 use lanternfall_model::Name;
@@ -38,6 +38,30 @@ pub enum Held<'a> {
     Unusable,
 }
 
+/// A function that can be followed.
+pub trait Body<'a> {
+    fn prototype(&self) -> Prototype<'a>;
+    fn globals(&self) -> Table<'a>;
+    fn upvalue(&self, number: usize) -> Option<Upvalue<'a>>;
+}
+
+impl<'a> Body<'a> for Closure<'a> {
+    fn prototype(&self) -> Prototype<'a> {
+        Closure::prototype(*self)
+    }
+
+    fn globals(&self) -> Table<'a> {
+        Closure::globals(*self)
+    }
+
+    fn upvalue(&self, number: usize) -> Option<Upvalue<'a>> {
+        Closure::upvalue(*self, number)
+    }
+}
+
+/// A field that has only been fetched has no access yet.
+pub type Uses = Vec<(Reach, Option<Access>)>;
+
 /// What holds on every path to one instruction.
 #[derive(Clone)]
 pub struct Path<'a> {
@@ -49,19 +73,21 @@ pub struct Path<'a> {
 }
 
 impl<'a> Path<'a> {
-    pub fn entering(closure: Closure<'a>, values: impl Iterator<Item = Held<'a>>) -> Path<'a> {
-        let size = closure.prototype().registers() + OPEN_RESULTS;
+    pub fn entering(function: Prototype<'a>, values: impl Iterator<Item = Held<'a>>) -> Path<'a> {
+        let size = function.registers() + OPEN_RESULTS;
         let registers = values.chain(std::iter::repeat(Held::Data)).take(size).collect();
         Path { registers, results_end: 0, counted: SmallVec::new() }
     }
 
     /// The values from a register on. Instructions give their number plus one, or 0 for all of the last call's results.
-    fn list(&self, first: usize, count: usize) -> &[Held<'a>] {
-        &self.registers[first..if count == 0 { self.results_end } else { first + count - 1 }]
+    pub fn list(&self, first: usize, count: usize) -> &[Held<'a>] {
+        self.registers
+            .get(first..if count == 0 { self.results_end } else { first + count - 1 })
+            .unwrap_or(&[Held::Unusable])
     }
 
     /// All but a call's first result are data.
-    fn take_results(&mut self, call: Instruction, first: Held<'a>) {
+    pub fn take_results(&mut self, call: Instruction, first: Held<'a>) {
         let at = usize::from(call.a());
         self.registers[at..].fill(Held::Data);
         (self.registers[at], self.results_end) = (first, at + OPEN_RESULTS);
@@ -72,8 +98,7 @@ pub struct Walk<'a> {
     pub stack: Stack<'a>,
     pub builtins: &'a Builtins,
     pub run: &'a Run,
-    /// A field that has only been fetched has no access yet.
-    uses: Vec<(Reach, Option<Access>)>,
+    pub uses: Uses,
     pub reads_others: bool,
     /// It may have changed a table that exists already.
     pub has_edited: bool,
@@ -82,12 +107,36 @@ pub struct Walk<'a> {
     /// How many helpers it is inside, not counting the calls that were open.
     pub depth: usize,
     pub steps: usize,
+    /// The last instruction that it came to.
+    pub place: Option<(Prototype<'a>, usize)>,
+    /// Only for advice: it stands for any key or id that is not known.
+    guess: Option<Name>,
 }
 
 impl<'a> Walk<'a> {
     pub fn new(heap: &'a Heap, run: &'a Run) -> Walk<'a> {
-        let (stack, builtins, uses, replaced) = (heap.vm.main(), heap.builtins(), Vec::new(), Vec::new());
-        Walk { stack, builtins, run, uses, reads_others: false, has_edited: false, replaced, depth: 0, steps: 0 }
+        Walk {
+            stack: heap.vm.main(),
+            builtins: heap.builtins(),
+            run,
+            uses: Vec::new(),
+            reads_others: false,
+            has_edited: false,
+            replaced: Vec::new(),
+            depth: 0,
+            steps: 0,
+            place: None,
+            guess: None,
+        }
+    }
+
+    pub fn guessing(heap: &'a Heap, run: &'a Run, guess: Name) -> Walk<'a> {
+        Walk { guess: Some(guess), ..Walk::new(heap, run) }
+    }
+
+    /// Of a key or an object.
+    pub fn name_of(&self, held: Held<'a>) -> Option<Name> {
+        held.name().or_else(|| self.guess.clone())
     }
 
     /// Follows a thread from the call in which it waits to its end.
@@ -101,9 +150,9 @@ impl<'a> Walk<'a> {
                     let call = closure.prototype().code()[resumes_at - 1];
                     (call.op() == op::CALL).then_some(())?;
                     self.spend(registers.len())?;
-                    let mut path = Path::entering(closure, registers.iter().map(|value| self.live(*value)));
+                    let mut path = Path::entering(closure.prototype(), registers.iter().map(|value| self.live(*value)));
                     path.take_results(call, result);
-                    self.follow(closure, resumes_at, path)?
+                    self.follow(&closure, resumes_at, path)?
                 }
             };
         }
@@ -138,7 +187,7 @@ impl<'a> Walk<'a> {
     }
 
     /// Returns the first result. Jumps go only forwards, so the earliest path has met all others that lead there.
-    pub fn follow(&mut self, closure: Closure<'a>, start: usize, path: Path<'a>) -> Option<Held<'a>> {
+    pub fn follow(&mut self, closure: &dyn Body<'a>, start: usize, path: Path<'a>) -> Option<Held<'a>> {
         let (mut paths, mut result) = (vec![(start, path)], None);
         while let Some(earliest) = (0..paths.len()).min_by_key(|at| paths[*at].0) {
             self.spend(paths.len())?;
@@ -148,6 +197,7 @@ impl<'a> Walk<'a> {
                 continue;
             }
             let instruction = closure.prototype().code()[position];
+            self.place = Some((closure.prototype(), position));
             if instruction.op() == op::RETURN {
                 let first = self.first_result(&path, instruction)?;
                 result = Some(result.map_or(first, |earlier| self.either(earlier, first)));
@@ -187,7 +237,7 @@ impl<'a> Walk<'a> {
         if one == other { one } else { self.data(one).and_then(|_| self.data(other)).unwrap_or(Held::Unusable) }
     }
 
-    fn step(&mut self, closure: Closure<'a>, position: usize, path: &mut Path<'a>) -> Option<()> {
+    pub fn step(&mut self, closure: &dyn Body<'a>, position: usize, path: &mut Path<'a>) -> Option<()> {
         let (function, code) = (closure.prototype(), closure.prototype().code());
         let (instruction, operand) = (code[position], code.get(position + 1).map_or(0, |word| word.0));
         let [a, b, c] = [instruction.a(), instruction.b(), instruction.c()].map(usize::from);

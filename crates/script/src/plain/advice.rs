@@ -1,0 +1,264 @@
+//! Tells a creator, before any handler has run, which ones will go one at a time and how to free them.
+//!
+//! A *rehearsal* reads a handler from its start to each write or call, and passes over whatever it cannot follow. From
+//! there the real walk goes on, as if the handler were waiting. Names that only a run would show are taken to differ from
+//! run to run. No result of a handler depends on this.
+
+use super::builtins::Builtin;
+use super::walk::{Body, Held, Path, Uses, Walk};
+use super::{Access, Ahead, Reach, leaves};
+use crate::Finding;
+use crate::bytecode::op::{self, Instruction};
+use crate::heap::Heap;
+use crate::luau::{Known, Prototype, Ref, Table, Upvalue, Val};
+use crate::run::Run;
+use lanternfall_model::{Map, Name, Set};
+
+const DEPTH_MAX: usize = 8;
+/// How many instructions are read for one handler.
+const STEPS_MAX: usize = 100_000;
+/// Stands for a key or an id that is known only in a run.
+const SOME_NAME: Name = Name::new_static("...");
+
+/// A function with the values that it has captured, as far as they are known.
+#[derive(Clone)]
+struct Function<'a> {
+    prototype: Prototype<'a>,
+    globals: Table<'a>,
+    upvalues: Vec<Val<'a>>,
+}
+
+impl<'a> Body<'a> for Function<'a> {
+    fn prototype(&self) -> Prototype<'a> {
+        self.prototype
+    }
+
+    fn globals(&self) -> Table<'a> {
+        self.globals
+    }
+
+    fn upvalue(&self, number: usize) -> Option<Upvalue<'a>> {
+        Some(Upvalue { value: *self.upvalues.get(number)?, is_variable: false })
+    }
+}
+
+impl<'a> Function<'a> {
+    fn of(value: Val<'a>) -> Option<Function<'a>> {
+        let closure = value.closure()?;
+        Some(Function {
+            prototype: closure.prototype(),
+            globals: closure.globals(),
+            upvalues: closure.upvalues().collect(),
+        })
+    }
+
+    /// The closure that the instruction at `position` makes.
+    fn inner(&self, position: usize, path: &Path<'a>) -> Option<Function<'a>> {
+        let capture = |it: &Instruction| match (it.a(), path.registers.get(usize::from(it.b()))) {
+            (op::CAPTURE_UPVALUE, _) => self.upvalues[usize::from(it.b())],
+            (_, Some(Held::Known(value))) => *value,
+            _ => Val::NIL,
+        };
+        let upvalues = self.prototype.captures(position).map(capture).collect();
+        Some(Function { prototype: self.prototype.made_at(position)?, globals: self.globals, upvalues })
+    }
+}
+
+/// A function that has made a call, and what its registers held then.
+struct Frame<'a> {
+    function: Function<'a>,
+    position: usize,
+    path: Path<'a>,
+}
+
+struct Rehearsal<'a> {
+    heap: &'a Heap,
+    /// Its uses are those of the handler so far.
+    walk: Walk<'a>,
+    handler: &'a Name,
+    /// The script's handlers that may write, call or trade.
+    non_leaves: &'a Set<Name>,
+    /// Outermost first. None stands for a caller that cannot be followed, such as `world.all`.
+    frames: Vec<Option<Frame<'a>>>,
+    steps: usize,
+    findings: Vec<Finding>,
+}
+
+/// One finding for each write or call at which a handler keeps the next run of itself waiting.
+pub fn advice(heap: &Heap, handlers: &Ref, names: &[Name]) -> Vec<Finding> {
+    let (stack, mut findings) = (heap.vm.main(), Vec::new());
+    let (leaves, _) = leaves(heap, handlers, names);
+    let non_leaves = &names.iter().filter(|name| !leaves.contains(*name)).cloned().collect();
+    let mut run = Run::default();
+    run.handlers = handlers.alias();
+    // Nothing runs beside a start in any case.
+    for handler in names.iter().filter(|name| !matches!(name.as_str(), "_init" | "_upgrade")) {
+        let function = stack.kept(handlers).table().map(|all| all.field(stack.new_text(handler.as_bytes())));
+        let walk = Walk::guessing(heap, &run, SOME_NAME);
+        let mut rehearsal = Rehearsal { heap, walk, handler, non_leaves, frames: Vec::new(), steps: 0, findings };
+        if let Some(function) = function.and_then(Function::of) {
+            rehearsal.read(&function, &[Held::Known(stack.known(Known::SelfProxy))]);
+        }
+        findings = rehearsal.findings;
+    }
+    findings
+}
+
+impl<'a> Rehearsal<'a> {
+    /// Reads each instruction once, in order. Where paths meet, the registers are those of the last.
+    fn read(&mut self, function: &Function<'a>, arguments: &[Held<'a>]) {
+        let prototype = function.prototype;
+        self.steps += prototype.code().len();
+        if self.frames.len() > DEPTH_MAX || self.steps > STEPS_MAX {
+            return;
+        }
+        let mut path = Path::entering(prototype, arguments.iter().copied().take(prototype.parameters()));
+        // The closures that have been made, by register, and whether each has been used. Their registers are unusable.
+        let (mut closures, mut uses_at) = (Map::default(), Map::<usize, Uses>::default());
+        let mut at_returns = Uses::new();
+        for (position, instruction) in prototype.instructions() {
+            self.join(uses_at.remove(&position).unwrap_or_default());
+            let (register, source) = (usize::from(instruction.a()), usize::from(instruction.b()));
+            self.walk.steps = 0;
+            match instruction.op() {
+                op::NEWCLOSURE | op::DUPCLOSURE => {
+                    self.read_uncalled(closures.remove(&register));
+                    closures.extend(function.inner(position, &path).map(|inner| (register, (inner, false))));
+                    path.registers[register] = Held::Unusable;
+                }
+                op::MOVE
+                    if path.registers[source] == Held::Unusable
+                        && let Some((inner, is_called)) = closures.get_mut(&source) =>
+                {
+                    let moved = (inner.clone(), std::mem::replace(is_called, true));
+                    self.read_uncalled(closures.insert(register, moved));
+                    path.registers[register] = Held::Unusable;
+                }
+                op::CALL => {
+                    self.frames.push(Some(Frame { function: function.clone(), position, path: path.clone() }));
+                    let result = self.call(&path, instruction, &mut closures);
+                    self.frames.pop();
+                    path.take_results(instruction, result);
+                }
+                op::RETURN => at_returns.append(&mut self.walk.uses),
+                op::CAPTURE => {}
+                _ if self.walk.step(function, position, &mut path).is_none()
+                    && instruction.target(position).is_none() =>
+                {
+                    path.registers.get_mut(register).into_iter().for_each(|held| *held = Held::Data);
+                }
+                _ => {}
+            }
+            if let Some(target) = instruction.target(position) {
+                uses_at.entry(target).or_default().extend(self.walk.uses.iter().cloned());
+                if instruction.always_jumps() && target > position {
+                    self.walk.uses.clear();
+                }
+            }
+        }
+        self.join(at_returns);
+        closures.into_values().for_each(|closure| self.read_uncalled(Some(closure)));
+    }
+
+    fn join(&mut self, uses: Uses) {
+        uses.into_iter().for_each(|(part, access)| self.walk.note(part, access.unwrap_or(Access::Reads)));
+    }
+
+    fn read_uncalled(&mut self, closure: Option<(Function<'a>, bool)>) {
+        if let Some((function, false)) = closure {
+            self.frames.push(None);
+            self.read(&function, &[]);
+            self.frames.pop();
+        }
+    }
+
+    /// Returns the first result.
+    fn call(
+        &mut self,
+        path: &Path<'a>,
+        call: Instruction,
+        closures: &mut Map<usize, (Function<'a>, bool)>,
+    ) -> Held<'a> {
+        let builtin = |held: Held| if let Held::Known(value) = held { self.walk.builtins.get(value) } else { None };
+        let first = usize::from(call.a());
+        let at = first + usize::from(builtin(path.registers[first]) == Some(Builtin::Pcall));
+        let (callee, builtin) = (path.registers[at], builtin(path.registers[at]));
+        let arguments = path.list(first + 1, call.b().into()).get(at - first..).unwrap_or_default();
+        let function = match callee {
+            Held::Known(value) => Function::of(value),
+            Held::Unusable => closures.remove(&at).map(|(function, _)| function),
+            _ => None,
+        };
+        match (function, builtin) {
+            (Some(function), _) => self.read(&function, arguments),
+            (_, Some(Builtin::Write)) => self.judge(None),
+            (_, Some(Builtin::Call)) => self.judge(arguments.get(1).and_then(|name| name.name())),
+            _ => {}
+        }
+        match builtin {
+            // Like a send, each is an effect on the world outside.
+            Some(Builtin::Write | Builtin::Call | Builtin::Trade) => self.walk.note(Reach::Sends, Access::Counts),
+            Some(_) => return self.walk.call(path, callee, arguments).unwrap_or(Held::Data),
+            None => {}
+        }
+        Held::Data
+    }
+
+    /// At a write, or at a call to a handler of this name.
+    fn judge(&mut self, callee: Option<Name>) {
+        let Some(Some(Frame { function, position, .. })) = self.frames.last() else { return };
+        let non_leaf = callee.filter(|callee| self.non_leaves.contains(callee));
+        let reason = self.obstacle().or(non_leaf.map(|callee| {
+            format!("this script's `{callee}` may write, call or trade; have it use world.send for that")
+        }));
+        if let Some(reason) = reason {
+            let (module, line) = function.prototype.place(*position);
+            let message = format!("`{}` goes one at a time, and waits here, because {reason}", self.handler);
+            self.findings.push(Finding { module, line, message });
+        }
+    }
+
+    /// Why two runs of the handler cannot both wait at the innermost call, and the remedy.
+    fn obstacle(&self) -> Option<String> {
+        let mut walk = Walk::guessing(self.heap, self.walk.run, SOME_NAME);
+        for frame in self.frames.iter().rev() {
+            let Some(Frame { function, position, path }) = frame else {
+                return Some("this is inside world.all or a function that is passed around; use world.send".into());
+            };
+            let mut path = path.clone();
+            path.take_results(function.prototype.code()[*position], Held::Data);
+            if walk.follow(function, position + 1, path).is_none() {
+                let (module, line) = walk.place.map(|(prototype, position)| prototype.place(position))?;
+                let place = module.map_or(format!("line {line}"), |module| format!("line {line} of {module}"));
+                return Some(format!(
+                    "{place} is not plain code; follow the wait with no loop, no other write, call, trade or sleep, and \
+                     only named fields and keys, or use world.send"
+                ));
+            }
+        }
+        let ahead = match walk.found() {
+            None => return Some("it then both reads others and uses its own object; read before the wait".into()),
+            Some(Ahead::Uses(ahead)) if !ahead.is_empty() => ahead,
+            Some(_) => return None,
+        };
+        let is_effect =
+            |(part, access): &(Reach, Option<Access>)| *access > Some(Access::Reads) && !matches!(part, Reach::Key(..));
+        if self.walk.uses.iter().any(is_effect) {
+            return Some("it has an effect before the wait and uses its object after it; do both on one side".into());
+        }
+        ahead.into_iter().for_each(|(part, access)| walk.note(part, access));
+        self.walk.uses.iter().for_each(|(part, access)| walk.note(part.clone(), access.unwrap_or(Access::Reads)));
+        let is_listed = |store: &Name| walk.uses.iter().any(|(part, _)| *part == Reach::Store(store.clone()));
+        let mut changed = walk.uses.iter().filter(|(_, access)| *access == Some(Access::Changes));
+        changed.find_map(|(part, _)| match part {
+            Reach::Field(field) => Some(format!(
+                "each run uses and changes self.state.{field}; only add to it with +=, or give each a key of its own in a store"
+            )),
+            Reach::Key(store, key) if *key != SOME_NAME || is_listed(store) => {
+                Some(format!("each run changes what the next reads of store {store}; use only a key of its own"))
+            }
+            Reach::Timer(_) | Reach::Timers => Some("each run then sets or cancels a timer; use world.send".into()),
+            _ => None,
+        })
+    }
+}
