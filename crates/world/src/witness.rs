@@ -1,6 +1,6 @@
-//! The calls that scripts make and their moves in lines, for a simulator. Nothing else tells of a run that was undone.
+//! The calls that scripts make, and the undoing of their turns, for a simulator. Nothing else tells of a run that was undone.
 
-use crate::ledger::{Start, Uses};
+use crate::ledger::Start;
 use lanternfall_model::{Name, Packed, Reign, ShardId};
 use lanternfall_script::{Call, Invocation, Ticket};
 
@@ -26,24 +26,6 @@ pub struct WitnessedMove {
     pub event: Name,
     pub args: Packed,
     pub unix_ms: u64,
-    pub what: Move,
-}
-
-pub enum Move {
-    /// A run of its turn has been undone.
-    Undone,
-    /// It joins its object's line, or waits there again.
-    Waits(Uses),
-    Leaves,
-    /// It has found `uses` free.
-    Claims {
-        uses: Uses,
-        had_claim: bool,
-        /// It is a call back, or a holder has let go for it and its like.
-        is_awaited: bool,
-        /// A call that holds up a claim waits for one of its locks.
-        locks_out_a_call: bool,
-    },
 }
 
 /// Keeps nothing until it is first asked.
@@ -65,19 +47,10 @@ impl Witness {
 
     pub fn note_undone(&mut self, handler: ((ShardId, Reign), u64), start: &Start, unix_ms: u64) {
         self.keep(&start.event, Ticket::MAX, None, unix_ms);
-        self.note_move(handler, start, unix_ms, || Move::Undone);
-    }
-
-    pub fn note_move(
-        &mut self,
-        (reign, handler): ((ShardId, Reign), u64),
-        Start { event, life, .. }: &Start,
-        unix_ms: u64,
-        what: impl FnOnce() -> Move,
-    ) {
+        let (Start { event, life, .. }, (reign, handler)) = (start, handler);
         let Some((_, moves)) = &mut self.0 else { return };
         let (object, args, event) = (event.object.clone(), event.args.clone(), event.name.clone());
-        moves.push(WitnessedMove { reign, handler, object, life: *life, event, args, unix_ms, what: what() });
+        moves.push(WitnessedMove { reign, handler, object, life: *life, event, args, unix_ms });
     }
 
     pub fn take(&mut self) -> (Vec<WitnessedCall>, Vec<WitnessedMove>) {

@@ -74,7 +74,6 @@ declare world: {
     emit: (name: string, data: any?) -> (),
     spawn: (object: { name: string, script: string?, state: State? }) -> string,
     destroy: () -> (),
-    release: () -> (),
     store: (name: string) -> Store,
 }
 

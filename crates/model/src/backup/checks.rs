@@ -41,7 +41,7 @@ pub(super) fn check_counters(clock_ms: u64, revision: u64) -> Result<(), Error> 
 pub(super) fn check_receipt(outcome: &Outcome) -> Result<(), Error> {
     match outcome {
         Ok(Reply::Result { result, .. } | Reply::Drawn { result, .. }) => result.check_saved("a call's result"),
-        Ok(Reply::Version(_) | Reply::FailedAfterEffect(_)) | Err(_) => Ok(()),
+        Ok(Reply::Version(_) | Reply::FailedAfterEffect(_) | Reply::Unmade(_)) | Err(_) => Ok(()),
         Ok(_) => Err(Code::Invalid.because("a write or a call cannot have this outcome")),
     }
 }

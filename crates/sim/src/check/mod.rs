@@ -51,7 +51,7 @@ pub type Verdict = Result<(), String>;
 type Checker = fn(&History) -> Verdict;
 
 /// Those that read a finished history. `saved`, `phase` and `progress` judge while the run goes on, and `stores` reads its own objects.
-pub const CHECKERS: [(&str, Checker); 25] = [
+pub const CHECKERS: [(&str, Checker); 24] = [
     ("survival", survival::check),
     ("once", once::check),
     ("refusals", refusals::check),
@@ -63,7 +63,6 @@ pub const CHECKERS: [(&str, Checker); 25] = [
     ("age", age::check),
     ("turns", turns::check),
     ("serial", serial::check),
-    ("claims", claims::contests::check),
     ("locks", locks::check),
     ("handlers", handlers::check),
     ("sends", sends::check),

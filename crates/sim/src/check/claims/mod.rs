@@ -3,7 +3,6 @@
 //! An actor's claim clashes with each handler that claims too or changes something. Shops' handlers have exact code,
 //! and `lanternfall-serial` judges their waits.
 
-pub mod contests;
 pub mod course;
 pub mod events;
 pub mod lines;

@@ -1,0 +1,159 @@
+//! The handlers that hold an object's gate: one, and the calls back that wait inside it. Only the top one runs.
+
+use super::{Key, key};
+use crate::context::Context;
+use crate::ledger::{Claim, Footprint, Role};
+use crate::owner::Owner;
+use crate::owner::running::handlers::Handler;
+use lanternfall_model::Name;
+use std::sync::Arc;
+
+/// Whom a request comes from, as far as its order goes. Nothing passes a holder from the same source.
+#[derive(Clone, PartialEq)]
+pub enum Source {
+    Avatar(Name),
+    Sender(Name),
+}
+
+impl Source {
+    pub fn of(handler: &Handler) -> Option<Source> {
+        let event = &handler.start.event;
+        let sender = event.from.as_ref().map(|from| Source::Sender(from.0.clone()));
+        sender.or_else(|| event.avatar.clone().map(Source::Avatar))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Tenure {
+    /// It has ended no turn, so the log knows nothing of it and it can still let go.
+    Draft {
+        has_looked: bool,
+    },
+    Logged,
+    Inherited,
+}
+
+pub struct Holder {
+    pub handler: u64,
+    pub footprint: Footprint,
+    tenure: Tenure,
+    source: Option<Source>,
+    pub is_start: bool,
+}
+
+#[derive(Default)]
+pub struct Holders(Vec<Holder>);
+
+impl Holders {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Holder> {
+        self.0.iter()
+    }
+
+    pub fn top(&self) -> Option<u64> {
+        self.0.last().map(|top| top.handler)
+    }
+
+    pub fn get(&self, handler: u64) -> Option<&Holder> {
+        self.0.iter().find(|holder| holder.handler == handler)
+    }
+
+    /// The top holder, or all of them if they are inherited, since those never wait for each other.
+    pub fn running(&self) -> impl Iterator<Item = u64> {
+        let is_inherited = self.0.last().is_some_and(|top| top.tenure == Tenure::Inherited);
+        self.0.iter().rev().take(if is_inherited { usize::MAX } else { 1 }).map(|holder| holder.handler)
+    }
+
+    /// The call back for which this holder must wait.
+    pub fn above(&self, handler: u64) -> Option<u64> {
+        self.top().filter(|_| self.get(handler).is_some() && self.running().all(|other| other != handler))
+    }
+
+    /// Whether this is the only holder, and it has ended no turn.
+    pub fn is_only_a_draft(&self, handler: u64) -> bool {
+        matches!(&self.0[..], [Holder { handler: only, tenure: Tenure::Draft { .. }, .. }] if *only == handler)
+    }
+
+    pub fn clash_with(&self, used: &Footprint) -> bool {
+        self.0.iter().any(|holder| holder.footprint.clashes_with(used))
+    }
+
+    /// Whether a turn that has not looked may count as earlier than all of them. A draft that has looked has no place in
+    /// the order until it ends a turn, and may by then have seen less than the passer has.
+    pub fn let_pass(&self, used: &Footprint, source: &Option<Source>) -> bool {
+        self.0.first().is_none_or(|first| first.tenure != Tenure::Draft { has_looked: true })
+            && self.0.iter().all(|holder| !holder.is_start && (source.is_none() || holder.source != *source))
+            && !self.clash_with(used)
+    }
+
+    fn seat(&mut self, handler: &Handler, tenure: Tenure) -> &mut Holder {
+        let at = self.0.iter().position(|holder| holder.handler == handler.id).unwrap_or_else(|| {
+            let (source, is_start) = (Source::of(handler), handler.start.is_init);
+            let holder = Holder { handler: handler.id, footprint: Footprint::default(), tenure, source, is_start };
+            // A call back is newer than the holders below it, and a restore brings them back in any order.
+            let at = self.0.partition_point(|other| other.handler < handler.id);
+            self.0.insert(at, holder);
+            at
+        });
+        &mut self.0[at]
+    }
+
+    pub fn keep(&mut self, handler: &Handler, claim: &Claim) {
+        let tenure = if claim.role == Role::Inherited { Tenure::Inherited } else { Tenure::Logged };
+        let holder = self.seat(handler, tenure);
+        (holder.footprint, holder.tenure) = (claim.footprint.clone(), tenure);
+    }
+}
+
+impl Owner {
+    /// Gives the gate to a handler whose turn has not ended, or adds to the footprint of one that has it.
+    pub(in crate::owner) fn take_gate(&mut self, handler: &mut Handler, used: &Footprint, has_looked: bool) {
+        if !handler.has_gate() {
+            self.running.handlers.rivalries.note_turn(handler);
+            handler.draft.get_or_insert_default().seat.has_gate = true;
+        }
+        let holder = self.gates_mut().open(key(&handler.start)).holders.seat(handler, Tenure::Draft { has_looked });
+        holder.footprint.join(used);
+        if let Tenure::Draft { has_looked: had_looked } = &mut holder.tenure {
+            *had_looked |= has_looked;
+        }
+    }
+
+    /// Takes the gate back from a handler that has ended no turn with it.
+    pub(in crate::owner) fn let_go(&mut self, handler: &mut Handler) {
+        if let Some(draft) = handler.draft.as_mut().filter(|draft| draft.seat.has_gate) {
+            draft.seat.has_gate = false;
+            self.leave_holders(&key(&handler.start), handler.id);
+            self.gates_mut().stir(key(&handler.start));
+        }
+    }
+
+    pub(super) fn leave_holders(&mut self, key: &Key, handler: u64) {
+        let gate = self.gates_mut().by_object.get_mut(key).expect("it is a holder");
+        let was_inherited = gate.holders.get(handler).is_some_and(|holder| holder.tenure == Tenure::Inherited);
+        gate.holders.0.retain(|holder| holder.handler != handler);
+        gate.line.test_those_behind(handler);
+        for next in Vec::from_iter(gate.holders.running().filter(|_| !was_inherited)) {
+            self.wake_in_turn(next);
+        }
+    }
+
+    /// Adds to a waiting holder's footprint what has been done inside its call, and logs that.
+    pub(super) fn add_to_holder(&mut self, key: &Key, id: u64, used: &Footprint, cx: &Context) {
+        let handlers = &mut self.running.handlers;
+        let handler = handlers.by_id.get_mut(&id).expect("it waits for a call");
+        let holders = &mut handlers.gates.by_object.get_mut(key).expect("it is a holder").holders;
+        holders.seat(handler, Tenure::Logged).footprint.join(used);
+        let Some(claim) = &handler.progress.claim else { return };
+        let mut grown = Claim { is_reader: false, ..Claim::clone(claim) };
+        grown.footprint.join(used);
+        if grown != **claim {
+            let claim = Some(Arc::new(grown));
+            handler.progress.claim = claim.clone();
+            self.amend_progress(id, |progress| progress.claim = claim, cx);
+        }
+    }
+}

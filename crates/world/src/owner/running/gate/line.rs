@@ -1,0 +1,171 @@
+//! Those who wait at an object, oldest first.
+//!
+//! Each waiter is filed under the one that it waits for, and is tested again only when that one has gone. So a long line
+//! costs no more for each waiter than a short one.
+//!
+//! Declared handlers overlap, and a steady stream of them would keep some waiters out for good. So a waiter *bars* later
+//! ones from starting what would keep it out. It stops doing so while it waits for an overdue letter, or one failed
+//! callee would stall everyone.
+
+use super::index::Index;
+use super::want::{Blocker, Keeps, Need};
+use crate::owner::schedule::pace::Pace;
+use crate::owner::schedule::queue::Job;
+use lanternfall_model::Micros;
+use std::collections::{BTreeMap, BTreeSet};
+
+pub enum Who {
+    Handler(u64),
+    Write(Box<Job>),
+}
+
+/// Under what a waiter is filed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Shelf {
+    /// It is to be tested.
+    Ready,
+    /// It is to be tested once there is no holder.
+    Gate,
+    /// It is to be tested when this holder or declared handler has left.
+    Handler(u64),
+    Waiter(u64),
+    Answer,
+}
+
+pub struct Waiter {
+    pub who: Who,
+    pub need: Need,
+    pub blocker: Option<Blocker>,
+    pub alarm_ms: Option<u64>,
+    shelf: Option<Shelf>,
+    bars: bool,
+}
+
+#[derive(Default)]
+pub struct Line {
+    /// By place.
+    waiters: BTreeMap<u64, Waiter>,
+    shelves: BTreeSet<(Shelf, u64)>,
+    /// The place of the handler that has been woken. No other is until it has run.
+    pub woken: Option<u64>,
+    /// Of those who bar: what they have used or would keep, what they would keep, and who needs the gate, or needs it to call.
+    used: Index,
+    kept: Index,
+    takers: BTreeSet<u64>,
+    callers: BTreeSet<u64>,
+    /// When the line last served a waiter.
+    pub served: Micros,
+    pub pace: Pace,
+    pub writes: usize,
+    /// How many wait for other owners' answers, and so side by side.
+    askers: usize,
+}
+
+impl Line {
+    pub fn is_empty(&self) -> bool {
+        self.waiters.is_empty()
+    }
+
+    /// About how long a newcomer would wait.
+    pub fn wait_time(&self) -> Micros {
+        self.pace.turn_time() * (self.waiters.len() - self.askers - self.writes) as u64
+    }
+
+    pub fn get(&self, place: u64) -> Option<&Waiter> {
+        self.waiters.get(&place)
+    }
+
+    pub fn get_mut(&mut self, place: u64) -> Option<&mut Waiter> {
+        self.waiters.get_mut(&place)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (u64, &Waiter)> {
+        self.waiters.iter().map(|(place, waiter)| (*place, waiter))
+    }
+
+    pub fn need_at(&self, place: u64) -> Option<&Need> {
+        self.get(place).map(|waiter| &waiter.need)
+    }
+
+    pub fn join(&mut self, place: u64, who: Who, need: Need) {
+        self.writes += usize::from(matches!(who, Who::Write(_)));
+        self.askers += usize::from(matches!(need, Need::Answer));
+        self.waiters.insert(place, Waiter { who, need, blocker: None, alarm_ms: None, shelf: None, bars: false });
+    }
+
+    pub fn leave(&mut self, place: u64) -> Option<Waiter> {
+        self.waiters.get(&place)?;
+        self.file(place, None);
+        self.set_bars(place, false);
+        self.woken.take_if(|woken| *woken == place);
+        let waiter = self.waiters.remove(&place)?;
+        self.writes -= usize::from(matches!(waiter.who, Who::Write(_)));
+        self.askers -= usize::from(matches!(waiter.need, Need::Answer));
+        Some(waiter)
+    }
+
+    pub fn file(&mut self, place: u64, shelf: Option<Shelf>) {
+        let waiter = self.waiters.get_mut(&place).expect("it is in the line");
+        if let Some(old) = std::mem::replace(&mut waiter.shelf, shelf) {
+            self.shelves.remove(&(old, place));
+        }
+        self.shelves.extend(shelf.map(|shelf| (shelf, place)));
+    }
+
+    fn on(&self, shelf: Shelf) -> impl Iterator<Item = u64> {
+        self.shelves.range((shelf, 0)..=(shelf, u64::MAX)).map(|(_, place)| *place)
+    }
+
+    fn test_all_on(&mut self, shelf: Shelf) {
+        for place in Vec::from_iter(self.on(shelf)) {
+            self.file(place, Some(Shelf::Ready));
+        }
+    }
+
+    /// A holder or a declared handler has left.
+    pub fn test_those_behind(&mut self, handler: u64) {
+        self.test_all_on(Shelf::Handler(handler));
+    }
+
+    /// The oldest that may be able to go.
+    pub fn next_to_test(&self, is_held: bool) -> Option<u64> {
+        let at_gate = self.on(Shelf::Gate).next().filter(|_| !is_held);
+        self.on(Shelf::Ready).next().into_iter().chain(at_gate).min().filter(|_| self.woken.is_none())
+    }
+
+    pub fn set_bars(&mut self, place: u64, bars: bool) {
+        let waiter = self.waiters.get_mut(&place).expect("it is in the line");
+        if std::mem::replace(&mut waiter.bars, bars) == bars {
+            return;
+        }
+        let index = if bars { Index::add } else { Index::remove };
+        let list = |set: &mut BTreeSet<u64>| if bars { set.insert(place) } else { set.remove(&place) };
+        match &waiter.need {
+            Need::Turn { keeps: Keeps::Gate, .. } => _ = list(&mut self.takers),
+            Need::Turn { keeps: Keeps::GateAndCalls, .. } => _ = (list(&mut self.takers), list(&mut self.callers)),
+            Need::Turn { keeps: Keeps::Share { all, .. }, .. } => {
+                index(&mut self.used, place, all);
+                index(&mut self.kept, place, all);
+            }
+            Need::Turn { used, .. } | Need::Write(used) => index(&mut self.used, place, used),
+            Need::Receipts(..) | Need::Answer => {}
+        }
+        if !bars {
+            self.test_all_on(Shelf::Waiter(place));
+        }
+    }
+
+    /// The last waiter before this place that a turn would keep out.
+    pub fn bar_before(&self, place: u64, need: &Need) -> Option<u64> {
+        let last_of = |set: &BTreeSet<u64>| set.range(..place).next_back().copied();
+        let Need::Turn { keeps, .. } = need else { return None };
+        match keeps {
+            Keeps::NothingAndPasses | Keeps::Nothing => None,
+            Keeps::Letter => last_of(&self.callers),
+            Keeps::Gate | Keeps::GateAndCalls => last_of(&self.takers),
+            Keeps::Share { firm, counts, .. } => last_of(&self.takers)
+                .max(self.used.last_clash_before(firm, place))
+                .max(self.kept.last_clash_before(counts, place)),
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! Makes an object's handlers act as if they ran one at a time, though they wait.
+//!
+//! A handler whose turn ends in a wait for another object takes its own object's *gate*, and holds it until it ends or
+//! lets others in. Calls back run inside it, so the `holders` form a stack. Everyone else waits in the object's `line`,
+//! with two exceptions that keep a busy object fast:
+//!
+//! - A plain write, or a handler that ends in one turn, *passes* the holders if it uses nothing that they have changed,
+//!   and changes nothing that they have used. It counts as earlier than they do. So it must not have *looked* at the clock
+//!   or at another object, where it could see that it came later.
+//! - A write or a call is *declared* if all that follows it can be read off the code, and its callee cannot call back. The
+//!   handler then lets go at once. If it will use the object again, it keeps just those parts, and is a *sharer*.
+//!
+//! No turn is stopped beforehand. It runs, `ruling` compares what it has used with what others hold, and a turn that may
+//! not stand is undone and runs again later. An object that no one holds has no gate in memory, and costs one look-up.
+//!
+//! Each holder and each declared handler has a `Claim` in the log, from which a new owner rebuilds the gates. The line is
+//! not logged, since its requests come again.
+
+mod callers;
+mod holders;
+mod index;
+mod line;
+mod questions;
+mod readers;
+mod ruling;
+mod sharing;
+mod uses;
+mod waiting;
+mod want;
+mod writes;
+
+pub use callers::Mark;
+pub use ruling::Ruling;
+pub use uses::is_awaited;
+pub use waiting::Seat;
+pub use want::Want;
+
+use crate::ledger::{Claim, Role, Start};
+use crate::owner::Owner;
+use crate::owner::running::handlers::Handler;
+use holders::Holders;
+use lanternfall_model::{Map, Name};
+use line::Line;
+use questions::Leaves;
+use sharing::Sharing;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// Of looking at one waiter, or at one use, in the engine's units.
+const LOOK_COST: usize = 150;
+
+/// An object and its life.
+type Key = (Name, u32);
+
+fn key(start: &Start) -> Key {
+    (start.event.object.clone(), start.life)
+}
+
+#[derive(Default)]
+struct Gate {
+    /// There are no sharers while there are holders.
+    holders: Holders,
+    sharing: Sharing,
+    line: Line,
+}
+
+/// A shard's gates that are in use.
+#[derive(Default)]
+pub struct Gates {
+    by_object: Map<Key, Box<Gate>>,
+    /// Those whose lines may be able to move.
+    stirred: Vec<Key>,
+    /// When to test a waiter again, by its place in the line.
+    alarms: BTreeSet<(u64, u64, Key)>,
+    leaves: Leaves,
+}
+
+impl Gates {
+    #[inline]
+    fn of(&self, start: &Start) -> Option<&Gate> {
+        if self.by_object.is_empty() { None } else { self.by_object.get(&key(start)).map(Box::as_ref) }
+    }
+
+    fn open(&mut self, key: Key) -> &mut Gate {
+        self.by_object.entry(key).or_default()
+    }
+
+    /// Has the line looked at after this piece of work, or forgets a gate that no one uses.
+    fn stir(&mut self, key: Key) {
+        let Some(gate) = self.by_object.get(&key) else { return };
+        if !gate.line.is_empty() {
+            self.stirred.push(key);
+        } else if gate.holders.is_empty() && gate.sharing.is_empty() {
+            self.by_object.remove(&key);
+        }
+    }
+
+    /// Whether a turn of this object could clash with anyone.
+    #[inline]
+    pub fn is_contested(&self, start: &Start) -> bool {
+        self.of(start).is_some_and(|gate| !gate.holders.is_empty() || gate.sharing.has_sharers())
+    }
+
+    /// Whether the object has a declared letter out to `target`.
+    #[inline]
+    pub fn has_letter_to(&self, start: &Start, target: &Name) -> bool {
+        self.of(start).is_some_and(|gate| gate.sharing.first_to(target).is_some())
+    }
+
+    pub fn next_ms(&self) -> Option<u64> {
+        if self.stirred.is_empty() { self.alarms.first().map(|(ms, ..)| *ms) } else { Some(0) }
+    }
+
+    /// Gives a handler the place that its claim says. `rank` orders its declared letter among the others.
+    pub fn enter(&mut self, handler: &Handler, rank: u64, now_ms: u64) {
+        let Some(claim) = &handler.progress.claim else { return };
+        match &claim.role {
+            Role::Holds | Role::Inherited => self.open(key(&handler.start)).holders.keep(handler, claim),
+            Role::Declared { to } => self.open(key(&handler.start)).sharing.add(rank, handler.id, to, claim, now_ms),
+            Role::Finishes | Role::Rests => {}
+        }
+    }
+}
+
+impl Handler {
+    /// Also of a draft that has taken the gate, and has ended no turn yet.
+    #[inline]
+    pub fn has_gate(&self) -> bool {
+        self.progress.claim.as_ref().is_some_and(|claim| claim.has_gate())
+            || self.draft.as_ref().is_some_and(|draft| draft.seat.has_gate)
+    }
+
+    /// Whether it has let go for a declared letter, whose receipt it may have had by now.
+    #[inline]
+    pub fn is_declared(&self) -> bool {
+        self.progress.claim.as_ref().is_some_and(|claim| matches!(claim.role, Role::Declared { .. } | Role::Finishes))
+    }
+
+    /// Its place in its object's line. One that has started again keeps its first.
+    pub fn place(&self) -> u64 {
+        self.first_id.unwrap_or(self.id)
+    }
+}
+
+impl Owner {
+    fn gates(&self) -> &Gates {
+        &self.running.handlers.gates
+    }
+
+    fn gates_mut(&mut self) -> &mut Gates {
+        &mut self.running.handlers.gates
+    }
+
+    /// Gives a handler the claim that its turn has earned, or none.
+    #[inline]
+    pub(in crate::owner) fn set_claim(&mut self, handler: &mut Handler, claim: Option<Arc<Claim>>) {
+        if claim.is_some() || handler.progress.claim.is_some() || handler.has_gate() {
+            self.replace_claim(handler, claim);
+        }
+    }
+
+    fn replace_claim(&mut self, handler: &mut Handler, claim: Option<Arc<Claim>>) {
+        let (key, now_ms) = (key(&handler.start), self.books.now_ms);
+        let leaves = handler.has_gate() && !claim.as_ref().is_some_and(|claim| claim.has_gate());
+        if let Some(draft) = &mut handler.draft {
+            draft.seat.has_gate = false;
+        }
+        let old = std::mem::replace(&mut handler.progress.claim, claim);
+        if leaves {
+            self.leave_holders(&key, handler.id);
+        }
+        if old.is_some_and(|old| matches!(old.role, Role::Declared { .. })) {
+            self.end_letter(&key, handler.id);
+        }
+        self.running.handlers.gates.enter(handler, self.books.revision, now_ms);
+        self.gates_mut().stir(key);
+    }
+
+    /// Whether a suspended handler must leave its answers alone for now. It is woken when that changes.
+    #[inline]
+    pub(super) fn is_out_of_turn(&self, handler: &Handler) -> bool {
+        let is_placed = handler.progress.claim.is_some() || handler.has_gate();
+        is_placed && self.handler_before(handler).is_some()
+    }
+
+    /// The call back that runs inside a holder, or the sharer whose receipt comes before a sharer's own.
+    fn handler_before(&self, handler: &Handler) -> Option<u64> {
+        let gate = self.gates().of(&handler.start)?;
+        gate.holders.above(handler.id).or_else(|| gate.sharing.sharer_before(handler))
+    }
+
+    /// Has a handler that was out of turn look at all its waits.
+    fn wake_in_turn(&mut self, id: u64) {
+        let Some(handler) = self.running.handlers.by_id.get(&id) else { return };
+        let queue = self.queue_of_handler(handler);
+        handler.progress.waits.iter().for_each(|wait| self.schedule.queues.push_resume(queue, id, wait.ticket));
+    }
+}

@@ -1,0 +1,335 @@
+//! Judges each turn that has paused or ended: it stands, or it is undone and waits.
+
+use super::callers::{Mark, new_token};
+use super::questions::Question;
+use super::uses::{self, Ahead, is_awaited};
+use super::want::{Asker, Keeps, Need, Want};
+use super::{LOOK_COST, key};
+use crate::context::Context;
+use crate::ledger::{Awaited, Claim, Footprint, Part, Role};
+use crate::owner::Owner;
+use crate::owner::front::requests::no_such_object;
+use crate::owner::running::handlers::Handler;
+use crate::owner::running::turn::{Actions, Held, TurnHost};
+use lanternfall_model::{Code, Error, Name, Packed};
+use lanternfall_script::{self as script, Call, Engine, Looks, Ticket, TurnEnd};
+use std::sync::Arc;
+
+pub enum Ruling {
+    /// The turn counts, and this is its handler's claim from now on. One that has paused goes on.
+    Stands(Option<Arc<Claim>>),
+    Waits(Want),
+    Fails(Error),
+}
+
+/// A letter for which its handler lets go.
+struct Declaration {
+    to: Name,
+    ahead: Ahead,
+}
+
+/// What a turn that ends in a wait leaves behind.
+enum Ending {
+    LetsOthersIn,
+    Declares(Declaration),
+    Holds,
+    /// It depends on what another object's owner says.
+    Asks(Question),
+}
+
+fn beyond_proof() -> Error {
+    Code::Conflict.because("this handler had let go of its object, and then used more of it than its code showed")
+}
+
+/// The ticket and the time of a turn's first write, call or trade.
+fn timed_call(actions: &Actions) -> Option<(Ticket, u32)> {
+    actions.calls.iter().find_map(|(ticket, call)| match call {
+        Call::Write { timeout_ms, .. } | Call::Call { timeout_ms, .. } | Call::Trade { timeout_ms, .. } => {
+            Some((*ticket, *timeout_ms))
+        }
+        _ => None,
+    })
+}
+
+impl Handler {
+    /// Whether its turn has taken a view or the time.
+    fn has_looked(&self, actions: &Actions) -> bool {
+        let opening = self.recall.opening.as_ref().map(|opening| &opening.wait.on);
+        actions.has_looked
+            || matches!(opening, Some(Awaited::Read { .. }))
+            || (self.notes.is_empty() && self.start.event.view.is_some())
+    }
+
+    /// The same, or it has heard from the other side of a trade.
+    fn has_heard_from_outside(&self, actions: &Actions) -> bool {
+        self.has_looked(actions) || self.recall.trade.is_some() || self.recall.has_been_refused()
+    }
+
+    /// Timers, watches and starts have no one who could count them as earlier.
+    fn may_pass(&self, actions: &Actions) -> bool {
+        (self.start.origin.is_some() || self.start.event.from.is_some()) && !self.has_looked(actions)
+    }
+
+    fn is_on_first_try(&self) -> bool {
+        self.notes.is_empty() && self.first_id.is_none() && !self.progress.had_effect
+    }
+
+    /// Whether its first turn has done nothing but read, and post one letter whose refusal it need not hear of.
+    fn is_reader(&self, patch: &Packed, actions: &Actions) -> bool {
+        matches!(&actions.calls[..], [(_, Call::Call { key: None, .. } | Call::Write { key: None, .. })])
+            && (self.is_on_first_try() && self.start.origin.is_some() && !self.may_stall())
+            && (!patch.has_fields() && self.recall.trade.is_none())
+            && (self.progress.locks.is_empty() && self.progress.waits.is_empty())
+    }
+}
+
+impl TurnHost<'_> {
+    /// Stops the turn at a read or a trade that must wait for the gate. The turn is then undone.
+    #[inline]
+    pub fn must_wait(&mut self, ticket: Ticket, call: &Call) -> bool {
+        let (ids, timeout_ms) = match call {
+            Call::Read { query, timeout_ms, .. } => (query.ids(), *timeout_ms),
+            Call::Trade { with, timeout_ms, .. } => (std::slice::from_ref(with), *timeout_ms),
+            _ => return false,
+        };
+        let gates = &self.owner.running.handlers.gates;
+        let target = ids.iter().find(|id| !self.actions.has_let_go && gates.has_letter_to(self.start, id));
+        if let Some(target) = target {
+            self.actions.held.get_or_insert_with(|| Box::new(Held { target: target.clone(), ticket, timeout_ms }));
+        }
+        target.is_some()
+    }
+}
+
+impl Owner {
+    /// What a turn must wait for, whatever it has done since it met that.
+    #[inline]
+    pub(in crate::owner) fn held_back(&self, handler: &Handler, actions: &Actions) -> Option<Want> {
+        let (target, call) = match (actions.held.as_deref(), &handler.start.event.view) {
+            (Some(Held { target, ticket, timeout_ms }), _) => (target, Some((*ticket, *timeout_ms))),
+            (_, Some(view)) if handler.notes.is_empty() && self.gates().has_letter_to(&handler.start, &view.id) => {
+                (&view.id, None)
+            }
+            _ => return None,
+        };
+        Some(Want { need: Need::Receipts(target.clone(), self.last_letter(handler)), call })
+    }
+
+    /// Judges a turn that has paused or ended. `looks` are there if the frame is gone and `Host::wants_looks`.
+    #[inline]
+    pub(in crate::owner) fn rule_on(
+        &mut self,
+        handler: &mut Handler,
+        (end, looks): (&TurnEnd, Option<Box<Looks>>),
+        actions: &Actions,
+        engine: &mut Engine,
+        cx: &mut Context,
+    ) -> Ruling {
+        if handler.mark() == Some(Mark::Leaf) && actions.calls.iter().any(|(_, call)| is_awaited(call)) {
+            return Ruling::Fails(self.not_a_leaf(handler));
+        }
+        match (end, looks) {
+            (TurnEnd::Paused { .. }, _) if actions.has_let_go => Ruling::Fails(beyond_proof()),
+            (TurnEnd::Paused { handler: frame, .. }, _) => self.rule_on_pause(handler, frame, actions),
+            (TurnEnd::Suspended { handler: frame, patch }, _) if actions.has_let_go => {
+                let used = self.footprint(handler, (frame.looks(), Some(patch)), (actions, false));
+                Self::rule_on_rest(handler, &used, actions, true)
+            }
+            (TurnEnd::Suspended { handler: frame, patch }, _) => {
+                self.rule_on_wait(handler, (frame, patch), actions, engine, cx)
+            }
+            (end, Some(looks)) => {
+                let patch = if let TurnEnd::Finished { patch, .. } = end { Some(patch) } else { None };
+                let used = self.footprint(handler, (*looks, patch), (actions, patch.is_none()));
+                if actions.has_let_go {
+                    return Self::rule_on_rest(handler, &used, actions, false);
+                }
+                let keeps = if handler.may_pass(actions) { Keeps::NothingAndPasses } else { Keeps::Nothing };
+                match self.admit_turn(handler, Need::Turn { used, keeps }, cx) {
+                    Ok(_) => Ruling::Stands(None),
+                    Err(need) => Ruling::Waits(Want { need, call: None }),
+                }
+            }
+            (_, None) => Ruling::Stands(None),
+        }
+    }
+
+    fn footprint(&mut self, handler: &Handler, turn: (Looks, Option<&Packed>), actions: (&Actions, bool)) -> Footprint {
+        let used = uses::of_turn(handler, turn, actions, &self.trades);
+        self.schedule.queues.charge(LOOK_COST * used.size());
+        used
+    }
+
+    fn is_kept_out(&self, handler: &Handler, need: &Need) -> bool {
+        let gate = self.gates().of(&handler.start);
+        gate.is_some_and(|gate| self.blocker(gate, handler.place(), &Asker::of(handler), need).is_some())
+    }
+
+    /// Gives the need back as an error if the turn must wait. Otherwise a call back's uses have joined its caller's.
+    fn admit_turn(&mut self, handler: &mut Handler, mut need: Need, cx: &Context) -> Result<Need, Need> {
+        if self.is_kept_out(handler, &need) {
+            // Each further try would hold the other side's items again.
+            if let Need::Turn { keeps: keeps @ Keeps::NothingAndPasses, .. } = &mut need
+                && handler.recall.trade.is_some()
+            {
+                *keeps = Keeps::Nothing;
+            }
+            return Err(need);
+        }
+        let caller = self.caller_of(handler.id, &handler.start, handler.progress.callers.as_deref());
+        if let (Some(caller), Need::Turn { used, .. }) = (caller, &need) {
+            self.add_to_holder(&key(&handler.start), caller, used, cx);
+            handler.needs = self.books.revision;
+        }
+        Ok(need)
+    }
+
+    /// A draft holds nothing. But a call back runs inside its caller from its start, and a turn that cannot pass the
+    /// holder need not go on asking others.
+    #[inline]
+    fn rule_on_pause(&mut self, handler: &mut Handler, frame: &script::Handler, actions: &Actions) -> Ruling {
+        let wants_gate = handler.needs_gate() || handler.draft.as_ref().is_some_and(|draft| draft.seat.wants_gate);
+        let is_held = self.gates().of(&handler.start).is_some_and(|gate| !gate.holders.is_empty());
+        if !wants_gate && !is_held {
+            return Ruling::Stands(None);
+        }
+        let is_inside = self.caller_of(handler.id, &handler.start, handler.progress.callers.as_deref()).is_some();
+        let takes =
+            handler.has_gate() || is_inside || (wants_gate && !self.running.handlers.precedents.is_early(handler));
+        let keeps = match (takes, handler.may_pass(actions)) {
+            (true, _) => Keeps::Gate,
+            (false, _) if !is_held => return Ruling::Stands(None),
+            (false, true) => Keeps::NothingAndPasses,
+            (false, false) => Keeps::Nothing,
+        };
+        let need = Need::Turn { used: self.footprint(handler, (frame.looks(), None), (actions, false)), keeps };
+        if self.is_kept_out(handler, &need) {
+            return Ruling::Waits(Want { need, call: None });
+        }
+        if let (true, Need::Turn { used, .. }) = (takes, &need) {
+            self.take_gate(handler, used, handler.has_heard_from_outside(actions));
+        }
+        Ruling::Stands(None)
+    }
+
+    /// A handler that has let go needs no gate, and may use only what it has kept.
+    fn rule_on_rest(handler: &Handler, used: &Footprint, actions: &Actions, waits: bool) -> Ruling {
+        if actions.is_orphan {
+            let gone = || Ruling::Fails(no_such_object(&handler.start.event.object));
+            let uses_object = used.iter().any(|(part, _)| matches!(part, Part::State | Part::Stores | Part::Items));
+            return if uses_object { gone() } else { Ruling::Stands(None) };
+        }
+        let claim = handler.progress.claim.as_ref().expect("it is declared");
+        let mut kept = claim.footprint.clone();
+        kept.join(&claim.counts);
+        let only_reads = || {
+            let is_read = |on: &Awaited| matches!(on, Awaited::Read { .. });
+            used.is_empty() && actions.calls.is_empty() && handler.progress.waits.iter().all(|wait| is_read(&wait.on))
+        };
+        match waits {
+            false if kept.allows(used) => Ruling::Stands(None),
+            true if only_reads() => {
+                Ruling::Stands(Some(Arc::new(Claim::new(claim.token, Role::Finishes, Footprint::default()))))
+            }
+            _ => Ruling::Fails(beyond_proof()),
+        }
+    }
+
+    fn rule_on_wait(
+        &mut self,
+        handler: &mut Handler,
+        (frame, patch): (&script::Handler, &Packed),
+        actions: &Actions,
+        engine: &mut Engine,
+        cx: &mut Context,
+    ) -> Ruling {
+        let used = self.footprint(handler, (frame.looks(), Some(patch)), (actions, false));
+        let (ending, call) = (self.ending(handler, (frame, patch), actions, engine), timed_call(actions));
+        let old_role = handler.progress.claim.as_ref().map(|claim| &claim.role);
+        let (role, keeps) = match ending {
+            Ending::Asks(question) => return Ruling::Waits(self.ask(handler, question, call, cx)),
+            Ending::LetsOthersIn => (Role::Rests, Keeps::Nothing),
+            Ending::Declares(Declaration { to, ahead }) if ahead.is_empty() => (Role::Declared { to }, Keeps::Letter),
+            Ending::Declares(Declaration { to, ahead: Ahead { mut firm, counts } }) => {
+                firm.join(&used);
+                let mut all = firm.clone();
+                all.join(&counts);
+                (Role::Declared { to }, Keeps::Share { firm, counts, all })
+            }
+            Ending::Holds if old_role == Some(&Role::Inherited) => (Role::Inherited, Keeps::Gate),
+            Ending::Holds if actions.calls.iter().any(|(_, call)| matches!(call, Call::Call { .. })) => {
+                (Role::Holds, Keeps::GateAndCalls)
+            }
+            Ending::Holds => (Role::Holds, Keeps::Gate),
+        };
+        let (mut used, keeps) = match self.admit_turn(handler, Need::Turn { used, keeps }, cx) {
+            Ok(Need::Turn { used, keeps }) => (used, keeps),
+            Ok(_) => unreachable!("it is the same need"),
+            Err(need) => return Ruling::Waits(Want { need, call }),
+        };
+        let token = handler.progress.claim.as_ref().map(|claim| claim.token);
+        if role == Role::Rests && token.is_none() {
+            return Ruling::Stands(None);
+        }
+        let token = token.unwrap_or_else(|| new_token(&handler.start.event.object, cx));
+        let mut claim = Claim::new(token, role, Footprint::default());
+        let is_first = self.caller_of(handler.id, &handler.start, handler.progress.callers.as_deref()).is_none();
+        claim.is_reader = is_first && handler.is_reader(patch, actions);
+        match keeps {
+            Keeps::Share { firm, counts, .. } => (claim.footprint, claim.counts) = (firm, counts),
+            Keeps::Gate | Keeps::GateAndCalls => {
+                let holder = self.gates().of(&handler.start).and_then(|gate| gate.holders.get(handler.id));
+                holder.into_iter().for_each(|holder| used.join(&holder.footprint));
+                claim.footprint = used;
+            }
+            // No circle refuses a write that keeps nothing, and no one refuses a callee that is known to be a leaf.
+            _ => claim.is_reader &= self.is_guess(handler, actions),
+        }
+        Ruling::Stands(Some(Arc::new(claim)))
+    }
+
+    fn ending(
+        &mut self,
+        handler: &Handler,
+        (frame, patch): (&script::Handler, &Packed),
+        actions: &Actions,
+        engine: &mut Engine,
+    ) -> Ending {
+        let mut awaited = actions.calls.iter().map(|(_, call)| call).filter(|call| is_awaited(call));
+        let (first, second) = (awaited.next(), awaited.next());
+        if first.is_none() && handler.progress.waits.iter().all(|wait| wait.is_rest) {
+            return Ending::LetsOthersIn;
+        }
+        let holds = handler.has_gate()
+            || self.caller_of(handler.id, &handler.start, handler.progress.callers.as_deref()).is_some();
+        let (to, callee) = match (first, second) {
+            (Some(Call::Write { id, .. }), None) => (id, None),
+            (Some(Call::Call { id, name, offer: None, .. }), None) if !holds => (id, Some(name)),
+            _ => return Ending::Holds,
+        };
+        let is_alone = handler.progress.waits.is_empty() && !frame.is_forked();
+        if !is_alone || handler.may_stall() || frame.has_first_rules() || *to == handler.start.event.object {
+            return Ending::Holds;
+        }
+        let ahead = if engine.returns_after(frame).is_some() {
+            Some(Ahead::default())
+        } else {
+            let (code, cost) = engine.ahead(frame);
+            self.schedule.queues.charge(cost as usize);
+            code.map(|code| Ahead::of(&code, handler.has_heard_from_outside(actions)))
+        };
+        let sets_only_keys = || {
+            let is_harmless = |call: &Call| is_awaited(call) || matches!(call, Call::Set { .. });
+            !patch.has_fields() && handler.recall.trade.is_none() && actions.calls.iter().all(|it| is_harmless(&it.1))
+        };
+        let may_share = || !holds && handler.is_on_first_try() && sets_only_keys();
+        let Some(ahead) = ahead.filter(|it| it.is_empty() || may_share()) else {
+            return Ending::Holds;
+        };
+        match callee.map(|name| self.is_leaf(handler, (to, name), handler.is_reader(patch, actions))) {
+            None | Some(Ok(true)) => Ending::Declares(Declaration { to: to.clone(), ahead }),
+            Some(Ok(false)) => Ending::Holds,
+            Some(Err(question)) => Ending::Asks(question),
+        }
+    }
+}

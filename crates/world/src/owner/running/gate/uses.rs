@@ -1,0 +1,129 @@
+//! Works out a turn's footprint, and the footprint of the code ahead of it.
+
+use crate::ledger::{Awaited, Footprint, Mode, Part};
+use crate::owner::running::handlers::Handler;
+use crate::owner::running::turn::Actions;
+use crate::owner::trading::trades::Trades;
+use crate::owner::triggers::timers::timer_of;
+use lanternfall_model::{Items, Name, Packed, handler_of, is_unnamed_timer_of};
+use lanternfall_script::{self as script, Access, Call, Looks, Reach};
+
+pub fn name(bytes: &[u8]) -> Name {
+    Name::new(&*String::from_utf8_lossy(bytes))
+}
+
+pub fn is_awaited(call: &Call) -> bool {
+    matches!(call, Call::Write { .. } | Call::Call { .. } | Call::Trade { .. })
+}
+
+/// One cancel ends all of a handler's unnamed timers, so they are one part.
+fn timer(name: &Name) -> Part {
+    let handler = handler_of(name);
+    Part::Timer(if is_unnamed_timer_of(name, handler) { handler.into() } else { name.clone() })
+}
+
+pub fn add_trade(used: &mut Footprint, give: &Items, take: &Items) {
+    give.iter().chain(take.iter()).for_each(|(item, _)| used.add(Part::Item(name(item)), Mode::Changes));
+}
+
+/// All that a turn has used. One that has paused has no `patch`, and one that has failed keeps none of its actions.
+pub fn of_turn(
+    handler: &Handler,
+    (looks, patch): (Looks, Option<&Packed>),
+    (actions, has_failed): (&Actions, bool),
+    trades: &Trades,
+) -> Footprint {
+    let mut used = Footprint::of(Part::Object, if looks.at_version { Mode::Reads } else { Mode::ReadsSome });
+    add_reads(&mut used, looks, actions);
+    patch.iter().flat_map(|it| it.fields()).for_each(|(field, _)| used.add(Part::Field(name(field)), Mode::Changes));
+    if !has_failed {
+        actions.calls.iter().for_each(|(_, call)| add_action(&mut used, call, &handler.start.event.object));
+    }
+    let voted = handler.recall.trade.map(|number| trades.awaited(number));
+    for on in voted.iter().chain(handler.progress.waits.iter().map(|wait| &wait.on)) {
+        if let Awaited::Trade { give, take, .. } = on {
+            add_trade(&mut used, give, take);
+        }
+    }
+    // A timer's or a watch's run uses up what set it off.
+    if handler.notes.is_empty() {
+        let watch = handler.start.event.view.as_ref().map(|view| Part::Watch(view.id.clone()));
+        let fired = timer_of(&handler.start).map(|(.., name)| timer(&name));
+        watch.into_iter().chain(fired).for_each(|part| used.add(part, Mode::Changes));
+    }
+    used.widen_if_large();
+    used
+}
+
+/// A field that the turn set to the value that it had is among its looks.
+fn add_reads(used: &mut Footprint, looks: Looks, actions: &Actions) {
+    let fields = looks.fields.into_iter().map(Part::Field).chain(looks.at_whole_state.then_some(Part::State));
+    let stored = looks.stores.into_iter().map(|(store, key)| match key {
+        Some(key) => Part::Key(store, key),
+        None => Part::Store(store),
+    });
+    let lacked = actions.lacked.iter().flat_map(Items::iter).map(|(item, _)| Part::Item(name(item)));
+    // A passer's trade could change what the turn has counted of another object, too.
+    let counted = (actions.items.is_some() || actions.has_counted).then_some(Part::Items);
+    let spawned = actions.has_failed_spawn.then_some(Part::Spawns);
+    fields.chain(stored).chain(lacked).chain(counted).chain(spawned).for_each(|part| used.add(part, Mode::Reads));
+}
+
+fn add_action(used: &mut Footprint, call: &Call, own: &Name) {
+    let part = match call {
+        Call::Trade { give, take, .. } => return add_trade(used, give, take),
+        Call::Set { store, key, .. } => Part::Key(store.clone(), key.clone()),
+        Call::Destroy => Part::Object,
+        // The other side may give anything in return.
+        Call::Call { offer: Some(_), .. } => Part::Items,
+        Call::Write { id, .. } if id == own => Part::State,
+        Call::Timer { name, .. } | Call::Cancel { name } => timer(name),
+        Call::Watch { id, .. } | Call::Unwatch { id } => Part::Watch(id.clone()),
+        Call::Send { .. } => Part::Sends,
+        Call::Spawn { .. } => Part::Spawns,
+        Call::Emit { .. } => Part::Emits,
+        _ => return,
+    };
+    used.add(part, Mode::Changes);
+}
+
+/// What a declared handler may use after its receipt.
+#[derive(Default)]
+pub struct Ahead {
+    pub firm: Footprint,
+    pub counts: Footprint,
+}
+
+impl Ahead {
+    pub fn of(code: &script::Ahead, has_looked: bool) -> Ahead {
+        let mut ahead = Ahead::default();
+        let script::Ahead::Uses(uses) = code else { return ahead };
+        for (reach, access) in uses {
+            let part = match reach {
+                Reach::Field(field) => Part::Field(field.clone()),
+                Reach::Key(store, key) => Part::Key(store.clone(), key.clone()),
+                Reach::Store(store) => Part::Store(store.clone()),
+                Reach::Timer(name) => timer(name),
+                Reach::Timers => Part::Timers,
+                Reach::Watch(id) => Part::Watch(id.clone()),
+                Reach::Watches => Part::Watches,
+                Reach::Sends => Part::Sends,
+                Reach::Emits => Part::Emits,
+                Reach::Spawns => Part::Spawns,
+            };
+            // A sharer that has looked has a place in the order. Its sends would show another if they landed late, and no
+            // plain turn may come between it and its counts.
+            match access {
+                Access::Reads => ahead.firm.add(part, Mode::Reads),
+                Access::Counts if !has_looked => ahead.counts.add(part, Mode::ChangesSome),
+                Access::Counts if matches!(part, Part::Field(_)) => ahead.firm.add(part, Mode::ChangesSome),
+                Access::Counts | Access::Changes => ahead.firm.add(part, Mode::Changes),
+            }
+        }
+        ahead
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.firm.is_empty() && self.counts.is_empty()
+    }
+}

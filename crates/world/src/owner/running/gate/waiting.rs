@@ -1,0 +1,311 @@
+//! Joining an object's line, moving up in it, and leaving it.
+
+use super::line::{Shelf, Waiter, Who};
+use super::questions::Asking;
+use super::want::{Asker, Blocker, Keeps, Need, Want};
+use super::{Key, LOOK_COST, key};
+use crate::context::Context;
+use crate::owner::Owner;
+use crate::owner::running::drafts::Obstacle;
+use crate::owner::running::handlers::{Handler, Lived};
+use crate::owner::running::waits::RUN_AGAIN;
+use crate::owner::schedule::pace::Pace;
+use lanternfall_model::{Code, Error, MS, Micros, Name};
+use lanternfall_script::{Call, Engine, Ticket};
+
+/// How often a waiter looks whether its question has been lost.
+const QUESTION_CHECK_MS: u64 = 100;
+
+/// A draft's dealings with the gate.
+#[derive(Default)]
+pub struct Seat {
+    /// It holds the gate, though it has ended no turn.
+    pub(super) has_gate: bool,
+    /// It takes the gate if it pauses, since it would only lose its answers to rivals again.
+    pub(super) wants_gate: bool,
+    /// It has waited for declared letters to an object that it reads or trades with.
+    has_met_letters: bool,
+    has_waited: bool,
+    /// The calls at which it has waited. The last is the one at which it waits.
+    calls: Vec<TimedCall>,
+    pub(super) asking: Option<Box<Asking>>,
+}
+
+struct TimedCall {
+    ticket: Ticket,
+    left_ms: u64,
+    /// Since when its time has been running.
+    since_ms: Option<u64>,
+}
+
+impl Seat {
+    /// Runs or stops the time of the call at which it waits, and says when that will be up.
+    fn run_time(&mut self, runs: bool, now_ms: u64) -> Option<u64> {
+        let call = self.calls.last_mut()?;
+        let since_ms = std::mem::replace(&mut call.since_ms, runs.then_some(now_ms));
+        call.left_ms = call.left_ms.saturating_sub(since_ms.map_or(0, |since_ms| now_ms - since_ms));
+        runs.then_some(now_ms + call.left_ms)
+    }
+
+    /// Takes what a call has spent in the line from its time, and fails it if none is left.
+    #[inline]
+    pub fn charge_wait(&self, ticket: Ticket, call: &mut Call) -> Result<(), Error> {
+        let Some(timed) = self.calls.iter().find(|timed| timed.ticket == ticket) else { return Ok(()) };
+        match call {
+            Call::Read { .. } | Call::Write { .. } | Call::Call { .. } | Call::Trade { .. } if timed.left_ms == 0 => {
+                Err(Code::Timeout.because("its time ran out before it could be made; it has done nothing"))
+            }
+            Call::Read { timeout_ms, .. }
+            | Call::Write { timeout_ms, .. }
+            | Call::Call { timeout_ms, .. }
+            | Call::Trade { timeout_ms, .. } => {
+                *timeout_ms = timed.left_ms.min((*timeout_ms).into()) as u32;
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn too_many(id: &Name) -> Error {
+    Code::Overloaded.because(format!("too many events wait their turn at {id}"))
+}
+
+impl Owner {
+    /// Puts a handler whose turn has been undone in its object's line, or fails it.
+    pub(in crate::owner) fn wait_in_line(&mut self, handler: &mut Handler, want: Want, cx: &mut Context) -> Lived {
+        if self.may_wait_for_room(handler) && self.lacks_only_room(|owner| owner.may_suspend(handler)) {
+            return self.wait_until_there_is_room(handler, cx);
+        }
+        if let Err(error) = self.may_suspend(handler).and_then(|()| self.check_pace(handler, &want.need)) {
+            self.end_waiter(handler, error, cx);
+            return (false, 0);
+        }
+        self.keep_turn_for_later(handler, cx);
+        let draft = handler.draft.get_or_insert_default();
+        draft.obstacle = Some(Obstacle::Gate);
+        let seat = &mut draft.seat;
+        if let Need::Receipts(..) = want.need {
+            seat.wants_gate |= std::mem::replace(&mut seat.has_met_letters, true);
+        }
+        seat.wants_gate |= matches!(want.need, Need::Turn { keeps: Keeps::Gate | Keeps::GateAndCalls, .. });
+        seat.has_waited |= !matches!(want.need, Need::Answer);
+        let (ticket, timeout_ms) = want.call.unwrap_or((RUN_AGAIN, u32::MAX));
+        let earlier = seat.calls.extract_if(.., |call| call.ticket == ticket).next();
+        seat.calls.push(earlier.unwrap_or(TimedCall { ticket, left_ms: timeout_ms.into(), since_ms: None }));
+
+        let (key, place) = (key(&handler.start), handler.place());
+        let line = &mut self.gates_mut().open(key.clone()).line;
+        if line.is_empty() {
+            (line.served, line.pace) = (cx.link.now, Pace::default());
+        }
+        line.join(place, Who::Handler(handler.id), want.need);
+        line.file(place, Some(Shelf::Ready));
+        line.set_bars(place, true);
+        self.gates_mut().stir(key);
+        (true, 0)
+    }
+
+    fn keep_turn_for_later(&mut self, handler: &mut Handler, cx: &mut Context) {
+        // Its vote holds another's items, which the holder may need.
+        self.drop_spare_trades(&mut handler.recall, cx);
+        handler.recall.forget_refusals();
+        // A send may yet fail and be tried again, and no later one of its pair may have passed it by then.
+        if handler.session.is_none() && handler.notes.is_empty() {
+            self.keep_place(handler);
+        }
+        self.keep_open(handler, cx);
+    }
+
+    pub fn drop_calls(&mut self, handler: &mut Handler, cx: &mut Context) {
+        self.drop_spare_trades(&mut handler.recall, cx);
+        handler.recall.forget_calls();
+    }
+
+    /// Whether a handler could still be refused, and its caller will have given up within this time.
+    fn is_due_within(&self, handler: &Handler, span: Micros) -> bool {
+        let is_due = |due_ms: u64| due_ms < self.books.now_ms + span / MS;
+        !handler.progress.had_effect && handler.start.origin.is_some() && handler.due_ms.is_some_and(is_due)
+    }
+
+    /// Refuses a newcomer whom the line would not reach in time.
+    fn check_pace(&self, handler: &Handler, need: &Need) -> Result<(), Error> {
+        let is_new = !handler.draft.as_ref().is_some_and(|draft| draft.seat.has_waited);
+        let gate = self.gates().of(&handler.start).filter(|_| is_new && !matches!(need, Need::Answer));
+        // With no margin, a line that is always full would serve each caller just as it gives up.
+        let is_too_long = gate.is_some_and(|gate| self.is_due_within(handler, 2 * gate.line.wait_time()));
+        if is_too_long { Err(too_many(&handler.start.event.object)) } else { Ok(()) }
+    }
+
+    /// Nothing was wrong with a script that is only refused, so its log gets no line.
+    fn end_waiter(&mut self, handler: &mut Handler, error: Error, cx: &mut Context) {
+        match handler.start.origin {
+            Some(_) if error.code == Code::Overloaded => {
+                self.count_refusal(&error, cx);
+                self.end(handler, Err(error), cx);
+            }
+            _ => self.fail(handler, error, None, cx),
+        }
+    }
+
+    /// Moves the lines that a piece of work or the time may have freed, before any new work can come first.
+    #[inline]
+    pub(in crate::owner) fn move_lines(&mut self, cx: &mut Context) {
+        if self.gates().next_ms().is_some_and(|ms| ms <= self.books.now_ms) {
+            self.move_stirred_lines(cx);
+        }
+    }
+
+    fn move_stirred_lines(&mut self, cx: &mut Context) {
+        while self.gates().alarms.first().is_some_and(|(ms, ..)| *ms <= self.books.now_ms) {
+            let (_, place, key) = self.gates_mut().alarms.pop_first().expect("just seen");
+            self.test_again(key, place);
+        }
+        let mut stirred = std::mem::take(&mut self.gates_mut().stirred);
+        stirred.dedup();
+        // The end of a preempted turn stirs its gate again.
+        for key in stirred {
+            while let Some(place) = self.next_to_test(&key) {
+                self.schedule.queues.charge(LOOK_COST);
+                self.test(&key, place, cx);
+            }
+        }
+    }
+
+    /// A preempted turn has ended, so its object's line may move again.
+    pub(in crate::owner) fn stir_line_of(&mut self, id: &Name) {
+        if let Some((key, _)) = self.gate_at(id) {
+            self.gates_mut().stir(key);
+        }
+    }
+
+    fn next_to_test(&self, key: &Key) -> Option<u64> {
+        let gate = self.gates().by_object.get(key)?;
+        gate.line.next_to_test(!gate.holders.is_empty()).filter(|_| !self.is_mid_turn(&key.0))
+    }
+
+    pub(super) fn test_again(&mut self, key: Key, place: u64) {
+        let line = &mut self.gates_mut().by_object.get_mut(&key).expect("it is in the line").line;
+        if line.woken != Some(place) {
+            line.file(place, Some(Shelf::Ready));
+        }
+        self.gates_mut().stir(key);
+    }
+
+    /// Lets a waiter go, or files it under the one that it now waits for.
+    fn test(&mut self, key: &Key, place: u64, cx: &mut Context) {
+        let (gate, now_ms) = (&self.gates().by_object[key], self.books.now_ms);
+        let Waiter { who, need, .. } = gate.line.get(place).expect("it is in the line");
+        let (asker, due_ms) = match who {
+            Who::Handler(id) => (Asker::of(&self.running.handlers.by_id[id]), None),
+            Who::Write(job) => (Asker::of_write(job), job.due_ms),
+        };
+        let handler = asker.handler;
+        let Some(blocker) = self.blocker(gate, place, &asker, need) else { return self.let_in(key, place, cx) };
+        let shelf = match (blocker, need) {
+            (Blocker::Holder(top), Need::Write(_) | Need::Turn { keeps: Keeps::NothingAndPasses, .. }) => {
+                Shelf::Handler(top)
+            }
+            (Blocker::Holder(top), _) if self.stems_from_holder(gate, &asker) => Shelf::Handler(top),
+            (Blocker::Holder(_), _) => Shelf::Gate,
+            (Blocker::Declared(rank), _) => Shelf::Handler(gate.sharing.handler_at(rank)),
+            (Blocker::Waiter(place), _) => Shelf::Waiter(place),
+            (Blocker::Answer, _) => Shelf::Answer,
+        };
+        let overdue_ms =
+            if let Blocker::Declared(rank) = blocker { Some(gate.sharing.overdue_at_ms(rank)) } else { None };
+        let is_overdue = overdue_ms.is_some_and(|ms| ms <= now_ms);
+        let lets_go = is_overdue && handler.is_some_and(|handler| gate.holders.is_only_a_draft(handler));
+        let mut alarms = [due_ms, overdue_ms.filter(|_| !is_overdue), None];
+        if let Some(id) = handler {
+            let mut handler = self.running.handlers.by_id.remove(&id).expect("just seen");
+            let seat = &mut handler.draft.as_mut().expect("it waits").seat;
+            alarms[0] = seat.run_time(!matches!(blocker, Blocker::Holder(_)), now_ms);
+            if blocker == Blocker::Answer && self.ask_again_if_lost(&mut handler, cx) {
+                alarms[2] = Some(now_ms + QUESTION_CHECK_MS);
+            }
+            if lets_go {
+                self.let_go(&mut handler);
+            }
+            self.running.handlers.by_id.insert(id, handler);
+        }
+        if alarms[0].is_some_and(|ms| ms <= now_ms) {
+            return self.let_in(key, place, cx);
+        }
+        self.set_alarm(key, place, alarms.into_iter().flatten().min());
+        let line = &mut self.gates_mut().by_object.get_mut(key).expect("just seen").line;
+        line.get_mut(place).expect("just seen").blocker = Some(blocker);
+        line.file(place, Some(shelf));
+        line.set_bars(place, !is_overdue);
+    }
+
+    fn set_alarm(&mut self, key: &Key, place: u64, alarm_ms: Option<u64>) {
+        let gates = self.gates_mut();
+        let Some(waiter) = gates.by_object.get_mut(key).and_then(|gate| gate.line.get_mut(place)) else { return };
+        if let Some(old_ms) = std::mem::replace(&mut waiter.alarm_ms, alarm_ms) {
+            gates.alarms.remove(&(old_ms, place, key.clone()));
+        }
+        gates.alarms.extend(alarm_ms.map(|ms| (ms, place, key.clone())));
+    }
+
+    pub(super) fn take_from_line(&mut self, key: &Key, place: u64) -> Option<Waiter> {
+        self.set_alarm(key, place, None);
+        let waiter = self.gates_mut().by_object.get_mut(key)?.line.leave(place)?;
+        self.gates_mut().stir(key.clone());
+        Some(waiter)
+    }
+
+    /// A waiter's way is free, or its time is up.
+    fn let_in(&mut self, key: &Key, place: u64, cx: &mut Context) {
+        let line = &mut self.gates_mut().by_object.get_mut(key).expect("it is in the line").line;
+        if let Who::Handler(id) = line.get(place).expect("it is in the line").who {
+            line.file(place, None);
+            line.woken = Some(place);
+            return self.wake(id, RUN_AGAIN);
+        }
+        let Some(Waiter { who: Who::Write(job), .. }) = self.take_from_line(key, place) else {
+            unreachable!("just seen")
+        };
+        self.apply_waiting_write(*job, cx);
+    }
+
+    /// Has a handler in the line run again, whatever it waits for.
+    pub(in crate::owner) fn wake_waiter(&mut self, id: u64) {
+        if self.running.handlers.by_id.get(&id).is_some_and(|handler| handler.obstacle() == Some(Obstacle::Gate)) {
+            self.wake(id, RUN_AGAIN);
+        }
+    }
+
+    /// Runs the undone turn of a handler that has been woken in the line.
+    pub(in crate::owner) fn run_from_line(
+        &mut self,
+        handler: &mut Handler,
+        engine: &mut Engine,
+        cx: &mut Context,
+    ) -> Lived {
+        let turn_time = self.gates().of(&handler.start).map_or(0, |gate| gate.line.pace.turn_time());
+        if self.is_due_within(handler, 2 * turn_time) {
+            self.end_waiter(handler, too_many(&handler.start.event.object), cx);
+            return (false, 0);
+        }
+        self.take_from_line(&key(&handler.start), handler.place());
+        let draft = handler.draft.as_mut().expect("it waits");
+        draft.obstacle = None;
+        draft.seat.run_time(false, self.books.now_ms);
+        self.run_again(handler, engine, cx)
+    }
+
+    /// A draft is over, or is to wait for something else. It gives up its place, and the gate if no turn has earned that.
+    pub(in crate::owner) fn step_aside(&mut self, handler: &mut Handler, cx: &Context) {
+        let Some(draft) = &mut handler.draft else { return };
+        let was_waiting = draft.obstacle == Some(Obstacle::Gate);
+        let was_served = std::mem::take(&mut draft.seat.has_waited) && !was_waiting;
+        if was_waiting {
+            self.take_from_line(&key(&handler.start), handler.place());
+        }
+        if was_served && let Some(gate) = self.gates_mut().by_object.get_mut(&key(&handler.start)) {
+            gate.line.pace.note(cx.link.now - std::mem::replace(&mut gate.line.served, cx.link.now));
+        }
+        self.let_go(handler);
+    }
+}

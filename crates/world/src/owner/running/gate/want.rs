@@ -1,0 +1,153 @@
+//! What a turn or a write needs of its object, and who stands in the way of that.
+
+use super::holders::Source;
+use super::sharing::Rank;
+use super::{Gate, Key, key};
+use crate::ledger::Footprint;
+use crate::owner::Owner;
+use crate::owner::running::handlers::Handler;
+use lanternfall_model::Name;
+use lanternfall_model::backup::Callers;
+use lanternfall_script::Ticket;
+
+/// Why a turn has been undone.
+pub struct Want {
+    pub(super) need: Need,
+    /// The call at which it waits, with its `timeout_ms`. Only a wait for a holder does not count towards that.
+    pub(super) call: Option<(Ticket, u32)>,
+}
+
+impl Want {
+    /// It waits until `wake_waiter`.
+    pub fn answer(call: Option<(Ticket, u32)>) -> Want {
+        Want { need: Need::Answer, call }
+    }
+}
+
+pub enum Need {
+    /// To stand, having used this.
+    Turn { used: Footprint, keeps: Keeps },
+    /// To apply a plain write of these fields.
+    Write(Footprint),
+    /// The receipts of the declared letters to an object, up to this one.
+    Receipts(Name, Rank),
+    /// A word from another object's owner.
+    Answer,
+}
+
+/// What a turn leaves behind.
+pub enum Keeps {
+    /// Its handler is over, and may count as earlier than the holders.
+    NothingAndPasses,
+    Nothing,
+    /// A declared letter, and no part.
+    Letter,
+    /// A declared letter, and these parts. `all` is `firm` with `counts`.
+    Share {
+        firm: Footprint,
+        counts: Footprint,
+        all: Footprint,
+    },
+    Gate,
+    /// The gate, for a call. The callee may ask the target of any declared letter, and must find that letter there.
+    GateAndCalls,
+}
+
+/// Who asks, as far as the gate cares.
+pub struct Asker<'a> {
+    /// None for a plain write.
+    pub handler: Option<u64>,
+    pub callers: Option<&'a Callers>,
+    pub source: Option<Source>,
+}
+
+impl Asker<'_> {
+    pub fn of(handler: &Handler) -> Asker<'_> {
+        Asker { handler: Some(handler.id), callers: handler.progress.callers.as_deref(), source: Source::of(handler) }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Blocker {
+    Holder(u64),
+    /// The handler of this declared letter.
+    Declared(Rank),
+    /// The waiter at this place, who came earlier and would be kept out.
+    Waiter(u64),
+    Answer,
+}
+
+impl Gate {
+    /// The handler that a blocker stands for, unless it only bars the way for fairness or is at another object.
+    pub(super) fn handler_of(&self, blocker: Blocker) -> Option<u64> {
+        match blocker {
+            Blocker::Holder(handler) => Some(handler),
+            Blocker::Declared(rank) => Some(self.sharing.handler_at(rank)),
+            Blocker::Waiter(_) | Blocker::Answer => None,
+        }
+    }
+
+    fn declared_against(&self, need: &Need) -> Option<Rank> {
+        match need {
+            Need::Turn { keeps: Keeps::GateAndCalls, .. } => self.sharing.first(),
+            Need::Turn { keeps: Keeps::Gate, .. } => self.sharing.first_sharer(),
+            Need::Turn { used, keeps: Keeps::Share { all, .. } } => self.sharing.first_against(used, Some(all)),
+            Need::Turn { used, .. } | Need::Write(used) => self.sharing.first_against(used, None),
+            Need::Receipts(target, up_to) => self.sharing.first_to(target).filter(|rank| rank <= up_to),
+            Need::Answer => None,
+        }
+    }
+}
+
+impl Owner {
+    /// The holder that keeps the asker out.
+    fn holder_against(&self, gate: &Gate, asker: &Asker, need: &Need) -> Option<u64> {
+        let (holders, top) = (&gate.holders, gate.holders.top()?);
+        if let Some(handler) = asker.handler.filter(|handler| holders.get(*handler).is_some()) {
+            return holders.above(handler);
+        }
+        let passes = match need {
+            Need::Turn { used, keeps: Keeps::NothingAndPasses } => holders.let_pass(used, &asker.source),
+            Need::Turn { .. } => false,
+            // A start that has stalled may need a write to mend its state.
+            Need::Write(used) => holders.iter().any(|holder| holder.is_start) || !holders.clash_with(used),
+            Need::Receipts(..) | Need::Answer => true,
+        };
+        (!passes && self.caller_among(holders.running(), asker.callers).is_none()).then_some(top)
+    }
+
+    /// Who must go before a need is met, apart from those who only came earlier.
+    pub(super) fn obstacle(&self, gate: &Gate, asker: &Asker, need: &Need) -> Option<Blocker> {
+        match need {
+            Need::Answer => Some(Blocker::Answer),
+            _ if let Some(holder) = self.holder_against(gate, asker, need) => Some(Blocker::Holder(holder)),
+            _ => gate.declared_against(need).map(Blocker::Declared),
+        }
+    }
+
+    /// Whom the asker at this place in the line waits for, if anyone.
+    pub(super) fn blocker(&self, gate: &Gate, place: u64, asker: &Asker, need: &Need) -> Option<Blocker> {
+        let bar = gate.holders.is_empty().then(|| gate.line.bar_before(place, need)).flatten();
+        bar.map(Blocker::Waiter).or_else(|| self.obstacle(gate, asker, need))
+    }
+
+    /// The handler of its own object for which a handler waits, in the line or out of turn.
+    pub(in crate::owner) fn blocker_of(&self, handler: &Handler) -> Option<u64> {
+        let gate = self.gates().of(&handler.start)?;
+        let in_line =
+            || gate.handler_of(self.obstacle(gate, &Asker::of(handler), gate.line.need_at(handler.place())?)?);
+        self.handler_before(handler).or_else(in_line)
+    }
+
+    /// Whether a handler waits in the line for a sharer, or for another that does.
+    pub(in crate::owner) fn waits_for_sharer(&self, handler: &Handler) -> bool {
+        let Some(gate) = self.gates().by_object.get(&key(&handler.start)) else { return false };
+        gate.holders.is_empty() && matches!(gate.line.need_at(handler.place()), Some(Need::Turn { .. }))
+    }
+
+    pub(super) fn gate_at(&self, id: &Name) -> Option<(Key, &Gate)> {
+        let gates = Some(&self.gates().by_object).filter(|gates| !gates.is_empty())?;
+        let key = (id.clone(), self.books.life_of(id)?);
+        gates.get(&key).map(|gate| (key, &**gate))
+    }
+}
