@@ -10,7 +10,7 @@ pub const FIRST_FORMAT: u8 = 2;
 pub const SECOND_FORMAT: u8 = 3;
 /// Release 62b93f0's, and today's.
 pub const THIRD_FORMAT: u8 = 4;
-pub const FORMAT: u8 = 5;
+pub const FORMAT: u8 = 6;
 
 pub fn packed(json: Json) -> Packed {
     Packed::from_json(&json)
@@ -33,6 +33,7 @@ pub struct Mock {
     pub pauses_reads: bool,
     /// Whether every read gets `not_found`.
     pub finds_nothing: bool,
+    pub wants_looks: bool,
     pub creator: &'static str,
     pub calls: Vec<Call>,
     pub waiting: Vec<(Ticket, Call)>,
@@ -111,6 +112,10 @@ impl Host for Mock {
 
     fn has_had_effect(&self) -> bool {
         self.had_effect
+    }
+
+    fn wants_looks(&self) -> bool {
+        self.wants_looks
     }
 
     fn prefetch(&mut self, ids: &[Name]) {

@@ -6,6 +6,7 @@
 use crate::context::Context;
 use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
+use crate::owner::running::gate::Mark;
 use crate::owner::running::handlers::{Handler, Lived};
 use crate::owner::running::waits::RUN_AGAIN;
 use crate::owner::schedule::lanes::{Bar, Drafts, Followers, LaneId, Source};
@@ -42,7 +43,7 @@ impl Handler {
         match (self.session, &event.from) {
             _ if self.precedence.is_over || self.is_kept_for_retry() => None,
             (Some(session), _) => Some(Source::Avatar(session, event.avatar.as_ref()?)),
-            (None, Some(from)) => (self.is_send() || self.is_declared_call()).then(|| Source::Object(&from.0)),
+            (None, Some(from)) => (self.is_send() || self.mark() == Some(Mark::Leaf)).then(|| Source::Object(&from.0)),
             (None, None) => is_timer(&self.start).then_some(Source::Timers),
         }
     }
@@ -133,9 +134,8 @@ impl Owner {
             self.fail(handler, error, None, cx);
             return (false, 0);
         }
-        self.leave_contest(handler, cx);
-        self.keep_open(handler, cx);
-        self.bar_client(handler, None);
+        self.step_aside(handler, cx);
+        self.keep_for_later(handler, None, cx);
         handler.draft.get_or_insert_default().obstacle = Some(Obstacle::Lane);
         (true, 0)
     }

@@ -177,7 +177,7 @@ impl Owner {
             return None;
         }
         let lane = lanes.id(&job.object, Source::Object(sender));
-        if lanes.has_bar(lane, Bar::Send) && self.is_job_a_call_back(job) {
+        if lanes.has_bar(lane, Bar::Send) && self.is_call_back(&job.object, job.callers()) {
             let parked = self.schedule.queues.parked.get(&lane.name()).map_or(&[][..], Vec::as_slice);
             let leads = |work: &Work| matches!(work, Work::Request(it) if it.is_declared_call() || !it.is_event());
             let is_behind = parked.iter().any(leads)
@@ -212,7 +212,8 @@ impl Owner {
         }
         let (name, lanes) = (lane.name(), &mut self.schedule.lanes);
         if let Some(barred) = lanes.barred.get_mut(&lane) {
-            let ahead = self.schedule.queues.parked.get(&name).map_or(0, Vec::len) as u64;
+            // The one that has set the bar comes first, and this one needs a turn of its own.
+            let ahead = self.schedule.queues.parked.get(&name).map_or(0, Vec::len) as u64 + 2;
             if job.due_ms.is_some_and(|due_ms| due_ms < self.books.now_ms + barred.pace.turn_time() * ahead / MS) {
                 return self.refuse_for_load(job, "too many of this client's requests are waiting for this object", cx);
             }
