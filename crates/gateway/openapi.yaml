@@ -758,6 +758,9 @@ components:
         code:
           enum: [invalid, denied, not_found, exists, conflict, insufficient, expired, limit, script_error, overloaded, refused, stale, timeout, partial]
         message: { type: string }
+        had_effect:
+          const: true
+          description: The handler had an effect before it failed, and that stands. Absent otherwise.
     Items: { type: object, additionalProperties: { type: integer, minimum: 0, maximum: 9007199254740991 } }
     Delivery:
       type: object
@@ -765,9 +768,9 @@ components:
       properties:
         number: { type: integer }
         stage: { enum: [failed, retrying] }
-        kind: { enum: [send, refused_send, timer, watch] }
-        source: { type: string, description: "The sender, the receiver that refused, the timer's name, or the watched object." }
-        creator: { type: string, description: "Of the script that sent, set or watched." }
+        kind: { enum: [send, refused_send, timer, watch, event, call] }
+        source: { type: string, description: "The sender, the receiver that refused, the timer's name, the watched object, the event's avatar if it has one, or the caller." }
+        creator: { type: string, description: "Of the script that sent, set, watched or called. For an event it is the object's." }
         handler: { type: string }
         args: {}
         tries: { type: integer }

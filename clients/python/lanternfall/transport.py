@@ -49,14 +49,15 @@ def _read_error(response: HTTPResponse, key: str | None = None) -> LanternfallEr
     body = response.read()
     try:
         error = json.loads(body)["error"]
-        return (_BadToken if response.status == 401 else LanternfallError)(error["code"], error["message"], key)
+        kind = _BadToken if response.status == 401 else LanternfallError
+        return kind(error["code"], error["message"], key, "had_effect" in error)
     except (ValueError, KeyError, TypeError):
         # A proxy's answer says nothing about what the node did.
         return LanternfallError("timeout", f"HTTP {response.status} from something that is not a node", key)
 
 
 def _is_final(error: LanternfallError) -> bool:
-    return error.code not in TRANSIENT or error.message.endswith(KEPT)
+    return error.code not in TRANSIENT or error.had_effect or error.message.endswith(KEPT)
 
 
 def _key_header(key: str) -> str:

@@ -8,16 +8,20 @@ Items = Mapping[str, int]
 
 
 class LanternfallError(Exception):
-    """A request failed. After `timeout` a change may still apply, once: resend it soon with `key` to learn."""
+    """A request failed. After `timeout` a change may still apply, once: resend it soon with `key` to learn.
 
-    def __init__(self, code: str, message: str, key: str | None = None) -> None:
-        super().__init__(code, message, key)
+    `had_effect` is true if a handler failed after an effect. That effect stands, so a new request would repeat it.
+    """
+
+    def __init__(self, code: str, message: str, key: str | None = None, had_effect: bool = False) -> None:
+        super().__init__(code, message, key, had_effect)
         self.code = code
         self.message = message
         self.key = key
+        self.had_effect = had_effect
 
     def __str__(self) -> str:
-        return f"{self.code}: {self.message}"
+        return f"{self.code}: {self.message}{' (had_effect)' if self.had_effect else ''}"
 
 
 @dataclass(frozen=True)
@@ -68,7 +72,10 @@ class Transfer:
 
 @dataclass(frozen=True)
 class Delivery(_Answer):
-    """A send, timer or watch whose handler has failed. Its `stage` is `failed`, or `retrying` if it will run again."""
+    """A failed send, timer or watch, or an event or call that failed after an effect.
+
+    Its `stage` is `failed`, or `retrying` if it will run again.
+    """
 
     number: int
     stage: str
@@ -77,7 +84,7 @@ class Delivery(_Answer):
     handler: str
     args: Any
     tries: int
-    error: dict[str, str]
+    error: dict[str, Any]
     unix_ms: int
     had_effect: bool
 

@@ -44,9 +44,9 @@ export function setToken(value) {
 }
 
 export class ApiError extends Error {
-  /** @param {{ code: string, message: string }} error */
-  constructor({ code, message }) {
-    super(`${code}: ${message}`);
+  /** @param {{ code: string, message: string, had_effect?: boolean }} error */
+  constructor({ code, message, had_effect = false }) {
+    super(`${code}: ${message}${had_effect ? ". The handler had an effect before it failed, and that stands." : ""}`);
     this.code = code;
     this.reason = message;
     this.isTokenRefused = false;

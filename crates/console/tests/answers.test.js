@@ -119,3 +119,11 @@ inBrowser("the count that includes scripts says so", async (page, go) => {
   const tile = page.locator(".tile", { hasText: "Objects and scripts" });
   await tile.getByText(String(objects + scripts), { exact: true }).waitFor();
 });
+
+inBrowser("an error after an effect says that the effect stands", async (page, go) => {
+  deploy("jug", `return { spill = function(self) self.state.spilt = true world.sleep(1) error("oh") end }`);
+  lanternfall("spawn", "yard:jug", "--script", "jug");
+  await go("objects/yard:jug");
+  await send(page, "spill", "null");
+  await see(page, "output .problem", "had an effect before it failed");
+});

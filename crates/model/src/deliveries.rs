@@ -1,4 +1,4 @@
-//! Sends, timers and watches whose handlers have failed. No caller hears of those, so their object keeps them.
+//! An object's list of failures: sends, timers and watches, of which no caller hears, and any handler that ended half-way.
 
 use crate::{Error, Name, Packed};
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,17 @@ pub enum Kind {
     Timer,
     /// The source is the watched object.
     Watch,
+    /// A client's event that failed after an effect. The source is its avatar, or empty.
+    Event,
+    /// A script's call that failed after an effect. The source is the caller.
+    Call,
+}
+
+impl Kind {
+    /// Whether a caller waited for the handler. That caller has had the error, so the entry is only a record.
+    pub fn had_caller(self) -> bool {
+        matches!(self, Kind::Event | Kind::Call)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,7 +48,7 @@ pub struct Delivery {
     pub stage: Stage,
     pub kind: Kind,
     pub source: Name,
-    /// Of the script that sent, set or watched.
+    /// Of the script that sent, set, watched or called. For an event it is the object's.
     pub creator: Name,
     pub handler: Name,
     pub args: Packed,
@@ -55,6 +66,11 @@ impl Delivery {
     pub fn bytes(&self) -> usize {
         let message = self.error.as_ref().map_or(0, |error| error.message.len());
         OVERHEAD_BYTES + self.source.len() + self.handler.len() + self.args.bytes().len() + message
+    }
+
+    /// Whether it only records a handler that ended half-way, and holds nothing that is still owed to anyone.
+    pub fn is_record(&self) -> bool {
+        self.kind.had_caller() || (self.had_effect && self.kind != Kind::Send && self.args.is_nil())
     }
 
     pub fn note_failure(&mut self, error: &Error, unix_ms: u64) {

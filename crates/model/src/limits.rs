@@ -46,6 +46,8 @@ pub const FAILED_BYTES: usize = 32 << 20;
 pub const OPERATORS_FAILED_BYTES: usize = 256 << 20;
 /// The same for each other creator's sends to its objects.
 pub const STRANGERS_FAILED_BYTES: usize = 2 << 20;
+/// Records of one creator's handlers that ended half-way, in one shard. Further ones are counted by object and handler.
+pub const HALF_DONE_BYTES: usize = 4 << 20;
 /// How many of an object's failures one answer shows. One request retries or clears ten times as many.
 pub const FAILED_PAGE: usize = 1_000;
 pub const FAILED_PAGE_BYTES: usize = 1 << 20;

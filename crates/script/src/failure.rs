@@ -20,7 +20,7 @@ const REWORDED: [(&str, &str); 2] = [
     ("again after the wait, or from its store.", "again after the wait."),
 ];
 
-/// Pushes `{ code, message }`.
+/// Pushes `{ code, message, had_effect? }`.
 pub fn push_error(stack: Stack, error: &Error) {
     stack.meter().charge(200);
     stack.reserve(4);
@@ -32,6 +32,10 @@ pub fn push_error(stack: Stack, error: &Error) {
         stack.push_known(key);
         stack.push_text(text);
         stack.set(-3);
+    }
+    if error.had_effect {
+        stack.push_bool(true);
+        stack.set_field("had_effect");
     }
     stack.push_known(Known::ErrorMeta);
     stack.set_metatable(-2);

@@ -7,8 +7,8 @@ export type ErrorCode =
     "invalid" | "denied" | "not_found" | "exists" | "conflict" | "insufficient" | "expired"
     | "limit" | "script_error" | "overloaded" | "refused" | "stale" | "timeout" | "partial"
 
---- What a failed call raises.
-export type WorldError = { code: ErrorCode, message: string }
+--- What a failed call raises. `had_effect` is true if the handler that was called failed after an effect, which stands.
+export type WorldError = { code: ErrorCode, message: string, had_effect: boolean? }
 
 --- Consent to one trade that takes at most `give` and hands over at least `want`.
 export type Offer = { give: Items?, want: Items? }
@@ -86,7 +86,7 @@ export type SimPending = { ticket: number }
 export type SimDelivery = {
     number: number,
     stage: "failed" | "retrying",
-    kind: "send" | "refused_send" | "timer" | "watch",
+    kind: "send" | "refused_send" | "timer" | "watch" | "event" | "call",
     source: string,
     handler: string,
     args: any,

@@ -7,7 +7,7 @@ local tests: { { name: string, body: () -> ...any } } = {}
 
 local WorldError = {}
 function WorldError.__tostring(failure: WorldError): string
-    return `{failure.code}: {failure.message}`
+    return `{failure.code}: {failure.message}{if failure.had_effect then " (had_effect)" else ""}`
 end
 
 local function ask(kind: string, fields: { [string]: any }): any

@@ -54,7 +54,7 @@ pub fn naming(key: &Key, error: Error) -> Error {
     }
     let soon = if matches!(key, Key::Made { .. }) { " within two minutes" } else { "" };
     let advice = format!("to learn its one outcome, run the command again{soon} with --key {}", keys::format(key));
-    error.code.because(format!("{}; {advice}", error.message))
+    error.reworded(format!("{}; {advice}", error.message))
 }
 
 /// For a command that was given `key`. A refusal that the key does not keep says nothing of an earlier run.

@@ -124,9 +124,12 @@ fn row(delivery: &Delivery) -> [String; 8] {
         Kind::RefusedSend => "send to",
         Kind::Timer => "timer",
         Kind::Watch => "watch on",
+        Kind::Event if source.is_empty() => "event",
+        Kind::Event => "event of",
+        Kind::Call => "call from",
     };
     let error = error.as_ref().map(ToString::to_string).unwrap_or_default();
-    let (time, what) = (terminal::time(*unix_ms), format!("{what} {source}"));
+    let (time, what) = (terminal::time(*unix_ms), format!("{what} {source}").trim_end().to_owned());
     [
         number.to_string(),
         time,

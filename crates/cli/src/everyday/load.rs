@@ -62,7 +62,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let client = common.client().await?;
     let Loaded { created, skipped, in_doubt, failure } =
         create_all(&client, from_start(&file)?, total, args.skip_existing, common.timeout_ms).await;
-    if let Some(Error { code, message }) = failure {
+    if let Some(Error { code, message, .. }) = failure {
         let advice = "--skip-existing makes the rest";
         let (code, unsure) = match in_doubt {
             0 => (code, String::new()),

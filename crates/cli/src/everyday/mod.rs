@@ -151,9 +151,11 @@ impl Common {
     fn report(&self, failure: &anyhow::Error) -> ExitCode {
         let error = failure.downcast_ref::<Error>();
         let code = error.map_or(Code::Invalid, |error| error.code);
-        let message = format!("{failure:#}");
+        let had_effect = error.is_some_and(|error| error.had_effect);
+        let note = if had_effect { " (had_effect: what the handler did before it failed stands)" } else { "" };
+        let message = format!("{failure:#}{note}");
         if self.json {
-            say_json(&json!({ "error": { "code": code, "message": message_of(failure, code) } }));
+            say_json(&json!({ "error": Error { code, message: message_of(failure, code).into(), had_effect } }));
         }
         if !self.json || terminal::is_output_lost() {
             warn(format_args!("{} {}", console::style("error:").for_stderr().red().bold(), escaped(&message)));

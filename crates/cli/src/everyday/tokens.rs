@@ -104,7 +104,7 @@ pub async fn run(Args { action, once }: Args, common: &Common) -> anyhow::Result
 fn with_advice(key: &Key, failure: anyhow::Error) -> anyhow::Error {
     let advice = "if your own token no longer works, use `token recover`";
     match failure.downcast_ref::<Error>() {
-        Some(Error { code: Code::Timeout, message }) => {
+        Some(Error { code: Code::Timeout, message, .. }) => {
             doubt::naming(key, Code::Timeout.because(format!("{message}; {advice}"))).into()
         }
         _ => failure,

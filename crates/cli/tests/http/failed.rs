@@ -1,7 +1,7 @@
 use crate::backup::{command, succeed};
 use crate::cluster::{Cluster, lanternfall, wait_for};
 use crate::world::{self, Visitor};
-use serde_json::json;
+use serde_json::{Value, json};
 
 const DEPOT: &str = "/v1/objects/yard:depot";
 const SOURCE: &str = r#"return {
@@ -160,4 +160,36 @@ fn a_key_for_a_whole_list_gives_its_first_outcome_on_the_command_line_and_over_h
             assert_eq!(numbers(), after, "{flag} applied again");
         }
     }
+}
+
+#[test]
+fn an_error_after_an_effect_says_so_over_http_under_a_key_and_on_the_command_line() {
+    let cluster = world::start();
+    let source = r#"return { spill = function(self, event)
+        if event.args.late then self.state.spills += 1; world.sleep(1) end
+        error({ code = event.args.code, message = "spilt" })
+    end }"#;
+    cluster.ok(1, "PUT", "/v1/scripts/jug", source);
+    cluster.ok(1, "PUT", DEPOT, json!({ "script": "jug", "state": { "spills": 0 } }));
+    let run = |words: &[&str]| {
+        lanternfall().args(words).arg("--cluster").arg(cluster.dir().join("cluster.json")).output().unwrap()
+    };
+    for code in ["insufficient", "timeout", "refused"] {
+        for late in [false, true] {
+            let (args, expected) = (json!({ "code": code, "late": late }), late.then_some(&Value::Bool(true)));
+            for node in [1, 2] {
+                let visitor = Visitor::operator(&cluster, node).keyed(&format!("{code}-{late}"));
+                let answer = visitor.send(&format!("POST {DEPOT}/events/spill"), json!({ "args": args }));
+                assert_eq!(answer.body["error"].get("had_effect"), expected, "{args}");
+            }
+            let send = ["send", "yard:depot", "spill", &args.to_string()];
+            let printed: Value = serde_json::from_slice(&run(&[&send[..], &["--json"]].concat()).stdout).unwrap();
+            assert_eq!(printed["error"].get("had_effect"), expected, "{args}");
+            assert_eq!(String::from_utf8_lossy(&run(&send).stderr).contains("had_effect"), late, "{args}");
+        }
+    }
+    let operator = Visitor::operator(&cluster, 1);
+    assert_eq!(operator.get(DEPOT)["state"]["spills"], 9);
+    assert_eq!(operator.get(&format!("{DEPOT}/failed"))["failed"][8]["kind"], "event");
+    assert_eq!(String::from_utf8_lossy(&run(&["failed", "yard:depot"]).stdout).matches("after an effect").count(), 9);
 }

@@ -51,6 +51,7 @@ pub(super) fn check_delivery(delivery: &Delivery) -> Result<(), Error> {
     require((1..NUMBER_END).contains(number), "a delivery's number is out of range")?;
     require(*gives_up_ms < NUMBER_END, "a delivery is retried for too long")?;
     require(*kind != Kind::RefusedSend || *stage == Stage::Failed, "a refused send cannot wait")?;
+    require(!kind.had_caller() || *stage == Stage::Failed, "an event or a call cannot wait")?;
     // A timer that is named like a watch's handler is listed as a watch, of whatever its arguments say.
     if matches!(kind, Kind::Send | Kind::RefusedSend) {
         check_id(source)?;

@@ -1,5 +1,6 @@
 //! A script that has crashed or hung one node is run by none.
 
+use crate::half_done::half_done;
 use crate::strangers::{Plaza, event, made_by};
 use lanternfall_known_bug::known_bug;
 use lanternfall_model::protocol::{Op, Reply};
@@ -43,12 +44,13 @@ fn a_handler_that_has_had_an_effect_ends_whole_though_another_of_its_script_stri
     let (vat, cluster) = (plaza.id("vat"), &mut plaza.cluster);
     let Ok(Reply::Deployed { hash }) = cluster.deploy("poison", POISON) else { panic!("it is sound") };
     cluster.create(&vat, Some("poison"), json!({}), &[]).unwrap();
-    cluster.begin(&vat, event("linger", json!(null)));
+    let request = cluster.begin(&vat, event("linger", json!(null)));
     cluster.run_for(SECOND / 10);
     condemn(cluster, &hash, &[OPERATOR]);
     cluster.run_for(3 * SECOND);
     let state = cluster.get(&vat).unwrap().state.to_json();
     assert_eq!(state["began"], true);
+    assert!(cluster.wait(request).unwrap_err().had_effect && half_done(cluster, &vat).len() == 1);
     known_bug(132, "it ended half-way", || assert_eq!(state["ended"], true, "it ended half-way"));
 }
 

@@ -1,9 +1,10 @@
 //! A handler that has had an effect waits for room in its shard's budget, and does not end half-way.
+//! One that cannot wait says so, and is listed.
 
+use crate::half_done::half_done;
 use crate::restore::back_up;
 use crate::strangers::{code, made_by};
 use crate::world::{World, world_of};
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Create, Op};
 use lanternfall_model::{Code, Items, MS, Name, SECOND, format_name};
@@ -160,11 +161,16 @@ fn handlers_whose_own_notes_fill_the_shard_all_end_and_leave_it_to_others() {
         let (book, tills) = (mall.till_in(&far, "book"), mall.tills(100));
         let args = json!({ "book": book, "sleeps": sleeps });
         let reports = Vec::from_iter(tills.iter().map(|till| mall.cluster.begin_event(till, "report", args.clone())));
-        let errors = Vec::from_iter(reports.into_iter().filter_map(|report| code(mall.cluster.wait(report))));
+        let mut errors = Vec::new();
+        for (till, report) in tills.iter().zip(reports) {
+            let error = mall.cluster.wait(report).err();
+            assert!(error.as_ref().is_none_or(|error| error.had_effect), "{error:?}");
+            assert_eq!(half_done(&mut mall.cluster, till).len(), usize::from(error.is_some()), "{till}");
+            errors.extend(error.map(|error| error.code));
+        }
         assert!(errors.len() < tills.len() && !errors.contains(&Code::Timeout), "{errors:?}");
         mall.cluster.event(&another, "book_then_record", json!(another)).unwrap();
         mall.cluster.event(&tills[0], "report", args).unwrap();
-        known_bug(357, "ended half-way", || assert_eq!(errors, [], "they ended half-way"));
     }
 }
 
@@ -236,7 +242,7 @@ fn a_handler_that_waits_for_room_keeps_others_waiting_for_ten_minutes_at_most() 
     mall.cluster.event(&till, "audit", json!(null)).unwrap();
     mall.cluster.call(&hoard, Op::Delete).unwrap();
     mall.cluster.run_for(11 * SECOND);
-    known_bug(357, "ended half-way", || assert_eq!(mall.counts(&till), json!([1, 1, 1]), "it ended half-way"));
+    assert_eq!((mall.counts(&till), half_done(&mut mall.cluster, &till).len()), (json!([1, 0, 0]), 1));
 }
 
 /// A seller with room of its own, and books in a full shard.
@@ -292,13 +298,14 @@ fn a_handler_whose_write_call_or_trade_finds_no_room_at_its_target_finishes_once
             assert_eq!(it.mall.counts(&it.seller)[2], 0, "{way}, {failing}");
             it.make_room();
             let counts = it.mall.counts(&it.seller);
-            let check = || assert_eq!(counts, json!([1, 1, 1]), "it ended half-way: {way}, {failing}");
+            let listed = half_done(&mut it.mall.cluster, &it.seller).len();
+            // A new owner does not know that the letter was its object's last, so it cannot make it again.
             if failing == "seller" && !way.starts_with("trade") {
-                known_bug(357, "ended half-way", check);
+                assert_eq!((&counts[2], listed), (&json!(0), 1), "{way}");
                 assert_eq!(it.mall.cluster.field(&it.books, "taken"), 0, "{way}");
                 continue;
             }
-            check();
+            assert_eq!((counts, listed), (json!([1, 1, 1]), 0), "{way}, {failing}");
             let taken = it.mall.cluster.field(&it.books, "taken").as_u64().unwrap();
             assert_eq!(taken + it.mall.cluster.count(&it.books, &format!("{:060}", 0)), 1, "{way}, {failing}");
         }
@@ -321,8 +328,9 @@ fn a_last_write_is_made_again_but_never_after_a_rivals() {
     it.post("mirror", "newer");
     it.mall.cluster.run_for(11 * SECOND);
     assert_eq!(it.mall.cluster.field(&it.books, "load"), "newer");
-    let error = code(it.mall.cluster.wait(first));
-    known_bug(357, "ended half-way", || assert_ne!(error, Some(Code::Limit), "it ended half-way"));
+    let error = it.mall.cluster.wait(first).unwrap_err();
+    assert_eq!((error.code, error.had_effect), (Code::Limit, true));
+    assert_eq!(half_done(&mut it.mall.cluster, &it.seller).len(), 1);
 }
 
 #[test]

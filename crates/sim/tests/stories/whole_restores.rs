@@ -8,7 +8,7 @@ use crate::world::World;
 use fastrand::Rng;
 use lanternfall_client::{Call, session::unstamped_key};
 use lanternfall_model::backup::{Backup, FREEZE_MS, Page, shard_addresses};
-use lanternfall_model::deliveries::{FailedOp, Failures};
+use lanternfall_model::deliveries::{FailedOp, Failures, Kind};
 use lanternfall_model::limits::{self, Capacities};
 use lanternfall_model::protocol::{Create, Key, Op, Outcome, Reply, Supply};
 use lanternfall_model::{Code, Items, MS, Name, Packed, Principal, Role, SECOND, ShardMap, script_object_id, wire};
@@ -419,7 +419,8 @@ fn a_clients_event_that_fails_after_a_restore_is_not_listed_as_a_timer() {
     let mut new = restored(&mut old);
     new.run_for(3 * SECOND);
     assert!(new.logs.iter().any(|line| line.text.contains("shut")), "the handler did not end");
-    assert_eq!(failures(&mut new, "till"), Failures::default());
+    let Failures { failed, waiting, .. } = failures(&mut new, "till");
+    assert_eq!((Vec::from_iter(failed.iter().map(|it| it.kind)), waiting), (vec![Kind::Event], 0));
 }
 
 #[test]

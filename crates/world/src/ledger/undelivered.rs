@@ -9,6 +9,9 @@ use lanternfall_model::deliveries::{Delivery, Kind, Stage};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
+/// Records are counted under this name, which is no creator's, so that they never keep a send or a timer out.
+const RECORDS: Name = Name::new_static("");
+
 /// Deliveries of one kind and source run in order.
 pub type Lane = (Kind, Name);
 
@@ -85,7 +88,7 @@ impl Ledger {
         if self.undelivered.is_empty() { None } else { self.undelivered.get(id) }
     }
 
-    /// Without other creators' failed sends, which have a bound of their own.
+    /// Without records and other creators' failed sends, which have bounds of their own.
     pub(crate) fn undelivered_bytes_of(&self, creator: &Name) -> usize {
         let failed = self.failed_sizes.get(creator).into_iter().flatten();
         let of_strangers: usize = failed.filter(|(sender, _)| *sender != creator).map(|(_, bytes)| bytes).sum();
@@ -97,6 +100,10 @@ impl Ledger {
     pub(crate) fn failed_bytes_of(&self, creator: &Name, sender: &Name) -> usize {
         let all = if self.failed_sizes.is_empty() { None } else { self.failed_sizes.get(creator) };
         all.and_then(|all| all.get(sender)).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn record_bytes_of(&self, creator: &Name) -> usize {
+        self.failed_bytes_of(creator, &RECORDS)
     }
 
     pub(crate) fn has_refused_sends(&self, creator: &Name, id: &Name) -> bool {
@@ -120,7 +127,8 @@ impl Ledger {
             self.kinds.get(self.objects.get(id)?.kind as usize)?.creator.clone()
         };
         let count = if delivery.stage == Stage::Failed {
-            change_count(self.failed_sizes.entry(payer.clone()).or_default(), delivery.creator.clone(), bytes, change)?;
+            let account = if delivery.is_record() { RECORDS } else { delivery.creator.clone() };
+            change_count(self.failed_sizes.entry(payer.clone()).or_default(), account, bytes, change)?;
             &mut self.totals.failed_deliveries
         } else {
             &mut self.totals.waiting_deliveries
