@@ -161,3 +161,35 @@ fn a_clients_later_requests_stay_behind_its_change_of_script() {
     });
     assert_eq!(asked.map(|event| cluster.wait_for_result(event)), names.map(|name| Ok(json!(name))));
 }
+
+#[test]
+fn a_deleted_scripts_repeating_timers_and_watches_wait_for_a_script_and_do_not_fail() {
+    const CLOCK: &str = r#"return {
+        wind = function(_, event) world.every(100, "tick"); world.watch(event.args, "see") end,
+        tick = function(self) self.state.ticks += 1 end,
+        see = function(self, event) self.state.seen = event.view.state.n end,
+    }"#;
+    for (name, fails_over) in [("clock", false), ("clock", true), ("other", false), ("other", true)] {
+        let cluster = &mut world();
+        let (sun, id) = (cluster.object_on(2, "sun", &[]), cluster.id_on(1, "clock"));
+        cluster.deploy("clock", CLOCK).unwrap();
+        cluster.create(&id, Some("clock"), json!({ "ticks": 0 }), &[]).unwrap();
+        cluster.event(&id, "wind", json!(sun)).unwrap();
+        delete_script(cluster, "clock");
+        let ticks = cluster.field(&id, "ticks").as_u64().unwrap();
+        cluster.set_n(&sun, 7);
+        if fails_over {
+            cluster.fail_over(&id);
+        }
+        cluster.run_for(5 * SECOND);
+        assert_eq!(cluster.logs.iter().find(|line| line.is_error).map(|line| &line.text), None);
+        cluster.deploy(name, CLOCK).unwrap();
+        if name != "clock" {
+            cluster.call(&id, Op::SetScript { script: name.into(), init: false }).unwrap();
+        }
+        cluster.run_for(2 * SECOND);
+        let more = cluster.field(&id, "ticks").as_u64().unwrap() - ticks;
+        assert!((10..=22).contains(&more), "{more} ticks with {name}");
+        assert_eq!(cluster.field(&id, "seen"), 7, "{name}");
+    }
+}
