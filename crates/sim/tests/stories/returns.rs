@@ -4,11 +4,10 @@ use crate::restore::{back_up, restore};
 use crate::strangers::made_by;
 use crate::world::{World, world_of};
 use fastrand::Rng;
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::deliveries::{FailedOp, Kind};
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Op, Reply};
-use lanternfall_model::{MS, Name, SECOND};
+use lanternfall_model::{Code, MS, Name, SECOND};
 use lanternfall_sim::cluster::Crash;
 use lanternfall_sim::{Cluster, Setup};
 use serde_json::json;
@@ -25,20 +24,27 @@ const POT: &str = r#"return {
     add_later = function(self, event) world.sleep(1000); self.state.total += event.args end,
     add_first = function(self, event) self.state.total += event.args; world.sleep(1000) end,
     balk = function() error({ code = "refused", message = "not now" }) end,
-    give_twice = function(_, event) world.send(event.args, "add", string.rep("x", 200)); world.send(event.args, "add", 1) end,
+    give_twice = function(_, event) for n = 0, 1 do world.send(event.args.to, "balk", 10 + event.args.first + n) end end,
+    pass_on = function(_, event) world.send(event.args.to, "look", event.args.far) end,
+    look = function(_, event) world.read(event.args, { max_age_ms = 0 }) end,
     give_much = function(_, event) world.send(event.args, "nap", string.rep("x", 50000)) end,
     nap = function() world.sleep(100000) end,
     give = function(_, event) world.send(event.args.to, event.args.name, 5) end,
 }"#;
 
-/// A pot on node 1 has begun to close, and its giver on node 2 has sent to it since.
-fn send_to_a_closing_pot(seed: u64, name: &str) -> (Cluster, Name, Name) {
+fn pot_and_giver(seed: u64) -> (Cluster, Name, Name) {
     let mut cluster = world_of(Setup { seed, ..Setup::new(5, 1) });
     cluster.deploy("pot", POT).unwrap();
     let [pot, giver] = [(1, "pot"), (2, "giver")].map(|(node, name)| cluster.id_on(node, name));
     for id in [&pot, &giver] {
         cluster.create(id, Some("pot"), json!({ "total": 0 }), &[]).unwrap();
     }
+    (cluster, pot, giver)
+}
+
+/// A pot on node 1 has begun to close, and its giver on node 2 has sent to it since.
+fn send_to_a_closing_pot(seed: u64, name: &str) -> (Cluster, Name, Name) {
+    let (mut cluster, pot, giver) = pot_and_giver(seed);
     cluster.begin_event(&pot, "close", json!(giver));
     cluster.run_for(50 * MS);
     cluster.event(&giver, "give", json!({ "to": pot, "name": name })).unwrap();
@@ -105,17 +111,69 @@ fn one_that_has_had_an_effect_is_not_given_back() {
     assert_eq!(listed(&mut cluster, &giver), []);
 }
 
+/// The first of the giver's sends keeps failing at the pot, and so many more wait behind it. Those would fail too.
+fn sends_behind_a_retry(seed: u64, more: usize) -> (Cluster, Name, Name) {
+    let (mut cluster, pot, giver) = pot_and_giver(seed);
+    cluster.event(&giver, "give", json!({ "to": pot, "name": "balk" })).unwrap();
+    for first in (0..more).step_by(2) {
+        cluster.begin_event(&giver, "give_twice", json!({ "to": pot, "first": first }));
+    }
+    cluster.run_for(SECOND);
+    (cluster, pot, giver)
+}
+
+/// How many are on the list. The latest must be in the order of their sending.
+fn count_listed(cluster: &mut Cluster, id: &str) -> usize {
+    let Ok(Reply::Failed(list)) = cluster.call(id, Op::Failed(FailedOp::List)) else { panic!("{id} has no list") };
+    assert!(list.failed.iter().map(|it| it.args.to_json().as_u64()).is_sorted());
+    list.failed.len() + list.earlier as usize
+}
+
 #[test]
 fn one_that_is_between_two_tries_is_listed_and_so_are_those_behind_it() {
-    for more in [2, 2_000] {
-        let (mut cluster, pot, giver) = send_to_a_closing_pot(1, "balk");
-        for _ in 0..more / 2 {
-            cluster.begin_event(&giver, "give_twice", json!(pot));
+    let (mut cluster, pot, giver) = sends_behind_a_retry(1, 2);
+    cluster.event(&pot, "close", json!(giver)).unwrap();
+    cluster.run_for(SECOND);
+    assert_eq!(count_listed(&mut cluster, &giver), 3);
+}
+
+#[test]
+fn an_object_cannot_destroy_itself_while_more_sends_wait_than_one_entry_gives_back() {
+    let (mut cluster, pot, giver) = sends_behind_a_retry(1, 2_000);
+    assert_eq!(cluster.event(&pot, "close", json!(giver)).unwrap_err().code, Code::Conflict);
+    let Ok(Reply::Failed(list)) = cluster.call(&pot, Op::Failed(FailedOp::List)) else { panic!("it is gone") };
+    assert_eq!((list.waiting, count_listed(&mut cluster, &giver)), (2_001, 0));
+}
+
+#[test]
+fn a_delete_gives_back_any_number_once_and_in_order_wherever_its_owner_crashes() {
+    for step in 0..8 {
+        let (mut cluster, pot, giver) = sends_behind_a_retry(step, 4_000);
+        let delete = cluster.begin(&pot, Op::Delete);
+        cluster.run_for(step * MS);
+        if step < 7 {
+            cluster.crash(1, Crash::PowerLoss);
         }
-        cluster.run_for(SECOND);
-        let Ok(Reply::Failed(list)) = cluster.call(&giver, Op::Failed(FailedOp::List)) else { panic!("no list") };
-        let check = || assert_eq!(list.failed.len() + list.earlier as usize, 1 + more, "some are on no list");
-        if more == 2 { check() } else { known_bug(555, "on no list", check) }
+        cluster.wait(delete).unwrap();
+        cluster.run_for(3 * SECOND);
+        assert_eq!(count_listed(&mut cluster, &giver), 4_001, "step {step}");
+    }
+}
+
+#[test]
+fn one_that_is_being_tried_again_as_its_object_goes_is_listed_once_whether_or_not_the_owner_crashes() {
+    for crashes in [false, true] {
+        let (mut cluster, pot, giver) = pot_and_giver(1);
+        let far = cluster.object_on(3, "far", &[]);
+        cluster.network.cut(&[1], &[3]);
+        cluster.event(&giver, "pass_on", json!({ "to": pot, "far": far })).unwrap();
+        cluster.run_for(3 * SECOND);
+        cluster.call(&pot, Op::Delete).unwrap();
+        if crashes {
+            cluster.crash(1, Crash::PowerLoss);
+        }
+        cluster.run_for(5 * SECOND);
+        assert_eq!(listed(&mut cluster, &giver), [(Kind::RefusedSend, pot, "look".into())], "{crashes}");
     }
 }
 
