@@ -40,6 +40,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [The log on disk](log-on-disk.md), [writing it](writing-the-log.md), [its syncs](pacing-and-syncs.md) and [its snapshots](snapshot-pacing.md)
 - [Founding, replacing and splitting groups](replacing-members.md)
 - [Takeovers and bystanders](takeover-stall.md), and [what waits after one](takeover-backlog.md)
+- [Founding a world on command](founding.md)
 - [The directory](directory.md), and [maps as changes](map-changes.md)
 - [Slow machines](slow-machines.md), and [those that return](returning-machine.md)
 

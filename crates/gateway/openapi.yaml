@@ -661,6 +661,33 @@ paths:
                       properties: { shard: { type: integer }, machine: { type: string } }
                   map_version: { type: integer }
         default: { $ref: "#/components/responses/Error" }
+  /v1/cluster/found:
+    post:
+      operationId: foundWorld
+      summary: One step of `lanternfall found`. Repeat it at one node, with the same number, until the stage is `founded`. Operators only.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [world]
+              properties:
+                world: { type: integer, minimum: 2, maximum: 2147483647, description: A random id for the world. }
+      responses:
+        "200":
+          description: How far the founding has come.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [stage, world, nodes, missing]
+                properties:
+                  stage: { enum: [blank, unnamed, founded] }
+                  world: { type: integer, description: Another than the one proposed if the world existed. }
+                  nodes: { type: integer }
+                  missing: { type: array, items: { type: integer }, description: "The nodes that have not answered, or in a world are not ready." }
+        default: { $ref: "#/components/responses/Error" }
   /v1/cluster/nodes/{node}/drain:
     post:
       operationId: drainNode

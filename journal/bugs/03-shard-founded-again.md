@@ -1,6 +1,6 @@
 # Bug 03: a shard that had moved was founded again, and acknowledged writes vanished
 
-**Partly fixed.** What remains needs every founder of a world to lose its folder at once, while no node that joined can reach one.
+**Fixed.** What this page says remains was closed by [founding on command](../founding.md).
 
 ## How it showed
 

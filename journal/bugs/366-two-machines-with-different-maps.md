@@ -1,6 +1,6 @@
 # Bug 366: two machines with different maps give none to emptied joiners
 
-**Partly fixed.** Found by an independent review of bug 363. Nothing is lost, and an operator can end the wait. 62b93f0 does not recover from two empty disks at all.
+**Fixed** once [`found`](../founding.md) has given the world its id. Found by an independent review of bug 363. Nothing is lost, and an operator can end the wait. 62b93f0 does not recover from two empty disks at all.
 
 ## How it showed
 

@@ -6,7 +6,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 |---|---|---|
 | [1](01-odd-value-spoils-backup.md) | One odd value made a whole backup impossible to restore | Fixed |
 | [2](02-quota-spoils-backup.md) | A script near its limit, or a full quota of keys, made a backup impossible to restore | Fixed |
-| [3](03-shard-founded-again.md) | A shard that had moved was founded again, and acknowledged writes vanished | **Partly fixed** |
+| [3](03-shard-founded-again.md) | A shard that had moved was founded again, and acknowledged writes vanished | Fixed |
 | [4](04-earlier-worlds-folder.md) | One folder from before a restore deleted the healthy nodes' copies | Fixed |
 | [5](05-ready-with-doubled-copies.md) | Replacing disks one machine at a time lost shards | Fixed |
 | [6](06-half-restored-world-is-backed-up.md) | A half-restored world was backed up, over the whole backup | Fixed |
@@ -167,7 +167,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [363](363-emptied-joiners-wait-for-the-directory.md) | Joiners on empty folders could not start while the directory waited for them | Fixed |
 | [364](364-two-earlier-folders-spread-their-map.md) | Two folders of an earlier world proved their map to each other | Fixed |
 | [365](365-drain-puts-both-ways-in-one-row.md) | A drain put both of a client's ways in one row | Fixed |
-| [366](366-two-machines-with-different-maps.md) | Two machines with different maps give none to emptied joiners | **Partly fixed** |
+| [366](366-two-machines-with-different-maps.md) | Two machines with different maps give none to emptied joiners | Fixed |
 | [367](367-two-earlier-folders-rescue-a-shard.md) | Two folders of an earlier world rebuilt shards over the later world's copies | Fixed |
 | [370](370-avatar-changes-a-calls-key.md) | A script's keyed call was `invalid` when another handler repeated it | Fixed |
 | [371](371-key-of-a-whole-list.md) | `failed --key` called its own rerun `invalid` | Fixed |

@@ -125,6 +125,7 @@ fn a_fleet_starts_from_a_hosts_file_with_tls() {
         KillOnDrop(in_dir(&dir, &command).stdout(Stdio::piped()).spawn().unwrap())
     };
     let mut hosts = ["127.0.0.1", "localhost"].map(start);
+    assert!(in_dir(&dir, "found --cluster cluster.json").output().unwrap().status.success());
     for host in &mut hosts {
         assert_eq!(BufReader::new(host.0.stdout.take().unwrap()).lines().next().unwrap().unwrap(), "ready");
     }
@@ -178,6 +179,7 @@ fn a_host_on_a_new_disk_leaves_its_drained_founder_out() {
         BufReader::new(host.0.stdout.take().unwrap()).lines().next().is_some_and(|line| line.unwrap() == "ready")
     };
     let mut hosts = [1, 2, 3, 4].map(start);
+    assert!(in_dir(&dir, "found --cluster cluster.json").output().unwrap().status.success());
     assert!(hosts.iter_mut().all(is_ready));
     let nodes = ClusterFile::read(dir.join("cluster.json")).unwrap().nodes;
     let drained = nodes.iter().find(|node| node.http.contains("127.0.0.4")).unwrap().id;

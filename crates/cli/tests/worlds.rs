@@ -27,7 +27,7 @@ fn switches_that_outlive_a_world_serve_the_next_ones_map() {
     wait_for("the joiner to own a shard", || (0..100).any(is_on_joiner).then_some(()));
     founders.iter().chain([&joiner]).for_each(|node| cluster.kill(*node));
     founders.iter().for_each(|node| fs::remove_dir_all(&cluster.node(*node).dir).unwrap());
-    cluster.restart_all(&founders);
+    cluster.found_again(&founders);
     for at in 0..100 {
         cluster.ok(1, "PUT", &format!("/v1/objects/o{at}"), json!({}));
     }
@@ -48,7 +48,7 @@ fn a_client_that_outlives_its_world_is_told_so_and_sends_nothing_to_the_next() {
         founders.iter().for_each(|node| cluster.kill(*node));
         let _under_way = client.create("meanwhile", Create::default());
         founders.iter().for_each(|node| fs::remove_dir_all(&cluster.node(*node).dir).unwrap());
-        cluster.restart_all(&founders);
+        cluster.found_again(&founders);
         let error = wait_for("the follower to be told", || following.try_next()?.err());
         assert!(error.code == Code::Denied && error.message.contains("another world"), "{error}");
         assert_eq!(runtime.block_on(client.create("after", Create::default())), Err(error));
@@ -69,7 +69,7 @@ fn found_again(kept: u32) -> (Cluster, PathBuf) {
     (1..=last).for_each(|node| cluster.kill(node));
     fs::rename(&cluster.node(kept).dir, &earlier).unwrap();
     (1..=last).filter(|node| *node != kept).for_each(|node| fs::remove_dir_all(&cluster.node(node).dir).unwrap());
-    cluster.restart_all(&founders);
+    cluster.found_again(&founders);
     (cluster, earlier)
 }
 
@@ -117,4 +117,83 @@ fn a_client_is_not_given_the_map_of_an_earlier_worlds_folder() {
     }
     assert!(nodes.unwrap_err().message.contains("still starting"));
     assert!(verdict.contains("still starting"), "a joiner on the same host: {verdict}");
+}
+
+fn empty_all_folders(cluster: &Cluster) {
+    cluster.ids().into_iter().for_each(|node| fs::remove_dir_all(&cluster.node(node).dir).unwrap());
+}
+
+#[test]
+fn blank_founders_wait_for_found_which_names_the_missing_and_takes_only_an_operators_token() {
+    let mut cluster = Cluster::start_with(&["--nodes", "4", "--shards-per-node", "1"]);
+    let first = cluster.found();
+    assert_eq!(first["outcome"], "existed");
+    let game = cluster.ok(1, "POST", "/v1/tokens", json!({ "role": "game", "name": "realm" }));
+    (1..=4).for_each(|node| cluster.kill(node));
+    empty_all_folders(&cluster);
+    cluster.restart_all_and(&[1, 2, 3, 4], |cluster| {
+        wait_for("the advice", || (1..=4).all(|node| cluster.log(node).contains("lanternfall found")).then_some(()));
+        let (status, unready) = cluster.request(2, "GET", "/readyz", &[], "");
+        assert!(status == 503 && unready.to_string().contains("lanternfall found"), "{unready}");
+        let refused = |words: &[&str]| refusal(lanternfall().args(words).arg("--cluster").arg(cluster.path()));
+        assert!(refused(&["status"]).contains("lanternfall found"));
+        assert!(refused(&["found", "--token", game["token"].as_str().unwrap()]).contains("a game token cannot"));
+        assert!(refused(&["found", "--token", "operator.x.0.y"]).contains("not one of this cluster's"));
+        assert_eq!(cluster.request(1, "POST", "/v1/cluster/found", &[], r#"{"world": 1}"#).0, 400);
+
+        cluster.pause(3);
+        assert!(
+            refused(&["found", "--patience-s", "3"]).contains("3 of 4 nodes have answered, and these are missing: 3")
+        );
+        cluster.resume(3);
+        let second = cluster.found();
+        assert!(second["outcome"] == "founded" && second["world"] != first["world"], "{second}");
+        assert_eq!(cluster.found(), json!({ "outcome": "existed", "world": second["world"], "nodes": 4 }));
+    });
+    cluster.ok(4, "PUT", "/v1/objects/door", json!({}));
+}
+
+/// Dropping it kills `up`, and so its nodes.
+struct Up(std::process::Child);
+
+impl Up {
+    fn start(dir: &std::path::Path) -> Up {
+        let mut command = lanternfall();
+        command.args(["up", "--nodes", "4", "--port", "0", "--dir"]).arg(dir);
+        Up(command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap())
+    }
+}
+
+impl Drop for Up {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
+#[test]
+fn up_founds_no_world_in_a_folder_that_has_had_one_and_says_how_to() {
+    let mut cluster = Cluster::start_with(&["--nodes", "4"]);
+    cluster.kill_all();
+    empty_all_folders(&cluster);
+    let mut up = Up::start(cluster.dir());
+    let mut lines = BufReader::new(up.0.stderr.as_mut().unwrap()).lines().map(Result::unwrap);
+    let advice = lines.find(|line| line.contains("lanternfall found")).unwrap();
+    assert!(!cluster.path().exists());
+    let output = lanternfall().args(advice.split('`').nth(1).unwrap().split(' ').skip(1)).output().unwrap();
+    assert!(output.stdout.starts_with(b"founded world"), "{output:?}");
+    wait_for("up to finish", || cluster.path().exists().then_some(()));
+}
+
+#[test]
+fn up_that_was_killed_during_its_first_start_founds_the_world_at_its_next() {
+    let dir = tempfile::tempdir().unwrap();
+    let first = Up::start(dir.path());
+    let early = wait_for("the nodes to start", || ClusterFile::read(dir.path().join("starting.json")).ok());
+    wait_for("their folders", || early.nodes.iter().all(|node| node.dir.exists()).then_some(()));
+    drop(first);
+    wait_for("the nodes to end", || early.nodes.iter().all(|node| has_ended(node.pid)).then_some(()));
+    let _second = Up::start(dir.path());
+    wait_for("up to finish", || {
+        (dir.path().join("cluster.json").exists() && !dir.path().join("starting.json").exists()).then_some(())
+    });
 }

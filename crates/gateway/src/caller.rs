@@ -56,6 +56,11 @@ pub fn identify_by_old_list(headers: &HeaderMap, gateway: &Gateway) -> Answer<(T
     identify(headers, |token| gateway.config.tokens.identify_by_old_list(token))
 }
 
+/// For what must work on a node that has had no current list of revocations since it started.
+pub fn identify_in_doubt(headers: &HeaderMap, gateway: &Gateway) -> Answer<(TokenHolder, TokenId)> {
+    identify(headers, |token| gateway.config.tokens.identify_in_doubt(token))
+}
+
 fn identify<T>(headers: &HeaderMap, check: impl FnOnce(&str) -> Result<T, Error>) -> Answer<T> {
     bearer_token(headers)
         .ok_or_else(|| Code::Denied.because("send a token, as `Authorization: Bearer TOKEN`"))

@@ -8,6 +8,7 @@ mod caller;
 mod cluster;
 mod failed;
 mod failure;
+mod founding;
 mod gather;
 mod keys;
 mod latency;
@@ -104,7 +105,6 @@ impl Gateway {
     }
 
     /// For an operator's rare commands, which must work while no shard has an owner. The job may still run after an error.
-    #[allow(dead_code, reason = "its callers follow")]
     async fn ask_core<T: Send + 'static>(&self, job: impl FnOnce(&mut Node) -> T + Send + 'static) -> Result<T, Error> {
         let (asker, answer) = tokio::sync::oneshot::channel();
         self.config.local.with_core(Box::new(move |core| drop(asker.send(job(core)))));

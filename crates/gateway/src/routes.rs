@@ -3,7 +3,7 @@
 use crate::caller::{Caller, identify_by_old_list};
 use crate::failure::Failure;
 use crate::objects::Id;
-use crate::{Gateway, bulk, cluster, failed, keys, logs, metrics, objects, register, scripts, stores, watch};
+use crate::{Gateway, bulk, cluster, failed, founding, keys, logs, metrics, objects, register, scripts, stores, watch};
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Path, Request};
@@ -51,6 +51,7 @@ fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/whoami", get(register::whoami))
         .route("/v1/nodes", get(cluster::nodes))
         .route("/v1/cluster", get(cluster::overview))
+        .route("/v1/cluster/found", post(founding::found))
         .route("/v1/cluster/nodes/{node}/drain", post(cluster::drain))
         .route("/metrics", get(metrics::scrape))
         .route("/healthz", get(cluster::health))

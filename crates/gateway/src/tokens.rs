@@ -138,11 +138,16 @@ impl Tokens {
         self.identify_if(self.current_us.load(Ordering::Acquire) > 0, token)
     }
 
+    /// Makes do with whatever list the node has.
+    pub(crate) fn identify_in_doubt(&self, token: &str) -> Result<(TokenHolder, TokenId), Error> {
+        self.identify_if(true, token)
+    }
+
     fn identify_if(&self, has_list: bool, token: &str) -> Result<(TokenHolder, TokenId), Error> {
         let (holder, id) = self.read(token)?;
         self.check_unrevoked(id)?;
         if !has_list && id.number != NODES {
-            let why = "this node has just started or is cut off, and cannot tell which tokens are revoked";
+            let why = "this node has just started, is cut off or waits for `lanternfall found`, and cannot tell which tokens are revoked";
             return Err(Code::Refused.because(why));
         }
         Ok((holder, id))

@@ -76,7 +76,7 @@ impl Cluster {
             let founding = (0..SHARDS).map(|shard| Founding { shard, members: members(shard), machine: Nothing });
             let config = Config { node, boot: node.into(), snapshot_after_bytes: 8 << 20 };
             let mut log = Log::open(config, founding.collect(), &mut Snapshots::default(), 0).expect("an empty disk");
-            log.enter_world(lanternfall_log::World::drawn(0));
+            log.enter_world(lanternfall_log::World::with_id(2));
             log
         };
         let mut cluster = Cluster {

@@ -37,4 +37,4 @@ pub use api::*;
 pub use disk::{DiskDone, DiskJob};
 pub use message::Message;
 pub use node::Log;
-pub use world::{World, WorldId};
+pub use world::{DRAWN_WORLD_IDS, LateId, World, WorldId};

@@ -8,6 +8,7 @@ mod deploy;
 mod doubt;
 mod drain;
 mod failed;
+pub mod found;
 pub mod http;
 pub mod load;
 mod logs;
@@ -68,6 +69,8 @@ pub enum Command {
     Status(With<status::Args>),
     /// Make, list, rotate and revoke tokens
     Token(With<tokens::Args>),
+    /// Begin a world on running nodes whose folders are all empty; an existing world only gets its id, if it lacks one
+    Found(With<found::Args>),
     /// Move a node's copies to other nodes, and take it out of the cluster
     Drain(With<drain::Args>),
     /// Save a running world to a file, with no transfer in half
@@ -213,6 +216,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::Backup(with) => with.run(backup::take::run),
         Command::Restore(with) => with.run(backup::restore::run),
         Command::Token(with) => with.change(|it| &it.once, tokens::run),
+        Command::Found(with) => with.run(found::run),
         Command::Drain(with) => with.change(|it| &it.once, drain::run),
     }
 }

@@ -13,6 +13,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+const FIRST_PROGRESS: Duration = Duration::from_secs(5);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(15);
 const RETIRING_TIME_MAX: Duration = Duration::from_secs(10);
 /// The least time between two starts of a switch, so that one which cannot run does not spin.
@@ -119,11 +120,12 @@ impl Children {
         }
     }
 
-    /// Returns false if interrupted first.
-    pub fn wait_until_ready(&mut self) -> Result<bool> {
+    /// Returns false if interrupted first. If the nodes may be waiting for `found`, `file_to_found` is its cluster file.
+    pub fn wait_until_ready(&mut self, file_to_found: Option<&Path>) -> Result<bool> {
+        let mut report_at = Instant::now() + FIRST_PROGRESS;
         let mut starting: BTreeSet<_> = self.running.keys().cloned().collect();
         while !starting.is_empty() {
-            match self.news.recv_timeout(PROGRESS_INTERVAL) {
+            match self.news.recv_timeout(report_at.saturating_duration_since(Instant::now())) {
                 Ok(News::Ready(name)) => drop(starting.remove(&name)),
                 Ok(News::Ended(name)) if !starting.contains(&name) && self.running[&name].again.is_some() => {
                     self.replace(&name)
@@ -134,7 +136,15 @@ impl Children {
                     starting.remove(&name);
                 }
                 Ok(News::Interrupt) => return Ok(false),
-                Err(_) => eprintln!("Still waiting for {starting:?}. Their logs are in {}.", self.logs.display()),
+                Err(_) => {
+                    eprintln!("Still waiting for {starting:?}. Their logs are in {}.", self.logs.display());
+                    if let Some(file) = file_to_found.map(Path::display) {
+                        eprintln!(
+                            "If every folder is empty, and is meant to be, run `lanternfall found --cluster {file}`."
+                        );
+                    }
+                    report_at = Instant::now() + PROGRESS_INTERVAL;
+                }
             }
         }
         Ok(true)

@@ -8,7 +8,7 @@ use lanternfall_server::{
     files::write_private,
     hosts::{Hosts, Place},
 };
-use std::{collections::BTreeSet, net::IpAddr, path::PathBuf};
+use std::{collections::BTreeSet, net::IpAddr, path::Path, path::PathBuf};
 
 #[derive(clap::Args)]
 pub struct HostArgs {
@@ -63,7 +63,7 @@ pub fn run_host(args: HostArgs) -> Result<()> {
         command.extend(args.bind.map(|address| format!("--bind={address}")));
     }
     let mut children = Children::start(&mut own, &args.dir, Switches::Restart)?;
-    if children.wait_until_ready()? {
+    if children.wait_until_ready(args.join.is_empty().then_some(Path::new("FILE")))? {
         println!("{}", lanternfall_server::READY_LINE);
         children.wait_for_interrupt();
     }

@@ -2,6 +2,8 @@
 
 use super::children::{Children, Switches};
 use super::settings::{CELL_SIZE_HELP, Founding, Security, Tuning, node_dir};
+use crate::everyday::found::{Attempt, Step};
+use crate::everyday::http::Http;
 use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
 use lanternfall_client::ClusterFile;
@@ -13,13 +15,15 @@ use std::fs::{self, File};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::{Path, PathBuf};
-use std::{io, net::Ipv4Addr, ops::Range};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::{io, net::Ipv4Addr, ops::Range, thread, time::Duration};
 
 const DEFAULT_NODES: u16 = 5;
 const SHAPE_VERSION: u32 = 1;
 /// Below the ports that the kernel gives to outgoing connections, which could take a stopped node's.
 const FREE_PORTS: Range<u16> = 20_000..32_000;
 const PORT_BLOCK: u16 = 16;
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -60,6 +64,9 @@ struct Shape {
     cell_size: Option<u16>,
     port: u16,
     tls: bool,
+    /// `up` made this folder, and its nodes have never been ready. Only then does it found a world.
+    #[serde(default)]
+    is_new: bool,
 }
 
 /// A serving cluster. Dropping it stops the nodes.
@@ -111,12 +118,39 @@ pub fn start(args: &Args) -> Result<Running> {
     }
     founding.plan_machines(&mut cluster, &args.tuning)?;
     let mut children = Children::start(&mut cluster, dir, Switches::StayDown)?;
-    ensure!(children.wait_until_ready()?, "interrupted before the nodes were ready");
+    // `cluster.json` says that the nodes serve, so `found` needs another file until then.
+    let early_path = dir.join("starting.json");
+    write_json(&early_path, &cluster)?;
+    let _founding = shape.is_new.then(|| begin_founding(&cluster)).transpose()?;
+    let file_to_found = (!shape.is_new).then_some(early_path.as_path());
+    ensure!(children.wait_until_ready(file_to_found)?, "interrupted before the nodes were ready");
+    write_json(&dir.join("up.json"), &Shape { is_new: false, ..shape })?;
+    fs::remove_file(&early_path).with_context(|| format!("cannot remove {}", early_path.display()))?;
     cluster.nodes.retain(|node| children.is_running(node.pid));
     cluster.machines.retain(|machine| cluster.nodes.iter().any(|node| node.machine == machine.id));
     ensure!(!cluster.nodes.is_empty(), "every node has been drained");
-    write_private(&path, &(serde_json::to_string_pretty(&cluster)? + "\n"))?;
+    write_json(&path, &cluster)?;
     Ok(Running { cluster, path, children, _ports: ports })
+}
+
+fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    write_private(path, &(serde_json::to_string_pretty(value)? + "\n"))
+}
+
+/// Founds on a thread of its own, so that a node that fails, or an interrupt, still ends `up` at once. The thread ends when the
+/// result is dropped, or it could found a second world on folders that are emptied later.
+fn begin_founding(cluster: &ClusterFile) -> Result<mpsc::Sender<()>> {
+    let (mut attempt, (keeper, kept)) = (Attempt::new(Http::new(cluster.clone(), ANSWER_TIMEOUT)?)?, mpsc::channel());
+    thread::Builder::new().spawn(move || {
+        loop {
+            match attempt.step() {
+                Ok(Step::Waiting { pause, .. }) if kept.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) => {}
+                Ok(_) => return,
+                Err(failure) => return eprintln!("cannot found the world: {failure:#}"),
+            }
+        }
+    })?;
+    Ok(keeper)
 }
 
 impl Shape {
@@ -131,6 +165,7 @@ impl Shape {
                 cell_size: None,
                 port: args.port.unwrap_or(DEFAULT_HTTP_PORT),
                 tls: false,
+                is_new: !node_dir(&args.dir, 1).exists(),
             }),
             read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
         };
@@ -185,7 +220,7 @@ impl Shape {
         if !Credentials::exist(&credentials) {
             Credentials::create(&credentials, &[])?;
         }
-        write_private(&dir.join("up.json"), &(serde_json::to_string_pretty(self)? + "\n"))?;
+        write_json(&dir.join("up.json"), self)?;
         let line = |at| {
             let machine = at % self.machines();
             let (http, port) = (self.port + at, self.port + self.nodes + machine);

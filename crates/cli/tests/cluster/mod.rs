@@ -146,6 +146,22 @@ impl Cluster {
     }
 
     pub fn restart_all(&mut self, ids: &[NodeId]) {
+        self.restart_all_and(ids, |_| {});
+    }
+
+    /// Starts founders whose folders have been emptied, and begins a new world on them.
+    pub fn found_again(&mut self, ids: &[NodeId]) {
+        self.restart_all_and(ids, |cluster| assert_eq!(cluster.found()["outcome"], "founded"));
+    }
+
+    /// What `lanternfall found` answers.
+    pub fn found(&self) -> Value {
+        let output = lanternfall().args(["found", "--json", "--cluster"]).arg(self.path()).output().unwrap();
+        serde_json::from_slice(&output.stdout).unwrap()
+    }
+
+    /// Takes `step` while the nodes start.
+    pub fn restart_all_and(&mut self, ids: &[NodeId], step: impl FnOnce(&mut Cluster)) {
         let readies = |cluster: &Cluster, id| cluster.log(id).lines().filter(|line| *line == "ready").count();
         let before: Vec<_> = ids.iter().map(|id| (*id, readies(self, *id))).collect();
         for &id in ids {
@@ -155,6 +171,7 @@ impl Cluster {
             self.file.nodes.iter_mut().find(|node| node.id == id).unwrap().pid = child.id();
             self.restarted.insert(id, child);
         }
+        step(self);
         wait_for("the nodes to be ready", || {
             before.iter().all(|(id, count)| readies(self, *id) > *count).then_some(())
         });

@@ -78,6 +78,7 @@ fn every_documented_operation_answers_as_documented() {
         ("get", "/v1/objects/{id}/key", "/v1/objects/nobody/key", ""),
         ("get", "/v1/nodes", "", ""),
         ("get", "/v1/cluster", "", ""),
+        ("post", "/v1/cluster/found", "", r#"{"world": 7}"#),
         ("get", "/metrics", "", ""),
         ("get", "/healthz", "", ""),
         ("get", "/readyz", "", ""),

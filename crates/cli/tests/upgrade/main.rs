@@ -214,6 +214,21 @@ fn every_released_versions_folder_opens_with_everything_in_it() {
 }
 
 #[test]
+fn found_only_adds_the_id_that_a_released_world_lacks_and_its_clients_go_on() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for ((folder, _), release) in releases().zip(RELEASES).skip(2) {
+        let mut cluster = Cluster::start_in(folder, &[]);
+        let client = runtime.block_on(lanternfall_client::Client::connect(&cluster.file)).unwrap();
+        let first = cluster.found();
+        assert_eq!(first["outcome"], if release == "62b93f0" { "named" } else { "existed" });
+        cluster.kill_all_and_restart();
+        assert_eq!(cluster.found(), json!({ "outcome": "existed", "world": first["world"], "nodes": 4 }));
+        runtime.block_on(client.with_timeout(std::time::Duration::from_secs(30)).get("early:keeper")).unwrap();
+        REGIONS.iter().for_each(|region| find_everything(&cluster, region));
+    }
+}
+
+#[test]
 fn every_released_versions_backup_restores_with_everything_in_it() {
     let folders: Vec<_> = releases().filter(|(folder, _)| folder.path().join(BACKUP).exists()).collect();
     assert!(!folders.is_empty());

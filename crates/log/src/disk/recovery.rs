@@ -182,7 +182,7 @@ pub fn recover<M: Machine>(config: &Config, disk: &mut dyn Disk, now: Micros) ->
     };
     let Replay { mut logs, mut tombstones, next_sequence, world, .. } = replay;
     let is_used = !logs.is_empty() || !tombstones.is_empty();
-    let world = world.unwrap_or(World { id: if is_used { World::UNNAMED } else { World::BLANK }, is_whole: false });
+    let world = world.unwrap_or(World::with_id(if is_used { World::UNNAMED } else { World::BLANK }));
     let first_segment = match &span {
         Some(span) => SegmentId { number: span.newest.number + 1, ..span.newest },
         None => SegmentId { disk: xxh3_64_with_seed(&config.boot.to_le_bytes(), config.node.into()), number: 1 },
@@ -306,6 +306,7 @@ impl Replay {
                 self.tombstones.insert(shard, *tombstone);
             }
             Record::World(world) => self.world = Some(world),
+            Record::LateId(late_id) => self.world = self.world.map(|world| World { late_id, ..world }),
             Record::Checkpoint { .. } => {}
         }
     }

@@ -11,7 +11,6 @@
 
 use super::Group;
 use crate::{
-    World,
     context::Context,
     membership::{DiskId, Member, Replica},
     message::{EntryKind, Standing},
@@ -48,7 +47,7 @@ impl Group {
     /// no copy of a shard that only this one's world split off.
     pub fn note_if_strange(&self, cx: &mut Context, held: Replica, disk: DiskId) {
         let Some(member) = self.membership.newest_on(held.node) else { return };
-        if cx.world.id != World::UNNAMED || disk == member.disk || held.seat == 0 {
+        if !cx.world.lacks_id() || disk == member.disk || held.seat == 0 {
             return;
         }
         if held.seat <= member.replica.seat {
@@ -84,7 +83,7 @@ impl Group {
     }
 
     fn is_of_this_world(&self, cx: &Context, member: &Member, disk: DiskId) -> bool {
-        let is_familiar = cx.world.id != World::UNNAMED || disk == member.disk || cx.familiar_disks.contains(&disk);
+        let is_familiar = !cx.world.lacks_id() || disk == member.disk || cx.familiar_disks.contains(&disk);
         is_familiar && cx.strange_disks.get(&disk).is_none_or(|until| cx.now >= *until)
     }
 

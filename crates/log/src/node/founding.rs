@@ -17,6 +17,8 @@ use std::{collections::BTreeMap, io};
 /// Founders are asked at every tick at first, and then once in `SLOW_TICKS`.
 const EAGER_TICKS: u64 = 64;
 const SLOW_TICKS: u64 = 4;
+/// A disk that is in no world may wait for an operator for hours.
+const BLANK_TICKS: u64 = 32;
 
 /// A founding group of which this node has no copy.
 pub struct Awaited<M> {
@@ -47,12 +49,14 @@ impl<M: Machine> Log<M> {
         self.saved_world
     }
 
-    /// A blank disk enters `world`, and one that is in it learns whether it is whole. No disk changes worlds.
+    /// A blank disk enters `world`, and one that is in it learns what is new of it.
     pub fn enter_world(&mut self, world: World) {
-        let is_news = self.cx.world.is_blank() || (world.id == self.cx.world.id && !self.cx.world.is_whole);
-        if is_news && !world.is_blank() && world != self.cx.world {
+        let world = self.cx.world.joined_with(world);
+        if world != self.cx.world {
             self.cx.world = world;
-            self.world_frame = self.cx.wal.push(Record::World(world));
+            for record in Record::of_world(world) {
+                self.world_frame = self.cx.wal.push(record);
+            }
         }
     }
 
@@ -85,7 +89,8 @@ impl<M: Machine> Log<M> {
     }
 
     pub(super) fn ask_founders(&mut self) {
-        if self.ticks < EAGER_TICKS || self.ticks.is_multiple_of(SLOW_TICKS) {
+        let interval = if self.saved_world.is_blank() { BLANK_TICKS } else { SLOW_TICKS };
+        if self.ticks < EAGER_TICKS || self.ticks.is_multiple_of(interval) {
             for (&shard, awaited) in &self.awaited {
                 for &node in awaited.members.iter().filter(|&&node| node != self.cx.node) {
                     self.cx.links.send(node, ask(shard));

@@ -20,6 +20,10 @@ const DRAINING: Micros = 120 * SECOND;
 /// The director takes its next step within this time.
 pub const PLANNING: Micros = 3 * SECOND;
 
+pub fn await_founding(cluster: &mut Cluster) -> Verdict {
+    cluster.found(RECOVERY).map_err(|missing| format!("no world is founded, and nodes {missing:?} are missing"))
+}
+
 pub fn await_ready(cluster: &mut Cluster) -> Verdict {
     require!(
         cluster.poll_until(if cluster.map().version == 1 { RECOVERY } else { DRAINING }, Cluster::is_ready),

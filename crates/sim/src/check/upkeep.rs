@@ -25,9 +25,10 @@ pub fn run(cluster: &mut Cluster, rng: &mut Rng) -> Verdict {
     for id in &ids {
         cluster.create(id, None, json!({}), &[]).map_err(|error| format!("{id} cannot be made: {error}"))?;
     }
-    match rng.u8(..4) {
+    match rng.u8(..5) {
         0 => bring_back_an_earlier_worlds_folder(cluster, rng)?,
         1 => let_a_disk_die(cluster, rng)?,
+        2 => start_all_founders_blank(cluster, &ids)?,
         _ => {
             replace_every_disk(cluster, rng)?;
             cut_all_power(cluster, &ids)?;
@@ -102,8 +103,7 @@ fn cut_all_power(cluster: &mut Cluster, ids: &[Name]) -> Verdict {
 fn leave_new_founders_alone(cluster: &mut Cluster, rng: &mut Rng) -> Verdict {
     let (nodes, founding) = (cluster.nodes(), cluster.setup.map.clone());
     let shards = founding.shards.iter().filter(|shard| shard.members.iter().all(|node| nodes.contains(node)));
-    // If they are all the world's founders, they may found another, which is a known issue.
-    let is_possible = nodes.len() >= 2 * VOTERS && founding.nodes.len() > VOTERS;
+    let is_possible = nodes.len() >= 2 * VOTERS;
     let Some(shard) = rng.choice(Vec::from_iter(shards)).filter(|_| is_possible) else { return Ok(()) };
     require!(cluster.poll_until(PATIENCE, Cluster::is_ready), "the cluster is not ready after a power cut");
     for &founder in &shard.members {
@@ -127,6 +127,26 @@ fn leave_new_founders_alone(cluster: &mut Cluster, rng: &mut Rng) -> Verdict {
     cluster.run_for(3 * SECOND);
     let mut statuses = shard.members.iter().filter_map(|founder| cluster.host(*founder).status());
     require!(statuses.all(|status| status.owned.is_empty()), "nodes {:?} have founded a shard again", shard.members);
+    nodes.iter().for_each(|node| cluster.start(*node));
+    Ok(())
+}
+
+/// The founders start before their disks are mounted, while every joiner is away. Then the disks and the joiners are back.
+fn start_all_founders_blank(cluster: &mut Cluster, ids: &[Name]) -> Verdict {
+    let nodes = cluster.nodes();
+    let founders = Vec::from_iter(nodes.iter().copied().filter(|node| cluster.setup.map.node(*node).is_some()));
+    cluster.tell("every founder starts on an empty folder".into());
+    nodes.iter().for_each(|node| cluster.crash(*node, Crash::PowerLoss));
+    let folders = Vec::from_iter(founders.iter().map(|node| cluster.host_mut(*node).unmount_folder()));
+    founders.iter().for_each(|node| cluster.start(*node));
+    cluster.run_for(LONG);
+    let mut statuses = founders.iter().filter_map(|node| cluster.host(*node).status());
+    require!(statuses.all(|it| it.owned.is_empty() && !it.ready), "blank founders have begun a second world");
+    require!(!cluster.get(&ids[0]).is_err_and(|it| it.code == Code::NotFound), "{} is said not to exist", ids[0]);
+    for (node, folder) in founders.into_iter().zip(folders) {
+        cluster.crash(node, Crash::PowerLoss);
+        cluster.host_mut(node).mount_folder(folder);
+    }
     nodes.iter().for_each(|node| cluster.start(*node));
     Ok(())
 }

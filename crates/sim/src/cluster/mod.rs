@@ -9,6 +9,7 @@ mod client;
 mod clock;
 mod contract;
 mod disk;
+mod founding;
 mod host;
 mod links;
 mod machine;
@@ -221,7 +222,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Starts every node of the map, and client 0 as the operator. No time has passed.
+    /// Starts every node of the map, and client 0 as the operator. No time has passed, and there is no world yet.
     pub fn new(setup: Setup) -> Cluster {
         repeat_hashes_from(setup.seed);
         let mut cluster = Cluster {

@@ -87,8 +87,8 @@ impl Packet {
 
     /// The frame's messages, and between nodes the name of its sender's world.
     fn parts(&self) -> (&[u8], &[u8]) {
-        let tag_bytes = if self.is_between_nodes() { World::TAG_BYTES } else { 0 };
-        self.frame.split_at(self.frame.len().saturating_sub(tag_bytes))
+        let without_tag = || World::split_tag(&self.frame).map_or(0, |(messages, _)| messages.len());
+        self.frame.split_at(if self.is_between_nodes() { without_tag() } else { self.frame.len() })
     }
 
     /// The frame's messages, if they are of this type.

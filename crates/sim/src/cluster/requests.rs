@@ -23,6 +23,7 @@ impl Cluster {
     /// A cluster whose owners are all serving.
     pub fn ready(setup: Setup) -> Cluster {
         let mut cluster = Cluster::new(setup);
+        cluster.found(10 * SECOND).expect("every founder answers");
         assert!(cluster.poll_until(10 * SECOND, Cluster::is_ready), "the cluster did not become ready");
         cluster
     }

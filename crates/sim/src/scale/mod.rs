@@ -81,6 +81,7 @@ pub fn measure(settings: Settings) -> Figures {
     let setup = Setup { seed: settings.seed, snapshot_after_bytes: 1 << 20, checks_contract: false, ..founding };
     let mut cluster = Cluster::new(setup);
     cluster.network.delay = (settings.rtt_ms * MS / 2).max(100);
+    cluster.found(60 * SECOND).expect("no node fails here");
     while !cluster.is_ready() {
         cluster.run_for(SECOND / 2);
     }

@@ -1,6 +1,5 @@
 //! Disks that are replaced, that die, or that come from another world, and when a node says that it is ready.
 
-use lanternfall_known_bug::known_bug;
 use lanternfall_log::World;
 use lanternfall_model::protocol::{Admin, Op};
 use lanternfall_model::{Code, MAP_OBJECT, MS, Name, NodeId, SECOND, Set, ShardId};
@@ -9,7 +8,7 @@ use lanternfall_world::{FOUNDING_WAIT, PeerMessage};
 use serde_json::json;
 
 /// One object in each shard.
-fn fill(cluster: &mut Cluster) -> Vec<Name> {
+pub fn fill(cluster: &mut Cluster) -> Vec<Name> {
     let ids = Vec::from_iter(cluster.map().shards.iter().map(|shard| cluster.id_in(shard.id, "purse")));
     ids.iter().for_each(|id| drop(cluster.create(id, None, json!({ "saved": true }), &[]).unwrap()));
     ids
@@ -22,7 +21,7 @@ fn filled(setup: Setup) -> (Cluster, Vec<Name>) {
 }
 
 #[track_caller]
-fn assert_all_served(cluster: &mut Cluster, ids: &[Name]) {
+pub fn assert_all_served(cluster: &mut Cluster, ids: &[Name]) {
     for id in ids {
         assert_eq!(cluster.get(id).unwrap().state.to_json(), json!({ "saved": true }));
     }
@@ -33,11 +32,11 @@ fn is_ready(cluster: &Cluster, node: NodeId) -> bool {
 }
 
 #[track_caller]
-fn await_ready(cluster: &mut Cluster) {
+pub fn await_ready(cluster: &mut Cluster) {
     assert!(cluster.poll_until(60 * SECOND, Cluster::is_ready), "{:#?}", cluster.story);
 }
 
-fn replace_disks(cluster: &mut Cluster, nodes: &[NodeId]) {
+pub fn replace_disks(cluster: &mut Cluster, nodes: &[NodeId]) {
     for &node in nodes {
         cluster.crash(node, Crash::Kill);
         cluster.host_mut(node).empty_folder();
@@ -95,8 +94,7 @@ fn four_blank_founders_found_nothing_while_the_others_are_away_or_once_they_are_
     cluster.run_for(3 * SECOND);
     (5..=8).for_each(|node| cluster.crash(node, Crash::PowerLoss));
     replace_disks(&mut cluster, &[1, 2, 3, 4]);
-    cluster.run_for(12 * SECOND);
-    assert!(cluster.story.iter().any(|(_, line)| line.contains("nodes [5, 6, 7, 8] have not been heard")));
+    assert_eq!(cluster.found(12 * SECOND), Err(vec![5, 6, 7, 8]));
     (5..=8).for_each(|node| cluster.start(node));
     cluster.run_for(10 * SECOND);
     assert_eq!(holders(&cluster, 0), [0; 0], "the shard was founded again");
@@ -144,6 +142,7 @@ fn founders_that_are_all_blank_enter_the_world_of_a_joiner_that_is_running() {
         cluster.setup.founding_wait = FOUNDING_WAIT;
         cluster.run_for(10 * SECOND + seed * 70 * MS);
         replace_disks(&mut cluster, &[1, 2, 3, 4]);
+        cluster.found(5 * SECOND).unwrap();
         cluster.run_for(5 * SECOND);
         assert!(cluster.host(5).is_up() && (1..=4).all(|node| !is_ready(&cluster, node)), "there is a second world");
     }
@@ -151,23 +150,21 @@ fn founders_that_are_all_blank_enter_the_world_of_a_joiner_that_is_running() {
 
 #[test]
 fn founders_that_are_all_blank_found_no_second_world_beside_their_joiners() {
-    known_bug(3, "a second world", || {
-        let (mut cluster, ids) = filled(Setup::new(4, 1));
-        cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(5))))).unwrap();
-        cluster.add_node(5);
-        cluster.run_for(5 * SECOND);
-        cluster.crash(5, Crash::PowerLoss);
-        replace_disks(&mut cluster, &[1, 2, 3, 4]);
-        cluster.run_for(5 * SECOND);
-        assert_eq!(holders(&cluster, 0), [0; 0], "a second world would deny {ids:?}");
-    });
+    let (mut cluster, ids) = filled(Setup::new(4, 1));
+    cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(5))))).unwrap();
+    cluster.add_node(5);
+    cluster.run_for(5 * SECOND);
+    cluster.crash(5, Crash::PowerLoss);
+    replace_disks(&mut cluster, &[1, 2, 3, 4]);
+    cluster.run_for(120 * SECOND);
+    assert_eq!(holders(&cluster, 0), [0; 0], "a second world would deny {ids:?}");
 }
 
 /// A world as a release would have founded it, after these nodes have asked to join.
-fn unnamed(setup: Setup, joiners: &[NodeId]) -> Cluster {
+pub fn unnamed(setup: Setup, joiners: &[NodeId]) -> Cluster {
     let mut cluster = Cluster::new(setup);
     for node in cluster.nodes() {
-        cluster.host_mut(node).node_mut().unwrap().log().enter_world(World { id: World::UNNAMED, is_whole: false });
+        cluster.host_mut(node).node_mut().unwrap().log().enter_world(World::with_id(World::UNNAMED));
     }
     await_ready(&mut cluster);
     for &joiner in joiners {
@@ -511,18 +508,19 @@ fn two_folders_from_an_earlier_world_withdraw_their_map_once_the_later_one_is_he
 
 /// The other two may be joiners that have lost their folders, and wait for a map.
 #[test]
-fn two_machines_of_a_release_that_restart_alone_with_different_maps_give_out_the_later() {
-    known_bug(366, "no map is given out", || {
-        let mut cluster = unnamed(Setup::new(4, 1), &[50]);
-        cluster.crash(2, Crash::PowerLoss);
-        cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(51))))).unwrap();
-        cluster.run_for(3 * SECOND);
-        [1, 3, 4].into_iter().for_each(|node| cluster.crash(node, Crash::PowerLoss));
-        (1..=2).for_each(|node| cluster.start(node));
-        cluster.run_for(60 * SECOND);
-        let node = cluster.host_mut(1).node_mut().unwrap();
-        assert_eq!(node.world_for_switch(), node.world().id, "no map is given out");
-    });
+fn two_machines_of_a_release_that_have_their_id_and_restart_alone_with_different_maps_give_out_the_later() {
+    let mut cluster = unnamed(Setup::new(4, 1), &[]);
+    cluster.found(5 * SECOND).unwrap();
+    cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(50))))).unwrap();
+    cluster.run_for(3 * SECOND);
+    cluster.crash(2, Crash::PowerLoss);
+    cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(51))))).unwrap();
+    cluster.run_for(3 * SECOND);
+    [1, 3, 4].into_iter().for_each(|node| cluster.crash(node, Crash::PowerLoss));
+    (1..=2).for_each(|node| cluster.start(node));
+    cluster.run_for(60 * SECOND);
+    let node = cluster.host_mut(1).node_mut().unwrap();
+    assert_eq!(node.world_for_switch(), node.world().id, "no map is given out");
 }
 
 /// The fourth may be a joiner that has lost its folder, and waits for a map.

@@ -1,7 +1,7 @@
 //! Whether the map that a node has started with is current, and whether it is this world's at all.
 //!
 //! Those who vouch for a node's revocations name their maps too, and count only once it has one as new. Until then its map
-//! goes to no client. Worlds that releases founded all share one id, so there the map goes to no peer either, splits and moves
+//! goes to no client. Worlds that have no id all look alike, so there the map goes to no peer either, splits and moves
 //! no shard, and must be the very one that the others have. The director has every map before anyone else, so a later one than
 //! its own is a stranger's.
 //!
@@ -39,12 +39,12 @@ impl Node {
 
     /// Whether even peers of the same world id may be of another world than the map.
     pub(super) fn may_map_be_a_strangers(&self) -> bool {
-        self.is_map_unproven() && self.log.world().id == World::UNNAMED
+        self.is_map_unproven() && self.log.world().lacks_id()
     }
 
     /// Whether it has the founding map only for want of a folder. In a world with no id, that would seem to dispute the others'.
     pub(super) fn is_map_a_stand_in(&self) -> bool {
-        self.began_blank && !self.is_map_proven && self.map().version == 1 && self.log.world().id == World::UNNAMED
+        self.began_blank && !self.is_map_proven && self.map().version == 1 && self.log.world().lacks_id()
     }
 
     /// What its switch is to file the node's maps under.

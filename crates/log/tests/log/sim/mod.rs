@@ -158,7 +158,7 @@ impl Sim {
         (node.clock_offset, node.clock_rate) = (self.random.below(10 * SECOND), self.random.pick(&[990, 1000, 1010]));
         let clock = node.clock(self.now);
         let mut log = Log::open(config, founding.collect(), &mut node.disk, clock)?;
-        log.enter_world(World { is_whole: self.is_founded, ..World::drawn(0) });
+        log.enter_world(World { is_whole: self.is_founded, ..World::with_id(2) });
         if !self.setup.doubts_disks {
             log.trust_disk();
         }

@@ -119,6 +119,15 @@ impl Host {
         self.forget_map();
     }
 
+    /// Leaves a node that is down an empty folder, and returns what it had.
+    pub fn unmount_folder(&mut self) -> (SimDisk, Arc<ShardMap>) {
+        (std::mem::take(&mut self.disk), std::mem::replace(&mut self.newest_map, self.first_map.clone()))
+    }
+
+    pub fn mount_folder(&mut self, folder: (SimDisk, Arc<ShardMap>)) {
+        (self.disk, self.newest_map) = folder;
+    }
+
     pub fn status(&self) -> Option<Status> {
         self.process.as_ref().map(|process| process.node.status())
     }
