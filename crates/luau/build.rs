@@ -9,8 +9,9 @@ use patches::PATCHES;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-/// Debug builds, and so the tests, still have the assertions.
-const FLAGS: &str = "-DNDEBUG -fomit-frame-pointer -fno-semantic-interposition";
+/// Debug builds, and so the tests, still have the assertions. `-fwrapv` makes any overflow that a script can cause
+/// give the same result in every build.
+const FLAGS: &str = "-DNDEBUG -fwrapv -fomit-frame-pointer -fno-semantic-interposition";
 /// As `mlua` expects.
 const C_STACK_SLOTS: usize = 1_000_000;
 const STOCK_VM: &str = "luauvm";

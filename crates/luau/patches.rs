@@ -1,4 +1,5 @@
-//! Changes to Luau's VM, so that `#` of a table with gaps is the same in every run of a handler.
+//! Changes to Luau's VM. The last five keep `bit32.extract`, `bit32.replace` and `table.find` from overflowing near 2^31.
+//! The others make `#` of a table with gaps the same in every run of a handler.
 //!
 //! `#` looks at a table's list part, and whole-number keys move there when the named part has no free node. In stock
 //! Luau that moment depends on two things which a replay cannot repeat:
@@ -11,7 +12,7 @@
 //! The mark is a value of `safeenv`, which Luau reads only in tables of globals.
 
 /// A file, some text that it has once, and what stands in its place.
-pub const PATCHES: [(&str, &str, &str); 6] = [
+pub const PATCHES: [(&str, &str, &str); 11] = [
     (
         "lgc.cpp",
         "        if (ttisnil(gval(n)))\n            removeentry(n); // remove empty entries",
@@ -60,4 +61,25 @@ pub const PATCHES: [(&str, &str, &str); 6] = [
     if (tt->sizearray)
 ",
     ),
+    ("lbitlib.cpp", "    if (f + w > NBITS)", "    if (f > NBITS - w)"),
+    (
+        "lbuiltins.cpp",
+        "int w = int(a3);\n\n            if (f >= 0 && w > 0 && f + w <= 32)",
+        "int w = int(a3);\n\n            if (f >= 0 && w > 0 && f <= 32 - w)",
+    ),
+    (
+        "lbuiltins.cpp",
+        "int w = int(a4);\n\n            if (f >= 0 && w > 0 && f + w <= 32)",
+        "int w = int(a4);\n\n            if (f >= 0 && w > 0 && f <= 32 - w)",
+    ),
+    // The compiler packs a constant field and width by the same flawed test, and stored scripts keep what it made.
+    (
+        "lbuiltins.cpp",
+        "        int w1 = fw >> 5;\n",
+        "        int w1 = fw >> 5;
+        if (w1 < 0 || w1 > 31 - f)
+            return -1;
+",
+    ),
+    ("ltablib.cpp", "    for (int i = init;; ++i)", "    for (int i = init; i > 0; ++i)"),
 ];

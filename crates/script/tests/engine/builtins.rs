@@ -78,3 +78,21 @@ fn proxies_and_buffers_show_no_address_and_outlive_no_handler() {
     assert_error(compile("s", &holding("{ buffer.create(1) }")), Code::Invalid, "cannot be frozen");
     assert_error(Rig::module(&holding("newproxy(true)"), json!({})).run(), Code::ScriptError, "read-only");
 }
+
+#[test]
+fn fields_and_indexes_near_two_to_the_31_do_not_wrap_round() {
+    for (field, width) in [("2147483647", "1"), ("1", "2147483647"), ("2147483647", "2147483647")] {
+        for call in [
+            format!("bit32.extract(7, {field}, {width})"),
+            format!("bit32.extract(7, tonumber('{field}'), tonumber('{width}'))"),
+            format!("bit32.replace(7, 1, {field}, {width})"),
+            format!("({{ bit32.replace }})[1](7, 1, {field}, {width})"),
+        ] {
+            assert_fails(&format!("local bits = {call}; return bits"), Code::ScriptError, "non-existent bits");
+        }
+    }
+    let body = "local ends = { [2147483647] = 'last', [-2147483648] = 'first' }
+        return { table.find(ends, 'last', 2147483647), table.find(ends, 'first', 2147483647) or false,
+            bit32.extract(2^31, 31, 1), bit32.extract(2^32 - 1, 0, 32), bit32.replace(0, 3, 30, 2) }";
+    assert_eq!(result_of(body), json!([2147483647, false, 1, 4294967295_u32, 3221225472_u32]));
+}
