@@ -151,6 +151,21 @@ async function insist(tries, attempt) {
   return outcome;
 }
 
+const lastResendAt = () => Date.now() + ANSWER_MS + RESEND_MINUTES * 60_000;
+
+/** @param {string} subject */
+const slotOf = (subject) => `${UNSETTLED}${holder().role}/${holder().name}/${subject}`;
+
+/**
+ * The change to this subject whose outcome is not known, while it may still be sent again.
+ * @param {string} subject
+ * @returns {{ wanted: string, key: string, basis?: number } | null}
+ */
+export function unsettled(subject) {
+  const kept = JSON.parse(sessionStorage.getItem(slotOf(subject)) ?? "null");
+  return Date.now() < kept?.until ? kept : null;
+}
+
 /**
  * Makes a change that applies once, even if its answer is lost and the user soon makes it again, after a reload too.
  * @param {string} method
@@ -158,20 +173,18 @@ async function insist(tries, attempt) {
  * @param {object | string} body
  * @param {object} [options]
  * @param {string} [options.subject] What the change replaces whole. A later one makes it a thing of the past.
+ * @param {number} [options.basis] What the page showed that the request was made from. A resend must use it again.
  * @param {boolean} [options.insists] It asks again for a lost answer by itself.
  * @returns {Promise<{ answer: any, isEarlier: boolean }>} `isEarlier` says to show `EARLIER`.
  */
-export async function change(method, path, body, { subject, insists } = {}) {
+export async function change(method, path, body, { subject, basis, insists } = {}) {
   const wanted = JSON.stringify([method, path, textOf(body)]);
-  const slot = `${UNSETTLED}${holder().role}/${holder().name}/${subject ?? wanted}`;
-  const earlier = JSON.parse(sessionStorage.getItem(slot) ?? "null");
-  const isEarlier = earlier?.wanted === wanted && Date.now() < earlier.until;
+  const [slot, earlier] = [slotOf(subject ?? wanted), unsettled(subject ?? wanted)];
+  const isEarlier = earlier?.wanted === wanted;
   const key = isEarlier ? earlier.key : crypto.randomUUID();
   const forget = () => sessionStorage.removeItem(slot);
-  const keep = (/** @type {number} */ ms) =>
-    sessionStorage.setItem(slot, JSON.stringify({ wanted, key, until: Date.now() + ms + RESEND_MINUTES * 60_000 }));
   const attempt = (/** @type {boolean} */ isRepeat) => {
-    keep(ANSWER_MS);
+    sessionStorage.setItem(slot, JSON.stringify({ wanted, key, basis, until: lastResendAt() }));
     return send(method, path, textOf(body), key, isEarlier || isRepeat);
   };
   const outcome = await insist(insists ? TRIES : 1, attempt).catch((error) => {
@@ -198,9 +211,9 @@ export function receiveUnsettled() {
   history.replaceState(null, "", rest);
   try {
     for (const [slot, kept] of JSON.parse(decodeURIComponent(packed))) {
-      // Anyone can write a link.
-      const { wanted, key, until } = JSON.parse(kept);
-      const carried = { wanted, key, until: Math.min(until, Date.now() + ANSWER_MS + RESEND_MINUTES * 60_000) };
+      // Anyone can write a link, so `wanted` is only ever compared with a request, and never sent.
+      const { wanted, key, basis, until } = JSON.parse(kept);
+      const carried = { wanted, key, basis: Number(basis), until: Math.min(until, lastResendAt()) };
       if (slot.startsWith(UNSETTLED)) sessionStorage.setItem(slot, JSON.stringify(carried));
     }
   } catch {

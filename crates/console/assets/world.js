@@ -1,6 +1,6 @@
 // The world that `lanternfall demo` makes, live. Everything shown comes from the objects' views and emits.
 
-import { ApiError, EARLIER, Unsettled, change, get, repeat, url } from "./api.js";
+import { ApiError, EARLIER, Unsettled, change, get, repeat, unsettled, url } from "./api.js";
 import { card, clock, count, fill, h, itemChips, note, objectLink, problem, whileBusy } from "./dom.js";
 import { drawDoor, drawStage, drawStall } from "./drawings.js";
 import { watch } from "./watch.js";
@@ -47,14 +47,16 @@ export function worldPage(signal) {
 
   /**
    * @param {string} caption
-   * @param {() => { path: string, body: object, success?: string }} wish
+   * @param {(basis: number) => { path: string, body: object, success?: string }} wish
+   * @param {() => number} [look] What the request takes from the live views. The request itself may change that.
    */
-  function action(caption, wish) {
+  function action(caption, wish, look = () => 0) {
     async function click() {
       const started = performance.now();
       try {
-        const { path, body, success } = wish();
-        const { answer, isEarlier } = await change("POST", path, body, { insists: true });
+        const basis = unsettled(caption)?.basis ?? look();
+        const { path, body, success } = wish(basis);
+        const { answer, isEarlier } = await change("POST", path, body, { subject: caption, basis, insists: true });
         const [tag, text] = [
           success ?? answer.result,
           isEarlier ? EARLIER : `${count(performance.now() - started)} ms`,
@@ -77,14 +79,28 @@ export function worldPage(signal) {
   /** @param {string} avatar */
   const touch = (avatar) => ({ path: url`/v1/objects/${DOOR}/events/touch`, body: { avatar } });
 
-  /** @param {string} avatar */
-  function buy(avatar) {
-    const offer = { give: { coins: objects.get(STALL)?.state.price }, want: { apple: 1 } };
+  /** @param {string} id */
+  function shown(id) {
+    const object = objects.get(id);
+    if (!object) throw new Error(`Nothing was sent, since ${id} has not been read yet`);
+    return object;
+  }
+
+  const price = () => shown(STALL).state.price;
+  const adasKeys = () => shown(AVATARS[0]).items[KEY] ?? 0;
+
+  /**
+   * @param {string} avatar
+   * @param {number} coins
+   */
+  function buy(avatar, coins) {
+    const offer = { give: { coins }, want: { apple: 1 } };
     return { path: url`/v1/objects/${STALL}/events/buy`, body: { avatar, offer } };
   }
 
-  function handOverKey() {
-    const [from, to] = objects.get(AVATARS[0])?.items[KEY] ? AVATARS : AVATARS.toReversed();
+  /** @param {number} keysOfAda */
+  function handOverKey(keysOfAda) {
+    const [from, to] = keysOfAda > 0 ? AVATARS : AVATARS.toReversed();
     return { path: "/v1/transfers", body: { from, to, give: { [KEY]: 1 } }, success: `to ${to}` };
   }
 
@@ -170,7 +186,7 @@ export function worldPage(signal) {
     h("div", { class: "prop" }, picture, h("div", {}, detail(id), h("div", { class: "row" }, ...buttons)));
   const legend = LIGHTS.map((id, index) => h("div", { class: `light-${index}` }, label(id), detail(id)));
   const touches = AVATARS.map((avatar) => action(`${avatar} touches`, () => touch(avatar)));
-  const purchases = AVATARS.map((avatar) => action(`${avatar} buys`, () => buy(avatar)));
+  const purchases = AVATARS.map((avatar) => action(`${avatar} buys`, (coins) => buy(avatar, coins), price));
   const avatars = AVATARS.map((id) => h("div", { class: "avatar" }, label(id), detail(id)));
   const performer = h("div", { class: "row" }, detail(PERFORMER), label(PERFORMER));
   const left = [
@@ -180,7 +196,7 @@ export function worldPage(signal) {
   const right = [
     card("Door", label(DOOR), prop(door, DOOR, touches)),
     card("Stall", label(STALL), prop(drawStall(), STALL, purchases)),
-    card("Avatars", action("Hand over the key", handOverKey), ...avatars),
+    card("Avatars", action("Hand over the key", handOverKey, adasKeys), ...avatars),
   ];
   const columns = [left, right].map((cards) => h("div", { class: "stack" }, ...cards));
   return h("div", {}, banner, h("div", { class: "columns wide-left" }, ...columns));

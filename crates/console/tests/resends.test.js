@@ -65,6 +65,40 @@ inBrowser("a resend that meets a refused token keeps its key", async (page, go) 
   assert.equal(apples("ida"), 1, TWICE);
 });
 
+/** @param {Page} page @param {string} button @param {string} route */
+async function pressUnanswered(page, button, route) {
+  await loseAnswers(page, route);
+  await press(page, button);
+  await see(page, ".feed li", "in doubt");
+  await page.unroute(route);
+}
+
+inBrowser("a key whose handover is in doubt moves once, though the page shows it moved", async (page, go) => {
+  await go("world");
+  await see(page, '[data-object="ada"]', "brass-key");
+  await pressUnanswered(page, "Hand over the key", "**/v1/transfers");
+  await see(page, '[data-object="bo"]', "brass-key");
+  await press(page, "Hand over the key");
+  await see(page, ".feed li:first-child", /to bo.*earlier try/);
+  assert.equal(JSON.parse(lanternfall("get", "bo", "--json")).items["brass-key"], 1);
+  await press(page, "Hand over the key");
+  await see(page, '[data-object="ada"]', "brass-key");
+});
+
+inBrowser("a purchase in doubt is made once, though the price changes and the page is reloaded", async (page, go) => {
+  await go("world");
+  await see(page, '[data-object="market:stall"]', "at 10 coins");
+  const before = apples("ada") ?? 0;
+  await pressUnanswered(page, "ada buys", "**/events/buy");
+  lanternfall("write", "market:stall", "--set", '{"price": 9}');
+  await page.reload();
+  await see(page, '[data-object="market:stall"]', "at 9 coins");
+  await press(page, "ada buys");
+  await see(page, ".feed li:first-child", "enjoy");
+  lanternfall("write", "market:stall", "--set", '{"price": 10}');
+  assert.equal(apples("ada"), before + 1, TWICE);
+});
+
 inBrowser("a resend at the node that the page links to keeps its key", async (page, go) => {
   const token = lanternfall("token", "operator", "ops").trim();
   await go("objects/market:stall");
