@@ -83,7 +83,13 @@ paths:
     post:
       operationId: loadObjects
       summary: Create objects from JSON Lines. Each line is a NewObject with an id, and succeeds or fails alone.
-      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/timeout"]
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/timeout"
+        - name: loaded_before
+          in: query
+          description: For a load in several requests under one key, the number of objects in the earlier ones.
+          schema: { type: integer, minimum: 0, maximum: 4294967295, default: 0 }
       requestBody: { required: true, content: { application/jsonl: { schema: { type: string } } } }
       responses:
         "200":

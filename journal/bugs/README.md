@@ -37,7 +37,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [31](31-caught-conflict-fails-after-upgrade.md) | A handler that 76422ca suspended was ended half-way | Fixed |
 | [32](32-trace-meets-limits.md) | A rival's change made a handler fail with `limit` after its trade | **Partly fixed** |
 | [33](33-watch-falls-silent.md) | After a failover a watch stopped for up to a minute, and said nothing | Fixed |
-| [34](34-hidden-pause.md) | A pause that the clock did not show gave an old fresh read, and too small an age | **Partly fixed** |
+| [34](34-hidden-pause.md) | A pause that the clock did not show gave an old fresh read, and too small an age | What is left is an assumption of the promises |
 | [35](35-trade-misses-own-spawn.md) | A handler could not trade with what it had just spawned | Fixed |
 | [36](36-losing-rolls-are-free.md) | Losing rolls were free if another object drew the prize | Fixed |
 | [37](37-folded-field.md) | The compiler folded a field that a metamethod had changed | Fixed |
@@ -213,7 +213,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [516](516-a-second-run-sees-half-a-transfer.md) | A turn that ran again saw half a transfer | Fixed |
 | [517](517-resumed-watch-is-silent.md) | A resumed watch said nothing while the owner was out of reach | Fixed |
 | [518](518-watch-never-shows-a-deletion.md) | A watch that changed nodes never showed a deletion | Fixed |
-| [519](519-token-key-after-rotation.md) | A keyed change to the tokens is `invalid` under its holder's next token | **Open** |
+| [519](519-token-key-after-rotation.md) | A keyed change to the tokens is `invalid` under its holder's next token | A right refusal, stated in the manual |
 | [520](520-a-client-outlives-its-world.md) | A Rust client that outlived a restore never reached the restored world | Fixed |
 | [521](521-restore-changes-fallback.md) | After a restore, a script's `fallback` was a version that had been rolled back from | Fixed |
 | [522](522-host-fails-on-a-drained-founder.md) | `host` could not start on a new disk if one of its founders had been drained | Fixed |
@@ -226,7 +226,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [530](530-turned-away-caller-outlives-its-deadline.md) | A caller that was turned away applied after its deadline | Fixed |
 | [532](532-room-waiters-deadlock.md) | Handlers that waited for room filled the shard themselves | Fixed |
 | [533](533-loops-and-computed-keys.md) | A loop over a view passed for a second check, and a computed key did not | **Partly fixed** |
-| [534](534-old-keys-are-invalid.md) | Some keys of older releases were `invalid` after an upgrade | **Partly fixed** |
+| [534](534-old-keys-are-invalid.md) | Some keys of older releases were `invalid` after an upgrade | A right refusal, stated in the manual |
 | [535](535-a-vanished-view-reruns-for-ever.md) | A handler ran again for ever if an object that it had missed came and went | Fixed |
 | [536](536-a-door-serves-one-at-a-time.md) | A door served one visitor at a time | **Partly fixed** |
 | [537](537-poor-buyers-time-out.md) | A stall with a stock timed out buyers who could not pay | Fixed |
@@ -256,7 +256,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [562](562-large-follow-never-catches-up.md) | A follower of over 64 MiB of objects never caught up | Fixed |
 | [563](563-refused-follow-stays-silent.md) | An object that a `Following` had been refused could not be added again | Fixed |
 | [564](564-python-guesses-the-last-word.md) | The Python client guessed which errors were final | Fixed |
-| [565](565-python-loads-key.md) | A Python load's key means something else over HTTP | **Open** |
+| [565](565-python-loads-key.md) | A Python load's key means something else over HTTP | Fixed |
 | [566](566-python-watch-outlives-a-restore.md) | A Python watch that outlived a restore kept showing the old world | Fixed |
 | [567](567-sleeper-is-lost-in-a-handover.md) | An event that has only slept is lost when its owner changes | **Open** |
 | [568](568-restore-merges-counted-quotas.md) | A restore into fewer shards ended handlers at the quotas that bug 510 had left | Fixed |

@@ -8,6 +8,7 @@ import base64
 import hashlib
 import itertools
 import json
+import os
 import random
 import re
 import ssl
@@ -68,6 +69,20 @@ def _key_header(key: str) -> str:
     return raw.decode("latin-1")
 
 
+class _Connections:
+    """One process's idle connections. A forked child that used its parent's would read answers meant for others."""
+
+    def __init__(self) -> None:
+        self.process = os.getpid()
+        self.lock = threading.Lock()
+        self.idle: dict[int, list[HTTPConnection]] = {}
+
+    def close(self) -> None:
+        for connection in itertools.chain.from_iterable(self.idle.values()):
+            connection.close()
+        self.idle = {}
+
+
 class Transport:
     def __init__(self, nodes: Sequence[str], token: str, tls: ssl.SSLContext | None) -> None:
         self._nodes = [urlsplit(node) for node in nodes]
@@ -76,15 +91,20 @@ class Transport:
         self._headers = {"Authorization": f"Bearer {token}"}
         self._tls = tls
         self._preferred = random.randrange(len(self._nodes))
-        self._lock = threading.Lock()
-        self._idle: dict[int, list[HTTPConnection]] = {}
+        self._connections = _Connections()
         self._doubts: OrderedDict[str, None] = OrderedDict()
 
+    @property
+    def _own(self) -> _Connections:
+        if self._connections.process != os.getpid():
+            inherited, self._connections = self._connections, _Connections()
+            inherited.close()
+        return self._connections
+
     def close(self) -> None:
-        with self._lock:
-            idle, self._idle = self._idle, {}
-        for connection in itertools.chain.from_iterable(idle.values()):
-            connection.close()
+        own = self._own
+        with own.lock:
+            own.close()
 
     def change(
         self, method: str, path: str, query: Mapping[str, Any], body: bytes | None, key: str, timeout_s: float
@@ -100,13 +120,13 @@ class Transport:
             elif key in self._doubts:
                 raise LanternfallError("timeout", IN_DOUBT, key) from error
             raise
-        with self._lock:
+        with self._own.lock:
             self._doubts.pop(key, None)
         return answer
 
     def doubt(self, key: str) -> None:
         """Notes that a change under this key may have applied, or may yet."""
-        with self._lock:
+        with self._own.lock:
             self._doubts[key] = None
             if len(self._doubts) > DOUBTS_MAX:
                 self._doubts.popitem(last=False)
@@ -161,7 +181,7 @@ class Transport:
         failing_since, headers = None, self._headers
         for node in itertools.count(self._preferred):
             connection = self._connect(node % len(self._nodes), FIRST_ATTEMPT_S)
-            problem = "the stream ended"
+            problem, process = "the stream ended", os.getpid()
             try:
                 connection.request("GET" if body is None else "POST", path, body, headers)
                 socket = connection.sock
@@ -173,6 +193,8 @@ class Transport:
                     # With this, the next node says what may have been missed.
                     failing_since, headers = None, {**self._headers, "Last-Event-ID": "1"}
                     yield event
+                    if os.getpid() != process:
+                        break
             except ssl.SSLCertVerificationError:
                 raise
             except (LanternfallError, OSError, HTTPException) as error:
@@ -196,8 +218,9 @@ class Transport:
         self, node: int, method: str, target: str, body: bytes | None, key: str | None, timeout_s: float
     ) -> Any:
         headers = self._headers if key is None else {**self._headers, "Idempotency-Key": _key_header(key)}
-        with self._lock:
-            idle = self._idle.get(node)
+        own = self._own
+        with own.lock:
+            idle = own.idle.get(node)
             connection = idle.pop() if idle else self._connect(node, timeout_s)
         try:
             connection.timeout = timeout_s
@@ -210,8 +233,8 @@ class Transport:
         except BaseException:
             connection.close()
             # Its others are as likely to be dead, and each would cost an attempt.
-            with self._lock:
-                others = self._idle.pop(node, [])
+            with own.lock:
+                others = own.idle.pop(node, [])
             for other in others:
                 other.close()
             raise
@@ -219,8 +242,8 @@ class Transport:
             # The node hangs up on a body that it has not read, which would put the next change in doubt.
             connection.close()
             raise error
-        with self._lock:
-            self._idle.setdefault(node, []).append(connection)
+        with own.lock:
+            own.idle.setdefault(node, []).append(connection)
         if error:
             raise error
         return json.loads(answer)

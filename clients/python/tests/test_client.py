@@ -1,15 +1,19 @@
+import json
+import multiprocessing
+import os
 import re
 import signal
 import subprocess
 import sys
 import unittest
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.process import BaseProcess
 from typing import ClassVar
 
 from lanternfall import Client, Emit, LanternfallError, Missed, Offer, View
 
 from .cluster import PROGRAM, REPOSITORY, Cluster, answer_losing_proxy, running_cluster
-from .known_bug import known_bug
 
 PRICE = Offer(give={"coins": 10}, want={"apple": 1})
 
@@ -20,6 +24,17 @@ def open_market(client: Client, region: str) -> tuple[str, str]:
     client.create(stall, script="stall", state={"price": 10, "sold": 0}, items={"apple": 1000})
     client.create(buyer, items={"coins": 10_000})
     return stall, buyer
+
+
+def forked(work: Callable[[], None]) -> BaseProcess:
+    child = multiprocessing.get_context("fork").Process(target=work, daemon=True)
+    child.start()
+    return child
+
+
+def exit_code(child: BaseProcess) -> int | None:
+    child.join(60)
+    return child.exitcode
 
 
 class HealthyCluster(unittest.TestCase):
@@ -46,13 +61,41 @@ class HealthyCluster(unittest.TestCase):
         self.assertEqual((self.client.get("yard:depot").state, self.client.failed("yard:depot")), ({"n": 10}, []))
 
     def test_a_loads_key_means_the_same_over_http(self) -> None:
-        self.client.load([{"id": "quay:crate"}], key="cargo")
-        try:
-            told = str(self.client._change("POST", "/v1/objects", b'{"id": "quay:crate"}', "cargo")["created"])
-        except LanternfallError as error:
-            told = error.code
-        with known_bug(565, "exists"):
-            self.assertEqual(told, "1")
+        crates = [{"id": f"quay:crate{n}"} for n in range(5_002)]
+        file = "\r\n\r\n".join(map(json.dumps, crates)).encode()
+        self.client.load(crates[:5_001], key="cargo")
+        self.assertEqual(self.client._change("POST", "/v1/objects", file, "cargo"), {"created": 5_002})
+        self.assertEqual(self.client.load(crates, key="cargo"), 5_002)
+
+    def test_forked_workers_get_their_own_answers(self) -> None:
+        self.client.deploy("echo", "return { echo = function(_, event) return event.args end }")
+        self.client.create("cave:echo", script="echo")
+
+        def work() -> None:
+            for said in (f"{os.getpid()} {n}" for n in range(100)):
+                assert self.client.send("cave:echo", "echo", said).result == said
+
+        work()
+        # As if another thread were in a call at the fork.
+        with self.client._transport._own.lock:
+            workers = [forked(work) for _ in range(4)]
+        work()
+        self.assertEqual([exit_code(worker) for worker in workers], [0] * 4)
+
+    def test_a_forked_child_takes_no_update_from_its_parents_watch(self) -> None:
+        self.client.deploy("gong", "return { strike = function(_, event) world.emit('bong', event.args) end }")
+        self.client.create("tower:gong", script="gong")
+        updates = self.client.watch("tower:gong")
+        next(updates)
+
+        def listen() -> None:
+            assert next(updates) == Missed()
+            for n in range(5):
+                self.client.send("tower:gong", "strike", n)
+                assert next(update for update in updates if isinstance(update, Emit)) == Emit("bong", n)
+
+        self.assertEqual(exit_code(forked(listen)), 0)
+        self.assertEqual([next(updates) for _ in range(5)], [Emit("bong", n) for n in range(5)])
 
     def test_a_load_names_its_bad_object_and_goes_on_under_its_key(self) -> None:
         crates = [{"id": f"dock{n % 7}:crate{n}", "items": {"nails": n}} for n in range(1, 10_101)]

@@ -8,13 +8,14 @@ use crate::failure::{Answer, status_of};
 use crate::uploads::{BODY_BYTES, BODY_TIMEOUT, Upload};
 use crate::{keys, objects::NewObject};
 use axum::body::Body;
+use axum::extract::Query;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use futures_util::StreamExt;
 use lanternfall_client::{Call, Pipeline};
 use lanternfall_model::tokens::revoked_error;
 use lanternfall_model::{Code, Error, Map, Name, Role, check_id};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -50,6 +51,8 @@ struct Load {
     in_flight: Map<u64, Sent>,
     bytes_in_flight: usize,
     lines: u64,
+    /// The number of the latest object in its whole load. Blank lines do not count.
+    objects: u64,
     created: u64,
     failed: u64,
     failures: BTreeMap<u64, BadLine>,
@@ -57,7 +60,14 @@ struct Load {
     has_stopped: bool,
 }
 
-pub async fn load(caller: Caller, body: Body) -> Answer {
+#[derive(Deserialize)]
+pub struct Place {
+    /// How many objects of the same load went in earlier requests.
+    #[serde(default)]
+    loaded_before: u32,
+}
+
+pub async fn load(caller: Caller, Query(place): Query<Place>, body: Body) -> Answer {
     caller.require(Role::Creator, "create objects")?;
     let _place = caller.gateway.streams.enter(&caller.holder, STREAM_WEIGHT)?;
     let upload = caller.gateway.uploads.reserve(&caller.holder, BYTES_IN_FLIGHT + 2 * BODY_BYTES)?;
@@ -67,6 +77,7 @@ pub async fn load(caller: Caller, body: Body) -> Answer {
         in_flight: Map::default(),
         bytes_in_flight: 0,
         lines: 0,
+        objects: place.loaded_before.into(),
         created: 0,
         failed: 0,
         failures: BTreeMap::new(),
@@ -119,21 +130,21 @@ impl Load {
 
     fn take_line(&mut self, text: &[u8]) {
         self.lines += 1;
+        if text.len() <= BODY_BYTES && without_bom(text).trim_ascii().is_empty() {
+            return;
+        }
+        self.objects += 1;
         match self.parse(text) {
-            Ok(None) => {}
-            Ok(Some(call)) => self.send(self.lines, Sent { call, bytes: text.len(), at: Instant::now() }),
+            Ok(call) => self.send(self.lines, Sent { call, bytes: text.len(), at: Instant::now() }),
             Err(error) => self.fail(self.lines, None, error),
         }
     }
 
-    fn parse(&self, text: &[u8]) -> Result<Option<Call>, Error> {
+    fn parse(&self, text: &[u8]) -> Result<Call, Error> {
         if text.len() > BODY_BYTES {
             return Err(Code::Limit.because(format!("the line is longer than {BODY_BYTES} bytes")));
         }
         let text = without_bom(text).trim_ascii_end();
-        if text.is_empty() {
-            return Ok(None);
-        }
         // Serde counts lines from the start of the text that it was given.
         let invalid =
             |cause: serde_json::Error| Code::Invalid.because(cause.to_string().replace(" line 1 column ", " column "));
@@ -142,11 +153,11 @@ impl Load {
         check_id(&id)?;
         let mut call = self.caller.call(&id, new.into_op());
         call.extra.get_or_insert_default().retries_creation = true;
-        Ok(Some(match &self.caller.key {
-            // With the line in the key, an id that is listed twice gets `exists`, as it does without a key.
-            Some(key) => call.key(keys::parse(format!("{}#{}", keys::format(key), self.lines).as_bytes())?),
+        Ok(match &self.caller.key {
+            // With its number in the key, an id that is listed twice gets `exists`, as it does without a key.
+            Some(key) => call.key(keys::parse(format!("{}#{}", keys::format(key), self.objects).as_bytes())?),
             None => call,
-        }))
+        })
     }
 
     fn send(&mut self, line: u64, sent: Sent) {

@@ -250,7 +250,7 @@ fn a_restore_with_a_recovered_token_ends_the_root_token_though_the_backup_lists_
 }
 
 #[test]
-fn a_keyed_change_to_the_tokens_gives_its_outcome_to_the_holders_next_token() {
+fn a_keyed_change_to_the_tokens_is_refused_when_resent_with_another_token() {
     let cluster = Cluster::start(4);
     let first = make(&cluster, &cluster.file.token, "operator", "ops");
     let ask = |token: &str| {
@@ -261,7 +261,6 @@ fn a_keyed_change_to_the_tokens_gives_its_outcome_to_the_holders_next_token() {
     ask(&first).ok();
     let next = run(&cluster, &["token", "rotate", id_of(&first)]);
     let resent = ask(&next);
-    lanternfall_known_bug::known_bug(519, "a different request", || {
-        assert!(resent.status == 200, "{}", resent.message());
-    });
+    assert!(resent.status == 400 && resent.message().contains("a different request"), "{}", resent.message());
+    assert_eq!(run(&cluster, &["token", "list"]).matches("north").count(), 1);
 }

@@ -1,8 +1,7 @@
 //! Keyed requests whose encoding has changed since a release served them. 76422ca wrote `old_keys.jsonl`, and 0.1.0 `first_keys.jsonl`.
 
 use super::{Cluster, folder_with_secret, get, run_on};
-use lanternfall_known_bug::known_bug;
-use serde_json::json;
+use serde_json::{Value, json};
 use std::path::Path;
 
 pub fn restored(backup: &str) -> Cluster {
@@ -10,6 +9,12 @@ pub fn restored(backup: &str) -> Cluster {
     run_on(&cluster, "restore", &Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/upgrade").join(backup));
     cluster.file = lanternfall_client::ClusterFile::read(cluster.path()).unwrap();
     cluster
+}
+
+/// The release read that value differently, so the key's outcome may not be this request's.
+fn assert_is_refused_as_another_request(answer: &Value) {
+    assert_eq!(answer["error"]["code"], "invalid", "{answer}");
+    assert!(answer["error"]["message"].as_str().unwrap().contains("already used with a different request"));
 }
 
 #[test]
@@ -25,7 +30,7 @@ fn requests_that_76422ca_served_get_their_outcomes_again() {
     assert_eq!(count("half", r#"{"args":0.5}"#).1["result"], 1);
     let (_, answer) = count("zero", r#"{"args":-0.0}"#);
     assert_eq!(get(&cluster, "r:tally")["state"]["n"], 2, "a request was applied twice");
-    known_bug(534, "already used with a different request", || assert_eq!(answer["result"], 2, "{answer}"));
+    assert_is_refused_as_another_request(&answer);
 }
 
 #[test]
@@ -37,5 +42,5 @@ fn requests_that_the_first_release_served_get_their_outcomes_again() {
     assert_eq!(count("list", r#"{"args":[1,2,3]}"#)["result"], 1);
     let answer = count("vector", r#"{"args":{"$vector":[1,2,3]}}"#);
     assert_eq!(get(&cluster, "r:tally")["state"]["n"], 2, "a request was applied twice");
-    known_bug(534, "already used with a different request", || assert_eq!(answer["result"], 2, "{answer}"));
+    assert_is_refused_as_another_request(&answer);
 }

@@ -98,6 +98,23 @@ pub enum Command {
     Finish,
 }
 
+impl Command {
+    pub fn refuse(self, error: Error) {
+        match self {
+            Command::Call(_, waiter) | Command::CallWithMadeKey(_, waiter, _) | Command::Peek(_, waiter) => {
+                waiter.answer(Err(error));
+            }
+            Command::Calls(calls, outcomes) => {
+                for (tag, _) in calls {
+                    outcomes.post((tag, Err(error.clone())));
+                }
+            }
+            Command::Follow(_, feed) => feed.push(Err(error)),
+            _ => {}
+        }
+    }
+}
+
 pub struct Driver {
     endpoint: Endpoint,
     links: Links,
@@ -149,7 +166,9 @@ impl Driver {
         let mut commands = vec![Command::Dialled(first.machine, Ok(Box::new(first)))];
         let mut timer = pin!(sleep_until(self.started));
         let (mut expected_at, mut exit_at) = (Micros::MAX, Micros::MAX);
-        loop {
+        let process = std::process::id();
+        // A forked child that runs its parent's runtime must not speak on its parent's links.
+        while std::process::id() == process {
             self.mailbox.take(&mut commands);
             let now = self.now();
             // The program has blocked its runtime. Until the links have been read, they would seem silent.

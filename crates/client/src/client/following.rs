@@ -112,14 +112,14 @@ impl Following {
     pub fn add(&self, id: &str) {
         let mut ids = self.ids.lock().expect("no holder of the lock panics");
         ids.insert(id.into());
-        self.client.shared.mailbox.post(Command::Follow(id.into(), self.feed.clone()));
+        self.client.shared.post(Command::Follow(id.into(), self.feed.clone()));
     }
 
     /// Updates of the object that have already arrived are still delivered.
     pub fn remove(&self, id: &str) {
         let mut ids = self.ids.lock().expect("no holder of the lock panics");
         if ids.remove(id) {
-            self.client.shared.mailbox.post(Command::Unfollow(id.into(), self.feed.clone()));
+            self.client.shared.post(Command::Unfollow(id.into(), self.feed.clone()));
         }
     }
 
@@ -142,7 +142,7 @@ impl Following {
 impl Drop for Following {
     fn drop(&mut self) {
         for id in self.ids.get_mut().expect("no holder of the lock panics").drain() {
-            self.client.shared.mailbox.post(Command::Unfollow(id, self.feed.clone()));
+            self.client.shared.post(Command::Unfollow(id, self.feed.clone()));
         }
     }
 }

@@ -31,7 +31,7 @@ impl Pipeline {
         if !self.buffered.is_empty() {
             let next = Vec::with_capacity(self.buffered.len());
             let calls = std::mem::replace(&mut self.buffered, next);
-            self.client.shared.mailbox.post(Command::Calls(calls, self.outcomes.clone()));
+            self.client.shared.post(Command::Calls(calls, self.outcomes.clone()));
         }
     }
 
