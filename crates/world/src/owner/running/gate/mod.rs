@@ -19,6 +19,7 @@
 mod callers;
 mod holders;
 mod index;
+mod leaves;
 mod line;
 mod questions;
 mod readers;
@@ -30,7 +31,7 @@ mod want;
 mod writes;
 
 pub use callers::Mark;
-pub use ruling::Ruling;
+pub use ruling::{Ruling, Stop};
 pub use uses::is_awaited;
 pub use waiting::Seat;
 pub use want::Want;
@@ -40,8 +41,9 @@ use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
 use holders::Holders;
 use lanternfall_model::{Map, Name};
+use leaves::Leaves;
 use line::Line;
-use questions::Leaves;
+use questions::Presences;
 use sharing::Sharing;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -73,6 +75,7 @@ pub struct Gates {
     /// When to test a waiter again, by its place in the line.
     alarms: BTreeSet<(u64, u64, Key)>,
     leaves: Leaves,
+    presences: Presences,
 }
 
 impl Gates {

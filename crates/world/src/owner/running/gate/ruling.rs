@@ -1,16 +1,17 @@
 //! Judges each turn that has paused or ended: it stands, or it is undone and waits.
 
-use super::callers::{Mark, new_token};
-use super::questions::Question;
+use super::callers::{Mark, may_include, new_token};
+use super::questions::Query;
 use super::uses::{self, Ahead, is_awaited};
 use super::want::{Asker, Keeps, Need, Want};
 use super::{LOOK_COST, key};
+use crate::Topic;
 use crate::context::Context;
 use crate::ledger::{Awaited, Claim, Footprint, Part, Role};
 use crate::owner::Owner;
 use crate::owner::front::requests::no_such_object;
 use crate::owner::running::handlers::Handler;
-use crate::owner::running::turn::{Actions, Held, TurnHost};
+use crate::owner::running::turn::{Actions, TurnHost};
 use lanternfall_model::{Code, Error, Name, Packed};
 use lanternfall_script::{self as script, Call, Engine, Looks, Ticket, TurnEnd};
 use std::sync::Arc;
@@ -20,6 +21,14 @@ pub enum Ruling {
     Stands(Option<Arc<Claim>>),
     Waits(Want),
     Fails(Error),
+}
+
+/// A read or a trade at which a turn has stopped.
+pub struct Stop {
+    target: Name,
+    /// What it must ask the target's owner. With nothing, the target has yet to answer a declared letter.
+    topic: Option<Topic>,
+    call: (Ticket, u32),
 }
 
 /// A letter for which its handler lets go.
@@ -34,7 +43,7 @@ enum Ending {
     Declares(Declaration),
     Holds,
     /// It depends on what another object's owner says.
-    Asks(Question),
+    Asks(Query),
 }
 
 fn beyond_proof() -> Error {
@@ -92,21 +101,35 @@ impl TurnHost<'_> {
             Call::Trade { with, timeout_ms, .. } => (std::slice::from_ref(with), *timeout_ms),
             _ => return false,
         };
-        let gates = &self.owner.running.handlers.gates;
-        let target = ids.iter().find(|id| !self.actions.has_let_go && gates.has_letter_to(self.start, id));
-        if let Some(target) = target {
-            self.actions.held.get_or_insert_with(|| Box::new(Held { target: target.clone(), ticket, timeout_ms }));
-        }
-        target.is_some()
+        let (gates, own) = (&self.owner.running.handlers.gates, &self.start.event.object);
+        let has_letter = |id: &&Name| !self.actions.has_let_go && gates.has_letter_to(self.start, id);
+        let view_of_caller = |id: &Name| {
+            let callers = self.progress.callers.as_ref().filter(|it| id != own && may_include(it, id))?;
+            let (topic, asking) = (Topic::View(callers.clone()), self.seat.and_then(|seat| seat.asking.as_ref()));
+            asking.is_none_or(|asking| asking.word_on(id, &topic).is_none()).then(|| (id.clone(), Some(topic)))
+        };
+        let stop = ids.iter().find(has_letter).map(|id| (id.clone(), None));
+        let stop = stop.or_else(|| ids.iter().filter(|_| matches!(call, Call::Read { .. })).find_map(view_of_caller));
+        let Some((target, topic)) = stop else { return false };
+        self.actions.stop.get_or_insert_with(|| Box::new(Stop { target, topic, call: (ticket, timeout_ms) }));
+        true
     }
 }
 
 impl Owner {
     /// What a turn must wait for, whatever it has done since it met that.
     #[inline]
-    pub(in crate::owner) fn held_back(&self, handler: &Handler, actions: &Actions) -> Option<Want> {
-        let (target, call) = match (actions.held.as_deref(), &handler.start.event.view) {
-            (Some(Held { target, ticket, timeout_ms }), _) => (target, Some((*ticket, *timeout_ms))),
+    pub(in crate::owner) fn held_back(
+        &self,
+        handler: &mut Handler,
+        actions: &Actions,
+        cx: &mut Context,
+    ) -> Option<Want> {
+        let (target, call) = match (actions.stop.as_deref(), &handler.start.event.view) {
+            (Some(Stop { target, topic: Some(topic), call }), _) => {
+                return Some(self.ask(handler, (target.clone(), topic.clone()), Some(*call), cx));
+            }
+            (Some(Stop { target, call, .. }), _) => (target, Some(*call)),
             (_, Some(view)) if handler.notes.is_empty() && self.gates().has_letter_to(&handler.start, &view.id) => {
                 (&view.id, None)
             }
@@ -247,6 +270,12 @@ impl Owner {
         let old_role = handler.progress.claim.as_ref().map(|claim| &claim.role);
         let (role, keeps) = match ending {
             Ending::Asks(question) => return Ruling::Waits(self.ask(handler, question, call, cx)),
+            Ending::Holds if let Some(to) = self.overdue_target(handler, actions, cx) => {
+                if self.gates().of(&handler.start).is_some_and(|gate| gate.holders.is_only_a_draft(handler.id)) {
+                    self.let_go(handler);
+                }
+                return Ruling::Waits(self.ask(handler, (to, Topic::Presence), call, cx));
+            }
             Ending::LetsOthersIn => (Role::Rests, Keeps::Nothing),
             Ending::Declares(Declaration { to, ahead }) if ahead.is_empty() => (Role::Declared { to }, Keeps::Letter),
             Ending::Declares(Declaration { to, ahead: Ahead { mut firm, counts } }) => {
@@ -285,6 +314,18 @@ impl Owner {
             _ => claim.is_reader &= self.is_guess(handler, actions),
         }
         Ruling::Stands(Some(Arc::new(claim)))
+    }
+
+    /// The target of a letter for which a handler would take the gate, if that target's shard is overdue.
+    fn overdue_target(&self, handler: &Handler, actions: &Actions, cx: &Context) -> Option<Name> {
+        let mut targets = actions.calls.iter().filter_map(|(_, call)| match call {
+            Call::Write { id, .. } | Call::Call { id, .. } => Some(id),
+            _ => None,
+        });
+        let holds = handler.progress.claim.as_ref().is_some_and(|claim| claim.has_gate());
+        // A start sits out an outage in its own way, and among several letters only one could be failed.
+        let to = targets.next().filter(|_| targets.next().is_none() && !holds && !handler.may_stall())?;
+        self.is_overdue_target(handler, to, cx).then(|| to.clone())
     }
 
     fn ending(

@@ -1,0 +1,128 @@
+//! A call can be declared only if its callee is a *leaf*: a handler with no write, call or trade in its code. Only the
+//! callee's owner knows which those are.
+//!
+//! A reader just guesses that it is one. The letter says so, the callee's owner refuses it if that is wrong, and the reader
+//! starts again. Any other caller cannot start again once its turn stands, so it first asks.
+
+use super::callers::Mark;
+use super::questions::Query;
+use crate::context::Context;
+use crate::ledger::Role;
+use crate::owner::Owner;
+use crate::owner::running::handlers::Handler;
+use crate::owner::running::turn::Actions;
+use crate::{Topic, Word};
+use lanternfall_model::protocol::{Op, Reply};
+use lanternfall_model::{Code, Error, Map, Name, Set};
+use lanternfall_script::{Call, Engine};
+
+/// How long an answer counts for other callers. A deploy that ends a leaf can give `conflict` for so long.
+const TRUST_MS: u64 = 1_000;
+/// Each run of a turn may call another handler. Past this many questions, the caller takes the gate.
+const QUESTIONS: usize = 3;
+/// Past this many wrong guesses, all are forgotten.
+const DOUBTS: usize = 10_000;
+
+/// An object and one of its handlers.
+type Callee<'a> = (&'a Name, &'a Name);
+
+#[derive(Default)]
+pub struct Leaves {
+    /// Each answer, with when it stops counting.
+    answers: Map<(Name, Name), (bool, u64)>,
+    swept_ms: u64,
+    /// The kinds of caller and the names of the handlers for which a guess has been wrong.
+    doubts: Set<(u32, Name)>,
+}
+
+impl Owner {
+    fn heard_of(&self, handler: &Handler, (id, name): Callee) -> Option<bool> {
+        let shared = self.gates().leaves.answers.get(&(id.clone(), name.clone()));
+        let shared = shared.filter(|(_, until_ms)| self.books.now_ms < *until_ms).map(|(is_leaf, _)| *is_leaf);
+        shared.or_else(|| Some(handler.asking()?.word_on(id, &Topic::Leaf(name.clone()))? == Word::IsLeaf(true)))
+    }
+
+    /// Whether a handler may take its callee for a leaf, or else what it must ask first.
+    pub(super) fn is_leaf(&self, handler: &Handler, (id, name): Callee, is_reader: bool) -> Result<bool, Query> {
+        let has_asked_enough =
+            handler.first_id.is_some() || handler.asking().is_some_and(|it| it.answers() >= QUESTIONS);
+        match self.heard_of(handler, (id, name)) {
+            Some(is_leaf) => Ok(is_leaf),
+            None if is_reader && !self.gates().leaves.doubts.contains(&(handler.start.kind, name.clone())) => Ok(true),
+            None if has_asked_enough => Ok(false),
+            None => Err((id.clone(), Topic::Leaf(name.clone()))),
+        }
+    }
+
+    /// Whether a reader's letter is a call to a callee that it has not heard to be a leaf.
+    pub(super) fn is_guess(&self, handler: &Handler, actions: &Actions) -> bool {
+        matches!(&actions.calls[..], [(_, Call::Call { id, name, .. })] if self.heard_of(handler, (id, name)).is_none())
+    }
+
+    /// A handler's letter has been refused. If it was a declared call, its like ask first from now on.
+    pub(in crate::owner) fn doubt_callee(&mut self, handler: &Handler) {
+        let is_declared = handler.progress.claim.as_ref().is_some_and(|it| matches!(it.role, Role::Declared { .. }));
+        let letter = handler.progress.waits.first().and_then(|wait| self.books.outbox.get(&wait.letter?));
+        let Some((to, Op::Event { name, .. })) = letter.filter(|_| is_declared).map(|it| (&it.to, &it.op)) else {
+            return;
+        };
+        let leaves = &mut self.running.handlers.gates.leaves;
+        leaves.answers.remove(&(to.clone(), name.clone()));
+        if leaves.doubts.len() >= DOUBTS {
+            leaves.doubts.clear();
+        }
+        leaves.doubts.insert((handler.start.kind, name.clone()));
+    }
+
+    /// Whether the code that would run this handler of one of the shard's objects is known to be a leaf.
+    pub(super) fn has_leaf(&self, id: &Name, name: &Name, engine: &mut Engine) -> bool {
+        let kind = self.books.objects.get(id).map(|object| object.kind);
+        let Some(kind) = kind.filter(|kind| !self.has_other_version(id, *kind)) else { return false };
+        let (script, creator) =
+            (&self.code.scripts.kinds[kind as usize].script, &self.books.kinds[kind as usize].creator);
+        script.as_ref().is_some_and(|script| engine.is_leaf(script, creator, name).0)
+    }
+
+    pub(super) fn note_leaf(&mut self, (id, name): Callee, is_leaf: bool) {
+        let now_ms = self.books.now_ms;
+        let leaves = &mut self.gates_mut().leaves;
+        if now_ms > leaves.swept_ms + TRUST_MS {
+            leaves.swept_ms = now_ms;
+            leaves.answers.retain(|_, (_, until_ms)| now_ms < *until_ms);
+        }
+        leaves.answers.insert((id.clone(), name.clone()), (is_leaf, now_ms + TRUST_MS));
+    }
+
+    pub(super) fn not_a_leaf(&self, handler: &Handler) -> Error {
+        let event = &handler.start.event;
+        Code::Conflict
+            .because(format!("{} has been deployed anew, and {} now calls others; try again", event.object, event.name))
+    }
+
+    /// Ends a marked letter that must run nothing, and says whether it was one.
+    #[cold]
+    pub(in crate::owner) fn turn_away(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> bool {
+        let creator = &self.books.kinds[handler.start.kind as usize].creator;
+        let (script, name) = (&handler.script, &handler.start.event.name);
+        let may_run = match handler.mark() {
+            None | Some(Mark::OneTurn) => true,
+            Some(Mark::Leaf) => !script.has_handler(name) || engine.is_leaf(script, creator, name).0,
+            Some(Mark::Question | Mark::Tracer) => false,
+        };
+        if !may_run {
+            let error = self.not_a_leaf(handler);
+            self.refuse_letter(handler, error, cx);
+        }
+        !may_run
+    }
+
+    /// Ends a called handler that has ended no turn. Its caller starts again if it is a reader, and otherwise gets the error.
+    pub(in crate::owner) fn refuse_letter(&mut self, handler: &mut Handler, error: Error, cx: &mut Context) {
+        handler.drop_frame(cx);
+        let outcome = match handler.start.origin.as_mut().filter(|origin| origin.key.is_some()) {
+            Some(origin) => Err(self.free_key(origin, error, cx)),
+            None => Ok(Reply::Unmade(error)),
+        };
+        self.end(handler, outcome, cx);
+    }
+}
