@@ -65,6 +65,7 @@ fn every_workload_is_answered_rightly_on_one_cluster_and_again() {
         "edition",
         "cold",
         "circles",
+        "hot-object",
         "key-check",
         "plain-loop",
         "many-scripts",

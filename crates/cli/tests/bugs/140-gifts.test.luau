@@ -1,7 +1,5 @@
 -- An item that a callee gives its caller is the caller's use, so no rival gets in between.
 
-local known_bug = require("./known_bug")
-
 local SMITH = [[
 local smith = {}
 function smith.forge(_, event) world.trade({ with = event.from, give = { sword = 1 } }) end
@@ -80,11 +78,11 @@ for ms = 150, 450, 50 do
     end)
 end
 
-test("a sale of other goods does not wait for the smith", known_bug(380, "it waited", function()
+test("a sale of other goods does not wait for the smith", function()
     open_shop(ORDERS["counts an order"], "forge")
     sim.cut("town:smith")
     sim.start("hall:shop", "order")
     local began = sim.now()
     sim.send("hall:shop", "sell")
     assert(sim.now() - began < 120, `it waited {sim.now() - began} ms`)
-end))
+end)

@@ -1,7 +1,5 @@
 -- A caller with nothing left to do keeps its rivals out only if its callee can call back.
 
-local known_bug = require("./known_bug")
-
 local PURSE = [[
 local purse = {}
 function purse.give(self, event) %s end
@@ -72,17 +70,18 @@ local function time_beside_a_stuck(gift: string, give: (from: string, to: string
     local ms = sim.now() - began
     expect_error("timeout", sim.wait, stuck)
     expect(sim.now() - began < 2100, true)
-    expect({ sim.get(ids[0]).state.gold, sim.get(ids[2]).state.gold }, { 80, 110 })
+    -- The call that was never made has undone its payment.
+    expect({ sim.get(ids[0]).state.gold, sim.get(ids[2]).state.gold }, { 90, 110 })
     return ms
 end
 
 for _, gift in { "pays, calls and returns", "checks first", "keeps a list" } do
-    test(`a callee that is cut off hardly delays another call of an object that {gift}`, known_bug(380, "it waited", function()
+    test(`a callee that is cut off hardly delays another call of an object that {gift}`, function()
         local ms = time_beside_a_stuck(gift, function(from, to)
             sim.send(from, "give", { args = to })
         end)
         assert(ms < 60, `it waited {ms} ms`)
-    end))
+    end)
 
     test(`nor does it delay another sender's call of an object that {gift}`, function()
         local function order(from: string, to: string)

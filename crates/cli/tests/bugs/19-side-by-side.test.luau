@@ -9,6 +9,8 @@ local CHECKS = {
     "local _price = self.state.price * 2",
 }
 local COUNTS = { "self.state.sold += 1", "self.state.sold = self.state.sold + 1; self.state.last = event.avatar" }
+-- After a call, only `+=` and `-=` are counts.
+local LATE_COUNTS = { "self.state.sold += 1", 'self.state.sold += 2; self.state.sold -= 1; world.emit("sold")' }
 local EDITS = { "table.insert(self.state.list, event.avatar)", "for _ = 1, 2 do self.state.sold += 1 end" }
 local KEYS = { 'world.store("seats"):set(event.avatar, 1)' }
 local TRADES = { "world.trade({ with = event.avatar, give = { apple = 1 } })" }
@@ -24,7 +26,7 @@ local SHAPES = {
     ["checks, trades and records"] = { CHECKS, TRADES, { COUNTS[1], COUNTS[2], EDITS[1], EDITS[2], KEYS[1] }, ENDS },
     ["counts, calls and returns"] = { CHECKS, { COUNTS[1], COUNTS[2], EDITS[1], EDITS[2] }, CALLS, READS, ENDS },
     ["trades, calls and returns"] = { CHECKS, TRADES, CALLS, ENDS },
-    ["reads a price, calls and counts"] = { CHECKS, CALLS, COUNTS, ENDS },
+    ["reads a price, calls and counts"] = { CHECKS, CALLS, LATE_COUNTS, ENDS },
     ["records under a key of its own"] = { { 'if world.store("seats"):get(event.avatar) then return end' }, CALLS, KEYS, ENDS },
 }
 

@@ -1,7 +1,5 @@
 -- A handler sees the board at price 1, and waits after an effect. A rival then sees price 2, and records it first.
 
-local known_bug = require("./known_bug")
-
 local LOOK = 'local price = world.read("sea:board", { fresh = true }).state.price'
 local GIFT = 'world.trade({ with = "sky:ada", give = { leaflet = 1 } })'
 local WRITE = 'world.write("sky:ada", { add = { n = 1 } })'
@@ -51,12 +49,12 @@ do
         race(`{LOOK}; {case.look}; {WRITE}`, case.record, 100)
     end)
 
-    test(`nor does {name}`, known_bug(462, "went back", function()
+    test(`nor does {name}`, function()
         race(`{LOOK}; {WRITE}`, case.record, 100)
-    end))
+    end)
 end
 
-test("nor does a field that holds a view of the event's own avatar", known_bug(462, "went back", function()
+test("nor does a field that holds a view of the event's own avatar", function()
     local look = "local level = world.read(event.avatar, { fresh = true }).state.level"
     sim.deploy(
         "shop",
@@ -72,4 +70,4 @@ test("nor does a field that holds a view of the event's own avatar", known_bug(4
     sim.send("near:shop", "visit", { avatar = "sea:bob" })
     sim.wait(first)
     assert(sim.get("near:shop").state.level == 2, "the level went back")
-end))
+end)

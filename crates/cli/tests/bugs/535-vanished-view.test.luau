@@ -23,9 +23,12 @@ for name, first in { ["a first turn"] = "", ["a turn after an effect"] = 'world.
         local buying = sim.start("near:shop", "buy")
         sim.advance(100)
         sim.spawn("near:sale", { script = "shop" })
-        sim.send("near:shop", "look")
+        -- After an effect the purchase holds its object, so this rival waits for it.
+        local looking = sim.start("near:shop", "look")
+        sim.advance(50)
         sim.send("near:sale", "close")
         sim.wait(buying)
+        sim.wait(looking)
         expect(sim.get("near:shop").state.is_on, false)
         expect(sim.get("near:shop").items.apple, 8)
         expect(#sim.emits("near:shop"), 1)

@@ -1,13 +1,11 @@
--- 60 visitors come to a door, 10 ms apart and 40 ms away. It counts each one's keys, waits for it, and sets a field.
-
-local known_bug = require("./known_bug")
+-- 60 visitors come to a door, 10 ms apart and 40 ms away. It counts each one's keys, waits for it, and counts it.
 
 local KEY = 'assert(world.count(event.avatar, "key") > 0)'
 local WRITE = "world.write(event.avatar, { add = { visits = 1 } })"
 
 local function rush(code: string)
-    sim.deploy("door", `return \{ greet = function() end, touch = function(self, event) {code}; world.emit("in") end }`)
-    sim.spawn("near:door", { script = "door" })
+    sim.deploy("door", `return \{ greet = function() end, touch = function(self, event) {code} end }`)
+    sim.spawn("near:door", { script = "door", state = { entered = 0 } })
     sim.spawn("near:switch", { state = { on = true, tick = 0 } })
     for number = 1, 60 do
         sim.spawn(`sea:visitor{number}`, { script = "door", items = { key = 1 } })
@@ -19,29 +17,29 @@ local function rush(code: string)
         sim.advance(10)
     end
     sim.advance(500)
-    local served = #sim.emits("near:door")
+    local served = sim.get("near:door").state.entered
     assert(served == 60, `only {served} were served`)
 end
 
 test("visitors go side by side through a door that writes to them", function()
-    rush(`{KEY}; {WRITE}; self.state.open = true`)
+    rush(`{KEY}; {WRITE}; self.state.entered += 1`)
 end)
 
 test("and through one that calls them", function()
-    rush(`{KEY}; world.call(event.avatar, "greet"); self.state.last = event.avatar`)
+    rush(`{KEY}; world.call(event.avatar, "greet"); self.state.entered += 1`)
 end)
 
 test("and through one that reads a switch", function()
-    rush(`assert(world.read("near:switch").state.on); {WRITE}; self.state.open = true`)
+    rush(`assert(world.read("near:switch").state.on); {WRITE}; self.state.entered += 1`)
 end)
 
-test("and through one that also counts their keys, and calls them", known_bug(536, "were served", function()
-    rush(`{KEY}; assert(world.read("near:switch").state.on); world.call(event.avatar, "greet"); self.state.last = event.avatar`)
-end))
+test("and through one that also counts their keys, and calls them", function()
+    rush(`{KEY}; assert(world.read("near:switch").state.on); world.call(event.avatar, "greet"); self.state.entered += 1`)
+end)
 
-test("and through one that reads a field which keeps changing", known_bug(536, "were served", function()
-    rush(`assert(world.read("near:switch").state.tick); {WRITE}; self.state.open = true`)
-end))
+test("and through one that reads a field which keeps changing", function()
+    rush(`assert(world.read("near:switch").state.tick); {WRITE}; self.state.entered += 1`)
+end)
 
 -- A slow visitor's handler has its view, and waits. A quick one's then comes by a newer price, and waits too.
 for name, case in

@@ -7,7 +7,7 @@ use super::want::{Asker, Keeps, Need, Want};
 use super::{LOOK_COST, key};
 use crate::Topic;
 use crate::context::Context;
-use crate::ledger::{Awaited, Claim, Footprint, Part, Role};
+use crate::ledger::{Awaited, Claim, Footprint, Part, Role, Wait};
 use crate::owner::Owner;
 use crate::owner::front::requests::no_such_object;
 use crate::owner::running::handlers::Handler;
@@ -41,6 +41,8 @@ struct Declaration {
 enum Ending {
     LetsOthersIn,
     Declares(Declaration),
+    /// It waits for a read, and will only read other objects from here on.
+    Finishes,
     Holds,
     /// It depends on what another object's owner says.
     Asks(Query),
@@ -277,6 +279,7 @@ impl Owner {
                 return Ruling::Waits(self.ask(handler, (to, Topic::Presence), call, cx));
             }
             Ending::LetsOthersIn => (Role::Rests, Keeps::Nothing),
+            Ending::Finishes => (Role::Finishes, Keeps::Nothing),
             Ending::Declares(Declaration { to, ahead }) if ahead.is_empty() => (Role::Declared { to }, Keeps::Letter),
             Ending::Declares(Declaration { to, ahead: Ahead { mut firm, counts } }) => {
                 firm.join(&used);
@@ -316,6 +319,16 @@ impl Owner {
         Ruling::Stands(Some(Arc::new(claim)))
     }
 
+    fn has_only_reads_left(&mut self, handler: &Handler, frame: &script::Handler, engine: &mut Engine) -> bool {
+        let [Wait { on: Awaited::Read { query, .. }, .. }] = &handler.progress.waits[..] else { return false };
+        if query.ids().contains(&handler.start.event.object) || handler.may_stall() || frame.has_first_rules() {
+            return false;
+        }
+        let (code, cost) = engine.ahead(frame);
+        self.schedule.queues.charge(cost as usize);
+        code.is_some_and(|code| Ahead::of(&code, true).is_empty())
+    }
+
     /// The target of a letter for which a handler would take the gate, if that target's shard is overdue.
     fn overdue_target(&self, handler: &Handler, actions: &Actions, cx: &Context) -> Option<Name> {
         let mut targets = actions.calls.iter().filter_map(|(_, call)| match call {
@@ -339,6 +352,9 @@ impl Owner {
         let (first, second) = (awaited.next(), awaited.next());
         if first.is_none() && handler.progress.waits.iter().all(|wait| wait.is_rest) {
             return Ending::LetsOthersIn;
+        }
+        if first.is_none() && self.has_only_reads_left(handler, frame, engine) {
+            return Ending::Finishes;
         }
         let holds = handler.has_gate()
             || self.caller_of(handler.id, &handler.start, handler.progress.callers.as_deref()).is_some();

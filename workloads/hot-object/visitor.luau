@@ -1,0 +1,10 @@
+--!nonstrict
+
+local visitor = {}
+
+function visitor.visit(self)
+    self.state.visits += 1
+    return 7
+end
+
+return visitor
