@@ -49,6 +49,11 @@ pub fn new_token(object: &Name, cx: &mut Context) -> u64 {
     (cx.link.random.u64(..limits::COUNT_END) & !OBJECT_BITS) | (xxh3_64(object.as_bytes()) & OBJECT_BITS)
 }
 
+/// Whether a cause is a call, and not a mark.
+pub fn is_call((token, _): &(u64, u32)) -> bool {
+    *token < limits::COUNT_END
+}
+
 /// Whether one of the causes may be a handler of this object.
 pub fn may_include(callers: &Callers, object: &Name) -> bool {
     let hash = xxh3_64(object.as_bytes()) & OBJECT_BITS;

@@ -139,6 +139,7 @@ impl Owner {
         for next in Vec::from_iter(gate.holders.running().filter(|_| !was_inherited)) {
             self.wake_in_turn(next);
         }
+        self.test_knocks_behind(key, handler);
     }
 
     /// Adds to a waiting holder's footprint what has been done inside its call, and logs that.

@@ -48,6 +48,8 @@ pub struct Line {
     shelves: BTreeSet<(Shelf, u64)>,
     /// The place of the handler that has been woken. No other is until it has run.
     pub woken: Option<u64>,
+    /// The place of one for whom a holder has let go. It is tested first, and no one bars it.
+    pub favoured: Option<u64>,
     /// Of those who bar: what they have used or would keep, what they would keep, and who needs the gate, or needs it to call.
     used: Index,
     kept: Index,
@@ -130,7 +132,8 @@ impl Line {
     /// The oldest that may be able to go.
     pub fn next_to_test(&self, is_held: bool) -> Option<u64> {
         let at_gate = self.on(Shelf::Gate).next().filter(|_| !is_held);
-        self.on(Shelf::Ready).next().into_iter().chain(at_gate).min().filter(|_| self.woken.is_none())
+        let favoured = self.favoured.filter(|place| self.shelves.contains(&(Shelf::Ready, *place)));
+        favoured.or(self.on(Shelf::Ready).next().into_iter().chain(at_gate).min()).filter(|_| self.woken.is_none())
     }
 
     pub fn set_bars(&mut self, place: u64, bars: bool) {
@@ -160,6 +163,7 @@ impl Line {
         let last_of = |set: &BTreeSet<u64>| set.range(..place).next_back().copied();
         let Need::Turn { keeps, .. } = need else { return None };
         match keeps {
+            _ if self.favoured == Some(place) => None,
             Keeps::NothingAndPasses | Keeps::Nothing => None,
             Keeps::Letter => last_of(&self.callers),
             Keeps::Gate | Keeps::GateAndCalls => last_of(&self.takers),

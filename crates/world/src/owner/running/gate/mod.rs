@@ -13,18 +13,24 @@
 //! No turn is stopped beforehand. It runs, `ruling` compares what it has used with what others hold, and a turn that may
 //! not stand is undone and runs again later. An object that no one holds has no gate in memory, and costs one look-up.
 //!
+//! Holders of different objects can wait for each other in a circle. `knocks` make that rare and cheap, `tracers` find it,
+//! and `partings` end it.
+//!
 //! Each holder and each declared handler has a `Claim` in the log, from which a new owner rebuilds the gates. The line is
 //! not logged, since its requests come again.
 
 mod callers;
 mod holders;
 mod index;
+mod knocks;
 mod leaves;
 mod line;
+mod partings;
 mod questions;
 mod readers;
 mod ruling;
 mod sharing;
+mod tracers;
 mod uses;
 mod waiting;
 mod want;
@@ -34,7 +40,6 @@ pub use callers::Mark;
 pub use ruling::{Ruling, Stop};
 pub use uses::is_awaited;
 pub use waiting::Seat;
-pub use want::Want;
 
 use crate::ledger::{Claim, Role, Start};
 use crate::owner::Owner;
@@ -64,6 +69,8 @@ struct Gate {
     holders: Holders,
     sharing: Sharing,
     line: Line,
+    knocks: knocks::Knocks,
+    tracing: tracers::Tracing,
 }
 
 /// A shard's gates that are in use.
@@ -75,6 +82,9 @@ pub struct Gates {
     /// When to test a waiter again, by its place in the line.
     alarms: BTreeSet<(u64, u64, Key)>,
     leaves: Leaves,
+    /// When objects send their next tracers, and the knocks whose answers have yet to leave.
+    tracings: BTreeSet<(u64, Key)>,
+    answered: Vec<crate::Knock>,
     presences: Presences,
 }
 
@@ -111,7 +121,10 @@ impl Gates {
     }
 
     pub fn next_ms(&self) -> Option<u64> {
-        if self.stirred.is_empty() { self.alarms.first().map(|(ms, ..)| *ms) } else { Some(0) }
+        if !self.stirred.is_empty() || !self.answered.is_empty() {
+            return Some(0);
+        }
+        self.alarms.first().map(|(ms, ..)| *ms).into_iter().chain(self.tracings.first().map(|(ms, _)| *ms)).min()
     }
 
     /// Gives a handler the place that its claim says. `rank` orders its declared letter among the others.

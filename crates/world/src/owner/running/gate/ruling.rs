@@ -306,6 +306,11 @@ impl Owner {
         let mut claim = Claim::new(token, role, Footprint::default());
         let is_first = self.caller_of(handler.id, &handler.start, handler.progress.callers.as_deref()).is_none();
         claim.is_reader = is_first && handler.is_reader(patch, actions);
+        let may_knock = claim.role == Role::Holds && is_first && !claim.is_reader;
+        if let Some(knock) = may_knock.then(|| handler.knock_for(actions)).flatten() {
+            self.take_gate(handler, &used, handler.has_heard_from_outside(actions));
+            return Ruling::Waits(self.knock(handler, knock, call, cx));
+        }
         match keeps {
             Keeps::Share { firm, counts, .. } => (claim.footprint, claim.counts) = (firm, counts),
             Keeps::Gate | Keeps::GateAndCalls => {

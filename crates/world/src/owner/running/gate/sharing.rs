@@ -131,6 +131,7 @@ impl Owner {
         if let Some(next) = gate.sharing.remove(handler, now_ms) {
             self.wake_in_turn(next);
         }
+        self.test_knocks_behind(key, handler);
     }
 
     /// The newest of the declared letters that are out, which a turn that has met one of them waits for at most.

@@ -1,5 +1,6 @@
 //! Joining an object's line, moving up in it, and leaving it.
 
+use super::knocks::Knocking;
 use super::line::{Shelf, Waiter, Who};
 use super::questions::Asking;
 use super::want::{Asker, Blocker, Keeps, Need, Want};
@@ -30,6 +31,9 @@ pub struct Seat {
     /// The calls at which it has waited. The last is the one at which it waits.
     calls: Vec<TimedCall>,
     pub(super) asking: Option<Box<Asking>>,
+    pub(super) knocking: Option<Box<Knocking>>,
+    /// It has tried once more to pass, before a circle refuses it.
+    pub(super) has_retried: bool,
 }
 
 struct TimedCall {
@@ -96,6 +100,9 @@ impl Owner {
         seat.calls.push(earlier.unwrap_or(TimedCall { ticket, left_ms: timeout_ms.into(), since_ms: None }));
 
         let (key, place) = (key(&handler.start), handler.place());
+        if handler.start.event.from.is_some() && !matches!(want.need, Need::Answer) {
+            self.trace_soon(key.clone());
+        }
         let line = &mut self.gates_mut().open(key.clone()).line;
         if line.is_empty() {
             (line.served, line.pace) = (cx.link.now, Pace::default());
@@ -158,6 +165,8 @@ impl Owner {
             let (_, place, key) = self.gates_mut().alarms.pop_first().expect("just seen");
             self.test_again(key, place);
         }
+        self.send_due_tracers(cx);
+        self.answer_knocks(cx);
         let mut stirred = std::mem::take(&mut self.gates_mut().stirred);
         stirred.dedup();
         // The end of a preempted turn stirs its gate again.
@@ -218,7 +227,9 @@ impl Owner {
             let mut handler = self.running.handlers.by_id.remove(&id).expect("just seen");
             let seat = &mut handler.draft.as_mut().expect("it waits").seat;
             alarms[0] = seat.run_time(!matches!(blocker, Blocker::Holder(_)), now_ms);
-            if blocker == Blocker::Answer && self.ask_again_if_lost(&mut handler, cx) {
+            if blocker == Blocker::Answer
+                && (self.ask_again_if_lost(&mut handler, cx) || self.knock_again_if_lost(&mut handler, cx))
+            {
                 alarms[2] = Some(now_ms + QUESTION_CHECK_MS);
             }
             if lets_go {

@@ -10,7 +10,7 @@ use crate::owner::Owner;
 use crate::owner::schedule::queue::{Caller, Job};
 use lanternfall_model::Name;
 use lanternfall_model::backup::Callers;
-use lanternfall_model::protocol::Op;
+use lanternfall_model::protocol::{Op, Write};
 
 impl Job {
     pub fn is_declared_call(&self) -> bool {
@@ -30,16 +30,19 @@ impl Asker<'_> {
 
 /// There is none unless it is a plain write.
 fn footprint_of(op: &Op) -> Option<Footprint> {
-    let write = match op {
-        Op::Write(write) => write,
-        Op::Supply(supply) => &supply.write,
-        _ => return None,
-    };
+    match op {
+        Op::Write(write) => Some(footprint_of_write(write)),
+        Op::Supply(supply) => Some(footprint_of_write(&supply.write)),
+        _ => None,
+    }
+}
+
+pub fn footprint_of_write(write: &Write) -> Footprint {
     let mut used = Footprint::default();
     for (field, _) in write.set.fields().chain(write.add.fields()) {
         used.add(Part::Field(uses::name(field)), Mode::Changes);
     }
-    Some(used)
+    used
 }
 
 impl Owner {
@@ -60,6 +63,9 @@ impl Owner {
         let (key, gate) = self.gate_at(&job.object).expect("it has found a holder or a sharer");
         if gate.line.writes >= self.books.capacities.parked_per_object {
             return self.refuse_for_load(job, "too many writes wait for a handler of this object", cx);
+        }
+        if matches!(job.caller, Caller::Script { .. }) {
+            self.trace_soon(key.clone());
         }
         self.bar_lane(&job);
         let (place, used) = (self.running.handlers.next_id(), footprint_of(&job.op).expect("it is a write"));

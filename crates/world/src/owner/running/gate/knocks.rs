@@ -1,0 +1,172 @@
+//! Keeps most circles from forming between handlers that can no longer be undone.
+//!
+//! A first turn that would end in one letter that holds is undone. Its handler takes the gate and *knocks* at the target,
+//! whose owner answers once it would admit that letter. The turn then runs again, and stands. Each handler has its gate
+//! before it knocks, so of two that call each other, at least one finds the other's gate taken while it has still done
+//! nothing. `partings` has that one let go.
+//!
+//! A knock is in no log and reserves nothing, so a lost, late or repeated one costs only time.
+
+use super::callers::may_include;
+use super::want::{Asker, Keeps, Need, Want};
+use super::{Key, writes};
+use crate::context::Context;
+use crate::ledger::Footprint;
+use crate::owner::Owner;
+use crate::owner::running::gate::is_awaited;
+use crate::owner::running::handlers::Handler;
+use crate::owner::running::turn::Actions;
+use crate::resends::Sent;
+use crate::{Knock, PeerMessage};
+use lanternfall_model::Name;
+use lanternfall_script::{Call, Ticket};
+use std::collections::BTreeMap;
+
+/// A draft's latest knock.
+pub struct Knocking {
+    pub knock: Knock,
+    pub stage: Stage,
+    /// When the draft first knocked. In a circle, the newest gives way.
+    pub since_unix_ms: u64,
+}
+
+#[derive(Clone, Copy)]
+pub enum Stage {
+    Asked(Sent),
+    Answered,
+    /// The answer came after its handler had let go, so that must knock anew.
+    Lapsed,
+    /// It was in a circle that letting go would not part, so its letter goes unannounced.
+    Waived,
+}
+
+/// The knocks that wait at an object, by the handler that keeps each out and by the one that has knocked.
+#[derive(Default)]
+pub struct Knocks(BTreeMap<(u64, Name, u64), Knock>);
+
+impl Knocks {
+    pub fn first_keeper(&self) -> Option<u64> {
+        self.0.keys().next().map(|(keeper, ..)| *keeper)
+    }
+}
+
+impl Handler {
+    pub(super) fn knocking(&self) -> Option<&Knocking> {
+        self.draft.as_ref()?.seat.knocking.as_deref()
+    }
+
+    pub(super) fn knocking_mut(&mut self) -> Option<&mut Knocking> {
+        self.draft.as_mut()?.seat.knocking.as_deref_mut()
+    }
+
+    pub(super) fn open_knock(&self) -> Option<&Knock> {
+        self.knocking().filter(|it| matches!(it.stage, Stage::Asked(_))).map(|it| &it.knock)
+    }
+
+    /// The knock that must be answered before this turn may stand and hold. A start has no rival that it could let in, and
+    /// a call back goes straight in.
+    pub(super) fn knock_for(&self, actions: &Actions) -> Option<Knock> {
+        let mut awaited = actions.calls.iter().map(|(_, call)| call).filter(|call| is_awaited(call));
+        let (target, fields) = match (awaited.next()?, awaited.next()) {
+            (Call::Write { id, write, .. }, None) => (id, Some(writes::footprint_of_write(write))),
+            (Call::Call { id, .. }, None) => (id, None),
+            _ => return None,
+        };
+        let is_first = self.notes.is_empty() && !self.progress.had_effect && self.progress.waits.is_empty();
+        let is_call_back = self.progress.callers.as_ref().is_some_and(|callers| may_include(callers, target));
+        // An answer counts for any target, or a turn that picks another in each run would never stop knocking.
+        let has_answer = self.knocking().is_some_and(|it| match it.stage {
+            Stage::Asked(_) | Stage::Lapsed => false,
+            Stage::Answered => self.has_gate(),
+            Stage::Waived => true,
+        });
+        let caller = &self.start.event.object;
+        let is_due = is_first && target != caller && !is_call_back && !self.may_stall() && !has_answer;
+        is_due.then(|| Knock { caller: caller.clone(), handler: self.id, target: target.clone(), fields })
+    }
+}
+
+impl Owner {
+    /// For a handler that has just taken the gate, and whose turn is about to be undone.
+    pub(super) fn knock(
+        &mut self,
+        handler: &mut Handler,
+        knock: Knock,
+        call: Option<(Ticket, u32)>,
+        cx: &mut Context,
+    ) -> Want {
+        let since_unix_ms = handler.knocking().map_or(cx.link.unix_ms, |earlier| earlier.since_unix_ms);
+        let stage = Stage::Asked(send(&knock, cx));
+        handler.draft.get_or_insert_default().seat.knocking = Some(Box::new(Knocking { knock, stage, since_unix_ms }));
+        Want::answer(call)
+    }
+
+    /// Says whether the handler waits for the answer to a knock.
+    pub(super) fn knock_again_if_lost(&self, handler: &mut Handler, cx: &mut Context) -> bool {
+        let Some(Knocking { knock, stage: Stage::Asked(sent), .. }) = handler.knocking_mut() else { return false };
+        if cx.link.is_lost(cx.link.routes.shard_of(&knock.target), *sent) {
+            *sent = send(knock, cx);
+        }
+        true
+    }
+
+    /// The holder or sharer that would keep out a knock's letter, if that could not pass.
+    pub(super) fn keeper_of_knock(&self, knock: &Knock) -> Option<(Key, u64)> {
+        let (key, gate) = self.gate_at(&knock.target)?;
+        let event = || Need::Turn { used: Footprint::default(), keeps: Keeps::Nothing };
+        let need = knock.fields.clone().map_or_else(event, Need::Write);
+        let blocker = self.obstacle(gate, &Asker { handler: None, callers: None, source: None }, &need)?;
+        Some((key, gate.handler_of(blocker)?))
+    }
+
+    /// Answers a knock, or keeps it until its keeper has left. Past the bound on what may wait, a knock is just answered.
+    pub fn handle_knock(&mut self, knock: Knock) {
+        let (keeper, most) = (self.keeper_of_knock(&knock), self.books.capacities.parked_per_object);
+        match keeper.filter(|(key, _)| self.gates().by_object[key].knocks.0.len() < most) {
+            Some((key, keeper)) => {
+                self.gates_mut()
+                    .open(key.clone())
+                    .knocks
+                    .0
+                    .insert((keeper, knock.caller.clone(), knock.handler), knock);
+                self.trace_soon(key);
+            }
+            None => self.gates_mut().answered.push(knock),
+        }
+    }
+
+    /// Knocks are tested before the next in line can take the gate, so a busy object keeps none waiting for good.
+    pub(super) fn test_knocks_behind(&mut self, key: &Key, keeper: u64) {
+        let Some(gate) = self.gates_mut().by_object.get_mut(key).filter(|gate| !gate.knocks.0.is_empty()) else {
+            return;
+        };
+        let behind = (keeper, Name::default(), 0)..(keeper + 1, Name::default(), 0);
+        for (_, knock) in Vec::from_iter(gate.knocks.0.extract_if(behind, |_, _| true)) {
+            self.handle_knock(knock);
+        }
+    }
+
+    pub(super) fn answer_knocks(&mut self, cx: &mut Context) {
+        for Knock { caller, handler, .. } in std::mem::take(&mut self.gates_mut().answered) {
+            cx.link.send_to_shard(cx.link.routes.shard_of(&caller), PeerMessage::KnockAnswered { caller, handler });
+        }
+    }
+
+    pub fn handle_knock_answer(&mut self, handler: u64) {
+        let has_gate = self.running.handlers.by_id.get(&handler).is_some_and(|handler| handler.has_gate());
+        self.end_knock(handler, if has_gate { Stage::Answered } else { Stage::Lapsed });
+    }
+
+    pub(super) fn end_knock(&mut self, id: u64, stage: Stage) {
+        let handler = self.running.handlers.by_id.get_mut(&id).filter(|handler| handler.open_knock().is_some());
+        if let Some(knocking) = handler.and_then(|handler| handler.knocking_mut()) {
+            knocking.stage = stage;
+            self.wake_waiter(id);
+        }
+    }
+}
+
+fn send(knock: &Knock, cx: &mut Context) -> Sent {
+    cx.link.send_to_shard(cx.link.routes.shard_of(&knock.target), PeerMessage::Knock(Box::new(knock.clone())));
+    cx.link.sent()
+}

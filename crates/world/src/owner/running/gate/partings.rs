@@ -1,0 +1,196 @@
+//! The ways to part a circle of waits, and where each is open. `Parting` lists them, best first.
+//!
+//! None undoes a turn that has stood or lets anyone see a handler half done. So the worst is a `conflict` for a write or a
+//! call that has done nothing.
+
+use super::knocks::Stage;
+use super::line::{Waiter, Who};
+use super::tracers::Party;
+use super::want::Need;
+use crate::context::Context;
+use crate::ledger::Awaited;
+use crate::owner::Owner;
+use crate::owner::running::drafts::Obstacle;
+use crate::owner::running::handlers::Handler;
+use crate::owner::schedule::queue::{Caller, Job, Work};
+use crate::{Parting, TracedLetter};
+use lanternfall_model::backup::Callers;
+use lanternfall_model::protocol::Reply;
+use lanternfall_model::{Code, Error, Name};
+use lanternfall_script::Ticket;
+use std::sync::Arc;
+
+/// Why the stop before a party waits for it. That decides what would free that stop.
+pub enum Approach {
+    /// The party is this letter, or runs for it.
+    Letter(TracedLetter),
+    /// It is a holder or a sharer.
+    Gate,
+    /// It is ahead in a lane. No one waits any more for that lane's letters below this number.
+    Lane(u64),
+    Other,
+}
+
+impl Approach {
+    /// For the party that is ahead of this one in its lane.
+    pub fn into_lane(self) -> Approach {
+        match self {
+            Approach::Letter(letter) => Approach::Lane(letter.oldest_awaited),
+            Approach::Lane(_) => self,
+            Approach::Gate | Approach::Other => Approach::Lane(0),
+        }
+    }
+
+    /// What it costs to refuse the party, which is a letter of this number.
+    fn refusal(&self, number: u64) -> Option<Parting> {
+        match self {
+            Approach::Letter(letter) => Some(letter.refusal),
+            Approach::Lane(oldest_awaited) if number < *oldest_awaited => Some(Parting::RefuseUnseen),
+            Approach::Lane(_) => Some(Parting::RefuseDeclared),
+            Approach::Gate | Approach::Other => None,
+        }
+    }
+}
+
+fn in_circle(object: &Name) -> Error {
+    Code::Conflict
+        .because(format!("{object} was waiting for this handler in a circle of calls, so this one was not made"))
+}
+
+impl Handler {
+    fn awaited_lock(&self) -> Option<Ticket> {
+        let oldest = self.progress.waits.iter().find(|wait| matches!(wait.on, Awaited::Receipt | Awaited::Lock(_)))?;
+        matches!(oldest.on, Awaited::Lock(_)).then_some(oldest.ticket)
+    }
+}
+
+impl Owner {
+    /// The best way to part a circle at a party that waits.
+    pub(super) fn parting_at(&self, object: &Name, party: &Party, approach: &Approach) -> Option<Parting> {
+        let Some(handler) = self.handler_of(party) else {
+            return approach.refusal(self.job_of(object, party).filter(|job| !job.is_send())?.origin.seq);
+        };
+        let (gate, start) = (self.gates().of(&handler.start), &handler.start);
+        let is_draft = handler.notes.is_empty() && !handler.progress.had_effect;
+        let is_letter = is_draft && start.event.from.is_some();
+        let is_light = gate.is_some_and(|gate| gate.holders.is_only_a_draft(handler.id));
+        let need = gate.and_then(|gate| gate.line.need_at(handler.place()));
+        let may_pass_now =
+            matches!(need, Some(Need::Turn { .. })) && !handler.draft.as_ref().is_some_and(|it| it.seat.has_retried);
+        let knocks = handler.open_knock().is_some();
+        let ways = [
+            (is_light && matches!(approach, Approach::Gate)).then_some(Parting::LetGo),
+            (is_letter && start.origin.is_none() && knocks && matches!(approach, Approach::Lane(_)))
+                .then_some(Parting::EndTry),
+            start.origin.as_ref().filter(|_| is_letter).and_then(|origin| approach.refusal(origin.seq)),
+            (is_letter && may_pass_now).then_some(Parting::Retry),
+            knocks.then_some(Parting::Waive),
+            handler.awaited_lock().map(|_| Parting::RefuseLock),
+        ];
+        ways.into_iter().flatten().min()
+    }
+
+    /// Parts a circle at the last of these parties, each of which waits for the next.
+    pub(super) fn part(&mut self, object: &Name, parting: Parting, parties: &[Party], cx: &mut Context) {
+        let (party, before) = parties.split_last().expect("the circle passes through this object");
+        let Party::Handler(id) = *party else { return self.refuse_job(object, party, cx) };
+        match parting {
+            Parting::LetGo => {
+                self.favour(object, before.last());
+                let mut holder = self.running.handlers.by_id.remove(&id).expect("it is in the circle");
+                self.let_go(&mut holder);
+                self.running.handlers.by_id.insert(id, holder);
+            }
+            Parting::Retry => {
+                let letter = self.running.handlers.by_id.get_mut(&id).expect("it is in the circle");
+                letter.draft.get_or_insert_default().seat.has_retried = true;
+                self.wake_waiter(id);
+            }
+            Parting::Waive => self.end_knock(id, Stage::Waived),
+            Parting::RefuseLock => {
+                let ticket = self.running.handlers.by_id[&id].awaited_lock().expect("it waits for one");
+                self.end_wait(
+                    id,
+                    ticket,
+                    Err(Code::Conflict.because("the lock's holder was waiting for this handler in a circle")),
+                );
+            }
+            Parting::EndTry | Parting::RefuseUnseen | Parting::Refuse | Parting::RefuseDeclared => {
+                self.work_on(id, |owner, letter| {
+                    match parting {
+                        Parting::EndTry => owner.end(letter, Err(in_circle(object)), cx),
+                        _ => owner.refuse_letter(letter, in_circle(object), cx),
+                    }
+                    (false, 0)
+                });
+            }
+        }
+    }
+
+    /// The circle's letter goes first, or each older waiter in turn would take the gate and have to let go.
+    fn favour(&mut self, object: &Name, party: Option<&Party>) {
+        let Some(place) = party.and_then(|party| self.place_in_line(party)) else { return };
+        let (key, _) = self.gate_at(object).expect("it has a line");
+        self.gates_mut().open(key.clone()).line.favoured = Some(place);
+        self.test_again(key, place);
+    }
+
+    fn place_in_line(&self, party: &Party) -> Option<u64> {
+        match party {
+            Party::Write(place) => Some(*place),
+            _ => {
+                self.handler_of(party).filter(|handler| handler.obstacle() == Some(Obstacle::Gate)).map(Handler::place)
+            }
+        }
+    }
+
+    fn refuse_job(&mut self, object: &Name, party: &Party, cx: &mut Context) {
+        let job = match party {
+            Party::Parked(name, at) if let Work::Request(job) = self.schedule.queues.park(name).remove(*at) => {
+                self.schedule.queues.uncount_parked(name, &job);
+                job
+            }
+            Party::Write(place)
+                if let Some((key, _)) = self.gate_at(object)
+                    && let Some(Waiter { who: Who::Write(job), .. }) = self.take_from_line(&key, *place) =>
+            {
+                self.unbar_lane(&job);
+                *job
+            }
+            _ => unreachable!("the tracer has just seen it"),
+        };
+        match job {
+            Job { origin, .. } if origin.key.is_none() => {
+                self.answer(origin, Ok(Reply::Unmade(in_circle(object))), Some(self.books.revision), cx)
+            }
+            job => self.refuse(job, in_circle(object), self.books.revision, cx),
+        }
+    }
+
+    /// A start runs inside any call that waits for it. So a letter that the start has caused gets that call's causes, if
+    /// they make it a call back. Says whether they did.
+    pub(super) fn lend_causes(&mut self, object: &Name, party: &Party, lent: &Callers) -> bool {
+        let (Some(place), Some((key, gate))) = (self.place_in_line(party), self.gate_at(object)) else { return false };
+        // The stack of holders is in order of age.
+        let is_newer = |handler: &Handler| !handler.has_gate() && gate.holders.top() < Some(handler.id);
+        if !self.is_call_back(object, Some(lent)) || !self.handler_of(party).is_none_or(is_newer) {
+            return false;
+        }
+        let handlers = &mut self.running.handlers;
+        let callers = match &mut handlers.gates.open(key.clone()).line.get_mut(place).expect("it is in the line").who {
+            Who::Handler(id) => &mut handlers.by_id.get_mut(id).expect("it is in the line").progress.callers,
+            Who::Write(job) => match &mut job.caller {
+                Caller::Script { sender, .. } => &mut sender.callers,
+                Caller::Client(..) => return false,
+            },
+        };
+        let claims =
+            &mut Arc::make_mut(callers.get_or_insert_with(|| Arc::new(Callers { claims: Vec::new(), timeout_ms: 0 })))
+                .claims;
+        // A letter's first and last causes may be marks.
+        let before_last = claims.len().saturating_sub(1);
+        claims.splice(before_last..before_last, lent.claims.iter().copied().filter(super::callers::is_call));
+        self.test_again(key, place);
+        true
+    }
+}
