@@ -3,10 +3,10 @@
 use crate::foresight::{goods, market, set};
 use crate::world::{World, buy};
 use lanternfall_client::Call;
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::protocol::{Op, Reply, Supply, Write};
 use lanternfall_model::{Code, Items, MS, Name, Packed, Principal};
 use lanternfall_sim::Cluster;
+use lanternfall_sim::cluster::{Packet, RequestId};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
 
@@ -85,9 +85,8 @@ fn the_list_of_transfers_has_an_answered_purchase() {
     assert!(matches!(cluster.wait(list), Ok(Reply::Transfers(rows)) if rows.len() == 1));
 }
 
-/// Another client reads the buyer, and each of `rounds` verdicts comes only once the next purchase has been answered
-/// and counted. Gives the apples and the count that the read shows.
-fn read_among_purchases(rounds: u64) -> (u64, u64) {
+/// A buyer whose first purchase has been answered, and a read by another client that waits for its verdict.
+fn with_a_waiting_read() -> (Cluster, Name, Name, RequestId) {
     let (mut cluster, stall, _) = market();
     let buyer = cluster.object_on(3, "regular", &[("coins", 50)]);
     let reader = cluster.add_client(Principal::operator(), false);
@@ -95,26 +94,73 @@ fn read_among_purchases(rounds: u64) -> (u64, u64) {
     cluster.call(&stall, buy(&buyer, json!(null))).unwrap();
     let read = cluster.submit(reader, Call::new(buyer.clone(), Op::Get { items: true }));
     cluster.run_for(10 * MS);
-    for bought in 2..2 + rounds {
-        let verdicts = cluster.take_held();
-        cluster.call(&stall, buy(&buyer, json!(null))).unwrap();
-        cluster.set_n(&buyer, bought);
-        verdicts.into_iter().for_each(|verdict| cluster.deliver(verdict));
-        cluster.run_for(10 * MS);
-    }
+    (cluster, stall, buyer, read)
+}
+
+/// The apples and the count that the read has shown.
+fn shown(cluster: &Cluster, read: RequestId) -> (u64, Option<u64>) {
     let Some(Ok(Reply::Object(view))) = cluster.outcome(read) else { panic!("later purchases keep the read waiting") };
-    (view.items.count(b"apple"), view.state.to_json()["n"].as_u64().unwrap())
+    (view.items.count(b"apple"), view.state.to_json()["n"].as_u64())
+}
+
+fn deliver(cluster: &mut Cluster, verdicts: Vec<Packet>) {
+    verdicts.into_iter().for_each(|verdict| cluster.deliver(verdict));
+    cluster.run_for(10 * MS);
 }
 
 #[test]
 fn a_read_waits_only_for_the_trades_from_before_it() {
-    assert!(read_among_purchases(4).0 >= 1);
+    let (mut cluster, stall, buyer, read) = with_a_waiting_read();
+    // Each verdict comes only once the next purchase has been answered.
+    for _ in 0..4 {
+        let verdicts = cluster.take_held();
+        cluster.call(&stall, buy(&buyer, json!(null))).unwrap();
+        deliver(&mut cluster, verdicts);
+    }
+    assert_eq!(shown(&cluster, read).0, 1);
+}
+
+/// A second purchase has been answered and counted, and only the first has its verdict.
+fn with_an_overtaken_read() -> (Cluster, Name, Name, RequestId) {
+    let (mut cluster, stall, buyer, read) = with_a_waiting_read();
+    let first = cluster.take_held();
+    cluster.call(&stall, buy(&buyer, json!(null))).unwrap();
+    cluster.set_n(&buyer, 2);
+    deliver(&mut cluster, first);
+    (cluster, stall, buyer, read)
 }
 
 #[test]
 fn a_read_that_shows_a_write_shows_the_purchase_that_was_answered_before_that() {
-    known_bug(571, "counted but not shown", || {
-        let (apples, counted) = read_among_purchases(1);
-        assert!(apples >= counted, "an apple is counted but not shown");
+    let (mut cluster, stall, buyer, read) = with_an_overtaken_read();
+    let (second, third) = (cluster.take_held(), cluster.begin(&stall, buy(&buyer, json!(null))));
+    cluster.run_for(100 * MS);
+    // The next purchase waits, so that it cannot overtake the read in turn. A write does not.
+    assert!(cluster.outcome(third).is_none());
+    cluster.set_n(&buyer, 2);
+    deliver(&mut cluster, second);
+    assert_eq!(shown(&cluster, read), (2, Some(2)));
+    cluster.run_for(60 * MS);
+    assert!(cluster.outcome(third).is_some_and(Result::is_ok));
+}
+
+#[test]
+fn a_read_does_not_show_a_purchase_without_one_that_was_answered_before_it_began() {
+    let (mut cluster, stall, buyer, read) = with_a_waiting_read();
+    let first = cluster.take_held();
+    let [second, third] = [(); 2].map(|()| {
+        cluster.call(&stall, buy(&buyer, json!(null))).unwrap();
+        cluster.run_for(10 * MS);
+        cluster.take_held()
     });
+    [third, first, second].into_iter().for_each(|verdicts| deliver(&mut cluster, verdicts));
+    assert_eq!(shown(&cluster, read).0, 3);
+}
+
+#[test]
+fn a_verdict_that_never_comes_stops_other_purchases_only_briefly() {
+    let (mut cluster, stall, buyer, read) = with_an_overtaken_read();
+    let third = cluster.begin(&stall, buy(&buyer, json!(null)));
+    cluster.run_for(320 * MS);
+    assert!(cluster.outcome(third).is_some_and(Result::is_ok) && cluster.outcome(read).is_none());
 }
