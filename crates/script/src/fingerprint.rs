@@ -52,11 +52,11 @@ pub fn of_call(call: &Call) -> [u8; 4] {
         }
         .word(max_age_ms.map_or(u64::MAX, u64::from))
         .word(*timeout_ms),
-        Call::Write { id, write: Write { set, add, if_version }, key, timeout_ms } => {
+        Call::Write { id, write: Write { set, add, if_version }, key, timeout_ms, .. } => {
             let write = kind(5).name(id).bytes(set.bytes()).bytes(add.bytes()).option(*if_version, Fingerprint::word);
             write.option(key.as_ref(), name).word(*timeout_ms)
         }
-        Call::Call { id, name: handler, args, offer, key, timeout_ms } => {
+        Call::Call { id, name: handler, args, offer, key, timeout_ms, .. } => {
             let sides =
                 |so_far: Fingerprint, offer: &Offer| so_far.bytes(offer.give.0.bytes()).bytes(offer.want.0.bytes());
             let call = kind(6).name(id).name(handler).bytes(args.bytes()).option(offer.as_deref(), sides);

@@ -59,8 +59,13 @@ declare world: {
     count: (id: string, item: string, opts: ReadOptions?) -> (number, number, number),
     items: (id: string, opts: ReadOptions?) -> (Items, number, number),
     all: (branches: { () -> ...any }) -> { any },
-    write: (id: string, change: Change, opts: { timeout_ms: number?, key: string? }?) -> number,
-    call: (id: string, name: string, args: any?, opts: { timeout_ms: number?, key: string?, offer: Offer? }?) -> any,
+    write: (id: string, change: Change, opts: { timeout_ms: number?, key: string?, hold: boolean? }?) -> number,
+    call: (
+        id: string,
+        name: string,
+        args: any?,
+        opts: { timeout_ms: number?, key: string?, offer: Offer?, hold: boolean? }?
+    ) -> any,
     send: (id: string, name: string, args: any?) -> (),
     trade: (trade: { with: string, give: Items?, take: Items? }, opts: { timeout_ms: number? }?) -> (),
     watch: (id: string, name: string, opts: { max_age_ms: number?, max_hz: number? }?) -> (),

@@ -1,7 +1,5 @@
 -- A call to a silent owner ends by its first deadline, though a rival outdates its turn every 30 ms.
 
-local known_bug = require("./known_bug")
-
 -- How long a sent handler took to end, if that was within 5 s. `calls` may use `seen`, which the rival changes.
 local function time_of(calls: string, rival: () -> ()): number?
     sim.deploy("cell", string.format([[return {
@@ -52,10 +50,7 @@ for rivals, rival in { ["plain writes"] = write, events = event } do
     end
 end
 
-test(
-    "a trade of an amount that plain writes keep changing ends",
-    known_bug(381, "never ended", function()
-        local trade = 'world.trade({ with = "sea:ada", give = { coins = 1 + seen } }, { timeout_ms = 1000 })'
-        assert(time_of(trade, write), "the turn never ended while they lasted")
-    end)
-)
+test("a trade of an amount that plain writes keep changing ends", function()
+    local trade = 'world.trade({ with = "sea:ada", give = { coins = 1 + seen } }, { timeout_ms = 1000 })'
+    assert(time_of(trade, write), "the turn never ended while they lasted")
+end)

@@ -1,7 +1,5 @@
 -- A turn of three fresh reads, 120 ms in all, on an object whose field is written every 70 ms.
 
-local known_bug = require("./known_bug")
-
 local CELL = [[
     local function look() for _, id in { "a:x", "b:x", "c:x" } do world.read(id, { fresh = true }) end end
     return {
@@ -46,6 +44,6 @@ test("one that reads its own object first ends beside events", function()
     end), true)
 end)
 
-test("and beside plain writes", known_bug(381, "never ended", function()
+test("and beside plain writes", function()
     assert(race("own_first", write), "the turn never ended while they lasted")
-end))
+end)

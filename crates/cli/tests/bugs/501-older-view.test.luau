@@ -1,7 +1,5 @@
 -- A paused turn has seen the board at price 1. A rival then sees price 2, and acts on it first.
 
-local known_bug = require("./known_bug")
-
 local READS = {
     ["a fresh read"] = "world.read(board, { fresh = true }).state.price",
     ["a read of a replica"] = "world.read(board, { max_age_ms = 50 }).state.price",
@@ -178,10 +176,10 @@ for _, record in { "a store's key", "an emit" } do
     end)
 end
 
-test("nor does a store's key behind its call", known_bug(501, "went back", function()
+test("nor does a store's key behind its call", function()
     pass_by('world.call("sea:board", "raise")', RECORDS["a store's key"].code)
     assert(RECORDS["a store's key"].last() == 2, "the price went back")
-end))
+end)
 
 -- Each of these also takes a field that does not change, so a search that missed the price would find the views alike.
 for name, code in

@@ -46,30 +46,48 @@ do
     end)
 end
 
-test("fresh reads in branches still go side by side, though their objects keep changing", function()
-    sim.deploy("judge", [[return {
+-- How long six fresh reads in branches take, 200 ms away, while their objects keep changing.
+local function survey(first: string, has_rivals: boolean): number
+    sim.deploy("judge", string.format([[return {
         survey = function()
-            local began, branches = world.now(), {}
+            %s
+            local branches = {}
             for at = 1, 6 do
                 branches[at] = function() return world.read(`sea:x{at}`, { fresh = true }).state.n end
             end
             world.all(branches)
-            return world.now() - began
+            return world.now()
         end,
         look = function() world.read("sea:x1", { fresh = true }) end,
-    }]])
+    }]], first))
     sim.spawn("near:judge", { script = "judge" })
     for at = 1, 6 do
         sim.spawn(`sea:x{at}`, { state = { n = 0 } })
     end
     sim.slow("sea:x1", 200)
     sim.send("near:judge", "survey")
-    local pending = sim.start("near:judge", "survey")
+    local began, pending = sim.now(), sim.start("near:judge", "survey")
     for _ = 1, 50 do
         sim.write("sea:x1", { add = { n = 1 } })
-        sim.start("near:judge", "look")
+        if has_rivals then
+            sim.start("near:judge", "look")
+        end
         sim.advance(20)
     end
-    local took = sim.wait(pending)
-    assert(took < 500, `it took {took} ms`)
+    return sim.wait(pending) - began
+end
+
+test("fresh reads in branches take one round trip beside rivals", function()
+    local took = survey("", true)
+    assert(took < 300, `it took {took} ms`)
+end)
+
+test("and after a look at the clock, if they have none", function()
+    local took = survey("world.now()", false)
+    assert(took < 300, `it took {took} ms`)
+end)
+
+test("with both they take three, the last of them with the gate", function()
+    local took = survey("world.now()", true)
+    assert(took < 750, `it took {took} ms`)
 end)

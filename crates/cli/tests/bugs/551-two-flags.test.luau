@@ -1,7 +1,5 @@
 -- Two objects each set a flag and end that turn. Each then reads the other fresh, and enters if that has no flag.
 
-local known_bug = require("./known_bug")
-
 local LOOK = "self.state.has_entered = not world.read(event.args, { fresh = true }).state.wants"
 
 for name, rest in
@@ -39,11 +37,11 @@ do
             assert(a ~= nil and b ~= nil, "one never looked")
             assert(not (a and b), "both entered")
         end
-        test(`near:a and {other} do not both enter after {name}`, if rest == "" then known_bug(551, "both entered", race) else race)
+        test(`near:a and {other} do not both enter after {name}`, race)
     end
 end
 
-test("nor do two turns that see their flags in their second runs", known_bug(551, "both entered", function()
+test("nor do two turns that see their flags in their second runs", function()
     sim.deploy("gate", [[return {
         want = function(self) world.read("sky:witness", { fresh = true }); self.state.wants = true end,
         look = function(self, event)
@@ -62,4 +60,4 @@ test("nor do two turns that see their flags in their second runs", known_bug(551
     sim.start("near:b", "look", { args = "near:a" })
     sim.advance(2000)
     assert(not (sim.get("near:a").state.has_entered and sim.get("near:b").state.has_entered), "both entered")
-end))
+end)

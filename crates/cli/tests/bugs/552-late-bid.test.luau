@@ -1,13 +1,11 @@
 -- A bid checks the time, and waits. Meanwhile a timer closes the auction.
 
-local known_bug = require("./known_bug")
-
 local CHECK = 'if world.now() >= self.state.ends then return "closed" end'
 local COUNT = 'world.count("near:bank", "coins", { fresh = true })'
 local PAY = "world.trade({ with = event.avatar, take = { coins = 10 } })"
 local RECORD = 'self.state.winner = self.state.leader or "no one"'
 
-local function bid_late(code: string, close: string)
+local function bid(code: string, close: string): string
     sim.deploy("auction", string.format([[return {
         open = function(self) self.state.ends = world.now() + 200; world.after(202, "_close") end,
         bid = function(self, event) %s; self.state.leader = event.avatar; return "leading" end,
@@ -19,8 +17,12 @@ local function bid_late(code: string, close: string)
     sim.slow("sea:ada", 400)
     sim.send("near:auction", "open")
     local answer = sim.send("near:auction", "bid", { avatar = "sea:ada", offer = { give = { coins = 10 } } })
-    assert(answer == "closed", "the bid passed the close")
     sim.advance(1000)
+    return answer
+end
+
+local function bid_late(code: string, close: string)
+    assert(bid(code, close) == "closed", "the bid passed the close")
     expect(sim.get("sea:ada").items.coins, 10)
 end
 
@@ -40,13 +42,14 @@ test("nor one whose fresh read comes before the check", function()
     bid_late(`{COUNT}; {CHECK}; {PAY}`, RECORD)
 end)
 
-test("nor one whose fresh read comes after it", known_bug(552, "passed the close", function()
+test("nor one whose fresh read comes after it", function()
     bid_late(`{CHECK}; {COUNT}; {PAY}`, RECORD)
-end))
+end)
 
-test("nor one that waits after an effect", known_bug(552, "passed the close", function()
-    bid_late(`{CHECK}; world.write(event.avatar, \{ add = \{ bids = 1 } })`, RECORD)
-end))
+test("the close waits for a bid that has had an effect, and counts it", function()
+    expect(bid(`{CHECK}; world.write(event.avatar, \{ add = \{ bids = 1 } })`, RECORD), "leading")
+    expect(sim.get("near:auction").state.winner, "sea:ada")
+end)
 
 test("a turn does not run again for a time that its fresh read would be older than", function()
     sim.deploy("judge", [[return {

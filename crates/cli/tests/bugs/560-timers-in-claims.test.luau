@@ -1,7 +1,5 @@
 -- A handler sets a timer, sends or spawns, before its call or after it, while a rival runs.
 
-local known_bug = require("./known_bug")
-
 local PEER = [[return {
     note = function(_, event) world.sleep(event.args or 1200) end,
     show = function(self, event) self.state.price = event.args end }]]
@@ -33,12 +31,12 @@ local SEAT = [[
     function it.rival(self) %s; return self.state.holder end
     function it._expire(self) self.state.holder = nil end]]
 
-test("a timer that is set after a call is there for a rival to cancel", known_bug(560, "the seat went", function()
+test("a timer that is set after a call is there for a rival to cancel", function()
     local answer, state = race(string.format(SEAT, 'world.after(2000, "_expire")', 'world.cancel("_expire")'))
     assert(answer == state.holder, "the seat went after it was confirmed")
-end))
+end)
 
-test("a watch that is set after a call is there for a rival to end", known_bug(560, "still watched", function()
+test("a watch that is set after a call is there for a rival to end", function()
     local answer, state = race([[
         function it.first(self) self.state.target = "far:sign"; world.call("far:log", "note"); world.watch("far:sign", "_seen") end
         function it.rival(self) local target = self.state.target; world.unwatch("far:sign"); self.state.target = nil; return target end
@@ -46,34 +44,34 @@ test("a watch that is set after a call is there for a rival to end", known_bug(5
     sim.wait(sim.start("far:sign", "show", { args = 3 }))
     sim.advance(2000)
     assert(answer == nil or sim.get("hall:it").state.seen == state.seen, "the sign is still watched")
-end))
+end)
 
 for name, ms in { ["is cancelled"] = 2000, fires = 10 } do
-    test(`a timer {name} only after the handler that set it`, known_bug(561, "open for good", function()
+    test(`a timer {name} only after the handler that set it`, function()
         local _, state = race(string.format([[
             function it.first(self) world.after(%d, "_close"); world.call("far:log", "note"); self.state.open = true end
             function it.rival(self) self.state.open = false; world.cancel("_close") end
             function it._close(self) self.state.open = false end]], ms))
         assert(not state.open, "the door is open for good")
-    end))
+    end)
 end
 
-test("a rival that comes too late to cancel a timer sees what its handler did", known_bug(561, "the seat went", function()
+test("a rival that comes too late to cancel a timer sees what its handler did", function()
     local answer, state = race([[
         function it.first(self) self.state.holder = "ada"; world.after(0, "_expire") end
         function it.rival(self) world.cancel("_expire"); return self.state.holder end
         function it._expire(self) world.call("far:log", "note"); self.state.holder = nil end]])
     assert(answer == state.holder, "the seat went after it was confirmed")
-end))
+end)
 
-test("a rival's send does not pass one that is made after a call", known_bug(560, "the sign is old", function()
+test("a rival's send does not pass one that is made after a call", function()
     race([[
         function it.first(self) self.state.price = 1; world.call("far:log", "note"); world.send("far:sign", "show", 1) end
         function it.rival(self) self.state.price = 2; world.send("far:sign", "show", 2) end]])
     assert(sim.get("far:sign").state.price == sim.get("hall:it").state.price, "the sign is old")
-end))
+end)
 
-test("a rival does not meet a spawn before its record", known_bug(561, "exists", function()
+test("a rival does not meet a spawn before its record", function()
     local answer = race([[
         function it.first(self)
             if self.state.guard then return "has one" end
@@ -83,7 +81,7 @@ test("a rival does not meet a spawn before its record", known_bug(561, "exists",
         end
         function it.rival(self) local worked, got = pcall(it.first, self); return if worked then got else got.code end]])
     assert(answer == "has one", `it got {answer}`)
-end))
+end)
 
 -- A first fix of these bugs failed what follows.
 local CALL = 'world.call(event.args.to, "receive")'

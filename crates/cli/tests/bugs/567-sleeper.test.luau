@@ -1,6 +1,4 @@
--- An event that has only slept is in no log, and relies on its client to send it again.
-
-local known_bug = require("./known_bug")
+-- An event that has only slept is in the log, since its client may have given up.
 
 local function baked(crashes: boolean): number
     sim.deploy("oven", "return { bake = function(self) world.sleep(90000); self.state.baked += 1 end }")
@@ -17,6 +15,6 @@ test("an event that sleeps past its deadline runs to its end", function()
     expect(baked(false), 1)
 end)
 
-test("it does so under a new owner too", known_bug(567, "expected 1, got 0", function()
+test("it does so under a new owner too", function()
     expect(baked(true), 1)
-end))
+end)

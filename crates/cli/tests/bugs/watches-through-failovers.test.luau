@@ -11,7 +11,7 @@ local JUDGE = [[
         end
     end
     function judge.await_cue() world.after(0, "_await") end
-    function judge._await() world.call("track:race", "cue", nil, { timeout_ms = 60000 }) end
+    function judge._await() world.call("track:race", "cue", nil, { timeout_ms = 60000, hold = false }) end
     function judge.cue() world.sleep(50000) end
     MORE
     return judge
@@ -99,7 +99,7 @@ test("a new watch begins, though an event's slow last call is open to the watche
     setup({
         MORE = [[
             function judge.drop() world.unwatch("track:race") end
-            function judge.ask() world.call("track:race", "cue", nil, { timeout_ms = 60000 }) end
+            function judge.ask() world.call("track:race", "cue", nil, { timeout_ms = 60000, hold = false }) end
         ]],
     })
     sim.send("stand:judge", "drop")

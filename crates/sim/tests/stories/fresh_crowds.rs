@@ -1,7 +1,6 @@
-//! A fresh read waits until its own handler's changes are saved, but not for its rivals'.
+//! A fresh read waits until the changes of the object that it reads are saved, but never for its own object's.
 
 use crate::world::{World, world};
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::{MS, SECOND};
 use lanternfall_sim::cluster::event_op;
 use serde_json::{Value as Json, json};
@@ -51,6 +50,5 @@ fn handlers_that_read_a_neighbour_fresh_do_not_take_a_commit_each() {
 
 #[test]
 fn nor_does_a_timer_that_sets_itself_again() {
-    let sold = sold_after("tick", 1);
-    known_bug(572, "fell behind", || assert_eq!(sold, 60, "it fell behind"));
+    assert_eq!(sold_after("tick", 1), 60);
 }

@@ -65,7 +65,7 @@ function kit.toil_and_read(self: any, event: any)
 end
 
 function kit.call(_: any, event: any)
-    return world.call(event.args.id, event.args.name)
+    return world.call(event.args.id, event.args.name, nil, event.args.opts)
 end
 
 function kit.call_add(_: any, event: any)

@@ -39,7 +39,7 @@ function door.count_slowly(self, event)
 end
 
 function door.ring(_, event)
-    world.call(event.args, "later", 1000)
+    world.call(event.args, "later", 1000, { hold = false })
 end
 
 function door.doze(self)

@@ -105,13 +105,17 @@ fn only_its_own_avatars_events_wait_behind_a_paused_handler() {
 }
 
 #[test]
-fn a_scripts_write_and_call_do_not_wait_behind_its_sends() {
+fn a_scripts_write_and_call_wait_behind_its_send_only_until_that_has_failed() {
     let mut hall = Hall::new();
     hall.lose_far_shard();
+    let lost = json!({ "to": hall.door, "read": hall.far, "timeout_ms": 500 });
     for _ in 0..2 {
-        hall.cluster.event(&hall.near, "forward", json!({ "to": hall.door, "read": hall.far })).unwrap();
+        hall.cluster.event(&hall.near, "forward", lost.clone()).unwrap();
     }
     let paint = hall.cluster.begin_event(&hall.near, "paint", json!(hall.door));
+    hall.cluster.run_for(400 * MS);
+    assert!(hall.cluster.outcome(paint).is_none());
+    hall.cluster.run_for(100 * MS);
     hall.assert_prompt(paint);
     assert_eq!(hall.trail(), "painted");
 }
@@ -365,7 +369,8 @@ fn a_send_that_waits_for_an_upgrade_is_not_passed_by_one_that_finds_their_line_t
     hall.cluster.event(&hall.door, "note", json!("")).unwrap();
     hall.cluster.let_go();
     hall.cluster.run_for(SECOND);
-    assert_eq!(hall.trail(), "123");
+    // The first has slept, and so has left its lane.
+    assert_eq!(hall.trail(), "231");
 }
 
 #[test]

@@ -257,7 +257,8 @@ fn a_read_does_not_chase_the_changes_of_its_own_objects_other_handlers() {
     let mut reads = Vec::new();
     for _ in 0..400 {
         for name in ["add", "missing"] {
-            cluster.begin_event(&reader, "call", json!({ "id": target, "name": name }));
+            // A read would wait for a call that holds or is declared.
+            cluster.begin_event(&reader, "call", json!({ "id": target, "name": name, "opts": { "hold": false } }));
         }
         reads.push(cluster.begin_event(&reader, "read", json!({ "id": target })));
         cluster.run_for(2 * MS);

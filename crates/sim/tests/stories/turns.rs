@@ -161,66 +161,52 @@ fn flip_prices_during(shop: &mut Shop, purchase: RequestId) -> u64 {
 }
 
 #[test]
-fn a_handler_that_has_run_three_times_goes_before_its_rivals() {
+fn a_draft_takes_the_gate_at_its_second_setback() {
     let mut shop = Shop::new(1);
     let buyer = shop.buyers(1).remove(0);
     let purchase = shop.buy(&buyer, json!(null));
     flip_prices_during(&mut shop, purchase);
-    assert_eq!((shop.cluster.wait_for_result(purchase), shop.prepares.get()), (Ok(json!(1)), 4));
+    assert_eq!((shop.cluster.wait_for_result(purchase), shop.prepares.get()), (Ok(json!(1)), 3));
 }
 
-#[test]
-fn a_handler_that_waits_for_a_silent_server_does_not_keep_its_precedence() {
+/// The purchase's third vote, for which it holds the gate, never comes.
+fn with_a_silent_buyer() -> (Shop, RequestId) {
     let mut shop = Shop::new(1);
     let (buyer, prepares) = (shop.buyers(1).remove(0), shop.prepares.clone());
     shop.cluster.steer(move |message| match message {
-        PeerMessage::Vote { .. } if prepares.get() >= 4 => Fate::Drop,
+        PeerMessage::Vote { .. } if prepares.get() >= 3 => Fate::Drop,
         _ => Fate::Pass,
     });
-    let purchase = shop.cluster.submit(0, Call::new(shop.id.clone(), buy(&buyer, json!(null))));
-    let slowest = flip_prices_during(&mut shop, purchase);
-    assert!((100 * MS..250 * MS).contains(&slowest), "{slowest}");
+    let purchase = shop.buy(&buyer, json!(null));
+    (shop, purchase)
 }
 
-/// Writes, which yield to no one, change the price until the shop has asked for this many votes.
-fn outdate_until(shop: &mut Shop, prepares: usize) {
-    for price in (1..10).cycle().take(1_000) {
-        if shop.prepares.get() >= prepares {
-            return;
-        }
-        shop.set(json!({ "price": price }));
+#[test]
+fn rivals_wait_for_a_draft_with_the_gate_only_until_its_trade_times_out() {
+    let (mut shop, purchase) = with_a_silent_buyer();
+    let slowest = flip_prices_during(&mut shop, purchase);
+    assert_eq!(code(shop.cluster.wait(purchase)), Some(Code::Timeout));
+    assert!((9 * SECOND..10_100 * MS).contains(&slowest), "{slowest}");
+    shop.cluster.event(&shop.id, "flip_price", json!(null)).unwrap();
+}
+
+#[test]
+fn a_draft_with_the_gate_keeps_out_plain_writes_that_clash_and_lets_others_pass() {
+    let (mut shop, purchase) = with_a_silent_buyer();
+    let mut prices = (1..10).cycle().take(100);
+    while shop.prepares.get() < 3 {
+        shop.set(json!({ "price": prices.next().expect("the purchase runs again") }));
         shop.cluster.run_for(10 * MS);
     }
-    panic!("the purchase did not run again");
-}
-
-#[test]
-fn rivals_that_yielded_run_before_the_holder_runs_again() {
-    let mut shop = Shop::new(1);
-    let buyer = shop.buyers(1).remove(0);
-    shop.buy(&buyer, json!(null));
-    outdate_until(&mut shop, 5);
-    let rival = shop.cluster.add_client(Principal::operator(), false);
-    let flip = shop.cluster.submit(rival, Call::new(shop.id.clone(), event("flip_price", json!(null))));
-    outdate_until(&mut shop, 15);
-    assert!(shop.cluster.outcome(flip).is_some_and(|outcome| outcome.is_ok()));
-}
-
-#[test]
-fn a_rival_that_has_waited_with_no_changes_holds_up_no_one_when_it_yields() {
-    let mut shop = Shop::new(1);
-    let (buyers, prepares) = (shop.buyers(2), shop.prepares.clone());
-    shop.cluster.steer(move |message| match message {
-        PeerMessage::Vote { .. } if prepares.get() >= 4 => Fate::Drop,
-        _ => Fate::Pass,
-    });
-    shop.buy(&buyers[0], json!(null));
-    outdate_until(&mut shop, 4);
-    let rival = shop.cluster.begin_event(&shop.id, "read_and_flip", json!(buyers[1]));
-    shop.cluster.run_for(55 * MS);
-    shop.cluster.begin_event(&shop.id, "note", json!("later"));
-    shop.cluster.wait(rival).unwrap();
-    assert_eq!(shop.state()["trail"], "later flipped ");
+    let [writer, other] = [(); 2].map(|()| shop.cluster.add_client(Principal::operator(), false));
+    let write = Op::Write(Write { set: Packed::from_json(&json!({ "price": 10 })), ..Write::default() });
+    let write = shop.cluster.submit(writer, Call::new(shop.id.clone(), write).timeout_ms(20_000));
+    let note = shop.cluster.submit(other, Call::new(shop.id.clone(), event("note", json!("passed"))));
+    shop.cluster.wait(note).unwrap();
+    shop.cluster.run_for(500 * MS);
+    assert!(shop.cluster.outcome(write).is_none() && shop.cluster.outcome(purchase).is_none());
+    shop.cluster.wait(write).unwrap();
+    assert_eq!(shop.state()["price"], 10);
 }
 
 #[test]

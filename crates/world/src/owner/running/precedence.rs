@@ -43,7 +43,9 @@ impl Handler {
         match (self.session, &event.from) {
             _ if self.precedence.is_over || self.is_kept_for_retry() => None,
             (Some(session), _) => Some(Source::Avatar(session, event.avatar.as_ref()?)),
-            (None, Some(from)) => (self.is_send() || self.mark() == Some(Mark::Leaf)).then(|| Source::Object(&from.0)),
+            (None, Some(from)) => {
+                (self.is_send() || self.mark() == Some(Mark::Leaf)).then_some(Source::Object(&from.0))
+            }
             (None, None) => is_timer(&self.start).then_some(Source::Timers),
         }
     }
@@ -72,9 +74,9 @@ impl Owner {
             return None;
         }
         let lane = self.lane_of(handler)?;
-        let Drafts { first, rest } = self.schedule.lanes.drafts.get(&lane)?;
-        let is_only_send = || rest.as_ref().is_none_or(|it| it.handlers.is_empty()) && self.passes_send(handler, lane);
-        (*first != handler.id && !is_only_send()).then_some(*first)
+        let drafts = self.schedule.lanes.drafts.get(&lane)?;
+        let is_only_send = || !drafts.has_followers() && self.passes_send(handler, lane);
+        (drafts.first != handler.id && !is_only_send()).then_some(drafts.first)
     }
 
     #[inline]
@@ -137,6 +139,11 @@ impl Owner {
         self.step_aside(handler, cx);
         self.keep_for_later(handler, None, cx);
         handler.draft.get_or_insert_default().obstacle = Some(Obstacle::Lane);
+        // A count waits for the verdicts of its items, and this one's would only come after the count.
+        let first = self.ahead_in_lane(handler).and_then(|first| self.running.handlers.by_id.get(&first));
+        if first.is_some_and(|first| first.is_counting()) && handler.recall.has_live_trade() {
+            self.drop_vote_in_lane(handler, cx);
+        }
         (true, 0)
     }
 
@@ -155,11 +162,12 @@ impl Owner {
         if ahead >= LONG_LANE && due_ms < now_ms + 2 * wait_ms { Err(too_many()) } else { Ok(()) }
     }
 
-    /// The vote of a turn that was undone has lapsed.
-    pub(super) fn note_lapse_in_lane(&mut self, id: u64) {
-        let handler = self.running.handlers.by_id.get(&id).filter(|it| it.obstacle() == Some(Obstacle::Lane));
-        if let Some(followers) = self.followers(handler.and_then(|handler| handler.precedence.lane)) {
-            followers.lapsed.push(id);
+    /// A turn that waits in its lane gives up its vote. That is no setback, since the gate would not have spared it.
+    pub(super) fn drop_vote_in_lane(&mut self, handler: &mut Handler, cx: &mut Context) {
+        self.drop_calls(handler, cx);
+        handler.recall.forget_progress();
+        if let Some(followers) = self.followers(handler.precedence.lane) {
+            followers.lapsed.push(handler.id);
         }
     }
 

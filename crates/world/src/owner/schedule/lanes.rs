@@ -18,6 +18,7 @@ use crate::context::Context;
 use crate::owner::Owner;
 use crate::owner::schedule::pace::Pace;
 use crate::owner::schedule::queue::{Caller, Job, Work};
+use lanternfall_model::deliveries::{Kind, Stage};
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{MS, Map, Micros, Name, Seeded, format_name};
 use std::collections::hash_map::Entry;
@@ -54,6 +55,8 @@ pub struct Lanes {
     hasher: Seeded,
     pub drafts: Map<LaneId, Drafts>,
     barred: Map<LaneId, Barred>,
+    /// The lanes whose parked letters wait for sends in the ledger, each with its object and that one's creator.
+    behind_logged_sends: Map<LaneId, (Name, Name)>,
     /// When those behind a client's burn or delete will have waited long enough, with its session and object.
     impatient: BTreeSet<(Micros, u64, Name)>,
 }
@@ -93,6 +96,12 @@ impl LaneId {
     /// Its requests are parked under this. No id has a space.
     pub fn name(self) -> Name {
         format_name!(" {:x}", self.0)
+    }
+}
+
+impl Drafts {
+    pub fn has_followers(&self) -> bool {
+        self.rest.as_ref().is_some_and(|rest| !rest.handlers.is_empty())
     }
 }
 
@@ -143,14 +152,14 @@ impl Lanes {
         self.barred.get(&lane).is_some_and(|barred| barred.has(bar))
     }
 
+    /// Whether any letter has started or waits at the gate.
+    pub fn is_busy(&self, lane: LaneId) -> bool {
+        self.drafts.contains_key(&lane) || self.has_bar(lane, Bar::Plain)
+    }
+
     /// The oldest handler in the lane of `sender`'s letters.
     pub fn first_of_letters(&self, object: &Name, sender: &Name) -> Option<u64> {
         self.drafts.get(&self.id(object, Source::Object(sender))).map(|drafts| drafts.first)
-    }
-
-    /// Lets go of the lanes that have had no bar since their parked requests left.
-    pub fn forget_idle(&mut self) {
-        self.barred.retain(|_, barred| !barred.is_clear());
     }
 }
 
@@ -172,26 +181,49 @@ impl Owner {
     }
 
     fn lane_ahead_of_letter(&mut self, job: &Job, sender: &Name) -> Option<LaneId> {
-        let lanes = &self.schedule.lanes;
-        if lanes.barred.is_empty() && lanes.drafts.is_empty() {
+        let (lanes, queues) = (&self.schedule.lanes, &self.schedule.queues);
+        if lanes.barred.is_empty() && lanes.drafts.is_empty() && self.books.undelivered.is_empty() {
             return None;
         }
         let lane = lanes.id(&job.object, Source::Object(sender));
-        if lanes.has_bar(lane, Bar::Send) && self.is_call_back(&job.object, job.callers()) {
-            let parked = self.schedule.queues.parked.get(&lane.name()).map_or(&[][..], Vec::as_slice);
+        let parked = (!queues.parked.is_empty()).then(|| queues.parked.get(&lane.name())).flatten();
+        let (drafts, parked) = (lanes.drafts.get(&lane), parked.map_or(&[][..], Vec::as_slice));
+        let has_logged_send = self.has_untried_send(&job.object, sender);
+        if (has_logged_send || lanes.has_bar(lane, Bar::Send)) && self.is_call_back(&job.object, job.callers()) {
             let leads = |work: &Work| matches!(work, Work::Request(it) if it.is_declared_call() || !it.is_event());
-            let is_behind = parked.iter().any(leads)
-                || lanes.has_bar(lane, Bar::Plain)
-                || lanes
-                    .drafts
-                    .get(&lane)
-                    .is_some_and(|drafts| drafts.rest.as_ref().is_some_and(|it| !it.handlers.is_empty()));
-            return is_behind.then_some(lane);
+            let has_call = drafts.is_some_and(|it| it.has_followers() || !lanes.has_bar(lane, Bar::Send));
+            return (has_call || lanes.has_bar(lane, Bar::Plain) || parked.iter().any(leads)).then_some(lane);
         }
-        // Only declared calls start beside each other.
-        let has_drafts = lanes.drafts.contains_key(&lane);
-        let must_wait = has_drafts && (!job.is_declared_call() || self.schedule.queues.is_parked(&lane.name()));
-        if must_wait { Some(lane) } else { self.if_barred(lane, None) }
+        // Only declared calls start beside each other. A send is logged behind a logged one, and need not be parked.
+        let is_behind = (drafts.is_some() && !job.is_declared_call()) || (has_logged_send && !job.is_send());
+        let is_behind = is_behind || (!parked.is_empty() && (drafts.is_some() || has_logged_send));
+        if is_behind && has_logged_send {
+            let creator = self.books.creator_of(&job.object);
+            self.schedule.lanes.behind_logged_sends.insert(lane, (job.object.clone(), creator));
+        }
+        if is_behind { Some(lane) } else { self.if_barred(lane, None) }
+    }
+
+    /// Whether the sender's next send has waited so long that it was logged. One that has failed holds up only sends.
+    fn has_untried_send(&self, object: &Name, sender: &Name) -> bool {
+        let first = self.books.undelivered_of(object).and_then(|kept| kept.first_in(&(Kind::Send, sender.clone())));
+        first.is_some_and(|first| first.stage == Stage::Queued) && !self.schedule.queues.is_parked(object)
+    }
+
+    /// One of the sender's logged sends has started.
+    pub(in crate::owner) fn follow_logged_send(&mut self, object: &Name, sender: &Name) {
+        let lane = self.schedule.lanes.id(object, Source::Object(sender));
+        if let Some((_, creator)) = self.schedule.lanes.behind_logged_sends.remove(&lane) {
+            self.unpark_lane(lane, object, &creator);
+        }
+    }
+
+    /// Forgets idle lanes. Letters that wait for logged sends look again, since those may have been dropped.
+    pub(in crate::owner) fn tidy_lanes(&mut self) {
+        self.schedule.lanes.barred.retain(|_, barred| !barred.is_clear());
+        for (lane, (object, creator)) in std::mem::take(&mut self.schedule.lanes.behind_logged_sends) {
+            self.unpark_lane(lane, &object, &creator);
+        }
     }
 
     /// A request may pass one kind of bar, but never a request that is parked behind it.
@@ -214,7 +246,9 @@ impl Owner {
         if let Some(barred) = lanes.barred.get_mut(&lane) {
             // The one that has set the bar comes first, and this one needs a turn of its own.
             let ahead = self.schedule.queues.parked.get(&name).map_or(0, Vec::len) as u64 + 2;
-            if job.due_ms.is_some_and(|due_ms| due_ms < self.books.now_ms + barred.pace.turn_time() * ahead / MS) {
+            // With no margin, a lane that is always full would serve each just as its client gives up.
+            let wait_ms = barred.pace.turn_time() * ahead * 9 / 8 / MS;
+            if job.due_ms.is_some_and(|due_ms| due_ms < self.books.now_ms + wait_ms) {
                 return self.refuse_for_load(job, "too many of this client's requests are waiting for this object", cx);
             }
             if job.is_ordered && barred.has(Bar::Plain) {

@@ -10,6 +10,7 @@ use crate::context::Context;
 use crate::ledger::{Awaited, Claim, Footprint, Part, Role, Wait};
 use crate::owner::Owner;
 use crate::owner::front::requests::no_such_object;
+use crate::owner::running::actions::lets_others_in;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::{Actions, TurnHost};
 use lanternfall_model::{Code, Error, Name, Packed};
@@ -299,7 +300,7 @@ impl Owner {
             Err(need) => return Ruling::Waits(Want { need, call }),
         };
         let token = handler.progress.claim.as_ref().map(|claim| claim.token);
-        if role == Role::Rests && token.is_none() {
+        if role == Role::Rests && token.is_none() && call.is_none() {
             return Ruling::Stands(None);
         }
         let token = token.unwrap_or_else(|| new_token(&handler.start.event.object, cx));
@@ -353,7 +354,7 @@ impl Owner {
         actions: &Actions,
         engine: &mut Engine,
     ) -> Ending {
-        let mut awaited = actions.calls.iter().map(|(_, call)| call).filter(|call| is_awaited(call));
+        let mut awaited = actions.calls.iter().map(|(_, call)| call).filter(|it| is_awaited(it) && !lets_others_in(it));
         let (first, second) = (awaited.next(), awaited.next());
         if first.is_none() && handler.progress.waits.iter().all(|wait| wait.is_rest) {
             return Ending::LetsOthersIn;
