@@ -199,6 +199,7 @@ impl<'a> Arguments<'a> {
                 if options.timeout_ms == 0 {
                     return Err(self.expected(slot, "opts.timeout_ms", "above 0"));
                 }
+                context.run.timed.push(context.run.next_ticket);
             }
             "max_age_ms" => {
                 // A bound is rounded down, so that a view is never older than the script asked.

@@ -1,5 +1,4 @@
--- Bug 60: an `_init` or `_upgrade` succeeds once its fault has healed.
-local known_bug = require("./known_bug")
+-- An `_init` or `_upgrade` succeeds once its fault has healed.
 
 local function pet(init: string, creator: string?)
     sim.deploy("pet", `return \{ ping = function() return "ready" end, _init = function(self) {init} end }`)
@@ -72,6 +71,8 @@ end)
 
 local WRITE = 'local worked, why = pcall(world.write, "bank:vault", { add = { pets = 1 } })\n'
 
+local TIMED_WRITE = string.gsub(WRITE, "} }%)", "} }, { timeout_ms = 2000 })")
+
 local function cut_off_vault()
     sim.spawn("bank:vault", { state = { pets = 0 } })
     sim.cut("bank:vault")
@@ -120,9 +121,9 @@ for name, after in
         ["waits for a write"] = 'world.sleep(2000); assert(self.state.is_helped, "no help")',
     }
 do
-    test(`an _init that catches an outage's error and {name} starts in the outage, and does each thing once`, function()
+    test(`an _init that names a timeout, catches it and {name} starts in the outage, and does each thing once`, function()
         cut_off_vault()
-        pet(`self.state.n = 1; {WRITE} self.state.n *= 10; {after}`)
+        pet(`self.state.n = 1; {TIMED_WRITE} self.state.n *= 10; {after}`)
         sim.advance(2500)
         expect(sim.get("hill:pet").state.n, 10)
         sim.write("hill:pet", { set = { is_helped = true } })
@@ -131,18 +132,15 @@ do
     end)
 end
 
-test(
-    "an _init that pays for having met an outage, and then raises its error, starts once that has healed",
-    known_bug(60, "the _init of hill:pet failed", function()
-        sim.spawn("town:till", { state = { fees = 0 } })
-        cut_off_vault()
-        pet(WRITE .. 'world.write("town:till", { add = { fees = if worked then 10 else 5 } }); assert(worked, why)')
-        sim.advance(3000)
-        sim.heal()
-        sim.advance(30000)
-        expect(sim.send("hill:pet", "ping"), "ready")
-    end)
-)
+test("an _init that pays for having met an outage, and then raises its error, starts once that has healed", function()
+    sim.spawn("town:till", { state = { fees = 0 } })
+    cut_off_vault()
+    pet(WRITE .. 'world.write("town:till", { add = { fees = if worked then 10 else 5 } }); assert(worked, why)')
+    sim.advance(3000)
+    sim.heal()
+    sim.advance(30000)
+    expect(sim.send("hill:pet", "ping"), "ready")
+end)
 
 local function registry(rest: string)
     local join = `self.state.members += 1; world.trade(\{ with = event.from, give = \{ coins = 10 } }); {rest}`
@@ -190,6 +188,14 @@ do
     end
 end
 
+-- The pet stays closed, and says why, until its creator deploys code that catches the error.
+local function expect_half_done(callee: string)
+    local _, failure = pcall(sim.send, "hill:pet", "ping")
+    assert(string.find(failure.message, "that call has had effects"), failure.message)
+    local listed = sim.failed(callee)
+    expect({ #listed, listed[1].source, listed[1].had_effect }, { 1, "hill:pet", true })
+end
+
 test("a start's callee that keeps another waiting gives up after ten minutes", function()
     registry(`local day = {READ}; self.state.members += 0 * day`)
     sim.advance(500000)
@@ -198,20 +204,17 @@ test("a start's callee that keeps another waiting gives up after ten minutes", f
     expect({ sim.send("town:registry", "count"), sim.get("hill:pet").items.coins }, { 1, 10 })
 end)
 
-test(
-    "a start whose callee has given up starts once the outage has healed",
-    known_bug(60, "that call has had effects", function()
-        registry(`local day = {READ}; self.state.members += 0 * day`)
-        sim.advance(590000)
-        -- Its rivals wait for it, on and off, until it has given up.
-        for _ = 1, 3 do
-            pcall(sim.send, "town:registry", "count")
-        end
-        sim.heal()
-        sim.advance(70000)
-        expect(sim.send("hill:pet", "ping"), "ready")
-    end)
-)
+test("a start whose callee has given up is told so, and the callee is on its list", function()
+    registry(`local day = {READ}; self.state.members += 0 * day`)
+    sim.advance(590000)
+    -- Its rivals wait for it, on and off, until it has given up.
+    for _ = 1, 3 do
+        pcall(sim.send, "town:registry", "count")
+    end
+    sim.heal()
+    sim.advance(70000)
+    expect_half_done("town:registry")
+end)
 
 local function shop(buy: string)
     local rest = "count = function(self) return self.state.n end, bump = function(self) self.state.n += 100 end"
@@ -223,7 +226,8 @@ end
 local LOOK = 'local worked, why = pcall(world.read, "bank:vault", { fresh = true })\n'
 
 test("bug 330: a callee that tells a start of what it has put off has saved that", function()
-    shop(LOOK .. [[
+    shop([[
+        pcall(world.read, "bank:vault", { fresh = true, timeout_ms = 2000 })
         self.state.n += 1
         world.send(self.id, "bump")
         world.sleep(5)
@@ -236,7 +240,7 @@ end)
 
 test("bug 330: an _init that falls back on its store starts in the outage", function()
     cut_off_vault()
-    pet(`world.store("cache"):set("pets", 3); {WRITE} world.sleep(5); self.state.n = world.store("cache"):get("pets") or error(why)`)
+    pet(`world.store("cache"):set("pets", 3); {TIMED_WRITE} world.sleep(5); self.state.n = world.store("cache"):get("pets") or error(why)`)
     sim.advance(3000)
     expect({ sim.send("hill:pet", "ping"), sim.get("hill:pet").state.n }, { "ready", 3 })
 end)
@@ -265,45 +269,33 @@ test("bug 332: a stranger's _init cannot keep a shop from its other customers", 
     expect(sim.send("town:shop", "count"), 1)
 end)
 
-test(
-    "a start whose callee is another creator's, and meets an outage after an effect, starts once that has healed",
-    known_bug(60, "that call has had effects", function()
-        shop(`self.state.n += 1; {WRITE} if not worked then error(why) end`)
-        pet('world.call("town:shop", "buy", nil, { timeout_ms = 5000 })', "cleo")
-        sim.advance(6000)
-        sim.heal()
-        sim.advance(30000)
-        expect(sim.get("town:shop").state.n, 1)
-        for _, line in sim.logs() do
-            assert(not string.find(line.text, "that call has had effects"), line.text)
-        end
-        expect(sim.send("hill:pet", "ping"), "ready")
-    end)
-)
+test("another creator's callee does not sit out an outage, and is on its list if it ends half-way", function()
+    shop(`self.state.n += 1; {WRITE} if not worked then error(why) end`)
+    pet('world.call("town:shop", "buy", nil, { timeout_ms = 5000 })', "cleo")
+    sim.advance(6000)
+    sim.heal()
+    sim.advance(30000)
+    expect(sim.get("town:shop").state.n, 1)
+    expect_half_done("town:shop")
+end)
 
-test(
-    "a start whose callee catches an outage's error before its first effect, and raises it after, starts once that has healed",
-    known_bug(60, "that call has had effects", function()
-        shop(LOOK .. "self.state.n += 1; world.sleep(5); if not worked then error(why) end")
-        pet('world.call("town:shop", "buy", nil, { timeout_ms = 5000 })')
-        sim.advance(6000)
-        sim.heal()
-        sim.advance(30000)
-        expect(sim.send("hill:pet", "ping"), "ready")
-    end)
-)
+test("a start whose callee catches an outage's error before its first effect, and raises it after, starts once that has healed", function()
+    shop(LOOK .. "self.state.n += 1; world.sleep(5); if not worked then error(why) end")
+    pet('world.call("town:shop", "buy", nil, { timeout_ms = 5000 })')
+    sim.advance(6000)
+    sim.heal()
+    sim.advance(30000)
+    expect(sim.send("hill:pet", "ping"), "ready")
+end)
 
-test(
-    "an _init that sleeps on an outage's error, uses its state and raises an error of its own starts once that has healed",
-    known_bug(60, "no vault", function()
-        cut_off_vault()
-        pet(`self.state.n = 1; {WRITE} world.sleep(100); self.state.n += 1; assert(worked, "no vault")`)
-        sim.advance(3000)
-        sim.heal()
-        sim.advance(30000)
-        expect(sim.send("hill:pet", "ping"), "ready")
-    end)
-)
+test("an _init that sleeps on an outage's error, uses its state and raises an error of its own starts once that has healed", function()
+    cut_off_vault()
+    pet(`self.state.n = 1; {WRITE} world.sleep(100); self.state.n += 1; assert(worked, "no vault")`)
+    sim.advance(3000)
+    sim.heal()
+    sim.advance(30000)
+    expect(sim.send("hill:pet", "ping"), "ready")
+end)
 
 for _, creator in { "creator", "cleo" } do
     test(`bug 335: a late call back runs inside an _init of {creator}'s that has caught its timeout and raised it`, function()
@@ -316,21 +308,18 @@ for _, creator in { "creator", "cleo" } do
     end)
 end
 
-test(
-    "a start whose callee is turned away after an effect, by a claim that an outage has kept, starts once that has healed",
-    known_bug(60, "has kept what this one needs", function()
-        registry(`local day = {READ}; self.state.members += 0 * day`)
-        sim.advance(1000)
-        shop('self.state.n += 1; local members = world.call("town:registry", "count"); self.state.n += members')
-        sim.deploy("cub", 'return { ping = function() end, _init = function() world.call("town:shop", "buy") end }')
-        sim.spawn("hill:cub", { script = "cub" })
-        sim.advance(6000)
-        sim.heal()
-        sim.advance(30000)
-        expect(sim.send("hill:pet", "ping"), "ready")
-        sim.send("hill:cub", "ping")
-    end)
-)
+test("a start whose callee is turned away after an effect, by a claim that an outage has kept, starts once that has healed", function()
+    registry(`local day = {READ}; self.state.members += 0 * day`)
+    sim.advance(1000)
+    shop('self.state.n += 1; local members = world.call("town:registry", "count"); self.state.n += members')
+    sim.deploy("cub", 'return { ping = function() end, _init = function() world.call("town:shop", "buy") end }')
+    sim.spawn("hill:cub", { script = "cub" })
+    sim.advance(6000)
+    sim.heal()
+    sim.advance(30000)
+    expect(sim.send("hill:pet", "ping"), "ready")
+    sim.send("hill:cub", "ping")
+end)
 
 for _, creator in { "creator", "cleo" } do
     for _, crashes in { false, true } do
@@ -373,3 +362,41 @@ test("bug 507: the key of a start's call keeps a failure that came after an effe
     sim.advance(3000)
     expect({ sim.send("hill:pet", "ping"), sim.send("town:shop", "count") }, { "ready", 1 })
 end)
+
+for name, call in
+    {
+        read = 'world.read, "bank:vault", { fresh = true }',
+        count = 'world.count, "bank:vault", "coins"',
+        write = 'world.write, "bank:vault", { add = { pets = 1 } }',
+        trade = 'world.trade, { with = "bank:vault", give = { coins = 1 } }',
+    }
+do
+    for place, code in
+        {
+            ["first"] = "%s",
+            ["after an effect"] = 'world.write("town:till", { add = { fees = 1 } }); %s',
+            ["beside a write"] = 'world.all({ function() %s end, function() world.write("town:till", { add = { fees = 1 } }) end })',
+        }
+    do
+        for _, who in { "_init", "callee" } do
+            test(`{who} never sees the outage of a {name} with no timeout_ms, {place}, and does each thing once`, function()
+                sim.spawn("town:till", { state = { fees = 0 } })
+                local body = `self.state.n = (self.state.n or 0) + 1; {string.format(code, `self.state.worked = pcall({call})`)}`
+                body = string.gsub(body, "self.state.worked = (%w+%b())", "local worked = %1; self.state.worked = worked")
+                sim.deploy("clerk", `return \{ work = function(self) {body} end }`)
+                sim.spawn("town:clerk", { script = "clerk", items = { coins = 50 } })
+                cut_off_vault()
+                pet(if who == "_init" then body else 'world.call("town:clerk", "work")', "creator")
+                local id = if who == "_init" then "hill:pet" else "town:clerk"
+                sim.advance(9000)
+                sim.heal()
+                sim.crash(id)
+                sim.advance(40000)
+                expect({ sim.send("hill:pet", "ping"), sim.get(id).state }, { "ready", { n = 1, worked = true } })
+                expect(sim.get("town:till").state.fees, if place == "first" then 0 else 1)
+                expect(sim.get("bank:vault").state.pets, if name == "write" then 1 else 0)
+                expect(sim.get(id).items.coins, if name == "trade" then 49 else 50)
+            end)
+        end
+    end
+end

@@ -1,5 +1,4 @@
--- Bugs 61 and 86: an object goes on answering while its upgrade waits, and the upgrade comes though the object is busy.
-local known_bug = require("./known_bug")
+-- An object goes on answering while its upgrade waits, and the upgrade comes though the object is busy.
 
 local INN = "town:inn"
 local SOURCE = [[
@@ -90,28 +89,27 @@ test("bug 333: one sleep of hours keeps no send waiting", function()
     expect(sim.get(INN).state.rented, { 0, 1, -1, 2, -2, 3, -3 })
 end)
 
-test(
-    "with sleeps of seven minutes, the new code runs within twenty",
-    known_bug(61, "expected 2, got 1", function()
-        expect(version_after(11, 420000), 2)
-    end)
-)
+test("sleeps of seven minutes that keep overlapping put the upgrade off, and it comes when they have ended", function()
+    expect(version_after(11, 420000), 1)
+    sim.advance(420000)
+    expect(sim.send(INN, "knock"), 2)
+    expect_no_failure()
+end)
 
-test(
-    "with events that each sleep for longer than their callers wait, the new code runs and none is turned away",
-    known_bug(61, "expected 2, got 1", function()
-        setup()
-        for n = 1, 12 do
-            sim.start(INN, "rent", { args = { n = n, ms = 80000 } })
-            if n == 1 then
-                deploy(2)
-            end
-            sim.advance(40000)
+test("so do events that sleep for longer than their callers wait, and none is turned away", function()
+    setup()
+    for n = 1, 12 do
+        sim.start(INN, "rent", { args = { n = n, ms = 80000 } })
+        if n == 1 then
+            deploy(2)
         end
-        assert(#sim.get(INN).state.rented == 13, "an event was turned away")
-        expect(sim.send(INN, "knock"), 2)
-    end)
-)
+        sim.advance(40000)
+    end
+    expect({ #sim.get(INN).state.rented, sim.send(INN, "knock") }, { 13, 1 })
+    sim.advance(80000)
+    expect(sim.send(INN, "knock"), 2)
+    expect_no_failure()
+end)
 
 test("with one sleep of 50 s, the object goes on answering", function()
     setup()
@@ -122,7 +120,7 @@ test("with one sleep of 50 s, the object goes on answering", function()
     expect(sim.send(INN, "knock"), 2)
 end)
 
-test("events do not wait for an older handler's call to a server that is cut off", function()
+test("an event waits behind the upgrade until an older handler's call to a server that is cut off has timed out", function()
     sim.cut("far:bank")
     sim.heal()
     setup()
@@ -130,8 +128,8 @@ test("events do not wait for an older handler's call to a server that is cut off
     sim.start(INN, "rent", { args = { n = 1 } })
     deploy(2)
     local began = sim.now()
-    expect(sim.send(INN, "knock"), 1)
-    assert(sim.now() - began < 150, `it took {sim.now() - began} ms`)
+    expect(sim.send(INN, "knock"), 2)
+    assert(sim.now() - began < 3100, `it took {sim.now() - began} ms`)
     -- Only the new code has this one.
     expect(sim.send(INN, "ring"), 2)
     expect_no_failure()

@@ -44,7 +44,10 @@ fn the_old_objects_trade_does_not_spend_the_new_ones_items() {
     plaza.object("alice", "other", json!({}));
     let treasure = Create { items: Items::of([("coins", 5)]), ..made_by("alice", "rogue", json!({})) };
     plaza.cluster.begin_event(&chest, "vanish", json!(thief));
-    plaza.cluster.call(&chest, Op::Create(Box::new(treasure))).unwrap();
+    let remake = Op::Create(Box::new(treasure));
+    // The id is taken until that handler has ended.
+    assert_eq!(code(plaza.cluster.call(&chest, remake.clone())), Some(Code::Exists));
+    plaza.cluster.call(&chest, remake).unwrap();
     plaza.cluster.run_for(SECOND);
     assert_eq!((plaza.cluster.count(&chest, "coins"), plaza.cluster.count(&thief, "coins")), (5, 0));
 }

@@ -3,7 +3,7 @@
 use crate::restore::restored;
 use crate::strangers::event;
 use crate::world::{World, world_of};
-use lanternfall_known_bug::known_bug;
+use lanternfall_client::Call;
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Code, MS, Micros, SECOND};
 use lanternfall_sim::Setup;
@@ -42,7 +42,7 @@ fn delete_during_a_debit(debit_ms: u64, client_sends_more: bool) -> (Micros, Opt
     ids.iter().for_each(|id| _ = cluster.create(id, Some("cheque"), json!({ "gold": 5 }), &[]).unwrap());
     cluster.begin(cheque, event("cash", json!({ "from": from, "to": to, "ms": debit_ms })));
     cluster.run_for(100 * MS);
-    let (began, delete) = (cluster.now(), cluster.begin(cheque, Op::Delete));
+    let (began, delete) = (cluster.now(), cluster.submit(0, Call::new(&**cheque, Op::Delete).timeout_ms(2_000)));
     let is_there = client_sends_more.then(|| cluster.call(cheque, Op::Get { items: false }).is_ok());
     let error = cluster.wait(delete).err().map(|error| error.code);
     let took = cluster.now() - began;
@@ -60,11 +60,11 @@ fn a_delete_waits_for_a_handler_that_is_half_done() {
 }
 
 #[test]
-fn it_is_refused_after_a_second_and_sooner_if_its_client_sends_more() {
-    for (client_sends_more, longest) in [(false, 1_100 * MS), (true, 100 * MS)] {
+fn it_is_refused_after_half_of_its_time_and_its_clients_later_requests_stay_behind_it() {
+    for client_sends_more in [false, true] {
         let (took, error, gold) = delete_during_a_debit(1_800, client_sends_more);
         assert_eq!((error, gold), (Some(Code::Conflict), [json!(4), json!(6)]));
-        assert!(took < longest, "it took {took}");
+        assert!(took < 1_100 * MS, "it took {took}");
     }
 }
 
@@ -77,28 +77,26 @@ fn a_delete_a_minute_after_a_refused_one_stops_a_handler_that_runs_away() {
     cluster.begin(cheque, event("run", json!(purse)));
     for (pause, error) in [(SECOND, Some(Code::Conflict)), (55 * SECOND, Some(Code::Conflict)), (5 * SECOND, None)] {
         cluster.run_for(pause);
-        assert_eq!(cluster.call(cheque, Op::Delete).err().map(|error| error.code), error);
+        let delete = cluster.submit(0, Call::new(&**cheque, Op::Delete).timeout_ms(2_000));
+        assert_eq!(cluster.wait(delete).err().map(|error| error.code), error);
     }
     let gold = cluster.field(purse, "gold");
     cluster.run_for(5 * SECOND);
     assert_eq!(cluster.field(purse, "gold"), gold);
 }
 
-/// Bug 575.
 #[test]
-fn so_does_it_stop_handlers_that_keep_overlapping_unless_the_refusal_is_old() {
+fn handlers_that_keep_coming_neither_keep_a_delete_out_nor_are_cut_by_it() {
     let mut cluster = world_of(Setup::new(5, 1));
     cluster.deploy("cheque", SOURCE).unwrap();
     let ids @ [cheque, from, to] = &[cluster.id_on(1, "cheque"), cluster.id_on(2, "from"), cluster.id_on(3, "to")];
     ids.iter().for_each(|id| _ = cluster.create(id, Some("cheque"), json!({ "gold": 0 }), &[]).unwrap());
     cluster.begin(cheque, event("keep_cashing", json!({ "from": from, "to": to })));
-    for (pause, error) in [(SECOND, Some(Code::Conflict)), (600 * SECOND, Some(Code::Conflict)), (60 * SECOND, None)] {
-        cluster.run_for(pause);
-        assert_eq!(cluster.call(cheque, Op::Delete).err().map(|error| error.code), error);
-    }
+    cluster.run_for(5 * SECOND);
+    cluster.call(cheque, Op::Delete).unwrap();
     cluster.run_for(SECOND);
     let gold: i64 = [from, to].map(|id| cluster.field(id, "gold").as_i64().unwrap()).iter().sum();
-    known_bug(523, "half paid", || assert_eq!(gold, 0, "it is half paid"));
+    assert_eq!(gold, 0, "it is half paid");
 }
 
 #[test]
@@ -131,8 +129,8 @@ fn a_handler_that_has_destroyed_its_object_ends_whole_in_a_restored_world_too() 
     let new = restored(&mut old);
     let [old, new] = [old, new].map(|mut cluster| {
         cluster.run_for(3 * SECOND);
+        assert_eq!(cluster.get(cheque).unwrap_err().code, Code::NotFound);
         [from, to].map(|id| cluster.field(id, "gold"))
     });
-    assert_eq!(old, [4, 6]);
-    known_bug(523, "half paid", || assert_eq!(new, [4, 6], "it is half paid"));
+    assert_eq!([old, new], [[4, 6]; 2]);
 }

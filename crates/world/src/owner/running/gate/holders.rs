@@ -39,6 +39,8 @@ pub struct Holder {
     tenure: Tenure,
     source: Option<Source>,
     pub is_start: bool,
+    /// When a delete first gave up waiting for it.
+    pub refused_delete_ms: Option<u64>,
 }
 
 #[derive(Default)]
@@ -89,10 +91,23 @@ impl Holders {
             && !self.clash_with(used)
     }
 
+    pub fn note_refused_delete(&mut self, now_ms: u64) {
+        if let Some(first) = self.0.first_mut() {
+            first.refused_delete_ms.get_or_insert(now_ms);
+        }
+    }
+
     fn seat(&mut self, handler: &Handler, tenure: Tenure) -> &mut Holder {
         let at = self.0.iter().position(|holder| holder.handler == handler.id).unwrap_or_else(|| {
             let (source, is_start) = (Source::of(handler), handler.start.is_init);
-            let holder = Holder { handler: handler.id, footprint: Footprint::default(), tenure, source, is_start };
+            let holder = Holder {
+                handler: handler.id,
+                footprint: Footprint::default(),
+                tenure,
+                source,
+                is_start,
+                refused_delete_ms: None,
+            };
             // A call back is newer than the holders below it, and a restore brings them back in any order.
             let at = self.0.partition_point(|other| other.handler < handler.id);
             self.0.insert(at, holder);

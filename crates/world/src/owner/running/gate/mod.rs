@@ -114,6 +114,15 @@ impl Gates {
         self.of(start).is_some_and(|gate| !gate.holders.is_empty() || gate.sharing.has_sharers())
     }
 
+    pub fn has_waiters(&self, start: &Start) -> bool {
+        self.of(start).is_some_and(|gate| !gate.line.is_empty())
+    }
+
+    /// The holder inside which all the others run.
+    pub fn first_holder(&self, start: &Start) -> Option<u64> {
+        self.of(start)?.holders.iter().next().map(|holder| holder.handler)
+    }
+
     /// Whether the object has a declared letter out to `target`.
     #[inline]
     pub fn has_letter_to(&self, start: &Start, target: &Name) -> bool {

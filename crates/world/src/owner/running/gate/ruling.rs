@@ -81,6 +81,13 @@ impl Handler {
         (self.start.origin.is_some() || self.start.event.from.is_some()) && !self.has_looked(actions)
     }
 
+    /// Whether its turn destroys its object, and can still be refused for having more to do.
+    fn would_outlive_object(&self, frame: &script::Handler, actions: &Actions, engine: &Engine) -> bool {
+        !self.progress.had_effect
+            && actions.calls.iter().any(|(_, call)| matches!(call, Call::Destroy))
+            && engine.returns_after(frame).is_none()
+    }
+
     fn is_on_first_try(&self) -> bool {
         self.notes.is_empty() && self.first_id.is_none() && !self.progress.had_effect
     }
@@ -277,6 +284,13 @@ impl Owner {
                     self.let_go(handler);
                 }
                 return Ruling::Waits(self.ask(handler, (to, Topic::Presence), call, cx));
+            }
+            Ending::LetsOthersIn if handler.would_outlive_object(frame, actions, engine) => {
+                let advice = "destroy last, or give the wait `hold = true`";
+                let problem = format!(
+                    "a handler ends where it lets others in after world.destroy, and this one has work left; {advice}"
+                );
+                return Ruling::Fails(Code::Invalid.because(problem));
             }
             Ending::LetsOthersIn => (Role::Rests, Keeps::Nothing),
             Ending::Finishes => (Role::Finishes, Keeps::Nothing),

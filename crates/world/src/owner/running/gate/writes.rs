@@ -1,4 +1,7 @@
 //! A plain write waits in its object's line while it clashes with a holder or a sharer, unless it is a call back.
+//!
+//! A delete is a write of everything. It waits for half of its time at most, and then gets `conflict`. A handler that runs
+//! away must not keep its object for ever, so a delete passes a holder that has turned one down a minute before.
 
 use super::callers::Mark;
 use super::line::{Shelf, Who};
@@ -8,9 +11,11 @@ use crate::context::Context;
 use crate::ledger::{Footprint, Mode, Part};
 use crate::owner::Owner;
 use crate::owner::schedule::queue::{Caller, Job};
-use lanternfall_model::Name;
 use lanternfall_model::backup::Callers;
 use lanternfall_model::protocol::{Op, Write};
+use lanternfall_model::{Code, Name};
+
+const SPARED_MS: u64 = 60_000;
 
 impl Job {
     pub fn is_declared_call(&self) -> bool {
@@ -28,11 +33,12 @@ impl Asker<'_> {
     }
 }
 
-/// There is none unless it is a plain write.
+/// There is none unless it is a plain write or a delete.
 fn footprint_of(op: &Op) -> Option<Footprint> {
     match op {
         Op::Write(write) => Some(footprint_of_write(write)),
         Op::Supply(supply) => Some(footprint_of_write(&supply.write)),
+        Op::Delete => Some(Footprint::of(Part::Object, Mode::Changes)),
         _ => None,
     }
 }
@@ -56,10 +62,29 @@ impl Owner {
 
     #[inline]
     pub(in crate::owner) fn must_write_wait(&self, job: &Job) -> bool {
-        matches!(job.op, Op::Write(_) | Op::Supply(_)) && self.keeper_of(&job.object, &job.op, job.callers()).is_some()
+        matches!(job.op, Op::Write(_) | Op::Supply(_) | Op::Delete)
+            && self.keeper_of(&job.object, &job.op, job.callers()).is_some()
+            && !(matches!(job.op, Op::Delete) && self.has_runaway(&job.object))
     }
 
-    pub(in crate::owner) fn put_off_write(&mut self, job: Job, cx: &mut Context) {
+    fn has_runaway(&self, id: &Name) -> bool {
+        let refused_ms = self.gate_at(id).and_then(|(_, gate)| gate.holders.iter().next()?.refused_delete_ms);
+        refused_ms.is_some_and(|ms| ms + SPARED_MS <= self.books.now_ms)
+    }
+
+    fn refuse_delete(&mut self, job: Job, cx: &mut Context) {
+        let ((key, _), now_ms) = (self.gate_at(&job.object).expect("a handler is in its way"), self.books.now_ms);
+        self.gates_mut().open(key).holders.note_refused_delete(now_ms);
+        let advice = "try again, and after a minute a delete will end the same one";
+        let error = Code::Conflict.because(format!("{} has a handler that is half done; {advice}", job.object));
+        self.unbar_lane(&job);
+        self.refuse(job, error, self.books.revision, cx);
+    }
+
+    pub(in crate::owner) fn put_off_write(&mut self, mut job: Job, cx: &mut Context) {
+        if let (Op::Delete, Some(due_ms)) = (&job.op, &mut job.due_ms) {
+            *due_ms -= due_ms.saturating_sub(self.books.now_ms) / 2;
+        }
         let (key, gate) = self.gate_at(&job.object).expect("it has found a holder or a sharer");
         if gate.line.writes >= self.books.capacities.parked_per_object {
             return self.refuse_for_load(job, "too many writes wait for a handler of this object", cx);
@@ -75,10 +100,16 @@ impl Owner {
         self.gates_mut().stir(key);
     }
 
-    pub(super) fn apply_waiting_write(&mut self, job: Job, cx: &mut Context) {
+    pub(super) fn apply_waiting_write(&mut self, mut job: Job, cx: &mut Context) {
+        // A delete has at least half of its time left.
+        if let Op::Delete = job.op {
+            job.due_ms = None;
+        }
         if self.is_version_in_doubt(&job) {
             self.unbar_lane(&job);
             self.refuse_version_in_doubt(job, cx);
+        } else if matches!(job.op, Op::Delete) && self.must_write_wait(&job) {
+            self.refuse_delete(job, cx);
         } else {
             self.perform_settled(job, cx.link.now, cx);
         }
