@@ -39,7 +39,7 @@ impl Fair {
             sent.into_iter().for_each(|request| _ = cluster.wait(request).unwrap());
         }
         (1..5).for_each(|node| cluster.network.slow(&[node], &Vec::from_iter(node + 1..=5), 20 * MS));
-        let (id, shard) = (lost.clone(), cluster.map().shard_of(&lost));
+        let (id, shard) = (lost.clone(), cluster.map().shard_of(&lost).id);
         cluster.steer(move |message| match message {
             PeerMessage::Letters(letters) if letters.to == shard => Fate::Hold,
             PeerMessage::Prepare(prepare) if prepare.participant == id => Fate::Hold,
