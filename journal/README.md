@@ -41,6 +41,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Founding, replacing and splitting groups](replacing-members.md)
 - [Takeovers and bystanders](takeover-stall.md), and [what waits after one](takeover-backlog.md)
 - [Founding a world on command](founding.md)
+- [Waiting for an absent member, and declaring a disk lost](lost-disks.md)
 - [The directory](directory.md), and [maps as changes](map-changes.md)
 - [Slow machines](slow-machines.md), and [those that return](returning-machine.md)
 

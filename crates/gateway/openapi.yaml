@@ -665,6 +665,20 @@ paths:
                       type: object
                       required: [shard, machine]
                       properties: { shard: { type: integer }, machine: { type: string } }
+                  awaited:
+                    type: array
+                    description: The nodes without which some shards are not served.
+                    items:
+                      type: object
+                      required: [node, up, shards, at_stake]
+                      properties:
+                        node: { type: integer }
+                        up: { type: boolean }
+                        shards: { type: array, items: { type: integer } }
+                        at_stake:
+                          type: array
+                          description: Those shards in which another member's disk is known to have gone back.
+                          items: { type: integer }
                   map_version: { type: integer }
         default: { $ref: "#/components/responses/Error" }
   /v1/cluster/found:
@@ -693,6 +707,15 @@ paths:
                   world: { type: integer, description: Another than the one proposed if the world existed. }
                   nodes: { type: integer }
                   missing: { type: array, items: { type: integer }, description: "The nodes that have not answered, or in a world are not ready." }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/cluster/nodes/{node}/lost:
+    post:
+      operationId: declareNodeLost
+      summary: Bar a node's disk for good, so that the shards which wait for it go on. It needs no directory. Operators only.
+      parameters:
+        - { name: node, in: path, required: true, schema: { type: integer } }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Error" }
   /v1/cluster/nodes/{node}/drain:
     post:

@@ -1,6 +1,6 @@
 # Bug 11: two old disks lost changes that a third still had
 
-**Partly fixed.** Changes are lost only if the member that has them stays away for 30 s, and no one who is there knows of any entry that the two old disks lack.
+**Fixed,** by [waiting without limit, and `drain --lost`](../lost-disks.md). This page is the history up to 7cc21189, which stopped waiting after 30 s.
 
 ## How it showed
 

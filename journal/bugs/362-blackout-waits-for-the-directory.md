@@ -1,6 +1,6 @@
 # Bug 362: after a blackout, every token waits for an absent member of the directory
 
-**Open.** It is a delay, and the joint cost of the fixes of bugs [11](11-two-old-disks.md) and [40](40-revoked-token-at-new-node.md).
+**Fixed,** by [lists that most nodes have saved](../lost-disks.md#tokens-while-the-directory-waits). This page is the history up to 7cc21189.
 
 ## How it showed
 

@@ -14,7 +14,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [8](08-failed-sends-dropped.md) | Saved sends that failed were dropped past 1,000 | Fixed |
 | [9](09-dead-disk-stays-ready.md) | A node whose disk took no writes stayed ready, and was never replaced | Fixed |
 | [10](10-two-empty-disks.md) | Two empty disks ended a shard that had lost nothing | Fixed |
-| [11](11-two-old-disks.md) | Two old disks lost changes that a third still had | **Partly fixed** |
+| [11](11-two-old-disks.md) | Two old disks lost changes that a third still had | Fixed |
 | [12](12-restore-forgets-clock.md) | After a restore an expired key applied again, and a version went back | Fixed |
 | [13](13-restore-retires-live-session.md) | After a restore, one lost frame ended a creator's letters for good | Fixed |
 | [14](14-large-restore-times-calls-out.md) | A large restore made calls time out | Fixed |
@@ -163,7 +163,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [358](358-the-cache-counts-half.md) | The cache of scripts held twice its bound | Fixed |
 | [360](360-refilled-node-is-never-replaced.md) | A node that died while its new disk was being filled was never replaced | Fixed |
 | [361](361-client-keeps-drained-ways.md) | A client was cut off when both of its machines were drained and switched off | Fixed |
-| [362](362-blackout-waits-for-the-directory.md) | After a blackout, every token waits for an absent member of the directory | **Open** |
+| [362](362-blackout-waits-for-the-directory.md) | After a blackout, every token waits for an absent member of the directory | Fixed |
 | [363](363-emptied-joiners-wait-for-the-directory.md) | Joiners on empty folders could not start while the directory waited for them | Fixed |
 | [364](364-two-earlier-folders-spread-their-map.md) | Two folders of an earlier world proved their map to each other | Fixed |
 | [365](365-drain-puts-both-ways-in-one-row.md) | A drain put both of a client's ways in one row | Fixed |

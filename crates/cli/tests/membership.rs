@@ -3,6 +3,8 @@
 mod cluster;
 
 use cluster::{Cluster, has_ended, lanternfall, refusal, wait_for};
+use lanternfall_model::{MAP_OBJECT, ShardMap};
+use lanternfall_sim::cluster::node_info;
 use serde_json::json;
 use std::{fs, process::Stdio};
 
@@ -85,4 +87,57 @@ fn two_joiners_come_back_on_empty_folders_while_the_directory_waits_for_them() {
     }
     cluster.restart_all(&joiners[..2]);
     assert_all_hold(&cluster, 5, 1);
+}
+
+/// What `status` prints, whatever its exit code.
+fn status(cluster: &Cluster) -> String {
+    let output = lanternfall().args(["status", "--cluster"]).arg(cluster.path()).output().unwrap();
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// With four nodes, every shard waits, and so does the directory.
+#[test]
+fn after_a_blackout_status_asks_for_the_word_that_bars_a_dead_nodes_disk() {
+    let mut cluster = filled(&["--nodes", "4", "--shards-per-node", "2"]);
+    assert!(refusal(drain(&cluster, 4).arg("--lost")).contains("node 4 still answers"));
+    add_to_all(&cluster, 1);
+    let made = cluster.ok(1, "POST", "/v1/tokens", json!({"role": "operator", "name": "leaver"}));
+    cluster.ok(1, "DELETE", &format!("/v1/tokens/{}", made["id"].as_str().unwrap()), "");
+    (1..=4).for_each(|node| cluster.pause(node));
+    (1..=4).for_each(|node| cluster.kill(node));
+
+    cluster.start_all(&[1, 2, 3]);
+    wait_for("the advice", || status(&cluster).contains("8 shards are not served until node 4 is back").then_some(()));
+    assert!(status(&cluster).contains("`lanternfall drain 4 --lost`. That loses nothing"));
+    let revoked = made["token"].as_str().unwrap();
+    assert!(refusal(drain(&cluster, 4).args(["--lost", "--token", revoked])).contains("revoked"));
+    assert!(drain(&cluster, 4).arg("--lost").status().unwrap().success());
+    assert_all_hold(&cluster, 2, 1);
+    assert!(!status(&cluster).contains("--lost"));
+
+    cluster.start_all(&[4]);
+    wait_for("the barred node to end", || has_ended(cluster.node(4).pid).then_some(()));
+    assert!(cluster.log(4).contains("this folder's disk was declared lost"));
+    fs::remove_dir_all(&cluster.node(4).dir).unwrap();
+    cluster.restart(4);
+    cluster.kill(1);
+    assert_all_hold(&cluster, 4, 1);
+}
+
+#[test]
+fn two_lost_members_of_the_directory_are_replaced_by_one_command() {
+    let mut cluster = filled(&["--nodes", "6", "--shards-per-node", "1"]);
+    add_to_all(&cluster, 1);
+    let map = ShardMap::founding(cluster.ids().into_iter().map(node_info).collect(), 1);
+    let members = &map.shard_of(MAP_OBJECT).members;
+    members[..2].iter().for_each(|node| cluster.kill(*node));
+    let advice = format!("`lanternfall drain {} --lost`", members[1]);
+    wait_for("the advice", || status(&cluster).contains(&advice).then_some(()));
+
+    let mut both = drain(&cluster, members[0]);
+    both.args([&members[1].to_string(), "--lost"]);
+    // It is refused until their last words are some seconds old.
+    wait_for("the drain", || both.status().unwrap().success().then_some(()));
+    assert_all_hold(&cluster, members[2], 1);
+    assert!(status(&cluster).contains("4 of 4 nodes up"));
 }

@@ -3,7 +3,7 @@
 use crate::caller::Caller;
 use crate::failure::Answer;
 use crate::gather::{NODES_ASKED_DIRECTLY, Question};
-use crate::{Gateway, Shared, machines, metrics};
+use crate::{Gateway, Shared, lost, machines, metrics};
 use axum::Json;
 use axum::extract::{Path, State};
 use lanternfall_model::protocol::{Admin, Op};
@@ -42,6 +42,8 @@ pub struct NodeLoad {
     /// Of recent HTTP requests, if there were any.
     p50_ms: Option<f64>,
     p99_ms: Option<f64>,
+    /// It is left out of the overview.
+    pub shards: lost::ShardsSeen,
 }
 
 impl NodeLoad {
@@ -65,6 +67,7 @@ impl NodeLoad {
             memory_bytes: metrics::resident_bytes(),
             p50_ms: gateway.latency.recent_ms(0.5),
             p99_ms: gateway.latency.recent_ms(0.99),
+            shards: lost::ShardsSeen::of(status),
         }
     }
 }
@@ -107,13 +110,13 @@ async fn survey(gateway: &Gateway) -> Result<Value, Error> {
         node["draining"] = map.plan.draining.contains(&info.id).into();
         node["replaced"] = map.plan.down.contains(&info.id).into();
         if let (Value::Object(fields), Value::Object(load)) = (&mut node, json!(loads.get(&info.id))) {
-            fields.extend(load);
+            fields.extend(load.into_iter().filter(|(field, _)| field != "shards"));
         }
         node
     });
     let (nodes, machines, shards) = (Vec::from_iter(nodes), machines::survey(&map, &loads), map.shards.len());
     Ok(
-        json!({ "nodes": nodes, "machines": machines, "shards": shards, "waiting": waiting, "doubled": doubled_shards(&map), "map_version": map.version }),
+        json!({ "nodes": nodes, "machines": machines, "shards": shards, "waiting": waiting, "awaited": lost::awaited(&map, &loads), "doubled": doubled_shards(&map), "map_version": map.version }),
     )
 }
 

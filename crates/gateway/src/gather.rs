@@ -9,7 +9,7 @@ use crate::log_ring::{Cursor, Entry, Filter};
 use crate::{Gateway, reach};
 use futures_util::future::join_all;
 use lanternfall_model::{Code, Error, Name, NodeId, Role};
-use lanternfall_world::ScriptUse;
+use lanternfall_world::{Absence, ScriptUse};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::{Semaphore, mpsc};
@@ -26,6 +26,7 @@ pub enum Question {
     /// Any answer will do.
     Presence,
     Load,
+    AbsenceOf(NodeId),
     Usage {
         creator: Option<Name>,
     },
@@ -39,6 +40,7 @@ pub enum Question {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Gathered {
     pub loads: Vec<NodeLoad>,
+    pub absences: Vec<Absence>,
     pub scripts: Vec<ScriptUse>,
     pub lines: Vec<Entry>,
     /// Where each node's log ends.
@@ -53,6 +55,7 @@ impl Gathered {
         let mut all = Gathered::default();
         for part in parts {
             all.loads.extend(part.loads);
+            all.absences.extend(part.absences);
             all.scripts.extend(part.scripts);
             all.lines.extend(part.lines);
             all.ends.extend(part.ends);
@@ -159,6 +162,9 @@ impl Gateway {
         match question {
             Question::Presence => {}
             Question::Load => own.loads.push(NodeLoad::of(self, &self.status().await?)),
+            &Question::AbsenceOf(absent) => {
+                own.absences.push(self.ask_core(move |core| core.absence_of(absent)).await?)
+            }
             Question::Usage { creator } => {
                 own.scripts = self.status().await?.scripts;
                 own.scripts.retain(|script| creator.as_ref().is_none_or(|creator| *creator == script.creator));

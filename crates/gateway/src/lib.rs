@@ -15,6 +15,7 @@ mod latency;
 mod listen;
 mod log_ring;
 mod logs;
+mod lost;
 mod machines;
 mod metrics;
 mod objects;
@@ -34,6 +35,7 @@ mod watch;
 
 pub use gather::Inquiry;
 pub use log_ring::LogRing;
+pub use lost::Awaited;
 pub use machines::MachineLoad;
 pub use metrics::note_sync;
 pub use switch::{ProcessUse, SwitchGauges, SwitchStatus};

@@ -3,7 +3,9 @@
 use crate::caller::{Caller, identify_by_old_list};
 use crate::failure::Failure;
 use crate::objects::Id;
-use crate::{Gateway, bulk, cluster, failed, founding, keys, logs, metrics, objects, register, scripts, stores, watch};
+use crate::{
+    Gateway, bulk, cluster, failed, founding, keys, logs, lost, metrics, objects, register, scripts, stores, watch,
+};
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Path, Request};
@@ -53,6 +55,7 @@ fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/cluster", get(cluster::overview))
         .route("/v1/cluster/found", post(founding::found))
         .route("/v1/cluster/nodes/{node}/drain", post(cluster::drain))
+        .route("/v1/cluster/nodes/{node}/lost", post(lost::declare))
         .route("/metrics", get(metrics::scrape))
         .route("/healthz", get(cluster::health))
         .route("/readyz", get(cluster::readiness))

@@ -17,7 +17,8 @@
 //!
 //! A member is a copy on one particular disk (`membership`), so a node that has lost its disk is a stranger to its
 //! groups until their owners have replaced the old member with a new one. Two such disks in one group cost time
-//! (`group::rescue`), and so do two old ones (`group::tally`).
+//! (`group::rescue`), and so do two old ones (`group::tally`). Silence never shows that a disk is lost, so where that would
+//! decide what is safe, the group waits for the member or for an operator's word (`node::barring`).
 
 mod api;
 mod context;
@@ -35,6 +36,7 @@ mod world;
 
 pub use api::*;
 pub use disk::{DiskDone, DiskJob};
+pub use membership::DiskId;
 pub use message::Message;
 pub use node::Log;
 pub use world::{DRAWN_WORLD_IDS, LateId, World, WorldId};

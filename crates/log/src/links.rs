@@ -18,6 +18,7 @@ const MESSAGE_BYTES: usize = 128 << 10;
 #[derive(Default)]
 struct Link {
     boot: Option<u64>,
+    heard_at: Option<Micros>,
     meetings: u32,
     their_challenge: u64,
     health: Health,
@@ -48,8 +49,9 @@ impl Links {
         Links { boot, links: Map::default(), queued: Vec::new(), sealed: VecDeque::new() }
     }
 
-    pub fn judge(&mut self, from: NodeId, message: &Message) -> Verdict {
+    pub fn judge(&mut self, now: Micros, from: NodeId, message: &Message) -> Verdict {
         let link = self.links.entry(from).or_default();
+        link.heard_at = Some(now);
         let challenge = message.boot.wrapping_add(message.meetings.into());
         let answered = message.answer.wrapping_sub(self.boot);
         if link.boot == Some(message.boot) && answered <= link.meetings.into() {
@@ -93,6 +95,11 @@ impl Links {
         if self.links.get(&to).is_none_or(|link| link.boot.is_none()) {
             self.queue(to);
         }
+    }
+
+    /// When any boot of the node last sent something.
+    pub fn heard_at(&self, node: NodeId) -> Option<Micros> {
+        self.links.get(&node)?.heard_at
     }
 
     pub fn health(&self, node: NodeId) -> Health {

@@ -191,6 +191,10 @@ pub struct Tombstone {
     pub removed_by: Option<Membership>,
 }
 
+pub const fn quorum_of(voters: usize) -> usize {
+    voters / 2 + 1
+}
+
 pub fn reached_by_quorum(voters: &[Member], value: impl Fn(Replica) -> u64) -> u64 {
     let mut values: [u64; VOTERS] = std::array::from_fn(|at| value(voters[at].replica));
     values.sort_unstable();

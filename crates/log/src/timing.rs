@@ -38,10 +38,12 @@ pub const RESCUE_AFTER: Micros = 3 * SECOND;
 pub const STANDING_LIFE: Micros = 5 * SECOND;
 /// A disk is new for this long after it last had no copy, so that members which start a little later hear so too.
 pub const DISK_NEW: Micros = 30 * SECOND;
-/// Members that have restarted wait this long for the fourth, which may have what their disks have forgotten.
-pub const DOUBT: Micros = 30 * SECOND;
-/// The wait begins again if they have not agreed for this long.
-pub const DOUBT_GAP: Micros = 5 * SECOND;
+/// Members that have restarted say whom they wait for after this long. Most starts of a whole cluster take less.
+pub const WAIT_NOTICED: Micros = 3 * SECOND;
+/// That wait begins again if they have not agreed for this long.
+pub const WAIT_GAP: Micros = 5 * SECOND;
+/// A node that has been heard within this time still answers, so its disk cannot be declared lost.
+pub const STILL_ANSWERS: Micros = 3 * SECOND;
 
 /// The first in line starts to load the shard after this much silence.
 pub const PRELOAD: Micros = 160 * MS;

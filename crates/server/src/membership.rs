@@ -6,6 +6,7 @@
 //! for this very node.
 
 use crate::disk::Folder;
+use crate::mailbox::{Mail, Mailer};
 use crate::spawn_essential;
 use anyhow::{Context, Result, ensure};
 use lanternfall_client::{Call, Client, ClusterFile, Options};
@@ -24,6 +25,7 @@ const MAP_DRAFT: &str = "map.draft";
 const MAP_VERSION: u16 = 1;
 const OWN_LINES: &str = "a node with a port of its own needs a line of its own, with http= and port=";
 const JOIN_RETRY: Duration = Duration::from_millis(500);
+const SAVE_RETRY: Duration = Duration::from_secs(1);
 const MAP_POLL: Duration = Duration::from_millis(50);
 
 pub enum Origin {
@@ -170,14 +172,28 @@ pub fn write_map(folder: &mut Folder, directory: &Directory) -> io::Result<()> {
     folder.sync_folder()
 }
 
-/// Saves the directory after each bulletin that it is sent, or after several when the disk is behind.
-pub fn start_map_keeper(mut folder: Folder, mut directory: Directory) -> io::Result<mpsc::Sender<Bulletin>> {
+/// Saves the directory after each bulletin that it is sent, or after several when the disk is behind. `directory` is saved
+/// already. The core hears which revocations are, since the director answers a revocation only once most nodes have it.
+pub fn start_map_keeper(
+    mut folder: Folder,
+    mut directory: Directory,
+    mailer: Mailer,
+) -> io::Result<mpsc::Sender<Bulletin>> {
     let (bulletins, queue) = mpsc::channel::<Bulletin>();
     let keep = move || {
-        while let Ok(first) = queue.recv() {
-            [first].into_iter().chain(queue.try_iter()).for_each(|bulletin| directory.take(&bulletin));
-            // The folder logs a failure, and an old map only slows the next start.
-            let _ = write_map(&mut folder, &directory);
+        loop {
+            let saved = directory.revoked.tally();
+            mailer.send(Mail::WithCore(Box::new(move |core| core.handle_revocations_saved(saved))));
+            let Ok(first) = queue.recv() else { return };
+            directory.take(&first);
+            loop {
+                queue.try_iter().for_each(|bulletin| directory.take(&bulletin));
+                // The folder logs a failure.
+                match write_map(&mut folder, &directory) {
+                    Ok(()) => break,
+                    Err(_) => thread::sleep(SAVE_RETRY),
+                }
+            }
         }
     };
     spawn_essential("map-keeper", keep).map(|()| bulletins)

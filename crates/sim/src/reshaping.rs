@@ -37,7 +37,7 @@ pub fn plan(faults: &mut Faults, scenario: &Scenario, cluster: &mut Cluster, rng
 }
 
 /// Repeats the order until it is answered.
-fn order(faults: &mut Faults, cluster: &mut Cluster, operator: ClientIndex, admin: Admin) {
+pub fn order(faults: &mut Faults, cluster: &mut Cluster, operator: ClientIndex, admin: Admin) {
     let request = cluster.submit(operator, Call::new(MAP_OBJECT, Op::Admin(Box::new(admin.clone()))));
     await_answer(faults, cluster, operator, admin, request);
 }

@@ -56,6 +56,8 @@ pub struct Scenario {
     pub has_market: bool,
     /// Whether the storm begins as a hot shard starts to move.
     pub has_heat: bool,
+    /// Whether a blackout leaves a shard with two old disks, and another member away for long or for good.
+    pub has_old_disks: bool,
     pub backups: usize,
     /// Whether one timer repeats from before the storm until after it.
     pub has_beat: bool,
@@ -139,6 +141,7 @@ impl Scenario {
             has_roles: rng.u8(..4) == 0,
             has_flood: is_stormy && rng.u8(..6) == 0,
             has_heat,
+            has_old_disks: trouble == Trouble::Storm && seed % 11 == 5,
             backups,
             has_beat: backups == 0 && trouble != Trouble::LongStorm && rng.u8(..5) == 0,
             capacities: if is_cramped { small_capacities(rng) } else { Capacities::default() },

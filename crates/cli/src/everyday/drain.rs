@@ -1,18 +1,28 @@
-//! `lanternfall drain`: takes a node out of the cluster.
+//! `lanternfall drain`: takes nodes out of the cluster, and with `--lost` first tells it that their disks are gone.
 
-use super::Common;
-use super::doubt::Once;
+use super::doubt::{Once, new_key};
+use super::{Common, http::Http};
+use crate::terminal::warn;
+use lanternfall_client::{Call, Client};
+use lanternfall_gateway::Awaited;
 use lanternfall_model::protocol::{Admin, Op};
-use lanternfall_model::{Code, MAP_OBJECT, NodeId};
-use serde_json::json;
+use lanternfall_model::{Code, Error, MAP_OBJECT, NodeId};
+use serde::Deserialize;
+use serde_json::{Value as Json, json};
 use std::time::Duration;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The node's id. It may be dead
-    node: NodeId,
+    /// The nodes' ids. They may be dead
+    #[arg(required = true, value_name = "NODE")]
+    nodes: Vec<NodeId>,
+    // Lets shards that wait for a node go on without it. Off because it bars the disk for good, and that may hold the only
+    // copy of a change. Turn it on when `status` asks for it and the disk is gone. See journal/lost-disks.md.
+    /// Declare the nodes' disks gone for good, so that the shards which wait for them go on. Such a disk can never rejoin
+    #[arg(long)]
+    lost: bool,
     // Frees the shell during a long drain. Off because success would then not mean that the node may be stopped. Turn
     // it on if you watch `status` instead. Not measured, and no journal entry.
     /// Return as soon as the drain has begun
@@ -22,27 +32,126 @@ pub struct Args {
     pub(super) once: Once,
 }
 
-pub async fn run(Args { node, no_wait, once }: Args, common: &Common) -> anyhow::Result<()> {
-    let client = common.client().await?;
-    let drain = || common.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Drain(node))));
-    once.request(&client, drain()).await?;
-    if no_wait {
-        common.answer(json!({ "node": node, "left": false }), format_args!("node {node} is being drained"));
-        return Ok(());
+/// What `status` says of a node that shards wait for.
+pub fn advice(Awaited { node, up, shards, at_stake }: &Awaited) -> String {
+    if *up {
+        let remedy = "Its log may say why. If its folder is from another world, start it with an empty one";
+        return format!("{} shards wait for the vote of node {node}, though it runs. {remedy}", shards.len());
     }
-    let spinner = indicatif::ProgressBar::new_spinner().with_message(format!("moving node {node}'s copies"));
-    // Asking again changes nothing, and only the directory knows for certain that the node has left.
+    let risk = match at_stake.len() {
+        0 => "That loses nothing, unless other nodes were started on old copies of their folders".to_owned(),
+        count => format!(
+            "That may lose acknowledged changes: in {count} of those shards, another node was started on an old copy of its folder"
+        ),
+    };
+    format!(
+        "{} shards are not served until node {node} is back. Start it, or if its disk is gone for good, run \
+         `lanternfall drain {node} --lost`. {risk}",
+        shards.len()
+    )
+}
+
+pub async fn run(Args { nodes, lost, no_wait, once }: Args, common: &Common) -> anyhow::Result<()> {
+    if once.key.is_some() && (lost || nodes.len() > 1) {
+        Err(Code::Invalid
+            .because("--key names the drain of one node, without --lost; a drain is safe to repeat anyway"))?;
+    }
+    if lost {
+        declare_lost(&nodes, &common.http()?)?;
+    }
+    let client = common.client().await?;
+    let mut leaving = Vec::new();
+    for node in nodes {
+        let begun = match lost {
+            true => begin_when_directed(node, &client, common).await,
+            false => once.request(&client, order(node, common)).await.map(drop),
+        };
+        match begun {
+            Ok(()) => leaving.push(node),
+            Err(error) if lost && error.code == Code::Conflict => common.answer(
+                json!({ "node": node, "left": false }),
+                format_args!(
+                    "node {node}'s disk is barred, and its shards go on with a copy less. Too few nodes are left to replace \
+                     it: start it with an empty folder, or add a node and drain it again"
+                ),
+            ),
+            Err(error) => return Err(error.into()),
+        }
+    }
+    for node in leaving {
+        if no_wait {
+            common.answer(json!({ "node": node, "left": false }), format_args!("node {node} is being drained"));
+        } else {
+            await_leaving(node, &client, common).await?;
+            common.answer(json!({ "node": node, "left": true }), format_args!("node {node} has left the cluster"));
+        }
+    }
+    Ok(())
+}
+
+fn order(node: NodeId, common: &Common) -> Call {
+    common.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Drain(node))))
+}
+
+fn is_passing(error: &Error) -> bool {
+    matches!(error.code, Code::Timeout | Code::Refused | Code::Overloaded)
+}
+
+#[derive(Deserialize)]
+struct Overview {
+    nodes: Vec<Listed>,
+    awaited: Vec<Awaited>,
+}
+
+#[derive(Deserialize)]
+struct Listed {
+    id: NodeId,
+    http: String,
+    up: bool,
+}
+
+/// All the nodes are checked before any is barred, so that one wrong id changes nothing.
+fn declare_lost(nodes: &[NodeId], http: &Http) -> anyhow::Result<()> {
+    let overview: Overview = http.get("/v1/cluster", &[])?;
+    for node in nodes {
+        let listed = overview.nodes.iter().find(|listed| listed.id == *node);
+        let listed = listed.ok_or_else(|| Code::NotFound.because(format!("there is no node {node}")))?;
+        // This command may reach a node that is cut off from the others.
+        if listed.up || http.is_alive(&listed.http) {
+            Err(Code::Conflict.because(format!("node {node} still answers, so its disk is not lost")))?;
+        }
+    }
+    for node in nodes {
+        http.post::<Json>(&format!("/v1/cluster/nodes/{node}/lost"), &json!({}), &new_key())?;
+    }
+    for other in overview.awaited.iter().filter(|awaited| !nodes.contains(&awaited.node)) {
+        warn(format_args!("the drain may not end yet: {}", advice(other)));
+    }
+    Ok(())
+}
+
+/// The directory may be among the shards that are only now going on. A node that has left already counts as begun.
+async fn begin_when_directed(node: NodeId, client: &Client, common: &Common) -> Result<(), Error> {
     loop {
-        match client.request(drain()).await {
+        match client.request(order(node, common)).await {
+            Err(error) if is_passing(&error) => tokio::time::sleep(POLL_INTERVAL).await,
+            Err(error) if error.code != Code::NotFound => return Err(error),
+            _ => return Ok(()),
+        }
+    }
+}
+
+/// Asking again changes nothing, and only the directory knows for certain that the node has left.
+async fn await_leaving(node: NodeId, client: &Client, common: &Common) -> Result<(), Error> {
+    let spinner = indicatif::ProgressBar::new_spinner().with_message(format!("moving node {node}'s copies"));
+    loop {
+        match client.request(order(node, common)).await {
             Err(error) if error.code == Code::NotFound => break,
-            Err(error) if !matches!(error.code, Code::Timeout | Code::Refused | Code::Overloaded) => {
-                return Err(error.into());
-            }
+            Err(error) if !is_passing(&error) => return Err(error),
             _ => spinner.tick(),
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     spinner.finish_and_clear();
-    common.answer(json!({ "node": node, "left": true }), format_args!("node {node} has left the cluster"));
     Ok(())
 }

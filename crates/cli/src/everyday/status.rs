@@ -2,7 +2,7 @@
 
 use super::Common;
 use crate::terminal::{say, say_json, say_table};
-use lanternfall_gateway::MachineLoad;
+use lanternfall_gateway::{Awaited, MachineLoad};
 use lanternfall_model::Code;
 use lanternfall_world::ScriptUse;
 use serde::Deserialize;
@@ -68,7 +68,9 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let rows = if args.all { usize::MAX } else { TABLE_ROWS };
     if is_operator {
         let doubled = Option::<Vec<Doubled>>::deserialize(&status["doubled"])?.unwrap_or_default();
-        show_nodes(nodes, &Vec::deserialize(&status["machines"])?, &doubled, rows);
+        let awaited = Option::<Vec<Awaited>>::deserialize(&status["awaited"])?.unwrap_or_default();
+        let risks = awaited.iter().map(super::drain::advice).chain(describe_doubled(&doubled)).collect();
+        show_nodes(nodes, &Vec::deserialize(&status["machines"])?, risks, rows);
         say("");
     }
     show_scripts(Vec::deserialize(&status["scripts"])?, rows);
@@ -79,7 +81,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     }
 }
 
-fn show_nodes(mut nodes: Vec<Node>, machines: &[MachineLoad], doubled: &[Doubled], rows: usize) {
+fn show_nodes(mut nodes: Vec<Node>, machines: &[MachineLoad], mut risks: Vec<String>, rows: usize) {
     let up = nodes.iter().filter(|node| node.up).count();
     let objects: u64 = nodes.iter().map(|node| node.objects).sum();
     say(format_args!("{up} of {} nodes up, with {objects} objects and scripts", nodes.len()));
@@ -87,7 +89,6 @@ fn show_nodes(mut nodes: Vec<Node>, machines: &[MachineLoad], doubled: &[Doubled
         say("a restore has not finished: no timer runs, and no backup can be taken");
     }
     show_machines(machines, rows);
-    let mut risks = Vec::from_iter(describe_doubled(doubled));
     risks.extend(
         nodes.iter().filter_map(|it| Some(format!("node {} is not ready: {}", it.id, it.why_unready.as_ref()?))),
     );

@@ -164,6 +164,15 @@ impl Cluster {
     pub fn restart_all_and(&mut self, ids: &[NodeId], step: impl FnOnce(&mut Cluster)) {
         let readies = |cluster: &Cluster, id| cluster.log(id).lines().filter(|line| *line == "ready").count();
         let before: Vec<_> = ids.iter().map(|id| (*id, readies(self, *id))).collect();
+        self.start_all(ids);
+        step(self);
+        wait_for("the nodes to be ready", || {
+            before.iter().all(|(id, count)| readies(self, *id) > *count).then_some(())
+        });
+    }
+
+    /// Starts ended nodes again, without waiting for them.
+    pub fn start_all(&mut self, ids: &[NodeId]) {
         for &id in ids {
             let log = || File::options().create(true).append(true).open(self.log_path(id)).unwrap();
             let mut command = self.command(id);
@@ -171,10 +180,6 @@ impl Cluster {
             self.file.nodes.iter_mut().find(|node| node.id == id).unwrap().pid = child.id();
             self.restarted.insert(id, child);
         }
-        step(self);
-        wait_for("the nodes to be ready", || {
-            before.iter().all(|(id, count)| readies(self, *id) > *count).then_some(())
-        });
     }
 
     /// Adds a node to a plaintext cluster, on node 1's ports of another loopback address, and returns its id.

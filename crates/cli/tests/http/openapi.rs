@@ -17,7 +17,7 @@ fn check(document: &Value, pointer: &str, value: &Value) {
 
 #[test]
 fn every_documented_operation_answers_as_documented() {
-    let cluster = world::start();
+    let mut cluster = world::start();
     let (operator, stranger) = (Visitor::operator(&cluster, 1), Visitor::stranger(&cluster, 1));
     let document: Value = serde_norway::from_str(stranger.get("/openapi.yaml").as_str().unwrap()).unwrap();
     let changed_door = format!("{DOOR} -- changed");
@@ -83,11 +83,16 @@ fn every_documented_operation_answers_as_documented() {
         ("get", "/healthz", "", ""),
         ("get", "/readyz", "", ""),
         ("delete", "/v1/tokens/{id}", "/v1/tokens/00000000000000ff", ""),
+        ("post", "/v1/cluster/nodes/{node}/lost", "/v1/cluster/nodes/5/lost", ""),
         ("post", "/v1/cluster/nodes/{node}/drain", "/v1/cluster/nodes/5/drain", ""),
     ];
     for (method, template, path, body) in examples {
         let operation = format!("/paths/{}/{method}", template.replace('/', "~1"));
         let line = format!("{} {}", method.to_uppercase(), if path.is_empty() { template } else { path });
+        if template.ends_with("/lost") {
+            cluster.kill(5);
+            wait_for("node 5 to be missed", || (operator.send(&line, body).status == 200).then_some(()));
+        }
         if let Ok(body) = serde_json::from_str(body) {
             check(&document, &format!("{operation}/requestBody"), &body);
         }

@@ -4,7 +4,7 @@
 //! therefore elect an owner and commit: any ordinary quorum includes one of them, so the lost disks can undo nothing if they
 //! come back. Such an owner does not reign. It only seats the new disks, in the usual steps, until three voters are left.
 //!
-//! A copy counts as lost only on the word of its own node. Silence never does.
+//! A copy counts as lost only on the word of its own node, or of an operator who has barred its disk. Silence never does.
 //!
 //! Worlds that releases founded share one id. There the two may be folders of an earlier world, and the disks that lack their
 //! shard the true ones. So a disk's word counts only if it has shown that it is of no other world, and nothing says otherwise.
@@ -68,6 +68,9 @@ impl Group {
     /// For how long the member's node has said that the copy is lost. A node that has left the group in good order, or
     /// holds a seat that this copy has never heard of, only shows that this copy is behind.
     pub(super) fn lost_for(&self, cx: &Context, member: &Member) -> Option<Micros> {
+        if cx.barred_disks.contains(&member.disk) {
+            return Some(Micros::MAX);
+        }
         let Member { replica: Replica { node, seat }, .. } = *member;
         let Said { standing, since, .. } = self.losses.0.get(&node).filter(|it| cx.since(it.at) < STANDING_LIFE)?;
         let Standing { disk, held, dropped, moved_on, .. } = *standing;
@@ -78,8 +81,9 @@ impl Group {
 
     /// The wait lets a copy that is merely behind hear so, and an operator mount a disk that was forgotten.
     pub(super) fn is_given_up(&self, cx: &Context, member: &Member) -> bool {
-        self.lost_for(cx, member).is_some_and(|span| span >= RESCUE_AFTER)
-            && self.is_of_this_world(cx, member, self.losses.0[&member.replica.node].standing.disk)
+        cx.barred_disks.contains(&member.disk)
+            || (self.lost_for(cx, member).is_some_and(|span| span >= RESCUE_AFTER)
+                && self.is_of_this_world(cx, member, self.losses.0[&member.replica.node].standing.disk))
     }
 
     fn is_of_this_world(&self, cx: &Context, member: &Member, disk: DiskId) -> bool {
@@ -106,6 +110,12 @@ impl Group {
             }
         };
         self.membership.voter_sets().map(of).min().unwrap_or(0)
+    }
+
+    /// The voters' nodes that have no seat but on a barred disk.
+    pub(super) fn barred_nodes(&self, cx: &Context) -> Vec<NodeId> {
+        let newest = self.membership.voters.iter().filter_map(|voter| self.membership.newest_on(voter.replica.node));
+        newest.filter(|member| cx.barred_disks.contains(&member.disk)).map(|member| member.replica.node).collect()
     }
 
     pub(super) fn is_rescuing(&self) -> bool {

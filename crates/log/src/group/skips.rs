@@ -1,8 +1,10 @@
-//! What a member that was not waited for makes of the history that the other three went on with.
+//! What a member that was not waited for makes of the history that the others went on with.
 //!
-//! Three that stop waiting skip many terms, so every copy can tell where they did. It remembers those places, in its snapshots
-//! too, and names them with whatever could end another's copy: a snapshot, or a removal. One that has committed more than the
-//! three had then takes no further part, so that its files stay as they are.
+//! Restarted members that go on without a barred disk skip many terms. So no reign that they have forgotten is repeated, and
+//! every copy can tell where they went on. It remembers those places, in its snapshots too, and names them with whatever could
+//! end another's copy: a snapshot, or a removal. One that has committed more than they had then takes no further part, so that
+//! its files stay as they are. That covers a barred disk that meets a node which has not heard of the bar, and the members
+//! that 7cc21189 stopped waiting for.
 
 use super::Group;
 use crate::{

@@ -30,8 +30,7 @@ pub struct Awaited<M> {
 
 impl<M> Awaited<M> {
     pub fn status(&self, shard: ShardId) -> GroupStatus {
-        let (voters, learners, silent) = (self.members.clone(), Vec::new(), Vec::new());
-        GroupStatus { shard, term: 0, leader: None, voters, learners, silent, caught_up: false, committed: 0 }
+        GroupStatus { shard, voters: self.members.clone(), ..GroupStatus::default() }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Two members of one group have bad disks at once. The simulator checks at each step that nothing is lost.
 
 use crate::sim::{MemoryDisk, Setup, Sim};
-use lanternfall_known_bug::known_bug;
+use lanternfall_log::Wait;
 use lanternfall_model::{MS, Micros, NodeId, SECOND};
 
 fn four(seed: u64) -> Sim {
@@ -85,44 +85,108 @@ fn three_that_have_restarted_wait_for_the_fourth() {
     sim.settle();
 }
 
-#[test]
-fn the_wait_for_the_fourth_begins_when_the_third_is_there() {
-    let mut sim = with_two_old_disks();
-    sim.kill(3);
-    sim.run_for(40 * SECOND);
-    sim.start(3);
-    sim.run_for(25 * SECOND);
-    assert_eq!(sim.owner(0), None);
-    sim.start(2);
-    sim.settle();
-}
-
-#[test]
-fn three_that_have_restarted_go_on_without_a_dead_fourth() {
-    let mut sim = four(1);
-    (0..4).for_each(|id| sim.cut_power(id));
-    (1..4).for_each(|id| sim.start(id));
-    sim.wait(33 * SECOND, 10 * MS, |sim| sim.owner(0).is_some());
-    sim.start(0);
-    sim.settle();
+fn waits(sim: &Sim) -> Vec<Wait> {
+    let mut waits = Vec::from_iter((0..4).flat_map(|id| sim.status(id)).filter_map(|group| group.waits_for));
+    waits.dedup();
+    waits
 }
 
 #[test]
 fn two_old_disks_lose_nothing_however_late_the_fourth_is() {
-    known_bug(11, "shard 0", || with_two_old_disks().run_for(60 * SECOND));
+    let mut sim = with_two_old_disks();
+    sim.run_for(600 * SECOND);
+    assert_eq!((sim.owner(0), waits(&sim)), (None, vec![Wait { node: 2, has_changes_at_stake: false }]));
+    sim.start(2);
+    sim.settle();
+    assert_eq!(waits(&sim), []);
+}
+
+/// Node 0 has died in a power cut.
+fn with_a_dead_fourth(mut sim: Sim) -> Sim {
+    (0..4).for_each(|id| sim.cut_power(id));
+    (1..4).for_each(|id| sim.start(id));
+    sim.run_for(40 * SECOND);
+    assert_eq!(sim.owner(0), None);
+    sim
+}
+
+fn go_on_without(sim: &mut Sim, lost: NodeId) {
+    sim.declare_lost(lost);
+    sim.wait(2 * SECOND, 10 * MS, |sim| sim.owner(0).is_some());
+}
+
+/// Restarts these nodes one by one, with no knowledge of any bar.
+fn forget_bars(sim: &mut Sim, nodes: &[NodeId]) {
+    sim.forget_bars();
+    for &id in nodes {
+        sim.kill(id);
+        sim.start(id);
+        sim.run_for(3 * SECOND);
+    }
 }
 
 #[test]
-fn a_fourth_that_comes_too_late_keeps_its_changes_and_says_so() {
+fn three_that_have_restarted_go_on_once_the_fourth_is_declared_lost_and_then_take_only_an_empty_disk() {
+    let mut sim = with_a_dead_fourth(four(1));
+    go_on_without(&mut sim, 0);
+    sim.start(0);
+    sim.run_for(10 * SECOND);
+    assert_eq!((sim.status(0)[0].leader, sim.owner_status(0).unwrap().barred), (None, vec![0]));
+    sim.replace_disk(0, MemoryDisk::default());
+    sim.settle();
+    assert_eq!(sim.owner_status(0).unwrap().barred, [0; 0]);
+}
+
+#[test]
+fn a_node_is_known_to_answer_and_to_be_a_shards_last_hope() {
+    let mut sim = four(1);
+    let absence = |sim: &mut Sim, of| sim.process(0).log.absence_of(of);
+    assert!(absence(&mut sim, 1).still_answers);
+    (1..4).for_each(|id| sim.kill(id));
+    sim.run_for(4 * SECOND);
+    for lost in [1, 2] {
+        let absence = absence(&mut sim, lost);
+        assert!(!absence.still_answers && absence.last_hope_of.is_empty() && absence.disks.len() == 1);
+        sim.declare_lost(lost);
+    }
+    assert_eq!(absence(&mut sim, 3).last_hope_of, [0]);
+}
+
+#[test]
+fn two_survivors_seat_other_nodes_in_place_of_two_that_are_declared_lost() {
+    for (lost, is_blackout) in pairs().flat_map(|lost| [(lost, false), (lost, true)]) {
+        let mut sim = Sim::settled(1, Setup { nodes: 6, ..Setup::default() });
+        let survivors = Vec::from_iter((0..4).filter(|id| !lost.contains(id)));
+        (0..4).for_each(|other| sim.cut_both_ways(survivors[1], other));
+        sim.run_for(SECOND);
+        (0..4).filter(|id| is_blackout || lost.contains(id)).for_each(|id| sim.cut_power(id));
+        sim.cuts.clear();
+        survivors.iter().for_each(|id| sim.start(*id));
+        sim.declare_lost(lost[0]);
+        sim.run_for(10 * SECOND);
+        let rescuer = |sim: &Sim| survivors.iter().copied().find(|id| sim.status(*id)[0].is_rescuing);
+        assert_eq!(rescuer(&sim), None, "one word is not enough");
+        sim.declare_lost(lost[1]);
+        sim.wait(3 * SECOND, 10 * MS, |sim| rescuer(sim).is_some());
+        let rescuer = rescuer(&sim).unwrap();
+        sim.process(rescuer).log.set_members(0, [&survivors[..], &[4, 5]].concat());
+        sim.wait(10 * SECOND, 20 * MS, Sim::is_whole);
+    }
+}
+
+#[test]
+fn a_barred_disk_whose_changes_were_given_up_keeps_them_and_says_so_if_it_is_heard() {
     let mut sim = with_two_old_disks();
     let acknowledged = sim.histories[&0].acknowledged;
+    sim.run_for(5 * SECOND);
     // The loss is certain from here on, so the checks for it are off.
     sim.garble = Some(|_, _| {});
-    sim.wait(35 * SECOND, 10 * MS, |sim| sim.owner(0).is_some());
+    go_on_without(&mut sim, 2);
     sim.run_for(3 * SECOND);
+    forget_bars(&mut sim, &[0, 1, 3]);
     sim.start(2);
     sim.run_for(40 * SECOND);
-    assert!(sim.node(2).notes.iter().any(|note| note.contains("has saved changes here that its owner")));
+    assert!(has_noted(&mut sim, 2, "has saved changes here that its owner"));
     assert!(!sim.status(2)[0].caught_up);
     assert!((acknowledged - 2..=acknowledged).contains(&sim.stored_count(2, 0)));
 }
@@ -132,10 +196,10 @@ fn has_noted(sim: &mut Sim, id: NodeId, words: &str) -> bool {
 }
 
 #[test]
-fn three_that_can_see_a_disk_has_gone_back_wait_however_late_the_fourth_is() {
+fn three_that_can_see_a_disk_has_gone_back_say_that_changes_are_at_stake() {
     let mut sim = with_old_disks(four(1), 200 * MS);
     sim.run_for(120 * SECOND);
-    assert_eq!(sim.owner(0), None);
+    assert_eq!((sim.owner(0), waits(&sim)), (None, vec![Wait { node: 2, has_changes_at_stake: true }]));
     assert!(has_noted(&mut sim, 3, "waits for node 2"));
     sim.start(2);
     sim.settle();
@@ -169,29 +233,26 @@ fn an_empty_disk_for_the_fourth_ends_the_wait() {
     sim.settle();
 }
 
-/// By the time that the fourth is back, the owner has only a snapshot to send it, or has replaced it.
+/// By the time that the fourth is back, the owner has only a snapshot to send it, or has replaced it. No one knows of its bar.
 #[test]
 fn a_fourth_that_is_sent_a_snapshot_or_has_been_replaced_keeps_its_changes_and_says_so() {
-    for (is_replaced, have_restarted) in [(false, false), (false, true), (true, false), (true, true)] {
+    for is_replaced in [false, true] {
         let mut sim = with_old_disks(Sim::settled(1, Setup::default()), 0);
         let acknowledged = sim.histories[&0].acknowledged;
+        sim.run_for(5 * SECOND);
         sim.garble = Some(|_, _| {});
-        sim.wait(35 * SECOND, 10 * MS, |sim| sim.owner(0).is_some());
+        go_on_without(&mut sim, 2);
         if is_replaced {
             let owner = sim.owner(0).unwrap();
             sim.process(owner).log.set_members(0, vec![0, 1, 3, 4]);
         }
         sim.run_for(20 * SECOND);
-        for id in [0, 1, 3, 4].into_iter().filter(|_| have_restarted) {
-            sim.kill(id);
-            sim.start(id);
-            sim.run_for(3 * SECOND);
-        }
+        forget_bars(&mut sim, &[0, 1, 3, 4]);
         for _ in 0..2 {
             sim.node(2).notes.clear();
             sim.start(2);
             sim.run_for(10 * SECOND);
-            assert!(has_noted(&mut sim, 2, "has saved changes here that its owner"), "{is_replaced} {have_restarted}");
+            assert!(has_noted(&mut sim, 2, "has saved changes here that its owner"), "{is_replaced}");
             assert!((acknowledged - 2..=acknowledged).contains(&sim.stored_count(2, 0)));
             sim.kill(2);
         }
@@ -201,13 +262,12 @@ fn a_fourth_that_is_sent_a_snapshot_or_has_been_replaced_keeps_its_changes_and_s
 #[test]
 fn a_fourth_that_was_only_late_takes_a_snapshot_or_its_leave() {
     for members in [vec![0, 1, 2, 3], vec![1, 2, 3, 4]] {
-        let mut sim = Sim::settled(1, Setup::default());
-        (0..4).for_each(|id| sim.cut_power(id));
-        (1..4).for_each(|id| sim.start(id));
-        sim.wait(33 * SECOND, 10 * MS, |sim| sim.owner(0).is_some());
+        let mut sim = with_a_dead_fourth(Sim::settled(1, Setup::default()));
+        go_on_without(&mut sim, 0);
         let owner = sim.owner(0).unwrap();
         sim.process(owner).log.set_members(0, members);
         sim.run_for(20 * SECOND);
+        forget_bars(&mut sim, &[1, 2, 3, 4]);
         sim.start(0);
         sim.settle();
     }

@@ -25,6 +25,12 @@ fn a_disk_from_another_world_with_the_same_id_ends_no_copy() {
             });
             assert_eq!(first_seats.count(), 4, "node {id} has lost a copy");
         }
+        if is_blackout {
+            // Its seats are later ones, so the three cannot rule out that it has what they have forgotten.
+            sim.kill(0);
+            sim.declare_lost(0);
+            sim.run_for(2 * SECOND);
+        }
         assert!((0..4).all(|shard| sim.owner(shard).is_some()));
     }
 }

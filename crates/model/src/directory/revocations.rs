@@ -1,4 +1,5 @@
-//! The numbers of revoked tokens. The set only grows, so any two nodes can merge theirs.
+//! The numbers of revoked tokens, and the ids of disks that were declared lost. Both are drawn at random from 64 bits, and both
+//! must be refused everywhere for good, so they share one set. It only grows, so any two nodes can merge theirs.
 
 use crate::Set;
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,10 @@ pub struct Tally {
 }
 
 impl Tally {
+    pub fn count(self) -> usize {
+        self.count
+    }
+
     fn with(self, number: &u64) -> Tally {
         Tally { count: self.count + 1, digest: self.digest ^ xxh3_64(&number.to_le_bytes()) }
     }
@@ -47,6 +52,12 @@ impl Revocations {
         new
     }
 
+    /// Whether the tally names just the first so many of these numbers.
+    pub fn begins_with(&self, tally: Tally) -> bool {
+        tally == self.tally
+            || self.numbers.get(..tally.count).is_some_and(|it| it.iter().fold(Tally::default(), Tally::with) == tally)
+    }
+
     /// As `missing_from`, but also makes sure of a node that has more numbers than this one.
     pub fn all_unknown_to(&self, theirs: Tally) -> &[u64] {
         if theirs.count > self.numbers.len() { &self.numbers } else { self.missing_from(theirs) }
@@ -54,8 +65,8 @@ impl Revocations {
 
     /// What to send a node with this tally: the latest if it has just the earlier ones, and otherwise all.
     pub fn missing_from(&self, theirs: Tally) -> &[u64] {
-        match self.numbers.split_at_checked(theirs.count).filter(|_| theirs != self.tally) {
-            Some((earlier, later)) if earlier.iter().fold(Tally::default(), Tally::with) == theirs => later,
+        match self.numbers.get(theirs.count..) {
+            Some(later) if self.begins_with(theirs) => later,
             Some(_) => &self.numbers,
             None => &[],
         }

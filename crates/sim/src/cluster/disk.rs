@@ -106,6 +106,8 @@ pub struct SimDisk {
     /// What the folder held before each change since it was last synced.
     earlier_folders: Vec<Folder>,
     pub space: Space,
+    /// A server keeps these in its `map` file, which it replaces whole.
+    pub revoked: Vec<u64>,
     /// Set to stop a job part of the way through, as a crash does.
     pub(crate) operations_left: Option<u32>,
 }

@@ -12,6 +12,7 @@ mod disk;
 mod founding;
 mod host;
 mod links;
+mod lost;
 mod machine;
 mod meddling;
 mod network;
@@ -171,6 +172,10 @@ enum Event {
         node: NodeId,
         life: u32,
         lane: Lane,
+    },
+    SaveRevocations {
+        node: NodeId,
+        life: u32,
     },
     Compiled {
         node: NodeId,
@@ -355,7 +360,9 @@ impl Cluster {
                 self.give(node, host::Input::Compiled(job, script));
             }
             Event::Resume { node, life } if self.host(node).life == life => self.end_pause_if_due(node),
-            Event::DiskReady { .. } | Event::Compiled { .. } | Event::Resume { .. } => {}
+            Event::SaveRevocations { node, life } if self.host(node).life == life => self.save_revocations(node),
+            Event::DiskReady { .. } | Event::SaveRevocations { .. } | Event::Compiled { .. } | Event::Resume { .. } => {
+            }
         }
         true
     }

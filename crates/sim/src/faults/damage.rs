@@ -6,7 +6,8 @@ use lanternfall_model::{Micros, NodeId};
 
 impl Faults {
     pub(super) fn damage_disk(&mut self, cluster: &mut Cluster, node: NodeId, kind: Kind, back_at: Micros) {
-        if self.damage.last().is_some_and(|(_, damaged)| *damaged != node && !is_repaired(cluster, *damaged)) {
+        let is_unrepaired = |(_, damaged): &(Micros, NodeId)| *damaged != node && !is_repaired(cluster, *damaged);
+        if self.spares_disks || self.damage.last().is_some_and(is_unrepaired) {
             return;
         }
         self.crash(cluster, node, back_at);

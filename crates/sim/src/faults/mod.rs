@@ -1,10 +1,12 @@
 //! The faults of one seed. Times are drawn beforehand, and targets when the time comes, so that they can be owners.
 //!
-//! Only one assumption of the design is kept: a disk is damaged only when no other is waiting for repair.
+//! Only one assumption of the design is kept: a disk is damaged only when no other is waiting for repair. Some seeds set two disks
+//! back at once instead (`old_disks`).
 
 mod damage;
 mod freezes;
 mod grid;
+mod old_disks;
 
 pub use freezes::{Freeze, FrozenReign};
 
@@ -102,6 +104,8 @@ pub struct Faults {
     disk_copies: Map<NodeId, SimDisk>,
     /// Each damage to a disk so far.
     pub damage: Vec<(Micros, NodeId)>,
+    /// The seed has planned all the damage that its disks can bear.
+    spares_disks: bool,
     pub victim: Option<Victim>,
     pub has_wall_jumped: bool,
     pub backups: Vec<Taken>,
@@ -118,6 +122,7 @@ impl Faults {
             actors: plan.actors.iter().map(|actor| actor.id.clone()).collect(),
             disk_copies: cluster.nodes().into_iter().map(|node| (node, cluster.host(node).disk.clone())).collect(),
             damage: Vec::new(),
+            spares_disks: scenario.has_old_disks,
             victim: None,
             has_wall_jumped: false,
             backups: Vec::new(),
@@ -166,6 +171,9 @@ impl Faults {
         if scenario.trouble == Trouble::Reshaping {
             let mut rng = faults.rng.fork();
             reshaping::plan(&mut faults, scenario, cluster, &mut rng);
+        }
+        if scenario.has_old_disks {
+            faults.plan_old_disks(scenario, cluster);
         }
         if scenario.trouble == Trouble::LongStorm {
             let kind = [Kind::Crash, Kind::Pause, Kind::PauseInStep, Kind::Isolate][faults.rng.usize(..4)];

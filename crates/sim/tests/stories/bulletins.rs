@@ -74,8 +74,9 @@ fn what_a_director_saved_and_told_no_one_is_told_by_the_next() {
         Some(PeerMessage::Bulletin(_)) if packet.from == director.into() => Fate::Stall,
         _ => Fate::Pass,
     });
-    order(&mut cluster, Admin::Revoke(77));
+    let revocation = cluster.begin(MAP_OBJECT, Op::Admin(Box::new(Admin::Revoke(77))));
     order(&mut cluster, Admin::Join(node_info(9)));
+    assert!(cluster.outcome(revocation).is_none(), "no other node has saved it");
     cluster.crash(director, Crash::PowerLoss);
     let bulletins = record_bulletins(&mut cluster);
     assert!(cluster.poll_until(SECOND, |cluster| cluster.owner_of(MAP_OBJECT).is_some()));

@@ -487,7 +487,19 @@ fn two_folders_from_an_earlier_world_that_were_up_first_do_not_spread_their_map(
             "its map has spread"
         );
     }
-    assert!(strangers.iter().all(|node| !cluster.host(*node).is_up()));
+    // The restarted members of the directory wait for one of the two. Once it is emptied, the director stops the other.
+    let keepers = cluster.map().shard_of(MAP_OBJECT).members.clone();
+    let awaited = strangers.into_iter().find(|node| keepers.contains(node)).unwrap();
+    assert!(cluster.waits().iter().any(|wait| wait.node == awaited));
+    cluster.crash(awaited, Crash::Kill);
+    cluster.host_mut(awaited).empty_folder();
+    cluster.start(awaited);
+    cluster.run_for(10 * SECOND);
+    let other = strangers.into_iter().find(|node| *node != awaited).unwrap();
+    assert!(!cluster.host(other).is_up());
+    cluster.host_mut(other).empty_folder();
+    cluster.start(other);
+    cluster.run_for(10 * SECOND);
     cluster.get("before").unwrap();
 }
 

@@ -122,6 +122,21 @@ pub fn is_doubled_without(map: &ShardMap, node: NodeId) -> bool {
     })
 }
 
+/// The nodes that could take a place beside these voters, of which some are `lost`. Those on other machines come first, in the
+/// order in which they follow the first voter in the ring.
+pub fn stand_ins(map: &ShardMap, voters: &[NodeId], lost: &[NodeId]) -> Vec<NodeId> {
+    let machine = |node: &NodeId| map.node(*node).map(|node| &node.machine);
+    let shares_machine = |node: &NodeId, among: &[NodeId]| among.iter().any(|other| machine(other) == machine(node));
+    let mut ring = map.plan.ring.clone();
+    let first = ring.iter().position(|node| voters.first() == Some(node)).unwrap_or(0);
+    ring.rotate_left(first);
+    ring.retain(|node| !voters.contains(node));
+    let is_leaving = |node: &NodeId| map.plan.draining.contains(node) || map.plan.down.contains(node);
+    // A lost disk's machine is often lost with it.
+    ring.sort_by_cached_key(|node| (is_leaving(node), shares_machine(node, lost), shares_machine(node, voters)));
+    ring
+}
+
 /// The voters of a shard whose home is at this place in the ring, home first.
 pub fn voters(ring: &[&NodeInfo], home: usize) -> Vec<NodeId> {
     let mut chosen = vec![ring[home]];

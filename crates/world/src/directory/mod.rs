@@ -9,13 +9,15 @@ mod planner;
 mod register;
 mod relief;
 mod rows;
+mod saving;
 mod stored;
 #[cfg(test)]
 mod tests;
 
-pub use layout::{drain, is_doubled_without, join, known_at, relocate};
+pub use layout::{drain, is_doubled_without, join, known_at, relocate, stand_ins};
 pub use register::{Register, TOKENS_ID};
 pub use rows::deal as deal_rows;
+pub use saving::{HeldAnswer, Saving, lists_to_read};
 pub use stored::{Change, decode, encode};
 
 use crate::{DiskState, Report, ShardReport, Strain};
@@ -51,6 +53,7 @@ struct Heard {
 pub struct Director {
     /// As its object has it. It is read when first needed.
     pub directory: Option<Directory>,
+    pub saving: Saving,
     shards: Map<ShardId, Observed>,
     /// The commit index that each shard's owner last named, or a higher one that a member has named since.
     committed: Map<ShardId, u64>,

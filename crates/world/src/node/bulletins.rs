@@ -5,7 +5,7 @@
 //! changes spread with the directory down, and a new director has nothing to send.
 
 use super::Node;
-use crate::directory;
+use crate::directory::{self, MAP_ID};
 use crate::{Output, PeerMessage};
 use lanternfall_model::directory::{Bulletin, Directory, MapChange, MapNews, Revocations, Tally};
 use lanternfall_model::{MS, Micros, NodeId, ShardMap};
@@ -19,6 +19,8 @@ const CHANGES_KEPT: usize = 256;
 #[derive(Default)]
 pub struct Bulletins {
     pub revoked: Revocations,
+    /// Those that the driver has saved.
+    pub saved: Tally,
     /// They lead up to the node's map.
     changes: VecDeque<Arc<MapChange>>,
     /// The newest map that a peer has spoken of.
@@ -34,9 +36,33 @@ impl Node {
             Bulletin::Revoked(numbers) => {
                 let new = self.bulletins.revoked.add(&numbers);
                 if !new.is_empty() {
+                    self.bar_disks(&new);
                     self.cx.link.outputs.push_back(Output::Bulletin(Bulletin::Revoked(new)));
                 }
             }
+        }
+    }
+
+    /// The driver has synced these revocations, and gives them to every later start on this disk.
+    pub fn handle_revocations_saved(&mut self, saved: Tally) {
+        if self.bulletins.saved != saved {
+            self.bulletins.saved = saved;
+            self.cx.link.send_to_shard(self.cx.link.routes.shard_of(&MAP_ID), PeerMessage::SavedRevoked(saved));
+        }
+    }
+
+    /// The directory's log may lack some: disks are barred without it, and it may itself have been on a barred disk.
+    pub(super) fn pass_revocations_to_director(&mut self) {
+        if let Some(director) = self.shards.owner_of(&MAP_ID) {
+            director.adopt_revocations(self.bulletins.revoked.numbers(), &mut self.cx);
+        }
+    }
+
+    /// With a node that has reported these. Each comes to have all that the other has.
+    pub(super) fn exchange_revocations(&mut self, with: NodeId, theirs: Tally) {
+        self.send_revocations(with, theirs);
+        if theirs.count() > self.bulletins.revoked.numbers().len() {
+            self.ask_for_bulletins(with);
         }
     }
 

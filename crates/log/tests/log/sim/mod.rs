@@ -5,7 +5,7 @@ mod disk;
 mod node;
 
 pub use disk::MemoryDisk;
-use lanternfall_log::{Config, Founding, GroupStatus, Lane, Log, World};
+use lanternfall_log::{Config, DiskId, Founding, GroupStatus, Lane, Log, World};
 use lanternfall_model::{MS, Micros, NodeId, SECOND, ShardId, wire};
 pub use node::{Chain, SPLIT};
 use node::{History, Node, Process};
@@ -93,6 +93,8 @@ pub struct Sim {
     pub loads: u64,
     /// Nodes that start from now on found nothing.
     pub is_founded: bool,
+    /// The disks that have been declared lost, as the nodes that have not lost them know.
+    barred: Vec<(NodeId, DiskId)>,
     /// Applied to each frame as it is sent. It turns the checks off, since a garbled message may be a believable lie.
     pub garble: Option<fn(&mut Random, &mut Vec<u8>)>,
     network: BTreeMap<(Micros, u64), (NodeId, NodeId, Vec<u8>)>,
@@ -116,6 +118,7 @@ impl Sim {
             is_bulk_cut: false,
             loads: 0,
             is_founded: false,
+            barred: Vec::new(),
             garble: None,
             network: BTreeMap::new(),
             next_proposal: 0,
@@ -159,6 +162,7 @@ impl Sim {
         let clock = node.clock(self.now);
         let mut log = Log::open(config, founding.collect(), &mut node.disk, clock)?;
         log.enter_world(World { is_whole: self.is_founded, ..World::with_id(2) });
+        log.bar_disks(&Vec::from_iter(self.barred.iter().filter(|it| it.0 != id).map(|it| it.1)));
         if !self.setup.doubts_disks {
             log.trust_disk();
         }
@@ -197,6 +201,18 @@ impl Sim {
         self.kill(id);
         self.node(id).disk = disk;
         self.start(id);
+    }
+
+    pub fn declare_lost(&mut self, lost: NodeId) {
+        let mut logs = Vec::from_iter(self.nodes.iter_mut().filter_map(|node| Some(&mut node.process.as_mut()?.log)));
+        let disks = Vec::from_iter(logs.iter().flat_map(|log| log.absence_of(lost).disks));
+        logs.iter_mut().for_each(|log| log.bar_disks(&disks));
+        self.barred.extend(disks.into_iter().map(|disk| (lost, disk)));
+    }
+
+    /// As if the nodes that start from now on had never heard of them.
+    pub fn forget_bars(&mut self) {
+        self.barred.clear();
     }
 
     pub fn cut_both_ways(&mut self, one: NodeId, other: NodeId) {

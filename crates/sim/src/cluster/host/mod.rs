@@ -6,7 +6,7 @@ use super::meddling::Item;
 use super::packet::Flow;
 use super::{ClientIndex, Cluster, Event, MachineNumber, SimDisk, machine, stopwatch};
 use lanternfall_grid::{Beat, Commands};
-use lanternfall_model::directory::{Bulletin, MapNews};
+use lanternfall_model::directory::{Bulletin, MapNews, Tally};
 use lanternfall_model::{Error, MS, Micros, NodeId, SECOND, Set, ShardMap};
 use lanternfall_script::Script;
 use lanternfall_world::{Config, DiskDone, DiskJob, Node, Output, Status};
@@ -36,6 +36,7 @@ pub(super) enum Input {
     /// A frame that the node may refuse.
     Raw(ClientIndex, Vec<u8>),
     Disk(Box<DiskDone>),
+    RevocationsSaved(Tally),
     Compiled(u64, Box<Result<Script, Error>>),
 }
 
@@ -219,6 +220,8 @@ impl Cluster {
             Err(error) => panic!("node {id} cannot open its disk: {error}"),
         };
         node.handle_bulletin(Bulletin::Map(MapNews::Whole(host.newest_map.clone())));
+        node.handle_bulletin(Bulletin::Revoked(host.disk.revoked.clone()));
+        node.handle_revocations_saved(node.directory().revoked.tally());
         host.process = Some(Process {
             node,
             inbox: Vec::new(),

@@ -3,7 +3,7 @@
 use super::{Crash, Host, Input, Process};
 use crate::cluster::meddling::Item;
 use crate::cluster::packet::Flow;
-use crate::cluster::{Address, ClientIndex, Cluster, Event, Packet, SimDisk, client, machine, stopwatch};
+use crate::cluster::{Address, ClientIndex, Cluster, Event, Packet, SimDisk, Space, client, machine, stopwatch};
 use lanternfall_grid::{Class, Commands, Delivery};
 use lanternfall_log::Lane;
 use lanternfall_model::directory::{Bulletin, MapNews};
@@ -169,6 +169,7 @@ impl Cluster {
                     self.refused_frames.extend(items.try_for_each(|it| process.take_item(flow, it, credentials)).err());
                 }
                 Input::Disk(done) => process.node.handle_disk_done(*done),
+                Input::RevocationsSaved(saved) => process.node.handle_revocations_saved(saved),
                 Input::Compiled(job, script) => process.node.handle_compiled(job, *script),
             }
         }
@@ -296,10 +297,26 @@ impl Cluster {
                     self.map = map;
                 }
             }
+            Output::Bulletin(Bulletin::Revoked(_)) => {
+                let (host, usual) = (self.host(node), 3 * self.setup.disk_delay);
+                self.schedule(self.now + usual + host.disk_slowness, Event::SaveRevocations { node, life: host.life });
+            }
             // A simulated node has no gateway, and checks no tokens.
             Output::Inquiry { .. } | Output::Bulletin(_) => {}
             Output::Note(note) => self.tell(format!("node {node} notes: {note}")),
         }
+    }
+
+    pub(in crate::cluster) fn save_revocations(&mut self, node: NodeId) {
+        let now = self.now;
+        let host = self.host_mut(node);
+        if host.disk_stuck_until > now || host.disk.space != Space::Plenty {
+            let life = host.life;
+            return self.schedule(now + 100 * MS, Event::SaveRevocations { node, life });
+        }
+        let revoked = host.node_mut().expect("the node has not crashed since").directory().revoked;
+        host.disk.revoked = revoked.numbers().to_vec();
+        self.give(node, Input::RevocationsSaved(revoked.tally()));
     }
 
     fn begin_disk_job(&mut self, node: NodeId, lane: Lane) {

@@ -1,0 +1,48 @@
+//! An operator's word that a disk is gone.
+//!
+//! A barred disk counts as a lost copy in every group, so its members stop waiting for it (`group::tally`), and two that are
+//! left rebuild their shard (`group::rescue`). Neither step needs the word to be true for there to be one owner, since every
+//! quorum still overlaps every other. What a wrong word can cost is an entry that only the barred disk had.
+//!
+//! The bar is on the disk, so the node may come back with an empty one. The log does not store bars: its user repeats them at
+//! every start.
+
+use super::Log;
+use crate::{
+    Absence, DiskId, Machine,
+    membership::{Member, quorum_of},
+    timing::STILL_ANSWERS,
+};
+use lanternfall_model::NodeId;
+
+impl<M: Machine> Log<M> {
+    /// A number that is no disk's id does no harm.
+    pub fn bar_disks(&mut self, disks: &[DiskId]) {
+        self.cx.barred_disks.extend(disks);
+    }
+
+    pub fn is_own_disk_barred(&self) -> bool {
+        self.cx.barred_disks.contains(&self.cx.wal.disk())
+    }
+
+    pub fn absence_of(&self, node: NodeId) -> Absence {
+        let is_heard = self.cx.links.heard_at(node).is_some_and(|at| self.cx.since(at) < STILL_ANSWERS);
+        let mut absence = Absence { still_answers: is_heard || node == self.cx.node, ..Absence::default() };
+        let is_barred = |member: &Member| self.cx.barred_disks.contains(&member.disk);
+        // A rescue needs a member of every quorum that there has been.
+        let is_last_hope = |voters: &[Member]| {
+            let kept = Vec::from_iter(voters.iter().filter(|voter| !is_barred(voter)).map(|voter| voter.replica.node));
+            kept.contains(&node) && kept.len() - 1 <= voters.len() - quorum_of(voters.len())
+        };
+        for (&shard, group) in &self.groups.all {
+            let seats = group.membership().members().filter(|member| member.replica.node == node);
+            absence.disks.extend(seats.map(|member| member.disk));
+            if group.membership().voter_sets().any(is_last_hope) {
+                absence.last_hope_of.push(shard);
+            }
+        }
+        absence.disks.sort_unstable();
+        absence.disks.dedup();
+        absence
+    }
+}
