@@ -3,15 +3,15 @@
 
 use crate::lines::Act::{self, *};
 use crate::lines::{
-    APPLES, Deal, GIFT, GOODS, LOCALS, Line, PEARLS, PURCHASE, Place, QUEUE, SCORES, SWORDS, Style, Sum, TOKENS, Test,
-    Way, flatten, is_in_store,
+    APPLES, Deal, GOODS, Handler, LOCALS, Letter, Line, Other, PEARLS, Place, QUEUE, SCORES, SWORDS, Style, Sum,
+    TALLIES, TIMERS, TOKENS, Test, Voice, Way, flatten, is_in_store,
 };
 use crate::market::{Market, Route, Shop, TIGHT_BOUND_MS, Visit, WHO};
 use fastrand::Rng;
 use lanternfall_model::{Name, limits};
 
 const STAGE: Place = "players.$.stage";
-const FIELDS: [Place; 6] = ["stock", "busy", "hall.price", "seats.$", "balances.$", STAGE];
+const FIELDS: [Place; 7] = ["stock", "busy", TALLIES[0], "hall.price", "seats.$", "balances.$", STAGE];
 const KEYS: [Place; 3] = ["scores.$", "scores.pot", "cards.$.level"];
 /// Each branch of a `world.all` has a field of its own, since the rule does not order a handler's branches.
 const BRANCH_FIELDS: [Place; 2] = ["left", "right"];
@@ -28,12 +28,7 @@ const LOOKS: [&str; 9] = [
     "world.read(book, { max_age_ms = common.bound })",
 ];
 const FRESH_LOOK: &str = LOOKS[4];
-const TELLS: [&str; 4] = [
-    "world.write(book, { add = { told = 1 } })",
-    "world.write(buyer, { add = { told = 1 } })",
-    "world.call(book, \"agree\")",
-    "world.call(book, \"decline\")",
-];
+const TELLS: [Letter; 4] = [Letter::Write(Other::Book), Letter::Write(Other::Buyer), Letter::Agree, Letter::Decline];
 const GIFTS: [Deal; 3] = [Deal::PayOut, Deal::GiveApple, Deal::GivePearl];
 
 /// What most handlers of a market are about. Chance alone would seldom bring these sides together.
@@ -51,30 +46,72 @@ enum Race {
     Gift,
     /// A call back that outlasts its call, and changes what its caller then looks at twice
     LateCallBack,
+    /// Plain code that checks, tells and records, and handlers of one turn that may or may not clash with it
+    Sharing,
+    /// A holder that has looked, and rivals with newer views or times
+    Passing,
+    /// Timers that are set, put off and cancelled while handlers wait
+    Timers,
+    /// A callee's view of its caller, which the caller writes back
+    Appraisal,
 }
 
-const RACES: [Race; 6] = [Race::Cheque, Race::Offer, Race::OwnId, Race::Deposit, Race::Gift, Race::LateCallBack];
+/// Those about overlap come several times, since only the right shapes overlap at all.
+const RACES: [Race; 18] = {
+    use Race::*;
+    [
+        Cheque,
+        Offer,
+        OwnId,
+        Deposit,
+        Gift,
+        LateCallBack,
+        Appraisal,
+        Timers,
+        Timers,
+        Timers,
+        Passing,
+        Passing,
+        Passing,
+        Sharing,
+        Sharing,
+        Sharing,
+        Sharing,
+        Sharing,
+    ]
+};
 
 impl Market {
     /// `name` gives the id of an object from its part and a number.
     pub fn draw(rng: &mut Rng, name: impl Fn(&str, usize) -> Name) -> Market {
         let (entries, is_doomed) = (rng.usize(1..6), rng.u8(..6) == 0);
         // It is drawn apart, so that adding a race changes only the markets that get it.
-        let race = RACES.get(Rng::with_seed(!rng.get_seed()).usize(..25)).copied().filter(|_| !is_doomed);
+        let race = RACES.get(Rng::with_seed(!rng.get_seed()).usize(..36)).copied().filter(|_| !is_doomed);
         let has_wares = matches!(race, Some(Race::Offer | Race::Deposit | Race::Gift));
         let is_hasty = matches!(race, Some(Race::Deposit | Race::LateCallBack));
         let (entries, is_doomed) = race.map_or((entries, is_doomed), |race| (entries.max(2), race == Race::Cheque));
         let count = entries + rng.usize(1..4);
-        // A market that keeps to a few places has more clashes, and one in a plain style has more exact claims.
+        // A market that keeps to a few places has more clashes, and one in a plain style has more plain code.
         let all = FIELDS.into_iter().chain(KEYS);
         let places = [2, 3, FIELDS.len() + KEYS.len()][rng.usize(..3)];
         let (places, disguise) = (rng.choose_multiple(all, places), [0.0, 0.1, 0.4][rng.usize(..3)]);
-        let mut author = Author { rng, places, disguise, is_doomed, race, callees: 0..0, is_called: false };
+        let is_for_overlap = matches!(race, Some(Race::Sharing | Race::Passing | Race::Timers | Race::Appraisal));
+        // A destroyed shop's keys are gone.
+        let keyed = match rng.usize(..3) {
+            _ if is_doomed => 0.0,
+            choice if is_for_overlap => [0.8, 1.0, 1.0][choice],
+            choice => [0.0, 0.5, 1.0][choice],
+        };
+        let written = places.iter().copied().find(|place| !place.contains('.')).filter(|_| rng.bool());
+        let timer_ms = 4 << rng.u8(..6);
+        let mut author =
+            Author { rng, places, disguise, keyed, is_doomed, is_for_overlap, race, callees: 0..0, is_called: false };
         let mut handler = |index: usize| {
             (author.callees, author.is_called) = (entries.max(index + 1)..count, index >= entries);
             author.handler(index)
         };
-        let handlers = (0..count).map(&mut handler).collect();
+        let mut handlers = Vec::from_iter((0..count).map(&mut handler));
+        handlers.push(author.ringer());
         let shop = |index| {
             // Only a shop that holds nothing can be destroyed.
             let is_bare = is_doomed && rng.u8(..4) > 0;
@@ -82,7 +119,8 @@ impl Market {
             let stock = goods(if is_bare { [0, 2, 0] } else { [100, 12, 60] });
             Shop::new(&name, index, stock, WHO.map(|_| goods([60, 12, 0])))
         };
-        Market { handlers, entries, has_transfers: false, has_wares, is_hasty, shops: (0..2).map(shop).collect() }
+        let shops = (0..2).map(shop).collect();
+        Market { handlers, entries, has_wares, is_hasty, written, timer_ms, shops, ..Market::default() }
     }
 
     /// A market of drafts whose items change while they wait. One counts its pearls and then its buyer's: if it runs again
@@ -93,9 +131,9 @@ impl Market {
         let looks = [(); 3].map(|()| Look("world.read(book, { fresh = true })"));
         let count = [CountItems(0, PEARLS), Audit].into_iter().chain(looks.clone());
         let sell = [Try(lines([Trade(Deal::Sell, 0)])), store("busy", None, 1)].into_iter().chain(looks);
-        let mut handlers =
-            vec![lines(count), lines([Trade(Deal::GivePearl, 0)]), lines(sell), lines([Trade(Deal::Restock, 0)])];
-        handlers.iter_mut().for_each(|lines| number(lines, &mut 0));
+        let handlers =
+            [lines(count), lines([Trade(Deal::GivePearl, 0)]), lines(sell), lines([Trade(Deal::Restock, 0)])];
+        let handlers = Vec::from(handlers.map(|lines| Handler::new(lines, Voice::Book)));
         let shops = (0..2).map(|index| Shop::new(&name, index, [0, 0, 60], [[60, 20, 0]; 3])).collect();
         Market { entries: handlers.len(), has_transfers: true, handlers, shops, ..Market::default() }
     }
@@ -103,7 +141,7 @@ impl Market {
     /// Many of a visit's rivals are double clicks, and some come to the other shop, so that the two call each other.
     pub fn draw_visit(&self, rng: &mut Rng, rival_of: Option<Visit>) -> Visit {
         // A send or a timer that fails as if for a fault is tried again, and `world.destroy` raises `conflict`.
-        let may_destroy = self.handlers.iter().flat_map(|lines| flatten(lines)).any(|line| matches!(line.act, Destroy));
+        let may_destroy = self.handlers.iter().any(|handler| handler.has(|act| matches!(act, Destroy)));
         let route = [Route::Send, Route::Timer].get(rng.usize(..12)).filter(|_| !may_destroy).unwrap_or(&Route::Event);
         let raises = ["exists", "overloaded", "refused", "stale"][rng.usize(..4)];
         let (handler, buyer) = (rng.usize(..self.entries), rng.usize(..WHO.len()));
@@ -121,6 +159,8 @@ impl Market {
         let visit = if *route == Route::Event { visit } else { visit.sincere() };
         let is_transfer = self.has_transfers && rng.u8(..4) == 0;
         let visit = if is_transfer { Visit { handler: 1, route: Route::Transfer, ..visit } } else { visit };
+        let is_write = self.written.is_some() && rng.u8(..6) == 0;
+        let visit = if is_write { Visit { route: Route::Write, ..visit } } else { visit };
         match (rival_of, rng.u8(..8)) {
             (None, _) => visit,
             (Some(last), _) if self.has_transfers => Visit { shop: last.shop, buyer: last.buyer, ..visit },
@@ -137,23 +177,34 @@ struct Author<'a> {
     places: Vec<Place>,
     /// The share of lines that are not written directly.
     disguise: f32,
+    /// The share of handlers that keep their notes under keys.
+    keyed: f32,
     is_doomed: bool,
+    /// Its handlers mostly stay as short and straight as their shapes.
+    is_for_overlap: bool,
     race: Option<Race>,
     /// The handlers that this one may call.
     callees: std::ops::Range<usize>,
-    /// Such a handler has no offer, and neither sleeps nor locks.
+    /// Such a handler has no offer, and lets no one in.
     is_called: bool,
+}
+
+impl Handler {
+    pub fn new(mut lines: Vec<Line>, voice: Voice) -> Handler {
+        number(&mut lines, &mut 0);
+        Handler { lines, voice }
+    }
 }
 
 fn line(act: Act) -> Line {
     Line { id: 0, act, style: Style::Direct }
 }
 
-fn lines(acts: impl IntoIterator<Item = Act>) -> Vec<Line> {
+pub fn lines(acts: impl IntoIterator<Item = Act>) -> Vec<Line> {
     acts.into_iter().map(line).collect()
 }
 
-fn store(place: Place, local: Option<usize>, plus: i64) -> Act {
+pub fn store(place: Place, local: Option<usize>, plus: i64) -> Act {
     Store { place, value: Sum(local, plus), replaces: false }
 }
 
@@ -180,13 +231,17 @@ impl Author<'_> {
         self.places[self.rng.usize(..self.places.len())]
     }
 
-    fn handler(&mut self, index: usize) -> Vec<Line> {
+    fn handler(&mut self, index: usize) -> Handler {
         let shape = match self.race {
             Some(race) if self.rng.u8(..6) > 0 => self.side_of(race, index.is_multiple_of(2)),
             _ => self.shape(),
         };
         let mut lines = lines(shape);
+        let is_spared = self.is_for_overlap && self.rng.u8(..4) > 0;
         let extra = if lines.is_empty() { self.rng.usize(2..9) } else { self.rng.usize(..6).saturating_sub(2) };
+        if is_spared && !lines.is_empty() {
+            return self.complete(lines);
+        }
         for _ in 0..extra {
             let (at, act) = (self.rng.usize(..=lines.len()), self.any_act());
             lines.insert(at, line(act));
@@ -197,9 +252,22 @@ impl Author<'_> {
         for _ in 0..self.rng.usize(..5).saturating_sub(1) {
             self.enclose_some(&mut lines);
         }
+        self.complete(lines)
+    }
+
+    fn complete(&mut self, mut lines: Vec<Line>) -> Handler {
         self.finish(&mut lines, &mut Past { has_used_offer: self.is_called, ..Past::default() });
-        number(&mut lines, &mut 0);
-        lines
+        // A branch that rewrote the whole trail could overwrite its sibling's note.
+        let forks = flatten(&lines).iter().any(|line| matches!(line.act, All(_)));
+        Handler::new(lines, if !forks && self.rng.f32() < self.keyed { Voice::Key } else { Voice::Book })
+    }
+
+    /// The timers' handler takes one turn and cannot fail, so it has fired if and only if it has left a note.
+    fn ringer(&mut self) -> Handler {
+        let look = self.rng.bool().then(|| Try(lines([self.look()])));
+        let (read, change) = (Load(0, self.place()), self.change());
+        self.is_called = true;
+        self.complete(lines([read].into_iter().chain(look).chain([change])))
     }
 
     fn enclose_some(&mut self, lines: &mut Vec<Line>) {
@@ -211,7 +279,7 @@ impl Author<'_> {
         // A run is named after the line that called it.
         let is_single = has(|act| match act {
             Trade(deal, _) => deal.needs_offer(),
-            act => matches!(act, Invoke { .. } | Add { across: Some(_), .. } | Twice(_)),
+            act => matches!(act, Invoke { .. } | SetTimer(_) | Add { across: Some(_), .. } | Twice(_)),
         });
         let block = match self.rng.u8(..6) {
             0..3 if !returns => Try(inner),
@@ -236,11 +304,11 @@ impl Author<'_> {
                 Trade(deal, _) => past.has_used_offer |= deal.needs_offer(),
                 // After an effect a read ends the turn, and the table goes with it.
                 Add { across, .. } if past.may_have_effect => *across = None,
-                act if act.lets_others_in() && self.is_called => *act = Look(self.pick(&LOOKS)),
+                Sleep { holds, .. } if self.is_called => *holds = true,
+                Lock { .. } if self.is_called => line.act = Look(self.pick(&LOOKS)),
                 _ => {}
             }
-            past.may_have_effect |= line.act.lets_others_in()
-                || matches!(line.act, Trade(..) | HandBack | Tell(_) | Invoke { .. } | All(_));
+            past.may_have_effect |= matches!(line.act, All(_)) || (line.act.is_wait() && !line.act.is_read());
             self.finish(line.act.inner_mut(), past);
         }
     }
@@ -271,7 +339,7 @@ impl Author<'_> {
             9 => vec![Count(0, QUEUE), self.require(Test(0, 0, 3)), wait, Push(Sum(Some(0), 1))],
             // A blind write that is read back, as when a chair holds the customer who is being served.
             10 => vec![store(place, None, self.rng.i64(1..9)), wait, Load(0, place), store(other, Some(0), 1)],
-            11 => vec![Lock, Load(0, place), wait, store(place, Some(0), 1)],
+            11 => vec![Lock { holds: false }, Load(0, place), wait, store(place, Some(0), 1)],
             // Each of two such handlers may write what the other has read.
             12 => vec![Load(0, place), tell, store(other, Some(0), 1)],
             // A move in two halves, and a reader that may look between them.
@@ -313,13 +381,14 @@ impl Author<'_> {
 
     /// The two sides of the race alternate among the handlers that clients ask for.
     fn side_of(&mut self, race: Race, is_first: bool) -> Vec<Act> {
-        let (order, tell, place) = (Tell(self.pick(&[GIFT, PURCHASE])), Tell(self.pick(&TELLS[..3])), "stock");
+        let (order, tell, place) =
+            (Tell(self.pick(&[Letter::Gift, Letter::Purchase])), Tell(self.pick(&TELLS[..3])), "stock");
         let (way, is_plain) = (self.pick(&[Way::Own, Way::Back]), self.rng.bool());
         match race {
             Race::Cheque if is_first => vec![Tell(TELLS[0]), Tell(TELLS[1])],
             Race::Cheque => vec![Destroy],
-            Race::Offer if is_first => vec![CountItems(0, SWORDS), self.require(Test(0, 0, 0)), Tell(PURCHASE)],
-            Race::Offer if is_plain => vec![Tell(PURCHASE)],
+            Race::Offer if is_first => vec![CountItems(0, SWORDS), self.require(Test(0, 0, 0)), Tell(Letter::Purchase)],
+            Race::Offer if is_plain => vec![Tell(Letter::Purchase)],
             Race::Offer => vec![CountItems(0, TOKENS), tell, CountItems(1, TOKENS)],
             Race::OwnId if self.is_called => vec![Add { place, across: None }],
             Race::OwnId => vec![Load(0, "stock"), tell, self.invoke_by(Way::Own)],
@@ -334,6 +403,66 @@ impl Author<'_> {
             Race::Gift if is_first && is_plain => vec![Load(0, place), order],
             Race::Gift if is_first => vec![Add { place, across: None }, order],
             Race::Gift => vec![Add { place, across: None }, CountItems(0, SWORDS)],
+            Race::Appraisal if self.is_called => vec![LoadCallersView(0), tell],
+            Race::Appraisal if is_first => vec![self.invoke_by(Way::Across), Add { place, across: None }],
+            Race::Appraisal => vec![Add { place, across: None }],
+            Race::Sharing if is_first || is_plain => self.plain_code(),
+            Race::Passing if is_first => vec![self.look(), self.use_of_shop(), self.wait(), self.look(), self.change()],
+            Race::Timers if is_first => {
+                let wait = if is_plain { tell } else { self.wait() };
+                vec![self.use_of_shop(), self.timer(), self.timer(), wait, self.timer()].split_off(self.rng.usize(..4))
+            }
+            Race::Timers => vec![self.use_of_shop(), self.timer()],
+            Race::Sharing | Race::Passing => self.one_turn(),
+        }
+    }
+
+    /// It may look and check, writes or calls once, and then records, counts, reads on or just returns.
+    fn plain_code(&mut self) -> Vec<Act> {
+        let before = [self.look(), Load(0, self.place()), self.change()];
+        let mut acts =
+            Vec::from_iter(before.into_iter().zip([2, 2, 4]).filter(|it| self.rng.u8(..it.1) == 0).map(|it| it.0));
+        acts.push(if self.rng.u8(..5) == 0 { self.invoke_by(Way::Across) } else { Tell(self.pick(&TELLS[..3])) });
+        for _ in 0..self.rng.usize(..3) {
+            acts.push(match self.rng.u8(..10) {
+                0..4 => Tally(self.pick(&TALLIES)),
+                4 => self.look(),
+                5 => Post,
+                _ => self.use_of_shop(),
+            });
+        }
+        acts
+    }
+
+    /// It passes a holder, unless it looks or clashes.
+    fn one_turn(&mut self) -> Vec<Act> {
+        let extra = [self.look(), self.trade(), Post].into_iter().nth(self.rng.usize(..5));
+        extra.into_iter().chain([self.use_of_shop(), self.use_of_shop()]).collect()
+    }
+
+    fn look(&mut self) -> Act {
+        let (of, is_fresh) = (self.pick(&[Other::Book, Other::Buyer]), self.rng.bool());
+        if self.rng.u8(..3) == 0 { Now } else { Sight { of, is_fresh } }
+    }
+
+    fn timer(&mut self) -> Act {
+        let which = self.rng.usize(..TIMERS.len());
+        if self.rng.u8(..3) == 0 { CancelTimer(which) } else { SetTimer(which) }
+    }
+
+    fn change(&mut self) -> Act {
+        match self.rng.u8(..4) {
+            0 => Tally(self.pick(&TALLIES)),
+            1 => Add { place: self.place(), across: None },
+            _ => store(self.place(), self.rng.bool().then_some(0), self.rng.i64(1..9)),
+        }
+    }
+
+    fn use_of_shop(&mut self) -> Act {
+        match self.rng.u8(..6) {
+            0 => Load(0, self.pick(&TALLIES)),
+            1 | 2 => Load(0, self.place()),
+            _ => self.change(),
         }
     }
 
@@ -363,7 +492,7 @@ impl Author<'_> {
     fn wait(&mut self) -> Act {
         match self.rng.u8(..14) {
             0..3 => Look(self.pick(&LOOKS)),
-            3..5 => Sleep(1 << self.rng.u8(..7)),
+            3..5 => Sleep { ms: 1 << self.rng.u8(..7), holds: self.rng.u8(..3) == 0 },
             5..10 => self.call_out(),
             10..13 => self.trade(),
             _ => self.all(),
@@ -389,7 +518,7 @@ impl Author<'_> {
     fn any_act(&mut self) -> Act {
         let (local, place) = (self.rng.usize(..LOCALS), self.place());
         let value = Sum(self.rng.bool().then_some(local), self.rng.i64(-1..3));
-        match self.rng.u8(..26) {
+        match self.rng.u8(..33) {
             0..8 => self.wait(),
             8 if !is_in_store(place) => LoadOwnView(local, place),
             8..12 => Load(local, place),
@@ -404,7 +533,12 @@ impl Author<'_> {
             23 => Spin,
             24 if self.is_doomed => Destroy,
             24 => Audit,
-            _ => Lock,
+            25 => Lock { holds: self.rng.u8(..4) == 0 },
+            26..29 => self.look(),
+            29 => self.timer(),
+            30 => Post,
+            31 if self.is_called => LoadCallersView(local),
+            _ => Tally(self.pick(&TALLIES)),
         }
     }
 }

@@ -1,13 +1,17 @@
-//! The check of the rule for creators: an object's handlers act as if they ran one at a time, unless they sleep or take a
-//! lock. The simulator and the fault harness both use it, and it shares nothing with the core.
+//! Checks the rule for creators on real handlers. The simulator and the fault harness both use it, and it shares nothing with
+//! the core.
 //!
 //! A [`Market`] is two shops whose handlers are drawn from a seed, as Luau source. Each run of a handler keeps a *trail* of
-//! what it saw and did. Once it acts, it sends the trail to its shop's *book* before each wait and at its end. Sends
-//! arrive in order and only if their turn stands, so the book says which turns stand and in what order, without a field
-//! in the shop that would make every handler every other's rival.
+//! what it saw and did. Once it acts, it *notes* the trail before each wait and at its end. A note is part of its turn, so
+//! the notes say which turns stand, even if no one hears the answer. Some handlers send their notes to the shop's *book*,
+//! and others keep them under a key of their own, which leaves them free to pass and share.
 //!
-//! [`check`] cuts the trails into *stretches*, at sleeps and locks, and looks for an order of whole stretches in which a
-//! plain model gives every value that was seen and ends as the shop did.
+//! [`check`] cuts the trails into *stretches*, at the waits that let others in. It then looks for an order of whole
+//! stretches in which a plain model gives every value that was seen, and ends as the shop did. The model has the shop's
+//! fields, stores, items and timers, how many sends it has made, and the newest views and time that it has seen. So a lost
+//! update, an older view, a cancelled timer that fires and a send out of turn all leave no order that fits.
+//!
+//! [`check_waits`] judges the other half of the rule: who may be kept waiting by whom.
 
 mod check;
 mod generate;

@@ -12,6 +12,12 @@ pub const SCORES: Place = "scores";
 /// A store of tables.
 pub const CARDS: Place = "cards";
 pub const STORES: [Place; 2] = [SCORES, CARDS];
+/// The store in which runs keep their trails.
+pub const TRAILS: &str = "trails";
+/// These fields are never nil, so `+=` works on them.
+pub const TALLIES: [Place; 2] = ["sold", "tolls"];
+/// A shop has two timers, which both run the market's last handler.
+pub const TIMERS: [&str; 2] = ["dawn", "dusk"];
 
 pub const COINS: &str = "coins";
 pub const APPLES: &str = "apples";
@@ -24,9 +30,22 @@ pub const TOKENS: &str = "tokens";
 pub const WARES: [&str; 2] = [SWORDS, TOKENS];
 /// How many tokens a shop begins with, and how many swords its book does.
 pub const PLENTY: i64 = 10_000;
-pub const GIFT: &str = "world.call(book, \"supply\", visit.here.id)";
-pub const PURCHASE: &str = "world.call(book, \"sell\", nil, { offer = { give = { tokens = 1 } } })";
 pub const HIGHEST_PRICE: i64 = 3;
+
+#[derive(Clone, Debug)]
+pub struct Handler {
+    pub lines: Vec<Line>,
+    pub voice: Voice,
+}
+
+/// Where a handler notes its trail.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Voice {
+    /// It sends the notes to the shop's book, which gives their order. But it then clashes with all others that send.
+    Book,
+    /// It keeps them under a key of its own, which clashes with nothing. So it can pass and share, and leaves no order.
+    Key,
+}
 
 #[derive(Clone, Debug)]
 pub struct Line {
@@ -56,6 +75,8 @@ pub enum Act {
     Load(Local, Place),
     /// The same through `world.read(self.id)`.
     LoadOwnView(Local, Place),
+    /// A callee's view of its caller's stock.
+    LoadCallersView(Local),
     /// How many entries a table or a store has.
     Count(Local, Place),
     /// The sum of a page of the scores.
@@ -71,6 +92,8 @@ pub enum Act {
         place: Place,
         across: Option<&'static str>,
     },
+    /// Adds 1 with `+=`, which may land late.
+    Tally(Place),
     Push(Sum),
     Pop(Local),
     CountItems(Local, &'static str),
@@ -78,20 +101,34 @@ pub enum Act {
     Audit,
     /// A Luau call that only reads other objects.
     Look(&'static str),
+    /// The version of a view.
+    Sight {
+        of: Other,
+        is_fresh: bool,
+    },
+    Now,
+    SetTimer(usize),
+    CancelTimer(usize),
+    /// A send to the book.
+    Post,
     /// The price depends on a local, so a second run may make another trade.
     Trade(Deal, Local),
     /// Gives the book a sword. It logs 1 if it has, 0 if it had none, and -1 for any other error.
     HandBack,
-    /// A Luau call that writes to the book or calls it.
-    Tell(&'static str),
+    Tell(Letter),
     /// Calls another generated handler. The local becomes 1 if that returns, and otherwise 0.
     Invoke {
         handler: usize,
         way: Way,
         local: Local,
     },
-    Sleep(u64),
-    Lock,
+    Sleep {
+        ms: u64,
+        holds: bool,
+    },
+    Lock {
+        holds: bool,
+    },
     Destroy,
     /// Computes for long enough to be preempted.
     Spin,
@@ -109,6 +146,26 @@ pub enum Act {
     /// Each line is a `Branch`.
     All(Vec<Line>),
     Branch(Vec<Line>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Other {
+    Book,
+    Buyer,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Letter {
+    /// It gets the version that it has made.
+    Write(Other),
+    /// A call to a leaf of the book's, which says how many sends the book has had.
+    Agree,
+    /// A call to a leaf that raises an error.
+    Decline,
+    /// A call under which the book gives the shop a sword.
+    Gift,
+    /// The same for a token, with an offer.
+    Purchase,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -175,6 +232,18 @@ pub fn still_to_come<'a, 'b>(lines: &'a [&'b Line], from: usize) -> &'a [&'b Lin
     &lines[lines.iter().find(repeats).map_or(from, |line| line.id)..]
 }
 
+impl Handler {
+    pub fn has(&self, is: impl Fn(&Act) -> bool) -> bool {
+        flatten(&self.lines).iter().any(|line| is(&line.act))
+    }
+
+    /// The id of its last letter, if only views follow that. It takes no notes from there on, so it has nothing ahead.
+    pub fn quiet_from(&self) -> Option<usize> {
+        let last = self.lines.iter().rfind(|line| !matches!(line.act, Act::Sight { .. }))?;
+        (matches!(last.act, Act::Tell(_)) && last.act.wares().is_none()).then_some(last.id)
+    }
+}
+
 impl Act {
     pub fn inner(&self) -> &[Line] {
         use Act::*;
@@ -199,6 +268,7 @@ impl Act {
             Load(_, place) | LoadOwnView(_, place) | Count(_, place) | Store { place, .. } | Add { place, .. } => {
                 Some(place)
             }
+            Tally(place) => Some(place),
             Total(_) => Some(SCORES),
             Push(_) | Pop(_) => Some(QUEUE),
             _ => None,
@@ -206,38 +276,44 @@ impl Act {
     }
 
     pub fn is_change(&self) -> bool {
-        matches!(self, Act::Store { .. } | Act::Add { .. } | Act::Push(_) | Act::Pop(_))
+        matches!(self, Act::Store { .. } | Act::Add { .. } | Act::Tally(_) | Act::Push(_) | Act::Pop(_))
     }
 
     /// What the shop gains of each of [`WARES`], if it succeeds.
     pub fn wares(&self) -> Option<[i64; 2]> {
         match *self {
-            Act::Tell(GIFT) => Some([1, 0]),
-            Act::Tell(PURCHASE) => Some([1, -1]),
+            Act::Tell(Letter::Gift) => Some([1, 0]),
+            Act::Tell(Letter::Purchase) => Some([1, -1]),
             Act::HandBack => Some([-1, 0]),
             _ => None,
         }
     }
 
-    /// Whether it uses its own shop.
-    pub fn is_touch(&self) -> bool {
-        use Act::*;
-        self.place().is_some()
-            || self.wares().is_some()
-            || matches!(self, CountItems(..) | Trade(..) | Destroy | Invoke { way: Way::Own, .. })
-    }
-
+    /// Whether it takes a view, even of its own shop.
     pub fn is_read(&self) -> bool {
         use Act::*;
-        matches!(self, LoadOwnView(..) | Add { across: Some(_), .. } | CountItems(..) | Audit | Look(_))
+        matches!(self, LoadOwnView(..) | LoadCallersView(_) | Add { across: Some(_), .. })
+            || matches!(self, CountItems(..) | Audit | Look(_) | Sight { .. })
+    }
+
+    pub fn is_look(&self) -> bool {
+        self.is_read() || matches!(self, Act::Now)
+    }
+
+    pub fn is_letter(&self) -> bool {
+        matches!(self, Act::Tell(_) | Act::Invoke { .. })
+    }
+
+    pub fn is_trade(&self) -> bool {
+        matches!(self, Act::Trade(..) | Act::HandBack)
     }
 
     pub fn is_wait(&self) -> bool {
-        use Act::*;
-        self.is_read() || self.lets_others_in() || matches!(self, Trade(..) | HandBack | Tell(_) | Invoke { .. })
+        self.is_read() || self.is_letter() || self.is_trade() || matches!(self, Act::Sleep { .. } | Act::Lock { .. })
     }
 
-    pub fn lets_others_in(&self) -> bool {
-        matches!(self, Act::Sleep(_) | Act::Lock)
+    /// A lock does so only if it is taken.
+    pub fn may_let_others_in(&self) -> bool {
+        matches!(self, Act::Sleep { holds: false, .. } | Act::Lock { holds: false })
     }
 }

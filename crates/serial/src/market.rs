@@ -1,7 +1,9 @@
 //! A market's objects, and the requests that make and visit them.
 
-use crate::lines::{APPLES, COINS, GOODS, HIGHEST_PRICE, Line, PEARLS, PLENTY, QUEUE, SWORDS, TOKENS};
-use lanternfall_model::protocol::{Create, Op, Transfer};
+use crate::lines::{
+    APPLES, COINS, GOODS, HIGHEST_PRICE, Handler, PEARLS, PLENTY, Place, QUEUE, SWORDS, TALLIES, TOKENS,
+};
+use lanternfall_model::protocol::{Create, Op, Transfer, Write};
 use lanternfall_model::{Error, Items, Name, Offer, Packed, limits};
 use serde_json::{Value as Json, json};
 
@@ -12,8 +14,8 @@ pub const TIGHT_BOUND_MS: u64 = 60;
 
 #[derive(Clone, Debug, Default)]
 pub struct Market {
-    pub(crate) handlers: Vec<Vec<Line>>,
-    /// Clients ask for this many of the first handlers. The rest are only called.
+    pub(crate) handlers: Vec<Handler>,
+    /// Clients ask for this many of the first handlers. The rest are only called, but for the last, which timers run.
     pub(crate) entries: usize,
     /// Transfers may land between turns, so only a market whose counts of pearls take one turn has them.
     pub(crate) has_transfers: bool,
@@ -21,6 +23,12 @@ pub struct Market {
     pub(crate) has_wares: bool,
     /// Most of its visits give up on their calls soon.
     pub(crate) is_hasty: bool,
+    /// The field that clients set with plain writes, if they do.
+    pub(crate) written: Option<Place>,
+    /// Both timers have this delay.
+    pub(crate) timer_ms: u64,
+    /// If wall clocks may jump by multiples of this, handlers take the time modulo it.
+    pub clock_cycle_ms: Option<u64>,
     pub shops: Vec<Shop>,
 }
 
@@ -43,6 +51,8 @@ pub enum Route {
     Timer,
     /// No handler runs. The buyer takes one pearl by a plain transfer, which the shop only votes on.
     Transfer,
+    /// No handler runs. A plain write sets a field to a number that tells it from all others.
+    Write,
 }
 
 /// A client's request for one handler.
@@ -83,6 +93,11 @@ pub fn is_raised_by_script(error: &Error) -> bool {
     error.message.contains('<') || error.message.contains("declined")
 }
 
+/// Handlers only add small numbers, so each write's value stays its own.
+pub fn value_written_by(tag: usize) -> i64 {
+    1_000 * (1 + tag as i64)
+}
+
 pub fn opening_state() -> Json {
     json!({
         "stock": 6,
@@ -91,6 +106,8 @@ pub fn opening_state() -> Json {
         "balances": { "ada": 9, "bo": 5, "cy": 2 },
         "players": { "ada": { "stage": 1 }, "bo": { "stage": 1 }, "cy": {} },
         QUEUE: [7],
+        TALLIES[0]: 0,
+        TALLIES[1]: 0,
     })
 }
 
@@ -109,6 +126,10 @@ impl Market {
         self.shops.iter().flat_map(|shop| [&shop.id, &shop.book].into_iter().chain(&shop.buyers))
     }
 
+    pub(crate) fn ringer(&self) -> usize {
+        self.handlers.len() - 1
+    }
+
     pub fn has(&self, id: &Name) -> bool {
         self.ids().any(|own| own == id)
     }
@@ -124,7 +145,7 @@ impl Market {
         let mut creations = Vec::new();
         for Shop { id, book, buyers, stock, purses } in &self.shops {
             creations.push((id, create(Some(script), opening_state(), *stock, Some(TOKENS))));
-            creations.push((book, create(Some(script), json!({ "lines": "" }), [0; 3], Some(SWORDS))));
+            creations.push((book, create(Some(script), json!({ "lines": "", "sends": 0 }), [0; 3], Some(SWORDS))));
             creations.extend(buyers.iter().zip(purses).map(|(id, purse)| (id, create(None, json!({}), *purse, None))));
         }
         creations
@@ -134,7 +155,7 @@ impl Market {
     pub fn entrance(&self, visit: &Visit) -> &Name {
         let shop = &self.shops[visit.shop];
         match visit.route {
-            Route::Event | Route::Timer => &shop.id,
+            Route::Event | Route::Timer | Route::Write => &shop.id,
             Route::Send => &shop.book,
             Route::Transfer => &shop.buyers[visit.buyer],
         }
@@ -161,6 +182,10 @@ impl Market {
             Route::Event => event(&name, args, Some(&here.buyers[visit.buyer])),
             Route::Send => event("forward", args, None),
             Route::Timer => event("put_off", args, None),
+            Route::Write => {
+                let set = Packed::from_json(&json!({ self.written.unwrap_or_default(): value_written_by(tag) }));
+                Op::Write(Write { set, ..Write::default() })
+            }
             Route::Transfer => Op::Transfer(Box::new(Transfer {
                 to: here.id.clone(),
                 give: Items::NONE,

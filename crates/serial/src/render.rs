@@ -1,10 +1,11 @@
 //! Writes a market's handlers as Luau.
 //!
-//! The trail is kept in locals, with operators and `world.send` alone. A function for it would be code that the compiler
-//! cannot see into, and would give every handler something ahead.
+//! The trail is kept in locals, with operators and one call for a note. A function for it would be code that the whitelist
+//! cannot see into, so no handler would be plain.
 
 use crate::lines::{
-    Act, CARDS, GOODS, HIGHEST_PRICE, LOCALS, Line, Place, QUEUE, SCORES, Style, Sum, Test, Way, flatten,
+    Act, CARDS, GOODS, HIGHEST_PRICE, LOCALS, Letter, Line, Other, Place, QUEUE, SCORES, Style, Sum, TALLIES, TIMERS,
+    Test, Voice, Way, flatten,
 };
 use crate::market::Market;
 
@@ -14,13 +15,16 @@ const CAST: &str = "local common, book, buyer = visit.common, visit.here.book, v
 const TRAIL: &str = r#"local told, news, acts, noting, at, a, b, c = "", "", visit.acts, false, 0, 0, 0, 0"#;
 const REPORT: &str = r#""<" .. visit.run .. " 0 " .. #told + #news .. ":" .. told .. news .. ">""#;
 const NOTE: &str = r#"if acts then noting = true; world.send(book, "write_down", "<" .. visit.run .. " " .. #told .. " " .. #news .. ":" .. news .. ">"); told, news, noting = told .. news, "", false end"#;
+const KEYED_NOTE: &str = "if acts then noting = true; trails:set(visit.run, news); noting = false end";
 /// Sends `more` in place of `news`, which stays as it is if that fails.
 const NOTE_MORE: &str = r#"world.send(book, "write_down", "<" .. visit.run .. " " .. #told .. " " .. #more .. ":" .. more .. ">"); told, news = told .. more, """#;
 const PROBLEM: &str = r#"(got.code or "script_error") .. " " .. (got.message or got)"#;
 
-#[derive(Default)]
-struct Writer {
+struct Writer<'a> {
+    market: &'a Market,
     handler: usize,
+    /// The code that takes a note.
+    note: &'static str,
     helpers: String,
     text: String,
     depth: usize,
@@ -35,13 +39,20 @@ impl Market {
     }
 
     fn source_of(&self, handler: usize) -> String {
-        let (mut writer, lines) = (Writer { handler, ..Writer::default() }, &self.handlers[handler]);
-        ["local visit = event.args", CAST, TRAIL].into_iter().for_each(|code| writer.put(code));
-        lines.iter().for_each(|line| writer.line(line));
-        // With no last note, the answer follows from the receipt alone and may be given early. But the model must hear of an order.
-        if !matches!(lines.last(), Some(Line { act: act @ Act::Tell(_), .. }) if act.wares().is_none()) {
-            writer.put(NOTE);
+        let own = &self.handlers[handler];
+        let note = if own.voice == Voice::Book { NOTE } else { KEYED_NOTE };
+        let (helpers, text, depth, is_in_try, is_in_branch) = Default::default();
+        let mut writer = Writer { market: self, handler, note, helpers, text, depth, is_in_try, is_in_branch };
+        for code in ["local visit = event.args", CAST, TRAIL] {
+            writer.put(code);
         }
+        for line in &own.lines {
+            writer.line(line);
+            if own.quiet_from() == Some(line.id) {
+                writer.note = "do end";
+            }
+        }
+        writer.put(writer.note);
         writer.put(&format!("return {REPORT}"));
         format!("\n{}function shop.h{handler}(self: Self, event: Event)\n{}end\n", writer.helpers, writer.text)
     }
@@ -50,6 +61,7 @@ impl Market {
     pub(crate) fn listing(&self, handler: usize) -> String {
         self.source_of(handler)
             .replace(NOTE, "NOTE")
+            .replace(KEYED_NOTE, "KEYED_NOTE")
             .replace(NOTE_MORE, "NOTE")
             .replace(REPORT, "REPORT")
             .replace(PROBLEM, "PROBLEM")
@@ -100,7 +112,22 @@ fn store(place: Place, style: Style) -> String {
             let set = format!("{it}:set({key}, {{ {field} = {value} }})");
             format!("local card = {it}:get({key}); if card then card.{field} = {value} else {set} end")
         }
+        _ if TALLIES.contains(&place) => format!("{it} = got"),
         _ => format!("{it} = {value}"),
+    }
+}
+
+fn name_of(other: Other) -> &'static str {
+    if other == Other::Book { "book" } else { "buyer" }
+}
+
+fn tell(letter: Letter) -> String {
+    match letter {
+        Letter::Write(other) => format!("got = world.write({}, {{ add = {{ told = 1 }} }})", name_of(other)),
+        Letter::Agree => r#"got = world.call(book, "agree")"#.into(),
+        Letter::Decline => r#"world.call(book, "decline")"#.into(),
+        Letter::Gift => r#"world.call(book, "supply", visit.here.id)"#.into(),
+        Letter::Purchase => r#"world.call(book, "sell", nil, { offer = { give = { tokens = 1 } } })"#.into(),
     }
 }
 
@@ -121,7 +148,7 @@ fn log_text(id: &str, kind: &str) -> String {
     format!("news ..= {id} .. {kind} .. #got .. \":\" .. got")
 }
 
-impl Writer {
+impl Writer<'_> {
     fn put(&mut self, code: &str) {
         self.text += &format!("{}{code}\n", "    ".repeat(self.depth + 1));
     }
@@ -150,7 +177,7 @@ impl Writer {
     }
 
     fn line(&mut self, line: &Line) {
-        let id = line.id;
+        let (id, note) = (line.id, self.note);
         if self.is_in_try && !self.is_in_branch {
             self.put(&format!("at = {id}"));
         }
@@ -174,12 +201,12 @@ impl Writer {
                 self.block(if acts { "acts = true; world.all({" } else { "world.all({" }, branches, "})");
                 self.is_in_branch = false;
             }
-            Act::Branch(lines) => self.block("function()", lines, &format!("{NOTE} end,")),
+            Act::Branch(lines) => self.block("function()", lines, &format!("{note} end,")),
             Act::Spin => self.put("for _ = 1, 70000 do end"),
             Act::Require { test, raises } => {
                 let message = if self.is_in_try { "\"declined\"" } else { REPORT };
                 let raise = format!("error({{ code = common.raises, message = {message} }})");
-                let exit = if *raises { raise } else { format!("{NOTE}; return {REPORT}") };
+                let exit = if *raises { raise } else { format!("{note}; return {REPORT}") };
                 self.put(&format!("if not ({}) then {exit} end", holds(*test)));
             }
             _ => {
@@ -192,13 +219,16 @@ impl Writer {
     /// The code of a line that leaves events in the trail.
     fn step(&mut self, line: &Line) -> String {
         let Line { id, style, .. } = *line;
-        let (begin, done) = (format!("{}; {NOTE}", log(id, '?')), log(id, '='));
+        let (begin, done) = (format!("{}; {}", log(id, '?'), self.note), log(id, '='));
         let keep = |local: usize| format!("{done}; {} = got", LOCAL_NAMES[local]);
         let own = if style == Style::Computed { "visit.here.id" } else { "self.id" };
         match line.act {
             Act::Load(local, place) => format!("{}; {}", self.styled(line, load(place, style)), keep(local)),
             Act::LoadOwnView(local, place) => {
                 format!("{begin}; got = {} or 0; {}", index(&format!("world.read({own}).state"), place), keep(local))
+            }
+            Act::LoadCallersView(local) => {
+                format!("{begin}; got = world.read(event.from :: string).state.stock or 0; {}", keep(local))
             }
             Act::Count(local, place) => {
                 let count = match (place, reach(place, style)) {
@@ -233,6 +263,10 @@ impl Writer {
                 let add = self.styled(line, format!("{}; got += 1; {}", load(place, style), store(place, style)));
                 format!("{add}; acts = true; {done}")
             }
+            Act::Tally(place) => {
+                let tally = self.styled(line, format!("{0} += 1; got = {0}", reach(place, style)));
+                format!("{tally}; acts = true; {done}")
+            }
             Act::Push(value) => {
                 let push = self.styled(line, format!("table.insert({}, got)", reach(QUEUE, style)));
                 format!("got = {}; {push}; acts = true; {done}", sum(value))
@@ -250,14 +284,49 @@ impl Writer {
             }
             Act::Audit => format!("{begin}; got = world.count(buyer, \"pearls\", {{ fresh = true }}); {done}"),
             Act::Look(call) => format!("{begin}; {}; {done}", self.styled(line, call.into())),
-            Act::Tell(call) => format!("acts = true; {begin}; {}; {done}", self.styled(line, call.into())),
+            Act::Sight { of, is_fresh } => {
+                let read = format!("got = world.read({}, {{ fresh = {is_fresh} }}).version", name_of(of));
+                format!("{begin}; {}; {done}", self.styled(line, read))
+            }
+            Act::Now => {
+                let cycle = self.market.clock_cycle_ms.map(|ms| format!(" % {ms}")).unwrap_or_default();
+                format!("{}; {done}", self.styled(line, format!("got = world.now(){cycle}")))
+            }
+            Act::SetTimer(which) => {
+                let (ms, ringer, name) = (self.market.timer_ms, self.market.ringer(), TIMERS[which]);
+                let args = format!("{{ run = visit.run .. \"/{id}\", here = visit.here, common = common }}");
+                let set = format!("world.after({ms}, \"h{ringer}\", {args}, {{ id = \"{name}\" }})");
+                format!("{}; acts = true; {done}", self.styled(line, set))
+            }
+            Act::CancelTimer(which) => {
+                let cancel = format!("world.cancel(\"h{}\", \"{}\")", self.market.ringer(), TIMERS[which]);
+                format!("{}; acts = true; {done}", self.styled(line, cancel))
+            }
+            Act::Post => {
+                let send = format!("world.send(book, \"write_down\", \"<\" .. visit.run .. \"+{id} 0 0:>\")");
+                format!("{}; acts = true; {done}", self.styled(line, send))
+            }
+            Act::Tell(letter) => {
+                // With no note before its letter, a handler may be one that has only read.
+                let is_terse = self.market.handlers[self.handler].voice == Voice::Key && line.act.wares().is_none();
+                format!(
+                    "{}{begin}; {}; {done}",
+                    if is_terse { "" } else { "acts = true; " },
+                    self.styled(line, tell(letter))
+                )
+            }
             Act::HandBack => {
                 let trade = "local ok, why = pcall(world.trade, { with = book, give = { swords = 1 } })";
                 let got = "got = if ok then 1 elseif why.code == \"insufficient\" then 0 else -1";
                 format!("{begin}; {trade}; {got}; acts = acts or ok; {done}")
             }
-            Act::Sleep(ms) => format!("{begin}; {}; {done}", self.styled(line, format!("world.sleep({ms})"))),
-            Act::Lock => format!("{begin}; {}; {done}", self.styled(line, "world.lock(\"till\")".into())),
+            Act::Sleep { ms, holds } => {
+                format!("{begin}; {}; {done}", self.styled(line, format!("world.sleep({ms}, {{ hold = {holds} }})")))
+            }
+            Act::Lock { holds } => {
+                let lock = format!("world.lock(\"till\", {{ hold = {holds} }})");
+                format!("{begin}; {}; {done}", self.styled(line, lock))
+            }
             Act::Destroy => format!("{}; acts = true; {done}", self.styled(line, "world.destroy()".into())),
             Act::Trade(deal, price) => {
                 let side = |sign: i64| {

@@ -3,15 +3,18 @@
 --# selene: allow(unused_variable)
 -- What every market's script has. The generated handlers follow it, and then the script returns `shop`.
 
-local scores, cards = world.store("scores"), world.store("cards")
+local scores, cards, trails = world.store("scores"), world.store("cards"), world.store("trails")
 
 local shop = {}
 
 function shop.write_down(self: Self, event: Event)
     self.state.lines ..= event.args
+    self.state.sends += 1
 end
 
-function shop.agree() end
+function shop.agree(self: Self): number
+    return self.state.sends
+end
 
 function shop.decline()
     error({ code = "refused", message = "declined" })
@@ -38,5 +41,5 @@ function shop.put_off(_: Self, event: Event)
 end
 
 function shop.list_stores(): any
-    return { scores = scores:page(), cards = cards:page() }
+    return { scores = scores:page(), cards = cards:page(), trails = trails:page({ limit = 1000 }) }
 end

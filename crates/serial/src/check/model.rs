@@ -1,7 +1,8 @@
 //! A shop and its buyers' items as plain values, on which stretches run one at a time.
 
 use super::Verdict;
-use crate::lines::{GOODS, PEARLS, PLENTY, QUEUE, WARES};
+use super::runs::Site;
+use crate::lines::{GOODS, PEARLS, PLENTY, QUEUE, TIMERS, WARES};
 use crate::market::{Shop, WHO, opening_state};
 use lanternfall_model::{Name, format_name};
 use serde_json::Value as Json;
@@ -11,8 +12,6 @@ use std::collections::{BTreeMap, VecDeque};
 #[derive(Clone, Debug, PartialEq)]
 pub enum Use {
     Read(Name, i64),
-    /// It overwrites a value that it takes to be this, so any other is a lost update.
-    Replace(Name, i64),
     Write(Name, i64),
     Count(&'static str, i64),
     Total(&'static str, i64),
@@ -25,8 +24,6 @@ pub enum Use {
     Audit(usize, i64),
     /// What the shop gained from a buyer.
     Trade(usize, [i64; 3]),
-    /// A trade whose end no one told of.
-    MayTrade(usize, [i64; 3]),
     /// What the shop gained of the wares.
     Gains([i64; 2]),
     /// It had at least the first number of one of them, and at most the second.
@@ -35,11 +32,29 @@ pub enum Use {
     /// `world.destroy` was refused for the shop's items.
     HoldsSome,
     Exists(bool),
+    /// It saw this version or time, which may be no older than any that the shop has seen or made.
+    Sees(Gauge, i64),
+    /// Its write made this version.
+    Made(Gauge, i64),
+    /// The line at this site set a timer. With no site, the timer was cancelled.
+    SetTimer(usize, Option<Site>),
+    Fires(usize, Site),
+    /// The book had this many of the shop's sends before this one.
+    Sends(usize),
     /// A turn that saw all this, and then left nothing.
     Undone(Vec<Use>),
-    /// The same uses in several orders, of which it is not known which was the true one.
-    OneOf(Vec<Vec<Use>>),
+    /// A trade or write whose end no one heard of.
+    Maybe(Box<Use>),
+    /// Calls back that were under way side by side. Each ran whole.
+    AnyOrder(Vec<Vec<Use>>),
 }
+
+/// Something outside the shop that only rises: the clock, the book's version, or a buyer's.
+pub type Gauge = usize;
+pub const CLOCK: Gauge = 0;
+pub const BOOK: Gauge = 1;
+pub const FIRST_BUYER: Gauge = 2;
+pub type Gauges = [i64; FIRST_BUYER + WHO.len()];
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct State {
@@ -53,6 +68,9 @@ pub struct State {
     /// How many deals in wares are in doubt. Each may land at any time, even within a stretch.
     pub doubts: i64,
     pub is_gone: bool,
+    pub seen: Gauges,
+    pub timers: [Option<Site>; TIMERS.len()],
+    pub sends: usize,
 }
 
 pub fn place_of(item: &str) -> usize {
@@ -72,16 +90,25 @@ fn any_of(ways: impl Iterator<Item = Result<Vec<State>, String>>) -> Result<Vec<
 }
 
 impl Use {
+    /// Whether its place in the order can matter to a stretch that neither looks nor sends.
     pub fn is_change(&self) -> bool {
         use Use::*;
-        self.unfolded()
-            .iter()
-            .any(|it| matches!(it, Write(..) | Push(_) | Pop(_) | Trade(..) | MayTrade(..) | Gains(_) | Destroy))
+        match self {
+            Maybe(it) => it.is_change(),
+            AnyOrder(parts) => parts.iter().flatten().any(Use::is_change),
+            it => {
+                matches!(it, Write(..) | Push(_) | Pop(_) | Trade(..) | Gains(_) | Destroy | SetTimer(..) | Fires(..))
+            }
+        }
     }
 
     /// The uses that it stands for, in no sure order.
     pub fn unfolded(&self) -> Vec<&Use> {
-        if let Use::OneOf(orders) = self { orders[0].iter().flat_map(Use::unfolded).collect() } else { vec![self] }
+        if let Use::AnyOrder(parts) = self {
+            parts.iter().flatten().flat_map(Use::unfolded).collect()
+        } else {
+            vec![self]
+        }
     }
 }
 
@@ -104,16 +131,23 @@ impl State {
             Json::Array(page) => page.iter().for_each(|entry| {
                 self.add(&format!("{path}.{}", entry["key"].as_str().unwrap_or_default()), &entry["value"])
             }),
-            _ => drop(self.numbers.insert(path.into(), value.as_i64().unwrap_or(i64::MIN))),
+            _ => self.set(path.into(), value.as_i64().unwrap_or(i64::MIN)),
         }
     }
 
-    /// What can be seen of it from outside, but for the wares.
+    fn set(&mut self, path: Name, value: i64) {
+        match value {
+            0 => self.numbers.remove(&path),
+            _ => self.numbers.insert(path, value),
+        };
+    }
+
+    /// What is compared with the shop at rest, when no timer is left.
     pub fn remains(&self) -> State {
         if self.is_gone {
             State { purses: self.purses, is_gone: true, ..State::default() }
         } else {
-            State { wares: [0; 2], doubts: 0, ..self.clone() }
+            State { wares: [0; 2], doubts: 0, seen: Gauges::default(), sends: 0, ..self.clone() }
         }
     }
 
@@ -130,18 +164,25 @@ impl State {
     pub fn after(&self, uses: &[Use]) -> Result<Vec<State>, String> {
         let mut state = self.clone();
         for (at, step) in uses.iter().enumerate() {
-            let ways = match *step {
-                Use::MayTrade(buyer, gains) => &vec![Vec::new(), vec![Use::Trade(buyer, gains)]],
-                Use::OneOf(ref orders) => orders,
+            let states = match step {
+                Use::Maybe(it) => any_of([Ok(vec![state.clone()]), state.after(std::slice::from_ref(it))].into_iter())?,
+                Use::AnyOrder(parts) => state.after_any_order(&Vec::from_iter(parts))?,
                 _ => {
                     state.apply(step)?;
                     continue;
                 }
             };
-            let states = any_of(ways.iter().map(|way| state.after(way)))?;
             return any_of(states.iter().map(|state| state.after(&uses[at + 1..])));
         }
         Ok(vec![state])
+    }
+
+    fn after_any_order(&self, parts: &[&Vec<Use>]) -> Result<Vec<State>, String> {
+        let starting_with = |first: usize| {
+            let rest = [&parts[..first], &parts[first + 1..]].concat();
+            any_of(self.after(parts[first])?.iter().map(|state| state.after_any_order(&rest)))
+        };
+        if parts.is_empty() { Ok(vec![self.clone()]) } else { any_of((0..parts.len()).map(starting_with)) }
     }
 
     fn apply(&mut self, step: &Use) -> Verdict {
@@ -151,9 +192,8 @@ impl State {
         };
         let same = |seen: i64, here: i64| found(seen == here, &here);
         match *step {
-            Use::Read(ref path, seen) | Use::Replace(ref path, seen) => same(seen, self.number(path))?,
-            Use::Write(ref path, 0) => drop(self.numbers.remove(path)),
-            Use::Write(ref path, value) => drop(self.numbers.insert(path.clone(), value)),
+            Use::Read(ref path, seen) => same(seen, self.number(path))?,
+            Use::Write(ref path, value) => self.set(path.clone(), value),
             Use::Count(QUEUE, seen) => same(seen, self.queue.len() as i64)?,
             Use::Count(table, seen) => same(seen, self.under(table).count() as i64)?,
             Use::Total(table, seen) => same(seen, self.under(table).sum())?,
@@ -187,7 +227,23 @@ impl State {
             Use::HoldsSome => found(self.stock != [0; 3], &self.stock)?,
             Use::Exists(exists) => found(exists != self.is_gone, &!self.is_gone)?,
             Use::Undone(ref uses) => drop(self.after(uses)?),
-            Use::MayTrade(..) | Use::OneOf(_) => unreachable!("`after` tries each way"),
+            Use::Sees(gauge, value) => {
+                found(self.seen[gauge] <= value, &self.seen[gauge])?;
+                self.seen[gauge] = value;
+            }
+            Use::Made(gauge, value) => self.seen[gauge] = self.seen[gauge].max(value),
+            Use::SetTimer(which, site) => self.timers[which] = site,
+            Use::Fires(which, site @ (run, event)) => {
+                // Two rivals' timers fall due in the order of their turns, which the order of their stretches does not show.
+                let is_first_due = self.timers.iter().flatten().all(|other| other.0 != run || other.1 >= event);
+                found(self.timers[which] == Some(site) && is_first_due, &self.timers)?;
+                self.timers[which] = None;
+            }
+            Use::Sends(place) => {
+                found(place == self.sends, &self.sends)?;
+                self.sends += 1;
+            }
+            Use::Maybe(_) | Use::AnyOrder(_) => unreachable!("`after` tries each way"),
         }
         Ok(())
     }

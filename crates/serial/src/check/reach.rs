@@ -12,14 +12,21 @@ pub fn is_possible<'a>(state: &State, last: &State, uses: impl Iterator<Item = &
 }
 
 fn written<'a>(uses: &[&'a Use]) -> BTreeSet<(&'a Name, i64)> {
-    uses.iter().filter_map(|it| if let Use::Write(path, value) = it { Some((path, *value)) } else { None }).collect()
+    let uses = uses.iter().map(|it| if let Use::Maybe(it) = it { &**it } else { *it });
+    uses.filter_map(|it| if let Use::Write(path, value) = it { Some((path, *value)) } else { None }).collect()
 }
 
 /// What the shop would gain of an item from each trade with a buyer, and whether that is sure to stand.
 fn gains<'a>(uses: &'a [&Use], item: usize) -> impl Iterator<Item = (usize, i64, bool)> + 'a {
     uses.iter().filter_map(move |it| match it {
         Use::Trade(buyer, gains) => Some((*buyer, gains[item], true)),
-        Use::MayTrade(buyer, gains) => Some((*buyer, gains[item], false)),
+        Use::Maybe(it) => {
+            if let Use::Trade(buyer, gains) = **it {
+                Some((buyer, gains[item], false))
+            } else {
+                None
+            }
+        }
         _ => None,
     })
 }
@@ -39,6 +46,10 @@ fn may_see_all(state: &State, uses: &[&Use]) -> bool {
             is_sum_of_some(seen - state.stock[place_of(item)], gains(&uses, place_of(item)).map(|(_, gain, _)| gain))
         }
         Use::Audit(buyer, seen) => state.purses[buyer][place_of(PEARLS)] <= seen,
+        Use::Sees(gauge, value) => state.seen[gauge] <= value,
+        Use::Fires(which, site) => {
+            state.timers[which] == Some(site) || uses.contains(&&Use::SetTimer(which, Some(site)))
+        }
         Use::Exists(exists) => !(exists && state.is_gone),
         _ => true,
     })

@@ -1,36 +1,63 @@
-//! A visit may be held up only by a claim that it clashes with, or by its client's order, a lock or reserved items.
+//! A visit may be held up only by a rival that the rule puts first, or by its avatar's order, a lock or reserved items.
 //!
 //! Runs that may wait for each other form groups. If no one in a visit's group needs a failed object, the visit takes no
-//! longer than the whole group would, one after the other. Those that share only its gate add their time, but their
-//! need of a failed object excuses nothing.
+//! longer than all its rivals would, one after the other. A rival that it must pass adds its time, since a line keeps its
+//! order for a while, but that rival's need of a failed object excuses nothing.
 
 use super::Verdict;
 use super::model::place_of;
-use super::runs::Run;
-use super::trail::What;
-use crate::lines::{Act, GOODS, HIGHEST_PRICE, Line, PURCHASE, Style, Way, flatten, is_in_store, root_of};
-use crate::market::Market;
-use lanternfall_model::{Code, MS, Micros, limits};
+use super::runs::{Origin, Run};
+use crate::lines::{Act, GOODS, HIGHEST_PRICE, Letter, Line, Other, Style, Voice, Way, is_in_store, root_of};
+use crate::market::{Market, Route};
+use lanternfall_model::{MS, Micros};
+
+/// After this long with no answer a letter is overdue, and those who need not wait for it go on.
+const OVERDUE: Micros = 250 * MS;
 
 pub fn check(market: &Market, runs: &[Run], has_failed: &dyn Fn(&str) -> bool, step: Micros) -> Verdict {
     let needs_failed = |run: &Run| {
         let shop = &market.shops[run.shop];
-        let reads_others = run.lines.iter().any(|line| line.act.is_wait() && !line.act.lets_others_in());
-        has_failed(&shop.id) || reads_others && (has_failed(&shop.book) || has_failed(&shop.buyers[run.buyer]))
+        let id_of = |other| if other == Other::Book { &shop.book } else { &shop.buyers[run.buyer] };
+        let is_transfer = matches!(run.origin, Origin::Visit(Route::Transfer, _));
+        let needs = |other| (is_transfer && other == Other::Buyer) || run.has(|act| waits_for(act, other));
+        let calls_across = run.has(|act| matches!(act, Act::Invoke { way: Way::Across, .. }));
+        has_failed(&shop.id)
+            || (calls_across && has_failed(&market.shops[1 - run.shop].id))
+            || [Other::Book, Other::Buyer].into_iter().any(|other| needs(other) && has_failed(id_of(other)))
     };
-    for (index, run) in runs.iter().enumerate().filter(|(_, run)| run.caller.is_none() && run.answer.is_some()) {
+    for (index, run) in runs.iter().enumerate().filter(|(_, run)| run.caller().is_none() && run.answer.is_some()) {
         let group = group_of(index, runs.len(), |one, other| may_wait(market, runs, one, other));
         let line = group_of(index, runs.len(), |one, other| {
             may_wait(market, runs, one, other)
-                || share_gate(market, &runs[one], &runs[other])
-                || waits_to_destroy(&runs[one], &runs[other])
+                || (are_rivals(&runs[one], &runs[other]) && runs[other].has(Act::is_wait))
         });
-        let time = |member: &usize| time_alone(&runs[*member], step) + time_in_circles(runs, &line, &runs[*member]);
+        let time = |member: &usize| {
+            if needs_failed(&runs[*member]) { OVERDUE + step } else { time_alone(&runs[*member], step) }
+        };
         let (took, allowed) = (run.ended - run.began, line.iter().map(time).sum());
-        let fault = format!("it took {} ms, and no claim leads to a failed node from {group:?}", took / MS);
-        require!(took <= allowed || group.iter().any(|it| needs_failed(&runs[*it])), "{}", run.blame(market, &fault));
+        let names = Vec::from_iter(group.iter().map(|it| &runs[*it].name));
+        let fault = format!("it took {} ms, and none of {names:?} needs a failed node", took / MS);
+        let rivals = line.iter().filter(|it| needs_failed(&runs[**it])).take(3);
+        let blame =
+            || rivals.fold(run.blame(market, &fault), |text, it| text + &runs[*it].blame(market, "A rival that does:"));
+        require!(took <= allowed || group.iter().any(|it| needs_failed(&runs[*it])), "{}", blame());
     }
     Ok(())
+}
+
+/// Whether the line may wait for an answer from that object.
+fn waits_for(act: &Act, other: Other) -> bool {
+    match *act {
+        Act::Sight { of, .. } | Act::Tell(Letter::Write(of)) => of == other,
+        Act::Trade(..) | Act::Audit => other == Other::Buyer,
+        Act::Tell(_) | Act::HandBack | Act::Invoke { way: Way::Back, .. } => other == Other::Book,
+        Act::Look(call) | Act::Add { across: Some(call), .. } => {
+            call.contains(if other == Other::Book { "book" } else { "buyer" })
+        }
+        // A count of its own items waits for the verdicts of its trades.
+        Act::CountItems(..) | Act::LoadCallersView(_) => true,
+        _ => false,
+    }
 }
 
 /// The run and all that it waits for, however indirectly.
@@ -47,107 +74,115 @@ fn group_of(run: usize, count: usize, waits_for: impl Fn(usize, usize) -> bool) 
 /// A step for each wait, and each may come twice, in a loop or a second run.
 fn time_alone(run: &Run, step: Micros) -> Micros {
     let time = |line: &&Line| match line.act {
-        Act::Sleep(ms) => ms * MS + step,
+        Act::Sleep { ms, .. } => ms * MS + step,
         Act::Invoke { .. } => 2 * step,
         ref act => Micros::from(act.is_wait()) * step,
     };
     step + 2 * run.lines.iter().map(time).sum::<Micros>()
 }
 
-/// Two shops' handlers that call each other with work left are parted only by a call that gives up or times out.
-fn time_in_circles(runs: &[Run], group: &[usize], run: &Run) -> Micros {
-    let failures = |run: &Run| {
-        let has_failed = |at: &usize| match (run.act(*at), &run.events[*at].what) {
-            (Act::Invoke { way: Way::Across, .. }, What::Failed(it)) => {
-                matches!(it.code, Code::Timeout | Code::Conflict)
-            }
-            _ => false,
-        };
-        (0..run.events.len()).filter(has_failed).count() as Micros
-    };
-    let calls_across =
-        |run: &Run| (0..run.standing).any(|at| matches!(run.act(at), Act::Invoke { way: Way::Across, .. }));
-    let mut others = group.iter().map(|other| &runs[*other]);
-    let has_partner = others.any(|other| other.shop != run.shop && other.overlaps(run) && calls_across(other));
-    if has_partner { failures(run) * Micros::from(limits::DEFAULT_TIMEOUT_MS) * MS } else { 0 }
+fn are_rivals(one: &Run, other: &Run) -> bool {
+    one.shop == other.shop && one.overlaps(other)
 }
 
 fn may_wait(market: &Market, runs: &[Run], waiter: usize, other: usize) -> bool {
     let (one, rival) = (&runs[waiter], &runs[other]);
-    if rival.caller.is_some_and(|(caller, _)| caller == waiter) {
+    let is_kin = |run: &Run, caller: usize| run.caller().is_some_and(|site| site.0 == caller);
+    // What a call back uses is held until its caller ends.
+    if is_kin(rival, waiter) || is_kin(one, other) {
         return true;
     }
-    let has = |run: &Run, is: fn(&Act) -> bool| run.lines.iter().any(|line| is(&line.act));
-    let share_lock = [one, rival].iter().all(|run| has(run, |act| matches!(act, Act::Lock)));
-    // What a call back uses joins its caller's claim, which lasts until that ends.
-    let is_heir = one.caller.is_some_and(|(caller, _)| caller == other);
-    let holds_up = may_claim(rival) && clash(one, rival)
-        || share_lock
-        || one.buyer == rival.buyer
-        || share_scarce_item(market, runs, one, rival);
-    is_heir || one.shop == rival.shop && one.overlaps(rival) && holds_up
+    let share_lock = [one, rival].iter().all(|run| run.has(|act| matches!(act, Act::Lock { .. })));
+    let is_in_the_way = clash(market, one, rival) || !must_pass(one, rival);
+    are_rivals(one, rival)
+        && (share_lock
+            || share_lane(one, rival)
+            || share_scarce_item(market, runs, one, rival)
+            || (rival.has(Act::is_wait) && is_in_the_way))
 }
 
-/// A callee is only asked whether it calls back if the call is the wait at hand. One further ahead takes the gate.
-/// So does any later wait in a script that may destroy its shop, which the handler must keep in being until then.
-fn share_gate(market: &Market, one: &Run, other: &Run) -> bool {
-    let may_destroy = market.handlers.iter().flat_map(|lines| flatten(lines)).any(|it| matches!(it.act, Act::Destroy));
-    let waits = |run: &'_ Run| run.lines.iter().filter(|line| line.act.is_wait()).count();
-    let calls_late = |run: &Run| {
-        let mut later = run.lines.iter().map(|line| &line.act).filter(|act| act.is_wait()).skip(1);
-        later.any(|act| may_destroy || matches!(act, Act::Tell(call) if call.contains("world.call")))
+/// The checker does not know which client sent what, so any two requests may be one client's.
+fn share_lane(one: &Run, other: &Run) -> bool {
+    let is_timer = |run: &Run| matches!(run.origin, Origin::Timer(..) | Origin::Visit(Route::Timer, _));
+    let is_from_object = |run: &Run| matches!(run.origin, Origin::Call(_) | Origin::Visit(Route::Send, _));
+    let is_write = |run: &Run| matches!(run.origin, Origin::Visit(Route::Write, _));
+    one.buyer == other.buyer
+        || [is_timer, is_from_object].iter().any(|is| is(one) && is(other))
+        || (is_write(other) && other.began <= one.began)
+}
+
+/// Whether the rule lets the first go by while the second waits, if they do not clash.
+fn must_pass(one: &Run, rival: &Run) -> bool {
+    let trades = |run: &Run| run.lines.iter().filter(|line| line.act.is_trade()).count();
+    let holds = |act: &Act| act.is_wait() && !act.is_read() && !act.is_trade();
+    let takes_one_turn = |run: &Run| {
+        trades(run) <= 1 && !run.has(|act| holds(act) || matches!(act, Act::Twice(_) | Act::All(_) | Act::Destroy))
     };
-    let needs_it = (calls_late(one) && waits(other) > 0) || (calls_late(other) && waits(one) > 0);
-    one.shop == other.shop && one.overlaps(other) && needs_it
+    let is_timer = matches!(one.origin, Origin::Timer(..) | Origin::Visit(Route::Timer, _));
+    let passes_holder = takes_one_turn(one) && !one.has(Act::is_look) && !is_timer;
+    let holds_little = |run: &Run| takes_one_turn(run) || is_plain(run);
+    passes_holder || (holds_little(one) && holds_little(rival))
 }
 
-/// A destroy waits for each handler that is half done, or came before it in the line, even if that uses nothing of its shop.
-fn waits_to_destroy(one: &Run, other: &Run) -> bool {
-    let destroys = one.lines.iter().any(|line| matches!(line.act, Act::Destroy));
-    let claims = other.lines.iter().any(|line| matches!(line.act, Act::Tell(_) | Act::Invoke { .. }));
-    destroys && claims && one.shop == other.shop && other.began <= one.began && one.overlaps(other)
+/// Whether the handler surely counts as plain code: straight lines that may look and check, tell one leaf, and record.
+fn is_plain(run: &Run) -> bool {
+    let Some(letter) = run.lines.iter().position(|line| line.act.is_letter()) else { return false };
+    let (before, after) = (&run.lines[..letter], &run.lines[letter + 1..]);
+    let is_simple = |line: &&Line| {
+        let is_field = line.act.place().is_none_or(|place| !place.contains('.'));
+        matches!(line.act, Act::Load(..) | Act::Store { .. } | Act::Tally(_) | Act::Now) && is_field
+    };
+    let only_checks = before.iter().all(|line| matches!(line.act, Act::Load(..) | Act::Now | Act::Sight { .. }));
+    run.is_event()
+        && run.code.voice == Voice::Key
+        && run.lines.iter().all(|line| line.style == Style::Direct)
+        && matches!(run.lines[letter].act, Act::Tell(Letter::Write(_) | Letter::Agree))
+        && only_checks
+        && after.iter().all(is_simple)
 }
 
-/// Whether the compiler may be unsure what the handler's code uses.
-pub fn is_opaque(run: &Run) -> bool {
-    let captures_self = |act: &Act| matches!(act, Act::Try(_) | Act::Closure(_) | Act::All(_));
-    let calls_functions = |act: &Act| matches!(act, Act::Look(call) if call.contains("function"));
-    run.lines.iter().any(|line| line.style != Style::Direct || captures_self(&line.act) || calls_functions(&line.act))
+fn clash(market: &Market, one: &Run, other: &Run) -> bool {
+    let parts = |run| parts_of(market, run);
+    let (ours, theirs) = (parts(one), parts(other));
+    // Two counts of plain code do not clash, but the checker need not know that.
+    let meet = |(a, b): (&Used, &Used)| {
+        (a.is_change || b.is_change) && (a.part.starts_with(&b.part) || b.part.starts_with(&a.part))
+    };
+    ours.iter().flat_map(|a| theirs.iter().map(move |b| (a, b))).any(meet)
 }
 
-/// It waits with work left, or its turn pauses, which may earn it a claim that lapses.
-fn may_claim(run: &Run) -> bool {
-    let acts = || run.lines.iter().map(|line| &line.act);
-    let pauses = |act: &Act| act.is_wait() && !matches!(act, Act::Tell(_) | Act::Invoke { .. });
-    let mut from_first_wait = acts().skip_while(|act| !act.is_wait());
-    is_opaque(run)
-        || acts().any(|act| pauses(act) || matches!(act, Act::Twice(_)))
-        || from_first_wait.any(Act::is_touch)
+struct Used {
+    /// It covers every part whose name begins so.
+    part: String,
+    is_change: bool,
 }
 
-fn clash(one: &Run, other: &Run) -> bool {
-    let mut pairs = one.lines.iter().flat_map(|a| other.lines.iter().map(move |b| ((one, &a.act), (other, &b.act))));
-    is_opaque(one) || is_opaque(other) || pairs.any(|(a, b)| spoils(a, b) || spoils(b, a))
-}
-
-/// Whether the first may change what the second uses.
-pub fn spoils((changer, act): (&Run, &Act), (user, used): (&Run, &Act)) -> bool {
-    let part = |run: &Run, place| if is_in_store(place) { run.path(place) } else { root_of(place).into() };
-    match (act, used) {
-        // A handler's own waits stand for anything.
-        (Act::Destroy | Act::Invoke { .. }, _) if act.is_touch() => true,
-        (Act::Trade(..), Act::CountItems(..)) => true,
-        (Act::Tell(PURCHASE), Act::Trade(..)) => true,
-        _ if act.wares().is_some() => used.wares().is_some() || matches!(used, Act::CountItems(..)),
-        (_, Act::LoadOwnView(..)) => act.is_change(),
-        // A `set` ahead may change any key that its handler has read.
-        _ if act.is_change() && [act, used].iter().all(|it| it.place().is_some_and(is_in_store)) => true,
-        _ => act.is_change() && act.place().zip(used.place()).is_some_and(|(a, b)| part(changer, a) == part(user, b)),
-    }
+/// All that the run's code may use of its shop.
+fn parts_of(market: &Market, run: &Run) -> Vec<Used> {
+    let used = |part: &str, is_change| Used { part: part.into(), is_change };
+    let of_line = |line: &&Line| match line.act {
+        Act::Destroy | Act::Invoke { .. } => Some(used("", true)),
+        Act::LoadOwnView(..) | Act::LoadCallersView(_) => Some(used("", false)),
+        Act::CountItems(..) => Some(used("items", false)),
+        Act::SetTimer(_) | Act::CancelTimer(_) => Some(used("timers", true)),
+        Act::Post => Some(used("sends", true)),
+        ref act if act.is_trade() || act.wares().is_some() => Some(used("items", true)),
+        ref act => act.place().map(|place| match is_in_store(place) {
+            true => used(&run.path(place), act.is_change()),
+            false => used(root_of(place), act.is_change()),
+        }),
+    };
+    let own = match run.origin {
+        Origin::Visit(Route::Write, _) => market.written.map(|place| used(place, true)),
+        Origin::Timer(..) => Some(used("timers", true)),
+        _ => None,
+    };
+    let notes = (run.code.voice == Voice::Book && !run.lines.is_empty()).then(|| used("sends", true));
+    run.lines.iter().filter_map(of_line).chain(own).chain(notes).collect()
 }
 
 /// A trade waits for others' only if the shop may run short.
-pub fn share_scarce_item(market: &Market, runs: &[Run], one: &Run, other: &Run) -> bool {
+fn share_scarce_item(market: &Market, runs: &[Run], one: &Run, other: &Run) -> bool {
     let moves = |run: &Run, item: usize| -> Vec<i64> {
         let gain = |line: &&Line| if let Act::Trade(deal, _) = line.act { deal.gains(HIGHEST_PRICE)[item] } else { 0 };
         run.lines.iter().map(gain).filter(|gain| *gain != 0).collect()

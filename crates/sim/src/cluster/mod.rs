@@ -23,7 +23,7 @@ mod restore;
 mod stopwatch;
 
 pub use client::{Followed, Request, RequestId};
-pub use clock::{Clock, true_time_of};
+pub use clock::{Clock, WALL_STEP_MS, true_time_of};
 pub use disk::{SimDisk, Space};
 pub use host::{Crash, Frames, Host};
 pub use machine::Machine;

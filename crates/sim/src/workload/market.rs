@@ -2,6 +2,7 @@
 
 use super::{Action, Plan, Sending};
 use crate::chance::spread;
+use crate::cluster::WALL_STEP_MS;
 use crate::scenario::Scenario;
 use fastrand::Rng;
 use lanternfall_model::{MS, format_name};
@@ -14,6 +15,7 @@ impl Plan {
         let salt = rng.u8(..);
         let name = |part: &str, number| format_name!("{part}{number}-{salt}");
         self.market = if rng.u8(..6) == 0 { Market::of_recounts(name) } else { Market::draw(rng, name) };
+        self.market.clock_cycle_ms = Some(WALL_STEP_MS);
         let (mut at, mut last) = (0, None);
         for _ in 0..rng.usize(20..=50) {
             // Rivals come within a round trip or two of each other.

@@ -1,0 +1,71 @@
+//! Says what each event of a trail did to its shop, or found there.
+
+use super::errors;
+use super::model::{BOOK, CLOCK, FIRST_BUYER, Gauge, Use};
+use super::runs::{Origin, Run};
+use super::trail::What;
+use crate::lines::{Act, Deal, Letter, Other, PEARLS, SCORES, SWORDS, WARES};
+use crate::market::{Market, Route, value_written_by};
+use lanternfall_model::Name;
+use std::ops::Range;
+
+fn gauge_of(run: &Run, other: Other) -> Gauge {
+    if other == Other::Book { BOOK } else { FIRST_BUYER + run.buyer }
+}
+
+/// What the event showed of the clock or of another object's version.
+pub fn look(run: &Run, at: usize) -> Option<Use> {
+    let What::Got(got) = run.events[at].what else { return None };
+    match *run.act(at) {
+        Act::Now => Some(Use::Sees(CLOCK, got)),
+        Act::Sight { of, .. } => Some(Use::Sees(gauge_of(run, of), got)),
+        Act::Tell(Letter::Write(to)) => Some(Use::Made(gauge_of(run, to), got)),
+        _ => None,
+    }
+}
+
+/// `stretch` is the range of events that `at` is in, and `index` is the run's.
+pub fn of_event(run: &Run, index: usize, stretch: &Range<usize>, at: usize) -> Vec<Use> {
+    let act = run.act(at);
+    let got = match (&run.events[at].what, act) {
+        (What::Got(got), _) => *got,
+        (What::Began(price), Act::Trade(deal, _)) if at < run.standing && run.outcome_of(at).is_none() => {
+            return vec![Use::Maybe(Box::new(Use::Trade(run.buyer, deal.gains(*price))))];
+        }
+        (What::Failed(error), _) => return errors::caught_uses(run, at, error),
+        _ => return Vec::new(),
+    };
+    let path = Name::from(run.path(act.place().unwrap_or_default()));
+    let has_counted_pearls =
+        || (stretch.start..at).any(|earlier| matches!(run.act(earlier), Act::CountItems(_, PEARLS)));
+    match *act {
+        Act::Load(..) | Act::LoadOwnView(..) => vec![Use::Read(path, got)],
+        Act::Count(_, table) => vec![Use::Count(table, got)],
+        Act::Total(_) => vec![Use::Total(SCORES, got)],
+        Act::Store { .. } => vec![Use::Write(path, got)],
+        Act::Add { .. } | Act::Tally(_) => vec![Use::Read(path.clone(), got - 1), Use::Write(path, got)],
+        Act::Push(_) => vec![Use::Push(got)],
+        Act::Pop(_) => vec![Use::Pop(got)],
+        Act::SetTimer(which) => vec![Use::SetTimer(which, Some((index, at)))],
+        Act::CancelTimer(which) => vec![Use::SetTimer(which, None)],
+        Act::HandBack if got < 0 => Vec::new(),
+        Act::HandBack if got == 0 => vec![Use::HoldsWares(SWORDS, 0, 0)],
+        Act::HandBack | Act::Tell(_) => Vec::from_iter(act.wares().map(Use::Gains)),
+        Act::CountItems(_, item) if WARES.contains(&item) => vec![Use::HoldsWares(item, got, got)],
+        Act::CountItems(_, item) => vec![Use::Holds(item, got)],
+        Act::Audit if has_counted_pearls() => vec![Use::Audit(run.buyer, got)],
+        Act::Trade(deal, _) => vec![Use::Trade(run.buyer, deal.gains(got))],
+        Act::Destroy => vec![Use::Destroy],
+        _ => Vec::new(),
+    }
+}
+
+/// What a transfer or a plain write did, unless it was refused.
+pub fn of_plain_request(market: &Market, run: &Run) -> Option<Use> {
+    let change = match run.origin {
+        Origin::Visit(Route::Transfer, _) => Use::Trade(run.buyer, Deal::GivePearl.gains(0)),
+        Origin::Visit(Route::Write, tag) => Use::Write(market.written?.into(), value_written_by(tag)),
+        _ => return None,
+    };
+    run.failure().is_none().then(|| if run.has_returned() { change } else { Use::Maybe(Box::new(change)) })
+}
