@@ -194,6 +194,12 @@ impl Market {
         }
     }
 
+    /// The tag of the visit that this write is.
+    pub fn tag_of(&self, write: &Write) -> Option<usize> {
+        let value = write.set.to_json()[self.written?].as_i64()?;
+        usize::try_from(value / value_written_by(0) - 1).ok()
+    }
+
     /// Asks a shop for all that its stores hold.
     pub fn list_stores() -> Op {
         event("list_stores", Json::Null, None)

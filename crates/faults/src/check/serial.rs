@@ -31,9 +31,7 @@ fn sent(round: &Round, request: &Request) -> Option<Sent> {
     let tag: usize = match request.op {
         // Transfers to one object are all alike.
         Op::Transfer(_) => round.visits.iter().position(|it| round.market.entrance(it) == request.object)?,
-        Op::Write(_) => {
-            (0..round.visits.len()).find(|tag| round.market.event(&round.visits[*tag], *tag) == *request.op)?
-        }
+        Op::Write(write) => round.market.tag_of(write)?,
         _ => request.args()["run"].as_str()?.parse().ok()?,
     };
     let tried = |call: &&Call| {
