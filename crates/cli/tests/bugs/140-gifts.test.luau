@@ -78,11 +78,11 @@ for ms = 150, 450, 50 do
     end)
 end
 
-test("a sale of other goods does not wait for the smith", function()
+test("a sale of other goods waits for the smith only until he is overdue", function()
     open_shop(ORDERS["counts an order"], "forge")
     sim.cut("town:smith")
     sim.start("hall:shop", "order")
     local began = sim.now()
     sim.send("hall:shop", "sell")
-    assert(sim.now() - began < 120, `it waited {sim.now() - began} ms`)
+    assert(sim.now() - began < 270, `it waited {sim.now() - began} ms`)
 end)

@@ -80,7 +80,8 @@ for _, gift in { "pays, calls and returns", "checks first", "keeps a list" } do
         local ms = time_beside_a_stuck(gift, function(from, to)
             sim.send(from, "give", { args = to })
         end)
-        assert(ms < 60, `it waited {ms} ms`)
+        -- It is the same client's, so it waits for the rest of 250 ms.
+        assert(ms < 220, `it waited {ms} ms`)
     end)
 
     test(`nor does it delay another sender's call of an object that {gift}`, function()

@@ -18,21 +18,20 @@ local function delay_after(gap_ms: number): number
     return sim.now() - began
 end
 
-for _, gap_ms in { 0, 50 } do
-    test(`a call to a healthy object {gap_ms} ms later is not delayed`, function()
+for _, gap_ms in { 0, 50, 300 } do
+    test(`a call to a healthy object {gap_ms} ms later waits only until the question is overdue`, function()
         local ms = delay_after(gap_ms)
-        assert(ms < 50, `it waited {ms} ms`)
-    end)
-
-    test(`it waits only for the rest of 100 ms, if sent {gap_ms} ms later`, function()
-        local ms = delay_after(gap_ms)
-        assert(gap_ms + ms < 110, `it waited {ms} ms`)
-    end)
-
-    test(`it waits only until the first call's time is up, if sent {gap_ms} ms later`, function()
-        expect(gap_ms + delay_after(gap_ms) < 2100, true)
+        assert(ms < math.max(250 - gap_ms, 0) + 20, `it waited {ms} ms`)
     end)
 end
+
+test("a second question to the failed callee delays no one", function()
+    delay_after(300)
+    sim.start("near:purse", "give", { args = "far:purse" })
+    local began = sim.now()
+    sim.send("near:purse", "give", { args = "near:other" })
+    expect(sim.now() - began < 20, true)
+end)
 
 -- Later events that share no field with the caller cannot pass it either.
 

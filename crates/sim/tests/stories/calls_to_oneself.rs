@@ -21,7 +21,7 @@ end
 return stall
 "#;
 
-/// The first gives up on its call before that is saved. The call then finds the second one's claim in its way.
+/// The first gives up on its call before that is saved. The call then finds the second one holding, and applies after it.
 #[test]
 fn a_call_that_runs_out_of_patience_does_not_part_a_rival_from_its_own_call() {
     let mut cluster = Cluster::ready(Setup::new(5, 1));
@@ -34,5 +34,5 @@ fn a_call_that_runs_out_of_patience_does_not_part_a_rival_from_its_own_call() {
     assert!(cluster.wait(hasty).is_err());
     cluster.wait(patient).unwrap();
     cluster.run_for(SECOND);
-    assert_eq!(cluster.get(&stall).unwrap().state.to_json()["stock"], json!(0));
+    assert_eq!(cluster.get(&stall).unwrap().state.to_json()["stock"], json!(-1), "each call has applied once");
 }

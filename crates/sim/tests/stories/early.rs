@@ -107,6 +107,7 @@ fn an_object_sees_a_write_that_only_its_client_knows_to_be_done() {
     for fails_over in [false, true] {
         let (mut cluster, bell, other) = with_a_bell();
         let loose = json!({ "max_age_ms": 60_000 });
+        assert_eq!(cluster.read_n(&bell, &other, loose.clone()), Ok(json!(0)));
         cluster.hold(|message| matches!(message, PeerMessage::Letters(_)));
         let write = cluster.begin_event(&bell, "write", json!({ "id": other, "opts": { "timeout_ms": 30_000 } }));
         cluster.await_held();
@@ -114,12 +115,16 @@ fn an_object_sees_a_write_that_only_its_client_knows_to_be_done() {
             cluster.crash(1, Crash::PowerLoss);
             cluster.run_for(SECOND);
         }
-        assert_eq!(cluster.read_n(&bell, &other, loose.clone()), Ok(json!(0)));
         cluster.hold(|message| matches!(message, PeerMessage::Receipts { .. } | PeerMessage::Feed(_)));
         cluster.release_held();
         cluster.run_for(20 * MS);
         assert!(cluster.outcome(write).is_some_and(Result::is_ok));
-        assert_eq!(cluster.read_n(&bell, &other, loose), Ok(json!(1)));
+        let read = cluster.begin_event(&bell, "read", json!({ "id": other, "opts": loose }));
+        cluster.run_for(100 * MS);
+        assert_eq!(cluster.outcome(read), None, "it waits for the receipt");
+        cluster.hold(|message| matches!(message, PeerMessage::Feed(_)));
+        cluster.release_held();
+        assert_eq!(cluster.wait_for_result(read), Ok(json!(1)));
     }
 }
 

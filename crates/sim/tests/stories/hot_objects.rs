@@ -13,8 +13,10 @@ const EACH_MS: usize = 5;
 const VISITS: usize = 5_000;
 /// No visitor comes again while its last visit is under way, since an avatar's events keep their order.
 const VISITORS: usize = 2_000;
-/// A call takes three commits and two legs. A count of one's own object adds a question.
+/// A call takes three commits and two legs, and a question before it two more legs.
 const PROMPT: Micros = 300 * MS;
+/// A client's later events wait this long for the first question that a failed shard leaves unanswered.
+const PATIENCE: Micros = 250 * MS;
 
 struct Fair {
     cluster: Cluster,
@@ -69,8 +71,10 @@ impl Fair {
 /// Every tenth of a second, a rival comes whose visitor has failed.
 fn serves_a_crowd_beside_failed_rivals(shape: &str) {
     let mut fair = Fair::new();
+    let began = fair.cluster.now();
+    let due = |sent: Micros| PROMPT + sent.max(began + PATIENCE);
     let (mut open, mut rivals) = (std::collections::VecDeque::new(), Vec::new());
-    for ms in 0..(VISITS / EACH_MS) + (PROMPT / MS) as usize + 1 {
+    for ms in 0..(VISITS / EACH_MS) + ((PROMPT + PATIENCE) / MS) as usize + 1 {
         for ticket in (ms * EACH_MS..).take(EACH_MS).filter(|ticket| *ticket < VISITS) {
             let visitor = fair.visitors[ticket % VISITORS].clone();
             open.push_back((fair.cluster.now(), fair.visit(shape, &visitor, ticket)));
@@ -79,7 +83,7 @@ fn serves_a_crowd_beside_failed_rivals(shape: &str) {
             }
         }
         fair.cluster.run_for(MS);
-        while let Some((sent, request)) = open.pop_front_if(|(sent, _)| *sent + PROMPT <= fair.cluster.now()) {
+        while let Some((sent, request)) = open.pop_front_if(|(sent, _)| due(*sent) <= fair.cluster.now()) {
             let result = fair.cluster.outcome(request).is_some().then(|| fair.cluster.wait_for_result(request));
             assert_eq!(result, Some(Ok(json!(7))), "the visit of {} ms", sent / MS);
         }

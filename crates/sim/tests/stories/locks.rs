@@ -32,7 +32,7 @@ const DESK: &str = r#"
     function desk.work(self) world.call(self.state.clerk, "plain"); self.state.done += 1 end
     function desk.hold(self)
         self.state.held = 1
-        world.all({ function() world.call(self.state.clerk, "slow") end })
+        world.sleep(700, { hold = true })
         self.state.held = 2
     end
     function desk.plain() end

@@ -1,5 +1,6 @@
 //! The handlers that hold an object's gate: one, and the calls back that wait inside it. Only the top one runs.
 
+use super::callers::new_token;
 use super::{Key, key};
 use crate::context::Context;
 use crate::ledger::{Claim, Footprint, Role};
@@ -63,10 +64,14 @@ impl Holders {
         self.0.iter().find(|holder| holder.handler == handler)
     }
 
+    /// Whether a release has left all of them.
+    pub fn are_inherited(&self) -> bool {
+        self.0.last().is_some_and(|top| top.tenure == Tenure::Inherited)
+    }
+
     /// The top holder, or all of them if they are inherited, since those never wait for each other.
     pub fn running(&self) -> impl Iterator<Item = u64> {
-        let is_inherited = self.0.last().is_some_and(|top| top.tenure == Tenure::Inherited);
-        self.0.iter().rev().take(if is_inherited { usize::MAX } else { 1 }).map(|holder| holder.handler)
+        self.0.iter().rev().take(if self.are_inherited() { usize::MAX } else { 1 }).map(|holder| holder.handler)
     }
 
     /// The call back for which this holder must wait.
@@ -134,6 +139,17 @@ impl Owner {
         holder.footprint.join(used);
         if let Tenure::Draft { has_looked: had_looked } = &mut holder.tenure {
             *had_looked |= has_looked;
+        }
+    }
+
+    /// At a takeover. Releases let a call back wait for a lock, whose holder could not go on if it waited for their gate.
+    pub(in crate::owner) fn invite_lock_holder(&mut self, waiter: &Handler, lock: &Name, cx: &mut Context) {
+        let is_inherited = self.gates().of(&waiter.start).is_some_and(|gate| gate.holders.are_inherited());
+        let holds_lock = |other: &&Handler| other.progress.locks.contains(lock) && other.progress.claim.is_none();
+        let guest = is_inherited.then(|| self.handlers_of(&waiter.start.event.object).find(holds_lock)).flatten();
+        if let Some(guest) = guest.filter(|_| waiter.progress.callers.is_some()).map(|guest| guest.id) {
+            let claim = Claim::new(new_token(&waiter.start.event.object, cx), Role::Guest, Footprint::default());
+            self.running.handlers.by_id.get_mut(&guest).expect("just seen").progress.claim = Some(Arc::new(claim));
         }
     }
 

@@ -115,7 +115,7 @@ impl Owner {
         let (key, gate) = self.gate_at(&knock.target)?;
         let event = || Need::Turn { used: Footprint::default(), keeps: Keeps::Nothing };
         let need = knock.fields.clone().map_or_else(event, Need::Write);
-        let blocker = self.obstacle(gate, &Asker { handler: None, callers: None, source: None }, &need)?;
+        let blocker = self.obstacle(gate, &Asker { callers: None, ..Asker::default() }, &need)?;
         Some((key, gate.handler_of(blocker)?))
     }
 

@@ -5,7 +5,7 @@
 //! starts again. Any other caller cannot start again once its turn stands, so it first asks.
 
 use super::callers::Mark;
-use super::questions::Query;
+use super::questions::{Query, send_question};
 use crate::context::Context;
 use crate::ledger::Role;
 use crate::owner::Owner;
@@ -26,10 +26,16 @@ const DOUBTS: usize = 10_000;
 /// An object and one of its handlers.
 type Callee<'a> = (&'a Name, &'a Name);
 
+struct Answer {
+    is_leaf: bool,
+    heard_ms: u64,
+    /// When it was last heard or asked for again.
+    renewed_ms: u64,
+}
+
 #[derive(Default)]
 pub struct Leaves {
-    /// Each answer, with when it stops counting.
-    answers: Map<(Name, Name), (bool, u64)>,
+    answers: Map<(Name, Name), Answer>,
     swept_ms: u64,
     /// The kinds of caller and the names of the handlers for which a guess has been wrong.
     doubts: Set<(u32, Name)>,
@@ -38,7 +44,7 @@ pub struct Leaves {
 impl Owner {
     fn heard_of(&self, handler: &Handler, (id, name): Callee) -> Option<bool> {
         let shared = self.gates().leaves.answers.get(&(id.clone(), name.clone()));
-        let shared = shared.filter(|(_, until_ms)| self.books.now_ms < *until_ms).map(|(is_leaf, _)| *is_leaf);
+        let shared = shared.filter(|it| self.books.now_ms < it.heard_ms + TRUST_MS).map(|it| it.is_leaf);
         shared.or_else(|| Some(handler.asking()?.word_on(id, &Topic::Leaf(name.clone()))? == Word::IsLeaf(true)))
     }
 
@@ -83,14 +89,26 @@ impl Owner {
         script.as_ref().is_some_and(|script| engine.is_leaf(script, creator, name).0)
     }
 
+    /// Asks about a turn's callee without waiting for the answer, so that the next run of this turn or of its like need not.
+    pub(in crate::owner) fn ask_ahead(&mut self, handler: &Handler, actions: &Actions, cx: &mut Context) {
+        let Some((_, Call::Call { id, name, offer: None, .. })) = actions.calls.last() else { return };
+        let now_ms = self.books.now_ms;
+        match self.gates_mut().leaves.answers.get_mut(&(id.clone(), name.clone())) {
+            Some(answer) if now_ms < answer.renewed_ms + TRUST_MS / 2 => return,
+            Some(answer) => answer.renewed_ms = now_ms,
+            None => {}
+        }
+        send_question(handler, &(id.clone(), Topic::Leaf(name.clone())), cx);
+    }
+
     pub(super) fn note_leaf(&mut self, (id, name): Callee, is_leaf: bool) {
         let now_ms = self.books.now_ms;
         let leaves = &mut self.gates_mut().leaves;
         if now_ms > leaves.swept_ms + TRUST_MS {
             leaves.swept_ms = now_ms;
-            leaves.answers.retain(|_, (_, until_ms)| now_ms < *until_ms);
+            leaves.answers.retain(|_, answer| now_ms < answer.heard_ms + TRUST_MS);
         }
-        leaves.answers.insert((id.clone(), name.clone()), (is_leaf, now_ms + TRUST_MS));
+        leaves.answers.insert((id.clone(), name.clone()), Answer { is_leaf, heard_ms: now_ms, renewed_ms: now_ms });
     }
 
     pub(super) fn not_a_leaf(&self, handler: &Handler) -> Error {

@@ -39,6 +39,8 @@ pub struct Waiter {
     pub alarm_ms: Option<u64>,
     shelf: Option<Shelf>,
     bars: bool,
+    /// The session whose later requests it bars.
+    client: Option<u64>,
 }
 
 #[derive(Default)]
@@ -55,6 +57,8 @@ pub struct Line {
     kept: Index,
     takers: BTreeSet<u64>,
     callers: BTreeSet<u64>,
+    /// The same for their clients' sessions.
+    clients: BTreeSet<(u64, u64)>,
     /// When the line last served a waiter.
     pub served: Micros,
     pub pace: Pace,
@@ -89,10 +93,11 @@ impl Line {
         self.get(place).map(|waiter| &waiter.need)
     }
 
-    pub fn join(&mut self, place: u64, who: Who, need: Need) {
+    pub fn join(&mut self, place: u64, who: Who, need: Need, client: Option<u64>) {
         self.writes += usize::from(matches!(who, Who::Write(_)));
         self.askers += usize::from(matches!(need, Need::Answer));
-        self.waiters.insert(place, Waiter { who, need, blocker: None, alarm_ms: None, shelf: None, bars: false });
+        self.waiters
+            .insert(place, Waiter { who, need, blocker: None, alarm_ms: None, shelf: None, bars: false, client });
     }
 
     pub fn leave(&mut self, place: u64) -> Option<Waiter> {
@@ -143,6 +148,9 @@ impl Line {
         }
         let index = if bars { Index::add } else { Index::remove };
         let list = |set: &mut BTreeSet<u64>| if bars { set.insert(place) } else { set.remove(&place) };
+        if let Some(client) = waiter.client.map(|client| (client, place)) {
+            _ = if bars { self.clients.insert(client) } else { self.clients.remove(&client) };
+        }
         match &waiter.need {
             Need::Turn { keeps: Keeps::Gate, .. } => _ = list(&mut self.takers),
             Need::Turn { keeps: Keeps::GateAndCalls, .. } => _ = (list(&mut self.takers), list(&mut self.callers)),
@@ -156,6 +164,19 @@ impl Line {
         if !bars {
             self.test_all_on(Shelf::Waiter(place));
         }
+    }
+
+    pub fn bars_a_client(&self) -> bool {
+        !self.clients.is_empty()
+    }
+
+    pub fn has_client(&self, client: u64) -> bool {
+        self.last_of_client(client, u64::MAX).is_some()
+    }
+
+    /// The last waiter before this place that a client's requests must stay behind.
+    pub fn last_of_client(&self, client: u64, place: u64) -> Option<u64> {
+        self.clients.range((client, 0)..(client, place)).next_back().map(|(_, place)| *place)
     }
 
     /// The last waiter before this place that a turn would keep out.

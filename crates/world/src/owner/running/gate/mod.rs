@@ -108,10 +108,11 @@ impl Gates {
         }
     }
 
-    /// Whether a turn of this object could clash with anyone.
+    /// Whether a turn that ends a handler of this object could have to wait.
     #[inline]
     pub fn is_contested(&self, start: &Start) -> bool {
-        self.of(start).is_some_and(|gate| !gate.holders.is_empty() || gate.sharing.has_sharers())
+        self.of(start)
+            .is_some_and(|gate| !gate.holders.is_empty() || gate.sharing.has_sharers() || gate.line.bars_a_client())
     }
 
     pub fn has_waiters(&self, start: &Start) -> bool {
@@ -142,7 +143,7 @@ impl Gates {
         match &claim.role {
             Role::Holds | Role::Inherited => self.open(key(&handler.start)).holders.keep(handler, claim),
             Role::Declared { to } => self.open(key(&handler.start)).sharing.add(rank, handler.id, to, claim, now_ms),
-            Role::Finishes | Role::Rests => {}
+            Role::Finishes | Role::Rests | Role::Guest => {}
         }
     }
 }

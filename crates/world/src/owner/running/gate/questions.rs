@@ -6,7 +6,8 @@
 //! | `View` | A read of an object whose handler has caused this one | The read is part of that holder's call, so no passer may change what it shows. |
 //! | `Presence` | Taking the gate for a letter to a shard that is overdue | A shard that has failed should not keep a healthy object held. |
 //!
-//! A question is in no log, and its asker takes nothing for it, so an object that has failed delays no rival.
+//! A question is in no log, and its asker takes nothing for it, so an object that has failed delays no other client. The
+//! script's author cannot see this wait, so the asker's own client's later events and writes stay behind it until it is overdue.
 
 use super::sharing::OVERDUE_MS;
 use super::want::Want;
@@ -27,6 +28,8 @@ pub type Query = (Name, Topic);
 #[derive(Default)]
 pub struct Asking {
     open: Option<(Query, Sent)>,
+    /// From when its client's later events no longer wait for the answer.
+    overdue_at_ms: u64,
     heard: Vec<(Query, Word)>,
 }
 
@@ -40,27 +43,45 @@ impl Asking {
     }
 }
 
-/// When each shard last answered a question, or nothing if a letter to it has timed out since.
+/// When each shard last answered a question, or nothing if it has left a question or a letter unanswered since.
 #[derive(Default)]
 pub struct Presences(Map<ShardId, Option<Micros>>);
 
 impl Handler {
+    pub(super) fn is_asking(&self) -> bool {
+        self.asking().is_some_and(|asking| asking.open.is_some())
+    }
+
+    pub(super) fn question_overdue_at_ms(&self) -> Option<u64> {
+        self.asking().filter(|asking| asking.open.is_some()).map(|asking| asking.overdue_at_ms)
+    }
+
     pub(super) fn asking(&self) -> Option<&Asking> {
         self.draft.as_ref()?.seat.asking.as_deref()
     }
 }
 
 impl Owner {
-    /// Whether a letter to this object would probably wait in vain, as far as the handler has heard.
-    pub(super) fn is_overdue_target(&self, handler: &Handler, to: &Name, cx: &Context) -> bool {
+    fn is_overdue_shard(&self, handler: &Handler, to: &Name, cx: &Context) -> bool {
         let (shard, since) = (cx.link.routes.shard_of(to), cx.link.now.saturating_sub(OVERDUE_MS * MS));
         let creator = &self.books.kinds[handler.start.kind as usize].creator;
-        let is_overdue = match self.gates().presences.0.get(&shard) {
+        match self.gates().presences.0.get(&shard) {
+            _ if shard == self.books.shard => false,
             Some(None) => true,
             Some(Some(heard)) if *heard >= since => false,
             _ => self.letters.outbox.oldest_sent(creator, shard).is_some_and(|sent| sent < since),
-        };
-        is_overdue && shard != self.books.shard && handler.asking().is_none_or(|asking| asking.answers() == 0)
+        }
+    }
+
+    /// Whether a letter to this object would probably wait in vain, as far as the handler has heard.
+    pub(super) fn is_overdue_target(&self, handler: &Handler, to: &Name, cx: &Context) -> bool {
+        self.is_overdue_shard(handler, to, cx) && handler.asking().is_none_or(|asking| asking.answers() == 0)
+    }
+
+    pub(super) fn note_overdue_question(&mut self, handler: &Handler, cx: &Context) {
+        if let Some(((about, _), _)) = handler.asking().and_then(|asking| asking.open.as_ref()) {
+            self.gates_mut().presences.0.insert(cx.link.routes.shard_of(about), None);
+        }
     }
 
     pub(in crate::owner) fn note_timed_out_letter(&mut self, letter: u64, cx: &Context) {
@@ -76,8 +97,12 @@ impl Owner {
         call: Option<(Ticket, u32)>,
         cx: &mut Context,
     ) -> Want {
-        let sent = send(handler, &query, cx);
-        handler.draft.get_or_insert_default().seat.asking.get_or_insert_default().open = Some((query, sent));
+        let sent = send_question(handler, &query, cx);
+        let patience_ms = if self.is_overdue_shard(handler, &query.0, cx) { 0 } else { OVERDUE_MS };
+        let asking = handler.draft.get_or_insert_default().seat.asking.get_or_insert_default();
+        if asking.open.replace((query, sent)).is_none() {
+            asking.overdue_at_ms = self.books.now_ms + patience_ms;
+        }
         Want::answer(call)
     }
 
@@ -123,7 +148,7 @@ impl Owner {
     }
 }
 
-fn send(handler: &Handler, (about, topic): &Query, cx: &mut Context) -> Sent {
+pub fn send_question(handler: &Handler, (about, topic): &Query, cx: &mut Context) -> Sent {
     let (asker, shard) = (handler.start.event.object.clone(), cx.link.routes.shard_of(about));
     let question = Question { asker, handler: handler.id, about: about.clone(), topic: topic.clone() };
     cx.link.send_to_shard(shard, PeerMessage::Question(Box::new(question)));

@@ -276,7 +276,10 @@ impl Owner {
     ) -> Ruling {
         let used = self.footprint(handler, (frame.looks(), Some(patch)), (actions, false));
         let (ending, call) = (self.ending(handler, (frame, patch), actions, engine), timed_call(actions));
-        let old_role = handler.progress.claim.as_ref().map(|claim| &claim.role);
+        if matches!(ending, Ending::Declares(_)) && !self.is_guess(handler, actions) {
+            self.ask_ahead(handler, actions, cx);
+        }
+        let is_old = handler.progress.claim.as_ref().is_some_and(|it| matches!(it.role, Role::Inherited | Role::Guest));
         let (role, keeps) = match ending {
             Ending::Asks(question) => return Ruling::Waits(self.ask(handler, question, call, cx)),
             Ending::Holds if let Some(to) = self.overdue_target(handler, actions, cx) => {
@@ -292,6 +295,7 @@ impl Owner {
                 );
                 return Ruling::Fails(Code::Invalid.because(problem));
             }
+            Ending::LetsOthersIn if is_old && !handler.progress.locks.is_empty() => (Role::Guest, Keeps::Nothing),
             Ending::LetsOthersIn => (Role::Rests, Keeps::Nothing),
             Ending::Finishes => (Role::Finishes, Keeps::Nothing),
             Ending::Declares(Declaration { to, ahead }) if ahead.is_empty() => (Role::Declared { to }, Keeps::Letter),
@@ -301,7 +305,7 @@ impl Owner {
                 all.join(&counts);
                 (Role::Declared { to }, Keeps::Share { firm, counts, all })
             }
-            Ending::Holds if old_role == Some(&Role::Inherited) => (Role::Inherited, Keeps::Gate),
+            Ending::Holds if is_old => (Role::Inherited, Keeps::Gate),
             Ending::Holds if actions.calls.iter().any(|(_, call)| matches!(call, Call::Call { .. })) => {
                 (Role::Holds, Keeps::GateAndCalls)
             }
@@ -340,6 +344,10 @@ impl Owner {
 
     fn has_only_reads_left(&mut self, handler: &Handler, frame: &script::Handler, engine: &mut Engine) -> bool {
         let [Wait { on: Awaited::Read { query, .. }, .. }] = &handler.progress.waits[..] else { return false };
+        // Rivals' trades could keep a count waiting for good.
+        if matches!(query, script::Query::Count(..) | script::Query::Items(_)) {
+            return false;
+        }
         if query.ids().contains(&handler.start.event.object) || handler.may_stall() || frame.has_first_rules() {
             return false;
         }

@@ -64,7 +64,7 @@ fn add_reads(used: &mut Footprint, looks: Looks, actions: &Actions) {
     });
     let lacked = actions.lacked.iter().flat_map(Items::iter).map(|(item, _)| Part::Item(name(item)));
     // A passer's trade could change what the turn has counted of another object, too.
-    let counted = (actions.items.is_some() || actions.has_counted).then_some(Part::Items);
+    let counted = (actions.items.is_some() || (actions.has_counted && !actions.has_let_go)).then_some(Part::Items);
     let spawned = actions.has_failed_spawn.then_some(Part::Spawns);
     fields.chain(stored).chain(lacked).chain(counted).chain(spawned).for_each(|part| used.add(part, Mode::Reads));
 }

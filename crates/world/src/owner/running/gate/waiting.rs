@@ -28,6 +28,8 @@ pub struct Seat {
     /// It has waited for declared letters to an object that it reads or trades with.
     has_met_letters: bool,
     has_waited: bool,
+    /// It has asked a question, or has come behind an event of its client's that has.
+    leads_client: bool,
     /// The calls at which it has waited. The last is the one at which it waits.
     calls: Vec<TimedCall>,
     pub(super) asking: Option<Box<Asking>>,
@@ -86,6 +88,10 @@ impl Owner {
             self.end_waiter(handler, error, cx);
             return (false, 0);
         }
+        let client = handler.client_in_order();
+        let follows = client.zip(self.gates().of(&handler.start)).is_some_and(|(it, gate)| gate.line.has_client(it));
+        let joins_client = client.is_some() && (follows || handler.is_asking());
+        handler.draft.get_or_insert_default().seat.leads_client |= joins_client;
         self.keep_for_later(handler, self.bar_for(handler, &want.need), cx);
         let draft = handler.draft.get_or_insert_default();
         draft.obstacle = Some(Obstacle::Gate);
@@ -99,6 +105,7 @@ impl Owner {
         let earlier = seat.calls.extract_if(.., |call| call.ticket == ticket).next();
         seat.calls.push(earlier.unwrap_or(TimedCall { ticket, left_ms: timeout_ms.into(), since_ms: None }));
 
+        let client = client.filter(|_| seat.leads_client);
         let (key, place) = (key(&handler.start), handler.place());
         if handler.start.event.from.is_some() && !matches!(want.need, Need::Answer) {
             self.trace_soon(key.clone());
@@ -107,7 +114,7 @@ impl Owner {
         if line.is_empty() {
             (line.served, line.pace) = (cx.link.now, Pace::default());
         }
-        line.join(place, Who::Handler(handler.id), want.need);
+        line.join(place, Who::Handler(handler.id), want.need, client);
         line.file(place, Some(Shelf::Ready));
         line.set_bars(place, true);
         self.gates_mut().stir(key);
@@ -119,6 +126,8 @@ impl Owner {
         let is_held = self.gates().of(&handler.start).is_some_and(|gate| !gate.holders.is_empty());
         match need {
             Need::Receipts(..) => None,
+            // The line itself keeps these in order, so that they can ask side by side.
+            _ if handler.draft.as_ref().is_some_and(|draft| draft.seat.leads_client) => None,
             Need::Turn { keeps: Keeps::NothingAndPasses | Keeps::Nothing | Keeps::Share { .. }, .. } if !is_held => {
                 Some(Bar::Clash)
             }
@@ -218,10 +227,15 @@ impl Owner {
             (Blocker::Waiter(place), _) => Shelf::Waiter(place),
             (Blocker::Answer, _) => Shelf::Answer,
         };
-        let overdue_ms =
-            if let Blocker::Declared(rank) = blocker { Some(gate.sharing.overdue_at_ms(rank)) } else { None };
+        let overdue_ms = match (blocker, handler) {
+            (Blocker::Declared(rank), _) => Some(gate.sharing.overdue_at_ms(rank)),
+            (Blocker::Answer, Some(id)) => self.running.handlers.by_id[&id].question_overdue_at_ms(),
+            _ => None,
+        };
         let is_overdue = overdue_ms.is_some_and(|ms| ms <= now_ms);
-        let lets_go = is_overdue && handler.is_some_and(|handler| gate.holders.is_only_a_draft(handler));
+        let lets_go = is_overdue
+            && blocker != Blocker::Answer
+            && handler.is_some_and(|handler| gate.holders.is_only_a_draft(handler));
         let mut alarms = [due_ms, overdue_ms.filter(|_| !is_overdue), None];
         if let Some(id) = handler {
             let mut handler = self.running.handlers.by_id.remove(&id).expect("just seen");
@@ -231,6 +245,9 @@ impl Owner {
                 && (self.ask_again_if_lost(&mut handler, cx) || self.knock_again_if_lost(&mut handler, cx))
             {
                 alarms[2] = Some(now_ms + QUESTION_CHECK_MS);
+            }
+            if blocker == Blocker::Answer && is_overdue {
+                self.note_overdue_question(&handler, cx);
             }
             if lets_go {
                 self.let_go(&mut handler);

@@ -3,7 +3,7 @@
 use super::holders::Source;
 use super::sharing::Rank;
 use super::{Gate, Key};
-use crate::ledger::Footprint;
+use crate::ledger::{Footprint, Role};
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
 use lanternfall_model::Name;
@@ -54,16 +54,34 @@ pub enum Keeps {
 }
 
 /// Who asks, as far as the gate cares.
+#[derive(Default)]
 pub struct Asker<'a> {
     /// None for a plain write.
     pub handler: Option<u64>,
     pub callers: Option<&'a Callers>,
     pub source: Option<Source>,
+    /// The session of a client whose order it must keep.
+    pub client: Option<u64>,
+    /// A release has left it with a lock that one of the inherited holders' calls back waits for.
+    pub is_guest: bool,
+}
+
+impl Handler {
+    /// Only a first turn keeps its client's order, and one that has the gate is ahead of all.
+    pub(super) fn client_in_order(&self) -> Option<u64> {
+        self.session.filter(|_| self.notes.is_empty() && !self.has_gate())
+    }
 }
 
 impl Asker<'_> {
     pub fn of(handler: &Handler) -> Asker<'_> {
-        Asker { handler: Some(handler.id), callers: handler.progress.callers.as_deref(), source: Source::of(handler) }
+        Asker {
+            handler: Some(handler.id),
+            callers: handler.progress.callers.as_deref(),
+            source: Source::of(handler),
+            client: handler.client_in_order(),
+            is_guest: handler.progress.claim.as_ref().is_some_and(|claim| claim.role == Role::Guest),
+        }
     }
 }
 
@@ -107,6 +125,7 @@ impl Owner {
             return holders.above(handler);
         }
         let passes = match need {
+            _ if asker.is_guest && holders.are_inherited() => true,
             Need::Turn { used, keeps: Keeps::NothingAndPasses } => holders.let_pass(used, &asker.source),
             Need::Turn { .. } => false,
             // A start that has stalled may need a write to mend its state.
@@ -127,7 +146,9 @@ impl Owner {
 
     /// Whom the asker at this place in the line waits for, if anyone.
     pub(super) fn blocker(&self, gate: &Gate, place: u64, asker: &Asker, need: &Need) -> Option<Blocker> {
-        let bar = gate.holders.is_empty().then(|| gate.line.bar_before(place, need)).flatten();
+        let client = asker.client.filter(|_| matches!(need, Need::Turn { .. } | Need::Write(_)));
+        let bar = client.and_then(|client| gate.line.last_of_client(client, place));
+        let bar = bar.or_else(|| gate.holders.is_empty().then(|| gate.line.bar_before(place, need)).flatten());
         bar.map(Blocker::Waiter).or_else(|| self.obstacle(gate, asker, need))
     }
 

@@ -29,7 +29,7 @@ impl Job {
 
 impl Asker<'_> {
     pub fn of_write(job: &Job) -> Asker<'_> {
-        Asker { handler: None, callers: job.callers(), source: None }
+        Asker { callers: job.callers(), client: job.is_ordered.then_some(job.origin.session), ..Asker::default() }
     }
 }
 
@@ -57,11 +57,20 @@ impl Owner {
         let (_, gate) = self.gate_at(id)?;
         let event = || Need::Turn { used: Footprint::default(), keeps: super::want::Keeps::Nothing };
         let need = footprint_of(op).map_or_else(event, Need::Write);
-        gate.handler_of(self.obstacle(gate, &Asker { handler: None, callers, source: None }, &need)?)
+        gate.handler_of(self.obstacle(gate, &Asker { callers, ..Asker::default() }, &need)?)
     }
 
     #[inline]
     pub(in crate::owner) fn must_write_wait(&self, job: &Job) -> bool {
+        let follows_client = || {
+            let client = Asker::of_write(job).client.zip(self.gate_at(&job.object));
+            client.is_some_and(|(client, (_, gate))| gate.line.last_of_client(client, u64::MAX).is_some())
+        };
+        self.is_write_kept_out(job) || (matches!(job.op, Op::Write(_) | Op::Supply(_)) && follows_client())
+    }
+
+    #[inline]
+    pub(in crate::owner) fn is_write_kept_out(&self, job: &Job) -> bool {
         matches!(job.op, Op::Write(_) | Op::Supply(_) | Op::Delete)
             && self.keeper_of(&job.object, &job.op, job.callers()).is_some()
             && !(matches!(job.op, Op::Delete) && self.has_runaway(&job.object))
@@ -95,7 +104,7 @@ impl Owner {
         self.bar_lane(&job);
         let (place, used) = (self.running.handlers.next_id(), footprint_of(&job.op).expect("it is a write"));
         let line = &mut self.gates_mut().open(key.clone()).line;
-        line.join(place, Who::Write(Box::new(job)), Need::Write(used));
+        line.join(place, Who::Write(Box::new(job)), Need::Write(used), None);
         line.file(place, Some(Shelf::Ready));
         self.gates_mut().stir(key);
     }
