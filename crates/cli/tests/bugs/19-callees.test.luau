@@ -63,7 +63,7 @@ local function time_beside_a_stuck(gift: string, give: (from: string, to: string
     sim.deploy("agent", 'return { order = function(_, event) world.call(event.args.from, "give", event.args.to) end }')
     sim.spawn("ring0:agent", { script = "agent" })
     sim.cut(ids[1])
-    local stuck = sim.start(ids[0], "give", { args = ids[1] })
+    local stuck = sim.start(ids[0], "give", { avatar = "ada", args = ids[1] })
     sim.advance(50)
     local began = sim.now()
     give(ids[0], ids[2])
@@ -78,7 +78,7 @@ end
 for _, gift in { "pays, calls and returns", "checks first", "keeps a list" } do
     test(`a callee that is cut off hardly delays another call of an object that {gift}`, function()
         local ms = time_beside_a_stuck(gift, function(from, to)
-            sim.send(from, "give", { args = to })
+            sim.send(from, "give", { avatar = "bo", args = to })
         end)
         -- It is the same client's, so it waits for the rest of 250 ms.
         assert(ms < 220, `it waited {ms} ms`)

@@ -11,15 +11,15 @@ local function delay_after(gap_ms: number): number
     end
     sim.send("near:purse", "give", { args = "near:other" })
     sim.cut("far:purse")
-    sim.start("near:purse", "give", { args = "far:purse" })
+    sim.start("near:purse", "give", { avatar = "ada", args = "far:purse" })
     sim.advance(gap_ms)
     local began = sim.now()
-    sim.send("near:purse", "give", { args = "near:other" })
+    sim.send("near:purse", "give", { avatar = "bo", args = "near:other" })
     return sim.now() - began
 end
 
 for _, gap_ms in { 0, 50, 300 } do
-    test(`a call to a healthy object {gap_ms} ms later waits only until the question is overdue`, function()
+    test(`another avatar's call to a healthy object {gap_ms} ms later waits only until the question is overdue`, function()
         local ms = delay_after(gap_ms)
         assert(ms < math.max(250 - gap_ms, 0) + 20, `it waited {ms} ms`)
     end)
@@ -27,9 +27,9 @@ end
 
 test("a second question to the failed callee delays no one", function()
     delay_after(300)
-    sim.start("near:purse", "give", { args = "far:purse" })
+    sim.start("near:purse", "give", { avatar = "cy", args = "far:purse" })
     local began = sim.now()
-    sim.send("near:purse", "give", { args = "near:other" })
+    sim.send("near:purse", "give", { avatar = "bo", args = "near:other" })
     expect(sim.now() - began < 20, true)
 end)
 

@@ -32,6 +32,13 @@ pub enum Shelf {
     Answer,
 }
 
+#[derive(Clone, Copy)]
+pub struct Client {
+    pub session: u64,
+    /// Events for avatars pass each other while one's wait is overdue. All else of a client's stays in order.
+    pub is_for_avatar: bool,
+}
+
 pub struct Waiter {
     pub who: Who,
     pub need: Need,
@@ -39,8 +46,8 @@ pub struct Waiter {
     pub alarm_ms: Option<u64>,
     shelf: Option<Shelf>,
     bars: bool,
-    /// The session whose later requests it bars.
-    client: Option<u64>,
+    /// The client whose later requests it bars.
+    client: Option<Client>,
 }
 
 #[derive(Default)]
@@ -57,8 +64,9 @@ pub struct Line {
     kept: Index,
     takers: BTreeSet<u64>,
     callers: BTreeSet<u64>,
-    /// The same for their clients' sessions.
+    /// By session and place: those who keep their client's order, and those of them whom other avatars may not pass either.
     clients: BTreeSet<(u64, u64)>,
+    firm_clients: BTreeSet<(u64, u64)>,
     /// When the line last served a waiter.
     pub served: Micros,
     pub pace: Pace,
@@ -93,7 +101,9 @@ impl Line {
         self.get(place).map(|waiter| &waiter.need)
     }
 
-    pub fn join(&mut self, place: u64, who: Who, need: Need, client: Option<u64>) {
+    pub fn join(&mut self, place: u64, who: Who, need: Need, client: Option<Client>) {
+        self.clients.extend(client.map(|it| (it.session, place)));
+        self.firm_clients.extend(client.map(|it| (it.session, place)));
         self.writes += usize::from(matches!(who, Who::Write(_)));
         self.askers += usize::from(matches!(need, Need::Answer));
         self.waiters
@@ -106,6 +116,11 @@ impl Line {
         self.set_bars(place, false);
         self.woken.take_if(|woken| *woken == place);
         let waiter = self.waiters.remove(&place)?;
+        if let Some(Client { session, .. }) = waiter.client {
+            self.clients.remove(&(session, place));
+            self.firm_clients.remove(&(session, place));
+            self.test_all_on(Shelf::Waiter(place));
+        }
         self.writes -= usize::from(matches!(waiter.who, Who::Write(_)));
         self.askers -= usize::from(matches!(waiter.need, Need::Answer));
         Some(waiter)
@@ -148,8 +163,8 @@ impl Line {
         }
         let index = if bars { Index::add } else { Index::remove };
         let list = |set: &mut BTreeSet<u64>| if bars { set.insert(place) } else { set.remove(&place) };
-        if let Some(client) = waiter.client.map(|client| (client, place)) {
-            _ = if bars { self.clients.insert(client) } else { self.clients.remove(&client) };
+        if let Some(entry) = waiter.client.filter(|it| it.is_for_avatar).map(|it| (it.session, place)) {
+            _ = if bars { self.firm_clients.insert(entry) } else { self.firm_clients.remove(&entry) };
         }
         match &waiter.need {
             Need::Turn { keeps: Keeps::Gate, .. } => _ = list(&mut self.takers),
@@ -170,13 +185,10 @@ impl Line {
         !self.clients.is_empty()
     }
 
-    pub fn has_client(&self, client: u64) -> bool {
-        self.last_of_client(client, u64::MAX).is_some()
-    }
-
-    /// The last waiter before this place that a client's requests must stay behind.
-    pub fn last_of_client(&self, client: u64, place: u64) -> Option<u64> {
-        self.clients.range((client, 0)..(client, place)).next_back().map(|(_, place)| *place)
+    /// The last waiter before this place that a client's request must stay behind.
+    pub fn last_of_client(&self, Client { session, is_for_avatar }: Client, place: u64) -> Option<u64> {
+        let ahead = if is_for_avatar { &self.firm_clients } else { &self.clients };
+        ahead.range((session, 0)..(session, place)).next_back().map(|(_, place)| *place)
     }
 
     /// The last waiter before this place that a turn would keep out.

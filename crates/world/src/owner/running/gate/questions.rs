@@ -7,7 +7,8 @@
 //! | `Presence` | Taking the gate for a letter to a shard that is overdue | A shard that has failed should not keep a healthy object held. |
 //!
 //! A question is in no log, and its asker takes nothing for it, so an object that has failed delays no other client. The
-//! script's author cannot see this wait, so the asker's own client's later events and writes stay behind it until it is overdue.
+//! script's author cannot see this wait, so the asker's own client's later events and writes stay behind it. Once it
+//! is overdue, an event for one avatar is passed by those for others.
 
 use super::sharing::OVERDUE_MS;
 use super::want::Want;

@@ -89,7 +89,8 @@ impl Owner {
             return (false, 0);
         }
         let client = handler.client_in_order();
-        let follows = client.zip(self.gates().of(&handler.start)).is_some_and(|(it, gate)| gate.line.has_client(it));
+        let line = self.gates().of(&handler.start).map(|gate| &gate.line);
+        let follows = client.zip(line).is_some_and(|(it, line)| line.last_of_client(it, handler.place()).is_some());
         let joins_client = client.is_some() && (follows || handler.is_asking());
         handler.draft.get_or_insert_default().seat.leads_client |= joins_client;
         self.keep_for_later(handler, self.bar_for(handler, &want.need), cx);

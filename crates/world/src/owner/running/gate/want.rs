@@ -1,6 +1,7 @@
 //! What a turn or a write needs of its object, and who stands in the way of that.
 
 use super::holders::Source;
+use super::line::Client;
 use super::sharing::Rank;
 use super::{Gate, Key};
 use crate::ledger::{Footprint, Role};
@@ -60,16 +61,17 @@ pub struct Asker<'a> {
     pub handler: Option<u64>,
     pub callers: Option<&'a Callers>,
     pub source: Option<Source>,
-    /// The session of a client whose order it must keep.
-    pub client: Option<u64>,
+    /// The client whose order it must keep.
+    pub client: Option<Client>,
     /// A release has left it with a lock that one of the inherited holders' calls back waits for.
     pub is_guest: bool,
 }
 
 impl Handler {
     /// Only a first turn keeps its client's order, and one that has the gate is ahead of all.
-    pub(super) fn client_in_order(&self) -> Option<u64> {
-        self.session.filter(|_| self.notes.is_empty() && !self.has_gate())
+    pub(super) fn client_in_order(&self) -> Option<Client> {
+        let session = self.session.filter(|_| self.notes.is_empty() && !self.has_gate())?;
+        Some(Client { session, is_for_avatar: self.start.event.avatar.is_some() })
     }
 }
 

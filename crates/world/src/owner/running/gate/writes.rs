@@ -4,7 +4,7 @@
 //! away must not keep its object for ever, so a delete passes a holder that has turned one down a minute before.
 
 use super::callers::Mark;
-use super::line::{Shelf, Who};
+use super::line::{Client, Shelf, Who};
 use super::uses;
 use super::want::{Asker, Need};
 use crate::context::Context;
@@ -29,7 +29,11 @@ impl Job {
 
 impl Asker<'_> {
     pub fn of_write(job: &Job) -> Asker<'_> {
-        Asker { callers: job.callers(), client: job.is_ordered.then_some(job.origin.session), ..Asker::default() }
+        Asker {
+            callers: job.callers(),
+            client: job.is_ordered.then_some(Client { session: job.origin.session, is_for_avatar: false }),
+            ..Asker::default()
+        }
     }
 }
 
