@@ -241,7 +241,7 @@ impl Owner {
         if let Some(id) = handler {
             let mut handler = self.running.handlers.by_id.remove(&id).expect("just seen");
             let seat = &mut handler.draft.as_mut().expect("it waits").seat;
-            alarms[0] = seat.run_time(!matches!(blocker, Blocker::Holder(_)), now_ms);
+            alarms[0] = seat.run_time(matches!(blocker, Blocker::Declared(_) | Blocker::Answer), now_ms);
             if blocker == Blocker::Answer
                 && (self.ask_again_if_lost(&mut handler, cx) || self.knock_again_if_lost(&mut handler, cx))
             {

@@ -14,7 +14,7 @@ use lanternfall_script::Ticket;
 /// Why a turn has been undone.
 pub struct Want {
     pub(super) need: Need,
-    /// The call at which it waits, with its `timeout_ms`. Only a wait for a holder does not count towards that.
+    /// The call at which it waits, with its `timeout_ms`. Waits for declared letters and for answers count towards that.
     pub(super) call: Option<(Ticket, u32)>,
 }
 
