@@ -16,7 +16,7 @@ One page for each design decision: the problem, the options with their numbers, 
 ## Handlers
 
 - [Turns](turns.md): atomic until the first effect
-- [Claims](claims.md), and the search of [the code ahead](code-ahead.md)
+- [The gate](gate.md), which replaced [claims](claims.md) and the search of [the code ahead](code-ahead.md)
 - [Who waits behind a paused handler](lines.md)
 
 - [Hidden reads and second looks](second-looks.md)

@@ -1,5 +1,7 @@
 # Claims
 
+Replaced by [the gate](gate.md).
+
 ## The problem
 
 At 76422ca a handler was atomic only [until its first effect](turns.md). One added call, read or second trade between a check and

@@ -1,5 +1,7 @@
 # The code ahead
 
+Replaced by [the gate](gate.md).
+
 ## The problem
 
 A handler that waits keeps its claims only while it may touch its object again. The first claims took all code ahead as
