@@ -1,7 +1,5 @@
 -- Two shops each change a field, call the other, and use that field again.
 
-local known_bug = require("./known_bug")
-
 local SHOP = [[return {
     visit = function(self, event)
         self.state.visits += 1
@@ -30,6 +28,6 @@ test("shops that call each other in turn are both answered", function()
     assert(visit_each_other(500))
 end)
 
-test("shops that call each other at once are both answered", known_bug(582, "stood still", function()
+test("shops that call each other at once are both answered", function()
     assert(visit_each_other(0), "a call stood still until its timeout")
-end))
+end)

@@ -61,6 +61,8 @@ local SHAPES: { [string]: { any } } = {
         `self.state.sent += 1; local worked, failure = pcall(world.call, event.args, "receive"); assert(worked, failure)`,
         "self.state.at = world.now()",
     },
+    ["sleep, pay, call and count"] = { `world.sleep(5); {PAY}; {CALL}; self.state.sent += 1`, GET },
+    ["lock, pay, call and count"] = { `world.lock("gold"); {PAY}; {CALL}; self.state.sent += 1`, GET },
     ["pay, call with a key, and count"] = {
         `{PAY}; world.call(event.args, "receive", nil, \{ key = self.id .. self.state.sent }); self.state.sent += 1`,
         GET,
@@ -88,7 +90,7 @@ local BUSY = `{PAY}; {CALL}; self.state.sent += 1`
 test("two purses with a line of payments each take turns", function()
     local ids, pending = open_purses(2, BUSY, GET), {}
     for at = 1, 8 do
-        pending[at] = sim.start(ids[at % 2 + 1], "give", { args = ids[2 - at % 2], timeout_ms = 10000 })
+        pending[at] = sim.start(ids[at % 2 + 1], "give", { args = ids[2 - at % 2] })
     end
     for _, one in pending do
         sim.wait(one)
@@ -119,6 +121,33 @@ for _, ms in { 5, 25, 45, 65, 85 } do
         expect_gold(ids, 100)
     end)
 end
+
+test("a callee that knocks at one which waits for its caller sends its call, and that passes", function()
+    sim.deploy("chain", [[return {
+        go = function(self, event)
+            self.state.n += 1
+            world.call(event.args.id, event.args.name, event.args.next)
+            self.state.n += 1
+        end,
+        write_and_go = function(self, event)
+            self.state.n += 1
+            world.write("far:ledger", { add = { n = 1 } })
+            world.call(event.args, "count")
+            self.state.n += 1
+        end,
+        count = function(self) self.state.n += 1 end,
+        look = function() end }]])
+    sim.spawn("far:ledger", { state = { n = 0 } })
+    for _, id in { "first:link", "second:link", "third:link" } do
+        sim.spawn(id, { script = "chain", state = { n = 0 } })
+    end
+    sim.slow("far:ledger", 100)
+    local third = sim.start("third:link", "write_and_go", { args = "first:link" })
+    sim.advance(250)
+    local args = { id = "second:link", name = "go", next = { id = "third:link", name = "look" } }
+    finish({ sim.start("first:link", "go", { args = args }), third })
+    expect(sim.get("first:link").state.n, 3)
+end)
 
 local ROLLS = {
     ["in a loop"] = 'for _, id in event.args do world.call(id, "answer") end',

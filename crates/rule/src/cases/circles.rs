@@ -40,6 +40,12 @@ fn hall(credit: &[Op]) -> Scenario {
     peers(&[&[Get(X), Both(2, 2)], credit, &[Get(Y)], &[Add(Y)]])
 }
 
+/// A calls B, whose handler calls C, while C calls A. No one waits for the gate of B, and only its letter can pass.
+fn knocking_callee() -> Scenario {
+    let [a, b, c] = [Call(B, 1), Call(C, 3), Call(A, 4)].map(|call| [Set(X, 1), call, MORE]);
+    of(&[&a, &b, &c, &[Get(Y)], &[Add(X)]], &[&[Run(A, 0)], &[Run(C, 2)]])
+}
+
 /// None of these may give `conflict`.
 pub fn served_circles() -> Vec<Case> {
     let then = |more: Op| move |from| [receive(from), vec![more]].concat();
@@ -49,7 +55,8 @@ pub fn served_circles() -> Vec<Case> {
         once(&[&[Set(X, 1), Both(1, 2)], &[Call(C, 3)], &[Set(X, 1), Write(B, Y, 1), Call(A, 3), MORE], &[Get(X)]]);
     let record = |to| vec![Get(X), Call(to, 2), Set(X, 3)];
     let counts = mutual(|to| vec![Add(X), Call(to, 2), Add(Y)], count).plain();
-    let after_send = once(&[&[Send(B, 1), Call(B, 2), MORE], &[Call(A, 2), MORE], RECEIVE]);
+    let after_sleep = mutual(|to| [vec![Sleep], pay(to), vec![Put(Y)]].concat(), count);
+    let after_send = once(&[&[Get(Y), Send(B, 1), Call(B, 2), MORE], &[Call(A, 2), MORE], RECEIVE]);
     vec![
         case("both read, call and record", None, mutual(|to| vec![Get(Y), Call(to, 2), Put(X)], receive)),
         case("both pay and call", None, mutual(pay, receive)),
@@ -67,6 +74,8 @@ pub fn served_circles() -> Vec<Case> {
         case("both count, call and count, in plain code", SharerHasPaid, counts),
         case("both check, call and record, in plain code", None, mutual(record, count).plain()),
         case("the same, and the callees sleep first", None, mutual(record, |_| vec![Sleep, Add(X)]).plain()),
+        case("both sleep, pay, call and record", NoKnockAfterASleep, after_sleep),
+        case("a callee knocks at one that waits for its caller", KnocksAreNeverWaived, knocking_callee()),
         case("three read, call and record", None, ring(|call| vec![Get(Y), call, Put(X)])),
         case("three pay and call", None, ring(|call| vec![Get(X), Put(X), call])),
         case("three pay, call and record", None, ring(|call| vec![Get(X), Put(X), call, Put(X)])),

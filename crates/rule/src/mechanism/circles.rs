@@ -4,6 +4,7 @@
 
 use super::footprint::Footprint;
 use super::handler::{Handler, Reply, Wait};
+use super::owner::Owner;
 use super::{Mistake, Setting, World};
 use crate::ids::{self, Id};
 use crate::program::CONFLICT;
@@ -12,6 +13,8 @@ use crate::program::CONFLICT;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Cost {
     Nothing,
+    /// A letter goes with no knock. It may pass, or else close the circle again.
+    Waiver,
     Conflict,
     /// Plain code does not expect an error, so it is spared if anything else can give way.
     DeclaredConflict,
@@ -22,7 +25,7 @@ impl World {
     pub(super) fn part_circles(&self, setting: Setting, next: &mut Vec<World>) {
         for handler in self.owners.iter().flat_map(|owner| &owner.handlers) {
             let circle = self.circle_through(handler.id, setting).unwrap_or_default();
-            let ways = Vec::from_iter(circle.into_iter().filter_map(|id| self.part_at(id, setting)));
+            let ways = Vec::from_iter(circle.into_iter().flat_map(|id| self.partings(id, setting)));
             let least = ways.iter().map(|(cost, _)| *cost).min();
             next.extend(ways.into_iter().filter(|(cost, _)| Some(*cost) == least).map(|(_, world)| world));
         }
@@ -71,8 +74,19 @@ impl World {
         }
     }
 
-    fn part_at(&self, id: Id, setting: Setting) -> Option<(Cost, World)> {
-        self.let_go(id, setting).map(|world| (Cost::Nothing, world)).or_else(|| self.refuse(id, setting))
+    fn partings(&self, id: Id, setting: Setting) -> impl Iterator<Item = (Cost, World)> {
+        let let_go = self.let_go(id, setting).map(|world| (Cost::Nothing, world));
+        let waiver = self.waive_knock(id).filter(|_| setting.mistake != Mistake::KnocksAreNeverWaived);
+        [let_go, waiver.map(|world| (Cost::Waiver, world)), self.refuse(id, setting)].into_iter().flatten()
+    }
+
+    fn waive_knock(&self, id: Id) -> Option<World> {
+        let knocks = |owner: &Owner| owner.handler(id).is_some_and(|handler| matches!(handler.wait, Wait::Knock(_)));
+        let object = self.owners.iter().position(knocks)?;
+        let mut world = self.clone();
+        let handler = world.owners[object].handler_mut(id);
+        (handler.has_knocked, handler.wait) = (true, Wait::Ready);
+        Some(world)
     }
 
     /// Makes a holder a draft again, if it is alone at the gate and has ended no turn.

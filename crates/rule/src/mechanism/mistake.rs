@@ -98,4 +98,6 @@ pub enum Mistake {
     KnocksAtItself,
     KnockHoldsNothing,
     SendKeepsItsLane,
+    KnocksAreNeverWaived,
+    NoKnockAfterASleep,
 }

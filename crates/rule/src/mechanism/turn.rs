@@ -336,12 +336,13 @@ impl Turn<'_> {
         self.prepare_for_circle(op, plan, letter).or_else(|| self.end(op, plan, letter))
     }
 
-    /// A first letter may close a circle. A handler that has only read can start again then. Any other knocks first.
+    /// A stretch's first letter may close a circle. A handler that has only read can start again then. Any other knocks first.
     fn prepare_for_circle(&mut self, op: Option<Op>, plan: Plan, letter: Option<Request>) -> Option<Stop> {
-        let (Handler { id, run, has_knocked, .. }, mistake) = (&self.handler, self.mistake);
+        let (Handler { id, run, has_knocked, keeps_gate, .. }, mistake) = (&self.handler, self.mistake);
         let holds_for_one = matches!(op, Some(Op::Write(..) | Op::Call(..))) && !plan.is_declared;
-        let is_first = holds_for_one && !run.has_effect && self.owner.gate.iter().all(|holder| holder == id);
-        let has_only_read = !run.has_changes() || mistake == Mistake::RestartAfterAChange;
+        let begins_stretch = !if mistake == Mistake::NoKnockAfterASleep { run.has_effect } else { *keeps_gate };
+        let is_first = holds_for_one && begins_stretch && self.owner.gate.iter().all(|holder| holder == id);
+        let has_only_read = !run.has_effect && (!run.has_changes() || mistake == Mistake::RestartAfterAChange);
         let is_reader = has_only_read && !ids::is_timer(*id) && !ids::is_send(*id) && !self.has_restarted();
         let must_knock = is_first && !is_reader && !has_knocked && mistake != Mistake::NoKnock;
         self.handler.can_restart = is_reader && (is_first || (plan.is_declared && !plan.keeps.is_empty()));

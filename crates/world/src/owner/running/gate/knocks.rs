@@ -1,6 +1,6 @@
 //! Keeps most circles from forming between handlers that can no longer be undone.
 //!
-//! A first turn that would end in one letter that holds is undone. Its handler takes the gate and *knocks* at the target,
+//! A stretch's first turn is undone if it would end in one letter that holds. Its handler takes the gate and *knocks* at the target,
 //! whose owner answers once it would admit that letter. The turn then runs again, and stands. Each handler has its gate
 //! before it knocks, so of two that call each other, at least one finds the other's gate taken while it has still done
 //! nothing. `partings` has that one let go.
@@ -72,7 +72,8 @@ impl Handler {
             (Call::Call { id, .. }, None) => (id, None),
             _ => return None,
         };
-        let is_first = self.notes.is_empty() && !self.progress.had_effect && self.progress.waits.is_empty();
+        let is_first =
+            !self.progress.claim.as_ref().is_some_and(|claim| claim.has_gate()) && self.progress.waits.is_empty();
         let is_call_back = self.progress.callers.as_ref().is_some_and(|callers| may_include(callers, target));
         // An answer counts for any target, or a turn that picks another in each run would never stop knocking.
         let has_answer = self.knocking().is_some_and(|it| match it.stage {

@@ -163,10 +163,12 @@ impl Owner {
             match awaited {
                 _ if is_round => {}
                 Next::Keeper(keeper) => {
-                    let is_let_in = lent.is_some_and(|lent| self.lend_causes(object, &party, &lent));
+                    let is_let_in = lent.as_ref().is_some_and(|lent| self.lend_causes(object, &party, lent));
                     if is_let_in {
                         return;
                     }
+                    // A holder waits only for its own calls back.
+                    tracer.lent = lent.filter(|_| self.handler_of(&party).is_some_and(Handler::has_gate));
                     next = Some((Party::Handler(keeper), Approach::Gate));
                 }
                 Next::AheadInLane(party) => next = Some((party, approach.into_lane())),
