@@ -62,7 +62,8 @@ local SHAPES: { [string]: { any } } = {
         "self.state.at = world.now()",
     },
     ["sleep, pay, call and count"] = { `world.sleep(5); {PAY}; {CALL}; self.state.sent += 1`, GET },
-    ["lock, pay, call and count"] = { `world.lock("gold"); {PAY}; {CALL}; self.state.sent += 1`, GET },
+    ["lock, pay and call"] = { `world.lock("gold"); {PAY}; {CALL}`, GET },
+    ["pay, write to a ledger, and call"] = { `{PAY}; {RECORD}; {CALL}`, GET },
     ["pay, call with a key, and count"] = {
         `{PAY}; world.call(event.args, "receive", nil, \{ key = self.id .. self.state.sent }); self.state.sent += 1`,
         GET,

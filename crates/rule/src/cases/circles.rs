@@ -56,6 +56,7 @@ pub fn served_circles() -> Vec<Case> {
     let record = |to| vec![Get(X), Call(to, 2), Set(X, 3)];
     let counts = mutual(|to| vec![Add(X), Call(to, 2), Add(Y)], count).plain();
     let after_sleep = mutual(|to| [vec![Sleep], pay(to), vec![Put(Y)]].concat(), count);
+    let after_write = mutual(|to| vec![Add(X), Write(C, X, 1), Call(to, 2)], count);
     let after_send = once(&[&[Get(Y), Send(B, 1), Call(B, 2), MORE], &[Call(A, 2), MORE], RECEIVE]);
     vec![
         case("both read, call and record", None, mutual(|to| vec![Get(Y), Call(to, 2), Put(X)], receive)),
@@ -76,6 +77,7 @@ pub fn served_circles() -> Vec<Case> {
         case("the same, and the callees sleep first", None, mutual(record, |_| vec![Sleep, Add(X)]).plain()),
         case("both sleep, pay, call and record", NoKnockAfterASleep, after_sleep),
         case("a callee knocks at one that waits for its caller", KnocksAreNeverWaived, knocking_callee()),
+        case("both pay, write to a third, and call", HolderDeclaresNoCall, after_write),
         case("three read, call and record", None, ring(|call| vec![Get(Y), call, Put(X)])),
         case("three pay and call", None, ring(|call| vec![Get(X), Put(X), call])),
         case("three pay, call and record", None, ring(|call| vec![Get(X), Put(X), call, Put(X)])),
@@ -89,10 +91,10 @@ pub fn served_circles() -> Vec<Case> {
 
 /// In each of these both sides have had an effect, and neither callee can pass.
 pub fn circles_that_conflict() -> Vec<Case> {
-    let second_call = mutual(|to| vec![Get(Y), Write(C, X, 1), Call(to, 2)], receive);
+    let second_call = mutual(|to| vec![Get(Y), Write(C, X, 1), Call(to, 2), MORE], receive);
     vec![
         case("both count, and call two that count", None, mutual(|_| vec![Add(X), Both(2, 2)], count)),
-        case("both read, write, and call one that changes what they read", None, second_call),
+        case("both read, write, call one that changes what they read, and go on", None, second_call),
         case("both call one that views them, and was taken for a leaf", None, mutual(pay, view_payer).redeployed()),
     ]
 }

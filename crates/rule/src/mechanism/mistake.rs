@@ -100,4 +100,5 @@ pub enum Mistake {
     SendKeepsItsLane,
     KnocksAreNeverWaived,
     NoKnockAfterASleep,
+    HolderDeclaresNoCall,
 }

@@ -204,8 +204,8 @@ impl Turn<'_> {
             && (!is_to_itself || *mistake == Mistake::LetterToItselfLetsGo);
         let is_declared = match op {
             Some(Op::Write(..)) => is_plain || *mistake == Mistake::AnyWriteLetsGo,
-            // Only a draft asks whether its callee is a leaf.
-            Some(Op::Call(_, callee)) => is_plain && !self.holds && self.passes_for_leaf(callee),
+            Some(Op::Call(..)) if self.holds && *mistake == Mistake::HolderDeclaresNoCall => false,
+            Some(Op::Call(_, callee)) => is_plain && self.passes_for_leaf(callee),
             _ => false,
         };
         let keeps = match (op, mistake) {

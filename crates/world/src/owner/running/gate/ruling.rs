@@ -388,7 +388,7 @@ impl Owner {
             || self.caller_of(handler.id, &handler.start, handler.progress.callers.as_deref()).is_some();
         let (to, callee) = match (first, second) {
             (Some(Call::Write { id, .. }), None) => (id, None),
-            (Some(Call::Call { id, name, offer: None, .. }), None) if !holds => (id, Some(name)),
+            (Some(Call::Call { id, name, offer: None, .. }), None) => (id, Some(name)),
             _ => return Ending::Holds,
         };
         let is_alone = handler.progress.waits.is_empty() && !frame.is_forked();
