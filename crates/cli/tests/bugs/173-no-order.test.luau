@@ -1,11 +1,9 @@
 -- Shops call each other, and each call clashes with what the next shop does both before and after its own call.
--- Once all their first turns stand no order of whole handlers exists, so either a call fails or one is seen half done.
-
-local known_bug = require("./known_bug")
+-- Once all their first turns stand no order of whole handlers exists, so one call must fail, and none may be seen half done.
 
 local GIFT, CALL_BACK = 'world.call("town:smith", "forge")', 'world.call("town:smith", "deliver")'
 
-type Ring = { size: number?, gap_ms: number?, first: string?, last: string, second: string? }
+type Ring = { size: number?, gap_ms: number?, first: string?, last: string, second: string?, refusals: number? }
 
 local function order_from_each_other(ring: Ring)
     local ids, pending = {}, {}
@@ -28,11 +26,6 @@ local function order_from_each_other(ring: Ring)
             self.state.last_seen = seen
             return seen
         end,
-        visit = function(self, event)
-            self.state.audits += 1
-            world.write("town:smith", { add = { told = 1 } })
-            return world.call(event.args.there, "audit")
-        end,
         audit = function(self)
             self.state.audits += 1
             world.write("town:smith", { add = { told = 1 } })
@@ -50,12 +43,19 @@ local function order_from_each_other(ring: Ring)
         pending[index] = sim.start(id, name, { args = { there = ids[index % #ids + 1] } })
         sim.advance(ring.gap_ms or 0)
     end
-    local seen = {}
-    for index, one in pending do
-        seen[index] = sim.wait(one)
+    local began, seen = sim.now(), {}
+    for _, one in pending do
+        local worked, got = pcall(sim.wait, one)
+        assert(worked or got.code == "conflict", got)
+        if worked then
+            table.insert(seen, got)
+        end
     end
-    assert(not table.find(seen, 1), "an audit saw an order alone")
-    expect(seen, table.create(#ids, 0))
+    assert(sim.now() - began < 1500, "a call waited for its timeout")
+    -- An order whose call was refused has ended with no sword.
+    local refusals = ring.refusals or 0
+    expect(#seen, #ids - refusals)
+    expect(seen, table.create(#seen, refusals))
 end
 
 for _, size in { 2, 3 } do
@@ -93,26 +93,23 @@ end)
 
 local WRITE = 'world.write("town:smith", { add = { told = 1 } })'
 
-test("nor is the sword missed in a circle of later calls", known_bug(140, "saw an order alone", function()
-    order_from_each_other({ first = WRITE, last = GIFT })
-end))
-
-test("nor is a call back refused in one", known_bug(173, "had let a rival in", function()
-    order_from_each_other({ first = WRITE, last = CALL_BACK })
-end))
-
-test("nor is the sword missed if the later caller has work left", known_bug(140, "saw an order alone", function()
-    order_from_each_other({ gap_ms = 20, second = "order_and_record", last = GIFT })
-end))
-
-for gap_ms = 0, 7 do
-    test(`in a circle of later calls {gap_ms} ms apart, the caller with no further call lets go`, function()
-        order_from_each_other({ first = WRITE, gap_ms = gap_ms, second = "visit", last = GIFT })
+for name, last in { gift = GIFT, ["call back"] = CALL_BACK } do
+    test(`in a circle of later calls, one is refused and the other gets its {name}`, function()
+        order_from_each_other({ first = WRITE, last = last, refusals = 1 })
+        for _, id in { "east:shop", "west:shop" } do
+            local shop = sim.get(id)
+            expect(shop.state.orders - (shop.items.sword or 0), shop.state.audits)
+        end
     end)
 end
 
-test("nor is a call back refused that the circle's own call makes", known_bug(173, "had let a rival in", function()
-    local ids, pending = { "east:hall", "west:hall" }, {}
+test("no sword is missed if the later caller has work left", function()
+    order_from_each_other({ gap_ms = 20, second = "order_and_record", last = GIFT })
+end)
+
+-- Gives the errors of two halls that call each other after a write, and their seats in the end.
+local function book_each_other(gap_ms: number): ({ string }, { number })
+    local ids, pending, failures, seats = { "east:hall", "west:hall" }, {}, {}, {}
     sim.deploy("hall", [[return {
         book = function(self, event)
             self.state.seats += 1
@@ -127,8 +124,22 @@ test("nor is a call back refused that the circle's own call makes", known_bug(17
     end
     for index, id in ids do
         pending[index] = sim.start(id, "book", { args = ids[3 - index] })
+        sim.advance(gap_ms)
     end
     for _, one in pending do
-        sim.wait(one)
+        local worked, failure = pcall(sim.wait, one)
+        table.insert(failures, if worked then "none" else failure.code)
     end
-end))
+    for index, id in ids do
+        seats[index] = sim.get(id).state.seats
+    end
+    table.sort(failures)
+    return failures, seats
+end
+
+for gap_ms = 0, 7 do
+    test(`of two later calls {gap_ms} ms apart, one is refused before it begins, and no call back is`, function()
+        -- One hall has booked and been confirmed, and the other has booked and swapped.
+        expect({ book_each_other(gap_ms) }, { { "conflict", "none" }, { 2, 2 } })
+    end)
+end

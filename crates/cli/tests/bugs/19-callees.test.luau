@@ -45,12 +45,21 @@ for gift, give in GIFTS do
                     sim.slow(id, 20)
                     pending[index] = sim.start(id, "give", { args = ids[index % count + 1] })
                 end
-                for _, one in pending do
-                    sim.wait(one)
+                -- A second call cannot be undone, and its caller must hold for a callee that reaches further.
+                local is_fixed = gift == "calls twice" and (receipt == "writes to another" or receipt == "calls back")
+                local began, refused = sim.now(), nil
+                for index, one in pending do
+                    local worked, failure = pcall(sim.wait, one)
+                    if not worked then
+                        assert(is_fixed and failure.code == "conflict" and not refused, failure)
+                        refused = index
+                    end
                 end
-                for _, id in ipairs(ids) do
-                    local state = sim.get(id).state
-                    expect({ state.gold, state.thanks }, { 100, if receipt == "calls back" then 1 else 0 })
+                assert(sim.now() - began < 1900, "a call waited for its timeout")
+                for index, id in ipairs(ids) do
+                    local state, is_unpaid = sim.get(id).state, refused and index == refused % count + 1
+                    local thanks = if receipt == "calls back" and index ~= refused then 1 else 0
+                    expect({ state.gold, state.thanks }, { if is_unpaid then 90 else 100, thanks })
                 end
             end)
         end

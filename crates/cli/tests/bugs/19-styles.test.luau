@@ -207,7 +207,7 @@ for _, pairs_of_gifts in { 1, 3 } do
     end)
 end
 
-test("a holder that has let go by a wrong guess is refused, and not let through", function()
+test("a use of the object that hides in a userdata keeps its caller holding", function()
     sim.deploy("purse", [[return {
         give = function(self, event)
             local gold, proxy = self.state.gold, newproxy(true)
@@ -223,8 +223,10 @@ test("a holder that has let go by a wrong guess is refused, and not let through"
     end
     sim.slow(ids[1], 40)
     local answers = finish({ sim.start(ids[1], "give", { args = ids[2] }), sim.start(ids[2], "give", { args = ids[1] }) })
-    expect(table.find(answers, "conflict") ~= nil, true)
-    expect({ sim.get(ids[1]).state.seen, sim.get(ids[2]).state.seen }, { 0, 0 })
+    expect(table.find(answers, "conflict"), nil)
+    for _, id in ids do
+        expect(sim.get(id).state, { gold = 110, seen = 0 })
+    end
 end)
 
 test("a child's _init calls the parent that is calling it", function()

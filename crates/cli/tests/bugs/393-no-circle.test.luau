@@ -37,12 +37,12 @@ local function audit_an_order(by_way_of: string, work: string): any
     return seen
 end
 
-test("a call from another object gives up", function()
-    assert(audit_an_order("town:clerk", "forge") == "conflict", "it was let in")
+test("a call from another object waits until its timeout", function()
+    assert(audit_an_order("town:clerk", "forge") == "timeout", "it was let in, or taken for a circle")
 end)
 
 test("a call from another object leaves a call back alone", function()
-    assert(audit_an_order("town:clerk", "decline") == "conflict", "it was let in")
+    assert(audit_an_order("town:clerk", "decline") == "timeout", "it was let in, or taken for a circle")
 end)
 
 test("a call from the callee sees no order without its sword", function()

@@ -1,6 +1,5 @@
 -- One handler holds a lock and then needs the gate. Another holds the gate, and its call back needs the lock.
-
-local known_bug = require("./known_bug")
+-- A call back does not wait for a lock, so it raises `conflict` at once, and no one sees a handler half done.
 
 local DESK = [[return {
     audit = function(self, event) world.lock("books"); world.sleep(100); world.call("far:clerk", event.args) end,
@@ -17,21 +16,22 @@ local function race(audit: string, callee: string)
     sim.spawn("far:clerk", { script = "desk" })
     local auditor = sim.start("near:desk", "audit", { args = audit })
     sim.advance(20)
-    local worked, failure = pcall(sim.wait, sim.start("near:desk", "visit", { args = callee }))
+    local began = sim.now()
+    expect_error("conflict", sim.send, "near:desk", "visit", { args = callee })
+    expect(sim.now() - began < 80, true)
     sim.wait(auditor)
     sim.advance(1000)
+    expect(sim.get("near:desk").state.signed, 0)
+    sim.send("near:desk", "visit", { args = callee })
     expect(sim.get("near:desk").state.signed, 1)
-    if not worked then
-        error(`the visit ended with {failure.code}`)
-    end
 end
 
 for name, callee in { ["a call to oneself"] = "near:desk", ["a call back"] = "far:clerk" } do
-    test(`{name} gets a lock whose holder needs no gate`, function()
+    test(`{name} gets a lock only once it is free, if its holder needs no gate`, function()
         race("plain", callee)
     end)
 
-    test(`{name} gets a lock whose holder needs the gate`, function()
+    test(`{name} gets a lock only once it is free, if its holder needs the gate`, function()
         race("busy", callee)
     end)
 end
@@ -67,12 +67,15 @@ local function start(id: string, name: string, args: any): any
     return pending
 end
 
-local function finish(all: { any })
-    local began = sim.now()
-    for _, one in all do
-        sim.wait(one)
+-- Gives each one's error, or "done". None may wait for a timeout.
+local function finish(all: { any }): { string }
+    local began, ends = sim.now(), {}
+    for at, one in all do
+        local worked, failure = pcall(sim.wait, one)
+        ends[at] = if worked then "done" else failure.code
     end
     expect(sim.now() - began < 1500, true)
+    return ends
 end
 
 for order, ms in { before = 100, after = 400 } do
@@ -85,16 +88,17 @@ for order, ms in { before = 100, after = 400 } do
                 sim.advance(150)
                 sim.crash("east:office")
             end
-            finish({ audit, visit })
-            expect(sim.get("east:office").state.signed, 1)
+            expect(finish({ audit, visit }), { "done", "conflict" })
+            expect(sim.get("east:office").state.signed, 0)
         end)
     end
 
     test(`a lock's holder calls an object {order} that one's call needs the lock`, function()
         open_offices()
         local audit = start("east:office", "audit", { ms = ms, to = "west:office", name = "greet" })
-        finish({ audit, start("west:office", "visit", { to = "east:office", name = "late_sign" }) })
-        expect({ sim.get("east:office").state.signed, sim.get("west:office").state.visits }, { 1, 2 })
+        local visit = start("west:office", "visit", { to = "east:office", name = "late_sign" })
+        expect(finish({ audit, visit }), { "done", "conflict" })
+        expect({ sim.get("east:office").state.signed, sim.get("west:office").state.visits }, { 0, 2 })
     end)
 end
 
@@ -103,11 +107,12 @@ test("a circle's call gets a lock whose holder needs the gate", function()
     open_offices()
     local audit = start("east:office", "audit", { ms = 400, to = "town:clerk", name = "back" })
     local west = sim.start("west:office", "visit", { args = { to = "east:office", name = "sign" } })
-    finish({ audit, west, start("east:office", "visit", { to = "west:office", name = "greet" }) })
+    local east = start("east:office", "visit", { to = "west:office", name = "greet" })
+    expect(finish({ audit, west, east }), { "done", "done", "done" })
     expect(sim.get("east:office").state.signed, 1)
 end)
 
-test("both go on if the call times out while the lock's holder has passed its caller", function()
+test("both go on if the caller catches its call back's conflict", function()
     open_offices()
     sim.deploy("desk", [[local function calls(name: string)
             for _ = 1, 3 do
@@ -123,18 +128,19 @@ test("both go on if the call times out while the lock's holder has passed its ca
             end,
             sign = function(self) world.lock("books"); self.state.signed += 1 end }]])
     sim.spawn("hall:desk", { script = "desk", state = { audits = 0, visits = 0, signed = 0 } })
-    finish({ start("hall:desk", "audit"), start("hall:desk", "visit") })
+    expect(finish({ start("hall:desk", "audit"), start("hall:desk", "visit") }), { "done", "done" })
     sim.advance(100)
-    expect(sim.get("hall:desk").state, { audits = 1, visits = 1, signed = 1 })
+    expect(sim.get("hall:desk").state, { audits = 1, visits = 1, signed = 0 })
 end)
 
-test("the lock's holder needs a field of the caller's", known_bug(422, "no answer came in time", function()
+test("the lock's holder needs a field of the caller's", function()
     open_offices()
     local audit = start("east:office", "audit", { ms = 100, field = "visits", to = "town:clerk", name = "back" })
-    finish({ audit, start("east:office", "visit", { to = "west:office", name = "relay" }) })
-end))
+    local visit = start("east:office", "visit", { to = "west:office", name = "relay" })
+    expect(finish({ audit, visit }), { "done", "conflict" })
+end)
 
--- The holder passes the gate, and needs `field` once it has changed `audits`. The caller needs that after its timeout.
+-- The lock's holder needs `field` once it has changed `audits`, which the caller needs too.
 local function cross(field: string): { any }
     open_offices()
     sim.deploy("desk", string.format([[return {
@@ -157,17 +163,12 @@ local function cross(field: string): { any }
     return { sim.wait(audit), sim.wait(visit) }
 end
 
-test("the caller can use what the lock's holder has changed, if that holder needs nothing of the caller's", function()
-    expect(cross("signed"), { 0, true })
-end)
-
-test("and if it needs a field of the caller's", known_bug(422, "each need what the other has", function()
-    cross("visits")
-end))
-
-test("and if it needs one that the call back has changed", known_bug(422, "each need what the other has", function()
-    cross("asked")
-end))
+for field, seen in { signed = 0, visits = 1, asked = 0 } do
+    test(`the lock's holder sees {field} as the caller has left it, and nothing of the refused call back`, function()
+        expect(cross(field), { seen, false })
+        expect(sim.get("hall:desk").state, { audits = 2, visits = 1, signed = 0, asked = 0 })
+    end)
+end
 
 test("with no lock, a call back does not pass the gate of an outer caller that has stopped waiting", function()
     open_offices()

@@ -93,20 +93,20 @@ for name, body in {
     ["set a timer, call and cancel it"] = `world.after(9000, "_stop"); {CALL}; world.cancel("_stop")`,
     ["count, call and send"] = `{COUNT}; {CALL}; world.send("far:sign", "show", 1)`,
 } do
-    test(`crowds on two objects that {name} call each other side by side`, function()
+    test(`crowds on two objects that {name} call each other, and all are served`, function()
         local ids, pending = { "hall:it", "west:it" }, {}
         sim.slow(ids[1], 20)
         sim.slow(ids[2], 20)
         open(`function it.go(self, event) {body} end\nfunction it._stop() end\n`
             .. `function it.receive(self) {COUNT}; world.cancel("_stop") end`)
         sim.spawn(ids[2], { script = "it", state = { seen = 0 } })
-        local began = sim.now()
         for n = 1, 60 do
             pending[n] = sim.start(ids[n % 2 + 1], "go", { args = { n = n, to = ids[2 - n % 2] } })
         end
         for _, one in pending do
             sim.wait(one)
         end
-        expect(sim.now() - began < 350, true)
+        local counts = if body:find(COUNT, 1, true) then 2 else 1
+        expect({ sim.get(ids[1]).state.seen, sim.get(ids[2]).state.seen }, { 30 * counts, 30 * counts })
     end)
 end

@@ -410,7 +410,7 @@ impl Owner {
         let Some(ahead) = ahead.filter(|it| it.is_empty() || may_share()) else {
             return Ending::Holds;
         };
-        match callee.map(|name| self.is_leaf(handler, (to, name), handler.is_reader(patch, actions))) {
+        match callee.map(|name| self.is_leaf(handler, (to, name), !holds && handler.is_reader(patch, actions))) {
             None | Some(Ok(true)) => Ending::Declares(Declaration { to: to.clone(), ahead }),
             Some(Ok(false)) => Ending::Holds,
             Some(Err(question)) => Ending::Asks(question),
