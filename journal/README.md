@@ -22,7 +22,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Hidden reads and second looks](second-looks.md)
 
 - [Surviving a crash](handler-replay.md) by replaying inputs
-- [Failed sends, timers and watches](failed-deliveries.md)
+- [Failed sends, timers and watches](failed-deliveries.md), and [handlers that end half-way](half-done-handlers.md)
 
 - [`_init`, timers and watches](timers.md)
 - [Upgrades, and starts that fail](upgrades.md)
@@ -56,7 +56,7 @@ One page for each design decision: the problem, the options with their numbers, 
 
 - [What an event costs, and its floor](cost-and-floor.md)
 - [The core](core-speed.md), [the engine](engine-speed.md), [the event loop](event-loop.md), [HTTP](http-speed.md) and [loading memory ahead](loading-ahead.md)
-- [Fair shares](fair-shares.md), [refusing work](overload.md), and why [load is not failure](load-is-not-failure.md)
+- [Fair shares](fair-shares.md), [refusing work](overload.md), [letters that wait](waiting-letters.md), and why [load is not failure](load-is-not-failure.md)
 - [Every bound](bounds.md) of release 7cc21189
 
 ## Callers and security

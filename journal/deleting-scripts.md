@@ -12,3 +12,9 @@ other code. Scripts are spread over all shards, and each shard keeps its own log
 A changed object now [keeps its timers, and runs `_init` only if asked](upgrades.md#set-script).
 
 A deleted script leaves about 300 bytes behind, and a listing costs one request to each shard.
+
+## Timers and watches with no script
+
+A deleted script's repeating timers fired, logged and failed for ever, and its watches did so at every change. Cancelling them would have made a delete and a new deploy lose every
+`world.every`, since `_init` does not run again. So they stay in the ledger, due and with no alarm (`triggers/scriptless.rs`). The search that hurries failed starts after a deploy wakes them too.
+A single timer still fails once, and is listed with its arguments.

@@ -1,6 +1,10 @@
 # Bug 555: a send that waited while its object went was on no list
 
-**Partly fixed.** Such a send goes back to its sender's list. Of those that wait on the object's own list, only the first 256 KiB do.
+**Fixed.** A delete gives the sends back in slices of 256 KiB, oldest first, tries none meanwhile, and removes the object last. `world.destroy` raises `conflict` while they do not fit in one slice.
+A send that is being tried has had no effect and can only fail, so it goes back in the entry of the removal. The first plan was to refuse the destroy for it, which creators would have met by chance.
+If the owner fails between two slices, the remaining sends may run before the delete comes again. Each is still applied or listed, once.
+
+The rest of this page is of 7cc21189. Such a send goes back to its sender's list. Of those that wait on the object's own list, only the first 256 KiB do.
 Found by an independent tester. Release 62b93f0 has it too.
 
 **How it showed.** A pot read its total, reported it by a call, and destroyed itself. A send that came during the call waited for the claim, and was then neither counted nor listed. Of 50 such sends, the last 49 were on their sender's list.

@@ -159,7 +159,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [354](354-operators-keys-fill-the-reserve.md) | The operators' keys got all keyed requests to creators' objects refused | Fixed |
 | [355](355-large-values-take-the-cores.md) | Creators' large values take the cores from other creators | **Open** |
 | [356](356-old-sleepers-meet-the-budget.md) | A release's sleepers ended half-way under the new budget | Fixed |
-| [357](357-handlers-outgrow-the-reserve.md) | Handlers that have had effects can outgrow the reserve | **Partly fixed** |
+| [357](357-handlers-outgrow-the-reserve.md) | Handlers that have had effects can outgrow the reserve | A rule |
 | [358](358-the-cache-counts-half.md) | The cache of scripts held twice its bound | Fixed |
 | [360](360-refilled-node-is-never-replaced.md) | A node that died while its new disk was being filled was never replaced | Fixed |
 | [361](361-client-keeps-drained-ways.md) | A client was cut off when both of its machines were drained and switched off | Fixed |
@@ -246,7 +246,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [552](552-a-late-bid-passes-the-close.md) | A paused turn kept an old time, so a paid bid landed after the close | **Partly fixed** |
 | [553](553-count-changes-inside-a-turn.md) | An object's own items changed in the middle of a long turn | Fixed |
 | [554](554-a-loss-is-told-after-its-watch.md) | `_watch_lost` ran after its watch had ended | Fixed |
-| [555](555-waiting-send-vanishes.md) | A send that waited while its object went was on no list | **Partly fixed** |
+| [555](555-waiting-send-vanishes.md) | A send that waited while its object went was on no list | Fixed |
 | [556](556-settling-call-says-refused.md) | The call that settles a `timeout` said `refused` of a change that applied | Fixed |
 | [557](557-new-watch-waits-for-a-trade.md) | A new HTTP watch stood still behind an undecided trade, and did not say so | Fixed |
 | [558](558-old-handlers-end-half-way.md) | Three kinds of a release's suspended handler ended half-way after the upgrade | Fixed |
