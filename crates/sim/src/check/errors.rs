@@ -1,12 +1,12 @@
 //! Every error is one that its step could rightly get. Whether a refusal had a cause is for `service` and `isolation`.
 
-use super::{Verdict, access, claims, offers, rollbacks};
+use super::{Verdict, access, offers, rollbacks, waits};
 use crate::history::{Attempt, History, Party};
 use crate::scenario::Trouble;
 use crate::workload::{Action, Plan, Step, Tag};
 use lanternfall_model::{Code, Error, SECOND};
 
-/// How long after healing a client's request may still be waiting, unless it queues for a lock or behind claims.
+/// How long after healing a client's request may still be waiting, unless it queues for a lock or at a gate.
 pub const LONGEST_WAIT: u64 = 15 * SECOND;
 
 pub fn check(history: &History) -> Verdict {
@@ -39,7 +39,7 @@ fn is_explained(history: &History, attempt: &Attempt, error: &Error) -> bool {
         (Code::Timeout, _) if matches!(attempt.by, Party::Client(_)) => {
             attempt.ended < history.ending.healed_at + LONGEST_WAIT
                 || steps_of(plan, tag).any(|action| matches!(action, Action::Lock { .. }))
-                || claims::lines::explain_timeout(history, attempt)
+                || waits::lines::explain_timeout(history, attempt)
         }
         (Code::Timeout | Code::Refused | Code::Overloaded, _) => true,
         // It catches no error, and its write may be refused.
@@ -51,12 +51,16 @@ fn is_explained(history: &History, attempt: &Attempt, error: &Error) -> bool {
         (Code::Stale, Action::Read { .. } | Action::Write { guarded: true, .. }) => true,
         (Code::Conflict | Code::NotFound, Action::Rollback) => rollbacks::may_find_no_earlier(history, attempt),
         (Code::Exists, Action::Claim | Action::Create { .. }) => true,
-        (Code::Conflict, Action::Call { .. } | Action::Write { .. }) if error.message.contains("in circle") => {
-            !plan.inside(handler).any(|tag| history.happened[tag])
+        (Code::Conflict, Action::Lock { .. }) if waits::is_lock_taken_for_call_back(history, attempt) => true,
+        (Code::Conflict, Action::Call { .. } | Action::Write { .. } | Action::Lock { .. })
+            if waits::was_in_circle(history, attempt) =>
+        {
+            true
         }
         (Code::Conflict, Action::Bump { .. } | Action::Write { guarded: true, .. }) => true,
-        (Code::Conflict, Action::Call { .. }) => claims::gave_up(history, attempt),
-        (Code::Conflict, Action::Handler(_)) if claims::lines::explain_giving_up(history, attempt) => true,
+        (Code::Conflict, Action::Handler(handler)) if handler.passes && !on_ghost => {
+            waits::was_in_circle(history, &Attempt { tag: handler.steps[0], ..attempt.clone() })
+        }
         (Code::Conflict, Action::Handler(_)) if !on_ghost => {
             steps_of(plan, tag).any(|it| matches!(it, Action::Bump { .. }))
         }

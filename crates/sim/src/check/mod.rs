@@ -16,7 +16,6 @@ macro_rules! require {
 mod access;
 mod age;
 mod backups;
-mod claims;
 mod emits;
 mod errors;
 mod follows;
@@ -24,6 +23,7 @@ mod handlers;
 mod init;
 mod isolation;
 mod keys;
+mod line;
 mod locks;
 mod offers;
 mod once;
@@ -43,6 +43,7 @@ mod timers;
 mod transfers;
 mod turns;
 pub mod upkeep;
+mod waits;
 mod watches;
 
 use crate::history::History;
@@ -51,7 +52,7 @@ pub type Verdict = Result<(), String>;
 type Checker = fn(&History) -> Verdict;
 
 /// Those that read a finished history. `saved`, `phase` and `progress` judge while the run goes on, and `stores` reads its own objects.
-pub const CHECKERS: [(&str, Checker); 24] = [
+pub const CHECKERS: [(&str, Checker); 25] = [
     ("survival", survival::check),
     ("once", once::check),
     ("refusals", refusals::check),
@@ -63,6 +64,7 @@ pub const CHECKERS: [(&str, Checker); 24] = [
     ("age", age::check),
     ("turns", turns::check),
     ("serial", serial::check),
+    ("line", line::check),
     ("locks", locks::check),
     ("handlers", handlers::check),
     ("sends", sends::check),

@@ -2,8 +2,8 @@
 //! time for something that the plan put in its way, or because it asks for a view fresher than the network allows.
 
 use super::Verdict;
-use super::claims::{self, lines};
 use super::isolation::never_queues;
+use super::waits::{self, lines};
 use crate::history::{Attempt, History, Party};
 use crate::scenario::Trouble;
 use crate::workload::{Action, Bound, Part, market};
@@ -42,7 +42,7 @@ fn is_excused(history: &History, attempt: &Attempt) -> bool {
     let is_slow = inside.any(|it| matches!(it, Action::Lock { .. } | Action::Sleep { .. } | Action::Bump { .. }));
     let is_in_line = step.timeout_ms.is_some() && attempt.ended < first_in_line_at(history, attempt) + unhindered;
     let has_cause = is_hurried || is_in_line || is_demanding || is_slow;
-    (has_cause || claims::holds_up(history, attempt)) && history.ran_out_of_time(attempt)
+    (has_cause || waits::holds_up(history, attempt)) && history.ran_out_of_time(attempt)
 }
 
 /// A read of items may wait for the verdicts of their object's trades, until its view is past its bound.

@@ -1,8 +1,7 @@
 //! When actors' handlers really ran and waited, whether or not anyone got their notes.
 //!
-//! `actor.luau` interprets its steps, so anything may lie ahead of it. A handler therefore claims whenever a turn ends in
-//! a read, write, call or trade. The creators' logs show each turn that counted, and the witnessed calls show the runs
-//! that paused or were undone.
+//! An actor holds its object whenever a turn ends in a read, write, call or trade. The creators' logs show each turn that
+//! counted, and the witnessed calls show the runs that paused or were undone.
 
 use crate::cluster::true_time_of;
 use crate::history::{History, SCRIPT_TICK, number_in};
@@ -67,6 +66,30 @@ impl<'h> Course<'h> {
         plan.inside(handler).filter(move |tag| plan.handler_of(*tag) == Some(handler))
     }
 
+    /// The handlers, calls and forks that led to a step, nearest first. A send or a timer has no causes.
+    pub fn causes(&self, step: Tag) -> impl Iterator<Item = Tag> {
+        let plan = self.history.plan;
+        let waits =
+            |tag: &Tag| matches!(plan.action(*tag), Action::Handler(_) | Action::Call { .. } | Action::All { .. });
+        plan.ancestors(step).take_while(waits)
+    }
+
+    /// Whether the handler waited for the step and nothing else, from its call to the step's end.
+    pub fn waits_for(&self, handler: Tag, step: Tag) -> bool {
+        let is_awaited = |tag: Tag| match self.history.plan.action(tag) {
+            Action::Call { .. } => self.history.attempts[tag].iter().all(|it| !it.is_in_doubt()),
+            action => matches!(action, Action::Handler(_)),
+        };
+        self.causes(step).any(|cause| cause == handler)
+            && self.causes(step).take_while(|cause| *cause != handler).all(is_awaited)
+    }
+
+    /// Whether the step is the write of a handler that does nothing else. Such a one prints nothing.
+    pub fn only_writes(&self, step: Tag) -> bool {
+        let plan = self.history.plan;
+        plan.steps[step].parent.and_then(|parent| plan.handler(parent)).is_some_and(|handler| handler.passes)
+    }
+
     pub fn began_at(&self, step: Tag) -> Option<Micros> {
         times(&self.begins, step).min()
     }
@@ -98,11 +121,11 @@ impl<'h> Course<'h> {
         self.witnessed(handler).filter(|it| it.call.is_none()).map(|it| true_time_of(it.unix_ms))
     }
 
-    /// The reign in which the handler was undone or took a claim at that time.
+    /// The reign in which the handler was last undone, up to that time.
     pub fn reign_at(&self, handler: Tag, time: Micros) -> Option<(ShardId, Reign)> {
         let host = &self.history.plan.steps[handler].host;
-        let mut then = self.history.cluster.witnessed_moves.iter().filter(|it| true_time_of(it.unix_ms) == time);
-        then.find(|it| it.object == *host && number_in(&it.args, "tag") as Tag == handler).map(|it| it.reign)
+        let mut before = self.history.cluster.witnessed_moves.iter().filter(|it| true_time_of(it.unix_ms) <= time);
+        before.rfind(|it| it.object == *host && number_in(&it.args, "tag") as Tag == handler).map(|it| it.reign)
     }
 
     /// When a turn of the handler was last undone, if that turn had yet to count at `now`.
@@ -126,13 +149,13 @@ impl<'h> Course<'h> {
         Some((began, ended + SCRIPT_TICK))
     }
 
-    /// The handler's steps at which it holds a claim, and for how long.
-    pub fn claims(&self, handler: Tag) -> impl Iterator<Item = (Tag, Span)> {
+    /// The handler's steps at which it holds its object, and for how long.
+    pub fn holds(&self, handler: Tag) -> impl Iterator<Item = (Tag, Span)> {
         use Action::*;
-        let claims = |step: &Tag| {
+        let holds = |step: &Tag| {
             matches!(self.history.plan.action(*step), Read { .. } | Write { .. } | Call { .. } | Trade { .. })
         };
-        self.steps_of(handler).filter(claims).filter_map(|step| Some((step, self.waited(step)?)))
+        self.steps_of(handler).filter(holds).filter_map(|step| Some((step, self.waited(step)?)))
     }
 
     /// A run may pause for a read or a trade, and keeps its place in any line meanwhile.
@@ -158,15 +181,15 @@ impl<'h> Course<'h> {
         calls.iter().enumerate().filter(|(_, it)| may_pause(it)).map(pause).collect()
     }
 
-    /// When the handler took its first claim, if it had to stand in line for that. A call back does not.
+    /// When the handler first took the gate, if it had to stand in line for that. A call back does not.
     pub fn served_at(&self, handler: Tag) -> Option<Micros> {
         let plan = self.history.plan;
         let is_call_back = plan.ancestors(handler).any(|above| plan.steps[above].host == plan.steps[handler].host);
-        let held = self.claims(handler).map(|(_, span)| span).filter(|(from, until)| from + SCRIPT_TICK < *until);
+        let held = self.holds(handler).map(|(_, span)| span).filter(|(from, until)| from + SCRIPT_TICK < *until);
         held.map(|(from, _)| from).min().filter(|_| !is_call_back)
     }
 
-    /// The sleeps that the object's last `_upgrade` had to wait for. Events that would wait too are held meanwhile.
+    /// The sleeps that the object's last `_upgrade` had to wait for. Events stand behind it meanwhile.
     pub fn drains(&self, object: &Name) -> impl Iterator<Item = Span> {
         let calls = self.history.cluster.witnessed.values().flatten().filter(move |it| it.object == *object);
         let upgrades = calls.clone().filter(|it| number_in(&it.args, "to") > 0);
@@ -177,9 +200,9 @@ impl<'h> Course<'h> {
         })
     }
 
-    /// When the handler ran, paused or held a claim.
+    /// When the handler ran, paused or held its object.
     pub fn activity(&self, handler: Tag) -> impl Iterator<Item = Span> {
         let turns = self.turns(handler).chain(self.undoings(handler)).map(|at| (at, at + SCRIPT_TICK));
-        turns.chain(self.pauses(handler)).chain(self.claims(handler).map(|(_, span)| span))
+        turns.chain(self.pauses(handler)).chain(self.holds(handler).map(|(_, span)| span))
     }
 }

@@ -1,16 +1,16 @@
 //! When a line explains a long wait or an early refusal.
 //!
-//! An event stands behind its client's earlier requests, and then behind the rivals of its object's claims. A wait is
+//! An event stands behind its client's earlier requests, and then in the line at its object's gate. A wait is
 //! right only if the object never stood idle meanwhile, and no later handler was served first. A refusal is right only
 //! if those really ahead, at the pace that the line really had, needed more time than was left. No line can know that
 //! it is about to get faster.
 
 use super::course::{Course, Span, joined};
-use super::shops;
+use super::{obstacles, shops};
 use crate::check::errors::LONGEST_WAIT;
 use crate::history::{Attempt, History, Party, SCRIPT_TICK};
 use crate::workload::{Action, Bound, CLIENT_TIMEOUT_MS, Step, Tag};
-use lanternfall_model::{Code, MS, Micros, SECOND, limits};
+use lanternfall_model::{Code, MS, Micros, SECOND};
 use lanternfall_serial::Route;
 
 /// A line goes by this many of its last turns at most, and by two at least.
@@ -34,6 +34,7 @@ pub fn explain_timeout(history: &History, request: &Attempt) -> bool {
     let (course, since) = (Course::of(history), history.ending.healed_at + LONGEST_WAIT);
     let Step { host, action, .. } = &history.plan.steps[request.tag];
     let mut spans = Vec::from_iter(wait_for_room(history, request));
+    spans.extend(obstacles::of(&course, request));
     if matches!(action, Action::Handler(_) | Action::Visit(_)) {
         spans.extend(course.steps_of(request.tag).skip(1).filter_map(|step| course.waited(step)));
         let trails = shops::trails(history, host);
@@ -62,24 +63,17 @@ fn wait_for_room(history: &History, request: &Attempt) -> Option<Span> {
         .then_some((request.began, until))
 }
 
-/// Whether the event's `conflict` came after as long as any handler waits for claims, and with nothing applied.
-pub fn explain_giving_up(history: &History, event: &Attempt) -> bool {
-    let first_sent = history.attempts[event.tag].iter().fold(event.began, |first, it| first.min(it.began));
-    let first_ended = history.attempts[event.tag].iter().filter(|it| it.error == event.error).min_by_key(|it| it.ended);
-    event.ended - first_sent >= limits::LOCK_WAIT_MS * MS * 98 / 100
-        && !history.plan.inside(event.tag).any(|tag| history.happened[tag])
-        && first_ended.is_some_and(|it| explain_timeout(history, it))
-}
-
-/// Whether the turn that heard of a step was undone, and it waited for rivals or for its own trade from `due` until
-/// it counted.
+/// Whether the turn that heard of a step waited from `due` until it counted: for its calls back, or, if it was undone, for
+/// rivals or its own trade.
 pub fn explain_lateness(history: &History, step: &Attempt, due: Micros) -> bool {
     let (course, own) = (Course::of(history), history.plan.handler_of(step.tag));
     let rivals = course.handlers_of(&history.plan.steps[step.tag].host).filter(|it| Some(*it) != own);
     // That trade is judged in its turn.
     let trades = own.into_iter().flat_map(|own| course.trade_pauses(own)).filter(|span| span.0 >= step.began);
-    own.is_some_and(|own| course.was_undone_during(own, (due, step.ended)))
-        && covers(history, rivals.flat_map(|rival| course.activity(rival)).chain(trades), (due, step.ended))
+    let was_undone = own.is_some_and(|own| course.was_undone_during(own, (due, step.ended)));
+    let rivals = rivals.flat_map(|rival| course.activity(rival)).chain(trades).filter(|_| was_undone);
+    let spans = Vec::from_iter(rivals.chain(obstacles::calls_back(&course, step.tag)));
+    covers(history, spans.into_iter(), (due, step.ended))
 }
 
 fn covers(history: &History, spans: impl Iterator<Item = Span>, (from, until): Span) -> bool {
@@ -87,8 +81,8 @@ fn covers(history: &History, spans: impl Iterator<Item = Span>, (from, until): S
     joined(spans, gap).iter().any(|span| span.0 <= from + gap && until <= span.1 + gap)
 }
 
-/// Whether the event's last run was undone, and a handler that came after that took a claim. A line ends with its reign.
-fn was_starved(course: &Course, event: &Attempt, since: Micros) -> bool {
+/// Whether the event's last run was undone, and a handler that came after that took the gate. A line ends with its reign.
+pub fn was_starved(course: &Course, event: &Attempt, since: Micros) -> bool {
     let Some(undone_at) = course.undone_before(event.tag, event.ended) else { return false };
     // It may have been outdated, and then have paused once more before it joined the line.
     let paused_until = course.pauses(event.tag).into_iter().map(|(_, until)| until).max();
@@ -127,11 +121,11 @@ pub fn explain_refusal(history: &History, request: &Attempt) -> bool {
             let undone_at =
                 undone_at.filter(|at| (now.saturating_sub(history.scenario.unhindered())..now).contains(at));
             return undone_at.into_iter().chain([now]).any(|at| {
-                let line = if is_visit { line_at_shop(history, copy, at) } else { line_for_claims(&course, copy, at) };
+                let line = if is_visit { line_at_shop(history, copy, at) } else { line_at_gate(&course, copy, at) };
                 left < 2 * line.ahead.max(1) as u64 * line.turn_time(history, at - u64::from(at < now))
             });
         }
-        let lines = [line_behind_events(&course, copy, now), line_behind_burns(history, copy, now)];
+        let lines = [line_behind_events(&course, copy, now), line_behind_writes(history, copy, now)];
         error.message.contains("this client's requests")
             && lines.iter().any(|line| left < line.ahead as u64 * line.turn_time(history, now))
     };
@@ -202,7 +196,7 @@ fn last_seen(request: &Attempt) -> Micros {
     request.ended + if request.is_in_doubt() { SWEEP } else { 0 }
 }
 
-fn line_for_claims(course: &Course, event: &Attempt, now: Micros) -> Line {
+fn line_at_gate(course: &Course, event: &Attempt, now: Micros) -> Line {
     let (history, plan) = (course.history, course.history.plan);
     let (host, earliest) = (&plan.steps[event.tag].host, now.saturating_sub(history.scenario.unhindered()));
     let is_there = |handler: &Tag| {
@@ -294,15 +288,15 @@ fn line_behind_events(course: &Course, event: &Attempt, now: Micros) -> Line {
     }
 }
 
-fn line_behind_burns(history: &History, request: &Attempt, now: Micros) -> Line {
+fn line_behind_writes(history: &History, request: &Attempt, now: Micros) -> Line {
     let (plan, earliest) = (history.plan, now.saturating_sub(history.scenario.unhindered()));
-    let is_burn = |it: &&Attempt| matches!(plan.action(it.tag), Action::Write { coins: ..0, .. } | Action::Delete);
-    let burns = Vec::from_iter(companions(history, request, now).filter(is_burn));
-    let is_headed = burns.iter().any(|it| last_seen(it) >= earliest);
+    let is_write = |it: &&Attempt| matches!(plan.action(it.tag), Action::Write { .. } | Action::Delete);
+    let writes = Vec::from_iter(companions(history, request, now).filter(is_write));
+    let is_headed = writes.iter().any(|it| last_seen(it) >= earliest);
     let was_served = |it: &&&Attempt| !plan.steps[it.tag].keyed && !it.is_unserved();
     Line {
         ahead: companions(history, request, now).filter(|it| is_headed && last_seen(it) >= earliest).count(),
-        busy: burns.iter().map(|it| (it.began, last_seen(it))).collect(),
-        served: burns.iter().filter(was_served).map(|it| it.ended).collect(),
+        busy: writes.iter().map(|it| (it.began, last_seen(it))).collect(),
+        served: writes.iter().filter(was_served).map(|it| it.ended).collect(),
     }
 }

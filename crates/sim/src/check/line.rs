@@ -1,0 +1,27 @@
+//! The line at a gate is served oldest first.
+//!
+//! A breach costs only time, so no answer shows it. Under faults a line is made anew by each owner, so only calm runs count.
+
+use super::Verdict;
+use super::waits::course::Course;
+use super::waits::lines::was_starved;
+use crate::history::{Attempt, History, Party};
+use crate::scenario::Trouble;
+
+pub fn check(history: &History) -> Verdict {
+    if history.scenario.trouble != Trouble::Calm {
+        return Ok(());
+    }
+    let course = Course::of(history);
+    let is_event = |it: &&Attempt| matches!(it.by, Party::Client(_)) && history.plan.handler(it.tag).is_some();
+    for event in history.all_attempts().filter(is_event) {
+        let Some(served_at) = course.began_at(event.tag).filter(|at| *at <= event.ended) else { continue };
+        let until_served = Attempt { ended: served_at, ..event.clone() };
+        require!(
+            !was_starved(&course, &until_served, 0),
+            "a later handler took the gate before {}",
+            history.name(event.tag)
+        );
+    }
+    Ok(())
+}

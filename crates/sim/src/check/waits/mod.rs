@@ -1,0 +1,72 @@
+//! When the rule for creators lets an actor's request or step wait for others. `isolation`, `service` and `errors` ask here
+//! before they object to a delay.
+//!
+//! An actor interprets its steps and reads the clock, so it is never plain code and never passes a holder. The one exception
+//! is its handler that only writes and returns. Shops' handlers have exact code, and `lanternfall-serial` judges their waits.
+
+pub mod course;
+pub mod events;
+pub mod lines;
+pub mod obstacles;
+mod shops;
+
+use crate::history::{Attempt, History, SCRIPT_TICK};
+use crate::workload::{Action, Step, Tag};
+use course::{Course, Span};
+use lanternfall_model::Name;
+
+/// Whether a write, call or lock that raised `conflict` can have been part of a circle, and has done nothing.
+///
+/// A circle needs a handler of the target that was itself waiting for a letter or a lock, and not for this step alone.
+pub fn was_in_circle(history: &History, attempt: &Attempt) -> bool {
+    let plan = history.plan;
+    let has_done_nothing = !plan.inside(attempt.tag).any(|tag| history.happened[tag]);
+    // A second try under the same key gets the first one's outcome.
+    let began = history.attempts[attempt.tag].iter().fold(attempt.began, |first, it| first.min(it.began));
+    let (course, span) = (Course::of(history), (history.first_asked_at(attempt.tag, began), attempt.ended));
+    let is_letter = |step: &Tag| matches!(plan.action(*step), Action::Write { .. } | Action::Call { .. });
+    let closes_circle = |other: Tag| {
+        let mut letters = course.steps_of(other).filter(is_letter).filter(|step| *step != attempt.tag);
+        letters.any(|step| course.waited(step).is_some_and(|it| meet(it, span)))
+            || course.was_undone_during(other, span)
+    };
+    has_done_nothing && course.handlers_of(target_of(history, attempt.tag)).any(closes_circle)
+}
+
+/// Whether a lock's `conflict` is that of a call back, which may not wait for a lock that another has asked for.
+pub fn is_lock_taken_for_call_back(history: &History, attempt: &Attempt) -> bool {
+    let (plan, course) = (history.plan, Course::of(history));
+    let Step { host, action: Action::Lock { name }, .. } = &plan.steps[attempt.tag] else { return false };
+    let is_call = |tag: &Tag| matches!(plan.action(*tag), Action::Call { .. });
+    let is_rival = |other: Tag| {
+        let Step { host: its_host, action: Action::Lock { name: its_name }, .. } = &plan.steps[other] else {
+            return false;
+        };
+        let is_over = plan
+            .handler_of(other)
+            .and_then(|it| course.ended_at(it))
+            .is_some_and(|at| at + SCRIPT_TICK < attempt.began);
+        (its_host, its_name) == (host, name) && other != attempt.tag && !is_over
+    };
+    course.causes(attempt.tag).filter(is_call).any(|call| plan.steps[call].host == *host) && plan.tags().any(is_rival)
+}
+
+/// Whether the rule let the step wait for someone else at some moment.
+pub fn holds_up(history: &History, attempt: &Attempt) -> bool {
+    let span = (history.first_asked_at(attempt.tag, attempt.began), attempt.ended);
+    obstacles::of(&Course::of(history), attempt).into_iter().any(|it| meet(it, span))
+}
+
+fn meet(one: Span, other: Span) -> bool {
+    one.0 <= other.1 + SCRIPT_TICK && other.0 <= one.1 + SCRIPT_TICK
+}
+
+/// The object at whose gate the step may have to wait.
+fn target_of<'h>(history: &'h History, step: Tag) -> &'h Name {
+    let plan = history.plan;
+    match plan.action(step) {
+        Action::Write { id, .. } => id,
+        Action::Call { handler } | Action::Send { handler } => &plan.steps[*handler].host,
+        _ => &plan.steps[step].host,
+    }
+}

@@ -1,0 +1,138 @@
+//! The spans in which the rule lets one request or step wait for someone else. Each of those is judged in its own turn.
+
+use super::course::{Course, Span, joined};
+use super::{meet, target_of};
+use crate::history::{Attempt, History, Party};
+use crate::workload::{Action, Part, Step, Tag};
+use lanternfall_model::{Micros, Name, SECOND};
+
+/// A write that has timed out may stay in its target's line for this long.
+const LINGERS: Micros = 2 * SECOND;
+
+/// How long the attempt took since `since`, apart from those spans and a round trip after each.
+pub fn time_unexplained(history: &History, attempt: &Attempt, since: Micros) -> Micros {
+    let lag = history.scenario.unhindered();
+    let spans = of(&Course::of(history), attempt).into_iter().map(|(from, until)| (from, until.saturating_add(lag)));
+    let within = |(from, until): Span| until.min(attempt.ended).saturating_sub(from.max(since));
+    attempt.ended.saturating_sub(since) - joined(spans, 0).into_iter().map(within).sum::<Micros>()
+}
+
+pub fn of(course: &Course, attempt: &Attempt) -> Vec<Span> {
+    let (history, step) = (course.history, attempt.tag);
+    let (Step { host, action, .. }, target) = (&history.plan.steps[step], target_of(history, step));
+    let mut spans = match *action {
+        Action::Handler(_) => holders(course, target, step),
+        Action::Call { handler } => holders(course, target, handler),
+        Action::Write { .. } | Action::Delete => holders_against(course, step),
+        _ => Vec::new(),
+    };
+    match attempt.by {
+        Party::Client(_) => spans.extend(clients_earlier_writes(course, attempt)),
+        _ => {
+            spans.extend(earlier_letters(course, attempt, target));
+            spans.extend(last_writes(course, host, action));
+            spans.extend(calls_back(course, step));
+        }
+    }
+    spans
+}
+
+/// A handler waits while any rival holds the gate, or has its turn in the line.
+fn holders(course: &Course, object: &Name, handler: Tag) -> Vec<Span> {
+    let rivals = course.handlers_of(object).filter(|rival| *rival != handler && !course.waits_for(*rival, handler));
+    rivals.flat_map(|rival| course.activity(rival)).chain(course.drains(object)).collect()
+}
+
+/// A plain write waits only for a holder that it clashes with. Each write has a field of its own, besides the total.
+fn holders_against(course: &Course, write: Tag) -> Vec<Span> {
+    let (plan, object) = (course.history.plan, target_of(course.history, write));
+    let (bumps, needs_all) = match *plan.action(write) {
+        Action::Write { bumps, guarded, coins, .. } => (bumps, guarded || coins != 0),
+        _ => (true, true),
+    };
+    let clashes = |step: Tag| match (plan.action(step), plan.steps[step].host == *object) {
+        (Action::Claim | Action::Bump { .. }, true) => bumps,
+        (Action::Write { id, bumps: also_bumps, guarded, .. }, _) => {
+            id == object && (*guarded || (bumps && *also_bumps))
+        }
+        (Action::Read { ids, part, .. }, is_own) => {
+            ids.contains(object) && (!is_own || !matches!(part, Part::Count(_) | Part::Items))
+        }
+        (Action::Destroy, true) => true,
+        _ => false,
+    };
+    let is_in_the_way = |rival: &Tag| {
+        !course.waits_for(*rival, write) && (needs_all || plan.inside(*rival).filter(|it| *it != write).any(clashes))
+    };
+    course.handlers_of(object).filter(is_in_the_way).flat_map(|rival| course.activity(rival)).collect()
+}
+
+/// A client's requests to one object start in order, so they stay behind its write that waits.
+fn clients_earlier_writes(course: &Course, request: &Attempt) -> Vec<Span> {
+    let (history, plan) = (course.history, course.history.plan);
+    let is_write = |it: &Attempt| matches!(plan.action(it.tag), Action::Write { .. } | Action::Delete);
+    // A keyed request is answered with its copies, so it shares their places.
+    let is_ahead = |it: &&Attempt| {
+        let is_before = |copy: &Attempt| it.by == copy.by && it.began <= copy.began;
+        it.tag != request.tag
+            && is_write(it)
+            && plan.steps[it.tag].host == plan.steps[request.tag].host
+            && history.attempts[request.tag].iter().any(is_before)
+    };
+    history.all_attempts().filter(is_ahead).flat_map(|it| while_in_line(course, it)).collect()
+}
+
+/// When a write can have waited for a holder.
+fn while_in_line(course: &Course, write: &Attempt) -> impl Iterator<Item = Span> + use<> {
+    let stay = (write.began, if write.is_in_doubt() { write.ended + LINGERS } else { write.ended });
+    let spans = holders_against(course, write.tag).into_iter().filter(move |it| meet(*it, stay));
+    spans.map(move |(from, until)| (from, until.min(stay.1)))
+}
+
+/// A write or call follows its object's earlier sends and writes to the same target.
+fn earlier_letters(course: &Course, letter: &Attempt, target: &Name) -> Vec<Span> {
+    let (history, plan) = (course.history, course.history.plan);
+    if !matches!(plan.action(letter.tag), Action::Write { .. } | Action::Call { .. }) {
+        return Vec::new();
+    }
+    let has_same_way = |step: &Tag| {
+        let Step { host, parent, .. } = &plan.steps[*step];
+        *step != letter.tag
+            && parent.is_some()
+            && *host == plan.steps[letter.tag].host
+            && target_of(history, *step) == target
+    };
+    let spans_of = |step: Tag| match (plan.action(step), course.began_at(step).filter(|at| *at <= letter.ended)) {
+        (Action::Send { handler }, Some(sent)) => vec![(sent, course.began_at(*handler).unwrap_or(letter.ended))],
+        // A letter that no one waits for any more has no deadline.
+        (Action::Write { .. }, sent) if sent.is_some() || course.only_writes(step) => holders_against(course, step),
+        _ => Vec::new(),
+    };
+    plan.tags().filter(has_same_way).flat_map(spans_of).collect()
+}
+
+/// A handler that only writes and returns has let go. Views of its target, trades with that and all calls wait for its receipt.
+fn last_writes(course: &Course, host: &Name, action: &Action) -> Vec<Span> {
+    let (history, plan) = (course.history, course.history.plan);
+    let could_tell = |target: &Name| match action {
+        Action::Read { ids, .. } => ids.contains(target),
+        Action::Trade { with: id, .. } | Action::Write { id, guarded: true, .. } => id == target,
+        action => matches!(action, Action::Call { .. }),
+    };
+    let is_ahead = |step: &Tag| {
+        plan.steps[*step].host == *host && course.only_writes(*step) && could_tell(target_of(history, *step))
+    };
+    let events = plan.tags().filter(is_ahead).filter_map(|write| plan.handler_of(write));
+    events
+        .flat_map(|event| &history.attempts[event])
+        .map(|it| (it.began, it.ended + LINGERS * u64::from(it.is_in_doubt())))
+        .collect()
+}
+
+/// Only the innermost holder runs, so a handler hears of its step once its calls back have ended.
+pub fn calls_back(course: &Course, step: Tag) -> Vec<Span> {
+    let plan = course.history.plan;
+    let Some(own) = plan.handler_of(step) else { return Vec::new() };
+    let is_inside = |other: &Tag| *other != own && course.causes(*other).any(|cause| cause == own);
+    course.handlers_of(&plan.steps[step].host).filter(is_inside).flat_map(|back| course.activity(back)).collect()
+}
