@@ -33,7 +33,7 @@ pub fn generate(seed: u64) -> (Scenario, Rule) {
 }
 
 /// Whether no one is placed to tell that handlers overlap. Clients ask only A, and never read. No leaf looks outside.
-/// After a letter, plain code takes no view, and counts no field that has another use.
+/// After an effect, plain code takes no view, and counts no field that has another use.
 fn hides_overlap(scenario: &Scenario) -> bool {
     let (ops, asks) = (|| scenario.programs.iter().flatten(), || scenario.clients.iter().flatten());
     let has_other_use = |field| {
@@ -41,7 +41,7 @@ fn hides_overlap(scenario: &Scenario) -> bool {
             || asks().any(|ask| matches!(*ask, Ask::Write(_, it, _) if it == field))
     };
     let lands_late = |lines: &Vec<Op>| {
-        let mut rest = lines.iter().skip_while(|op| !matches!(op, Write(..) | Call(..)));
+        let mut rest = lines.iter().skip_while(|op| !matches!(op, Write(..) | Call(..) | Trade | Sleep));
         rest.any(|op| op.is_read() || matches!(*op, Add(field) if has_other_use(field)))
     };
     let looks = |op: &Op| matches!(op, View(_) | Fresh(_) | Now | Sleep);

@@ -142,6 +142,11 @@ impl Scenario {
         self.programs[program].iter().all(|op| op.suits_a_leaf())
     }
 
+    /// Whether the rest of a handler begins with a view, and the whitelist can tell that it leaves the object alone.
+    pub fn only_views(&self, rest: &[Op]) -> bool {
+        rest.first().is_some_and(|op| op.is_read()) && self.accepts(rest)
+    }
+
     /// Whether the whitelist accepts what follows a letter: code with no wait, or reads that leave the object alone.
     pub fn accepts(&self, rest: &[Op]) -> bool {
         let is_mixed = rest.iter().any(|op| op.is_read()) && rest.iter().any(|op| op.uses_its_object());

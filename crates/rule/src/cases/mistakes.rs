@@ -70,7 +70,7 @@ fn of_passing() -> Vec<Case> {
 fn of_lanes() -> Vec<Case> {
     let events = of(&[&[Trade, Set(X, 1)], &[Set(X, 2)]], &[&[Run(A, 0), Run(A, 1)]]).with_coins(1);
     let then_write = |programs: &[&[Op]]| of(programs, &[&[Run(A, 0), Ask::Write(A, X, 6)], &[Run(A, 1)]]).piped();
-    let at_holder = then_write(&[&[Set(X, 1)], &[Set(Y, 1), Write(B, X, 1), MORE]]);
+    let unhindered = of(&[&[Set(X, 1)]], &[&[Run(A, 0), Ask::Write(A, X, 6)]]).piped();
     let at_sharer = then_write(&[&[Get(X)], &[Write(B, Y, 1), Set(X, 1)]]).plain();
     let late = of(
         &[&[Write(A, X, 1), Set(X, 1)], &[Get(X), Call(B, 2)], &[Get(X), Write(A, X, 2), MORE]],
@@ -83,7 +83,7 @@ fn of_lanes() -> Vec<Case> {
     let timers = once(&[&[After(1), Also(2)], &[Fresh(B), Set(X, 1)], &[Set(X, 2)]]);
     vec![
         case("an avatar's second event ends first", NoLanes, events.piped()),
-        case("a client's write passes its event at a holder", WritePassesItsClientsEvent, at_holder),
+        case("a client's write passes its event, which no one keeps out", WritePassesItsClientsEvent, unhindered),
         case("a client's write passes its event at a sharer", WritePassesAClashingEvent, at_sharer),
         case("a write that timed out lands on a later one", LateWriteLandsLast, late.with_timeout()),
         case("a call passes its own send", LettersPassSends, send_then_call),

@@ -16,6 +16,7 @@ pub fn crowds() -> Vec<Case> {
     vec![
         case("a stall", None, crowd(&[Get(X), Put(X), Now, Trade])),
         case("a stall with a poor buyer", None, crowd(&[Get(X), Trade, StopUnless, Get(X), Put(X)]).with_coins(2)),
+        case("a stall that reads after its sale", None, crowd(&[Trade, Add(X), Fresh(B)]).plain()),
         case("a door that reads fresh and counts", None, crowd(&[Get(Y), Fresh(B), Get(X), Put(X)])),
         case("a bell that writes", None, crowd(&[Write(B, Y, 1)])),
         case("a bell that calls", None, crowd(&[Call(B, 1)])),

@@ -141,7 +141,7 @@ pub struct Handler {
     pub kept: Footprint,
     /// It is a sharer that has looked, so only other counts may come before its own.
     pub keeps_counts: bool,
-    /// It has had the receipt of its declared letter, and needs the gate no more.
+    /// It needs the gate no more: its declared letter has its receipt, or it has only views left.
     pub is_outside: bool,
     pub has_fetched: bool,
     /// The declared handlers for which this turn last had to wait.

@@ -59,7 +59,10 @@ impl World {
         }
         let has_met_sharer = owner.handler(first).is_some_and(|it| it.wait == Wait::Declared && !it.is_logged);
         let must_follow = !is_handler && setting.mistake != Mistake::WritePassesAClashingEvent;
-        !self.has_begun(object, first) || (has_met_sharer && must_follow)
+        // An event that has been turned away from a held gate must not stall all that its client asks of the object.
+        let event = Request::new(first, setting.scenario.clients[0][0], None);
+        let is_at_gate = || !is_handler && self.begin_request(event, setting).is_none();
+        (!self.has_begun(object, first) && !is_at_gate()) || (has_met_sharer && must_follow)
     }
 
     /// The holder or sharer that stands in the request's way. A handler may still pass such a holder.

@@ -145,7 +145,10 @@ impl Turn<'_> {
         let ends_turn = match op {
             None | Some(Op::Write(..) | Op::Call(..) | Op::Open(..) | Op::Both(..) | Op::Sleep) => true,
             Some(Op::Trade) => run.has_traded,
-            Some(op) => op.is_read() && run.has_effect && (run.has_changes() || !self.handler.keeps_gate),
+            Some(op) => {
+                // It must see its own trade, and what it did after an effect must stand first.
+                op.is_read() && (run.has_traded || (run.has_effect && (run.has_changes() || !self.handler.keeps_gate)))
+            }
         };
         if self.is_passing && !self.may_pass_with(op, ends_turn) {
             return Some(Stop::CannotPass);
@@ -153,6 +156,11 @@ impl Turn<'_> {
         let is_enforced = !matches!(self.mistake, Mistake::LeafIsNotEnforced | Mistake::AnyCalleeIsALeaf);
         if self.handler.is_leaf && op.is_some_and(|op| !op.suits_a_leaf()) && is_enforced {
             return Some(Stop::IsRefused);
+        }
+        let has_only_views_left =
+            ends_turn && self.scenario.only_views(&self.lines()[run.line.min(self.lines().len())..]);
+        if has_only_views_left {
+            return self.try_to_end(op, Plan { is_declared: true, keeps: Footprint::NONE });
         }
         let plan = self.plan(op);
         let awaited = self.declared_before(op, plan);
@@ -376,6 +384,10 @@ impl Turn<'_> {
             self.owner.leave(handler, self.mistake);
         }
         let Some(letter) = letter else {
+            if plan.is_declared {
+                handler.is_outside = true;
+                return Some(self.run_outside());
+            }
             return op.map_or(Some(Stop::Ends), |op| (op == Op::Sleep).then_some(Stop::Waits(Wait::Ready)));
         };
         if plan.is_declared {
@@ -388,7 +400,7 @@ impl Turn<'_> {
         Some(Stop::Waits(Wait::Letter(letter.id)))
     }
 
-    /// Runs a declared handler on from its receipt. It needs no gate, and may use only what it has kept.
+    /// Runs the rest of a handler that has let go. It needs no gate, and may use only what it has kept.
     fn run_outside(&mut self) -> Stop {
         while let Some(op) = self.op() {
             if let Some(other) = op.viewed() {

@@ -27,7 +27,7 @@ impl Spec {
         let op = lines.get(handler.line).copied();
         let ends_turn = match op {
             Some(Op::Trade) => handler.has_coin,
-            Some(Op::View(_) | Op::Fresh(_)) => handler.has_effect,
+            Some(Op::View(_) | Op::Fresh(_)) => handler.has_effect || handler.has_coin,
             _ => true,
         };
         let acts_on_old_refusal = handler.must_be_idle && ends_turn && (op.is_some() || handler.has_changes());
@@ -44,6 +44,12 @@ impl Spec {
             return next.push(spec);
         }
         spec.handlers[at].has_effect |= ends_turn;
+        if ends_turn && !handler.is_outside && self.rule != Rule::Alone && scenario.only_views(&lines[handler.line..]) {
+            let mut spec = spec.clone();
+            spec.end_stretch(at);
+            spec.handlers[at].is_outside = true;
+            next.push(spec);
+        }
         let must_wait_for = |other| !handler.is_outside && self.let_go_for(handler.object).any(|it| it == other);
         match op {
             Op::View(other) | Op::Fresh(other) if must_wait_for(other) => {}

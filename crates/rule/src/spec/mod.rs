@@ -102,7 +102,7 @@ struct Handler {
     must_be_idle: bool,
     /// It has let go, and waits for this object.
     let_go_for: Option<usize>,
-    /// It let go, has its answer, and has only views left.
+    /// It has let go, and has only views left.
     is_outside: bool,
     used: Uses,
     /// What others have used since it let go, but for the counts of those that had let go too.

@@ -2,7 +2,7 @@
 
 use super::{CHANGED, PURSE, Request, Spec};
 use crate::ids;
-use crate::program::{Ask, CONFLICT, Op, Scenario, only, picture};
+use crate::program::{A, Ask, CONFLICT, Op, Scenario, only, picture};
 
 impl Spec {
     pub(super) fn send_clients_requests(&mut self, scenario: &Scenario) {
@@ -24,7 +24,10 @@ impl Spec {
         let mut spec = self.clone();
         let request = spec.requests.remove(at);
         let Request { id, ask, .. } = request;
-        if scenario.is_piped && id == ids::PIPED.1 && !self.has_stood(ids::PIPED.0) {
+        // A plain request may pass its client's event that waits at a held gate.
+        let may_pass =
+            !matches!(ask, Ask::Run(..)) && !self.objects[A].inside.is_empty() && self.find(ids::PIPED.0).is_none();
+        if scenario.is_piped && id == ids::PIPED.1 && !self.has_stood(ids::PIPED.0) && !may_pass {
             return;
         }
         // A letter that has timed out need never apply.
