@@ -26,6 +26,7 @@ One page for each design decision: the problem, the options with their numbers, 
 
 - [`_init`, timers and watches](timers.md)
 - [Upgrades, and starts that fail](upgrades.md)
+- [Removals, starts and upgrades behind the gate](removals-and-starts.md)
 
 ## Scripts and their data
 

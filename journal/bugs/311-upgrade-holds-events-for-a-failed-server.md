@@ -1,6 +1,8 @@
 # Bug 311: an object that drains for an upgrade holds events for a failed server
 
-**Open.** It is a cost of the fix of [bug 61](61-upgrade-never-comes.md).
+**A rule.** `_upgrade` [stands in line](../removals-and-starts.md), and outwaits sleepers.
+
+The rest of this page is of 7cc21189. It is a cost of the fix of [bug 61](61-upgrade-never-comes.md).
 
 **How it shows.** While an object drains, an event whose first turn ends in a wait is held for the new code. If a handler of the old code is waiting for a failed server, the held event waits as long,
 though it needs nothing of that server. It is let go 500 ms before its deadline, and then runs on the old code.

@@ -1,6 +1,8 @@
 # Bug 523: three kinds of removal ended a handler between its debit and its credit
 
-**Partly fixed.** Found by an independent tester. With no fault, a cheque debited one purse, its object was removed, and the other purse was never credited. That is the harm of [bug 20](20-destroy-cuts-handler-short.md).
+**Fixed.** A destroyed object is [kept for its holders](../removals-and-starts.md), and a delete stands in line. A sleep after a destroy, and a forced delete, still end a handler, with `had_effect`.
+
+The rest of this page is of 7cc21189. Found by an independent tester. With no fault, a cheque debited one purse, its object was removed, and the other purse was never credited. That is the harm of [bug 20](20-destroy-cuts-handler-short.md).
 
 **Cause.** A handler ends when its object is gone, and only a rival of the same code waited for it.
 

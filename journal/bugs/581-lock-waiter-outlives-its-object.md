@@ -1,6 +1,8 @@
 # Bug 581: a handler that waits for a destroyed object's lock times out
 
-**Open.** Found by an independent tester, in the second fix of [bug 523](523-removal-cuts-a-handler-in-half.md).
+**Fixed.** All who wait at an object are woken when it is [closed](../removals-and-starts.md).
+
+The rest of this page is of 7cc21189. Found by an independent tester, in the second fix of [bug 523](523-removal-cuts-a-handler-in-half.md).
 
 **How it showed.** A handler took a lock, had an effect, destroyed its object, and went on with calls for 4 s. A rival that waited for the lock got `timeout` after 3 s, 10 times of 10 on real processes. It got `not_found` before that fix.
 Nothing is lost, and a new object with the same id is not held up.

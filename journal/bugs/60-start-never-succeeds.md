@@ -1,6 +1,8 @@
 # Bug 60: an `_init` or `_upgrade` never succeeded after its fault had healed, or could not be given up
 
-**Partly fixed.** A start that catches an outage's error, then waits for another object, and then raises the error still fails until its creator acts.
+**Fixed.** A start [sits out an outage](../removals-and-starts.md), also under `pcall`. That a stranger's callee does not, and that any may give up, is now the rule.
+
+The rest of this page is of 7cc21189. A start that catches an outage's error, then waits for another object, and then raises the error still fails until its creator acts.
 So does one whose callee has given up, is another creator's or has been turned away by a claim, and so do two shapes that only sleep.
 
 | How it showed | Cause | Fix |

@@ -1,6 +1,8 @@
 # Bug 61: an upgrade never reached a busy object, and one sleeper stopped its events
 
-**Partly fixed.** An object is still not upgraded while events or calls keep filling it with sleeps that are longer than their own timeouts,
+**A rule.** `_upgrade` [stands in line](../removals-and-starts.md), and outwaits sleepers.
+
+The rest of this page is of 7cc21189. An object is still not upgraded while events or calls keep filling it with sleeps that are longer than their own timeouts,
 or while sleeps of over five minutes keep overlapping.
 
 **Cause.** `_upgrade` waits for handlers that have had an effect. Events waited with it for up to a minute, which is longer than they have.

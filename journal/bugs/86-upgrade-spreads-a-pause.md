@@ -1,6 +1,8 @@
 # Bug 86: after a deploy, all of an object's events waited for a failed server
 
-**Partly fixed.** The events still wait 100 ms. A handler that needs a failed server cannot be told from one that is about to end, and with no wait a busy object is never upgraded. So no small fix is left.
+**A rule.** `_upgrade` [stands in line](../removals-and-starts.md), and outwaits sleepers.
+
+The rest of this page is of 7cc21189. The events still wait 100 ms. A handler that needs a failed server cannot be told from one that is about to end, and with no wait a busy object is never upgraded. So no small fix is left.
 `an_event_does_not_wait_at_all_for_an_upgrade_that_a_lost_shard_puts_off`, in `stories/needs.rs`, is marked as expected to fail.
 
 An event that needed only its own object took 2 s, because an older handler had a call open to a paused node.

@@ -65,8 +65,8 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [57](57-runaway-timers.md) | No one could stop runaway timers | Fixed |
 | [58](58-deleted-sleepers.md) | A deleted object's sleepers blocked their creator for 30 days | Fixed |
 | [59](59-throttle-never-lifts.md) | A throttle never lifted after the network had become slower | Fixed |
-| [60](60-start-never-succeeds.md) | An `_init` or `_upgrade` never succeeded after its fault had healed, or could not be given up | **Partly fixed** |
-| [61](61-upgrade-never-comes.md) | An upgrade never reached a busy object, and one sleeper stopped its events | **Partly fixed** |
+| [60](60-start-never-succeeds.md) | An `_init` or `_upgrade` never succeeded after its fault had healed, or could not be given up | Fixed |
+| [61](61-upgrade-never-comes.md) | An upgrade never reached a busy object, and one sleeper stopped its events | A rule |
 | [62](62-count-never-returns.md) | `world.count` neither returned nor timed out | Fixed |
 | [63](63-large-results-lock-out-keys.md) | Large results locked a game server out of keyed writes for a day | **Partly fixed** |
 | [64](64-split-stops-letters.md) | After a split, one slow call stopped a creator's other letters | Fixed |
@@ -92,7 +92,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [83](83-client-stays-behind-partition.md) | A client stayed with two cut-off machines, and lost the whole world | Fixed |
 | [84](84-waiting-work-uses-up-quotas.md) | Work that waited for a failed node used up the quotas of work that did not | Fixed |
 | [85](85-one-request-pins-the-rest.md) | One waiting request stopped its client's others, and other callers' over HTTP | Fixed |
-| [86](86-upgrade-spreads-a-pause.md) | After a deploy, all of an object's events waited for a failed server | **Partly fixed** |
+| [86](86-upgrade-spreads-a-pause.md) | After a deploy, all of an object's events waited for a failed server | A rule |
 | [87](87-paths-meet.md) | With uneven rows, a paused machine stalled those who only passed through it | Fixed |
 | [88](88-count-waits-for-other-item.md) | A count of one item waited for a hold on another | Fixed |
 | [89](89-peeks-wait-for-paused-home.md) | Every peek of a client waited for one paused node | **Partly fixed** |
@@ -129,7 +129,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [304](304-empty-queue-refuses-its-worker.md) | A worker that had seen an empty queue could not take its head | **Partly fixed** |
 | [305](305-waiting-call-back-is-refused.md) | A call back that had to wait was refused, though an order fitted | Fixed |
 | [310](310-small-trades-wait-behind-a-large-one.md) | Small trades wait behind a large one that needs a failed server | **Open** |
-| [311](311-upgrade-holds-events-for-a-failed-server.md) | An object that drains for an upgrade holds events for a failed server | **Open** |
+| [311](311-upgrade-holds-events-for-a-failed-server.md) | An object that drains for an upgrade holds events for a failed server | A rule |
 | [312](312-held-events-outlast-a-closed-object.md) | Events that were held for an upgrade hung when a deploy closed their object | Fixed |
 | [320](320-hidden-pause-looks-like-strain.md) | After a pause that its clock hid, a node seemed strained for minutes | Fixed |
 | [321](321-peeks-of-a-lost-shard-fill-the-pools.md) | Peeks that waited for a lost shard got all other peeks refused | Fixed |
@@ -217,7 +217,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [520](520-a-client-outlives-its-world.md) | A Rust client that outlived a restore never reached the restored world | Fixed |
 | [521](521-restore-changes-fallback.md) | After a restore, a script's `fallback` was a version that had been rolled back from | Fixed |
 | [522](522-host-fails-on-a-drained-founder.md) | `host` could not start on a new disk if one of its founders had been drained | Fixed |
-| [523](523-removal-cuts-a-handler-in-half.md) | Three kinds of removal ended a handler between its debit and its credit | **Partly fixed** |
+| [523](523-removal-cuts-a-handler-in-half.md) | Three kinds of removal ended a handler between its debit and its credit | Fixed |
 | [524](524-new-object-is-upgraded.md) | An object that was made after a deploy was upgraded from the version before | Fixed |
 | [525](525-a-busy-view-starves-a-stall.md) | A stall that read a busy object refused most buyers | **Partly fixed** |
 | [526](526-outranked-caller-times-out.md) | A caller waited for its callee's unrelated call, and timed out | Fixed |
@@ -269,6 +269,6 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [578](578-follow-never-starts-after-a-split.md) | After a split, new follows in the old shard never started | Fixed |
 | [579](579-a-sharer-learns-a-newer-price.md) | A handler that shared a field recorded a newer price, and lost it | Fixed |
 | [580](580-follow-asked-again-at-the-limit.md) | A client at its limit of follows was refused when it asked for one again | Fixed |
-| [581](581-lock-waiter-outlives-its-object.md) | A handler that waits for a destroyed object's lock times out | **Open** |
+| [581](581-lock-waiter-outlives-its-object.md) | A handler that waits for a destroyed object's lock times out | Fixed |
 | [582](582-circle-stands-still.md) | Two objects that call each other in mid-work stand still until a timeout | **Open** |
 | [630](630-a-new-reign-releases-an-old-peek.md) | After a hidden pause, a new reign's check released a peek with too small an age | Fixed |
