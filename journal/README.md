@@ -24,7 +24,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Surviving a crash](handler-replay.md) by replaying inputs
 - [Failed sends, timers and watches](failed-deliveries.md), and [handlers that end half-way](half-done-handlers.md)
 
-- [`_init`, timers and watches](timers.md)
+- [`_init`, timers and watches](timers.md), and [timers that make up a stop](catching-up.md)
 - [Upgrades, and starts that fail](upgrades.md)
 
 ## Scripts and their data

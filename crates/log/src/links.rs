@@ -121,7 +121,8 @@ impl Links {
             link.is_queued = false;
             let (boot, meetings) = (self.boot, link.meetings);
             let mut pack = |answer, items| {
-                self.sealed.push_back((to, Message { boot, meetings, answer, disk, health, patience, items }))
+                self.sealed
+                    .push_back((to, Message { boot, meetings, answer, disk, health, patience, unix_ms: 0, items }))
             };
             if let Some(challenge) = link.stranger.take() {
                 pack(challenge, Vec::new());

@@ -37,6 +37,7 @@ pub mod saved;
 mod sends;
 mod serial;
 mod service;
+pub mod stops;
 pub mod stores;
 mod survival;
 mod timers;

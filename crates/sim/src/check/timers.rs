@@ -1,4 +1,4 @@
-//! A timer fires unless it was replaced or cancelled, and never early, whatever the wall clocks say. Missed ticks fire
+//! A timer fires unless it was replaced or cancelled, and never early, unless three members' wall clocks are wrong. Missed ticks fire
 //! once, and no tick begins while the last one runs. A sleep is never short either.
 
 use super::Verdict;
@@ -7,7 +7,7 @@ use crate::workload::{Action, Tag};
 use lanternfall_model::{MS, Map, Micros, handler_of};
 
 /// The least true time that a wait of `ms` can seem to take: clocks may run 1% fast, and count whole milliseconds.
-fn shortest(ms: u64) -> Micros {
+pub(super) fn shortest(ms: u64) -> Micros {
     (ms * MS * 99 / 100).saturating_sub(2 * SCRIPT_TICK)
 }
 

@@ -29,12 +29,13 @@ pub struct Clock {
     earlier: Vec<Spell>,
     boots: u32,
     wall_error_steps: i64,
+    wall_skew_ms: i64,
 }
 
 impl Clock {
     pub fn new(reading: Micros) -> Clock {
         let spell = Spell { began: 0, reading_then: reading, ticks_per_million: MILLION };
-        Clock { spell, earlier: Vec::new(), boots: 0, wall_error_steps: 0 }
+        Clock { spell, earlier: Vec::new(), boots: 0, wall_error_steps: 0, wall_skew_ms: 0 }
     }
 
     /// The reading at a true time that has come. One before the machine started is reckoned backwards.
@@ -50,7 +51,8 @@ impl Clock {
     }
 
     pub fn unix_ms(&self, now: Micros) -> u64 {
-        (WALL_STEPS_AT_START + self.wall_error_steps) as u64 * WALL_STEP_MS + now / MS
+        ((WALL_STEPS_AT_START + self.wall_error_steps) as u64 * WALL_STEP_MS + now / MS)
+            .strict_add_signed(self.wall_skew_ms)
     }
 
     /// The first true time at which the monotonic clock shows `reading`, or a far one for "never".
@@ -67,6 +69,11 @@ impl Clock {
 
     pub fn set_wall_error(&mut self, steps: i64) {
         self.wall_error_steps = steps;
+    }
+
+    /// For stories. Unlike whole steps, it hides the true time from a seed's checkers.
+    pub fn set_wall_skew_ms(&mut self, ms: i64) {
+        self.wall_skew_ms = ms;
     }
 
     /// A machine's monotonic clock starts anywhere after a reboot.

@@ -12,6 +12,7 @@ pub use freezes::{Freeze, FrozenReign};
 
 use crate::backups::{self, Taken};
 use crate::chance::{Mix, spread};
+use crate::cluster::MachineNumber;
 use crate::cluster::{Address, Cluster, Crash, SimDisk, Space, Weather};
 use crate::scenario::{Scenario, Trouble};
 use crate::workload::Plan;
@@ -108,6 +109,8 @@ pub struct Faults {
     spares_disks: bool,
     pub victim: Option<Victim>,
     pub has_wall_jumped: bool,
+    /// The machines whose wall clocks have been behind, and those whose clocks have been ahead.
+    wrong_walls: [Set<MachineNumber>; 2],
     pub backups: Vec<Taken>,
 }
 
@@ -125,6 +128,7 @@ impl Faults {
             spares_disks: scenario.has_old_disks,
             victim: None,
             has_wall_jumped: false,
+            wrong_walls: Default::default(),
             backups: Vec::new(),
         };
         for node in cluster.nodes() {
@@ -372,11 +376,20 @@ impl Faults {
                 let (machine, mut rng) = (cluster.host(node).machine, self.rng.fork());
                 fault.strike(self, cluster, machine, GridFault::stretch(span, &mut rng), &mut rng);
             }
-            Kind::WallJump => {
-                self.has_wall_jumped = true;
-                cluster.tell(format!("node {node}'s wall clock jumps"));
-                cluster.machine_mut(cluster.host(node).machine).clock.set_wall_error(self.rng.i64(-50..50));
-            }
+            Kind::WallJump => self.jump_wall_clock(cluster, node),
+        }
+    }
+
+    /// Timers trust three members on two machines, so no such three are wrong in the same direction.
+    fn jump_wall_clock(&mut self, cluster: &mut Cluster, node: NodeId) {
+        let (machine, steps) = (cluster.host(node).machine, self.rng.i64(-50..50));
+        let wrong = &mut self.wrong_walls[usize::from(steps > 0)];
+        let others: usize = wrong.iter().filter(|it| **it != machine).map(|it| cluster.machine(*it).nodes.len()).sum();
+        if others == 0 || others + cluster.machine(machine).nodes.len() < 3 {
+            wrong.insert(machine);
+            self.has_wall_jumped = true;
+            cluster.tell(format!("node {node}'s wall clock jumps"));
+            cluster.machine_mut(machine).clock.set_wall_error(steps);
         }
     }
 

@@ -1,0 +1,196 @@
+//! What makes up a stop of the whole cluster, and what does not.
+
+use crate::restore::back_up;
+use crate::world::{World, world};
+use lanternfall_model::{Code, MS, Micros, Name, SECOND};
+use lanternfall_sim::cluster::{Cluster, Crash, Setup, true_time_of};
+use serde_json::json;
+
+const HOUR: Micros = 3_600 * SECOND;
+
+const SOURCE: &str = "
+local function note(self, what) self.state[what] = self.state[what] or {}; table.insert(self.state[what], world.now()) end
+return {
+    after = function(_, event) world.after(event.args, '_note', 'rang') end,
+    every = function(_, event) world.every(event.args, '_note', 'ticked') end,
+    sleep = function(self, event) world.send(self.id, '_sleep', event.args) end,
+    _sleep = function(self, event) note(self, 'dozed'); world.sleep(event.args); note(self, 'woke') end,
+    _note = function(self, event) note(self, event.args) end,
+
+    queue = function(self, event) world.send(self.id, '_hold', event.args); world.send(self.id, '_wait') end,
+    _hold = function(self, event) world.lock('till'); note(self, 'held'); world.sleep(event.args) end,
+    _wait = function(self) note(self, 'queued'); self.state.got_lock = pcall(world.lock, 'till') end,
+
+    many = function(self, event) for at = event.args, event.args + 999 do world.after(60000 + at, '_count', at) end end,
+    _count = function(self, event)
+        self.state.in_order = self.state.in_order ~= false and event.args == (self.state.count or 0)
+        self.state.count = event.args + 1
+        self.state.first = self.state.first or world.now()
+        self.state.last = world.now()
+    end,
+}";
+
+fn with_clock(mut cluster: Cluster) -> (Cluster, Name) {
+    cluster.deploy("clock", SOURCE).unwrap();
+    let id = cluster.id_on(1, "clock");
+    cluster.create(&id, Some("clock"), json!({}), &[]).unwrap();
+    (cluster, id)
+}
+
+fn set(cluster: &mut Cluster, id: &str, events: &[&str], span: Micros) -> Micros {
+    let began = cluster.now();
+    events.iter().for_each(|event| drop(cluster.event(id, event, json!(span / MS)).unwrap()));
+    began + span
+}
+
+fn stop_for(cluster: &mut Cluster, span: Micros, meanwhile: impl FnOnce(&mut Cluster)) {
+    cluster.run_for(3 * SECOND);
+    cluster.nodes().into_iter().for_each(|node| cluster.crash(node, Crash::PowerLoss));
+    meanwhile(cluster);
+    cluster.run_for(span);
+    cluster.nodes().into_iter().for_each(|node| cluster.start(node));
+    assert!(cluster.poll_until(10 * SECOND, Cluster::is_ready));
+}
+
+fn times(cluster: &mut Cluster, id: &str, what: &str) -> Vec<Micros> {
+    let times: Vec<u64> = serde_json::from_value(cluster.field(id, what)).unwrap_or_default();
+    times.into_iter().map(true_time_of).collect()
+}
+
+#[track_caller]
+fn assert_end_at(cluster: &mut Cluster, id: &str, ends: &[&str], due: Micros) {
+    cluster.run_to(due + SECOND);
+    for what in ends {
+        let times = times(cluster, id, what);
+        assert!(times.len() == 1 && (due - MS..due + 600 * MS).contains(&times[0]), "{what} at {times:?}, not {due}");
+    }
+}
+
+fn set_wall_errors(cluster: &mut Cluster, machines: &[u32], steps: i64) {
+    machines.iter().for_each(|machine| cluster.machine_mut(*machine).clock.set_wall_error(steps));
+}
+
+#[test]
+fn timers_and_sleeps_end_on_time_after_two_stops() {
+    let (mut cluster, id) = with_clock(world());
+    let due = set(&mut cluster, &id, &["after", "every", "sleep"], 340 * SECOND);
+    stop_for(&mut cluster, 200 * SECOND, |_| {});
+    stop_for(&mut cluster, 100 * SECOND, |_| {});
+    assert_end_at(&mut cluster, &id, &["rang", "ticked", "woke"], due);
+}
+
+#[test]
+fn missed_ticks_fire_once_and_the_next_is_on_the_beat_even_in_a_shard_younger_than_the_stop() {
+    let (mut cluster, id) = with_clock(world());
+    let first = set(&mut cluster, &id, &["every"], 60 * SECOND);
+    stop_for(&mut cluster, 340 * SECOND, |_| {});
+    let back_at = cluster.now();
+    cluster.run_to(first + 301 * SECOND);
+    let ticks = times(&mut cluster, &id, "ticked");
+    assert!(ticks.len() == 2 && ticks[0] <= back_at && ticks[1].abs_diff(first + 300 * SECOND) < 20 * MS, "{ticks:?}");
+}
+
+#[test]
+fn what_is_set_just_after_a_stop_takes_its_whole_time() {
+    let (mut cluster, id) = with_clock(world());
+    stop_for(&mut cluster, 100 * SECOND, |_| {});
+    let due = set(&mut cluster, &id, &["after", "every", "sleep"], 5 * SECOND);
+    assert_end_at(&mut cluster, &id, &["rang", "ticked", "woke"], due);
+}
+
+#[test]
+fn any_one_wrong_wall_clock_at_either_end_of_a_stop_moves_nothing() {
+    for (machine, before, after) in (1..=4).flat_map(|machine| [(machine, -3, 0), (machine, 0, 3), (machine, 3, -3)]) {
+        let (mut cluster, id) = with_clock(Cluster::ready(Setup::new(4, 1)));
+        set_wall_errors(&mut cluster, &[machine], before);
+        let due = set(&mut cluster, &id, &["after", "every", "sleep"], 40 * SECOND);
+        stop_for(&mut cluster, 30 * SECOND, |cluster| set_wall_errors(cluster, &[machine], after));
+        assert_end_at(&mut cluster, &id, &["rang", "ticked", "woke"], due);
+    }
+}
+
+#[test]
+fn two_wrong_wall_clocks_or_one_that_three_members_share_end_nothing_early() {
+    let mut lopsided = Setup::new(4, 1);
+    std::sync::Arc::make_mut(&mut lopsided.map).nodes =
+        [1, 1, 1, 2].into_iter().zip(1..).map(|(machine, id)| lanternfall_sim::cluster::node_on(id, machine)).collect();
+    for (setup, machines) in [(Setup::new(4, 1), &[1, 2][..]), (lopsided, &[1]), (Setup::on_machines(4, 1, 1), &[1])] {
+        for (before, after) in [(-3, 0), (0, 3)] {
+            let (mut cluster, id) = with_clock(Cluster::ready(setup.clone()));
+            set_wall_errors(&mut cluster, machines, before);
+            let due = set(&mut cluster, &id, &["after", "every", "sleep"], 20 * SECOND);
+            stop_for(&mut cluster, 10 * SECOND, |cluster| set_wall_errors(cluster, machines, after));
+            cluster.run_to(due + 15 * SECOND);
+            for what in ["rang", "ticked", "woke"] {
+                assert!(times(&mut cluster, &id, what)[0] >= due - MS, "{what} early, with {machines:?} wrong");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_new_owner_whose_wall_clock_is_seconds_ahead_brings_no_tick_forward() {
+    let (mut cluster, id) = with_clock(Cluster::ready(Setup::new(4, 1)));
+    let due = set(&mut cluster, &id, &["every"], 40 * SECOND);
+    cluster.machine_mut(1).clock.set_wall_skew_ms(-30_000);
+    cluster.run_for(3 * SECOND);
+    cluster.crash(1, Crash::Kill);
+    assert_end_at(&mut cluster, &id, &["ticked"], due);
+}
+
+#[test]
+fn a_spell_with_no_quorum_is_made_up_too() {
+    let (mut cluster, id) = with_clock(Cluster::ready(Setup::new(4, 1)));
+    let due = set(&mut cluster, &id, &["after", "sleep"], 310 * SECOND);
+    cluster.run_for(3 * SECOND);
+    [1, 2].into_iter().for_each(|node| cluster.crash(node, Crash::PowerLoss));
+    cluster.run_for(300 * SECOND);
+    [1, 2].into_iter().for_each(|node| cluster.start(node));
+    assert_end_at(&mut cluster, &id, &["rang", "woke"], due);
+}
+
+#[test]
+fn a_wait_for_a_lock_does_not_time_out_for_a_stop_nor_does_a_key_expire() {
+    let (mut cluster, id) = with_clock(world());
+    set(&mut cluster, &id, &["queue"], 105 * SECOND);
+    let create = || {
+        let op = lanternfall_sim::cluster::create_op(None, json!({}), &[]);
+        lanternfall_client::Call::new("once", op).key(lanternfall_model::protocol::Key::Caller("order".into()))
+    };
+    let request = cluster.submit(0, create());
+    let first = cluster.wait(request);
+    stop_for(&mut cluster, 25 * HOUR, |_| {});
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.field(&id, "got_lock"), json!(true));
+    let request = cluster.submit(0, create());
+    assert_eq!(cluster.wait(request), first, "a second try would get {:?}", Code::Exists);
+}
+
+#[test]
+fn missed_timers_fire_in_order_and_at_a_pace() {
+    let (mut cluster, id) = with_clock(world());
+    (0..8).for_each(|thousand| drop(cluster.event(&id, "many", json!(thousand * 1_000)).unwrap()));
+    stop_for(&mut cluster, 100 * SECOND, |_| {});
+    cluster.run_for(4 * SECOND);
+    let state = cluster.get(&id).unwrap().state.to_json();
+    assert_eq!((&state["count"], &state["in_order"]), (&json!(8_000), &json!(true)));
+    let took_ms = state["last"].as_u64().unwrap() - state["first"].as_u64().unwrap();
+    assert!((1_400..3_000).contains(&took_ms), "{took_ms} ms");
+}
+
+#[test]
+fn a_backup_keeps_what_was_left_after_a_stop_and_its_restore_makes_up_nothing() {
+    let (mut cluster, id) = with_clock(world());
+    let due = set(&mut cluster, &id, &["after", "sleep"], 130 * SECOND);
+    stop_for(&mut cluster, 100 * SECOND, |_| {});
+    let (left, pages) = (due - cluster.now(), back_up(&mut cluster, &mut fastrand::Rng::with_seed(0)));
+    let mut restored = Cluster::ready(Setup { begins_at: cluster.now() + 600 * SECOND, ..Setup::new(4, 1) });
+    stop_for(&mut restored, 50 * SECOND, |_| {});
+    restored.restore(&pages, &mut fastrand::Rng::with_seed(0)).unwrap();
+    let due = restored.now() + left;
+    stop_for(&mut restored, 5 * SECOND, |_| {});
+    restored.run_to(due - SECOND);
+    assert_eq!(restored.field(&id, "rang"), json!(null));
+    restored.run_to(due + SECOND);
+    assert_eq!([times(&mut restored, &id, "rang").len(), times(&mut restored, &id, "woke").len()], [1, 1]);
+}

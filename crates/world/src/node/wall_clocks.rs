@@ -1,0 +1,74 @@
+//! What the wall clocks of a shard's members agree on. Every frame of the log carries its sender's.
+
+use super::Node;
+use crate::context::Link;
+use crate::ledger::Ledger;
+use crate::owner::WallTime;
+use crate::replica::{longest, shortest};
+use lanternfall_log::Log;
+use lanternfall_model::{MS, Map, Micros, NodeId, SECOND, ShardId};
+
+/// A reading is carried forward on this node's own clock, which may be 1% wrong.
+const READING_LIFE: Micros = 2 * SECOND;
+const CHECK_INTERVAL: Micros = SECOND;
+const MEMBERS_NEEDED: usize = 3;
+
+struct Reading {
+    unix_ms: u64,
+    sent_after: Micros,
+    received_at: Micros,
+}
+
+#[derive(Default)]
+pub struct WallClocks {
+    readings: Map<NodeId, Reading>,
+    next_check: Micros,
+}
+
+impl Node {
+    /// At every turn. The log's ticks bring those often enough.
+    pub(super) fn follow_wall_clocks(&mut self) {
+        let (clocks, now) = (&mut self.wall_clocks, self.cx.link.now);
+        if now < clocks.next_check {
+            return;
+        }
+        clocks.next_check = now + CHECK_INTERVAL;
+        for owner in &mut self.shards.owners {
+            owner.follow_wall_time(clocks.of_shard(owner.books.shard, &self.log, &self.cx.link), &self.cx);
+        }
+    }
+}
+
+impl WallClocks {
+    #[inline]
+    pub fn note(&mut self, from: NodeId, unix_ms: u64, sent_after: Micros, now: Micros) {
+        self.readings.insert(from, Reading { unix_ms, sent_after, received_at: now });
+    }
+
+    /// Nothing, unless three members have been heard lately, on two machines at least.
+    pub fn of_shard(&self, shard: ShardId, log: &Log<Box<Ledger>>, link: &Link) -> Option<WallTime> {
+        let (members, _) = log.voters(shard)?;
+        let machine = |node| Some(link.routes.map().node(node)?.machine.as_str());
+        let mut clocks = Vec::from_iter(members.filter_map(|node| Some((self.shown_by(node, link)?, machine(node)?))));
+        clocks.sort_by_key(|(time, _)| time.latest_ms);
+        let latest_ms = first_seconded(&clocks)?.latest_ms;
+        clocks.sort_by_key(|(time, _)| std::cmp::Reverse(time.earliest_ms));
+        Some(WallTime { earliest_ms: first_seconded(&clocks)?.earliest_ms, latest_ms })
+    }
+
+    fn shown_by(&self, node: NodeId, link: &Link) -> Option<WallTime> {
+        if node == link.me {
+            return Some(WallTime { earliest_ms: link.unix_ms, latest_ms: link.unix_ms });
+        }
+        let reading = self.readings.get(&node).filter(|it| link.now <= it.received_at + READING_LIFE)?;
+        let after = |span: Micros| reading.unix_ms.saturating_add(span / MS);
+        let (least, most) = (link.now - reading.received_at, link.now - reading.sent_after);
+        Some(WallTime { earliest_ms: after(shortest(least)), latest_ms: after(longest(most)) })
+    }
+}
+
+/// The first clock that makes a quorum with those before it. Members on one machine share a clock, so they make none alone.
+fn first_seconded(clocks: &[(WallTime, &str)]) -> Option<WallTime> {
+    let second_machine = clocks.iter().position(|(_, machine)| *machine != clocks[0].1)?;
+    clocks.get(second_machine.max(MEMBERS_NEEDED - 1)).map(|(time, _)| *time)
+}
