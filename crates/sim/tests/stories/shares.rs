@@ -7,6 +7,7 @@ use lanternfall_model::{Code, Items, MS, SECOND, script_object_id, wire};
 use lanternfall_sim::cluster::Fate;
 use lanternfall_world::PeerMessage;
 use serde_json::json;
+use std::{cell::Cell, rc::Rc};
 
 /// How long each of twenty events, 20 ms apart, takes.
 fn ping_times(plaza: &mut Plaza, door: &str) -> Vec<u64> {
@@ -19,14 +20,32 @@ fn ping_times(plaza: &mut Plaza, door: &str) -> Vec<u64> {
     times.collect()
 }
 
+/// A ping takes two steps of 4 ms. It takes a third if its entry finds the disk busy with the outcome of a loop that has just been ended.
 #[test]
 fn endless_loops_do_not_delay_a_neighbour() {
-    let mut plaza = Plaza::new();
-    let (door, hog) = (plaza.object("alice", "door", json!({})), plaza.object("mallory", "hog", json!({})));
-    (0..100).for_each(|_| _ = plaza.as_mallory(&hog, event("work", json!(1e12))));
-    let times = ping_times(&mut plaza, &door);
-    assert!(plaza.gauges().queued_tasks > 50);
-    assert!(times.iter().all(|ms| *ms <= 10), "{times:?}");
+    for phase in 0..6 {
+        let mut plaza = Plaza::new();
+        let (door, hog) = (plaza.object("alice", "door", json!({})), plaza.object("mallory", "hog", json!({})));
+        let (owner, have_others_beaten) = (plaza.cluster.owner_of(&door).unwrap().into(), Rc::new(Cell::new(false)));
+        let noted = have_others_beaten.clone();
+        plaza.cluster.observe(move |packet| {
+            if packet.from != owner && packet.to != owner && matches!(packet.peer_message(), Some(PeerMessage::Log(_)))
+            {
+                noted.set(true);
+            }
+        });
+        plaza.cluster.run_for(phase * 3 * MS);
+        (0..100).for_each(|_| _ = plaza.as_mallory(&hog, event("work", json!(1e12))));
+        for ping in 0..20 {
+            plaza.cluster.run_for(20 * MS);
+            let asked = plaza.cluster.now();
+            have_others_beaten.set(false);
+            assert_eq!(plaza.cluster.event(&door, "ping", json!(null)), Ok(json!("pong")));
+            let ms = (plaza.cluster.now() - asked) / MS;
+            assert!(ms <= if have_others_beaten.get() { 14 } else { 10 }, "ping {ping} took {ms} ms in phase {phase}");
+        }
+        assert!(plaza.gauges().queued_tasks > 50);
+    }
 }
 
 #[test]
