@@ -16,6 +16,13 @@ function shop.order(self, event)
     world.call(event.args, "visit", nil, { timeout_ms = 60000 })
     world.call(smith, "forge", nil, { timeout_ms = 60000 })
 end
+function shop.order_after_a_write(self, event)
+    world.write(self.state.smith, { add = { told = 1 } })
+    self.state.refused = not pcall(shop.order, self, event)
+    if self.state.refused then
+        self.state.orders -= 1
+    end
+end
 function shop.visit(self)
     self.state.visits += 1
     world.write(self.state.smith, { add = { told = 1 } })
@@ -30,8 +37,20 @@ end
 return shop
 "#;
 
-/// Each shop has counted an order, and the calls of this name are held on their way.
-fn ordering_until(call: &'static str) -> (Cluster, [Name; 2]) {
+/// Where two orders stand still while their owners change.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Stop {
+    /// Both have knocked, and neither has let go.
+    Knocks,
+    /// One has let go, and the other's call of this name is on its way.
+    Call(&'static str),
+    /// Both have had an effect, and each one's call waits for the other.
+    LaterCalls,
+}
+
+const STOPS: [Stop; 4] = [Stop::Knocks, Stop::Call("\"visit\""), Stop::Call("\"forge\""), Stop::LaterCalls];
+
+fn ordering_until(stop: Stop) -> (Cluster, [Name; 2]) {
     let mut cluster = world();
     cluster.deploy("orders", SHOP).unwrap();
     let (smith, shops) = (cluster.id_on(3, "smith"), [cluster.id_on(1, "east"), cluster.id_on(2, "west")]);
@@ -39,59 +58,89 @@ fn ordering_until(call: &'static str) -> (Cluster, [Name; 2]) {
     for id in &shops {
         cluster.create(id, Some("orders"), json!({ "orders": 0, "visits": 0, "smith": smith }), &[]).unwrap();
     }
-    cluster.steer(move |message| match message {
-        PeerMessage::Letters(it) if format!("{:?}", it.letters).contains(call) => Fate::Hold,
+    cluster.steer(move |message| match (message, stop) {
+        (PeerMessage::Letters(it), Stop::Call(name)) if format!("{:?}", it.letters).contains(name) => Fate::Hold,
+        (PeerMessage::Tracer { .. }, Stop::Knocks | Stop::LaterCalls) => Fate::Hold,
         _ => Fate::Pass,
     });
-    cluster.begin_event(&shops[0], "order", json!(shops[1]));
-    cluster.begin_event(&shops[1], "order", json!(shops[0]));
+    let handler = if stop == Stop::LaterCalls { "order_after_a_write" } else { "order" };
+    cluster.begin_event(&shops[0], handler, json!(shops[1]));
+    cluster.begin_event(&shops[1], handler, json!(shops[0]));
     cluster.run_for(100 * MS);
-    assert_eq!(shops.each_ref().map(|id| cluster.field(id, "orders")), [json!(1), json!(1)]);
+    let counted = match stop {
+        Stop::Knocks => 0,
+        Stop::Call(_) => 1,
+        Stop::LaterCalls => 2,
+    };
+    assert_eq!(shops.iter().filter(|id| cluster.field(id, "orders") == 1).count(), counted, "{stop:?}");
     (cluster, shops)
 }
 
-/// A rival that comes at once must see each order with its sword, long before any call times out.
-fn assert_served(cluster: &mut Cluster, shops: &[Name; 2]) {
+/// A rival that comes at once must see no order without its sword, long before any call times out. Returns how many
+/// orders have been served.
+fn served(cluster: &mut Cluster, shops: &[Name; 2]) -> u64 {
     let audits = shops.each_ref().map(|id| cluster.begin_event(id, "audit", json!(null)));
     cluster.run_for(300 * MS);
     cluster.let_go();
     cluster.run_for(3 * SECOND);
-    for (id, audit) in shops.iter().zip(audits) {
-        assert_eq!((cluster.field(id, "visits"), cluster.count(id, "sword")), (json!(2), 1));
-        assert_eq!(cluster.wait_for_result(audit).unwrap(), json!([1, 1]));
+    for audit in audits {
+        let seen = cluster.wait_for_result(audit).unwrap();
+        assert_eq!(seen[0], seen[1]);
+    }
+    let swords = shops.each_ref().map(|id| cluster.count(id, "sword"));
+    for (at, id) in shops.iter().enumerate() {
+        assert_eq!(
+            (cluster.field(id, "orders"), cluster.field(id, "visits")),
+            (json!(swords[at]), json!(2 * swords[1 - at]))
+        );
+    }
+    swords.iter().sum()
+}
+
+/// Of two later calls, one is refused.
+fn assert_parted(cluster: &mut Cluster, shops: &[Name; 2], stop: Stop) {
+    let served = served(cluster, shops);
+    let refused = shops.iter().filter(|id| cluster.field(id, "refused") == true).count();
+    assert_eq!((served, refused), if stop == Stop::LaterCalls { (1, 1) } else { (2, 0) }, "{stop:?}");
+}
+
+#[test]
+fn a_circle_is_parted_once_its_messages_arrive() {
+    for stop in STOPS {
+        let (mut cluster, shops) = ordering_until(stop);
+        assert_parted(&mut cluster, &shops, stop);
     }
 }
 
-const CALLS: [&str; 2] = ["\"visit\"", "\"forge\""];
-
 #[test]
 fn a_circle_is_parted_after_both_owners_crash() {
-    for call in CALLS {
-        let (mut cluster, shops) = ordering_until(call);
+    for stop in STOPS {
+        let (mut cluster, shops) = ordering_until(stop);
         for node in [1, 2] {
             cluster.crash(node, Crash::PowerLoss);
             cluster.run_for(SECOND);
             cluster.start(node);
             cluster.run_for(SECOND);
         }
-        assert_served(&mut cluster, &shops);
+        assert_parted(&mut cluster, &shops, stop);
     }
 }
 
 #[test]
 fn a_circle_is_parted_after_a_split() {
-    for call in CALLS {
-        let (mut cluster, shops) = ordering_until(call);
+    for stop in STOPS {
+        let (mut cluster, shops) = ordering_until(stop);
         cluster.join_five();
         assert!(cluster.poll_until(40 * SECOND, |cluster| cluster.map().shards.len() == 10));
-        assert_served(&mut cluster, &shops);
+        assert_parted(&mut cluster, &shops, stop);
     }
 }
 
 #[test]
 fn a_circle_is_parted_after_a_restore() {
-    for call in CALLS {
-        let (mut cluster, shops) = ordering_until(call);
-        assert_served(&mut restored(&mut cluster), &shops);
+    for stop in STOPS {
+        let (mut cluster, shops) = ordering_until(stop);
+        // An order that still knocks has had no effect, so no backup has it.
+        assert_eq!(served(&mut restored(&mut cluster), &shops), u64::from(stop != Stop::Knocks), "{stop:?}");
     }
 }

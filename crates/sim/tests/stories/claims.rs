@@ -343,7 +343,7 @@ fn a_computed_field_may_be_one_that_a_call_back_has_read() {
 }
 
 #[test]
-fn of_two_mutual_calls_one_gives_up_and_never_applies() {
+fn of_two_mutual_calls_one_starts_again_and_each_applies_once() {
     let mut shop = Shop::new(&[]);
     let (id, far) = (shop.id.clone(), shop.far.clone());
     shop.cluster.hold(|message| matches!(message, PeerMessage::Letters(_)));
@@ -351,10 +351,10 @@ fn of_two_mutual_calls_one_gives_up_and_never_applies() {
     shop.cluster.run_for(100 * MS);
     shop.cluster.let_go();
     let codes: Vec<_> = sent.into_iter().filter_map(|request| code(shop.cluster.wait(request))).collect();
-    assert!(!codes.is_empty() && codes.iter().all(|code| *code == Code::Conflict), "{codes:?}");
+    assert_eq!(codes, []);
     shop.cluster.run_for(5 * SECOND);
     let gold = [id, far].map(|id| shop.cluster.field(&id, "gold").as_u64().unwrap());
-    assert_eq!((gold[0] + gold[1], gold[0].abs_diff(gold[1])), (200, 20 * (2 - codes.len() as u64)));
+    assert_eq!(gold, [100, 100]);
 }
 
 #[test]

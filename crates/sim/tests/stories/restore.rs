@@ -215,10 +215,10 @@ fn a_crowd_of_sends_does_not_keep_its_dormant_receiver_from_starting() {
 fn every_write_and_call_applies_once_and_is_answered_across_a_restore() {
     let (mut letters, mut answers, mut callees) = (0, 0, 0);
     for seed in 0..25 {
-        let ids = ["a", "b", "c", "d", "e", "f"];
-        let (mut old, mut random) = (world(seed, &ids), Rng::with_seed(seed));
-        for (at, id) in ids.iter().enumerate() {
-            old.begin_event(id, "ask", json!(ids[(at + 1) % ids.len()]));
+        let (ids, asked) = (["a", "b", "c", "d", "e", "f"], ["g", "h", "i", "j", "k", "l"]);
+        let (mut old, mut random) = (world(seed, &[ids, asked].concat()), Rng::with_seed(seed));
+        for (id, asked) in ids.iter().zip(asked) {
+            old.begin_event(id, "ask", json!(asked));
         }
         old.run_for(20 * MS);
         let pages = back_up(&mut old, &mut random);

@@ -127,6 +127,8 @@ impl Owner {
         let is_held = self.gates().of(&handler.start).is_some_and(|gate| !gate.holders.is_empty());
         match need {
             Need::Receipts(..) => None,
+            // One that knocks has the gate, which keeps out all that would clash with it.
+            Need::Answer if handler.has_gate() => None,
             // The line itself keeps these in order, so that they can ask side by side.
             _ if handler.draft.as_ref().is_some_and(|draft| draft.seat.leads_client) => None,
             Need::Turn { keeps: Keeps::NothingAndPasses | Keeps::Nothing | Keeps::Share { .. }, .. } if !is_held => {
