@@ -46,6 +46,7 @@ impl Fair {
             PeerMessage::Letters(letters) if letters.to == shard => Fate::Hold,
             PeerMessage::Prepare(prepare) if prepare.participant == id => Fate::Hold,
             PeerMessage::Fetch(fetch) if fetch.id == id => Fate::Hold,
+            PeerMessage::Subscribe(subscribe) if format!("{subscribe:?}").contains(id.as_str()) => Fate::Hold,
             PeerMessage::Question(question) if question.about == id => Fate::Hold,
             _ => Fate::Pass,
         });

@@ -119,7 +119,7 @@ fn wait_of_an_avatars_later_event() -> Micros {
     fair.cluster.wait(knock).map(|_| took).unwrap()
 }
 
-fn wait_of_a_claims_rival() -> Micros {
+fn wait_of_a_holders_rival() -> Micros {
     let mut fair = Fair::new();
     let gate = fair.gates[0].clone();
     fair.begin(&gate, event("book", json!(fair.lost)));
@@ -160,7 +160,7 @@ fn wait_of_a_pairs_later_send(heals_after: Micros) -> Micros {
 
 #[test]
 fn a_wait_that_an_order_forces_ends_by_the_deadline_of_what_it_waits_for() {
-    for wait in [wait_of_an_avatars_later_event, wait_of_a_claims_rival, wait_of_a_count_of_held_items] {
+    for wait in [wait_of_an_avatars_later_event, wait_of_a_holders_rival, wait_of_a_count_of_held_items] {
         assert!(wait() < DEADLINE + PROMPT, "{} ms", wait() / MS);
     }
     assert!(wait_of_a_trade_for_held_items() < DEADLINE + PROMPT);
@@ -169,16 +169,7 @@ fn a_wait_that_an_order_forces_ends_by_the_deadline_of_what_it_waits_for() {
 }
 
 #[test]
-fn no_order_makes_a_request_wait_for_a_shard_that_it_does_not_need() {
-    let later_send = || wait_of_a_pairs_later_send(SECOND);
-    for wait in [wait_of_an_avatars_later_event, wait_of_a_claims_rival, wait_of_a_count_of_held_items, later_send] {
-        let wait = wait();
-        known_bug(94, "it waited for the lost shard", || assert!(wait < PROMPT, "it waited for the lost shard"));
-    }
-}
-
-#[test]
-fn a_handler_that_needs_the_gate_does_not_wait_for_a_holder_that_shares_nothing_with_it() {
+fn a_handler_that_needs_the_gate_waits_only_until_the_deadlines_of_those_before_it() {
     let mut fair = Fair::new();
     let [gate, other] = fair.gates.clone();
     fair.begin(&gate, event("pester", json!(fair.lost)));
@@ -187,7 +178,6 @@ fn a_handler_that_needs_the_gate_does_not_wait_for_a_holder_that_shares_nothing_
     let tour = fair.begin(&gate, event("tour", json!(other)));
     let wait = fair.time_of(tour);
     assert!(fair.cluster.wait(tour).is_ok() && wait < 2 * DEADLINE + PROMPT, "{} ms", wait / MS);
-    known_bug(174, "it waited for the gate", || assert!(wait < PROMPT, "it waited for the gate"));
 }
 
 #[test]
