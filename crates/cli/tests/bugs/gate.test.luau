@@ -89,6 +89,21 @@ test("a steady stream of sharers does not keep out a handler that needs the gate
     assert(took and took < 300, `it took {took} ms`)
 end)
 
+test("a steady stream of declared writes does not keep out a read of their target", function()
+    open([[function shop.ring() world.write("far:log", { add = { n = 1 } }) end
+        function shop.look() local n = world.read("far:log").state.n; world.emit("seen", n) end]])
+    sim.slow("far:log", 40)
+    for tick = 1, 200 do
+        sim.start("near:shop", "ring")
+        if tick == 20 then
+            sim.start("near:shop", "look", { avatar = "ada" })
+        end
+        sim.advance(5)
+    end
+    local seen = sim.emits("near:shop")
+    expect(#seen == 1 and seen[1].data >= 20, true)
+end)
+
 test("a handler that waits for an overdue sharer holds up other sharers only briefly", function()
     open(TOLL)
     local stuck = sim.start("near:shop", "toll", { avatar = "ada", args = { to = "sky:clerk", ms = 1500 } })

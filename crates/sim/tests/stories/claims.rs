@@ -5,7 +5,7 @@ use crate::strangers::{code, event};
 use crate::world::{World, buy, world};
 use fastrand::Rng;
 use lanternfall_client::Call;
-use lanternfall_model::protocol::{Op, Supply, Transfer, Write};
+use lanternfall_model::protocol::{Key, Op, Supply, Transfer, Write};
 use lanternfall_model::{Code, Items, MS, Name, NodeId, Offer, Packed, Principal, SECOND};
 use lanternfall_sim::Cluster;
 use lanternfall_sim::cluster::{Crash, Fate, RequestId, event_op};
@@ -441,4 +441,24 @@ fn a_line_that_is_too_long_to_be_served_in_time_refuses_the_excess_and_times_out
     let codes: Vec<_> = sent.into_iter().map(|request| code(shop.cluster.wait(request))).collect();
     let count = |wanted| codes.iter().filter(|code| **code == wanted).count();
     assert!(count(None) > 100 && count(None) + count(Some(Code::Overloaded)) == codes.len(), "{codes:?}");
+}
+
+#[test]
+fn a_write_that_waits_for_a_holder_outlasts_its_deadline_if_it_is_sent_again_under_its_key() {
+    let mut shop = Shop::new(&[]);
+    let holder = shop.begin_holder(event("seat", json!("ada")));
+    let [first, second] = [200, 5_000].map(|timeout_ms| {
+        let write = Write { set: Packed::from_json(&json!({ "chair": "bo" })), ..Write::default() };
+        let call = Call::new(shop.id.clone(), Op::Write(write)).key(Key::Caller("once".into()));
+        let client = shop.cluster.add_client(Principal::operator(), false);
+        let request = shop.cluster.submit(client, call.timeout_ms(timeout_ms));
+        shop.cluster.run_for(100 * MS);
+        request
+    });
+    assert_eq!(code(shop.cluster.wait(first)), Some(Code::Timeout));
+    shop.assert_waits(second);
+    shop.cluster.let_go();
+    assert_eq!(shop.cluster.wait_for_result(holder), Ok(json!("ada")));
+    shop.cluster.wait(second).unwrap();
+    assert_eq!(shop.cluster.field(&shop.id, "chair"), "bo");
 }

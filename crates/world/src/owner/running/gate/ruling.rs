@@ -130,7 +130,7 @@ impl Owner {
     /// What a turn must wait for, whatever it has done since it met that.
     #[inline]
     pub(in crate::owner) fn held_back(
-        &self,
+        &mut self,
         handler: &mut Handler,
         actions: &Actions,
         cx: &mut Context,
@@ -145,7 +145,16 @@ impl Owner {
             }
             _ => return None,
         };
-        Some(Want { need: Need::Receipts(target.clone(), self.last_letter(handler)), call })
+        let need = Need::Receipts(target.clone(), self.last_letter(handler));
+        // A steady stream of letters would keep it waiting for good. So the second time, it keeps new ones back.
+        if handler.draft.as_ref().is_some_and(|draft| draft.seat.has_met_letters) && !self.is_behind(handler) {
+            let need = Need::Turn { used: Footprint::default(), keeps: Keeps::Gate };
+            if self.is_kept_out(handler, &need) {
+                return Some(Want { need, call });
+            }
+            self.take_gate(handler, &Footprint::default(), false);
+        }
+        Some(Want { need, call })
     }
 
     /// Judges a turn that has paused or ended. `looks` are there if the frame is gone and `Host::wants_looks`.

@@ -26,7 +26,7 @@ pub struct Seat {
     /// It takes the gate if it pauses, since it would only lose its answers to rivals again.
     pub(super) wants_gate: bool,
     /// It has waited for declared letters to an object that it reads or trades with.
-    has_met_letters: bool,
+    pub(super) has_met_letters: bool,
     has_waited: bool,
     /// It has asked a question, or has come behind an event of its client's that has.
     leads_client: bool,
@@ -97,9 +97,7 @@ impl Owner {
         let draft = handler.draft.get_or_insert_default();
         draft.obstacle = Some(Obstacle::Gate);
         let seat = &mut draft.seat;
-        if let Need::Receipts(..) = want.need {
-            seat.wants_gate |= std::mem::replace(&mut seat.has_met_letters, true);
-        }
+        seat.has_met_letters |= matches!(want.need, Need::Receipts(..));
         seat.wants_gate |= matches!(want.need, Need::Turn { keeps: Keeps::Gate | Keeps::GateAndCalls, .. });
         seat.has_waited |= !matches!(want.need, Need::Answer);
         let (ticket, timeout_ms) = want.call.unwrap_or((RUN_AGAIN, u32::MAX));
@@ -122,20 +120,12 @@ impl Owner {
         (true, 0)
     }
 
-    /// Which of its client's later requests must stay behind a waiter. One that waits to read is passed, as at any read.
+    /// A client's reads and writes stay behind its event that waits for a sharer. Any other wait is passed, as a read's is.
     fn bar_for(&self, handler: &Handler, need: &Need) -> Option<Bar> {
-        let is_held = self.gates().of(&handler.start).is_some_and(|gate| !gate.holders.is_empty());
-        match need {
-            Need::Receipts(..) => None,
-            // One that knocks has the gate, which keeps out all that would clash with it.
-            Need::Answer if handler.has_gate() => None,
-            // The line itself keeps these in order, so that they can ask side by side.
-            _ if handler.draft.as_ref().is_some_and(|draft| draft.seat.leads_client) => None,
-            Need::Turn { keeps: Keeps::NothingAndPasses | Keeps::Nothing | Keeps::Share { .. }, .. } if !is_held => {
-                Some(Bar::Clash)
-            }
-            _ => Some(Bar::Handler),
-        }
+        let sharing = self.gates().of(&handler.start).filter(|gate| gate.holders.is_empty()).map(|gate| &gate.sharing);
+        let has_sharers = sharing.is_some_and(|sharing| sharing.has_sharers());
+        let leads_client = handler.draft.as_ref().is_some_and(|draft| draft.seat.leads_client);
+        (has_sharers && matches!(need, Need::Turn { .. }) && !leads_client).then_some(Bar::Clash)
     }
 
     /// Whether a handler could still be refused, and its caller will have given up within this time.
@@ -216,7 +206,7 @@ impl Owner {
         let Waiter { who, need, .. } = gate.line.get(place).expect("it is in the line");
         let (asker, due_ms) = match who {
             Who::Handler(id) => (Asker::of(&self.running.handlers.by_id[id]), None),
-            Who::Write(job) => (Asker::of_write(job), job.due_ms),
+            Who::Write(job) => (Asker::of_write(job), self.due_ms_of_write(job)),
         };
         let handler = asker.handler;
         let Some(blocker) = self.blocker(gate, place, &asker, need) else { return self.let_in(key, place, cx) };

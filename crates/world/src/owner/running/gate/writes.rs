@@ -113,6 +113,12 @@ impl Owner {
         self.gates_mut().stir(key);
     }
 
+    /// When a waiting write is given up. A resend under its key may have put that off.
+    pub(super) fn due_ms_of_write(&self, job: &Job) -> Option<u64> {
+        let resent_ms = if matches!(job.op, Op::Delete) { 0 } else { self.callers.keys.awaited_until(&job.origin) };
+        job.due_ms.map(|due_ms| due_ms.max(resent_ms))
+    }
+
     pub(super) fn apply_waiting_write(&mut self, mut job: Job, cx: &mut Context) {
         // A delete has at least half of its time left.
         if let Op::Delete = job.op {
