@@ -181,10 +181,6 @@ impl Line {
         }
     }
 
-    pub fn bars_a_client(&self) -> bool {
-        !self.clients.is_empty()
-    }
-
     /// The last waiter before this place that a client's request must stay behind.
     pub fn last_of_client(&self, Client { session, is_for_avatar }: Client, place: u64) -> Option<u64> {
         let ahead = if is_for_avatar { &self.firm_clients } else { &self.clients };

@@ -112,7 +112,7 @@ impl Gates {
     #[inline]
     pub fn is_contested(&self, start: &Start) -> bool {
         self.of(start)
-            .is_some_and(|gate| !gate.holders.is_empty() || gate.sharing.has_sharers() || gate.line.bars_a_client())
+            .is_some_and(|gate| !gate.holders.is_empty() || gate.sharing.has_sharers() || !gate.line.is_empty())
     }
 
     pub fn has_waiters(&self, start: &Start) -> bool {

@@ -186,7 +186,12 @@ impl Owner {
                 if actions.has_let_go {
                     return Self::rule_on_rest(handler, &used, actions, false);
                 }
-                let keeps = if handler.may_pass(actions) { Keeps::NothingAndPasses } else { Keeps::Nothing };
+                let keeps = match patch.is_some() && actions.calls.iter().any(|it| matches!(it.1, Call::Destroy)) {
+                    // It would end those who came earlier and still wait for the gate.
+                    true => Keeps::Gate,
+                    false if handler.may_pass(actions) => Keeps::NothingAndPasses,
+                    false => Keeps::Nothing,
+                };
                 match self.admit_turn(handler, Need::Turn { used, keeps }, cx) {
                     Ok(_) => Ruling::Stands(None),
                     Err(need) => Ruling::Waits(Want { need, call: None }),
