@@ -130,7 +130,7 @@ impl Owner {
     /// What a turn must wait for, whatever it has done since it met that.
     #[inline]
     pub(in crate::owner) fn held_back(
-        &self,
+        &mut self,
         handler: &mut Handler,
         actions: &Actions,
         cx: &mut Context,
@@ -145,7 +145,16 @@ impl Owner {
             }
             _ => return None,
         };
-        Some(Want { need: Need::Receipts(target.clone(), self.last_letter(handler)), call })
+        let need = Need::Receipts(target.clone(), self.last_letter(handler));
+        // A steady stream of letters would keep it waiting for good. So the second time, it keeps new ones back.
+        if handler.draft.as_ref().is_some_and(|draft| draft.seat.has_met_letters) && !self.is_behind(handler) {
+            let need = Need::Turn { used: Footprint::default(), keeps: Keeps::Gate };
+            if self.is_kept_out(handler, &need) {
+                return Some(Want { need, call });
+            }
+            self.take_gate(handler, &Footprint::default(), false);
+        }
+        Some(Want { need, call })
     }
 
     /// Judges a turn that has paused or ended. `looks` are there if the frame is gone and `Host::wants_looks`.
@@ -177,7 +186,12 @@ impl Owner {
                 if actions.has_let_go {
                     return Self::rule_on_rest(handler, &used, actions, false);
                 }
-                let keeps = if handler.may_pass(actions) { Keeps::NothingAndPasses } else { Keeps::Nothing };
+                let keeps = match patch.is_some() && actions.calls.iter().any(|it| matches!(it.1, Call::Destroy)) {
+                    // It would end those who came earlier and still wait for the gate.
+                    true => Keeps::Gate,
+                    false if handler.may_pass(actions) => Keeps::NothingAndPasses,
+                    false => Keeps::Nothing,
+                };
                 match self.admit_turn(handler, Need::Turn { used, keeps }, cx) {
                     Ok(_) => Ruling::Stands(None),
                     Err(need) => Ruling::Waits(Want { need, call: None }),
