@@ -50,3 +50,4 @@ those must take the operator's token. And the overlap is counted in one map, so 
 ## Tests
 
 `crates/log/tests/log/two_disks.rs`, the stories in `lost.rs` and `tokens.rs`, and two tests on real processes in `crates/cli/tests/membership.rs`. One storm in eleven draws two old disks (`crates/sim/src/faults/old_disks.rs`).
+With the 30 s limit put back, three of the seeds 5, 16, ... 1,094 lose an acknowledged change.

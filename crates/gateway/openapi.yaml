@@ -892,6 +892,7 @@ components:
         delay_ms: { type: number, description: How long work has lately waited for a core. }
         objects: { type: integer, description: With the scripts that its shards keep }
         restoring: { type: boolean, description: A restore has not finished with one of its shards. }
+        operators_share_percent: { type: integer, description: "What avatars and the operators' other objects have of their room, in its fullest shard." }
         requests: { type: integer }
         overloaded: { type: integer }
         handlers_run: { type: integer }

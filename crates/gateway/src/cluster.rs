@@ -31,6 +31,7 @@ pub struct NodeLoad {
     objects: u64,
     /// A restore has not finished with one of its shards.
     restoring: bool,
+    operators_share_percent: u64,
     requests: u64,
     overloaded: u64,
     handlers_run: u64,
@@ -57,6 +58,7 @@ impl NodeLoad {
             delay_ms: status.strain.delay as f64 / 1e3,
             objects: status.owned.iter().map(|shard| shard.objects).sum(),
             restoring: status.gauges.restoring_shards > 0,
+            operators_share_percent: status.gauges.operators_share_percent,
             requests: counters.requests,
             overloaded: counters.overloaded,
             handlers_run: counters.handlers_run,

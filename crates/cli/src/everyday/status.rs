@@ -10,6 +10,8 @@ use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
 
 const TABLE_ROWS: usize = 20;
+/// Adding machines takes a while, and regions differ in size.
+const CROWDED_PERCENT: u64 = 75;
 
 #[derive(clap::Args)]
 #[command(
@@ -31,6 +33,7 @@ struct Node {
     ready: bool,
     why_unready: Option<String>,
     restoring: bool,
+    operators_share_percent: u64,
     waiting: u64,
     http: String,
     owned: u64,
@@ -88,6 +91,9 @@ fn show_nodes(mut nodes: Vec<Node>, machines: &[MachineLoad], mut risks: Vec<Str
     if nodes.iter().any(|node| node.restoring) {
         say("a restore has not finished: no timer runs, and no backup can be taken");
     }
+    if let Some(warning) = describe_crowding(&nodes) {
+        say(warning);
+    }
     show_machines(machines, rows);
     risks.extend(
         nodes.iter().filter_map(|it| Some(format!("node {} is not ready: {}", it.id, it.why_unready.as_ref()?))),
@@ -130,6 +136,18 @@ fn show_nodes(mut nodes: Vec<Node>, machines: &[MachineLoad], mut risks: Vec<Str
     };
     say_table(heading, nodes.iter().take(rows).map(row));
     mention_the_rest(nodes.len(), rows);
+}
+
+fn describe_crowding(nodes: &[Node]) -> Option<String> {
+    let crowded = Vec::from_iter(nodes.iter().filter(|node| node.operators_share_percent >= CROWDED_PERCENT));
+    let Node { id, operators_share_percent: percent, .. } =
+        crowded.iter().max_by_key(|it| it.operators_share_percent)?;
+    Some(format!(
+        "avatars and the operator's other objects have {percent}% of their memory in a shard of node {id}, and {} of {} nodes \
+         have such a shard. At 100% their growth gets `limit`. Add nodes or memory, or delete some",
+        crowded.len(),
+        nodes.len()
+    ))
 }
 
 fn describe_doubled(doubled: &[Doubled]) -> impl Iterator<Item = String> {

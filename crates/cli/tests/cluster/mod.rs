@@ -140,6 +140,12 @@ impl Cluster {
         command
     }
 
+    /// From their next start on, the nodes run under `ulimit -d`.
+    pub fn limit_data(&mut self, bytes: u64) {
+        let shell = ["sh".into(), "-c".into(), format!(r#"ulimit -d {} && exec "$0" "$@""#, bytes >> 10)];
+        self.file.nodes.iter_mut().for_each(|node| drop(node.command.splice(..0, shell.clone())));
+    }
+
     /// Starts an ended node again, and waits until it is ready.
     pub fn restart(&mut self, id: NodeId) {
         self.restart_all(&[id]);

@@ -8,6 +8,7 @@ mod backup;
 mod bulk;
 mod commands;
 mod crashes;
+mod crowding;
 mod cut_off;
 mod deploys;
 mod descriptors;

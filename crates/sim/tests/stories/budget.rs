@@ -5,8 +5,8 @@ use crate::world::{World, world_of};
 use lanternfall_client::Call;
 use lanternfall_known_bug::known_bug;
 use lanternfall_model::limits::Capacities;
-use lanternfall_model::protocol::{Key, Op, Outcome, Write};
-use lanternfall_model::{Code, MS, Name, Packed, Principal, Role, SECOND, format_name};
+use lanternfall_model::protocol::{Key, Op, Outcome, Transfer, Write};
+use lanternfall_model::{Code, Items, MS, Name, Packed, Principal, Role, SECOND, format_name, script_object_id};
 use lanternfall_sim::cluster::{ClientIndex, Crash, Fate, RequestId, event_op};
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::{Gauges, PeerMessage};
@@ -263,7 +263,7 @@ fn neither_a_creator_in_the_reserve_nor_the_operator_takes_the_whole_budget_from
         let make = || Op::Create(Box::new(made_by(hog, "hoarder", json!({}))));
         ids.iter().for_each(|id| _ = yard.cluster.call(id, make()).unwrap());
         let stuffed = ids.iter().filter(|id| yard.cluster.event(&stuffer, "stuff", json!(id)).is_ok()).count();
-        assert!(if hog == "ann" { (105..135).contains(&stuffed) } else { stuffed == 200 }, "{hog}: {stuffed}");
+        assert!((105..135).contains(&stuffed), "{hog}: {stuffed}");
         yard.cluster.run_for(SECOND);
         assert!(yard.fill(&bob, "stores", 0) > 10, "{hog}");
         assert_eq!(yard.cluster.event(&bob, "look", json!({ "id": far })), Ok(json!(0)));
@@ -490,9 +490,14 @@ fn new_watches_ask_for_no_more_than_their_shard_has_room_for() {
     assert!((BUDGET / 8..=2 * BUDGET).contains(&bytes), "{bytes} bytes were fetched at once");
 }
 
-/// Makes objects on node 2.
+/// Makes objects on node 5, which keeps no copy of the yard, and is given memory enough for them to swell.
 fn shelves(yard: &mut Yard, count: usize) -> Vec<Name> {
-    let region = yard.cluster.id_on(2, "shelves");
+    let region = yard.cluster.id_on(5, "shelves");
+    let small = std::mem::take(&mut yard.cluster.setup.capacities);
+    yard.cluster.crash(5, Crash::Kill);
+    yard.cluster.start(5);
+    yard.cluster.setup.capacities = small;
+    assert!(yard.cluster.poll_until(10 * SECOND, |cluster| cluster.owner_of(&region) == Some(5)));
     let ids = Vec::from_iter((0..count).map(|number| format_name!("{region}:{number}")));
     ids.iter().for_each(|id| _ = yard.cluster.create(id, None, json!({ "n": 0 }), &[]).unwrap());
     ids
@@ -538,4 +543,114 @@ fn large_replicas_that_are_read_again_and_again_lapse_when_they_crowd_their_node
         yard.cluster.run_for(10 * MS);
         assert!(yard.gauges().replicas < 120, "{} replicas of 50 KB", yard.gauges().replicas);
     }
+}
+
+impl Yard {
+    /// Ids of avatars in the yard's shard.
+    fn avatars(&self, count: usize) -> Vec<Name> {
+        let shard = self.cluster.map().shard_of(&self.region).id;
+        let ids = (0..).map(|number| format_name!("player{number}"));
+        ids.filter(|id| self.cluster.map().shard_of(id).id == shard).take(count).collect()
+    }
+
+    /// With 20 KB.
+    fn sign_up(&mut self, avatar: &str) -> Option<Code> {
+        code(self.cluster.create(avatar, None, json!({ "notes": "x".repeat(20_000) }), &[("coins", 5)]))
+    }
+
+    fn set_notes(&mut self, avatar: &str, bytes: usize) -> Option<Code> {
+        let set = Packed::from_json(&json!({ "notes": "x".repeat(bytes) }));
+        code(self.cluster.call(avatar, Op::Write(Write { set, ..Write::default() })))
+    }
+}
+
+#[test]
+fn avatars_stop_at_three_quarters_of_the_budget_and_the_gauge_shows_it_coming() {
+    let mut yard = Yard::small();
+    let (avatars, mut percents) = (yard.avatars(200), Vec::new());
+    for avatar in &avatars {
+        percents.push(yard.gauges().operators_share_percent);
+        if let Some(refusal) = yard.sign_up(avatar) {
+            assert_eq!(refusal, Code::Limit);
+            break;
+        }
+    }
+    let count = percents.len() - 1;
+    assert!((BUDGET * 7 / 10..BUDGET * 3 / 4).contains(&(20_000 * count)), "{count}");
+    assert!((49..=52).contains(&percents[count / 2]) && (98..=100).contains(&percents[count]), "{percents:?}");
+    assert_eq!(yard.set_notes(&avatars[0], 60_000), Some(Code::Limit));
+    let bob = yard.hoarder("bob");
+    assert!(yard.fill(&bob, "stores", 0) > 10, "avatars have left creators nothing");
+}
+
+#[test]
+fn the_operators_objects_stores_and_timers_stop_too_and_a_takeover_adds_no_room() {
+    for how in ["objects", "stores", "timers"] {
+        let mut yard = Yard::small();
+        // An object's timers have a bound of their own.
+        let lamps = Vec::from_iter((0..100).map(|number| format_name!("{}:lamp{number}", yard.region)));
+        let make = || Op::Create(Box::new(made_by("operator", "hoarder", json!({}))));
+        lamps.iter().for_each(|id| _ = yard.cluster.call(id, make()).unwrap());
+        let grow_all = |yard: &mut Yard, first| {
+            lamps.iter().zip(first..).filter(|(id, number)| yard.grow(id, how, *number).is_none()).count()
+        };
+        let count = grow_all(&mut yard, 0);
+        // A store costs 2 KiB beside its keys.
+        assert!((65..80).contains(&count), "{how}: {count}");
+        yard.cluster.fail_over(&lamps[0]);
+        assert!(grow_all(&mut yard, 100) < 2, "{how}");
+    }
+}
+
+#[test]
+fn creators_cannot_keep_avatars_from_half_the_budget() {
+    let mut yard = Yard::small();
+    for (creator, first) in [("ann", 0), ("bob", 1_000), ("cyd", 2_000)] {
+        let hoarder = yard.hoarder(creator);
+        yard.fill(&hoarder, "stores", first);
+    }
+    let count = yard.avatars(100).iter().filter(|avatar| yard.sign_up(avatar).is_none()).count();
+    assert!((48..54).contains(&count), "{count}");
+}
+
+#[test]
+fn a_world_with_far_too_many_avatars_opens_serves_and_can_shrink() {
+    let mut yard = Yard::new(Capacities::default());
+    let (avatars, lamp, bob) = (yard.avatars(301), yard.hoarder("operator"), yard.hoarder("bob"));
+    avatars[1..].iter().for_each(|avatar| assert_eq!(yard.sign_up(avatar), None));
+    let paid = yard.cluster.begin_event(&lamp, "pay_then_record", json!(5_000));
+    yard.cluster.run_for(100 * MS);
+    yard.cluster.setup.capacities.shard_bytes = BUDGET;
+    yard.cluster.nodes().into_iter().for_each(|node| yard.cluster.crash(node, Crash::Kill));
+    yard.cluster.nodes().into_iter().for_each(|node| yard.cluster.start(node));
+    assert_eq!(code(yard.cluster.wait(paid)), None);
+    assert!(yard.gauges().operators_share_percent > 350);
+    assert_eq!(yard.sign_up(&avatars[0]), Some(Code::Limit));
+
+    let pay = Transfer { to: avatars[2].clone(), give: Items::of([("coins", 5)]), take: Items::NONE };
+    yard.cluster.call(&avatars[1], Op::Transfer(Box::new(pay))).unwrap();
+    yard.cluster.event(&lamp, "doze", json!(null)).unwrap();
+    assert_eq!(yard.grow(&bob, "stores", 0), None);
+    // Some of these scripts have the full shard as their home.
+    (0..20).for_each(|number| drop(yard.cluster.deploy(&format!("broom{number}"), SOURCE).unwrap()));
+
+    yard.cluster.call(&avatars[1], Op::Delete).unwrap();
+    avatars[2..250].iter().for_each(|avatar| assert_eq!(yard.set_notes(avatar, 10), None));
+    assert_eq!(yard.sign_up(&avatars[0]), None);
+}
+
+/// The operators' deploys are never refused, as their avatars were not in 7cc21189.
+#[test]
+fn a_shard_that_has_outgrown_its_logged_reserve_gets_a_new_one_from_its_next_owner() {
+    let mut yard = Yard::small();
+    let bob = yard.hoarder("bob");
+    let paid = yard.cluster.begin_event(&bob, "pay_then_record", json!(4_000));
+    let map = yard.cluster.map().clone();
+    let is_at_home = |name: &String| map.shard_of(&script_object_id("operator", name)) == map.shard_of(&yard.region);
+    let names = Vec::from_iter((0..).map(|number| format!("tome{number}")).filter(is_at_home).take(80));
+    let source = format!("return {{}} -- {}", "x".repeat(50_000));
+    names.iter().for_each(|name| drop(yard.cluster.deploy(name, &source).unwrap()));
+    assert!(yard.gauges().shard_bytes as usize > BUDGET * 7 / 4 && yard.cluster.outcome(paid).is_none());
+    yard.cluster.crash(1, Crash::Kill);
+    assert_eq!(code(yard.cluster.wait(paid)), None);
 }

@@ -175,16 +175,17 @@ fn a_shards_reserve_does_not_grow_with_each_takeover() {
     }
 }
 
-/// Four nodes, and 16 shards with so many large objects each. Six of them make a shard full. Gives an object in each.
+/// Four nodes, and 16 shards with so many large objects each. Six of them make a shard full, once its nodes have restarted. Gives
+/// an object in each.
 fn full_world(objects: usize) -> (Cluster, Vec<Name>) {
-    let capacities = Capacities { shard_bytes: 200_000, ..Capacities::default() };
-    let mut cluster = world_of(Setup { capacities, snapshot_after_bytes: 8 << 20, ..Setup::new(4, 4) });
+    let mut cluster = world_of(Setup { snapshot_after_bytes: 8 << 20, ..Setup::new(4, 4) });
     let shards = cluster.map().clone().shards.clone();
     let regions = Vec::from_iter(shards.iter().map(|shard| cluster.id_in(shard.id, "full")));
     for (region, number) in regions.iter().flat_map(|region| (0..objects).map(move |number| (region, number))) {
-        cluster.create(&format!("{region}:{number}"), None, json!({ "load": "x".repeat(LOAD) }), &[]).unwrap();
+        cluster.create(&format!("{region}:{number}"), None, json!({ "n": 1, "load": "x".repeat(LOAD) }), &[]).unwrap();
     }
     cluster.run_for(SECOND);
+    cluster.setup.capacities.shard_bytes = 200_000;
     (cluster, regions.iter().map(|region| format_name!("{region}:0")).collect())
 }
 
