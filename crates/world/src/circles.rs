@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 pub struct Knock {
     pub caller: Name,
     pub handler: u64,
+    /// How many knocks that handler has made before. An answer to an earlier one says nothing of this.
+    pub number: u32,
     pub target: Name,
     /// What the letter changes, if it is a write.
     pub fields: Option<Footprint>,

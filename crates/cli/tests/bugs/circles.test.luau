@@ -88,13 +88,16 @@ end
 
 local BUSY = `{PAY}; {CALL}; self.state.sent += 1`
 
-test("two purses with a line of payments each take turns", function()
-    local ids, pending = open_purses(2, BUSY, GET), {}
-    for at = 1, 8 do
+test("two purses that are kept busy take turns, and leave no payment behind", function()
+    local ids, pending = open_purses(2, `{BUSY}; return world.now()`, `{GET}; world.call(event.from, "thanks")`), {}
+    for at = 1, 40 do
         pending[at] = sim.start(ids[at % 2 + 1], "give", { args = ids[2 - at % 2] })
+        sim.advance(if at < 8 then 0 else 200)
     end
-    for _, one in pending do
-        sim.wait(one)
+    local ended = {}
+    for at, one in pending do
+        ended[at] = sim.wait(one)
+        assert(at <= 6 or ended[at] > ended[at - 6], `payment {at - 6} was left behind`)
     end
     expect_gold(ids, 100)
 end)

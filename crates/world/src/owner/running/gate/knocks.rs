@@ -34,7 +34,7 @@ pub struct Knocking {
 pub enum Stage {
     Asked(Sent),
     Answered,
-    /// The answer came after its handler had let go, so that must knock anew.
+    /// Its handler has let go since, and must knock anew.
     Lapsed,
     /// It was in a circle that letting go would not part, so its letter goes unannounced.
     Waived,
@@ -83,7 +83,8 @@ impl Handler {
         });
         let caller = &self.start.event.object;
         let is_due = is_first && target != caller && !is_call_back && !self.may_stall() && !has_answer;
-        is_due.then(|| Knock { caller: caller.clone(), handler: self.id, target: target.clone(), fields })
+        let number = self.knocking().map_or(0, |earlier| earlier.knock.number + 1);
+        is_due.then(|| Knock { caller: caller.clone(), handler: self.id, number, target: target.clone(), fields })
     }
 }
 
@@ -148,14 +149,19 @@ impl Owner {
     }
 
     pub(super) fn answer_knocks(&mut self, cx: &mut Context) {
-        for Knock { caller, handler, .. } in std::mem::take(&mut self.gates_mut().answered) {
-            cx.link.send_to_shard(cx.link.routes.shard_of(&caller), PeerMessage::KnockAnswered { caller, handler });
+        for Knock { caller, handler, number, .. } in std::mem::take(&mut self.gates_mut().answered) {
+            cx.link.send_to_shard(
+                cx.link.routes.shard_of(&caller),
+                PeerMessage::KnockAnswered { caller, handler, number },
+            );
         }
     }
 
-    pub fn handle_knock_answer(&mut self, handler: u64) {
-        let has_gate = self.running.handlers.by_id.get(&handler).is_some_and(|handler| handler.has_gate());
-        self.end_knock(handler, if has_gate { Stage::Answered } else { Stage::Lapsed });
+    pub fn handle_knock_answer(&mut self, id: u64, number: u32) {
+        let Some(handler) = self.running.handlers.by_id.get(&id) else { return };
+        if handler.open_knock().is_some_and(|knock| knock.number == number) {
+            self.end_knock(id, if handler.has_gate() { Stage::Answered } else { Stage::Lapsed });
+        }
     }
 
     pub(super) fn end_knock(&mut self, id: u64, stage: Stage) {

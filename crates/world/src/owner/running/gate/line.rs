@@ -126,6 +126,13 @@ impl Line {
         Some(waiter)
     }
 
+    pub fn change_need(&mut self, place: u64, need: Need) {
+        self.set_bars(place, false);
+        self.askers += usize::from(matches!(need, Need::Answer));
+        let old = std::mem::replace(&mut self.waiters.get_mut(&place).expect("it is in the line").need, need);
+        self.askers -= usize::from(matches!(old, Need::Answer));
+    }
+
     pub fn file(&mut self, place: u64, shelf: Option<Shelf>) {
         let waiter = self.waiters.get_mut(&place).expect("it is in the line");
         if let Some(old) = std::mem::replace(&mut waiter.shelf, shelf) {

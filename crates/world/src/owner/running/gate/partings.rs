@@ -3,12 +3,13 @@
 //! None undoes a turn that has stood or lets anyone see a handler half done. So the worst is a `conflict` for a write or a
 //! call that has done nothing.
 
+use super::key;
 use super::knocks::Stage;
 use super::line::{Waiter, Who};
 use super::tracers::Party;
-use super::want::Need;
+use super::want::{Keeps, Need};
 use crate::context::Context;
-use crate::ledger::Awaited;
+use crate::ledger::{Awaited, Footprint};
 use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::Handler;
@@ -95,12 +96,7 @@ impl Owner {
         let (party, before) = parties.split_last().expect("the circle passes through this object");
         let Party::Handler(id) = *party else { return self.refuse_job(object, party, cx) };
         match parting {
-            Parting::LetGo => {
-                self.favour(object, before.last());
-                let mut holder = self.running.handlers.by_id.remove(&id).expect("it is in the circle");
-                self.let_go(&mut holder);
-                self.running.handlers.by_id.insert(id, holder);
-            }
+            Parting::LetGo => self.give_way(id, before.last().and_then(|party| self.place_in_line(party))),
             Parting::Retry => {
                 let letter = self.running.handlers.by_id.get_mut(&id).expect("it is in the circle");
                 letter.draft.get_or_insert_default().seat.has_retried = true;
@@ -127,12 +123,25 @@ impl Owner {
         }
     }
 
-    /// The circle's letter goes first, or each older waiter in turn would take the gate and have to let go.
-    fn favour(&mut self, object: &Name, party: Option<&Party>) {
-        let Some(place) = party.and_then(|party| self.place_in_line(party)) else { return };
-        let (key, _) = self.gate_at(object).expect("it has a line");
-        self.gates_mut().open(key.clone()).line.favoured = Some(place);
-        self.test_again(key, place);
+    /// Has a holder let go, for a knock or for the letter at this place in the line.
+    ///
+    /// The letter goes first, or each older waiter in turn would take the gate and have to let go. The holder comes next,
+    /// and knocks anew. If it waited for its old knock, younger ones would take the gate meanwhile, for as long as they came.
+    fn give_way(&mut self, id: u64, letter: Option<u64>) {
+        let mut holder = self.running.handlers.by_id.remove(&id).expect("it is in the circle");
+        self.let_go(&mut holder);
+        if let Some(letter) = letter {
+            let (key, place) = (key(&holder.start), holder.place());
+            self.gates_mut().open(key.clone()).line.favoured = Some(letter);
+            self.test_again(key.clone(), letter);
+            if let Some(knocking) = holder.knocking_mut().filter(|it| matches!(it.stage, Stage::Asked(_))) {
+                knocking.stage = Stage::Lapsed;
+                let need = Need::Turn { used: Footprint::default(), keeps: Keeps::Gate };
+                self.gates_mut().open(key.clone()).line.change_need(place, need);
+                self.test_again(key, place);
+            }
+        }
+        self.running.handlers.by_id.insert(id, holder);
     }
 
     fn place_in_line(&self, party: &Party) -> Option<u64> {

@@ -25,7 +25,7 @@ use std::cmp::Reverse;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// An object's tracers leave at least this far apart. The pause doubles while nothing new waits.
-const PAUSE_MS_MIN: u64 = 10;
+const PAUSE_MS_MIN: u64 = 2;
 const PAUSE_MS_MAX: u64 = 160;
 /// How far into a line is looked for letters, and how many of those are traced.
 const WAITERS_MAX: usize = 1_024;
