@@ -13,7 +13,7 @@ mod shops;
 use crate::history::{Attempt, History, SCRIPT_TICK};
 use crate::workload::{Action, Step, Tag};
 use course::{Course, Span};
-use lanternfall_model::Name;
+use lanternfall_model::{MS, Name};
 
 /// Whether a write, call or lock that raised `conflict` can have been part of a circle, and has done nothing.
 ///
@@ -55,6 +55,20 @@ pub fn is_lock_taken_for_call_back(history: &History, attempt: &Attempt) -> bool
 pub fn holds_up(history: &History, attempt: &Attempt) -> bool {
     let span = (history.first_asked_at(attempt.tag, attempt.began), attempt.ended);
     obstacles::of(&Course::of(history), attempt).into_iter().any(|it| meet(it, span))
+}
+
+/// What else was under way at the step's own object and its target, for a reader who must find out why it waited.
+pub fn describe_company(history: &History, attempt: &Attempt) -> String {
+    let (plan, course) = (history.plan, Course::of(history));
+    let objects = [&plan.steps[attempt.tag].host, target_of(history, attempt.tag)];
+    let span = (history.first_asked_at(attempt.tag, attempt.began), attempt.ended);
+    let is_near = |it: &&Attempt| objects.contains(&&plan.steps[it.tag].host) && meet((it.began, it.ended), span);
+    let line = |it: &Attempt| {
+        let (name, first_turn) = (history.name(it.tag), course.began_at(it.tag).map(|at| at / MS));
+        let (began, ended, code) = (it.began / MS, it.ended / MS, it.code());
+        format!("\n  {began} to {ended} ms by {:?}, began {first_turn:?}, error {code:?}: {name}", it.by)
+    };
+    history.all_attempts().filter(is_near).take(30).map(line).collect()
 }
 
 fn meet(one: Span, other: Span) -> bool {
