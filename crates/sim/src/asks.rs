@@ -1,4 +1,4 @@
-//! When a read or a trade was first asked for. The run that reports it may have taken it over from one that was undone.
+//! When a read, trade, write or call was first asked for. The run that reports it may have taken it over from one that was undone.
 
 use crate::cluster::{Cluster, true_time_of};
 use crate::history::{History, number_in};
@@ -26,6 +26,8 @@ pub fn gather<'a>(plan: &Plan, cluster: &'a Cluster) -> Asks<'a> {
 
 fn is_made_by(call: &Call, step: &Action) -> bool {
     match (call, step) {
+        (Call::Call { args, .. }, Action::Call { handler }) => number_in(args, "tag") as Tag == *handler,
+        (Call::Write { id, .. }, Action::Write { id: written, .. }) => id == written,
         (Call::Read { query, max_age_ms, .. }, Action::Read { ids, part, bound }) => {
             let wanted = match (part, &ids[..]) {
                 (Part::Count(item), _) => Query::Count(ids[0].clone(), item.clone()),

@@ -4,7 +4,8 @@
 
 use super::Verdict;
 use super::waits::course::Course;
-use super::waits::lines::was_starved;
+use super::waits::describe_company;
+use super::waits::lines::overtaker;
 use crate::history::{Attempt, History, Party};
 use crate::scenario::Trouble;
 
@@ -17,11 +18,13 @@ pub fn check(history: &History) -> Verdict {
     for event in history.all_attempts().filter(is_event) {
         let Some(served_at) = course.began_at(event.tag).filter(|at| *at <= event.ended) else { continue };
         let until_served = Attempt { ended: served_at, ..event.clone() };
-        require!(
-            !was_starved(&course, &until_served, 0),
-            "a later handler took the gate before {}",
-            history.name(event.tag)
-        );
+        if let Some(other) = overtaker(&course, &until_served, 0) {
+            let (other, name) = (history.name(other), history.name(event.tag));
+            return Err(format!(
+                "{other} came later and took the gate before {name}{}",
+                describe_company(history, event)
+            ));
+        }
     }
     Ok(())
 }

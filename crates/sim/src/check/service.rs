@@ -13,7 +13,12 @@ pub fn check(history: &History) -> Verdict {
     let is_calm = history.scenario.trouble == Trouble::Calm;
     for attempt in history.all_attempts().filter(|attempt| is_calm && attempt.is_unserved()) {
         let (name, took) = (history.name(attempt.tag), (attempt.ended - attempt.began) / MS);
-        require!(is_excused(history, attempt), "nothing is wrong, and {name} got {:?} after {took} ms{}", attempt.error, waits::describe_company(history, attempt));
+        require!(
+            is_excused(history, attempt),
+            "nothing is wrong, and {name} got {:?} after {took} ms{}",
+            attempt.error,
+            waits::describe_company(history, attempt)
+        );
     }
     Ok(())
 }

@@ -47,7 +47,7 @@ pub fn explain_timeout(history: &History, request: &Attempt) -> bool {
         let runs = course.pauses(request.tag).into_iter().chain(own.iter().flat_map(|trail| trail.activity(true)));
         spans.extend(runs.filter(counts).chain(rivals.iter().copied()).chain(course.drains(host)));
     }
-    covers(history, spans.into_iter(), (since, request.ended)) && !was_starved(&course, request, since)
+    covers(history, spans.into_iter(), (since, request.ended)) && overtaker(&course, request, since).is_none()
 }
 
 /// A session has room for so many open requests to a shard, and takes them in order. Those ahead are judged in their turn.
@@ -81,9 +81,9 @@ fn covers(history: &History, spans: impl Iterator<Item = Span>, (from, until): S
     joined(spans, gap).iter().any(|span| span.0 <= from + gap && until <= span.1 + gap)
 }
 
-/// Whether the event's last run was undone, and a handler that came after that took the gate. A line ends with its reign.
-pub fn was_starved(course: &Course, event: &Attempt, since: Micros) -> bool {
-    let Some(undone_at) = course.undone_before(event.tag, event.ended) else { return false };
+/// A handler that came after the event's last run was undone, and took the gate before it. A line ends with its reign.
+pub fn overtaker(course: &Course, event: &Attempt, since: Micros) -> Option<Tag> {
+    let undone_at = course.undone_before(event.tag, event.ended)?;
     // It may have been outdated, and then have paused once more before it joined the line.
     let paused_until = course.pauses(event.tag).into_iter().map(|(_, until)| until).max();
     // Or it let its avatar's earlier events go first, in the session of whichever copy the others have joined.
@@ -91,12 +91,14 @@ pub fn was_starved(course: &Course, event: &Attempt, since: Micros) -> bool {
     let earlier = (course.history.attempts[event.tag].iter().filter(|copy| copy.began <= event.ended))
         .flat_map(|copy| companions(course.history, copy, copy.began))
         .filter(|it| it.tag != event.tag)
-        .filter(|it| avatar.is_some() && plan.avatar_of(it.tag) == avatar);
+        .filter(|it| plan.handler(it.tag).is_some() && plan.avatar_of(it.tag) == avatar);
     let cleared_at = earlier.map(|it| course.began_at(it.tag).unwrap_or(last_seen(it)));
     let in_line_at = cleared_at.chain(paused_until).fold(since.max(undone_at), Micros::max);
     let too_late = event.ended - course.history.scenario.unhindered();
     let reign = course.reign_at(event.tag, undone_at);
-    course.handlers_of(&course.history.plan.steps[event.tag].host).any(|other| {
+    // A call is let in first if that parts a circle.
+    let is_uncalled = |other: &Tag| course.causes(*other).next().is_none();
+    course.handlers_of(&course.history.plan.steps[event.tag].host).filter(is_uncalled).find(|&other| {
         course.asked_at(other).is_some_and(|at| at > in_line_at)
             && course.served_at(other).is_some_and(|at| at < too_late && course.reign_at(other, at) == reign)
     })

@@ -62,13 +62,15 @@ pub fn describe_company(history: &History, attempt: &Attempt) -> String {
     let (plan, course) = (history.plan, Course::of(history));
     let objects = [&plan.steps[attempt.tag].host, target_of(history, attempt.tag)];
     let span = (history.first_asked_at(attempt.tag, attempt.began), attempt.ended);
-    let is_near = |it: &&Attempt| objects.contains(&&plan.steps[it.tag].host) && meet((it.began, it.ended), span);
+    let is_near = |it: &&Attempt| {
+        objects.contains(&&plan.steps[it.tag].host) && meet((it.began, it.ended), span) && it.began < it.ended
+    };
     let line = |it: &Attempt| {
         let (name, first_turn) = (history.name(it.tag), course.began_at(it.tag).map(|at| at / MS));
         let (began, ended, code) = (it.began / MS, it.ended / MS, it.code());
         format!("\n  {began} to {ended} ms by {:?}, began {first_turn:?}, error {code:?}: {name}", it.by)
     };
-    history.all_attempts().filter(is_near).take(30).map(line).collect()
+    history.all_attempts().filter(is_near).take(60).map(line).collect()
 }
 
 fn meet(one: Span, other: Span) -> bool {

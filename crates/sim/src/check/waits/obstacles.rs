@@ -4,10 +4,11 @@ use super::course::{Course, Span, joined};
 use super::{meet, target_of};
 use crate::history::{Attempt, History, Party};
 use crate::workload::{Action, Part, Step, Tag};
-use lanternfall_model::{Micros, Name, SECOND};
+use lanternfall_model::{MS, Micros, Name, SECOND};
 
 /// A write that has timed out may stay in its target's line for this long.
 const LINGERS: Micros = 2 * SECOND;
+const VOTE_KEPT: Micros = 250 * MS;
 
 /// How long the attempt took since `since`, apart from those spans and a round trip after each.
 pub fn time_unexplained(history: &History, attempt: &Attempt, since: Micros) -> Micros {
@@ -24,10 +25,14 @@ pub fn of(course: &Course, attempt: &Attempt) -> Vec<Span> {
         Action::Handler(_) => holders(course, target, step),
         Action::Call { handler } => holders(course, target, handler),
         Action::Write { .. } | Action::Delete => holders_against(course, step),
+        Action::Read { ref ids, part: Part::Count(ref item), .. } => kept_votes(course, &ids[0], item),
         _ => Vec::new(),
     };
     match attempt.by {
-        Party::Client(_) => spans.extend(clients_earlier_writes(course, attempt)),
+        Party::Client(_) => {
+            spans.extend(clients_earlier_writes(course, attempt));
+            spans.extend(clients_earlier_question(course, attempt));
+        }
         _ => {
             spans.extend(earlier_letters(course, attempt, target));
             spans.extend(last_writes(course, host, action));
@@ -67,6 +72,22 @@ fn holders_against(course: &Course, write: Tag) -> Vec<Span> {
     course.handlers_of(object).filter(is_in_the_way).flat_map(|rival| course.activity(rival)).collect()
 }
 
+/// A count waits for the verdicts of trades. One whose turn was undone to wait at its gate keeps its vote for a while.
+fn kept_votes(course: &Course, object: &Name, item: &Name) -> Vec<Span> {
+    let (plan, lag) = (course.history.plan, course.history.scenario.unhindered());
+    let reserves = |step: &Tag| {
+        let Step { host, action: Action::Trade { with, give, take }, .. } = &plan.steps[*step] else { return false };
+        (host == object || with == object) && give.plus(take).count(item.as_bytes()) > 0
+    };
+    let traders = plan.tags().filter(reserves).filter_map(|step| plan.handler_of(step));
+    let kept = |trader| {
+        let pauses =
+            course.trade_pauses(trader).into_iter().filter(move |pause| course.was_undone_during(trader, *pause));
+        pauses.map(move |(asked, undone)| (asked, undone + VOTE_KEPT + lag))
+    };
+    traders.flat_map(kept).collect()
+}
+
 /// A client's requests to one object start in order, so they stay behind its write that waits.
 fn clients_earlier_writes(course: &Course, request: &Attempt) -> Vec<Span> {
     let (history, plan) = (course.history, course.history.plan);
@@ -80,6 +101,23 @@ fn clients_earlier_writes(course: &Course, request: &Attempt) -> Vec<Span> {
             && history.attempts[request.tag].iter().any(is_before)
     };
     history.all_attempts().filter(is_ahead).flat_map(|it| while_in_line(course, it)).collect()
+}
+
+/// A client's write also stays behind its event that is asking a failed callee's shard about a letter, until the failover.
+fn clients_earlier_question(course: &Course, write: &Attempt) -> Option<Span> {
+    let (history, plan) = (course.history, course.history.plan);
+    let victim = history.victim.as_ref().filter(|_| matches!(plan.action(write.tag), Action::Write { .. }))?;
+    let is_to_victim = |step: Tag| {
+        matches!(plan.action(step), Action::Write { .. } | Action::Call { .. })
+            && victim.shards.contains(&history.cluster.map().shard_of(target_of(history, step)).id)
+    };
+    let may_ask = |event: &Attempt| {
+        (&event.by, &plan.steps[event.tag].host) == (&write.by, &plan.steps[write.tag].host)
+            && event.began <= write.began
+            && course.began_at(event.tag).is_none_or(|at| at >= write.began)
+            && course.steps_of(event.tag).skip(1).any(is_to_victim)
+    };
+    history.all_attempts().any(may_ask).then_some((victim.since, victim.since + SECOND))
 }
 
 /// When a write can have waited for a holder.
