@@ -2,7 +2,7 @@
 
 use super::trail::{self, Event, Report, What};
 use super::{Sent, Verdict};
-use crate::lines::{Act, Handler, Line, Voice, Way, flatten};
+use crate::lines::{Act, Handler, Line, Voice, Way, flatten, is_in_store};
 use crate::market::{Market, Route, WHO};
 use lanternfall_model::{Code, Error, Map, Micros};
 
@@ -267,6 +267,12 @@ impl<'a> Run<'a> {
 
     pub fn path(&self, place: &str) -> String {
         place.replace('$', WHO[self.buyer])
+    }
+
+    /// The field or the store's key that a place is in.
+    pub fn part(&self, place: &str) -> String {
+        let keys = Vec::from_iter(place.split('.').take(if is_in_store(place) { 2 } else { 1 }));
+        self.path(&keys.join("."))
     }
 
     /// A handler with a key for its notes takes none for a mere write or call.

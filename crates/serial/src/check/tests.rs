@@ -114,6 +114,16 @@ fn only_a_sleep_that_does_not_hold_lets_a_rival_in() {
 }
 
 #[test]
+fn an_assignment_after_a_sleep_does_not_overwrite_what_it_has_not_seen() {
+    let history = |second_look: Act, seen| {
+        let sleeper = [Load(0, "stock"), Sleep { ms: 1, holds: false }, second_look, store("stock", Some(0), 1)];
+        let history = History::of(&[&sleeper, &[Load(0, "stock"), store("stock", None, 1)]]);
+        history.visit(&format!("0=6;1?0;1=0;2={seen};3=7;")).visit("0=6;1=1;").ends("stock", 7)
+    };
+    only_the_first_is_right(history(Load(1, "stock"), 1), history(Load(1, "busy"), 0), "no order");
+}
+
+#[test]
 fn only_a_lock_that_is_taken_lets_a_rival_in() {
     let history = |first: Act| {
         let locker = [Load(0, "stock"), Lock { holds: false }, Load(0, "stock")];

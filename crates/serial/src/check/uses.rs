@@ -4,7 +4,7 @@ use super::errors;
 use super::model::{BOOK, CLOCK, FIRST_BUYER, Gauge, Use};
 use super::runs::{Origin, Run};
 use super::trail::What;
-use crate::lines::{Act, Deal, Letter, Other, PEARLS, SCORES, SWORDS, WARES};
+use crate::lines::{Act, Deal, Letter, Other, PEARLS, Place, SCORES, SWORDS, WARES, root_of};
 use crate::market::{Market, Route, value_written_by};
 use lanternfall_model::Name;
 use std::ops::Range;
@@ -42,7 +42,11 @@ pub fn of_event(run: &Run, index: usize, stretch: &Range<usize>, at: usize) -> V
         Act::Load(..) | Act::LoadOwnView(..) => vec![Use::Read(path, got)],
         Act::Count(_, table) => vec![Use::Count(table, got)],
         Act::Total(_) => vec![Use::Total(SCORES, got)],
-        Act::Store { .. } => vec![Use::Write(path, got)],
+        Act::Store { place, .. } => {
+            let unchanged =
+                value_from_before_sleep(run, stretch, at, place).map(|value| Use::Read(path.clone(), value));
+            unchanged.into_iter().chain([Use::Write(path, got)]).collect()
+        }
         Act::Add { .. } | Act::Tally(_) => vec![Use::Read(path.clone(), got - 1), Use::Write(path, got)],
         Act::Push(_) => vec![Use::Push(got)],
         Act::Pop(_) => vec![Use::Pop(got)],
@@ -57,6 +61,20 @@ pub fn of_event(run: &Run, index: usize, stretch: &Range<usize>, at: usize) -> V
         Act::Trade(deal, _) => vec![Use::Trade(run.buyer, deal.gains(got))],
         Act::Destroy => vec![Use::Destroy],
         _ => Vec::new(),
+    }
+}
+
+/// What the run read at a place in an earlier stretch, if it has had nothing to do with that field or key since. Even with
+/// `hold = false`, an assignment then stands only if the value is still there.
+fn value_from_before_sleep(run: &Run, stretch: &Range<usize>, at: usize, place: Place) -> Option<i64> {
+    let is_near = |act: &Act| {
+        act.place().is_some_and(|it| root_of(it) == root_of(place))
+            || matches!(act, Act::LoadOwnView(..) | Act::Invoke { .. })
+    };
+    let last = (0..at).rfind(|earlier| is_near(run.act(*earlier))).filter(|last| *last < stretch.start)?;
+    match (run.act(last), &run.events[last].what) {
+        (&Act::Load(_, read), &What::Got(value)) if read == place && run.part(place) == run.path(place) => Some(value),
+        _ => None,
     }
 }
 

@@ -7,7 +7,7 @@
 use super::Verdict;
 use super::model::place_of;
 use super::runs::{Origin, Run};
-use crate::lines::{Act, GOODS, HIGHEST_PRICE, Letter, Line, Other, Style, Voice, Way, is_in_store, root_of};
+use crate::lines::{Act, GOODS, HIGHEST_PRICE, Letter, Line, Other, Style, Voice, Way};
 use crate::market::{Market, Route};
 use lanternfall_model::{MS, Micros};
 
@@ -167,10 +167,7 @@ fn parts_of(market: &Market, run: &Run) -> Vec<Used> {
         Act::SetTimer(_) | Act::CancelTimer(_) => Some(used("timers", true)),
         Act::Post => Some(used("sends", true)),
         ref act if act.is_trade() || act.wares().is_some() => Some(used("items", true)),
-        ref act => act.place().map(|place| match is_in_store(place) {
-            true => used(&run.path(place), act.is_change()),
-            false => used(root_of(place), act.is_change()),
-        }),
+        ref act => act.place().map(|place| used(&run.part(place), act.is_change())),
     };
     let own = match run.origin {
         Origin::Visit(Route::Write, _) => market.written.map(|place| used(place, true)),
