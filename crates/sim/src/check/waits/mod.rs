@@ -70,7 +70,9 @@ pub fn describe_company(history: &History, attempt: &Attempt) -> String {
         let (began, ended, code) = (it.began / MS, it.ended / MS, it.code());
         format!("\n  {began} to {ended} ms by {:?}, began {first_turn:?}, error {code:?}: {name}", it.by)
     };
-    history.all_attempts().filter(is_near).take(60).map(line).collect()
+    let timeout_ms = plan.steps[attempt.tag].timeout_ms;
+    let own = format!("\n  it was first asked for at {} ms, with a timeout of {timeout_ms:?}", span.0 / MS);
+    [own].into_iter().chain(history.all_attempts().filter(is_near).take(60).map(line)).collect()
 }
 
 fn meet(one: Span, other: Span) -> bool {
