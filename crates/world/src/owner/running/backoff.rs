@@ -4,6 +4,7 @@
 //! while a start waits for it (`stalls`). It keeps its gate and its locks, and tries again ever less often. It may itself be
 //! what the cure is waiting for, so after ten minutes it gives up if it keeps anyone waiting.
 
+use crate::context::Context;
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::waits::RUN_AGAIN;
@@ -38,10 +39,12 @@ impl Handler {
 }
 
 impl Owner {
-    /// Has the handler woken after a quarter of the time that it has been trying.
-    pub(in crate::owner) fn back_off(&mut self, handler: &mut Handler) {
+    /// Has the handler woken within a quarter of the time that it has been trying.
+    pub(in crate::owner) fn back_off(&mut self, handler: &mut Handler, cx: &mut Context) {
         let since_ms = handler.backoff.as_ref().map_or(self.books.now_ms, |backoff| backoff.since_ms);
-        let until_ms = self.books.due_in(((self.books.now_ms - since_ms) / 4).clamp(SHORTEST_MS, LONGEST_MS));
+        let gap_ms = ((self.books.now_ms - since_ms) / 4).clamp(SHORTEST_MS, LONGEST_MS);
+        // A crowd that came back together would find room for only a few each time.
+        let until_ms = self.books.due_in(cx.link.random.u64(gap_ms / 2..=gap_ms));
         self.running.handlers.deadlines.insert((until_ms, handler.id, RUN_AGAIN));
         handler.backoff = Some(Box::new(Backoff { since_ms, until_ms: Some(until_ms) }));
     }
