@@ -47,6 +47,10 @@ The cost: a start that falls back on a default in an outage must now name a time
 after ten minutes if it keeps others waiting. Both are then on their objects' lists, and the start says what to do.
 
 A start's callee and a handler that waits for room had a backoff each, with two tests of who is kept waiting. They share `running/backoff.rs`. A callee used to give up after a day even if no one waited, which helped no one.
+
+The pause had no jitter, so 120 handlers that waited for an outbox came back in one step, and five fitted each time. The slowest took 4.8 to 20 s of virtual time in the story's runs, and one run
+passed its client's deadline. With each pause drawn from its second half, and no other change, the slowest takes 1.3 to 1.6 s, of which a second is its sleep.
+
 Starts keep their timer, since it is logged and each event brings it forward. Sends keep theirs, since they have no handler between tries.
 
 ## Upgrades
@@ -62,3 +66,6 @@ What is left of [61](bugs/61-upgrade-never-comes.md) and [311](bugs/311-upgrade-
 
 The model does not cover these rules. `stories/lifetimes.rs` makes, upgrades, destroys and deletes one id under rivals, calls back, cuts, crashes and restores. It checks that no payment is cut, no start writes twice or sees an outage,
 no send is lost, no code meets another version's state, and nothing is left waiting.
+
+800 seeds passed. It failed in each of three builds with planted mistakes, which included a destroy that removes at once, a delete that skips the line, and a start that sees outages. On real processes, a handler that 7cc21189 had left after its destroy
+made its remaining calls once, and a stalled `_init` finished. No fixture holds such a destroyer.
