@@ -1,6 +1,8 @@
 # Bug 140: an item that a callee gave its caller landed outside the caller's order
 
-**Partly fixed.** An independent try at the fix of [bug 19](19-call-back-oversells.md) found it, with no fault. Release 62b93f0 has it too. No item was made or lost.
+**Fixed** by [the gate](../gate.md) and its [knocks and tracers](../circles.md). No one sees a caller half done any more, and a circle that cannot be served raises `conflict` for a call that has done nothing. The rest of this page is from before.
+
+An independent try at the fix of [bug 19](19-call-back-oversells.md) found it, with no fault. Release 62b93f0 has it too. No item was made or lost.
 
 | The caller | A rival |
 |---|---|

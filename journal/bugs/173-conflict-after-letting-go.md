@@ -1,6 +1,8 @@
 # Bug 173: a handler got `conflict` after it had let a rival in
 
-**Partly fixed.** Found by a sweep of seeds. In seed 9222897 two shops called each other. One caller had used nothing of its shop, and seemed to have nothing left to do, so it let go to part the circle. After its call it counted its own
+**Fixed** by [the gate](../gate.md) and its [knocks and tracers](../circles.md). No holder lets a rival in any more. A circle of later calls raises `conflict` at once, for a call that has done nothing. The rest of this page is from before.
+
+Found by a sweep of seeds. In seed 9222897 two shops called each other. One caller had used nothing of its shop, and seemed to have nothing left to do, so it let go to part the circle. After its call it counted its own
 pearls, by an id from its arguments, and got `conflict` after its effect.
 
 **Cause.** A holder that let go was always ordered before the rivals that passed it, and any later use that clashed with theirs was refused. Here it could as well have come after them.

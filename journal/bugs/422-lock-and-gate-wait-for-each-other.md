@@ -1,6 +1,8 @@
 # Bug 422: a lock's holder and the gate's holder wait for each other
 
-**Partly fixed.** Found by the independent review of [bug 392](392-calls-to-oneself-taken-for-a-circle.md), and older than that fix. 62b93f0 has no gate, and serves both handlers at once.
+**Fixed** by [the gate](../gate.md) and its [knocks and tracers](../circles.md). A call back now raises `conflict` at once if its lock is taken. The rest of this page is from before.
+
+Found by the independent review of [bug 392](392-calls-to-oneself-taken-for-a-circle.md), and older than that fix. 62b93f0 has no gate, and serves both handlers at once.
 
 **How it showed.** One handler takes a lock, sleeps, and calls a handler that can call back. During the sleep, another calls its own object, directly or through a second one, and that call back takes the same lock.
 With no fault, both stand still for 2 s, and the second raises `timeout`. The first then ends, and the call back runs after its caller has failed.

@@ -1,6 +1,8 @@
 # Bug 582: two objects that call each other in mid-work stand still until a timeout
 
-**Open.** Found by the fault harness. 62b93f0 has it too, and [the manual](../../docs/script-api.md#circles) describes it.
+**Fixed** by [the gate](../gate.md) and its [knocks and tracers](../circles.md). The later shop now knocks first, and both are served. The rest of this page is from before.
+
+Found by the fault harness. 62b93f0 has it too.
 
 **How it showed.** With no fault, `fair-shares` failed in the harness's runs with seeds 44 and 45, on bab7c241 and on 84252f0a. One to five requests of a run timed out after 2 s.
 The first guess was that a delete had been refused under [bug 523's](523-removal-cuts-a-handler-in-half.md) new rule. But every delete succeeded, and the greedy creator had no part in it.

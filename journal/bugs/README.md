@@ -108,14 +108,14 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [130](130-length-of-table-with-gaps.md) | `#` of a table with gaps could differ in a replay | **Partly fixed** |
 | [131](131-call-stacks-were-not-counted.md) | Call stacks counted against no budget | Fixed |
 | [132](132-poison-spreads.md) | A script that crashed or hung one node took its heirs too | **Partly fixed** |
-| [140](140-callees-gift-escapes-its-caller.md) | An item that a callee gave its caller landed outside the caller's order | **Partly fixed** |
+| [140](140-callees-gift-escapes-its-caller.md) | An item that a callee gave its caller landed outside the caller's order | Fixed |
 | [141](141-slow-creator-blocks-a-channel.md) | Sends that another creator was slow to take held up their creator's writes and calls | **Partly fixed** |
 | [150](150-data-in-transit-has-no-budget.md) | Data in transit was in no memory budget | Fixed |
 | [160](160-load-behind-first-fetch.md) | A load that arrived before its script held the core for seconds | Fixed |
 | [170](170-read-all-is-stale-with-no-fault.md) | `world.read_all` raised `stale` with no fault | Fixed |
 | [171](171-event-times-out-after-healing.md) | An event timed out long after the cluster had healed | Fixed |
 | [172](172-joiner-is-ready-on-an-empty-disk.md) | Nodes that had joined were ready at once on empty disks | Fixed |
-| [173](173-conflict-after-letting-go.md) | A handler got `conflict` after it had let a rival in | **Partly fixed** |
+| [173](173-conflict-after-letting-go.md) | A handler got `conflict` after it had let a rival in | Fixed |
 | [174](174-bystander-waits.md) | A handler waits for the gate, though it shares nothing with the holder | **Open** |
 | [175](175-hot-objects-time-out-when-far-apart.md) | With 40 ms between nodes, a hot object's requests timed out | Fixed |
 | [200](200-avatar-stays-refused.md) | After one slow event, a part of an avatar's purchases was refused for good | Fixed |
@@ -187,7 +187,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [410](410-restore-misplaces-a-source-kept-twice.md) | A restore put a source that was kept twice at its older place | Fixed |
 | [420](420-later-seats-hide-a-strange-disk.md) | Two earlier folders still rebuilt shards if the later world's seats were ahead | Fixed |
 | [421](421-a-view-passes-for-a-second-check.md) | A view of `self` passed for a second check of a field | Fixed |
-| [422](422-lock-and-gate-wait-for-each-other.md) | A lock's holder and the gate's holder wait for each other | **Partly fixed** |
+| [422](422-lock-and-gate-wait-for-each-other.md) | A lock's holder and the gate's holder wait for each other | Fixed |
 | [423](423-read-beside-a-trade-times-out.md) | One rival made a fresh read beside a trade time out | Fixed |
 | [424](424-earlier-folders-where-a-disk-was-replaced.md) | Two earlier folders still rebuilt shards if one of their nodes had had a new disk | Fixed |
 | [430](430-a-strangers-map-splits-a-shard.md) | A node on an earlier world's folder split a shard by that world's map | Fixed |
@@ -270,5 +270,5 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [579](579-a-sharer-learns-a-newer-price.md) | A handler that shared a field recorded a newer price, and lost it | Fixed |
 | [580](580-follow-asked-again-at-the-limit.md) | A client at its limit of follows was refused when it asked for one again | Fixed |
 | [581](581-lock-waiter-outlives-its-object.md) | A handler that waits for a destroyed object's lock times out | Fixed |
-| [582](582-circle-stands-still.md) | Two objects that call each other in mid-work stand still until a timeout | **Open** |
+| [582](582-circle-stands-still.md) | Two objects that call each other in mid-work stand still until a timeout | Fixed |
 | [630](630-a-new-reign-releases-an-old-peek.md) | After a hidden pause, a new reign's check released a peek with too small an age | Fixed |
