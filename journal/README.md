@@ -62,6 +62,7 @@ One page for each design decision: the problem, the options with their numbers, 
 
 ## Callers and security
 
+- [Bare names are the operator's](bare-names.md)
 - [HTTP keys](http-keys.md) and [uploads](http-uploads.md)
 - [The register of tokens](token-register.md), and [tokens after a restore](restored-tokens.md)
 - [Clients that are forked, and buttons that are pressed again](callers-repeats.md)

@@ -665,6 +665,11 @@ paths:
                       type: object
                       required: [shard, machine]
                       properties: { shard: { type: integer }, machine: { type: string } }
+                  bare_names:
+                    type: object
+                    description: Creators' objects that an earlier release made with bare names, in the shards that are served.
+                    required: [count, first]
+                    properties: { count: { type: integer }, first: { type: array, maxItems: 100, items: { type: string } } }
                   awaited:
                     type: array
                     description: The nodes without which some shards are not served.

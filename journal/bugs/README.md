@@ -172,7 +172,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [370](370-avatar-changes-a-calls-key.md) | A script's keyed call was `invalid` when another handler repeated it | Fixed |
 | [371](371-key-of-a-whole-list.md) | `failed --key` called its own rerun `invalid` | Fixed |
 | [372](372-log-stream-skips-in-silence.md) | A stream of logs skipped lines in silence | Fixed |
-| [373](373-false-avatar-by-send-or-watch.md) | A game token turned a script's sends and watches on a creator's object | **Partly fixed** |
+| [373](373-false-avatar-by-send-or-watch.md) | A game token turned a script's sends and watches on a creator's object | Fixed |
 | [374](374-log-stream-hides-a-silent-node.md) | A stream of logs did not say that a node had stopped answering | Fixed |
 | [380](380-question-delays-its-client.md) | A question to a failed callee delays its client's later requests | **Open** |
 | [381](381-plain-writes-starve-a-turn.md) | Plain writes can keep a turn from ending | **Open** |

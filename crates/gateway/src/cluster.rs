@@ -8,7 +8,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use lanternfall_model::protocol::{Admin, Op};
 use lanternfall_model::{Code, Error, MAP_OBJECT, Map, NodeId, Role, Set, ShardInfo, ShardMap, VOTERS};
-use lanternfall_world::Status;
+use lanternfall_world::{BareNames, Status};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::time::{Duration, Instant};
@@ -32,6 +32,8 @@ pub struct NodeLoad {
     /// A restore has not finished with one of its shards.
     restoring: bool,
     operators_share_percent: u64,
+    /// The overview merges them.
+    bare_names: BareNames,
     requests: u64,
     overloaded: u64,
     handlers_run: u64,
@@ -59,6 +61,7 @@ impl NodeLoad {
             objects: status.owned.iter().map(|shard| shard.objects).sum(),
             restoring: status.gauges.restoring_shards > 0,
             operators_share_percent: status.gauges.operators_share_percent,
+            bare_names: BareNames::merge(status.owned.iter().map(|shard| &shard.bare_names)),
             requests: counters.requests,
             overloaded: counters.overloaded,
             handlers_run: counters.handlers_run,
@@ -112,13 +115,14 @@ async fn survey(gateway: &Gateway) -> Result<Value, Error> {
         node["draining"] = map.plan.draining.contains(&info.id).into();
         node["replaced"] = map.plan.down.contains(&info.id).into();
         if let (Value::Object(fields), Value::Object(load)) = (&mut node, json!(loads.get(&info.id))) {
-            fields.extend(load.into_iter().filter(|(field, _)| field != "shards"));
+            fields.extend(load.into_iter().filter(|(field, _)| field != "shards" && field != "bare_names"));
         }
         node
     });
     let (nodes, machines, shards) = (Vec::from_iter(nodes), machines::survey(&map, &loads), map.shards.len());
+    let bare_names = BareNames::merge(loads.values().map(|load| &load.bare_names));
     Ok(
-        json!({ "nodes": nodes, "machines": machines, "shards": shards, "waiting": waiting, "awaited": lost::awaited(&map, &loads), "doubled": doubled_shards(&map), "map_version": map.version }),
+        json!({ "nodes": nodes, "machines": machines, "shards": shards, "waiting": waiting, "awaited": lost::awaited(&map, &loads), "doubled": doubled_shards(&map), "bare_names": bare_names, "map_version": map.version }),
     )
 }
 

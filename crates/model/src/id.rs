@@ -32,6 +32,16 @@ pub fn script_object_id(creator: &str, script: &str) -> Name {
     format_name!("{SCRIPT_PREFIX}{creator}/{script}")
 }
 
+/// Only the operator's objects may be made with bare names, so an id that a game server gives as `avatar` is never a creator's.
+pub fn check_new_id(id: &str, creator: &str) -> Result<(), Error> {
+    if region_of(id).len() == id.len() && creator != OPERATOR {
+        let advice =
+            format!("an object of {creator}'s needs a region, as in `{id}:main`, since bare names are for avatars");
+        return Err(Code::Invalid.because(advice));
+    }
+    Ok(())
+}
+
 /// A timer is called by its handler, or by that and its id.
 pub fn timer_name(handler: &str, id: &str) -> Name {
     format_name!("{handler}/{id}")

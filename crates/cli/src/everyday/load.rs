@@ -8,7 +8,7 @@ use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use lanternfall_client::{Call, Client};
 use lanternfall_model::protocol::{Create, Op};
-use lanternfall_model::{Code, Error, Map, Name, PlainJson, Set, check_id, check_name};
+use lanternfall_model::{Code, Error, Map, Name, PlainJson, Set, check_id, check_name, check_new_id};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -166,7 +166,10 @@ fn parse_line(line: &str) -> Result<(Name, Create), Error> {
     let create: Create = serde_json::from_value(fields.into()).map_err(invalid)?;
     check_id(&id)?;
     create.script.iter().try_for_each(|script| check_name("script", script))?;
-    create.creator.iter().try_for_each(|creator| check_name("creator", creator))?;
+    create
+        .creator
+        .iter()
+        .try_for_each(|creator| check_name("creator", creator).and_then(|()| check_new_id(&id, creator)))?;
     create.state.check_map("state")?;
     create.items.check_inventory("items")?;
     Ok((id.into(), create))

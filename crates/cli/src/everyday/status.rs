@@ -4,7 +4,7 @@ use super::Common;
 use crate::terminal::{say, say_json, say_table};
 use lanternfall_gateway::{Awaited, MachineLoad};
 use lanternfall_model::Code;
-use lanternfall_world::ScriptUse;
+use lanternfall_world::{BareNames, ScriptUse};
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
@@ -72,7 +72,9 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     if is_operator {
         let doubled = Option::<Vec<Doubled>>::deserialize(&status["doubled"])?.unwrap_or_default();
         let awaited = Option::<Vec<Awaited>>::deserialize(&status["awaited"])?.unwrap_or_default();
-        let risks = awaited.iter().map(super::drain::advice).chain(describe_doubled(&doubled)).collect();
+        let bare_names = Option::<BareNames>::deserialize(&status["bare_names"])?.unwrap_or_default();
+        let risks = awaited.iter().map(super::drain::advice).chain(describe_doubled(&doubled));
+        let risks = risks.chain(describe_bare_names(&bare_names, rows)).collect();
         show_nodes(nodes, &Vec::deserialize(&status["machines"])?, risks, rows);
         say("");
     }
@@ -82,6 +84,13 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     } else {
         Err(Code::Refused.because(format!("no answer from node {}", down.join(", "))).into())
     }
+}
+
+fn describe_bare_names(BareNames { count, first }: &BareNames, rows: usize) -> Option<String> {
+    let shown = &first[..rows.min(first.len())];
+    let rest = if *count > shown.len() { format!(" and {} more", count - shown.len()) } else { String::new() };
+    let advice = "A game server can pass them off as avatars, so make each again as `NAME:main` and delete it";
+    (*count > 0).then(|| format!("creators' objects have bare names: {}{rest}. {advice}", shown.join(", ")))
 }
 
 fn show_nodes(mut nodes: Vec<Node>, machines: &[MachineLoad], mut risks: Vec<String>, rows: usize) {

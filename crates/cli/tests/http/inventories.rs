@@ -31,7 +31,7 @@ fn giver(cluster: &Cluster) -> Visitor {
 }
 
 fn gift(to: &str, range: Range<usize>) -> Value {
-    json!({ "from": "depot", "to": to, "give": kinds(range, 2) })
+    json!({ "from": "depot:main", "to": to, "give": kinds(range, 2) })
 }
 
 #[test]
@@ -39,8 +39,11 @@ fn an_avatar_is_given_thousands_of_kinds_and_can_still_buy() {
     let cluster = world::start();
     let (operator, giver) = (Visitor::operator(&cluster, 1), giver(&cluster));
     let depot = json!({ "creator": "gil", "items": kinds(0..ITEM_KINDS, COUNT_END - 1), "state": { "text": "x".repeat(65_000) } });
-    operator.send("PUT /v1/objects/depot", depot).ok();
-    assert_eq!(operator.send("PATCH /v1/objects/depot", json!({ "mint": { "gem": 1 } })).failure(), (422, "limit"));
+    operator.send("PUT /v1/objects/depot:main", depot).ok();
+    assert_eq!(
+        operator.send("PATCH /v1/objects/depot:main", json!({ "mint": { "gem": 1 } })).failure(),
+        (422, "limit")
+    );
 
     let mut watch = operator.watch("/v1/objects/ann/watch");
     giver.send("POST /v1/transfers", gift("ann", 0..5_000)).ok();
@@ -71,7 +74,7 @@ fn an_avatar_is_given_thousands_of_kinds_and_can_still_buy() {
     succeed(command("restore", &restored, &file));
     let copy = Visitor::operator(&restored, 2);
     assert!(copy.get("/v1/objects/ann")["items"] == expected);
-    assert!(copy.get("/v1/objects/depot")["items"] == operator.get("/v1/objects/depot")["items"]);
+    assert!(copy.get("/v1/objects/depot:main")["items"] == operator.get("/v1/objects/depot:main")["items"]);
     assert!(copy.get("/v1/objects/ann/transfers") == operator.get("/v1/objects/ann/transfers"));
 }
 
@@ -79,7 +82,7 @@ fn an_avatar_is_given_thousands_of_kinds_and_can_still_buy() {
 fn gifts_fill_at_most_half_of_a_creators_share() {
     let cluster = Cluster::start(4);
     let (operator, giver) = (Visitor::operator(&cluster, 1), giver(&cluster));
-    operator.send("PUT /v1/objects/depot", json!({ "creator": "gil", "items": kinds(0..5_000, 1_000) })).ok();
+    operator.send("PUT /v1/objects/depot:main", json!({ "creator": "gil", "items": kinds(0..5_000, 1_000) })).ok();
     let give = |chest: usize| {
         let id = format!("vault:chest{chest}");
         operator.send(&format!("PUT /v1/objects/{id}"), json!({ "creator": "mia" })).ok();

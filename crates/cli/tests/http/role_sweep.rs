@@ -44,7 +44,7 @@ fn start() -> Cluster {
     for (id, creator) in OBJECTS {
         let state = json!({ "_pin": SECRET, "list": [{ "deep": { "_pin": SECRET } }] });
         let object = json!({ "script": "safe", "creator": creator, "state": state, "items": { "coins": 99 } });
-        cluster.ok(1, "PUT", &format!("/v1/objects/{id}"), object);
+        crate::world::restore_object(&cluster, id, object);
         cluster.ok(1, "POST", &format!("/v1/objects/{id}/events/fill"), "");
     }
     cluster

@@ -207,3 +207,15 @@ pub fn metric(cluster: &Cluster, name: &str) -> f64 {
 pub fn names_away_from(cluster: &Cluster, node: NodeId) -> impl Iterator<Item = String> {
     (0..).map(|number| format!("far{number}")).filter(move |name| cluster.owner(node, name) != node)
 }
+
+/// Makes an object as a restore does, which is the only way left to give a creator's object a bare name.
+pub fn restore_object(cluster: &Cluster, id: &str, mut object: Value) {
+    use lanternfall_model::{backup::Backup, protocol::Op};
+    object["version"] = 1.into();
+    let request = Backup::RestoreObject { object: serde_json::from_value(object).unwrap(), is_dormant: false };
+    let call = lanternfall_client::Call::new(id, Op::Backup(Box::new(request)));
+    let file = &cluster.file;
+    let restore = async { crate::library::connect(file).await.request(call).await.unwrap() };
+    // The caller may be on a runtime of its own.
+    std::thread::scope(|scope| _ = scope.spawn(|| tokio::runtime::Runtime::new().unwrap().block_on(restore)));
+}

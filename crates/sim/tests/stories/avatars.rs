@@ -1,11 +1,11 @@
-//! A game server may give any bare name as `avatar`, and an operator may have made one for a creator.
+//! A game server may give any bare name as `avatar`, and a release may have made one for a creator.
 
 use lanternfall_client::Call;
 use lanternfall_model::deliveries::FailedOp;
-use lanternfall_model::protocol::{Create, Op, Reply};
-use lanternfall_model::{Code, Items, MS, Packed, Principal, Role, SECOND, script_object_id};
-use lanternfall_sim::cluster::{Cluster, Crash, Fate, Packet, RequestId, Setup, event_op};
-use lanternfall_world::PeerMessage;
+use lanternfall_model::protocol::{Admin, Create, Key, Op, Reply, Transfer};
+use lanternfall_model::{Code, Items, MAP_OBJECT, MS, Name, Packed, Principal, Role, SECOND, script_object_id};
+use lanternfall_sim::cluster::{Cluster, Crash, Fate, Packet, RequestId, Setup, event_op, node_info};
+use lanternfall_world::{BareNames, PeerMessage};
 use serde_json::{Value as Json, json};
 
 const BOOTH: &str = "return {
@@ -50,8 +50,9 @@ const BOOTH: &str = "return {
 /// The second is in the mascot's shard.
 const BOOTHS: [&str; 2] = ["fair:booth", "mascot:booth"];
 
+/// As a release could make it.
 fn fair() -> Cluster {
-    let mut cluster = Cluster::ready(Setup::new(5, 1));
+    let mut cluster = Cluster::ready(Setup { makes_bare_names: true, ..Setup::new(5, 1) });
     let mia = cluster.add_client(Principal { role: Role::Creator, name: "mia".into() }, false);
     let deploy = cluster.submit(mia, Call::new(script_object_id("mia", "booth"), Op::Deploy { source: BOOTH.into() }));
     cluster.wait(deploy).unwrap();
@@ -199,29 +200,79 @@ fn a_watch_never_sees_a_false_avatar_even_after_a_failover_or_a_restore() {
     }
 }
 
-#[test]
-fn an_id_that_is_kept_for_a_later_handler_shows_nothing_of_a_false_avatar() {
-    let cluster = &mut fair();
-    _ = ask(cluster, BOOTHS[0], "keep", "mascot");
-    cluster.run_for(SECOND);
-    let seen = field(cluster, BOOTHS[0], "seen");
-    lanternfall_known_bug::known_bug(373, "its private field", || assert!(seen.is_null(), "it read its private field"));
+fn upgrade(cluster: &mut Cluster) {
+    cluster.setup.makes_bare_names = false;
+    cluster.nodes().into_iter().for_each(|node| cluster.crash(node, Crash::Kill));
+    cluster.nodes().into_iter().for_each(|node| cluster.start(node));
+    assert!(cluster.poll_until(10 * SECOND, Cluster::is_ready));
 }
 
-/// So no check at the time of the event could be enough.
+fn listed(cluster: &Cluster) -> Vec<Name> {
+    let owned =
+        Vec::from_iter(cluster.nodes().into_iter().filter_map(|it| cluster.host(it).status()).flat_map(|it| it.owned));
+    let all = BareNames::merge(owned.iter().map(|shard| &shard.bare_names));
+    assert_eq!(all.count, all.first.len());
+    all.first
+}
+
+fn mias_secret() -> Op {
+    let state = Packed::from_json(&json!({ "_pin": 4711 }));
+    Op::Create(Box::new(Create { state, creator: Some("mia".into()), ..Create::default() }))
+}
+
+#[test]
+fn a_creators_bare_name_serves_and_is_listed_after_an_upgrade_a_split_and_a_restore() {
+    let mut cluster = fair();
+    upgrade(&mut cluster);
+    assert!(cluster.story.iter().any(|(_, line)| line.contains("bare names") && line.contains("such as mascot")));
+    for joiner in 6..=10 {
+        cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(joiner))))).unwrap();
+        cluster.add_node(joiner);
+    }
+    cluster.run_for(20 * SECOND);
+    assert_eq!((cluster.map().shards.len(), listed(&cluster)), (10, vec!["mascot".into()]));
+    let mut cluster = crate::restore::restored(&mut cluster);
+    assert_eq!(ask(&mut cluster, BOOTHS[0], "by_name", "ada"), Ok(json!(4711)));
+    assert_eq!(listed(&cluster), ["mascot"]);
+}
+
+#[test]
+fn an_id_that_is_kept_for_a_later_handler_shows_nothing_once_the_listed_names_are_gone() {
+    let cluster = &mut fair();
+    upgrade(cluster);
+    cluster.call("mascot:main", mias_secret()).unwrap();
+    let transfer = Transfer { to: "mascot:main".into(), give: Items::of([("key", 5)]), take: Items::NONE };
+    cluster.call("mascot", Op::Transfer(Box::new(transfer))).unwrap();
+    cluster.call("mascot", Op::Delete).unwrap();
+    assert!(listed(cluster).is_empty());
+    assert_eq!(cluster.call("mascot", mias_secret()).unwrap_err().code, Code::Invalid);
+    _ = ask(cluster, BOOTHS[0], "keep", "mascot");
+    cluster.run_for(SECOND);
+    assert!(field(cluster, BOOTHS[0], "seen").is_null());
+}
+
 #[test]
 fn nor_does_one_that_was_an_avatar_when_it_was_kept() {
     let cluster = &mut fair();
+    upgrade(cluster);
     cluster.create("bo", None, json!({}), &[]).unwrap();
     ask(cluster, BOOTHS[0], "check_and_keep", "bo").unwrap();
     cluster.call("bo", Op::Delete).unwrap();
-    let state = Packed::from_json(&json!({ "_pin": 4711 }));
-    cluster
-        .call("bo", Op::Create(Box::new(Create { state, creator: Some("mia".into()), ..Create::default() })))
-        .unwrap();
+    assert!(cluster.call("bo", mias_secret()).unwrap_err().message.contains("`bo:main`"));
     cluster.run_for(2 * SECOND);
-    let seen = field(cluster, BOOTHS[0], "seen");
-    lanternfall_known_bug::known_bug(373, "its private field", || assert!(seen.is_null(), "it read its private field"));
+    assert!(field(cluster, BOOTHS[0], "seen").is_null());
+}
+
+#[test]
+fn a_bare_name_that_a_release_made_under_a_key_is_still_told_its_outcome() {
+    let cluster = &mut fair();
+    let create = |cluster: &mut Cluster| {
+        let request = cluster.submit(0, Call::new("bo", mias_secret()).key(Key::Caller("order".into())));
+        cluster.wait(request)
+    };
+    let first = create(cluster).unwrap();
+    upgrade(cluster);
+    assert_eq!(create(cluster), Ok(first));
 }
 
 const PAYER: &str = "return {

@@ -266,6 +266,7 @@ fn damaged_files_and_snapshots_are_read_without_a_panic() {
             let founding = cluster.setup.map.clone();
             let config = Config {
                 founding_wait: 0,
+                makes_bare_names: false,
                 node: 1,
                 boot: 1,
                 founding,

@@ -343,7 +343,7 @@ fn failure_count(cluster: &mut Cluster, id: &str) -> usize {
 #[test]
 fn a_strangers_failed_sends_stop_at_their_own_bound_and_the_rest_stay_with_their_sender() {
     let (mut cluster, shop, depot) = stage(Setup::new(5, 1));
-    let rogue = cluster.id_on(3, "rogue");
+    let rogue = lanternfall_model::format_name!("{}:main", cluster.id_on(3, "rogue"));
     cluster.call(&rogue, Op::Create(Box::new(made_by("mallory", "depot", json!({}))))).unwrap();
     (0..50).for_each(|_| ship(&mut cluster, &rogue, &depot, "missing", json!(["x".repeat(60_000)])));
     let taken = limits::STRANGERS_FAILED_BYTES.div_ceil(60_400);

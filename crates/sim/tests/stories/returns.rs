@@ -7,7 +7,7 @@ use fastrand::Rng;
 use lanternfall_model::deliveries::{FailedOp, Kind};
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Op, Reply};
-use lanternfall_model::{Code, MS, Name, SECOND};
+use lanternfall_model::{Code, MS, Name, SECOND, format_name};
 use lanternfall_sim::cluster::Crash;
 use lanternfall_sim::{Cluster, Setup};
 use serde_json::json;
@@ -182,7 +182,7 @@ fn sends_stay_on_their_way_back_while_their_senders_lists_are_full() {
     let capacities = Capacities::for_shards_of(2 << 20);
     let mut cluster = world_of(Setup { capacities, snapshot_after_bytes: 8 << 20, ..Setup::new(5, 1) });
     cluster.deploy("pot", POT).unwrap();
-    let ids = [1, 2, 3, 4, 5].map(|node| cluster.id_on(node, "pot"));
+    let ids = [1, 2, 3, 4, 5].map(|node| format_name!("{}:main", cluster.id_on(node, "pot")));
     for id in &ids {
         cluster.call(id, Op::Create(Box::new(made_by("ann", "pot", json!({}))))).unwrap();
     }

@@ -5,7 +5,7 @@ use crate::world::{World, world_of};
 use lanternfall_client::Call;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{Code, MS, Name, SECOND};
+use lanternfall_model::{Code, MS, Name, SECOND, format_name, region_of};
 use lanternfall_sim::cluster::RequestId;
 use lanternfall_sim::{Cluster, Setup};
 use serde_json::json;
@@ -25,7 +25,7 @@ fn stall(cluster: &mut Cluster, creator: &str, id: Name) -> Name {
 }
 
 fn stall_on(cluster: &mut Cluster, node: u32, creator: &str, name: &str) -> Name {
-    stall(cluster, creator, cluster.id_on(node as _, name))
+    stall(cluster, creator, format_name!("{}:main", cluster.id_on(node as _, name)))
 }
 
 /// How many were served. The others must have been refused before any effect.
@@ -63,7 +63,7 @@ fn calls_that_overload_their_depots_get_only_their_creators_new_buyers_refused()
         let cluster = &mut plaza.cluster;
         depots.iter().for_each(|depot| _ = stall(cluster, "ann", depot.clone()));
         let (quiet, seller) = (stall(cluster, "bob", quiet), stall_on(cluster, 2, "ann", "fair"));
-        let neighbour = stall(cluster, "bob", format!("{seller}:neighbour").into());
+        let neighbour = stall(cluster, "bob", format_name!("{}:neighbour", region_of(&seller)));
         let (mut purchases, mut others) = (Vec::new(), Vec::new());
         for _ in 0..400 {
             for _ in 0..20 {
@@ -87,7 +87,7 @@ fn calls_past_a_guests_share_wait_in_their_outbox_and_calls_back_and_to_other_ob
     let cluster = &mut world_of(Setup { capacities, step_gap: 4 * MS, ..Setup::new(5, 1) });
     cluster.deploy("stall", STALL).unwrap();
     let (depot, seller) = (stall_on(cluster, 1, "dan", "yard"), stall_on(cluster, 2, "ann", "fair"));
-    let [quiet, clerk] = [&depot, &seller].map(|region| stall(cluster, "ann", format!("{region}:other").into()));
+    let [quiet, clerk] = [&depot, &seller].map(|id| stall(cluster, "ann", format_name!("{}:other", region_of(id))));
     let slow = json!({ "depot": depot, "steps": 1_000_000, "timeout_ms": 60_000 });
     let buy =
         |cluster: &mut Cluster| cluster.submit(0, Call::new(&*seller, event("buy", slow.clone())).timeout_ms(60_000));

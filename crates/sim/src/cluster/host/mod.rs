@@ -203,6 +203,7 @@ impl Cluster {
             founding_wait: self.setup.founding_wait,
             snapshot_after_bytes: self.setup.snapshot_after_bytes,
             capacities: self.setup.capacities,
+            makes_bare_names: self.setup.makes_bare_names,
             watchdog: self.setup.has_stopwatch.then_some(stopwatch::read),
         };
         let machine = self.host(id).machine;
