@@ -1,7 +1,8 @@
--- A shop calls a bank whose own, unrelated call is slow. There is no circle, so the shop must not wait for long.
+-- A shop calls a bank whose own, unrelated call is slow. A leaf passes that. Any other callee's caller knocks, and waits for the gate.
 
 local SOURCE = [[return {
-    order = function(self) self.state.orders += 1; return world.call("far:bank", "pay", nil, { timeout_ms = 10000 }) end,
+    order = function(self, event) self.state.orders += 1; return world.call("far:bank", event.args, nil, { timeout_ms = 20000 }) end,
+    stamp = function() return "paid" end,
     pay = function(_, event) if event.args then world.trade({ with = event.from, give = { gem = 1 } }) end return "paid" end,
     audit = function(self)
         self.state.audit = "begun"
@@ -11,7 +12,7 @@ local SOURCE = [[return {
     report = function(self) self.state.reports = true; world.call("town:clerk", "check", nil, { timeout_ms = 20000 }) end,
     check = function(_, event) if event.args then world.call(event.from, "pay") end world.sleep(7000) end }]]
 
-local function time_of_order(at_bank: { string }): number
+local function time_of_order(callee: string, at_bank: { string }): number
     sim.slow("far:bank", 40)
     sim.deploy("it", SOURCE)
     for _, id in { "near:shop", "far:bank", "town:clerk" } do
@@ -22,14 +23,19 @@ local function time_of_order(at_bank: { string }): number
     end
     sim.advance(500)
     local began = sim.now()
-    expect(sim.send("near:shop", "order"), "paid")
+    expect(sim.send("near:shop", "order", { args = callee }), "paid")
     return sim.now() - began
 end
 
-test("a call that began long ago does not delay it", function()
-    expect(time_of_order({ "audit" }) < 120, true)
-end)
+for _, at_bank in { { "audit" }, { "audit", "report" } } do
+    local rivals = table.concat(at_bank, " and ")
+    test(`a call to a leaf is not delayed by {rivals}`, function()
+        local took = time_of_order("stamp", at_bank)
+        assert(took < 120, `it took {took} ms`)
+    end)
 
-test("a caller that waits in the bank's line delays it only by some round trips", function()
-    expect(time_of_order({ "audit", "report" }) < 600, true)
-end)
+    test(`one that may trade is served as soon as the bank is free of {rivals}`, function()
+        local took = time_of_order("pay", at_bank)
+        assert(took < 7000 * #at_bank, `it took {took} ms`)
+    end)
+end

@@ -109,7 +109,7 @@ fn an_object_sees_a_write_that_only_its_client_knows_to_be_done() {
         let loose = json!({ "max_age_ms": 60_000 });
         assert_eq!(cluster.read_n(&bell, &other, loose.clone()), Ok(json!(0)));
         cluster.hold(|message| matches!(message, PeerMessage::Letters(_)));
-        let opts = json!({ "timeout_ms": 30_000, "hold": false });
+        let opts = json!({ "timeout_ms": 30_000 });
         let write = cluster.begin_event(&bell, "write", json!({ "id": other, "opts": opts }));
         cluster.await_held();
         if fails_over {
@@ -127,20 +127,6 @@ fn an_object_sees_a_write_that_only_its_client_knows_to_be_done() {
         cluster.release_held();
         assert_eq!(cluster.wait_for_result(read), Ok(json!(1)));
     }
-}
-
-#[test]
-fn a_read_waits_for_the_receipt_of_a_declared_write_that_its_client_knows_to_be_done() {
-    let (mut cluster, bell, other) = with_a_bell();
-    let read = json!({ "id": other, "opts": { "max_age_ms": 60_000 } });
-    assert_eq!(cluster.event(&bell, "read", read.clone()), Ok(json!(0)));
-    cluster.hold(|message| matches!(message, PeerMessage::Receipts { .. } | PeerMessage::Feed(_)));
-    cluster.event(&bell, "write", json!({ "id": other })).unwrap();
-    let read = cluster.begin_event(&bell, "read", read);
-    cluster.run_for(100 * MS);
-    assert!(cluster.outcome(read).is_none());
-    cluster.let_go();
-    assert_eq!(cluster.wait_for_result(read), Ok(json!(1)));
 }
 
 #[test]

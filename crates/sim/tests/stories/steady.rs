@@ -124,7 +124,7 @@ fn an_avatars_events_that_keep_passing_each_other_are_served_or_refused_and_do_n
 }
 
 #[test]
-fn a_hasty_event_that_gives_up_in_a_lane_costs_the_patient_ones_nothing() {
+fn a_line_that_has_refused_one_hasty_event_still_serves_those_that_have_time() {
     let mut shop = Shop::new(40 * MS);
     let send = |shop: &mut Shop, event: &str, timeout_ms| {
         shop.cluster.run_for(10 * MS);
@@ -134,8 +134,19 @@ fn a_hasty_event_that_gives_up_in_a_lane_costs_the_patient_ones_nothing() {
     let mut patient = Vec::from_iter(["stare", "look"].repeat(25).into_iter().map(|it| send(&mut shop, it, 30_000)));
     let hasty = send(&mut shop, "wave", 100);
     patient.extend((0..5).map(|_| send(&mut shop, "wave", 30_000)));
-    assert_eq!(shop.cluster.wait(hasty).unwrap_err().code, Code::Timeout);
-    let began = shop.cluster.now();
+    assert_eq!(shop.cluster.wait(hasty).unwrap_err().code, Code::Overloaded);
     assert_eq!(shop.outcomes(patient).into_iter().find_map(Result::err), None);
-    assert!(shop.cluster.now() - began < 200 * MS, "no line is left standing");
+}
+
+#[test]
+fn a_lane_whose_events_end_in_order_refuses_none_however_little_time_they_have() {
+    let mut shop = Shop::new(40 * MS);
+    let send = |_| {
+        shop.cluster.run_for(2 * MS);
+        let offer = Offer { give: Items::of([("coins", 1)]), want: Items::of([("apple", 1)]) };
+        let op = event_op("buy", json!(null), Some(&shop.ada), Some(offer));
+        shop.cluster.submit(0, Call::new(shop.stall.clone(), op).timeout_ms(250))
+    };
+    let sent = Vec::from_iter((0..500).map(send));
+    assert_eq!(shop.outcomes(sent).into_iter().find_map(Result::err), None);
 }

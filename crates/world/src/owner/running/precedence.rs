@@ -12,6 +12,7 @@ use crate::owner::running::waits::RUN_AGAIN;
 use crate::owner::schedule::lanes::{Bar, Drafts, Followers, LaneId, Source};
 use crate::owner::triggers::timers::is_timer;
 use lanternfall_model::{Code, Error, MS};
+use lanternfall_script::Engine;
 use std::collections::hash_map::Entry;
 
 /// A shorter lane says too little about its pace to refuse anyone.
@@ -22,6 +23,9 @@ pub struct Precedence {
     /// The lane among whose drafts it stands.
     lane: Option<LaneId>,
     bars_lane: bool,
+    /// It has been undone for ending early.
+    has_waited: bool,
+    has_lost_vote: bool,
     bars_client: Option<Bar>,
     /// Its first turn has stood. If it starts again after a sleep, it has long since had its place.
     pub is_over: bool,
@@ -132,13 +136,14 @@ impl Owner {
 
     /// The turn has been undone, since it would have ended early.
     pub(super) fn wait_in_lane(&mut self, handler: &mut Handler, cx: &mut Context) -> Lived {
-        if let Err(error) = self.may_suspend(handler).and_then(|()| self.check_pace_of_lane(handler)) {
+        if let Err(error) = self.may_suspend(handler).and_then(|()| self.check_pace_of_lane(handler, 2)) {
             self.fail(handler, error, None, cx);
             return (false, 0);
         }
         self.step_aside(handler, cx);
         self.keep_for_later(handler, None, cx);
         handler.draft.get_or_insert_default().obstacle = Some(Obstacle::Lane);
+        handler.precedence.has_waited = true;
         // A count waits for the verdicts of its items, and this one's would only come after the count.
         let first = self.ahead_in_lane(handler).and_then(|first| self.running.handlers.by_id.get(&first));
         if first.is_some_and(|first| first.is_counting()) && handler.recall.has_live_trade() {
@@ -151,24 +156,43 @@ impl Owner {
         self.schedule.lanes.drafts.get_mut(&lane?)?.rest.as_deref_mut()
     }
 
-    /// Refuses a turn that would spend over half of its time waiting.
-    fn check_pace_of_lane(&mut self, handler: &Handler) -> Result<(), Error> {
+    /// An undone turn has been woken. If it must ask again and would then be too late, it is refused before it does.
+    pub(super) fn run_from_lane(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
+        if let Err(error) = self.check_pace_of_lane(handler, 2) {
+            self.fail(handler, error, None, cx);
+            return (false, 0);
+        }
+        if self.is_behind(handler) {
+            self.drop_vote_in_lane(handler, cx);
+        }
+        handler.precedence.has_lost_vote = false;
+        handler.draft.as_mut().expect("it waits").obstacle = None;
+        self.run_again(handler, engine, cx)
+    }
+
+    /// Refuses a new event before it asks anything of others, if its lane is too slow for it.
+    #[inline]
+    pub(super) fn admit_to_lane(&mut self, handler: &Handler) -> Result<(), Error> {
+        if self.schedule.lanes.drafts.is_empty() { Ok(()) } else { self.check_pace_of_lane(handler, 4) }
+    }
+
+    /// Refuses a turn that has less than `margin` times the time that the lane would take to serve it.
+    fn check_pace_of_lane(&mut self, handler: &Handler, margin: u64) -> Result<(), Error> {
         let now_ms = self.books.now_ms;
         let (Some(due_ms), Some(followers)) = (handler.due_ms, self.followers(self.lane_of(handler))) else {
             return Ok(());
         };
         let ahead = followers.handlers.partition_point(|id| *id < handler.id);
         let wait_ms = followers.pace.turn_time() * (ahead as u64 + 2) / MS;
-        if ahead >= LONG_LANE && due_ms < now_ms + 2 * wait_ms { Err(too_many()) } else { Ok(()) }
+        let is_long = followers.handlers.len() >= LONG_LANE;
+        if is_long && due_ms < now_ms + margin * wait_ms { Err(too_many()) } else { Ok(()) }
     }
 
     /// A turn that waits in its lane gives up its vote. That is no setback, since the gate would not have spared it.
     pub(super) fn drop_vote_in_lane(&mut self, handler: &mut Handler, cx: &mut Context) {
         self.drop_calls(handler, cx);
         handler.recall.forget_progress();
-        if let Some(followers) = self.followers(handler.precedence.lane) {
-            followers.lapsed.push(handler.id);
-        }
+        handler.precedence.has_lost_vote = true;
     }
 
     /// The handler starts again under a new id, and keeps its place.
@@ -185,7 +209,9 @@ impl Owner {
         self.bar_client(handler, None);
         let was = std::mem::replace(&mut handler.precedence, Precedence { is_over: true, ..Precedence::default() });
         let Some(lane) = was.lane else { return };
-        let (event, is_empty) = (&handler.start.event, self.remove_from_lane(lane, handler.id));
+        // Others end as fast as they came, which says nothing of the lane.
+        let was_slow = was.has_waited || handler.runs > 1;
+        let (event, is_empty) = (&handler.start.event, self.remove_from_lane(lane, handler.id, was_slow));
         if was.bars_lane {
             self.lift_bar(lane, handler.bar(), &event.object);
         } else if is_empty && event.from.is_some() {
@@ -197,7 +223,7 @@ impl Owner {
     }
 
     /// Wakes the next, and says whether none is left.
-    fn remove_from_lane(&mut self, lane: LaneId, id: u64) -> bool {
+    fn remove_from_lane(&mut self, lane: LaneId, id: u64, was_slow: bool) -> bool {
         let Entry::Occupied(mut entry) = self.schedule.lanes.drafts.entry(lane) else { unreachable!("it has joined") };
         let Drafts { first, rest } = entry.get_mut();
         let Some(followers) = rest.as_deref_mut().filter(|rest| !rest.handlers.is_empty()) else {
@@ -209,18 +235,21 @@ impl Owner {
             return false;
         }
         let (next, now_ms) = (followers.handlers.pop_front().expect("just seen"), self.books.now_ms);
-        let undone = |id: &u64| self.running.handlers.by_id.get(id).filter(|it| it.obstacle() == Some(Obstacle::Lane));
-        let since_ms = std::mem::replace(&mut followers.first_since_ms, undone(&next).map(|_| now_ms));
+        let undone = |id: &u64| {
+            self.running.handlers.by_id.get(id).map(Box::as_ref).filter(|it| it.obstacle() == Some(Obstacle::Lane))
+        };
+        let since_ms = followers.first_since_ms.replace(now_ms).filter(|_| was_slow);
         followers.pace.note(since_ms.map_or(0, |since_ms| (now_ms - since_ms) * MS));
         *first = next;
-        let mut lapsed = std::mem::take(&mut followers.lapsed);
-        lapsed.retain(|id| *id != next && undone(id).is_some());
-        lapsed.sort_unstable();
+        let Some(next) = undone(&next) else { return false };
+        // If it must ask for its vote again, so do all behind it. Votes of many ages would lapse in turn, each just before
+        // its handler was first, and a steady load would outrun the lane.
+        let trades = |it: &&Handler| it.precedence.has_lost_vote || it.recall.has_live_trade();
+        let behind = followers.handlers.iter().take_while(|_| next.precedence.has_lost_vote);
+        let (queue, queues) = (self.code.scripts.kinds[next.start.kind as usize].queue, &mut self.schedule.queues);
+        behind.filter_map(undone).filter(trades).for_each(|it| queues.push_resume(queue, it.id, RUN_AGAIN));
         // It goes before later ones that have their answers, which would otherwise end early.
-        if let Some(next) = undone(&next) {
-            self.schedule.queues.push_resume_first(self.queue_of_handler(next), next.id, RUN_AGAIN);
-        }
-        lapsed.into_iter().for_each(|id| self.wake(id, RUN_AGAIN));
+        queues.push_resume_first(queue, next.id, RUN_AGAIN);
         false
     }
 }

@@ -5,7 +5,7 @@
 //!
 //! | The lane of | Holds |
 //! |---|---|
-//! | A client | Its requests that have not begun: those that wait for the gate, a sharer or a verdict |
+//! | A client | Its writes, burns and deletes that wait, and its events that wait for a sharer |
 //! | One of that client's avatars | That avatar's events |
 //! | Another object | Its sends, writes and declared calls |
 //! | The object's timers | Their runs, as they fell due |
@@ -71,9 +71,7 @@ pub struct Drafts {
 #[derive(Default)]
 pub struct Followers {
     pub handlers: VecDeque<u64>,
-    /// Those of them whose votes have lapsed. They ask again side by side, or a steady load would outrun them.
-    pub lapsed: Vec<u64>,
-    /// Only a first that was undone is timed. Others end as fast as they came, which says nothing of the lane.
+    /// When the first became that, unless it began the lane.
     pub first_since_ms: Option<u64>,
     pub pace: Pace,
 }
