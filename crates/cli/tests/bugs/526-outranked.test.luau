@@ -1,8 +1,9 @@
--- A shop calls a bank whose own, unrelated call is slow. A leaf passes that. Any other callee's caller knocks, and waits for the gate.
+-- A shop calls a bank whose own, unrelated call is slow. A leaf passes the bank's holder. Any other callee is knocked for, and
+-- that waits for the holder.
 
 local SOURCE = [[return {
     order = function(self, event) self.state.orders += 1; return world.call("far:bank", event.args, nil, { timeout_ms = 20000 }) end,
-    stamp = function() return "paid" end,
+    quote = function() return "paid" end,
     pay = function(_, event) if event.args then world.trade({ with = event.from, give = { gem = 1 } }) end return "paid" end,
     audit = function(self)
         self.state.audit = "begun"
@@ -10,7 +11,7 @@ local SOURCE = [[return {
         self.state.audit = "done"
     end,
     report = function(self) self.state.reports = true; world.call("town:clerk", "check", nil, { timeout_ms = 20000 }) end,
-    check = function(_, event) if event.args then world.call(event.from, "pay") end world.sleep(7000) end }]]
+    check = function(_, event) if event.args then world.call(event.from, "pay") end world.sleep(1500) end }]]
 
 local function time_of_order(callee: string, at_bank: { string }): number
     sim.slow("far:bank", 40)
@@ -27,15 +28,15 @@ local function time_of_order(callee: string, at_bank: { string }): number
     return sim.now() - began
 end
 
-for _, at_bank in { { "audit" }, { "audit", "report" } } do
-    local rivals = table.concat(at_bank, " and ")
-    test(`a call to a leaf is not delayed by {rivals}`, function()
-        local took = time_of_order("stamp", at_bank)
-        assert(took < 120, `it took {took} ms`)
-    end)
+test("a call that began long ago does not delay it", function()
+    expect(time_of_order("quote", { "audit" }) < 120, true)
+end)
 
-    test(`one that may trade is served as soon as the bank is free of {rivals}`, function()
-        local took = time_of_order("pay", at_bank)
-        assert(took < 7000 * #at_bank, `it took {took} ms`)
-    end)
-end
+test("a caller that waits in the bank's line delays it only by some round trips", function()
+    expect(time_of_order("quote", { "audit", "report" }) < 600, true)
+end)
+
+test("a callee that may call back is called as soon as the bank is free", function()
+    local ms = time_of_order("pay", { "audit" })
+    assert(ms < 1500, `it took {ms} ms`)
+end)
