@@ -1,7 +1,7 @@
 //! Compiles Luau in place of `mlua-sys`, which leaves its assertions on unless the environment says otherwise. Cargo
 //! reads no `.cargo/config.toml` when it installs from a git URL, so only a build script can always say so.
 //!
-//! Then it makes the VM's library again, with [`PATCHES`].
+//! Then it makes the VM's library again, with [`PATCHES`], and compiles the bridge to Luau's parser.
 
 mod patches;
 
@@ -62,12 +62,23 @@ fn build_patched_vm(built: &Path) {
     vm.compile(PATCHED_VM);
 }
 
+/// `src/syntax.cpp` needs the parser's headers, which lie beside the VM's sources.
+fn build_syntax(built: &Path) {
+    let vm_source = &vm_files(built)[0].0;
+    let mut syntax = cc::Build::new();
+    syntax.cpp(true).std("c++17").warnings(false).flags(FLAGS.split(' ')).file("src/syntax.cpp");
+    syntax.includes(["../../Ast/include", "../../Common/include"].map(|folder| vm_source.with_file_name(folder)));
+    syntax.compile("luausyntax");
+}
+
 #[allow(unsafe_code)]
 fn main() {
+    println!("cargo:rerun-if-changed=src/syntax.cpp");
     // SAFETY: there is no other thread yet.
     unsafe { std::env::set_var("LUAU_CXXFLAGS", format!("{FLAGS} -MMD")) };
     let built = luau0_src::Build::new().set_max_cstack_size(C_STACK_SLOTS).build();
     build_patched_vm(built.lib_dir());
+    build_syntax(built.lib_dir());
     println!("cargo:rustc-link-search=native={}", built.lib_dir().display());
     // Whole, because `mlua-sys` may come after them on the linker's command line.
     for library in built.libs().iter().map(|library| if library == STOCK_VM { PATCHED_VM } else { library }) {

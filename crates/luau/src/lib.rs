@@ -1,5 +1,7 @@
 //! Links the Luau that `build.rs` compiles. A crate that uses `mlua` must name this one too.
 
+pub mod syntax;
+
 #[allow(unsafe_code)]
 unsafe extern "C" {
     /// Says whether this thread marks the tables that get a key whose hash is an address, as it does at first. Tables
