@@ -149,13 +149,13 @@ fn handlers_that_the_first_version_suspended_keep_its_rules_for_turns() {
 }
 
 #[test]
-fn warnings_and_notes_fail_neither_check_nor_deploy() {
+fn notes_fail_neither_check_nor_deploy() {
     let cluster = Cluster::start(4);
-    let source = "return { go = function(self)\nlocal n = self.state.n; world.sleep(1)\nself.state.n = n + 1\n\
+    let source = "return { go = function(self)\nlocal n = self.state.n; world.sleep(1)\nself.state.n += 1\n\
                   world.call('a', 'f')\nreturn self.state.n\nend }";
     save(cluster.dir(), &[("s", source)]);
     let (lines, is_clean) = run(cluster.dir(), "check s.luau");
-    assert_eq!((is_clean, &lines[0]["problems"], &lines[0]["warnings"][0]["line"]), (true, &json!([]), &json!(3)));
+    assert_eq!((is_clean, &lines[0]["problems"], &lines[0]["warnings"]), (true, &json!([]), &json!([])));
     assert_eq!(lines[0]["notes"][0]["line"], 4);
     assert!(run(cluster.dir(), "deploy s.luau").1);
 }
@@ -168,6 +168,10 @@ fn deploy_and_test_refuse_what_check_refuses() {
         ("world.after(1, '_clsoe')", "_close?"),
         ("return 76561198000000001", "2^53"),
         ("require('./gone')", "gone.luau"),
+        (
+            "end, go = function(self) local n = self.state.n; world.sleep(1); self.state.n = n",
+            "self.state.n, which line 2 read before the sleep on line 2",
+        ),
     ] {
         let source = format!("return {{ _close = function()\n{mistake}\nend }}");
         let test = "test('t', function() sim.deploy('s') end)";
@@ -177,6 +181,10 @@ fn deploy_and_test_refuse_what_check_refuses() {
             assert!(!succeeded && lines[0].to_string().contains(named), "{line}: {lines:?}");
         }
     }
+    let sleeper = "return { go = function(self)\nlocal n = self.state.n\nworld.sleep(1)\nself.state.n = n + 1\nend }";
+    let (status, answer) = cluster.request(1, "PUT", "/v1/scripts/good", &[], sleeper);
+    let refusal = "good:4: this changes self.state.n, which line 2 read before the sleep on line 3";
+    assert!(status == 400 && answer.to_string().contains(refusal), "{answer}");
     assert_eq!(cluster.request(1, "GET", "/v1/scripts/good", &[], "").0, 404);
 }
 

@@ -9,7 +9,7 @@ function counter.add(self: Self, event: Event): number
     if event.args.effect_first then
         self.state.begun += 1
     end
-    world.sleep(event.args.sleep_ms)
+    world.sleep(event.args.sleep_ms, { hold = false })
     self.state.count = count + 1
     return count + 1
 end

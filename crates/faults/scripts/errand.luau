@@ -48,7 +48,7 @@ local function wait_in(self: Self, kind: string, token: number, args: any)
             end,
         })
     elseif kind == "lock" then
-        world.lock("turnstile")
+        world.lock("turnstile", { hold = false })
         self.state.overlap = self.state.overlap or self.state.holder
         self.state.holder = token
         world.sleep(args.sleep_ms)
@@ -71,7 +71,7 @@ function errand.run(self: Self, event: Event): string
     push(self, "began" .. token, stamp)
     -- Otherwise a read or a trade is waited for with the change still private, and a failover runs the request again.
     if event.args.effect_first then
-        world.sleep(1)
+        world.sleep(1, { hold = false })
     end
     local ok, failure = pcall(wait_in :: (...any) -> any, self, event.args.kind, token, event.args)
     local how = if ok then "ok" else failure.code or tostring(failure)

@@ -17,9 +17,6 @@ pub const STRING_BYTES: usize = 256 << 10;
 pub const HANDLER_STRINGS: usize = 100_000;
 /// The same for the waiting handlers that share a VM.
 pub const VM_HELD_STRINGS: usize = 100_000;
-/// What following one handler's steps may use beside those. Past either, the trace is given up.
-pub const TRACE_COST: u64 = 1_000_000_000;
-pub const TRACE_BYTES: usize = 32 << 20;
 /// A script's top-level code, which runs each time that a node loads it.
 pub const LOAD_COST: u64 = 3_000_000;
 /// The same by a node's clock. It may be slower than the one that took the deploy.

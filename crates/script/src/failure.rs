@@ -1,6 +1,8 @@
 //! Errors as scripts see them, and scripts' errors as callers see them.
 
+use crate::gaps::lost_update;
 use crate::luau::{Flow, Kind, Known, Slot, Stack, Table};
+use crate::releases::Format;
 use crate::run::Run;
 use crate::value;
 use lanternfall_model::limits::LOG_LINE_BYTES;
@@ -25,7 +27,8 @@ pub fn push_error(stack: Stack, error: &Error) {
     stack.meter().charge(200);
     stack.reserve(4);
     stack.push_table(0, 2);
-    let reworded = REWORDED.iter().find(|(new, _)| stack.has_older_refusals() && error.message.contains(new));
+    let reworded =
+        REWORDED.iter().find(|(new, _)| stack.rules().refuse_as_up_to(Format::Second) && error.message.contains(new));
     let older = reworded.map(|(new, old)| error.message.replace(new, old));
     let message = older.as_deref().unwrap_or(&error.message);
     for (key, text) in [(Known::Code, error.code.as_str()), (Known::Message, message)] {
@@ -75,10 +78,16 @@ pub fn clipped(text: &[u8]) -> String {
     line
 }
 
+pub fn is_of_frozen_table(message: &[u8]) -> bool {
+    message.ends_with(READONLY)
+}
+
 /// Luau does not say which frozen table was written, so the message covers the likely ones.
 fn explain_readonly(text: &[u8], run: &Run) -> Option<Error> {
     let place = clipped(text.strip_suffix(READONLY)?);
-    Some(if run.state.has_frozen_tables {
+    Some(if let Some(guarded) = &run.last_guarded {
+        lost_update(guarded)
+    } else if run.state.has_frozen_tables {
         Code::Conflict.because(format!(
             "{place}this table is frozen: one kept from before a wait cannot be changed, so get it from self.state \
              again after the wait, or from its store. Read first, then change: `local n = world.count(...)` on one line, and \
@@ -98,7 +107,7 @@ pub fn on_caught(stack: Stack, run: &Run) {
     if stack.meter().stopped().is_none()
         && stack.top() > 0
         // Luau's own errors stay text, as in stock Luau, except where the cause may be a `conflict`.
-        && (run.state.has_frozen_tables || run.notes.has_first_rules)
+        && (run.state.has_frozen_tables || run.last_guarded.is_some() || run.notes.rules.are_first())
         && let Some(error) = stack.text(-1).and_then(|text| explain_readonly(text, run))
     {
         push_error(stack, &error);

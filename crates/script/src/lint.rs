@@ -3,12 +3,11 @@
 use crate::ahead::STEPS_MAX;
 use crate::bytecode::ahead::rivals::Claimed;
 use crate::bytecode::ahead::{Analysis, Program};
-use crate::bytecode::hazards::{Hazard, hazards};
 use crate::bytecode::{Chunk, scan};
 use crate::compile::{self, Unit};
 use crate::heap::Heap;
 use crate::luau::{Kind, Stack};
-use crate::{library, spelling};
+use crate::{gaps, library, spelling};
 use lanternfall_model::{Code, Error, Name, source};
 use serde::Serialize;
 
@@ -26,8 +25,10 @@ impl Finding {
     }
 }
 
-/// Everything for which `compile` would refuse the source, and every use of a global, a library member or a handler
-/// that does not exist, in order of line. Like `compile`, it should get a large stack or a process of its own.
+/// Everything for which `compile` would refuse the source, every use of a global, a library member or a handler that does
+/// not exist, and every change that could lose an update across a sleep, in order of line.
+///
+/// Like `compile`, it should get a large stack or a process of its own.
 pub fn lint(name: &str, source: &str) -> Vec<Finding> {
     if let Err(error) = compile::check_size(name, source) {
         return vec![Finding { module: None, line: 1, message: error.message.into() }];
@@ -45,47 +46,10 @@ pub fn lint(name: &str, source: &str) -> Vec<Finding> {
         findings.extend(unknown_globals(heap.vm.main(), unit));
         findings.extend(handlers.iter().flat_map(|handlers| unknown_handlers(handlers, unit)));
     }
+    findings.extend(gaps::refusals(source));
     findings.sort();
     findings.dedup();
     findings
-}
-
-/// Code that may be deployed, but counts on a value that a sleep or a lock lets others change. In order of line.
-pub fn warnings(source: &str) -> Vec<Finding> {
-    let mut findings = Vec::new();
-    for unit in &compile::to_units(source).unwrap_or_default() {
-        let Some(chunk) = Chunk::read(&unit.bytecode) else { continue };
-        for (function, found) in chunk.functions.iter().zip(hazards(&chunk)) {
-            let found = found.into_iter();
-            findings.extend(found.map(|(position, hazard)| unit.finding(function.lines[position], explain(hazard))));
-        }
-    }
-    findings.sort();
-    findings.dedup();
-    findings
-}
-
-fn explain(hazard: Hazard) -> String {
-    let place = match &hazard {
-        Hazard::WriteBack(path) | Hazard::Unguarded(path) => {
-            let steps = path.split('[').map(|step| match step.split_once(']') {
-                Some((key, rest)) if key.parse::<u32>().is_err() => format!("...]{rest}"),
-                _ => step.to_owned(),
-            });
-            format!("self.state{}", steps.collect::<Vec<_>>().join("["))
-        }
-        Hazard::KeyWriteBack => "a store's key".to_owned(),
-    };
-    if let Hazard::Unguarded(_) = hazard {
-        return format!(
-            "this sets {place} from a look before a sleep or a lock, and is not refused if another handler has changed it \
-             since; if that would lose an update, take world.lock first"
-        );
-    }
-    format!(
-        "this writes back a value of {place} from before a sleep or a lock, and another handler may have changed it \
-         since; work it out after the wait"
-    )
 }
 
 /// The calls at which a handler makes other runs of itself wait, in order of line.

@@ -32,7 +32,6 @@ pub enum Stop {
     Strings,
     Answer,
     Load,
-    Untraced,
     Restart,
     Diverged,
 }
@@ -61,12 +60,6 @@ impl From<Stop> for Error {
                     ms(LOAD_COST),
                     LOAD_BYTES >> 20
                 )
-            }
-            Stop::Untraced => {
-                return Code::Conflict.because(
-                    "this changes a value that changed while the handler waited, and the handler has read too much to \
-                     tell whether an update would be lost; take world.lock first, or read less",
-                );
             }
             Stop::Restart => return Code::Conflict.because("the handler starts again"),
             Stop::Diverged => {
@@ -98,16 +91,6 @@ pub struct Usage {
     pub timed: u64,
     /// Releases did not count the stacks of the handlers that they began.
     pub has_free_stacks: bool,
-    /// None unless it is traced.
-    pub trace: Option<TraceUsage>,
-}
-
-/// A rival's change is not the handler's fault, so its trace has budgets of its own, and passing them stops no script.
-#[derive(Clone, Copy, Default)]
-pub struct TraceUsage {
-    cost: u64,
-    pub bytes: usize,
-    pub is_given_up: bool,
 }
 
 #[derive(Default)]
@@ -130,9 +113,6 @@ pub struct Meter {
     last_reading_us: Cell<Option<u64>>,
     timed: Cell<u64>,
     stop: Cell<Option<Stop>>,
-    trace: Cell<Option<TraceUsage>>,
-    /// `spent` and `bytes` when the trace began its work, while it is at work.
-    trace_began: Cell<Option<(u64, usize)>>,
 }
 
 impl Meter {
@@ -154,7 +134,6 @@ impl Meter {
         self.last_reading_us.set(None);
         self.timed.set(0);
         self.stop.set(None);
-        self.trace.set(before.trace);
         self.next_reading.set(self.reading_gap());
         self.checkpoint.set(self.next_reading.get());
     }
@@ -164,51 +143,10 @@ impl Meter {
     }
 
     pub fn usage(&self) -> Usage {
-        let (before, trace) = (self.before.get(), self.trace.get());
-        let spent = self.spent.get() - trace.zip(before.trace).map_or(0, |(now, before)| now.cost - before.cost);
+        let (before, spent) = (self.before.get(), self.spent.get());
         let (turn_cost, cost, timed) = (before.turn_cost + spent, before.cost + spent, before.timed + self.timed.get());
         let (bytes, strings, longest_string) = (self.bytes.get(), self.strings.get(), self.longest_string.get());
-        Usage { turn_cost, cost, bytes, strings, longest_string, timed, trace, ..before }
-    }
-
-    pub fn is_trace_given_up(&self) -> bool {
-        self.trace.get().is_some_and(|trace| trace.is_given_up)
-    }
-
-    pub fn give_up_trace(&self) {
-        self.trace.update(|trace| trace.map(|trace| TraceUsage { is_given_up: true, ..trace }));
-    }
-
-    /// Until `end_trace_work`, all is charged to the trace, and `work` fails once that has been given up.
-    pub fn begin_trace_work(&self) {
-        self.trace_began.set(Some((self.spent.get(), self.bytes.get())));
-    }
-
-    pub fn end_trace_work(&self) {
-        _ = self.check_trace_work();
-        self.trace.set(self.trace_so_far());
-        self.trace_began.take().into_iter().for_each(|(_, bytes)| self.bytes.set(bytes));
-        if self.is_trace_given_up() {
-            self.overrun.set(self.spent.get());
-        }
-    }
-
-    fn trace_so_far(&self) -> Option<TraceUsage> {
-        let (trace, (spent, bytes)) = self.trace.get().zip(self.trace_began.get())?;
-        let (cost, bytes) = (trace.cost + self.spent.get() - spent, trace.bytes + self.bytes.get() - bytes);
-        Some(TraceUsage { cost, bytes, ..trace })
-    }
-
-    fn check_trace_work(&self) -> Result<(), Stop> {
-        // A replay must get as far as its first run did, and its stacks may grow at other moments.
-        let most_bytes = TRACE_BYTES + if self.mode.get() == Mode::Live { 0 } else { 4 * BLOCK_BYTES };
-        let is_spent = |used: TraceUsage| used.cost > TRACE_COST * self.factor() || used.bytes > most_bytes;
-        if self.is_trace_given_up() || self.is_stretched() || self.trace_so_far().is_some_and(is_spent) {
-            self.give_up_trace();
-            self.checkpoint.set(0);
-            return Err(Stop::Untraced);
-        }
-        Ok(())
+        Usage { turn_cost, cost, bytes, strings, longest_string, timed, ..before }
     }
 
     /// For work that a handler can do without, and that only some of its runs do. If it is too much, only that ends.
@@ -357,15 +295,7 @@ impl Meter {
         }
         // Once the slice is over, every safepoint is a chance to give way.
         self.checkpoint.set(self.next_reading.get().min(SLICE_COST));
-        if self.trace_began.get().is_some() {
-            return self.check_trace_work();
-        }
         let (used, factor) = (self.usage(), self.factor());
-        // The trace may be to blame, so the script gets as long again without it.
-        if !can_yield && self.is_stretched() && used.trace.is_some_and(|trace| !trace.is_given_up) {
-            self.give_up_trace();
-            self.overrun.update(|overrun| overrun + STRETCH_COST * factor);
-        }
         if !can_yield && self.is_stretched() {
             return Err(self.stop(Stop::Stretch));
         }

@@ -1,4 +1,4 @@
-//! `lanternfall check`: what `deploy` would refuse, what is probably wrong, and where rivals wait, with no cluster.
+//! `lanternfall check`: what `deploy` would refuse, and where rivals wait, with no cluster.
 
 use super::program::{Problem, Program};
 use super::source::{files_in, is_test_file};
@@ -28,20 +28,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut problems = 0;
     for program in Program::among(&files, None)? {
         let (file, found) = (program.path().to_string_lossy(), program.problems());
-        let (warnings, notes) = (program.warnings(), program.notes());
+        let notes = program.notes();
         problems += found.len();
         if args.json {
             let shown = |it: &Problem| json!({ "file": it.file.path.to_string_lossy(), "line": it.line, "message": it.message });
-            let [found, warnings, notes] =
-                [found, warnings, notes].map(|list| list.iter().map(shown).collect::<Vec<_>>());
-            say_json(&json!({ "file": file, "problems": found, "warnings": warnings, "notes": notes }));
+            let [found, notes] = [found, notes].map(|list| list.iter().map(shown).collect::<Vec<_>>());
+            // There are no warnings now, but programs that were written for a release read the list.
+            say_json(&json!({ "file": file, "problems": found, "warnings": [], "notes": notes }));
             continue;
         }
         if found.is_empty() {
             say(format_args!("{} {}", style("ok").green(), escaped(&file)));
         }
-        let labels = [style("problem:").red(), style("warning:").yellow(), style("note:").cyan()];
-        for (label, list) in labels.into_iter().zip([found, warnings, notes]) {
+        let labels = [style("problem:").red(), style("note:").cyan()];
+        for (label, list) in labels.into_iter().zip([found, notes]) {
             let label = label.for_stderr().bold();
             list.iter().for_each(|it| eprintln!("{label} {}\n{}", escaped(&it.message), it.file.excerpt(it.line)));
         }

@@ -56,11 +56,6 @@ impl Program {
         }
     }
 
-    /// What does not stop a deploy.
-    pub fn warnings(&self) -> Vec<Problem<'_>> {
-        self.bundle.as_ref().map_or(Vec::new(), |bundle| self.found_by(|| lanternfall_script::warnings(bundle)))
-    }
-
     /// Where handlers will run one at a time.
     pub fn notes(&self) -> Vec<Problem<'_>> {
         self.bundle.as_ref().map_or(Vec::new(), |bundle| self.found_by(|| lanternfall_script::notes(bundle)))

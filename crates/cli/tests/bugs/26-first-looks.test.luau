@@ -1,10 +1,12 @@
--- Three handlers read a value, sleep, and write it back with 1 added. The total is the number that succeed.
+-- Three handlers read a value, sleep, and write it back with 1 added. A deploy refuses that, and all count once they hold.
+
+local sleepers = require("./sleepers")
 
 local PAY = "world.trade({ with = event.avatar, take = { coins = 10 } })"
 
 local function case(name, body, total)
     test(name, function()
-        sim.deploy("tally", string.format([[
+        sleepers.deploy_holding("tally", string.format([[
             local book = world.store("book")
             local function merge(old, changes)
                 local new = table.clone(old)
@@ -28,7 +30,7 @@ local function case(name, body, total)
         for _, event in events do
             oks += if pcall(sim.wait, event) then 1 else 0
         end
-        expect(sim.send("hall:tally", "total"), oks)
+        expect({ sim.send("hall:tally", "total"), oks }, { 3, 3 })
     end)
 end
 
@@ -84,7 +86,7 @@ for _, look in { "book:count()", "book:top(1)" } do
     test(`{look} does not keep a handler from setting a key that no one else has changed`, function()
         sim.deploy("book", string.format([[local book = world.store("book")
             return { _init = function() book:set("ada", 1); book:set("bo", 5) end, join = function() book:set("cy", 9) end,
-                reset = function(self) print(%s); self.state.n = 1; world.sleep(100); book:set("ada", 0) end }]], look))
+                reset = function(self) print(%s); self.state.n = 1; world.sleep(100, { hold = false }); book:set("ada", 0) end }]], look))
         sim.spawn("hall:book", { script = "book" })
         local reset = sim.start("hall:book", "reset")
         sim.advance(50)

@@ -20,7 +20,7 @@ end
 
 function bank.by_its_own_view_with_a_sleep(self)
     local n = world.read(self.id).state.n or 0
-    world.sleep(100)
+    world.sleep(100, { hold = false })
     self.state.n = n + 1
 end
 

@@ -1,10 +1,16 @@
 -- A view of `self` shows every field, so a write that is made from one of them need not have seen another's change.
 
+local sleepers = require("./sleepers")
+
 local function count(name: string, body: string, start: number?, is_right: boolean?)
     test(name, function()
-        sim.deploy("tally", string.format([[
+        local source = string.format([[
             local function view(self) return world.read(self.id).state end
-            return { add = function(self) world.write("far:book", { add = { n = 1 } }); %s end }]], body))
+            return { add = function(self) world.write("far:book", { add = { n = 1 } }); %s end }]], body)
+        if not is_right then
+            return sleepers.expect_refusal(source)
+        end
+        sim.deploy("tally", sleepers.with_hold(source, false))
         sim.spawn("far:book")
         sim.spawn("hall:tally", { script = "tally", state = { n = start, step = 1, card = { n = start or 0 } } })
         local pending, served = {}, 0
@@ -16,7 +22,7 @@ local function count(name: string, body: string, start: number?, is_right: boole
         end
         local state = sim.get("hall:tally").state
         expect((state.n or 0) + state.card.n, served)
-        expect(served == 3, is_right == true)
+        expect(served, 3)
     end)
 end
 
@@ -100,19 +106,22 @@ for name, body in {
         local n = self.state.n
         if round == 1 then world.emit("n", n) else self.state.n = 0 end
         world.sleep(100) end]],
-    ["a loop does so"] = [[self.state.n = 1; for round = 1, 2 do
+    ["it is a loop over the state"] = [[self.state.n = 1; for round = 1, 2 do
         for key, value in self.state do if round == 1 then world.emit(key, value) else self.state[key] = nil end end
         world.sleep(100) end]],
-    ["a check comes before the loop"] = [[if self.state.n then return end; world.sleep(100)
-        for key, value in self.state do world.emit(key, value); self.state[key] = nil end]],
 } do
-    test(`but the write is refused if {name}`, function()
-        expect_error("conflict", after_new_field, body)
+    test(`a round that reads a field anew may clear it, even if {name}`, function()
+        expect(after_new_field(body).n or 0, 0)
     end)
 end
 
+test("a sweep is refused if a check comes before its sleep", function()
+    expect_error("invalid", after_new_field, [[if self.state.n then return end; world.sleep(100)
+        for key, value in self.state do world.emit(key, value); self.state[key] = nil end]])
+end)
+
 test("a field that the first of two loops lacked is guarded", function()
-    expect_error("conflict", after_new_field, [[
+    expect_error("invalid", after_new_field, [[
         local old = {}
         for key, value in self.state do old[key] = value end
         world.sleep(100)

@@ -1,7 +1,10 @@
--- Two handlers check that a prize is free, sleep, and name the winner from a view. Only a look at that field is a second check.
+-- Two handlers check that a prize is free, sleep, and name the winner from a view. A deploy refuses those of which only one
+-- may win. Both of the others are served once their sleep says that it does not hold.
 
-local function winners(body: string): number
-    sim.deploy("prize", string.format([[
+local sleepers = require("./sleepers")
+
+local function source_of(body: string): string
+    return string.format([[
         local function view(self) return world.read(self.id).state end
         local function leader_of(state) return state.leader end
         local function crown(self, state) self.state.winner = state.leader end
@@ -11,7 +14,11 @@ local function winners(body: string): number
             world.write("far:book", { add = { n = 1 } })
             local slot, other = event.args.slot, event.args.other
             %s
-        end }]], (string.gsub(body, "SLEEP", "world.sleep(100)"))))
+        end }]], (string.gsub(body, "SLEEP", "world.sleep(100)")))
+end
+
+local function winners(body: string): number
+    sim.deploy("prize", sleepers.with_hold(source_of(body), false))
     sim.spawn("far:book", { state = { winner = "cy" } })
     local game = { leader = "ada", n = 0 }
     sim.spawn("hall:prize", { script = "prize", state = { leader = "ada", n = 0, list = { 0 }, game = game, seats = { winner = {}, leader = game } } })
@@ -26,7 +33,11 @@ end
 
 local function check(name: string, body: string, count: number)
     test(name, function()
-        expect(winners(body), count)
+        if count == 1 then
+            sleepers.expect_refusal(source_of(body))
+        else
+            expect(winners(body), count)
+        end
     end)
 end
 

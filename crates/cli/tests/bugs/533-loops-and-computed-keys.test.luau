@@ -1,16 +1,21 @@
--- Two handlers check an entry, sleep, and write it. A loop may skip that entry, and a computed key may well lead to it.
+-- Two handlers check an entry, sleep, and write it. A loop may skip that entry, and a computed key may well lead to it. A deploy
+-- refuses those of which only one may win. Both of the others are served once their sleep says that it does not hold.
 
-local known_bug = require("./known_bug")
+local sleepers = require("./sleepers")
 
-local function served(body: string): number
-    sim.deploy("poll", string.format([[
+local function source_of(body: string): string
+    return string.format([[
         local function view(self) return world.read(self.id).state end
         local function pair(event) return string.match(event.args.pair, "(%%a+),(%%a+)") end
         return { close = function(self, event)
             world.write("far:book", { add = { n = 1 } })
             local id, best, most = event.args.id, nil, 0
             %s
-        end }]], (string.gsub(body, "SLEEP", "world.sleep(100)"))))
+        end }]], (string.gsub(body, "SLEEP", "world.sleep(100)")))
+end
+
+local function served(body: string): number
+    sim.deploy("poll", sleepers.with_hold(source_of(body), false))
     sim.spawn("far:book")
     local scores = { ["7"] = 0, ["8"] = 0, p7 = 0, q7 = 0 }
     sim.spawn("hall:poll", { script = "poll", state = { leader = "ada", votes = { ada = 2, bo = 1 }, scores = scores, list = { 0, 0 } } })
@@ -25,7 +30,12 @@ end
 
 local function check(name: string, body: string, look: string, count: number)
     test(name, function()
-        expect(served((string.gsub(body, "LOOK", look))), count)
+        body = string.gsub(body, "LOOK", look)
+        if count == 1 then
+            sleepers.expect_refusal(source_of(body))
+        else
+            expect(served(body), count)
+        end
     end)
 end
 
@@ -81,12 +91,12 @@ for how, look in {
     end
 end
 
-test("both are served if a function of the script makes the key", known_bug(533, "expected 2, got 1", function()
+test("both are served if a function of the script makes the key", function()
     local body = 'local function slot(n) return "p" .. n end; ' .. counts("slot(id)", "slot(id)")
     expect(served((string.gsub(body, "LOOK%.scores", "table.clone(self.state.scores)"))), 2)
-end))
+end)
 
--- Bug 545. The entry that is checked and written is "8", or one that is not there, and the copy is read at another.
+-- The entry that is checked and written is "8", or one that is not there, and the copy is read at another.
 local function crosses(before: string, read: string, between: string, written: string): string
     return `local from, to = tostring(id), tostring(id + 1); {before}`
         .. '; assert((self.state.scores["8"] or 0) + (self.state.scores["false"] or 0) == 0); SLEEP'
@@ -116,7 +126,7 @@ for name, body in {
     ["a loop moves on"] = crosses(IDLE, "from", "for _ = 1, 2 do local _ = 0", "from") .. "; from = to end",
 } do
     test(`one wins if the keys differ, and {name}`, function()
-        expect(served(body), 1)
+        sleepers.expect_refusal(source_of(body))
     end)
 end
 
@@ -139,23 +149,23 @@ for name, body in {
     end)
 end
 
-test("one wins if the code could have read the entry in the copy, and did not", known_bug(545, "expected 1, got 2", function()
-    expect(served(crosses(IDLE, "from", "if id == 8 then n = old[to] end", "to")), 1)
-end))
+test("one wins if the code could have read the entry in the copy, and did not", function()
+    sleepers.expect_refusal(source_of(crosses(IDLE, "from", "if id == 8 then n = old[to] end", "to")))
+end)
 
 for name, body in {
     metamethod = crosses("local at = setmetatable({ key = from }, { __tostring = function(it) return it.key end })", "tostring(at)", "at.key = to", "tostring(at)"),
     buffer = crosses("local at = buffer.fromstring(from)", "string.char(buffer.readu8(at, 0))", "buffer.writestring(at, 0, to)", "string.char(buffer.readu8(at, 0))"),
 } do
-    test(`one wins if a {name} changes the key`, known_bug(545, "expected 1, got 2", function()
-        expect(served(body), 1)
-    end))
+    test(`one wins if a {name} changes the key`, function()
+        sleepers.expect_refusal(source_of(body))
+    end)
 end
 
 test("both are served if the code takes the branch that reads the entry", function()
     expect(served(crosses(IDLE, "from", "if id == 7 then n = old[to] end", "to")), 2)
 end)
 
-test("both are served if the key is a field, and a helper is called in between", known_bug(533, "expected 2, got 1", function()
+test("both are served if the key is a field, and a helper is called in between", function()
     expect(served(crosses("event.args.to = to; local function note() end", "event.args.to", "note()", "event.args.to")), 2)
-end))
+end)

@@ -74,10 +74,6 @@ pub const IDIV: u8 = 81;
 pub const IDIVK: u8 = 82;
 pub const FASTPCALL: u8 = 89;
 
-/// The operand of a fast call of `table.insert`.
-pub const FAST_INSERT: u8 = 52;
-/// Those of the builtins that leave one argument in another: `rawset`, `table.insert`, `setmetatable` and a buffer's writes.
-pub const FAST_STORES: [u8; 11] = [49, FAST_INSERT, 61, 67, 70, 73, 75, 77, 99, 100, 101];
 /// The operand of a `CAPTURE` that shares a register with the closure.
 pub const CAPTURE_VARIABLE: u8 = 1;
 /// The operand of a `CAPTURE` that passes on one of the function's own upvalues.

@@ -4,11 +4,13 @@
 //! counts, also after a wait, unless another has changed the key since. A table is frozen once a later turn has got
 //! its key again, so that each key has one table to edit.
 
-use super::{Sighting, Stores, key_name};
+use super::Stores;
 use crate::context::Context;
+use crate::gaps::Part;
 use crate::luau::{Ref, Slot, Stack, Val};
+use crate::releases::Format;
 use crate::value::{self, look_alike};
-use lanternfall_model::{Error, Name, Packed, Value};
+use lanternfall_model::{Error, Name, Packed};
 
 pub struct Live {
     table: Ref,
@@ -24,24 +26,8 @@ impl Stores {
         tables.for_each(|live| stack.release(live.table));
     }
 
-    /// Whether a table from a turn that has ended may have been changed by another handler, or by a rival branch, or
-    /// a key that such a turn found empty holds a table now.
-    pub fn has_contested_table(
-        &self,
-        mut stored: impl FnMut(&Name, &Name) -> Packed,
-        open_turn: Option<u32>,
-        has_rivals: bool,
-    ) -> bool {
-        self.notebooks.iter().any(|(store, notebook)| {
-            let is_drafted = |key| Some(notebook.turn) == open_turn && notebook.drafts.contains_key(key);
-            let mut older =
-                notebook.tables.iter().filter(|(key, live)| Some(live.turn) != open_turn && !is_drafted(*key));
-            let was_empty = |seen: &Sighting| seen.value.is_nil() && Some(seen.turn) != open_turn;
-            let mut empty =
-                notebook.sightings.iter().filter(|(key, all)| all.iter().any(was_empty) && !is_drafted(*key));
-            older.any(|(key, live)| has_rivals || !look_alike(stored(store, key).bytes(), live.value.bytes()))
-                || empty.any(|(key, _)| Value::is_table(stored(store, key).bytes()))
-        })
+    pub fn table_of(&self, store: &Name, key: &Name) -> Option<&Ref> {
+        Some(&self.notebooks.get(store)?.tables.get(key)?.table)
     }
 }
 
@@ -53,14 +39,14 @@ impl Context<'_> {
         (store, key): (&Name, &Name),
         value: &Packed,
     ) -> Result<Val<'a>, Error> {
-        if self.run.notes.has_older_rules {
+        if self.run.notes.rules.are_up_to(Format::Second) {
             return Ok(value::decode(stack, value.bytes())?);
         }
         let turn = self.run.turn;
         let tables = &mut self.notebook(stack, store).tables;
         if let Some(live) = tables.get(key).filter(|live| live.turn == turn) {
             let table = stack.kept(&live.table);
-            self.run.trace_key(stack, (store, key), table);
+            self.expect_refusal(stack);
             return Ok(table);
         }
         let (old, decoded) = (tables.remove(key), value::decode(stack, value.bytes()));
@@ -69,7 +55,6 @@ impl Context<'_> {
             stack.release(old.table);
             frozen?;
             self.run.state.has_frozen_tables = true;
-            self.run.trace_key_change(stack, (store, key), old.value.bytes(), value.bytes());
         }
         let decoded = decoded?;
         if decoded.table().is_some() {
@@ -78,10 +63,11 @@ impl Context<'_> {
             stack.pop(1);
             stack.meter().allocated_outside(2 * size_of::<Live>() + key.len());
             self.notebook(stack, store).tables.insert(key.clone(), live);
+            if let Some(change) = self.notebook(stack, store).changes.get(key).copied() {
+                self.guard_table(stack, decoded, Part::Key(store, key), change)?;
+            }
         }
-        if decoded.table().is_some() || decoded.is_nil() {
-            self.run.trace_key(stack, (store, key), decoded);
-        }
+        self.expect_refusal(stack);
         Ok(decoded)
     }
 
@@ -94,23 +80,17 @@ impl Context<'_> {
         }
     }
 
-    /// Whether the value in `slot` is the table that this turn has got for the key.
-    pub(super) fn is_fresh_table(&mut self, stack: Stack, (store, key): (&Name, &Name), slot: Slot) -> bool {
-        let turn = self.run.turn;
-        let live = self.notebook(stack, store).tables.get(key);
-        live.is_some_and(|live| live.turn == turn && stack.kept(&live.table).identity() == stack.identity(slot))
-    }
-
     /// Sets a key to its table, if that has been edited.
     fn save_table(&mut self, stack: Stack, store: &Name, key: &Name) -> Result<(), Error> {
         let Some(live) = self.notebook(stack, store).tables.get(key) else { return Ok(()) };
         let (table, known, got_in) = (stack.kept(&live.table), live.value.clone(), live.turn);
-        let value = value::encode(stack, table, 0, None).map_err(|refusal| refusal.into_error(key_name(store, key)))?;
+        let value =
+            value::encode(stack, table, 0, None).map_err(|refusal| refusal.into_error(Part::Key(store, key).name()))?;
         if look_alike(value.bytes(), known.bytes()) {
             return Ok(());
         }
         if got_in < self.run.turn && !look_alike(self.current(stack, store, key)?.bytes(), known.bytes()) {
-            self.refuse_write(stack, &key_name(store, key))?;
+            self.refuse_write(stack, Part::Key(store, key))?;
         }
         self.draft_key(stack, store, key, value.clone())?;
         self.notebook(stack, store).tables.entry(key.clone()).and_modify(|live| live.value = value);

@@ -4,6 +4,7 @@ use super::guard;
 use crate::context::Context;
 use crate::luau::{Flow, Slot, Stack};
 use crate::notes::Tag;
+use crate::releases::Format;
 use lanternfall_model::limits::COUNT_END;
 use lanternfall_model::{Code, Error};
 
@@ -38,7 +39,7 @@ fn step_as_at_first(state: &mut u64) -> u64 {
 fn state<'c>(stack: Stack, context: &'c mut Context) -> Result<&'c mut u64, Error> {
     if context.run.random.is_none() {
         let seed = context.input(stack, Tag::Seed, |host| Ok(host.random_seed()))?;
-        context.run.random = Some(if context.run.notes.has_first_rules { seed } else { seeded(seed) });
+        context.run.random = Some(if context.run.notes.rules.are_first() { seed } else { seeded(seed) });
     }
     context.run.has_drawn = true;
     Ok(context.run.random.get_or_insert_default())
@@ -46,7 +47,7 @@ fn state<'c>(stack: Stack, context: &'c mut Context) -> Result<&'c mut u64, Erro
 
 /// Version 0.1 took no text for a number.
 fn number(stack: Stack, slot: Slot) -> Option<f64> {
-    if stack.has_first_refusals() { stack.number(slot) } else { stack.coerced_number(slot) }
+    if stack.rules().refuse_as_up_to(Format::First) { stack.number(slot) } else { stack.coerced_number(slot) }
 }
 
 /// As Luau reads a bound, but up to 2^53, where its own overflows past 2^31.
@@ -55,7 +56,7 @@ fn whole(stack: Stack, slot: Slot) -> Option<i64> {
 }
 
 fn random(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
-    let is_first = context.run.notes.has_first_rules;
+    let is_first = context.run.notes.rules.are_first();
     let range = match stack.top() {
         0 => {
             let state = state(stack, context)?;
@@ -68,7 +69,7 @@ fn random(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
         count => whole(stack, 1).zip(whole(stack, 2)).filter(|_| count == 2 || is_first),
     };
     let Some((low, high)) = range.filter(|(low, high)| low <= high) else {
-        if stack.has_first_refusals() {
+        if stack.rules().refuse_as_up_to(Format::First) {
             return Err(Code::Invalid.because("math.random needs a range of numbers that is not empty"));
         }
         // The builtin raises its own error. It must get no bound that it would wrap round, and so accept.
@@ -93,10 +94,12 @@ fn random(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
 fn randomseed(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
     let seed = match number(stack, 1) {
         Some(seed) => seed,
-        None if stack.has_first_refusals() => return Err(Code::Invalid.because("math.randomseed needs a number")),
+        None if stack.rules().refuse_as_up_to(Format::First) => {
+            return Err(Code::Invalid.because("math.randomseed needs a number"));
+        }
         None => return Ok(Flow::Builtin),
     };
-    let state = if context.run.notes.has_first_rules { seed.to_bits() } else { seeded(seed as i64 as u64) };
+    let state = if context.run.notes.rules.are_first() { seed.to_bits() } else { seeded(seed as i64 as u64) };
     context.run.random = Some(state);
     Ok(Flow::Return(0))
 }

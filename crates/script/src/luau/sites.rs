@@ -1,13 +1,12 @@
 //! Where in a script's code a thread stands.
 
+use super::frames::{RawFrame, RawPrototype};
 use super::layout::RawThread;
-use super::steps::{RawFrame, RawPrototype};
 use super::{Stack, Val};
-use crate::bytecode::makings::Builtin;
 use crate::bytecode::op::{self, Instruction};
 use std::{ptr, slice};
 
-/// How many of a thread's innermost calls `Sites` holds.
+/// How many of a thread's innermost calls `sites` gives.
 const DEPTH: usize = 4;
 
 /// One function's place. It is empty for a native function, and past the thread's first.
@@ -16,9 +15,6 @@ pub struct Site {
     prototype: usize,
     next_word: usize,
 }
-
-/// Innermost first. They are good only while the handler lives, since that keeps its script loaded.
-pub type Sites = [Site; DEPTH];
 
 /// Tells a native function's frame from no frame.
 const NATIVE: usize = 1;
@@ -55,28 +51,15 @@ impl Site {
             _ => None,
         })
     }
-
-    /// The position of each instruction that fetches a known builtin, as a global or a method.
-    pub fn builtins(&self) -> impl Iterator<Item = (usize, Builtin)> {
-        let name = |number: u32| str::from_utf8(unsafe { self.constant(number) }.text()?).ok();
-        self.instructions().filter_map(move |(position, instruction, operand)| {
-            let path = match instruction.op() {
-                op::GETIMPORT => op::import_path(operand).map(name).collect::<Option<_>>()?,
-                op::NAMECALL => vec!["string", name(operand)?],
-                _ => return None,
-            };
-            Some((position, Builtin::named(&path)?))
-        })
-    }
 }
 
 impl Stack<'_> {
-    /// From the innermost function that is written in Luau.
+    /// From the innermost function that is written in Luau. They are good only while the handler keeps its script loaded.
     #[inline]
-    pub fn sites(self) -> Sites {
+    pub fn sites(self) -> [Site; DEPTH] {
         let thread = unsafe { &*self.raw.cast::<RawThread>() };
         let (mut frame, first) = (thread.frame.cast::<RawFrame>(), thread.first_frame.cast::<RawFrame>());
-        let mut sites = Sites::default();
+        let mut sites = [Site::default(); DEPTH];
         while frame > first && unsafe { (*frame).prototype.is_null() } {
             frame = frame.wrapping_sub(1);
         }

@@ -65,7 +65,7 @@ fn attach<'a>(stack: Stack<'a>, table: Table<'a>, at: usize, nulls: &[u8]) {
 #[cold]
 pub fn keep_null_elements<'a>(stack: Stack<'a>, list: Table<'a>, count: usize) {
     let nulls: Vec<u8> = (0..count).map(|at| list.element(at).is_none_or(Val::is_nil).into()).collect();
-    if nulls.contains(&1) && !stack.is_lenient() {
+    if nulls.contains(&1) && !stack.rules().are_first() {
         attach(stack, list, OF_LIST, &nulls);
     }
 }
@@ -73,7 +73,7 @@ pub fn keep_null_elements<'a>(stack: Stack<'a>, list: Table<'a>, count: usize) {
 /// Records which of the fields that a table was decoded from are null.
 #[cold]
 pub fn keep_null_fields<'a>(stack: Stack<'a>, map: Table<'a>, fields: Fields) {
-    if stack.is_lenient() {
+    if stack.rules().are_first() {
         return;
     }
     let nulls = Packed::build(|writer| {

@@ -104,19 +104,19 @@ fn a_metatable_or_a_builtin_hides_neither_a_read_nor_a_write() {
     for body in [
         "local n = setmetatable({}, { __index = t })[1]; wait(); self.state.t[1] = n + 1",
         "local n = t[1]; wait(); setmetatable({}, { __newindex = self.state.t })[1] = n + 1",
-        "local n = t[1]; wait(); pcall(rawset, self.state.t, 1, n + 1)",
+        "local n = t[1]; wait(); error(select(2, pcall(rawset, self.state.t, 1, n + 1)))",
         "local n = t[1]; wait(); table.move({ n + 1 }, 1, 1, 1, self.state.t)",
         "local step = ipairs({}); local _, n = step(t, 0); wait(); self.state.t[1] = n + 1",
     ] {
         let body = format!("local t = self.state.t; local function wait() world.sleep(1) end; {body}");
         let outcome = contest(&mut Rig::new(&body, json!({})), &json!([1]), &json!([2]));
-        assert_error(outcome, Code::Conflict, "self.state.t[1] changed while");
+        assert!(outcome.as_ref().is_err_and(|it| it.message.contains("self.state.t changed")), "{body}: {outcome:?}");
     }
 }
 
 #[test]
 fn a_builtin_that_shows_nothing_is_no_read() {
-    for look in ["type(t)", "assert(t)", "rawequal(t, t)", "table.isfrozen(t)", "table.insert({}, t)", "rawlen(t)"] {
+    for look in ["type(t)", "assert(t)", "rawequal(t, t)", "table.isfrozen(t)", "table.insert({}, t)"] {
         let mut rig =
             Rig::new(&format!("local t = self.state.t; {look}; world.sleep(1); self.state.t[1] = 7"), json!({}));
         assert_eq!(contest(&mut rig, &json!([1]), &json!([2])), Ok(Json::Null), "{look}");

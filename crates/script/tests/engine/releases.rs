@@ -2,8 +2,38 @@
 
 use crate::rig::*;
 use lanternfall_model::{Code, Packed};
-use lanternfall_script::{Handler, compile};
+use lanternfall_script::{Call, Handler, compile};
 use serde_json::{Value as Json, json};
+
+/// The code around each body in `releases/refusals.jsonl`. Its lines are part of what the notes hold.
+const AROUND: &str = "world.sleep(1); local s, store, why = self.state, world.store('s'), {}
+    local function wait() world.sleep(1) end
+    local function try(write)
+        local is_written, problem = pcall(write)
+        table.insert(why, is_written or problem.message)
+    end
+BODY
+s.why = why; world.call('gate', 'open'); return why";
+
+/// The engine of 7cc21189 wrote these notes, in its own format and the two before. A rival changed every field and key
+/// during each handler's first `wait()`, and the notes end at its call.
+#[test]
+fn a_handler_that_caught_a_releases_refusal_finishes() {
+    let failures = include_str!("releases/refusals.jsonl").lines().filter_map(|line| {
+        let case: Json = serde_json::from_str(line).unwrap();
+        let (body, hex) = (case["body"].as_str().unwrap(), case["notes"].as_str().unwrap());
+        let notes =
+            Vec::from_iter((0..hex.len()).step_by(2).map(|at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap()));
+        let mut rig = Rig::new(&AROUND.replace("BODY", body), json!({}));
+        let outcome = rig.replay(&rig.script.clone(), &notes).and_then(|handler| {
+            rig.host.waiting.push((case["ticket"].as_u64().unwrap() as u32, Call::Destroy));
+            rig.resume(handler, 0).outcome()
+        });
+        (outcome.as_ref() != Ok(&case["result"])).then(|| format!("format {}: {body}: {outcome:?}", notes[0]))
+    });
+    let failures = Vec::from_iter(failures);
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
 
 /// Another changes `list[1]` during the first sleep. The handler runs under the rules of `lived`, and is replayed in its
 /// second sleep from notes that name `format`.
@@ -31,17 +61,27 @@ fn a_handler_of_76422ca_gets_the_words_that_it_had() {
     let why = |body| kept(body, SECOND_FORMAT, SECOND_FORMAT);
     assert_eq!(
         why(LOST),
-        "self.state.list[1] changed while this handler waited; read it again after the wait, or use world.lock"
+        "self.state.list changed while this handler waited; read it again after the wait, or use world.lock"
     );
     assert!(why(FROZEN).as_str().unwrap().contains("again after the wait. Read first"));
+}
+
+#[test]
+fn a_handler_of_7cc21189_may_pass_anything_after_a_sleeps_length() {
+    for format in [FOURTH_FORMAT, FORMAT] {
+        let mut rig = Rig::new("world.sleep(1); world.sleep(1, 'a note')", json!({}));
+        let handler = rig.start().waits();
+        let handler = rig.as_format(handler, Some(format));
+        let step = rig.resume(handler, 0);
+        assert_eq!(rig.finish(step).is_ok(), format == FOURTH_FORMAT);
+    }
 }
 
 /// Replays a handler that has slept once, from notes as 5364db3 wrote them.
 fn as_first_format(rig: &mut Rig) -> Handler {
     let mut handler = rig.start().waits();
     rig.engine.take_notes(&mut handler, &mut rig.notes);
-    // That release did not end a turn with the two bytes that say whether it was traced.
-    rig.notes = [&[FIRST_FORMAT], &rig.notes[1..rig.notes.len() - 2]].concat();
+    rig.notes[0] = FIRST_FORMAT;
     rig.replay(&rig.script.clone(), &rig.notes.clone()).unwrap()
 }
 
@@ -111,44 +151,8 @@ fn it_can_keep_a_vector_that_newer_code_has_stored() {
 }
 
 #[test]
-fn its_trace_does_not_follow_what_that_release_did_not() {
-    for unseen in ["table.move({ 5 }, 1, 1, 1, self.state.list)", "pcall(rawset, self.state.list, 1, 5)"] {
-        let why = kept(&format!("{unseen}; {LOST}"), SECOND_FORMAT, SECOND_FORMAT);
-        assert!(why.as_str().unwrap().contains("changed while"), "{unseen}");
-    }
-}
-
-#[test]
 fn one_that_went_on_under_62b93f0_gets_that_releases_words() {
     assert!(kept(LOST, THIRD_FORMAT, SECOND_FORMAT).as_str().unwrap().ends_with("or take world.lock first"));
-}
-
-/// As if a later release had a stricter trace: the first write was let through, and the second was refused.
-#[test]
-fn a_refusal_is_replayed_only_at_its_own_place() {
-    let body = "local a, b = self.state.t.a, self.state.t.b; world.sleep(1)
-        local t = self.state.t; t.a = 0 * (t[string.reverse('...a'):sub(1, 1)] or 0)
-        local is_refused = not pcall(function() t.b = 0 end)
-        world.sleep(1); return is_refused";
-    let mut rig = Rig::new(body, json!({"t": {"a": 1, "b": 1}}));
-    rig.host.had_effect = true;
-    let handler = rig.start().waits();
-    rig.set(json!({"t": {"a": 2, "b": 2}}));
-    let mut handler = rig.resume(handler, 0).waits();
-    rig.engine.take_notes(&mut handler, &mut rig.notes);
-    rig.change_constant("...a", "...z");
-    let handler = rig.replay(&rig.script.clone(), &rig.notes.clone()).unwrap();
-    assert_eq!(rig.resume(handler, 0).outcome().unwrap(), true);
-}
-
-/// Today's guard refuses each of these. 62b93f0's did not, and its notes do not say which write a refusal was for.
-#[test]
-fn a_handler_of_62b93f0_keeps_that_releases_guard() {
-    for passed in ["table.remove(self.state.list, 1)", "print(self.state.list[1]); self.state.list[1] = 4"] {
-        let body = format!("self.state.why = pcall(function() {passed} end)");
-        assert_eq!(kept(&body, FORMAT, FORMAT), false, "{passed}");
-        assert_eq!(kept(&body, THIRD_FORMAT, THIRD_FORMAT), true, "{passed}");
-    }
 }
 
 /// Releases counted neither, so their handlers may have passed today's budget already.
@@ -196,7 +200,7 @@ fn a_replay_that_needs_a_later_releases_words_still_gives_its_calls_for_a_retry(
     let mut rig = Rig::new(body, json!({}));
     let mut handler = rig.start().waits();
     rig.engine.take_notes(&mut handler, &mut rig.notes);
-    rig.notes = [&[FIRST_FORMAT], &rig.notes[1..rig.notes.len() - 2]].concat();
+    rig.notes[0] = FIRST_FORMAT;
     let mut handler = rig.engine.replay_for_retry(&rig.script, &"c".into(), &rig.event, &rig.notes).0.unwrap();
     assert_eq!(handler.take_replayed_calls().len(), 1);
 }

@@ -8,8 +8,9 @@ use serde_json::{Value as Json, json};
 /// The first byte of the notes that releases 5364db3 and 76422ca wrote.
 pub const FIRST_FORMAT: u8 = 2;
 pub const SECOND_FORMAT: u8 = 3;
-/// Release 62b93f0's, and today's.
+/// Release 62b93f0's, 7cc21189's, and today's.
 pub const THIRD_FORMAT: u8 = 4;
+pub const FOURTH_FORMAT: u8 = 5;
 pub const FORMAT: u8 = 6;
 
 pub fn packed(json: Json) -> Packed {
@@ -266,13 +267,7 @@ impl Rig {
     }
 
     /// Answers the waiting call at this position.
-    pub fn resume(&mut self, mut handler: Handler, position: usize) -> Step {
-        if handler.needs_trace(&self.host.state, |_, key| self.host.store.get(key)) {
-            self.engine.take_notes(&mut handler, &mut self.notes);
-            self.engine.discard(handler);
-            let slice = self.engine.replay_traced(&self.script, &self.host.creator().into(), &self.event, &self.notes);
-            handler = self.finish_replay(slice).unwrap();
-        }
+    pub fn resume(&mut self, handler: Handler, position: usize) -> Step {
         let (ticket, call) = self.host.waiting.remove(position);
         let turn = self.engine.resume(handler, ticket, answer(&call), &mut self.host);
         self.settle(turn)

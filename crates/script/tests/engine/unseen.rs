@@ -1,7 +1,6 @@
-//! A script cannot tell whether it has paused, been replayed or been traced, nor when the collector has run.
+//! A script cannot tell whether it has paused or been replayed, nor when the collector has run.
 
 use crate::rig::*;
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::Code;
 use lanternfall_script::Engine;
 use serde_json::{Value as Json, json};
@@ -58,7 +57,7 @@ fn beside(rival: bool, body: &str, cells: Json) -> Result<Json, lanternfall_mode
 }
 
 #[test]
-fn a_trace_makes_no_handler_meet_a_limit() {
+fn a_rivals_change_makes_no_handler_meet_a_limit() {
     let cells = |cell: Json, count| Json::Array(vec![cell; count]);
     for (work, cells) in [
         ("sum = table.find(cells, false)", cells(json!(false), 19_600)),
@@ -77,7 +76,7 @@ fn a_trace_makes_no_handler_meet_a_limit() {
 }
 
 #[test]
-fn a_handler_whose_trace_was_given_up_loses_no_update_and_replays() {
+fn a_handler_that_has_caught_a_refusal_loses_no_update_and_replays() {
     let body = "local n = self.state.t.n; world.sleep(1)
         local refused = not pcall(function() self.state.t.n = n + 1 end)
         for index = 1, 200000 do local _ = self.state.t[index] end
@@ -92,7 +91,7 @@ fn a_handler_whose_trace_was_given_up_loses_no_update_and_replays() {
         let handler = rig.resume(handler, 0).waits();
         let handler = rig.as_format(handler, Some(FORMAT));
         match rig.resume(handler, 0).outcome() {
-            outcome if writes_back => assert_error(outcome, Code::Conflict, "too much"),
+            outcome if writes_back => assert_error(outcome, Code::Conflict, "self.state.t changed"),
             outcome => assert_eq!(outcome.unwrap(), true),
         }
         assert_eq!(rig.state()["t"]["n"], 5);
@@ -114,10 +113,9 @@ fn a_handler_that_reads_a_rivals_change_afresh_may_write_it_however_much_it_has_
         rig.finish(step).map_err(|error| error.code)
     };
     assert_eq!(outcome(10), Ok(json!(6)));
-    known_bug(32, "Conflict", || assert_eq!(outcome(200_000), Ok(json!(6))));
+    assert_eq!(outcome(200_000), Ok(json!(6)));
 }
 
-/// The trace would hold the core for too long there, however little it kept.
 #[test]
 fn so_may_one_that_has_read_much_where_it_cannot_give_way() {
     let outcome = |has_rival: bool| {
@@ -131,7 +129,7 @@ fn so_may_one_that_has_read_much_where_it_cannot_give_way() {
         rig.finish(step).map_err(|error| error.code)
     };
     assert_eq!(outcome(false), Ok(json!(2)));
-    known_bug(32, "Conflict", || assert_eq!(outcome(true), Ok(json!(6))));
+    assert_eq!(outcome(true), Ok(json!(6)));
 }
 
 /// Statements whose results depend on what the engine leaves in a script's tables.
@@ -161,7 +159,7 @@ fn statements(random: &mut fastrand::Rng) -> String {
 }
 
 /// What the script saw, and the state that it left. Bit 0 of `way` makes reads pause, bit 1 replays the handler at each
-/// turn's end, and bit 2 has a rival make it traced.
+/// turn's end, and bit 2 has a rival change a table that it has read.
 fn seen(source: &str, way: u8) -> (Json, Json) {
     let mut rig = Rig::module(source, json!({"t": {}, "rival": {"mine": 1, "theirs": 0}}));
     (rig.host.had_effect, rig.host.cold, rig.host.pauses_reads) = (true, way & 1 != 0, true);
@@ -184,7 +182,7 @@ fn seen(source: &str, way: u8) -> (Json, Json) {
 }
 
 #[test]
-fn generated_handlers_see_the_same_paused_replayed_and_traced() {
+fn generated_handlers_see_the_same_paused_replayed_and_beside_a_rival() {
     for seed in 0..150 {
         let source = format!(
             "local CONSTANT, rows = {{ n = 0 }}, world.store('rows')

@@ -86,7 +86,7 @@ end
 
 function actions.bump(run: Run, step: Step)
     local total = run.self.state.total
-    world.sleep(step.ms)
+    world.sleep(step.ms, { hold = false })
     run.self.state.total = total + 1
     mark(run, step.tag)
 end
@@ -161,12 +161,12 @@ function actions.all(run: Run, step: Step, _: Note, all_actions: any)
 end
 
 function actions.lock(run: Run, step: Step)
-    world.lock(step.name)
+    world.lock(step.name, { hold = false })
     mark(run, step.tag)
 end
 
 function actions.sleep(_: Run, step: Step)
-    world.sleep(step.ms)
+    world.sleep(step.ms, { hold = false })
 end
 
 function actions.spin(_: Run, step: Step)
@@ -237,7 +237,7 @@ local function run_handler(self: Self, event: Event, traded: Traded?): { Note }
         mark(run, handler.tag)
     end
     if handler.doomed then
-        world.sleep(1)
+        world.sleep(1, { hold = false })
         run_steps(actions, run, handler.doomed)
     end
     print("ends", handler.tag)
@@ -272,7 +272,7 @@ function actor._init(self: Self)
     elseif failures > 0 then
         self.state.failures = -1
     end
-    world.sleep(5)
+    world.sleep(5, { hold = false })
     write_diary(self, 0, 0)
     self.state.is_ready, self.state._shape = true, SHAPE
     assert((world.now() - began) % WALL_STEP_MS >= failures * 700, "not yet")
@@ -283,7 +283,7 @@ function actor._upgrade(self: Self, event: Event)
     if self.state.total % 2 == 0 then
         self.state._shape = 0
     end
-    world.sleep(2)
+    world.sleep(2, { hold = false })
     if event.args.from ~= shape or event.args.to ~= SHAPE then
         self.state.wrong_upgrades = 1
     end
@@ -300,7 +300,7 @@ function actor._tick(self: Self, event: Event)
         self.state.overlaps = 1
     elseif event.args.lasts_ms then
         self.state.is_ticking = true
-        world.sleep(event.args.lasts_ms)
+        world.sleep(event.args.lasts_ms, { hold = false })
         self.state.is_ticking = nil
     end
 end
@@ -330,13 +330,13 @@ function actor._seen(self: Self, event: WatchEvent)
         self.state.watch_overlaps = 1
     elseif self.state.total % 2 == 1 and event.view.version % 3 == 1 then
         self.state[is_seeing] = true
-        world.sleep(event.view.version % 7 * 50 + 1)
+        world.sleep(event.view.version % 7 * 50 + 1, { hold = false })
         self.state[is_seeing] = nil
     elseif self.state.total % 2 == 1 then
         -- Another watch's handler may overtake this one, which must then run again.
         local seen = self.state.seen or 0
         if event.view.version % 3 == 0 then
-            world.sleep(event.view.version % 7 * 50 + 1)
+            world.sleep(event.view.version % 7 * 50 + 1, { hold = false })
         end
         self.state.seen = seen + 1
     end

@@ -1,7 +1,9 @@
-//! A handler reads a value, waits, and looks again after another has changed it.
+//! A handler reads a value, waits, and looks again after another has changed it. These scripts are not linted, so they
+//! stand for those that a release has stored.
 
 use crate::rig::*;
 use lanternfall_model::Code;
+use lanternfall_script::lint;
 use serde_json::{Value as Json, json};
 
 /// How a script reads and writes one number, wherever that lives. `VALUE` stands for what it writes.
@@ -13,15 +15,22 @@ const PLACES: [(&str, &str); 5] = [
     ("store:page()[1].value", "store:set('n', VALUE)"),
 ];
 
-/// The number is 1, and another makes it 2 during the first `wait()`. Returns how the handler ended and the number.
-fn contested(body: &str, (read, write): (&str, &str), had_effect: bool) -> (Step, Json) {
+fn spelled(body: &str, (read, write): (&str, &str)) -> String {
     let mut source = body.replace("READ", read);
     while let Some((before, rest)) = source.split_once("WRITE<") {
         let (value, after) = rest.split_once('>').unwrap();
         source = format!("{before}{}{after}", write.replace("VALUE", value));
     }
-    let helpers = "local store = world.store('s'); local function wait() world.sleep(1) end";
-    let mut rig = Rig::new(&format!("{helpers}; {source}"), json!({}));
+    format!("local store = world.store('s'); local function wait() world.sleep(1) end; {source}")
+}
+
+fn is_refused(body: &str, place: (&str, &str)) -> bool {
+    !lint("s", &handler(&spelled(body, place))).is_empty()
+}
+
+/// The number is 1, and another makes it 2 during the first `wait()`. Returns how the handler ended and the number.
+fn contested(body: &str, place: (&str, &str), had_effect: bool) -> (Step, Json) {
+    let mut rig = Rig::new(&spelled(body, place), json!({}));
     let set_all = |rig: &mut Rig, n: u8| {
         rig.set(json!({"n": n, "t": {"n": n}}));
         rig.host.store.set("n".into(), packed(json!(n)));
@@ -90,6 +99,7 @@ fn a_second_look_does_not_let_the_first_value_be_written_back() {
             let (step, number) = contested(body, place, true);
             let code = step.outcome().map_err(|error| error.code);
             assert_eq!((code, number), (Err(Code::Conflict), json!(2)), "{body} on {place:?}");
+            assert!(is_refused(body, place), "{body} on {place:?}");
         }
     }
 }
@@ -102,10 +112,7 @@ fn a_write_that_is_made_from_the_second_look_or_from_neither_goes_through() {
         ("if READ == 7 then return end; wait(); if READ ~= 7 then WRITE<7> end", 7),
         ("local n = READ; wait(); n = READ; WRITE<n + 1>", 3),
         ("local n = READ; if n == 7 then error(`it is {n}`) end; wait(); if READ ~= 7 then WRITE<7> end", 7),
-        ("local n = READ; assert(n < 7); print(n); wait(); if READ ~= 7 then WRITE<7> end", 7),
         ("if READ < 7 then wait(); local seven = math.max(7, #'') if READ < 7 then WRITE<seven> end end", 7),
-        ("local n = READ; wait(); if READ ~= 7 then WRITE<7> end; print(n)", 7),
-        ("for _ = 1, 2 do local n = READ; wait(n); if n == 2 then WRITE<7> end; print(n) end", 7),
         ("local n = READ; wait(); if n == 1 then WRITE<READ + 1> end", 3),
         (
             "local function take() if READ == 7 then return 0 end; wait(); if READ ~= 7 then WRITE<7> end; return 1 end
@@ -119,7 +126,9 @@ fn a_write_that_is_made_from_the_second_look_or_from_neither_goes_through() {
             3,
         ),
     ] {
-        for place in PLACES {
+        // The last place's key is not known to be the one that is set.
+        for &place in &PLACES[..4] {
+            assert!(!is_refused(body, place), "{body} on {place:?}");
             // Starting again is always right, and no one can tell.
             assert!(matches!(contested(body, place, false).0, Step::Restart), "{body} on {place:?}");
             let (step, number) = contested(body, place, true);
@@ -129,10 +138,45 @@ fn a_write_that_is_made_from_the_second_look_or_from_neither_goes_through() {
 }
 
 #[test]
-fn a_value_that_was_put_back_where_it_came_from_is_not_kept() {
-    for place in &PLACES[..4] {
-        let (step, _) = contested("WRITE<READ + 5>; wait(); if READ > 1 then WRITE<0> end", *place, true);
-        assert_eq!(step.outcome(), Ok(Json::Null), "{place:?}");
+fn a_write_that_the_walk_cannot_clear_goes_through_once_its_sleep_says_that_it_does_not_hold() {
+    for body in [
+        "local n = READ; assert(n < 7); print(n); wait(); if READ ~= 7 then WRITE<7> end",
+        "local n = READ; wait(); if READ ~= 7 then WRITE<7> end; print(n)",
+        "WRITE<READ + 5>; wait(); if READ > 1 then WRITE<7> end",
+    ] {
+        for &place in &PLACES[..4] {
+            assert!(is_refused(body, place), "{body} on {place:?}");
+            assert_error(contested(body, place, true).0.outcome(), Code::Conflict, "changed while");
+            let body = body.replace("wait()", "world.sleep(1, { hold = false })");
+            assert!(!is_refused(&body, place), "{body} on {place:?}");
+            let (step, number) = contested(&body, place, true);
+            assert_eq!((step.outcome(), number), (Ok(Json::Null), json!(7)), "{body} on {place:?}");
+        }
+    }
+}
+
+#[test]
+fn a_table_is_guarded_only_if_the_rival_may_have_changed_the_entry_whose_change_the_walk_refuses() {
+    for (body, outcome) in [
+        ("s.scores.bo = bo + 1", Ok(json!({"ada": 2, "bo": 2}))),
+        ("s.scores[event.avatar] = bo + 1", Ok(json!({"ada": 2, "bo": 2}))),
+        ("s.scores[event.args.name] = bo + 1", Ok(json!({"ada": 2, "bo": 2}))),
+        ("s.scores[event.args.rival] = bo + 1", Err(Code::Conflict)),
+        ("event.args.name = 'ada'; s.scores[event.args.name] = bo + 1", Err(Code::Conflict)),
+        ("s.scores[event.avatar:lower()] = bo + 1", Err(Code::Conflict)),
+        ("s.scores.bo += 1", Ok(json!({"ada": 2, "bo": 2}))),
+        ("s.other = other + 1; s.scores.bo += 1", Ok(json!({"ada": 2, "bo": 2}))),
+        ("if event.offer then s.scores.ada = bo + 1 end", Ok(json!({"ada": 2, "bo": 1}))),
+    ] {
+        let body = format!(
+            "local s = self.state; local bo, other = s.scores.bo, s.other; world.sleep(1); {body}; return s.scores"
+        );
+        let mut rig = Rig::new(&body, json!({"scores": {"ada": 1, "bo": 1}, "other": 1}));
+        (rig.host.had_effect, rig.event.avatar) = (true, Some("bo".into()));
+        rig.event.args = packed(json!({"name": "bo", "rival": "ada"}));
+        let handler = rig.start().waits();
+        rig.set(json!({"scores": {"ada": 2, "bo": 1}}));
+        assert_eq!(rig.resume(handler, 0).outcome().map_err(|error| error.code), outcome, "{body}");
     }
 }
 
@@ -171,10 +215,10 @@ fn a_handler_that_changes_nothing_which_it_had_read_goes_on() {
 #[test]
 fn a_refused_write_back_can_be_caught_and_the_handler_replayed() {
     let body = "local n = READ; wait(); assert(READ); local _, problem = pcall(function() WRITE<n + 10> end)
-        wait(); WRITE<READ + 1>; return problem.code";
+        wait(); return problem.code";
     for place in PLACES {
         let (step, number) = contested(body, place, true);
-        assert_eq!((step.outcome(), number), (Ok(json!("conflict")), json!(3)), "{place:?}");
+        assert_eq!((step.outcome(), number), (Ok(json!("conflict")), json!(2)), "{place:?}");
     }
 }
 
@@ -212,7 +256,7 @@ fn a_count_from_before_a_sleep_guards_its_store() {
 fn finding_no_table_is_a_read_of_the_one_that_another_makes() {
     for table in ["self.state.card", "self.state.cards.ada", "world.store('s'):get('ada')"] {
         for (value, outcome) in
-            [("first + 1", Err(Code::Conflict)), ("card.level + 1", Ok(json!(2))), ("7", Ok(json!(7)))]
+            [("first + 1", Err(Code::Conflict)), ("card.level + 1", Ok(json!(2))), ("7", Err(Code::Conflict))]
         {
             let body = format!(
                 "local function level() return ({table} or {{}}).level or 0 end
@@ -225,6 +269,52 @@ fn finding_no_table_is_a_read_of_the_one_that_another_makes() {
             rig.set(json!({"card": {"level": 1}, "cards": {"ada": {"level": 1}}}));
             rig.host.store.set("ada".into(), packed(json!({"level": 1})));
             assert_eq!(rig.resume(handler, 0).outcome().map_err(|error| error.code), outcome, "{body}");
+        }
+    }
+}
+
+#[test]
+fn overwriting_a_changed_entry_is_refused_at_any_depth() {
+    let before =
+        json!({"scores": {"ada": 1, "bo": 1}, "deep": {"a": {"b": {"n": 1}}}, "seats": [false, false], "queue": ["x"]});
+    let after = json!({"scores": {"ada": 2, "bo": 1, "cy": 1}, "deep": {"a": {"b": {"n": 2}}}, "seats": [false, true],
+        "queue": ["x", "y"]});
+    for (body, field) in [
+        ("local n = s.scores.ada; wait(); s.scores.ada = n + 1", "scores"),
+        ("local n = s.scores['ad' .. 'a']; wait(); s.scores[('ada'):lower()] = n + 5", "scores"),
+        ("local n = s.deep.a.b.n; wait(); s.deep.a.b.n = n + 1", "deep"),
+        ("local n = s.deep.a.b.n; wait(); s.deep.a = { b = { n = n + 1 } }", "deep"),
+        ("local n = s.deep.a.b.n; s.deep.a = { b = { n = 7 } }; wait(); s.deep.a.b.n = n + 1", "deep"),
+        ("local b = s.deep.a.b; wait(); s.deep.a.b = b", "deep"),
+        ("if not s.scores.cy then wait(); s.scores.cy = 9 end", "scores"),
+        ("if not s.seats[2] then wait(); s.seats[2] = 'me' end", "seats"),
+        ("local n = #s.queue; wait(); s.queue[n + 1] = 'z'", "queue"),
+        ("local old = s.scores; wait(); s.scores.ada = old.ada + 1", "scores"),
+        ("local old = s.scores; wait(); s.scores.bo = 2; s.scores = old", "scores"),
+        ("for name, n in s.scores do wait(); s.scores[name] = n + 1 end", "scores"),
+        ("for _, a in pairs(s.deep) do local n = a.b.n; wait(); s.deep.a.b.n = n end", "deep"),
+        ("for seat in ipairs(s.seats) do wait(); s.seats[seat] = 'me' end", "seats"),
+        ("world.call('post', 'deliver', { jobs = s.queue }); table.clear(s.queue)", "queue"),
+        ("local n = rawget(s.scores, 'ada'); wait(); rawset(s.scores, 'ada', n + 1)", "scores"),
+        ("local n = s.scores.ada; wait(); local t = s.scores; rawset(t, 'ada', n)", "scores"),
+        ("local copy = table.clone(s); wait(); s.scores.ada = copy.scores.ada + 1", "scores"),
+        ("local n = s.scores.ada; wait(); s.scores.bo += 1; s.scores.ada = n + 1", "scores"),
+        ("local n = s.scores.ada; wait(); assert(type(s.scores) == 'table'); wait(); s.scores.ada = n + 1", "scores"),
+        ("local n = s.scores.ada; wait(); s.scores = { ada = n + 1, bo = s.scores.bo }", "scores"),
+    ] {
+        for had_effect in [false, true] {
+            let helpers = "local s = self.state; local function wait() world.sleep(1) end";
+            let mut rig = Rig::new(&format!("{helpers}; {body}"), before.clone());
+            rig.host.had_effect = had_effect;
+            let mut step = rig.start();
+            rig.set(after.clone());
+            while let Step::Waits(handler) = step {
+                step = rig.resume(handler, 0);
+            }
+            match step {
+                Step::Restart if !had_effect => {}
+                step => assert_error(step.outcome(), Code::Conflict, &format!("self.state.{field} changed while")),
+            }
         }
     }
 }

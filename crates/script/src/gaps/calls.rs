@@ -1,0 +1,393 @@
+//! Calls. The script's own functions are inlined, and a builtin that is not named here reads all that it is given.
+
+use super::changes::{ALL, Manner};
+use super::expressions::builtin;
+use super::flow::{Flow, Gap, GapKind};
+use super::values::{Closure, Key, Place, Referent, TableId, Value, Values, symbol_of};
+use super::walk::{Exits, Waits, Walk};
+use lanternfall_model::source::MODULE_PREFIX;
+use std::{mem, ptr};
+
+/// A function that calls itself is followed this deep, so that one level can meet what the last has left.
+const RECURSION_MAX: usize = 2;
+
+impl<'t> Walk<'t> {
+    pub fn call(&mut self, callee: &Value<'t>, arguments: &Values<'t>) -> Values<'t> {
+        let is_callable =
+            |it: &&Referent| matches!(it, Referent::Closure(_) | Referent::Builtin(..) | Referent::Table(_));
+        let callees: Vec<_> = callee.referents.iter().filter(is_callable).collect();
+        match callees[..] {
+            // It can only be a method of a string.
+            [] => Values::many(self.compute(callee.key.symbol, arguments)),
+            [only] => self.call_one(only, arguments),
+            _ => {
+                let (before, mut after, mut results) = (self.fork(), Flow::dead(), Vec::new());
+                for one in callees {
+                    if self.given_up_at.is_some() {
+                        break;
+                    }
+                    self.charge(before.size());
+                    self.flow = before.clone();
+                    results.push(self.call_one(one, arguments));
+                    after = self.leave_with(after);
+                }
+                self.flow = after;
+                results.into_iter().reduce(Values::or).unwrap_or_default()
+            }
+        }
+    }
+
+    fn call_one(&mut self, callee: &Referent<'t>, arguments: &Values<'t>) -> Values<'t> {
+        self.charge(arguments.size());
+        self.nested(|walk| match *callee {
+            Referent::Closure(closure) => walk.inline(walk.closures[closure].clone(), arguments),
+            Referent::Builtin("world", Some(name)) => walk.world(name, arguments),
+            Referent::Builtin("store", Some(method)) => walk.store_method(method, arguments),
+            Referent::Builtin("table", Some(name)) => walk.table_function(name, arguments),
+            Referent::Builtin(name, None) => walk.global_function(name, arguments),
+            Referent::Builtin("math", Some("random")) => Values::of([walk.look_at(arguments)]),
+            Referent::Builtin(library, name) => Values::many(walk.compute((library, name), arguments)),
+            Referent::Table(table) if let Some(function) = walk.metamethod(table, "__call") => {
+                walk.call(&function, &arguments.clone().after(Value::of(callee.clone(), 0)))
+            }
+            _ => Values::default(),
+        })
+    }
+
+    pub fn inline(&mut self, Closure { function, scope, file }: Closure<'t>, arguments: &Values<'t>) -> Values<'t> {
+        if self.calls.iter().filter(|running| ptr::eq(**running, function)).count() == RECURSION_MAX {
+            return Values::many(self.look_at(arguments));
+        }
+        self.calls.push(function);
+        let (outer_scope, line, exits) = (mem::replace(&mut self.scope, scope), self.line, mem::take(&mut self.exits));
+        let varargs = mem::replace(&mut self.varargs, arguments.skip(function.parameters.len()));
+        self.line.file = file;
+        self.declare_all(&function.parameters, arguments);
+        self.block(&function.body);
+        self.finish(Values::default());
+        let Exits { returned, results, .. } = mem::replace(&mut self.exits, exits);
+        (self.flow, self.scope, self.line, self.varargs) = (returned, outer_scope, line, varargs);
+        self.calls.pop();
+        results.unwrap_or_default()
+    }
+
+    /// Walks those of the script's functions that the value may be, each of which may or may not be called.
+    pub fn run_closures(&mut self, functions: &Value<'t>, arguments: &Values<'t>) -> Option<Value<'t>> {
+        let mut results = Vec::new();
+        for closure in functions.referents.iter().filter(|it| matches!(it, Referent::Closure(_))) {
+            if self.given_up_at.is_some() {
+                break;
+            }
+            let skipped = self.fork();
+            results.push(self.call_one(closure, arguments).get(0).clone());
+            self.join(skipped);
+        }
+        Value::any_of(results)
+    }
+
+    pub fn metamethod(&mut self, table: TableId, name: &str) -> Option<Value<'t>> {
+        let metatables = self.tables[table].metatable.tables().map(|metatable| &self.tables[metatable]);
+        let found = Value::any_of(metatables.flat_map(|it| it.fields.get(name).into_iter().chain(&it.others)).cloned());
+        self.charge(self.tables[table].metatable.size() + found.as_ref().map_or(0, Value::size));
+        found
+    }
+
+    /// For an operator, a loop or a builtin, any of which may run any metamethod that is not for an index or a call.
+    pub fn run_metamethods(&mut self, operands: &Values<'t>) -> Value<'t> {
+        let is_operator = |name: &str| name.starts_with("__") && !matches!(name, "__index" | "__newindex" | "__call");
+        let mut functions = Value::default();
+        for table in Vec::from_iter(operands.all().flat_map(Value::tables)) {
+            for metatable in Vec::from_iter(self.tables[table].metatable.tables()) {
+                self.charge(1 + self.tables[metatable].fields.len());
+                if self.given_up_at.is_some() {
+                    return Value::default();
+                }
+                let fields = self.tables[metatable].fields.iter().filter(|(name, _)| is_operator(name));
+                fields.for_each(|(_, function)| functions.absorb(function.clone()));
+            }
+        }
+        self.run_closures(&functions, operands).unwrap_or_default()
+    }
+
+    /// Reads all of the arguments, and returns data that is made from them.
+    fn look_at(&mut self, arguments: &Values<'t>) -> Value<'t> {
+        let sources = arguments.all().flat_map(|argument| self.look_into(argument, ALL)).collect();
+        Value { sources, ..Value::data(self.unknown()) }
+    }
+
+    /// For a builtin whose result follows from its arguments. It may call those that are functions, as `gsub` does.
+    pub fn compute(&mut self, builtin: impl std::hash::Hash, arguments: &Values<'t>) -> Value<'t> {
+        let mut result = self.look_at(arguments);
+        for function in arguments.all() {
+            let called = self.run_closures(function, &Values::many(result.clone()));
+            result.sources.extend(called.into_iter().flat_map(|called| called.sources));
+        }
+        result.sources.extend(self.run_metamethods(arguments).sources);
+        let symbol = arguments.all().fold(symbol_of(builtin), |symbol, it| symbol_of((symbol, it.key.symbol)));
+        Value { key: Key::computed(symbol), ..result }
+    }
+
+    /// Begins a loop over these values, and returns data that is made from the listing.
+    pub fn list(&mut self, over: &Values<'t>) -> Value<'t> {
+        let mut listed = self.run_metamethods(over);
+        for value in over.all() {
+            listed.sources.extend(self.look_into(value, 1));
+        }
+        listed
+    }
+
+    /// One round's key and value.
+    pub fn next_entry(&mut self, over: &Values<'t>, listed: &Value<'t>) -> Values<'t> {
+        let (mut key, mut value) =
+            (Value { sources: listed.sources.clone(), ..Value::data(self.unknown()) }, listed.clone());
+        value.sources.clear();
+        for table in over.all().filter(|it| it.size() > 0) {
+            value.absorb(self.index(table, &Value::data(key.key)));
+            table.tables().for_each(|table| key.absorb(self.tables[table].keys.clone()));
+        }
+        for iterator in [over.get(0), listed] {
+            if let Some(given) = self.run_closures(iterator, &over.skip(1)) {
+                key.absorb(given.clone());
+                value.absorb(given);
+            }
+        }
+        value.key = self.unknown();
+        Values { first: vec![key], rest: value }
+    }
+
+    fn any_entry(&mut self, table: &Value<'t>) -> Values<'t> {
+        let over = Values::of([table.clone()]);
+        let listed = self.list(&over);
+        self.next_entry(&over, &listed)
+    }
+
+    fn global_function(&mut self, name: &'t str, arguments: &Values<'t>) -> Values<'t> {
+        let first = arguments.get(0);
+        match name {
+            "pcall" => self.protected(first, &arguments.skip(1), &Value::default()),
+            "xpcall" => self.protected(first, &arguments.skip(2), arguments.get(1)),
+            "error" => {
+                self.may_raise();
+                self.flow = Flow::dead();
+                Values::default()
+            }
+            "assert" => {
+                self.may_raise();
+                self.flow.take_outcome(first, true);
+                arguments.clone()
+            }
+            "require" => {
+                let module = first.key.text.and_then(|path| self.modules.get(path.strip_prefix(MODULE_PREFIX)?));
+                let any_module = || Value::any_of(self.modules.values().cloned()).unwrap_or_default();
+                Values::of([module.cloned().unwrap_or_else(any_module)])
+            }
+            "setmetatable" => {
+                for table in first.tables().filter(|table| *table >= self.constant_tables) {
+                    self.tables[table].metatable.absorb(arguments.get(1).clone());
+                }
+                Values::of([first.clone()])
+            }
+            "getmetatable" => Values::of([
+                Value::any_of(first.tables().map(|it| self.tables[it].metatable.clone())).unwrap_or_default()
+            ]),
+            "pairs" | "ipairs" => Values::of([builtin("next", None), first.clone()]),
+            "next" => self.any_entry(first),
+            "unpack" => Values::many(self.any_entry(first).rest),
+            "select" => Values::many(Value::any_of(arguments.skip(1).all().cloned()).unwrap_or_default()),
+            "rawget" => Values::of([self.index(first, arguments.get(1))]),
+            "rawset" => {
+                self.set(first, arguments.get(1), arguments.get(2), Manner::Sets);
+                Values::of([first.clone()])
+            }
+            "type" | "typeof" | "rawequal" | "isfrozen" => {
+                let key = Key::computed(symbol_of((name, first.key.symbol, arguments.get(1).key.symbol)));
+                Values::of([Value { sources: &first.sources | &arguments.get(1).sources, ..Value::data(key) }])
+            }
+            _ => Values::many(self.compute(name, arguments)),
+        }
+    }
+
+    fn may_raise(&mut self) {
+        if let Some(mut raised) = self.raised.take() {
+            raised.join(self.fork(), &self.variables);
+            self.raised = Some(raised);
+        }
+    }
+
+    /// An error may come before anything has happened, after a wait, or where the script raises one.
+    fn protected(&mut self, function: &Value<'t>, arguments: &Values<'t>, on_error: &Value<'t>) -> Values<'t> {
+        let before = self.fork();
+        let outer = self.raised.replace(before);
+        let results = self.call(function, arguments);
+        let raised = mem::replace(&mut self.raised, outer).expect("it was just set");
+        self.join(raised);
+        let handled = self.run_closures(on_error, &Values::default()).map(|value| Values::of([value]));
+        handled.into_iter().fold(results, Values::or).after(Value::data(self.unknown()))
+    }
+
+    fn table_function(&mut self, name: &'t str, arguments: &Values<'t>) -> Values<'t> {
+        let (table, any_key) = (arguments.get(0), Value::data(self.unknown()));
+        match name {
+            // No entry is lost by these two.
+            "insert" => {
+                let element = arguments.get(arguments.first.len().max(2) - 1);
+                table.tables().for_each(|table| self.store(table, &any_key, element.clone()));
+                Values::default()
+            }
+            "sort" => {
+                let element = self.index(table, &any_key);
+                self.run_closures(arguments.get(1), &Values::many(element));
+                Values::default()
+            }
+            "remove" => {
+                let (new, _) = self.by_age(arguments.get(1));
+                for list in table.places() {
+                    // A call back may have filled the list whose head or tail this takes.
+                    let takes_an_end = self.waits == Waits::All && arguments.get(1).sources.is_empty();
+                    let is_in_place = takes_an_end || new.iter().any(|read| self.reads[*read].place == *list);
+                    self.change(list.child(any_key.key), arguments.get(1), Manner::Edits { is_in_place });
+                }
+                // What it has taken out of the object is the handler's alone.
+                let mut own = table.clone();
+                own.referents.retain(|it| matches!(it, Referent::Table(_)));
+                own.sources.clear();
+                Values::of([self.index(&own, &any_key)])
+            }
+            "clear" => {
+                let (nothing, manner) = (Value::default(), Manner::Edits { is_in_place: false });
+                table.places().for_each(|place| self.change(place.child(any_key.key), &nothing, manner));
+                Values::default()
+            }
+            "move" => {
+                let to = if arguments.first.len() > 4 { arguments.get(4) } else { table };
+                let element = self.any_entry(table).rest;
+                self.set(to, &any_key, &element, Manner::Edits { is_in_place: false });
+                Values::of([to.clone()])
+            }
+            "find" => {
+                let key = Key::computed(symbol_of((name, table.key.symbol, arguments.get(1).key.symbol)));
+                Values::of([Value { sources: self.look_into(table, 1), ..Value::data(key) }])
+            }
+            "freeze" => Values::of([table.clone()]),
+            "unpack" | "isfrozen" => self.global_function(name, arguments),
+            "clone" | "pack" | "create" => {
+                let entry = match name {
+                    "clone" => self.any_entry(table),
+                    _ => Values::many(Value::any_of(arguments.all().cloned()).unwrap_or_default()),
+                };
+                let (id, made) = self.new_table();
+                self.store(id, &Value { key: any_key.key, ..entry.get(0).clone() }, entry.rest);
+                let metatables = table.tables().filter(|_| name == "clone").map(|it| self.tables[it].metatable.clone());
+                self.tables[id].metatable = Value::any_of(metatables).unwrap_or_default();
+                Values::of([made])
+            }
+            "foreach" | "foreachi" => {
+                let entry = self.any_entry(table);
+                self.run_closures(arguments.get(1), &entry);
+                Values::of([self.run_closures(arguments.get(1), &entry).unwrap_or_default()])
+            }
+            _ => Values::many(self.compute(name, arguments)),
+        }
+    }
+
+    fn store_method(&mut self, method: &str, arguments: &Values<'t>) -> Values<'t> {
+        let stores = arguments
+            .get(0)
+            .referents
+            .iter()
+            .filter_map(|it| if let Referent::Store(it) = it { Some(it) } else { None });
+        let (key, mut results) = (arguments.get(1).key, Vec::new());
+        for store in stores {
+            match method {
+                "get" => results.push(self.fetch(&Value::default(), store, key)),
+                "set" => self.change(store.child(key), arguments.get(2), Manner::Sets),
+                "count" => {
+                    let sources = [self.read(store.clone(), 1, None)].into();
+                    results.push(Value { sources, ..Value::data(Key::computed(store.symbol())) });
+                }
+                _ => results.push(self.page(store)),
+            }
+        }
+        Values::of([Value::any_of(results).unwrap_or_default()])
+    }
+
+    /// A list of `{ key, value }`.
+    fn page(&mut self, store: &Place<'t>) -> Value<'t> {
+        let key = Value { sources: [self.read(store.clone(), 1, None)].into(), ..Value::data(self.unknown()) };
+        let value = self.fetch(&Value::default(), store, key.key);
+        let ((entry_id, entry), (list_id, list)) = (self.new_table(), self.new_table());
+        self.store(entry_id, &Value::data(Key::text("key")), key);
+        self.store(entry_id, &Value::data(Key::text("value")), value);
+        self.store(list_id, &Value::default(), entry);
+        list
+    }
+
+    fn world(&mut self, name: &str, arguments: &Values<'t>) -> Values<'t> {
+        match name {
+            "store" => {
+                let store = Place::store(arguments.get(0).key);
+                return Values::of([Value::of(Referent::Store(store.clone()), store.symbol())]);
+            }
+            "all" => return self.run_branches(arguments.get(0)),
+            "sleep" => self.rest(GapKind::Sleep, arguments.get(1)),
+            "lock" => self.rest(GapKind::Lock, arguments.get(1)),
+            _ => _ = self.look_at(arguments),
+        }
+        if matches!(name, "read" | "read_all" | "count" | "items" | "write" | "call" | "trade") {
+            self.hold();
+        }
+        let mut result = Value::data(self.unknown());
+        if matches!(name, "read" | "read_all")
+            && self.parts_of(arguments.get(0)).iter().any(|id| id.referents.contains(&Referent::OwnId))
+        {
+            result.sources.insert(self.read(Place::state(), ALL, None));
+        }
+        Values::many(result)
+    }
+
+    fn rest(&mut self, kind: GapKind, options: &Value<'t>) {
+        let spelled = options.tables().map(|table| self.tables[table].fields.get("hold").map(|hold| hold.key));
+        let Some(holds) = spelled.collect::<Option<Vec<_>>>().filter(|holds| !holds.is_empty()) else {
+            self.first_gap.get_or_insert(Gap { kind, line: self.line });
+            return self.pass(kind);
+        };
+        if holds.iter().any(|hold| *hold != Key::constant(false)) {
+            self.hold();
+        }
+    }
+
+    /// For a wait that lets no other handler in.
+    fn hold(&mut self) {
+        match self.waits {
+            Waits::All => self.pass(GapKind::Holding),
+            Waits::Open if self.branches.running.is_some() => self.pass(GapKind::BetweenBranches),
+            Waits::Open => self.may_raise(),
+        }
+    }
+
+    fn pass(&mut self, kind: GapKind) {
+        self.charge(self.flow.size());
+        self.flow.pass(Gap { kind, line: self.line });
+        self.may_raise();
+    }
+
+    /// One after another, and each to its end, since an error in one does not stop the others.
+    fn run_branches(&mut self, list: &Value<'t>) -> Values<'t> {
+        let (outer, (results, value)) = (self.branches.running, self.new_table());
+        for function in Vec::from_iter(list.tables().flat_map(|table| self.tables[table].functions.clone())) {
+            if self.given_up_at.is_some() {
+                break;
+            }
+            self.branches.count += 1;
+            self.branches.running = Some((self.branches.count, self.reads.len()));
+            let result = self.protected(&Value::of(function, 0), &Values::default(), &Value::default());
+            self.store(results, &Value::default(), result.get(1).clone());
+        }
+        self.branches.running = outer;
+        if outer.is_none() {
+            self.end_branches();
+        }
+        self.may_raise();
+        Values::of([value])
+    }
+}

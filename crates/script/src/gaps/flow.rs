@@ -1,0 +1,154 @@
+//! What a handler has done on the paths that lead to one point in its code.
+
+use super::values::{Cell, Line, Place, ReadId, Symbol, Value, Variable};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum GapKind {
+    /// A wait in a branch of `world.all`, which lets in only the other branches.
+    BetweenBranches,
+    /// Any other that holds the object.
+    Holding,
+    Lock,
+    Sleep,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Gap {
+    pub kind: GapKind,
+    pub line: Line,
+}
+
+/// How a read may bear on what the handler does next, apart from the values that are made from it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Bearing {
+    Unknown,
+    /// It has gone into a condition, and the handler is here because that came out this way.
+    Tested(Symbol),
+    /// It has been made again, or has only led to another read.
+    Superseded,
+}
+
+#[derive(Clone, Default)]
+pub struct Flow<'t> {
+    /// No path leads here.
+    pub is_dead: bool,
+    /// The variables that have been assigned since they were declared.
+    pub assigned: BTreeMap<Cell, Value<'t>>,
+    /// The reads on any path, each with the gap that has followed it.
+    reads: BTreeMap<(ReadId, Bearing), Option<Gap>>,
+    /// The places that the handler has set on every path.
+    own_places: BTreeSet<Place<'t>>,
+    /// Those that it has set on every path that has had a gap, if any has.
+    own_across_gaps: Option<BTreeSet<Place<'t>>>,
+}
+
+impl<'t> Flow<'t> {
+    pub fn dead() -> Flow<'t> {
+        Flow { is_dead: true, ..Flow::default() }
+    }
+
+    pub fn size(&self) -> usize {
+        self.reads.len()
+            + self.own_places.len()
+            + self.own_across_gaps.as_ref().map_or(0, BTreeSet::len)
+            + self.assigned.values().map(|value| 1 + value.size()).sum::<usize>()
+    }
+
+    /// Adds the paths of another.
+    pub fn join(&mut self, mut other: Flow<'t>, variables: &[Variable<'t>]) {
+        if self.is_dead {
+            *self = other;
+            return;
+        }
+        if other.is_dead {
+            return;
+        }
+        for (cell, value) in &mut self.assigned {
+            value.absorb(other.assigned.remove(cell).unwrap_or_else(|| variables[*cell].value.clone()));
+        }
+        for (cell, mut value) in other.assigned {
+            value.absorb(variables[cell].value.clone());
+            self.assigned.insert(cell, value);
+        }
+        other.reads.into_iter().for_each(|(read, gap)| self.put(read, gap));
+        self.own_places.retain(|place| other.own_places.contains(place));
+        let own_across_gaps = self.own_across_gaps.take().into_iter().chain(other.own_across_gaps);
+        self.own_across_gaps = own_across_gaps.reduce(|own, others| &own & &others);
+    }
+
+    pub fn note_set(&mut self, place: Place<'t>) {
+        if let Some(own) = &mut self.own_across_gaps {
+            own.insert(place.clone());
+        }
+        self.own_places.insert(place);
+    }
+
+    pub fn owns(&self, place: &Place<'t>) -> bool {
+        self.own_across_gaps.iter().flatten().any(|own| own.holds(place))
+    }
+
+    fn put(&mut self, read: (ReadId, Bearing), gap: Option<Gap>) {
+        let known = self.reads.entry(read).or_default();
+        *known = gap.max(*known);
+    }
+
+    /// A read inside a table that was fetched before a gap is as old as that table.
+    pub fn note_read(&mut self, read: ReadId, gap: Option<Gap>) {
+        self.put((read, Bearing::Unknown), gap);
+    }
+
+    pub fn pass_through(&mut self, read: ReadId) {
+        if let Some(gap) = self.reads.remove(&(read, Bearing::Unknown)) {
+            self.put((read, Bearing::Superseded), gap);
+        }
+    }
+
+    pub fn gap_after(&self, read: ReadId) -> Option<Gap> {
+        self.reads.range((read, Bearing::Unknown)..=(read, Bearing::Superseded)).filter_map(|(_, gap)| *gap).max()
+    }
+
+    /// The reads that may still decide what the handler does.
+    pub fn current(&self) -> impl Iterator<Item = (ReadId, Option<Gap>)> {
+        let current = self.reads.iter().filter(|((_, bearing), _)| *bearing != Bearing::Superseded);
+        current.map(|((read, _), gap)| (*read, *gap))
+    }
+
+    pub fn pass(&mut self, gap: Gap) {
+        self.own_across_gaps = Some(self.own_places.clone());
+        let is_weaker = |known: &&mut Option<Gap>| known.is_none_or(|known| known.kind == GapKind::BetweenBranches);
+        self.reads.values_mut().filter(is_weaker).for_each(|known| *known = Some(gap).max(*known));
+    }
+
+    /// The code around a `world.all` has not been passed by the branches, which are its own work.
+    pub fn end_branches(&mut self) {
+        for gap in self.reads.values_mut() {
+            *gap = gap.filter(|gap| gap.kind != GapKind::BetweenBranches);
+        }
+    }
+
+    fn supersede_if(&mut self, is_made_again: impl Fn(ReadId, Bearing) -> bool) {
+        let made_again: Vec<_> =
+            self.reads.extract_if(.., |(read, bearing), _| is_made_again(*read, *bearing)).collect();
+        made_again.into_iter().for_each(|((read, _), gap)| self.put((read, Bearing::Superseded), gap));
+    }
+
+    pub fn supersede(&mut self, reads: Range<ReadId>) {
+        self.supersede_if(|read, _| reads.contains(&read));
+    }
+
+    /// Takes the path on which a condition has come out one way. If it has no value from before a gap, it replaces any
+    /// earlier test that was spelled the same and came out the same.
+    pub fn take_outcome(&mut self, condition: &Value, is_true: bool) {
+        if condition.sources.is_empty() || condition.sources.iter().any(|read| self.gap_after(*read).is_some()) {
+            return;
+        }
+        let test = Bearing::Tested(if is_true { condition.key.symbol } else { !condition.key.symbol });
+        self.supersede_if(|_, bearing| bearing == test);
+        for read in &condition.sources {
+            self.reads.remove(&(*read, Bearing::Unknown));
+            self.put((*read, test), None);
+        }
+    }
+}

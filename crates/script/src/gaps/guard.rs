@@ -1,0 +1,238 @@
+//! Stops a running handler from changing what another has changed since it was read, unless the walk has accepted that.
+//!
+//! It compares values at the places of the refused changes. Where such a place has a computed key that is not
+//! taken straight from the event, any entry counts. Nothing sees what is done to a table, so a guarded one is frozen before the script
+//! gets it.
+
+use super::values::{Key, Symbol, symbol_of};
+use super::walk::{Waits, Walk};
+use crate::context::Context;
+use crate::luau::{Stack, Val};
+use crate::meter::Stop;
+use crate::notes::{self, Tag};
+use crate::releases::Format;
+use crate::run::Run;
+use crate::value::{self, look_alike};
+use bytes::Bytes;
+use lanternfall_model::{Code, Error, Map, Name, Packed, Value, handler_of};
+use std::collections::BTreeSet;
+
+/// In the engine's units, of a step of the walk and of a byte that is parsed.
+const STEP_COST: usize = 100;
+const BYTE_COST: usize = 40;
+/// A handler with more guarded places than this is guarded everywhere, so that one comparison will do.
+const PLACES_MAX: usize = 16;
+
+/// What a handler changes.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Part<'a> {
+    Field(&'a str),
+    Key(&'a Name, &'a Name),
+    /// Any key of a store whose count has changed.
+    Store(&'a Name),
+}
+
+impl Part<'_> {
+    pub fn name(self) -> String {
+        match self {
+            Part::Field(field) => format!("self.state.{}", value::excerpt(field.as_bytes())),
+            Part::Key(store, key) => format!("key \"{}\" of store {store}", value::excerpt(key.as_bytes())),
+            Part::Store(store) => format!("store {store}"),
+        }
+    }
+}
+
+pub fn lost_update(path: &str) -> Error {
+    let advice = "use only what you read after the wait, or take world.lock first";
+    Code::Conflict.because(format!("{path} changed while this handler waited; {advice}"))
+}
+
+/// What another handler's change to a part means for this one.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Change {
+    #[default]
+    None,
+    Harmless,
+    /// This handler could overwrite it.
+    Guarded,
+}
+
+/// One key of a place, as far as it is known before the handler runs.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Step {
+    Name(Name),
+    Computed(Symbol),
+    Any,
+}
+
+/// What the walk has found in one handler.
+#[derive(Default)]
+struct Guarded {
+    /// Those at which it refuses some change. An empty one stands for all.
+    places: Vec<Vec<Step>>,
+    /// Whether it has met a gap, and followed the handler to its end.
+    has_followed_gaps: bool,
+}
+
+/// What has been found for one loaded script. Most scripts never need any of it.
+pub struct Guards {
+    source: Bytes,
+    by_handler: Map<(Name, Waits), Guarded>,
+    /// Of the walks that no turn has reported yet. A rival's change is not the handler's fault, so its budget does not pay.
+    pub unreported_cost: u64,
+}
+
+impl Guards {
+    pub fn new(source: Bytes) -> Guards {
+        Guards { source, by_handler: Map::default(), unreported_cost: 0 }
+    }
+
+    fn of(&mut self, handler: &str, waits: Waits) -> &Guarded {
+        self.by_handler.entry((Name::new(handler), waits)).or_insert_with(|| {
+            let (guarded, steps) = find_guarded(&self.source, handler, waits);
+            self.unreported_cost += (STEP_COST * steps + BYTE_COST * self.source.len()) as u64;
+            guarded
+        })
+    }
+}
+
+/// Also returns the steps of the walk.
+fn find_guarded(source: &[u8], handler: &str, waits: Waits) -> (Guarded, usize) {
+    let Some(files) = str::from_utf8(source).ok().and_then(super::parse) else { return Default::default() };
+    let mut walk = Walk::load(&files);
+    let (load_steps, verdict) = (walk.steps(), walk.handler(Key::text(handler), waits));
+    let step = |key: &Key| match key.text {
+        Some(text) => Step::Name(Name::new(text)),
+        None if verdict.may_edit_event => Step::Any,
+        None => Step::Computed(key.symbol),
+    };
+    let faults = verdict.faults.iter().filter(|fault| fault.changes_what_it_read());
+    let places: BTreeSet<Vec<Step>> = faults.map(|fault| fault.place.0.iter().map(step).collect()).collect();
+    let places = if places.len() > PLACES_MAX { vec![Vec::new()] } else { Vec::from_iter(places) };
+    let has_followed_gaps = verdict.given_up_at.is_none() && verdict.first_gap.is_some();
+    (Guarded { places, has_followed_gaps }, load_steps + verdict.steps)
+}
+
+/// The values of `event.avatar`, `event.args` and its fields that are text, by the symbols that the walk gives them.
+fn texts_of<'a>(avatar: &'a Option<Name>, args: &'a Packed) -> Vec<(Symbol, &'a [u8])> {
+    let inside = |table: Symbol, name: &str| symbol_of((table, Key::text(name).symbol));
+    let of_args = inside(super::EVENT, "args");
+    let fields = args.fields().filter_map(|(name, value)| Some((inside(of_args, str::from_utf8(name).ok()?), value)));
+    let texts = fields.chain([(of_args, args.bytes())]).filter_map(|(symbol, value)| match Value::read(value) {
+        Value::Text(text) => Some((symbol, text)),
+        _ => None,
+    });
+    texts.chain(avatar.iter().map(|avatar| (inside(super::EVENT, "avatar"), avatar.as_bytes()))).collect()
+}
+
+/// Whether a change of `part` from `old` to `new` may show at this place.
+fn may_show_at(place: &[Step], event: &[(Symbol, &[u8])], part: Part, [mut old, mut new]: [&[u8]; 2]) -> bool {
+    let mut keys = place.iter().map(|step| match step {
+        Step::Name(name) => Some(name.as_bytes()),
+        Step::Computed(symbol) => event.iter().find(|(known, _)| known == symbol).map(|(_, text)| *text),
+        Step::Any => None,
+    });
+    let own_keys = match part {
+        Part::Field(field) => &["state", field][..],
+        Part::Key(store, key) => &["store", store, key],
+        Part::Store(store) => &["store", store],
+    };
+    if own_keys.iter().any(|own| keys.next().flatten().is_some_and(|key| key != own.as_bytes())) {
+        return false;
+    }
+    for key in keys.map_while(|key| key) {
+        let (Value::Map(old_fields), Value::Map(new_fields)) = (Value::read(old), Value::read(new)) else { break };
+        let entry = |(name, value)| (name == key).then_some(value);
+        [old, new] = [old_fields, new_fields].map(|mut fields| fields.find_map(entry).unwrap_or_default());
+    }
+    !look_alike(old, new)
+}
+
+impl Context<'_> {
+    /// Another handler has changed a part from the first value to the second, since this one saw it in that turn.
+    #[cold]
+    pub fn judge_change(&mut self, stack: Stack, part: Part, values: [&[u8]; 2], seen_in: u32) -> Change {
+        let Run { event, avatar, opened_in, last_gap_in, lost, notes, prefetch, .. } = &mut *self.run;
+        if let Some(lost) = lost {
+            lost.note_change(part, values);
+        }
+        let Some(guards) = self.guards.as_deref_mut().filter(|_| !notes.rules.are_first()) else {
+            return Change::Harmless;
+        };
+        let guarded = guards.of(handler_of(event), if *opened_in >= Some(seen_in) { Waits::Open } else { Waits::All });
+        let texts = if guarded.places.is_empty() { Vec::new() } else { texts_of(avatar, &prefetch.args) };
+        stack.meter().charge(guarded.places.len() * (values[0].len() + 8 * prefetch.args.bytes().len()) / 4);
+        let is_guarded = (*last_gap_in >= Some(seen_in) && !guarded.has_followed_gaps)
+            || guarded.places.iter().any(|place| may_show_at(place, &texts, part, values));
+        if is_guarded { Change::Guarded } else { Change::Harmless }
+    }
+
+    /// For any change to something that another has changed. To start again loses nothing, and a replay never does.
+    #[cold]
+    pub fn restart_unless_bound(&mut self, stack: Stack) -> Result<(), Stop> {
+        let is_free = self.host.as_deref().is_some_and(|host| !host.has_had_effect());
+        if is_free && !self.run.notes.rules.are_first() { Err(stack.meter().stop(Stop::Restart)) } else { Ok(()) }
+    }
+
+    /// For an assignment to a part that another has changed. A replay goes by its notes, which a release may have made.
+    #[cold]
+    pub fn guard(&mut self, stack: Stack, part: Part, change: Change) -> Result<(), Error> {
+        self.restart_unless_bound(stack)?;
+        if self.run.notes.replaying() || change == Change::Guarded { self.refuse_write(stack, part) } else { Ok(()) }
+    }
+
+    /// For the table of such a part, which the script is about to get.
+    #[cold]
+    pub fn guard_table<'a>(
+        &mut self,
+        stack: Stack<'a>,
+        table: Val<'a>,
+        part: Part,
+        change: Change,
+    ) -> Result<(), Error> {
+        let name = part.name();
+        let place = notes::place_of_write(&name, 0);
+        if self.run.notes.replaying() {
+            if !self.run.notes.replay_if_next(Tag::Frozen, &place) {
+                return Ok(());
+            }
+        } else if change == Change::Guarded {
+            self.restart_unless_bound(stack)?;
+            stack.meter().allocated_outside(self.run.notes.put(Tag::Frozen, &place));
+        } else {
+            return Ok(());
+        }
+        self.run.last_guarded = Some(name);
+        Ok(value::freeze_all(stack, table)?)
+    }
+
+    /// Stops a write that would lose an update. A replay stops only those that its first run did.
+    #[cold]
+    pub fn refuse_write(&mut self, stack: Stack, part: Part) -> Result<(), Error> {
+        let name = part.name();
+        if self.run.notes.replaying() {
+            self.replay_refusal_inside(stack, part)?;
+            return self.replay_refusal(stack, &name);
+        }
+        if self.host.as_deref().is_some_and(|host| !host.has_had_effect()) {
+            return Err(stack.meter().stop(Stop::Restart).into());
+        }
+        let notes = &mut self.run.notes;
+        stack.meter().allocated_outside(match notes.rules.are_up_to(Format::Third) {
+            true => notes.put(Tag::Lost, &()),
+            false => notes.put(Tag::Lost, &notes::place_of_write(&name, stack.line().unwrap_or(0))),
+        });
+        Err(lost_update(&name))
+    }
+
+    /// Refuses the running write, to the entry of this name, if the next note says so.
+    pub fn replay_refusal(&mut self, stack: Stack, name: &str) -> Result<(), Error> {
+        let (notes, place) = (&mut self.run.notes, notes::place_of_write(name, stack.line().unwrap_or(0)));
+        if !notes.is_next(Tag::Lost) || notes.next_place().is_some_and(|noted| noted != place) {
+            return Ok(());
+        }
+        notes.skip_refusal();
+        self.expect_refusal(stack);
+        Err(lost_update(name))
+    }
+}

@@ -1,0 +1,188 @@
+//! Keeps a handler from overwriting what others have changed while it slept.
+//!
+//! A *gap* is a sleep or a lock that does not spell out `hold`. Between the branches of a `world.all`, every wait is one.
+//! A deploy walks each handler's syntax tree, with the script's functions inlined, and notes each read of the state or
+//! of a store, and which values are made from it. After a gap it allows only these changes:
+//!
+//! - An update in place: `+=` and its like, `x = f(x)`, an insert, or the removal of what has just been found.
+//! - A change to a place that the handler has not read before the gap, or whose test it has made again since.
+//! - A change to a place that the handler has set itself on every path, such as its own flag.
+//!
+//! The last two may use no value that was read before the gap, except in `==` or `~=`. A loop's earlier rounds count only
+//! through variables. A handler that is too intricate to follow is refused.
+//!
+//! The walk says nothing of writes, calls or trades that are made from an old value, nor of an update in place that an
+//! old test has let through. And scripts that were stored before it existed still run. So a node walks a handler again if
+//! that is about to change something which has changed under it, and `guard` stops any such change that the walk refuses.
+
+mod calls;
+mod changes;
+mod expressions;
+mod flow;
+mod guard;
+mod values;
+mod walk;
+
+pub use guard::{Change, Guards, Part, lost_update};
+
+use crate::Finding;
+use changes::Fault;
+use flow::{Flow, Gap, GapKind};
+use lanternfall_luau::syntax::{self, Function};
+use lanternfall_model::Name;
+use lanternfall_model::source::{self, Token};
+use values::{Closure, Key, Line, Referent, Scope, Symbol, Value, Values};
+use walk::{Waits, Walk};
+
+/// The symbol of a handler's `event`.
+const EVENT: Symbol = 1;
+
+/// One file of a bundle.
+struct File<'a> {
+    /// None for the script itself.
+    module: Option<&'a str>,
+    text: &'a str,
+    code: Function,
+}
+
+/// The bundle's modules in the order in which they load, and then the script.
+fn parse(bundle: &str) -> Option<Vec<File<'_>>> {
+    let texts = source::modules(bundle).map(|(module, text)| (Some(module), text));
+    let files = texts.chain([(None, source::own_text(bundle))]).map(|(module, text)| {
+        let body = syntax::parse(text.strip_prefix('\u{feff}').unwrap_or(text))?;
+        Some(File { module, text, code: Function { parameters: Vec::new(), body } })
+    });
+    files.collect()
+}
+
+/// What the walk has found in one handler.
+struct Verdict<'t> {
+    faults: Vec<Fault<'t>>,
+    first_gap: Option<Gap>,
+    may_edit_event: bool,
+    given_up_at: Option<Line>,
+    steps: usize,
+}
+
+impl<'t> Walk<'t> {
+    /// Walks the top-level code, which leaves the handlers and their constants.
+    fn load(files: &'t [File]) -> Walk<'t> {
+        let mut walk = Walk::default();
+        for (file, File { module, code, .. }) in files.iter().enumerate() {
+            let closure = Closure { function: code, scope: Scope(None), file };
+            walk.handlers = walk.inline(closure, &Values::default()).get(0).clone();
+            walk.modules.extend(module.map(|module| (module, walk.handlers.clone())));
+        }
+        for (cell, value) in std::mem::take(&mut walk.flow).assigned {
+            walk.variables[cell].value = value;
+        }
+        walk.constant_tables = walk.tables.len();
+        walk
+    }
+
+    /// Each handler that has a constant name, and then any others.
+    fn handler_names(&self) -> Vec<Key<'t>> {
+        let named = self.handlers.tables().flat_map(|table| self.tables[table].fields.keys().copied().map(Key::text));
+        named.chain([Key::constant("any other")]).collect()
+    }
+
+    fn handler(&mut self, name: Key<'t>, waits: Waits) -> Verdict<'t> {
+        let (variables, closures, given_up_at) = (self.variables.len(), self.closures.len(), self.given_up_at);
+        (self.waits, self.flow, self.work) = (waits, Flow::default(), 0);
+        let mut handler = self.index(&self.handlers.clone(), &Value::data(name));
+        handler.referents.retain(|it| matches!(it, Referent::Closure(_) | Referent::Builtin(..)));
+        let arguments = Values::of([Value::of(Referent::Object, 0), Value::data(Key::computed(EVENT))]);
+        self.call(&handler, &arguments);
+        self.variables.truncate(variables);
+        self.globals.retain(|_, cell| *cell < variables);
+        self.closures.truncate(closures);
+        self.tables.truncate(self.constant_tables);
+        self.reads.clear();
+        Verdict {
+            faults: std::mem::take(&mut self.faults),
+            first_gap: self.first_gap.take(),
+            may_edit_event: std::mem::take(&mut self.may_edit_event),
+            given_up_at: std::mem::replace(&mut self.given_up_at, given_up_at),
+            steps: self.steps(),
+        }
+    }
+}
+
+/// The changes for which a deploy refuses a bundle that compiles.
+pub fn refusals(bundle: &str) -> Vec<Finding> {
+    let is_wait =
+        |token: &Token| matches!(token, Token::Word("sleep" | "lock" | "all") | Token::Text("sleep" | "lock" | "all"));
+    if !source::tokens(bundle).iter().any(|(_, token)| is_wait(token)) {
+        return Vec::new();
+    }
+    let Some(files) = parse(bundle) else { return Vec::new() };
+    let (mut walk, mut findings) = (Walk::load(&files), Vec::new());
+    let bare_gap = first_bare_gap(&files);
+    // No handler passes a start, so only a plain write could be lost there, and that is left to the guard.
+    for name in walk.handler_names().into_iter().filter(|name| !matches!(name.text, Some("_init" | "_upgrade"))) {
+        let Verdict { faults, first_gap, given_up_at, .. } = walk.handler(name, Waits::Open);
+        findings.extend(faults.iter().map(|fault| (fault.line, explain(&files, fault))));
+        if let Some((lost_at, gap)) = given_up_at.zip(first_gap.map(|gap| gap.line).or(bare_gap)) {
+            let message = format!(
+                "other handlers run during this wait, and the code at {} is too intricate to tell whether it could \
+                 overwrite their changes; pass {{ hold = true }} to keep them out, or {{ hold = false }} to allow that",
+                name_of(&files, lost_at, gap)
+            );
+            findings.push((gap, message));
+        }
+    }
+    findings.sort_by_key(|(line, _)| *line);
+    findings.dedup_by_key(|(line, _)| *line);
+    let located = |(line, message): (Line, String)| Finding {
+        module: files[line.file].module.map(Name::new),
+        line: line.number,
+        message,
+    };
+    findings.into_iter().map(located).collect()
+}
+
+/// For a walk that has given up before it met a gap: the first line that has `world.sleep` or `world.lock`, and no `hold`.
+fn first_bare_gap(files: &[File]) -> Option<Line> {
+    files.iter().enumerate().find_map(|(file, File { text, .. })| {
+        let tokens = source::tokens(text);
+        let mut lines = tokens.chunk_by(|one, next| one.0 == next.0);
+        let is_gap =
+            |pair: &[(u32, Token)]| matches!(pair, [(_, Token::Word("world")), _, (_, Token::Word("sleep" | "lock"))]);
+        let bare =
+            lines.find(|line| line.windows(3).any(is_gap) && line.iter().all(|it| it.1 != Token::Word("hold")))?;
+        Some(Line { file, number: bare[0].0 })
+    })
+}
+
+/// As a message that stands at `from` names a line.
+fn name_of(files: &[File], line: Line, from: Line) -> String {
+    match files[line.file].module {
+        _ if line.file == from.file => format!("line {}", line.number),
+        Some(module) => format!("line {} of {module}", line.number),
+        None => format!("line {} of the script", line.number),
+    }
+}
+
+fn explain(files: &[File], fault: &Fault) -> String {
+    let Fault { place, read, gap, line } = fault;
+    let (read_at, gap_at) = (name_of(files, read.line, *line), name_of(files, gap.line, *line));
+    let (wait, call) = match gap.kind {
+        GapKind::Sleep => ("sleep", "world.sleep(ms"),
+        GapKind::Lock => ("lock", "world.lock(name"),
+        GapKind::BetweenBranches | GapKind::Holding => {
+            return format!(
+                "this changes {place}, which {read_at} read before the wait on {gap_at}, and another branch of world.all \
+                 may change it during that wait; wait first and read afterwards, or return the result and change {place} \
+                 after world.all"
+            );
+        }
+    };
+    let problem = match fault.changes_what_it_read() {
+        true => format!("this changes {place}, which {read_at} read"),
+        false => format!("this sets {place} from {}, which {read_at} read", read.place),
+    };
+    format!(
+        "{problem} before the {wait} on {gap_at}, and other handlers may change it meanwhile; read or test it after the \
+         {wait}, or write {call}, {{ hold = true }}) to keep them out, or {{ hold = false }} if this is safe"
+    )
+}

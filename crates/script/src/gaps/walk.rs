@@ -1,0 +1,330 @@
+//! Follows a script's statements along all their paths at once.
+
+use super::changes::{Branches, Fault, Read};
+use super::flow::{Flow, Gap};
+use super::values::{
+    Cell, Closure, Key, Line, Referent, Scope, Symbol, Table, TableId, Value, Values, Variable, symbol_of,
+};
+use lanternfall_luau::syntax::{Block, Expression, Form, Function, Local, Statement};
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+
+/// For a script's top-level code, and again for each handler.
+pub const STEPS_MAX: usize = 50_000;
+/// Of statements and expressions, through all the functions that are inlined. It keeps the walk to a small stack.
+const DEPTH_MAX: usize = 200;
+/// How many entries of a set or a map can be copied or searched in the time of one step.
+const ENTRIES_PER_STEP: usize = 8;
+
+/// Which waits count as gaps.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Waits {
+    /// Those that let other handlers in, and do not spell that out.
+    #[default]
+    Open,
+    /// Those that hold the object too.
+    All,
+}
+
+/// The paths that have left the innermost loop or function early.
+pub struct Exits<'t> {
+    broken: Flow<'t>,
+    continued: Flow<'t>,
+    pub returned: Flow<'t>,
+    pub results: Option<Values<'t>>,
+}
+
+impl Default for Exits<'_> {
+    fn default() -> Self {
+        Exits { broken: Flow::dead(), continued: Flow::dead(), returned: Flow::dead(), results: None }
+    }
+}
+
+#[derive(Default)]
+pub struct Walk<'t> {
+    pub waits: Waits,
+    pub flow: Flow<'t>,
+    pub scope: Scope,
+    pub line: Line,
+    pub varargs: Values<'t>,
+    pub exits: Exits<'t>,
+    /// The paths on which an error has been raised inside the innermost `pcall`, if there is one.
+    pub raised: Option<Flow<'t>>,
+    /// The functions that are being walked.
+    pub calls: Vec<&'t Function>,
+    pub branches: Branches<'t>,
+
+    pub variables: Vec<Variable<'t>>,
+    /// By file and name.
+    pub globals: BTreeMap<(usize, Symbol), Cell>,
+    pub tables: Vec<Table<'t>>,
+    /// So many of those were made by top-level code, and handlers cannot change them.
+    pub constant_tables: usize,
+    /// Each table that has been stored into, in order.
+    pub edits: Vec<TableId>,
+    pub closures: Vec<Closure<'t>>,
+    pub reads: Vec<Read<'t>>,
+    pub modules: BTreeMap<&'t str, Value<'t>>,
+    pub handlers: Value<'t>,
+
+    pub faults: Vec<Fault<'t>>,
+    /// The first that lets other handlers in.
+    pub first_gap: Option<Gap>,
+    /// It has stored into a table that the script has not made, and that is no part of the object.
+    pub may_edit_event: bool,
+    /// Where it has run out of steps or depth.
+    pub given_up_at: Option<Line>,
+    pub work: usize,
+    pub depth: usize,
+    pub unknowns: usize,
+}
+
+impl<'t> Walk<'t> {
+    pub fn steps(&self) -> usize {
+        self.work / ENTRIES_PER_STEP
+    }
+
+    pub fn charge(&mut self, entries: usize) {
+        self.work += entries;
+        if self.steps() > STEPS_MAX {
+            self.give_up();
+        }
+    }
+
+    pub fn give_up(&mut self) {
+        self.given_up_at.get_or_insert(self.line);
+    }
+
+    /// Takes one step down. Once the walk has given up, all of them return at once.
+    pub fn nested<T: Default>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        self.charge(ENTRIES_PER_STEP);
+        if self.depth == DEPTH_MAX {
+            self.give_up();
+        }
+        if self.given_up_at.is_some() {
+            return T::default();
+        }
+        self.depth += 1;
+        let result = work(self);
+        self.depth -= 1;
+        result
+    }
+
+    /// A key that is surely equal only to itself.
+    pub fn unknown(&mut self) -> Key<'t> {
+        self.unknowns += 1;
+        Key::computed(symbol_of(("unknown", self.unknowns)))
+    }
+
+    pub fn fork(&mut self) -> Flow<'t> {
+        self.charge(2 * self.flow.size());
+        self.flow.clone()
+    }
+
+    pub fn join(&mut self, other: Flow<'t>) {
+        self.charge(other.size());
+        self.flow.join(other, &self.variables);
+    }
+
+    /// Ends the present paths, and returns them together with `earlier`.
+    pub fn leave_with(&mut self, earlier: Flow<'t>) -> Flow<'t> {
+        self.join(earlier);
+        mem::replace(&mut self.flow, Flow::dead())
+    }
+
+    /// Goes on where the condition is true, and returns the paths on which it is false.
+    pub fn test(&mut self, condition: &Value) -> Flow<'t> {
+        let mut otherwise = self.fork();
+        self.flow.take_outcome(condition, true);
+        otherwise.take_outcome(condition, false);
+        otherwise
+    }
+
+    pub fn declare(&mut self, name: Local, value: Value<'t>) -> Cell {
+        self.charge(1 + value.size());
+        self.variables.push(Variable { name, outer: self.scope, value });
+        self.scope = Scope(Some(self.variables.len() - 1));
+        self.variables.len() - 1
+    }
+
+    pub fn declare_all(&mut self, names: &[Local], values: &Values<'t>) {
+        for (at, name) in names.iter().enumerate() {
+            self.declare(*name, values.get(at).clone());
+        }
+    }
+
+    pub fn block(&mut self, block: &'t Block) {
+        let outer = self.scope;
+        self.statements(block);
+        self.scope = outer;
+    }
+
+    fn statements(&mut self, block: &'t Block) {
+        for statement in block {
+            if self.flow.is_dead || self.given_up_at.is_some() {
+                return;
+            }
+            self.nested(|walk| walk.statement(statement));
+        }
+    }
+
+    fn statement(&mut self, statement: &'t Statement) {
+        match statement {
+            Statement::TooDeep => self.give_up(),
+            Statement::Do(block) => self.block(block),
+            Statement::If(arms, otherwise) => self.choose(arms, otherwise),
+            Statement::While(condition, body) => self.repeat_while(condition, body),
+            Statement::Repeat(body, condition) => self.repeat_until(body, condition),
+            Statement::NumericFor(name, bounds, body) => {
+                let bounds = self.values(bounds);
+                let sources = bounds.all().flat_map(|bound| &bound.sources).copied().collect();
+                let counter = Value { sources, ..Value::default() };
+                self.repeat_for(&[*name], body, |walk| Values::of([Value { key: walk.unknown(), ..counter.clone() }]));
+            }
+            Statement::GenericFor(names, over, body) => {
+                let over = self.values(over);
+                let listed = self.list(&over);
+                self.repeat_for(names, body, |walk| walk.next_entry(&over, &listed));
+            }
+            Statement::Break => {
+                let earlier = mem::take(&mut self.exits.broken);
+                self.exits.broken = self.leave_with(earlier);
+            }
+            Statement::Continue => {
+                let earlier = mem::take(&mut self.exits.continued);
+                self.exits.continued = self.leave_with(earlier);
+            }
+            Statement::Return(results) => {
+                let results = self.values(results);
+                self.finish(results);
+            }
+            Statement::Call(call) => _ = self.value(call),
+            Statement::Declare(names, values) => {
+                let values = self.values(values);
+                self.declare_all(names, &values);
+            }
+            Statement::DeclareFunction(name, function) => {
+                let cell = self.declare(*name, Value::default());
+                self.variables[cell].value = self.closure(function);
+            }
+            Statement::Assign(targets, values) => self.assign_all(targets, values),
+            Statement::Update(target, value) => self.update(target, value),
+        }
+    }
+
+    pub fn finish(&mut self, results: Values<'t>) {
+        if self.flow.is_dead {
+            return;
+        }
+        self.charge(self.exits.results.as_ref().map_or(0, Values::size));
+        self.exits.results = self.exits.results.take().into_iter().chain([results]).reduce(Values::or);
+        let earlier = mem::take(&mut self.exits.returned);
+        self.exits.returned = self.leave_with(earlier);
+    }
+
+    fn choose(&mut self, arms: &'t [(Expression, Block)], otherwise: &'t Block) {
+        let mut done = Flow::dead();
+        for (condition, body) in arms {
+            let condition = self.value(condition);
+            let passed_over = self.test(&condition);
+            self.block(body);
+            done = self.leave_with(done);
+            self.flow = passed_over;
+        }
+        self.block(otherwise);
+        self.join(done);
+    }
+
+    fn repeat_while(&mut self, condition: &'t Expression, body: &'t Block) {
+        let (first_read, mut last_test) = (self.reads.len(), 0..0);
+        self.rounds(|walk| {
+            let round_began = walk.reads.len();
+            walk.flow.supersede(last_test.clone());
+            let is_endless = matches!(condition.form, Form::Boolean(true));
+            let condition = walk.value(condition);
+            last_test = round_began..walk.reads.len();
+            let ended = if is_endless { Flow::dead() } else { walk.test(&condition) };
+            walk.flow.supersede(first_read..round_began);
+            walk.body(body);
+            ended
+        });
+    }
+
+    fn repeat_until(&mut self, body: &'t Block, condition: &'t Expression) {
+        let first_read = self.reads.len();
+        self.rounds(|walk| {
+            walk.flow.supersede(first_read..walk.reads.len());
+            walk.body(body);
+            if walk.flow.is_dead {
+                return Flow::dead();
+            }
+            let condition = walk.value(condition);
+            let again = walk.test(&condition);
+            mem::replace(&mut walk.flow, again)
+        });
+    }
+
+    fn repeat_for(&mut self, names: &[Local], body: &'t Block, mut next: impl FnMut(&mut Self) -> Values<'t>) {
+        let first_read = self.reads.len();
+        self.rounds(|walk| {
+            let ended = walk.fork();
+            walk.flow.supersede(first_read..walk.reads.len());
+            let values = next(walk);
+            walk.declare_all(names, &values);
+            walk.body(body);
+            ended
+        });
+    }
+
+    /// Its locals stay in sight, for the condition of a `repeat`.
+    fn body(&mut self, body: &'t Block) {
+        self.statements(body);
+        let continued = mem::replace(&mut self.exits.continued, Flow::dead());
+        self.join(continued);
+    }
+
+    /// Walks a loop until a round hands nothing new to the next. A `round` returns the paths that end the loop.
+    fn rounds(&mut self, mut round: impl FnMut(&mut Self) -> Flow<'t>) {
+        let outer_broken = mem::replace(&mut self.exits.broken, Flow::dead());
+        let outer_continued = mem::replace(&mut self.exits.continued, Flow::dead());
+        let (scope, start) = (self.scope, (self.variables.len(), self.tables.len(), self.edits.len()));
+        let (mut ended, mut carried) = (Flow::dead(), self.carried(start));
+        while !self.flow.is_dead && self.given_up_at.is_none() {
+            ended.join(round(self), &self.variables);
+            self.scope = scope;
+            let known = carried.len();
+            carried.extend(self.carried(start));
+            if carried.len() == known {
+                break;
+            }
+        }
+        self.flow = ended;
+        let broken = mem::replace(&mut self.exits.broken, outer_broken);
+        self.exits.continued = outer_continued;
+        self.join(broken);
+    }
+
+    /// Sums up what the next round would find, in terms that do not grow with the rounds. The numbers are those of the
+    /// variables, tables and edits at the loop's start.
+    fn carried(&mut self, (variables, tables, edits): (usize, usize, usize)) -> BTreeSet<Symbol> {
+        let mut held: Vec<_> = self.flow.assigned.range(..variables).map(|(at, it)| (*at, it.clone())).collect();
+        for table in BTreeSet::from_iter(self.edits[edits..].iter().copied().filter(|table| *table < tables)) {
+            let contents = self.tables[table].values().chain([&self.tables[table].keys]);
+            held.extend(contents.map(|value| (variables + table, value.clone())));
+        }
+        self.charge(2 * self.flow.size() + self.edits.len() - edits + held.len());
+        let mut carried: BTreeSet<_> =
+            self.flow.current().map(|(read, gap)| symbol_of((self.reads[read].line, gap.is_some()))).collect();
+        for (holder, value) in held {
+            for read in self.sources_in(&value) {
+                carried.insert(symbol_of((holder, self.reads[read].line, self.flow.gap_after(read).is_some())));
+            }
+            carried.extend(value.referents.iter().map(|referent| match referent {
+                Referent::Closure(closure) => symbol_of((holder, &raw const *self.closures[*closure].function)),
+                Referent::Builtin(global, member) => symbol_of((holder, global, member)),
+                other => symbol_of((holder, mem::discriminant(other))),
+            }));
+        }
+        carried
+    }
+}

@@ -1,0 +1,116 @@
+//! What a deploy accepts and refuses after a sleep or a lock.
+
+use crate::rig::handler;
+use lanternfall_script::{Finding, lint};
+use std::thread;
+
+const ACCEPTED: &str = include_str!("gaps/accepted.luau");
+const REFUSED: &str = include_str!("gaps/refused.luau");
+
+fn refused_lines(source: &str) -> Vec<u32> {
+    lint("s", source).iter().map(|finding| finding.line).collect()
+}
+
+#[test]
+fn ordinary_handlers_are_accepted() {
+    assert_eq!(lint("s", ACCEPTED), []);
+}
+
+#[test]
+fn each_change_that_could_lose_an_update_is_refused() {
+    let marked = (1..).zip(REFUSED.lines()).filter(|(_, line)| line.ends_with("-- refused"));
+    assert_eq!(refused_lines(REFUSED), Vec::from_iter(marked.map(|(number, _)| number)));
+}
+
+#[test]
+fn a_gap_that_spells_out_hold_is_accepted() {
+    for wait in ["world.sleep(1", "world.lock('till'", "pcall(world.sleep, 1"] {
+        let source = |options| handler(&format!("local n = self.state.n\n{wait}{options})\nself.state.n = n + 1"));
+        for spelled in [", { hold = true }", ", { hold = false }", ", { hold = event.args }"] {
+            assert_eq!(lint("s", &source(spelled)), [], "{wait}{spelled}");
+        }
+        for bare in ["", ", {}", ", event.args", ", if event.args then {} else { hold = true }"] {
+            assert_eq!(refused_lines(&source(bare)), [4], "{wait}{bare}");
+        }
+    }
+}
+
+#[test]
+fn a_refusal_names_the_read_the_gap_and_the_remedy_across_modules() {
+    let script = "local slow = require('./slow')\nreturn { go = function(self)\nlocal gold = self.state.gold\n\
+                  slow.nap()\nself.state.gold = gold + 1\nend }\n";
+    let module = "return {\nnap = function() world.sleep(1) end }";
+    let message = "this changes self.state.gold, which line 3 read before the sleep on line 2 of slow, and other handlers \
+                   may change it meanwhile; read or test it after the sleep, or write world.sleep(ms, { hold = true }) to \
+                   keep them out, or { hold = false } if this is safe";
+    assert_eq!(
+        lint("s", &format!("{script}\0module slow\n{module}")),
+        [Finding { module: None, line: 5, message: message.into() }]
+    );
+}
+
+#[test]
+fn the_walk_knows_all_of_luaus_syntax() {
+    let source = "\u{feff}--!strict
+        export type Pair<T> = { first: T, read second: T? }
+        type function same(given) return given end
+        @native local function identity<T>(value: T, ...: number): T return value end
+        return { go = function(self, event)
+            const n = identity<<number>>(self.state.n :: number) // 0b1 + 1_000
+            for round = 1, 9, 2 do if round == 3 then continue elseif round == 5 then break else do end end end
+            repeat local text = `{n} of {#[[long]]}` .. '\\xff\\u{e9}' until text
+            world.sleep(if event.args then -1 else 2 ^ 3 % 2)
+            self.state.n = n
+        end }";
+    assert_eq!(refused_lines(source), [10]);
+}
+
+/// Each is valid Luau, which costs the walk far more than its length.
+fn intricate_statements() -> Vec<String> {
+    let helpers = (1..40).map(|at| format!("local function f{at}() f{0}(); f{0}() end ", at - 1));
+    let tests = (0..1_500).map(|at| format!("if self.state.a{at} then end "));
+    vec![
+        format!("local function f0() end {} f39()", String::from_iter(helpers)),
+        String::from_iter(tests),
+        format!("local _ = event{}", ".a".repeat(900)),
+        format!("local _ = {}1{}", "(".repeat(900), ")".repeat(900)),
+        format!("{}{}", "do ".repeat(900), "end ".repeat(900)),
+    ]
+}
+
+#[test]
+fn a_handler_that_is_too_intricate_to_follow_must_spell_out_hold() {
+    // The compiler needs it, and the walk does not.
+    let large_stack = thread::Builder::new().stack_size(64 << 20);
+    let check = || {
+        for statement in intricate_statements() {
+            let with = |before, after| lint("s", &handler(&format!("{before}\n{statement}\n{after}")));
+            for (found, line) in [(with("world.sleep(1)", ""), 2), (with("", "world.sleep(1)"), 4)] {
+                let is_refusal = |it: &Finding| it.line == line && it.message.contains("is too intricate");
+                assert!(matches!(&found[..], [only] if is_refusal(only)), "{statement:.80}: {found:?}");
+            }
+            assert_eq!(with("world.sleep(1, { hold = false })", ""), [], "{statement:.80}");
+            assert_eq!(with("", ""), [], "{statement:.80}");
+        }
+    };
+    large_stack.spawn(check).unwrap().join().unwrap();
+}
+
+/// A node walks stored scripts on its core's thread, whatever a release has let them hold.
+#[test]
+fn a_node_guards_a_stored_handler_that_is_too_intricate_to_follow() {
+    use crate::rig::{Rig, assert_error};
+    use serde_json::json;
+    for statement in intricate_statements() {
+        let source = handler(&format!(
+            "self.state.n += 1; world.sleep(1); if event.args then {statement} end; self.state.n += 1"
+        ));
+        let compile = move || lanternfall_script::compile("s", &source).unwrap();
+        let script = thread::Builder::new().stack_size(64 << 20).spawn(compile).unwrap().join().unwrap();
+        let mut rig = Rig { script, ..Rig::new("", json!({"n": 1})) };
+        rig.host.had_effect = true;
+        let handler = rig.start().waits();
+        rig.set(json!({"n": 5}));
+        assert_error(rig.resume(handler, 0).outcome(), lanternfall_model::Code::Conflict, "self.state.n changed");
+    }
+}

@@ -1,0 +1,409 @@
+-- Ordinary handlers that sleep or lock, and that a deploy must accept as they are.
+local script = {}
+local scores, carts = world.store("scores"), world.store("carts")
+local PHASES = { { name = "green", ms = 4000 }, { name = "amber", ms = 1000 }, { name = "red", ms = 5000 } }
+
+local function add(counts, key, amount)
+    counts[key] = (counts[key] or 0) + amount
+end
+
+local function nap(ms)
+    world.sleep(ms)
+end
+
+function script.door_closes(self)
+    self.state.open = true
+    world.sleep(5000)
+    self.state.open = false
+end
+
+function script.door_ignores_touches_while_open(self)
+    if self.state.open then
+        return "already open"
+    end
+    self.state.open = true
+    world.emit("opened")
+    world.sleep(5000)
+    self.state.open = false
+end
+
+function script.door_closes_after_last_touch(self)
+    self.state.touches += 1
+    local mine = self.state.touches
+    self.state.open = true
+    world.sleep(5000)
+    if self.state.touches == mine then
+        self.state.open = false
+    end
+end
+
+function script.door_closes_if_still_due(self)
+    self.state.close_at = world.now() + 5000
+    self.state.open = true
+    world.sleep(5000)
+    if world.now() >= self.state.close_at then
+        self.state.open = false
+    end
+end
+
+function script.door_moves_in_steps(self)
+    if self.state.phase ~= "shut" then
+        return
+    end
+    for _, phase in { "opening", "open", "closing" } do
+        self.state.phase = phase
+        nap(1000)
+    end
+    self.state.phase = "shut"
+end
+
+function script.cooldown_for_each_avatar(self, event)
+    self.state.cooling = self.state.cooling or {}
+    if self.state.cooling[event.avatar] then
+        error({ code = "denied", message = "not yet" })
+    end
+    self.state.cooling[event.avatar] = true
+    world.trade({ with = event.avatar, give = { apple = 1 } })
+    world.sleep(60000)
+    self.state.cooling[event.avatar] = nil
+end
+
+function script.cooldown_by_a_made_key(self, event)
+    local key = `{event.avatar}/{event.args.spell}`
+    assert(not self.state.cooling[key], "cooling down")
+    self.state.cooling[key] = world.now()
+    world.sleep(3000)
+    self.state.cooling[key] = nil
+end
+
+function script.cooldown_in_a_store(_, event)
+    if carts:get(event.avatar) then
+        return
+    end
+    carts:set(event.avatar, true)
+    world.sleep(3000)
+    carts:set(event.avatar, nil)
+end
+
+function script.busy_flag_is_cleared_after_an_error(self, event)
+    if self.state.busy then
+        return "busy"
+    end
+    self.state.busy = true
+    local is_done, problem = pcall(function()
+        world.sleep(100)
+        world.call(event.args, "work")
+    end)
+    self.state.busy = false
+    assert(is_done, problem)
+end
+
+function script.buff_wears_off(self, event)
+    local boost = self.state.boosts[event.args]
+    self.state.speed += boost
+    world.sleep(10000)
+    self.state.speed -= boost
+end
+
+function script.buff_in_longhand(self)
+    local boost = self.state.speed // 2
+    self.state.speed = self.state.speed + boost
+    world.sleep(10000)
+    self.state.speed = self.state.speed - boost
+end
+
+function script.poison_ticks(self)
+    for _ = 1, 5 do
+        if self.state.health <= 0 then
+            break
+        end
+        world.sleep(1000)
+        self.state.health = math.max(0, self.state.health - 3)
+    end
+end
+
+function script.health_regenerates(self)
+    while self.state.health < self.state.max_health do
+        world.sleep(1000)
+        local health = self.state.health
+        self.state.health = math.min(self.state.max_health, health + 5)
+    end
+end
+
+function script.apple_grows_back(self, event)
+    if self.state.apples == 0 then
+        return "bare"
+    end
+    self.state.apples -= 1
+    world.trade({ with = event.avatar, give = { apple = 1 } })
+    world.sleep(30000)
+    self.state.apples += 1
+end
+
+function script.countdown_by_a_counter(self)
+    if self.state.phase ~= "lobby" then
+        return
+    end
+    self.state.phase = "counting"
+    for left = self.state.seconds, 1, -1 do
+        world.emit("tick", left)
+        world.sleep(1000)
+    end
+    self.state.phase = "playing"
+end
+
+function script.countdown_in_the_state(self)
+    self.state.left = 10
+    while self.state.left > 0 and not self.state.cancelled do
+        world.sleep(1000)
+        self.state.left -= 1
+    end
+    self.state.left = nil
+end
+
+function script.countdown_shows_its_counter(self)
+    for left = 10, 0, -1 do
+        self.state.shown = left
+        world.sleep(1000)
+    end
+end
+
+function script.traffic_light(self)
+    for _, phase in ipairs(PHASES) do
+        self.state.colour = phase.name
+        world.sleep(phase.ms)
+    end
+end
+
+function script.fan_spins(self)
+    if self.state.running then
+        return
+    end
+    self.state.running = true
+    while self.state.running do
+        self.state.angle = (self.state.angle + 10) % 360
+        world.sleep(100)
+    end
+end
+
+function script.guard_patrols(self)
+    while self.state.running do
+        local step = self.state.step
+        if step > 9 then
+            self.state.step = 0
+        else
+            self.state.step = step + 1
+        end
+        world.sleep(100)
+    end
+end
+
+function script.guest_stays_a_while(self, event)
+    if #self.state.guests >= 8 then
+        return "full"
+    end
+    table.insert(self.state.guests, event.avatar)
+    world.sleep(5000)
+    table.remove(self.state.guests, table.find(self.state.guests, event.avatar))
+end
+
+function script.guest_is_found_by_a_loop(self, event)
+    local guests = self.state.guests
+    guests[#guests + 1] = { name = event.avatar }
+    world.sleep(5000)
+    for at = #self.state.guests, 1, -1 do
+        if self.state.guests[at].name == event.avatar then
+            table.remove(self.state.guests, at)
+        end
+    end
+end
+
+function script.guest_is_filtered_out(self, event)
+    if table.find(self.state.guests, event.avatar) then
+        return
+    end
+    table.insert(self.state.guests, event.avatar)
+    world.sleep(5000)
+    local others = {}
+    for _, guest in self.state.guests do
+        if guest ~= event.avatar then
+            table.insert(others, guest)
+        end
+    end
+    self.state.guests = others
+end
+
+function script.queue_has_one_worker(self, event)
+    table.insert(self.state.jobs, event.args)
+    if self.state.working then
+        return "queued"
+    end
+    self.state.working = true
+    while #self.state.jobs > 0 do
+        local job = table.remove(self.state.jobs, 1)
+        self.state.current = job
+        world.sleep(job.ms)
+        self.state.done[#self.state.done + 1] = job.name
+    end
+    self.state.current, self.state.working = nil, false
+end
+
+function script.queue_by_tickets(self)
+    local ticket = self.state.next_ticket
+    self.state.next_ticket = ticket + 1
+    repeat
+        world.sleep(100)
+    until self.state.serving == ticket
+    self.state.serving += 1
+end
+
+function script.waits_for_a_flag(self, event)
+    while self.state.rider do
+        world.sleep(100)
+    end
+    self.state.rider = event.avatar
+end
+
+function script.tries_a_few_times(self, event)
+    for _ = 1, 5 do
+        if not self.state.rider then
+            self.state.rider = event.avatar
+            return true
+        end
+        world.sleep(100)
+    end
+    return false
+end
+
+function script.checks_again(self, event)
+    if self.state.owner then
+        return "taken"
+    end
+    world.sleep(3000)
+    if not self.state.owner then
+        self.state.owner = event.avatar
+    end
+end
+
+function script.checks_again_by_a_helper(self, event)
+    if self:is_taken() then
+        return "taken"
+    end
+    world.lock("deeds")
+    if self:is_taken() then
+        return "taken"
+    end
+    self.state.owner = event.avatar
+end
+
+function script.is_taken(self)
+    return self.state.owner ~= nil
+end
+
+function script.locks_first(self, event)
+    world.lock("till")
+    local price = self.state.price
+    world.trade({ with = event.avatar, take = { coins = price } })
+    self.state.price = price + 1
+end
+
+function script.oven_bakes(self, event)
+    local id = tostring(self.state.next_id)
+    self.state.next_id += 1
+    self.state.loaves[id] = { baker = event.avatar, done = false }
+    world.sleep(self.state.bake_ms)
+    self.state.loaves[id].done = true
+end
+
+function script.round_is_scored(self)
+    self.state.votes = {}
+    world.sleep(30000)
+    local best, most = nil, 0
+    for choice, count in self.state.votes do
+        if count > most then
+            best, most = choice, count
+        end
+    end
+    self.state.winner, self.state.votes = best, {}
+end
+
+function script.prize_is_paid_later(self, event)
+    local prize = self.state.prize
+    if (self.state.winnings[event.avatar] or 0) > 100 then
+        return
+    end
+    world.sleep(1000)
+    add(self.state.winnings, event.avatar, prize)
+    scores:set(event.avatar, (scores:get(event.avatar) or 0) + prize)
+end
+
+function script.record_is_updated(_, event)
+    if (carts:get(event.avatar) or { count = 0 }).count > 9 then
+        return
+    end
+    world.sleep(1000)
+    local cart = carts:get(event.avatar) or { count = 0 }
+    cart.count += 1
+    carts:set(event.avatar, cart)
+end
+
+function script.retries_a_call(self)
+    for try = 1, 5 do
+        local is_answered, rate = pcall(world.call, self.state.bank, "rate")
+        if is_answered then
+            self.state.rate = rate
+            return
+        end
+        world.sleep(100 * 2 ^ try)
+    end
+end
+
+function script.polls_its_members(self)
+    local asks = {}
+    for _, member in self.state.members do
+        table.insert(asks, function()
+            local score = world.call(member, "score")
+            self.state.scores[member] = score
+            self.state.total += score
+        end)
+    end
+    world.all(asks)
+end
+
+function script.fills_two_caches(self)
+    local function fill(field)
+        return function()
+            if not self.state[field] then
+                local value = world.call("hall:desk", field)
+                self.state[field] = value
+            end
+        end
+    end
+    world.all({ fill("rules"), fill("prices") })
+end
+
+function script.checks_asks_everyone_and_records(self)
+    if self.state.total then
+        return
+    end
+    local answers = world.all({
+        function()
+            return world.call("a", "count")
+        end,
+        function()
+            return world.call("b", "count")
+        end,
+    })
+    self.state.total = answers[1] + answers[2]
+end
+
+function script._init(self)
+    if not self.state.rate then
+        while not pcall(world.call, "hall:bank", "open") do
+            world.sleep(1000)
+        end
+        self.state.rate = 1
+    end
+end
+
+return script

@@ -1,0 +1,216 @@
+-- Handlers that could overwrite a rival's change. A deploy must refuse just the marked lines.
+local script = {}
+local book = world.store("book")
+
+function script.writes_back(self)
+    local gold = self.state.gold
+    world.sleep(100)
+    self.state.gold = gold + 1 -- refused
+end
+
+function script.flashes(self)
+    local old = self.state.colour
+    self.state.colour = "red"
+    world.sleep(100)
+    self.state.colour = old -- refused
+end
+
+function script.claims(self, event)
+    if self.state.owner then
+        return
+    end
+    world.lock("deeds")
+    self.state.owner = event.avatar -- refused
+end
+
+function script.respawns(self, event)
+    self.state.health -= event.args
+    if self.state.health <= 0 then
+        world.sleep(5000)
+        self.state.health = 100 -- refused
+    end
+end
+
+function script.resets_what_it_has_shown(self)
+    world.emit("results", self.state.scores)
+    world.sleep(5000)
+    self.state.scores = {} -- refused
+end
+
+function script.sleeps_under_a_lock(self)
+    world.lock("gold")
+    local gold = self.state.gold
+    world.sleep(100)
+    self.state.gold = gold * 2 -- refused
+end
+
+function script.mixes_both_reads(self)
+    local best = self.state.best
+    world.sleep(100)
+    self.state.best = math.max(best + 1, self.state.best) -- refused
+end
+
+function script.makes_another_test(self)
+    if self.state.count > 0 then
+        error("taken")
+    end
+    world.sleep(100)
+    if self.state.count < 9 then
+        self.state.count = 1 -- refused
+    end
+end
+
+function script.ignores_its_second_test(self, event)
+    if self.state.owner then
+        return
+    end
+    world.sleep(100)
+    if self.state.owner then
+        print("taken")
+    end
+    self.state.owner = event.avatar -- refused
+end
+
+function script.stores_a_kept_value(self)
+    local count = self.state.copy
+    world.sleep(100)
+    self.state.count = count + 1 -- refused
+end
+
+function script.takes_the_first_job_for_its_own(self)
+    if #self.state.jobs > 0 then
+        return "full"
+    end
+    table.insert(self.state.jobs, "mine")
+    world.sleep(100)
+    return table.remove(self.state.jobs, 1) -- refused
+end
+
+function script.keeps_an_index(self, event)
+    local at = table.find(self.state.guests, event.avatar)
+    world.sleep(100)
+    table.remove(self.state.guests, at) -- refused
+end
+
+function script.keeps_a_length(self, event)
+    local at = #self.state.guests + 1
+    world.sleep(100)
+    self.state.guests[at] = event.avatar -- refused
+end
+
+function script.carries_a_value_round(self)
+    local last, older
+    while self.state.running do
+        if older then
+            self.state.count = older + 1 -- refused
+        end
+        older = last
+        last = self.state.count
+        world.sleep(100)
+    end
+end
+
+function script.claims_inside_a_round(self, event)
+    while self.state.running do
+        if not self.state.owner then
+            world.sleep(100)
+            self.state.owner = event.avatar -- refused
+        end
+    end
+end
+
+function script.checks_in_a_loop(self, event)
+    for _, seat in event.args do
+        assert(not self.state.seats[seat])
+    end
+    world.sleep(100)
+    self.state.seats[event.args[1]] = event.avatar -- refused
+end
+
+function script.sets_on_one_path(self, event)
+    if self.state.owner then
+        self.state.owner = nil
+    end
+    world.sleep(100)
+    self.state.owner = event.avatar -- refused
+end
+
+function script.replaces_a_table_with_its_edited_copy(self, event)
+    if self.state.seats[event.args] then
+        return
+    end
+    world.sleep(100)
+    local seats = table.clone(self.state.seats)
+    seats[event.args] = event.avatar
+    self.state.seats = seats -- refused
+end
+
+function script.renames_things(self)
+    local wait, state = world["sleep"], self.state
+    local gold = state.gold
+    pcall(wait, 100)
+    state.gold = gold + 1 -- refused
+end
+
+function script.chooses_its_wait(self, event)
+    local gold = self.state.gold
+    world[event.args](100)
+    self.state.gold = gold + 1 -- refused
+end
+
+function script.views_itself(self)
+    local view = world.read(self.id)
+    world.sleep(100)
+    self.state.gold = view.state.gold + 1 -- refused
+end
+
+function script.numbers_by_a_count(_, event)
+    local number = book:count() + 1
+    world.sleep(100)
+    book:set(`ticket {number}`, event.avatar) -- refused
+end
+
+function script.branches_add(self)
+    local function add()
+        self.state.total += world.call("far:meter", "read") -- refused
+    end
+    world.all({ add, add })
+end
+
+function script.branches_share_a_read(self, event)
+    local total, asks = self.state.total, {}
+    for at, meter in event.args do
+        asks[at] = function()
+            local amount = world.call(meter, "read")
+            self.state.total = total + amount -- refused
+        end
+    end
+    world.all(asks)
+end
+
+local Purse = {}
+Purse.__index = Purse
+
+function Purse.open(state)
+    return setmetatable({ state = state, gold = state.gold }, Purse)
+end
+
+function Purse:save()
+    self.state.gold = self.gold -- refused
+end
+
+function script.uses_a_class(self)
+    local purse = Purse.open(self.state)
+    world.sleep(100)
+    purse:save()
+end
+
+for _, field in { "wood", "stone" } do
+    script[`double_{field}`] = function(self)
+        local amount = self.state[field]
+        world.sleep(100)
+        self.state[field] = 2 * amount -- refused
+    end
+end
+
+return script
