@@ -19,7 +19,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Claims](claims.md), and the search of [the code ahead](code-ahead.md)
 - [Who waits behind a paused handler](lines.md)
 
-- [Hidden reads and second looks](second-looks.md)
+- [The check of sleeps](check-of-sleeps.md) at deploy, which replaced [the trace and second looks](second-looks.md)
 
 - [Surviving a crash](handler-replay.md) by replaying inputs
 - [Failed sends, timers and watches](failed-deliveries.md), and [handlers that end half-way](half-done-handlers.md)

@@ -29,13 +29,13 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [23](23-late-call-back.md) | A call back that outlasted its call ran between a check and its record | Fixed |
 | [24](24-paid-then-conflict.md) | A buyer got `conflict` after paying | Fixed |
 | [25](25-rival-takes-deposit.md) | A rival took a deposit when an outer caller gave up | Fixed |
-| [26](26-lost-updates.md) | Updates were silently lost across a sleep, against a plain write, and between branches | **Partly fixed** |
+| [26](26-lost-updates.md) | Updates were silently lost across a sleep, against a plain write, and between branches | [Refused at deploy](../check-of-sleeps.md) |
 | [27](27-start-repeats-a-call.md) | A failed `_init` or `_upgrade` applied one write or call twice | Fixed |
 | [28](28-replay-fails-after-payment.md) | A handler's replay failed after it had taken payment | Fixed |
 | [29](29-watch-repeats-a-view.md) | A watch's handler ran again on the same version after a failover | Fixed |
 | [30](30-destroyed-object-is-read.md) | A script read an object that its own call had destroyed | Fixed |
 | [31](31-caught-conflict-fails-after-upgrade.md) | A handler that 76422ca suspended was ended half-way | Fixed |
-| [32](32-trace-meets-limits.md) | A rival's change made a handler fail with `limit` after its trade | **Partly fixed** |
+| [32](32-trace-meets-limits.md) | A rival's change made a handler fail with `limit` after its trade | [Fixed](../check-of-sleeps.md) |
 | [33](33-watch-falls-silent.md) | After a failover a watch stopped for up to a minute, and said nothing | Fixed |
 | [34](34-hidden-pause.md) | A pause that the clock did not show gave an old fresh read, and too small an age | What is left is an assumption of the promises |
 | [35](35-trade-misses-own-spawn.md) | A handler could not trade with what it had just spawned | Fixed |
@@ -126,7 +126,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [301](301-wrong-guess-refuses-a-call-back.md) | A wrong guess about a callee refused its call back | Fixed |
 | [302](302-new-owner-parts-no-circle.md) | A new owner could not part a circle | Fixed |
 | [303](303-views-lift-the-guard.md) | A view of `self` hid a lost update | Fixed |
-| [304](304-empty-queue-refuses-its-worker.md) | A worker that had seen an empty queue could not take its head | **Partly fixed** |
+| [304](304-empty-queue-refuses-its-worker.md) | A worker that had seen an empty queue could not take its head | [Refused at deploy](../check-of-sleeps.md) |
 | [305](305-waiting-call-back-is-refused.md) | A call back that had to wait was refused, though an order fitted | Fixed |
 | [310](310-small-trades-wait-behind-a-large-one.md) | Small trades wait behind a large one that needs a failed server | **Open** |
 | [311](311-upgrade-holds-events-for-a-failed-server.md) | An object that drains for an upgrade holds events for a failed server | **Open** |
@@ -225,7 +225,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [528](528-a-second-run-keeps-old-answers.md) | A second run kept a refusal or a fresh read that was older than what it had seen | **Partly fixed** |
 | [530](530-turned-away-caller-outlives-its-deadline.md) | A caller that was turned away applied after its deadline | Fixed |
 | [532](532-room-waiters-deadlock.md) | Handlers that waited for room filled the shard themselves | Fixed |
-| [533](533-loops-and-computed-keys.md) | A loop over a view passed for a second check, and a computed key did not | **Partly fixed** |
+| [533](533-loops-and-computed-keys.md) | A loop over a view passed for a second check, and a computed key did not | [Refused at deploy](../check-of-sleeps.md) |
 | [534](534-old-keys-are-invalid.md) | Some keys of older releases were `invalid` after an upgrade | A right refusal, stated in the manual |
 | [535](535-a-vanished-view-reruns-for-ever.md) | A handler ran again for ever if an object that it had missed came and went | Fixed |
 | [536](536-a-door-serves-one-at-a-time.md) | A door served one visitor at a time | **Partly fixed** |
@@ -236,7 +236,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [542](542-failover-times-out-a-held-back-branch.md) | A failover timed out a branch that was held back by a wait for room | Fixed |
 | [543](543-destroy-first-loses-a-send.md) | A handler that destroyed itself, called and then sent lost the send | Fixed |
 | [544](544-own-writes-starve-a-stall.md) | An object's own writes to a board starve its stall | **Partly fixed** |
-| [545](545-keys-from-branches-pass-for-each-other.md) | Keys that branches make passed for each other, and an update was lost | **Partly fixed** |
+| [545](545-keys-from-branches-pass-for-each-other.md) | Keys that branches make passed for each other, and an update was lost | [Refused at deploy](../check-of-sleeps.md) |
 | [546](546-late-beats-put-off-an-election.md) | A deposed owner's late messages put off the election | Fixed |
 | [547](547-conflicts-with-no-known-cause.md) | Two conflicts with no cause that the checkers know | Fixed |
 | [548](548-unwritable-node-keeps-its-shards.md) | A node whose disk took no writes kept its shards | Fixed |

@@ -1,0 +1,68 @@
+# The check of sleeps
+
+## The problem
+
+Others run while a handler sleeps, so `local n = state.n`, a sleep and `state.n = n + 1` can lose an update. Up to 7cc21189 a node judged that as it ran. It replayed the handler
+under Luau's single-step hook, kept a tree of the paths that it read, and searched its bytecode to guess whether a write was made from the first read or the second.
+
+That took about 2,900 lines and did not converge. Bugs 26, 304 and 545 lost updates in silence, 533 and 32 refused right ones, and each fix added a search. Bug 26 showed why:
+each of its wrong programs has a right twin in which values flow in just the same way. Only the creator knows which is meant.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Go on mending the searches | Cannot tell the twins apart |
+| Every sleep holds the object | A door that closes after five seconds would serve no one meanwhile |
+| Refuse any change to a field that has changed, as it runs | `sold += 1` would fail whenever a rival had sold one, and only in production |
+| **Refuse unclear code at deploy, until it spells out `hold`** | The creator hears of it before any player does, and says which twin it is |
+
+| Parser | Result |
+|---|---|
+| tree-sitter | A trial in Python used it. It is another grammar, last released in 2024 |
+| `full_moon` | Well kept, but a second parser that could disagree with the compiler, and it leaves names unresolved |
+| **Luau's own** | Already linked, and bounds its recursion. It needs a bridge of 200 lines of C++, which also cuts the tree off at 200 levels |
+
+## The walk
+
+It is an abstract interpreter. A value is the set of things that it may refer to, and the set of reads that it is made from. So aliases, helpers, modules, classes and tables of functions need no
+rules of their own. The trial matched names, and missed `local wait = world.sleep`.
+
+It accepts two things that the trial refused, since the manual had taught them: a value that is read again into a local, and a test that is made again. A test counts only if it is spelled the same and
+came out the same, so `if n > 0 then return end`, a sleep and `if n < 9 then n = 1 end` is still refused.
+
+| Scripts | Result |
+|---|---|
+| The 15 in `examples/`, which the manual quotes, and the workloads | None refused. Only two of them sleep or lock |
+| 39 handlers written as ordinary ones: doors, cooldowns, queues, countdowns, buffs | 38 accepted at first. One set its phase in a `for`, which might have run no round. Places are now a handler's own if it set them on every path that had a gap |
+| Three ordinary ones that do overwrite: a respawn, a reset of shown scores, a sleep under a lock | Refused, rightly by the rule. They need `hold = false` |
+| The trial's 8 right and 12 unclear handlers | All as it wanted |
+| The 35 write-backs of the old guard's tests, each in five kinds of place | All 175 refused |
+| The wrong programs of bugs 26, 304, 421, 533 and 545 | All refused. So are nearly all their right twins that go through a copy or a view of `self`, which run once they say `hold = false` |
+| Two of bug 303's, which use a value in one round of a loop and clear it in the next | Accepted, where the old guard raised `conflict`. A sweeper has the same shape |
+
+The same author wrote the walk and the ordinary handlers, so those counts flatter it. The simulator's own interpreter of steps is too intricate for it, and spells out `hold`.
+
+The change deleted about 3,100 lines and added nearly as many: 1,900 for the walk, and the rest for old scripts and notes. The gain is in what a creator can rely on, and not in size.
+
+## Scripts that are already stored
+
+A node walks a handler only when that reads something which has changed under it, and remembers the result. Nothing new is stored, so a later release may mend the walk. The worst handlers that were tried
+took 24 ms for 100,000 steps in a debug build, so the bound is half that. A one-line handler takes 0.1 ms.
+
+The plan was to fail any change to a changed field when the turn ends. That was wrong twice:
+
+- It missed the commonest lost update. If the rival made 1 into 2, and the handler writes back 2, the table looks untouched. So a guarded table is frozen when it is fetched, which also lets `pcall` catch the error.
+- It ended a handler in the fixtures of three releases, which sets `scores.ada` after a rival has set `scores.bo`. So values are compared at the refused place, with keys from the event filled in.
+
+## Handlers that caught an old refusal
+
+A `Lost` note says that a write was refused, by a hash of its path and line. With no hook, a replay must raise that error at the same write. It finds the path among the entries that had changed, and sets a trap.
+
+| Trap | Misses |
+|---|---|
+| Freeze the table | An allowed write to another entry comes first |
+| Move the entry behind a metatable | Builtins, and a loop over the table before the write |
+| **Try each, at each of twelve fetches, until the replay's fingerprints agree** | A write that both would miss, with no fetch in between. Such a handler still ends as diverged |
+
+The engine of 7cc21189 wrote 630 sets of notes for 210 handlers, in three formats. 625 replayed with the two traps alone, and all with the delays. 135 of them are kept as a test.
