@@ -253,6 +253,15 @@ fn a_count_from_before_a_sleep_guards_its_store() {
 }
 
 #[test]
+fn a_count_that_only_the_handler_itself_has_changed_guards_nothing() {
+    let body =
+        "local s = world.store('s'); for _ = 1, 2 do local n = s:count(); world.sleep(1); s:set(`ticket {n}`, 1) end";
+    let mut rig = Rig::new(body, json!({}));
+    rig.host.had_effect = true;
+    assert_eq!(rig.run(), Ok(Json::Null));
+}
+
+#[test]
 fn finding_no_table_is_a_read_of_the_one_that_another_makes() {
     for table in ["self.state.card", "self.state.cards.ada", "world.store('s'):get('ada')"] {
         for (value, outcome) in
