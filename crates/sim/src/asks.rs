@@ -24,10 +24,10 @@ pub fn gather<'a>(plan: &Plan, cluster: &'a Cluster) -> Asks<'a> {
     asks
 }
 
-fn is_made_by(call: &Call, step: &Action) -> bool {
+pub fn is_made_by(call: &Call, tag: Tag, step: &Action) -> bool {
     match (call, step) {
         (Call::Call { args, .. }, Action::Call { handler }) => number_in(args, "tag") as Tag == *handler,
-        (Call::Write { id, .. }, Action::Write { id: written, .. }) => id == written,
+        (Call::Write { write, .. }, Action::Write { .. }) => number_in(&write.add, &format!("t-{tag:05}")) > 0,
         (Call::Read { query, max_age_ms, .. }, Action::Read { ids, part, bound }) => {
             let wanted = match (part, &ids[..]) {
                 (Part::Count(item), _) => Query::Count(ids[0].clone(), item.clone()),
@@ -65,7 +65,7 @@ impl History<'_> {
             return began;
         };
         let asked_at = |ask: &WitnessedCall| {
-            is_made_by(ask.call.as_ref()?, self.plan.action(tag)).then(|| true_time_of(ask.unix_ms))
+            is_made_by(ask.call.as_ref()?, tag, self.plan.action(tag)).then(|| true_time_of(ask.unix_ms))
         };
         let earlier = self.reusable_since(handler, tag, began)..began;
         self.asks.get(&handler).and_then(|nodes| first_undone_ask(nodes, earlier, asked_at)).unwrap_or(began)
@@ -74,6 +74,10 @@ impl History<'_> {
     /// Nothing that was asked before a sleep or a lock will do after it, and no read will once there has been an effect.
     fn reusable_since(&self, handler: Tag, tag: Tag, began: Micros) -> Micros {
         let plan = self.plan;
+        // A letter names its step, so only its own earlier tries could be taken for it.
+        if matches!(plan.action(tag), Action::Write { .. } | Action::Call { .. }) {
+            return self.attempts[tag].iter().filter(|it| it.began < began).map(|it| it.ended).max().unwrap_or(0);
+        }
         let is_read = matches!(plan.action(tag), Action::Read { .. });
         // Another branch of a `world.all` may be in the same turn, whatever it has done.
         let outermost = plan.ancestors(tag).take_while(|it| *it != handler).last().unwrap_or(tag);

@@ -3,6 +3,7 @@
 //! An actor holds its object whenever a turn ends in a read, write, call or trade. The creators' logs show each turn that
 //! counted, and the witnessed calls show the runs that paused or were undone.
 
+use crate::asks::is_made_by;
 use crate::cluster::true_time_of;
 use crate::history::{History, SCRIPT_TICK, number_in};
 use crate::workload::{Action, Tag};
@@ -167,9 +168,17 @@ impl<'h> Course<'h> {
         self.pauses_at(handler, |call| matches!(call, Call::Trade { .. }))
     }
 
-    fn pauses_at(&self, handler: Tag, is_wanted: fn(&Call) -> bool) -> Vec<Span> {
+    /// The pauses of the step's handler for its other reads and trades.
+    pub fn pauses_beside(&self, step: Tag) -> Vec<Span> {
+        let (plan, is_pause) =
+            (self.history.plan, |call: &Call| matches!(call, Call::Read { .. } | Call::Trade { .. }));
+        let is_another = |call: &Call| is_pause(call) && !is_made_by(call, step, plan.action(step));
+        plan.handler_of(step).map(|handler| self.pauses_at(handler, is_another)).unwrap_or_default()
+    }
+
+    fn pauses_at(&self, handler: Tag, is_wanted: impl Fn(&Call) -> bool) -> Vec<Span> {
         let calls = Vec::from_iter(self.witnessed(handler));
-        let may_pause = |it: &WitnessedCall| it.call.as_ref().is_some_and(is_wanted);
+        let may_pause = |it: &WitnessedCall| it.call.as_ref().is_some_and(&is_wanted);
         let pause = |(index, asked): (usize, &&WitnessedCall)| {
             let at = true_time_of(asked.unix_ms);
             let undone = calls[index..].iter().find(|it| it.call.is_none()).map(|it| true_time_of(it.unix_ms));

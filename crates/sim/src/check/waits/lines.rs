@@ -64,14 +64,14 @@ fn wait_for_room(history: &History, request: &Attempt) -> Option<Span> {
 }
 
 /// Whether the turn that heard of a step waited from `due` until it counted: for its calls back, or, if it was undone, for
-/// rivals or its own trade.
+/// rivals or its later reads and trades.
 pub fn explain_lateness(history: &History, step: &Attempt, due: Micros) -> bool {
     let (course, own) = (Course::of(history), history.plan.handler_of(step.tag));
     let rivals = course.handlers_of(&history.plan.steps[step.tag].host).filter(|it| Some(*it) != own);
-    // That trade is judged in its turn.
-    let trades = own.into_iter().flat_map(|own| course.trade_pauses(own)).filter(|span| span.0 >= step.began);
+    // Those waits are judged in their turn.
+    let own_waits = course.pauses_beside(step.tag).into_iter().filter(|span| span.0 >= step.began);
     let was_undone = own.is_some_and(|own| course.was_undone_during(own, (due, step.ended)));
-    let rivals = rivals.flat_map(|rival| course.activity(rival)).chain(trades).filter(|_| was_undone);
+    let rivals = rivals.flat_map(|rival| course.activity(rival)).chain(own_waits).filter(|_| was_undone);
     let spans = Vec::from_iter(rivals.chain(obstacles::calls_back(&course, step.tag)));
     covers(history, spans.into_iter(), (due, step.ended))
 }
