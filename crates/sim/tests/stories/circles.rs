@@ -58,14 +58,18 @@ fn ordering_until(stop: Stop) -> (Cluster, [Name; 2]) {
     for id in &shops {
         cluster.create(id, Some("orders"), json!({ "orders": 0, "visits": 0, "smith": smith }), &[]).unwrap();
     }
+    // Neither shop gets further before the other has its gate.
+    cluster.hold(|message| matches!(message, PeerMessage::Knock(_) | PeerMessage::Letters(_)));
+    let handler = if stop == Stop::LaterCalls { "order_after_a_write" } else { "order" };
+    cluster.begin_event(&shops[0], handler, json!(shops[1]));
+    cluster.begin_event(&shops[1], handler, json!(shops[0]));
+    cluster.run_for(50 * MS);
     cluster.steer(move |message| match (message, stop) {
         (PeerMessage::Letters(it), Stop::Call(name)) if format!("{:?}", it.letters).contains(name) => Fate::Hold,
         (PeerMessage::Tracer { .. }, Stop::Knocks | Stop::LaterCalls) => Fate::Hold,
         _ => Fate::Pass,
     });
-    let handler = if stop == Stop::LaterCalls { "order_after_a_write" } else { "order" };
-    cluster.begin_event(&shops[0], handler, json!(shops[1]));
-    cluster.begin_event(&shops[1], handler, json!(shops[0]));
+    cluster.release_held();
     cluster.run_for(100 * MS);
     let counted = match stop {
         Stop::Knocks => 0,
