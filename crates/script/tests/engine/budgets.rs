@@ -134,7 +134,7 @@ fn the_cache_is_bounded_and_an_evicted_script_still_works() {
 }
 
 #[test]
-fn the_cache_counts_the_bytecode_that_it_keeps() {
+fn the_cache_counts_the_source_that_it_keeps() {
     const BOUND: usize = 4 << 20;
     let body = "a = a .. b .. a ".repeat(2_000);
     let source = |n| format!("return {{ go = function() return {n} end, long = function(a, b) {body} return a end }}");
@@ -145,9 +145,9 @@ fn the_cache_counts_the_bytecode_that_it_keeps() {
         rig.script = script.clone();
         assert_eq!(rig.run().unwrap(), n);
     }
-    // A VM has a copy of each, which is no smaller.
-    let kept: usize = scripts.iter().filter(|it| !it.bytecode.is_unique()).map(|it| it.bytecode.len()).sum();
-    assert!((BOUND / 4..BOUND * 11 / 20).contains(&kept), "{kept} bytes of bytecode are kept");
+    // A VM has the bytecode of each, which is no smaller.
+    let kept: usize = scripts.iter().filter(|it| !it.source.is_unique()).map(|it| it.source.len()).sum();
+    assert!((BOUND / 4..BOUND * 11 / 20).contains(&kept), "{kept} bytes of source are kept");
 }
 
 #[test]

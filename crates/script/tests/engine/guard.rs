@@ -303,7 +303,7 @@ fn overwriting_a_changed_entry_is_refused_at_any_depth() {
         ("for name, n in s.scores do wait(); s.scores[name] = n + 1 end", "scores"),
         ("for _, a in pairs(s.deep) do local n = a.b.n; wait(); s.deep.a.b.n = n end", "deep"),
         ("for seat in ipairs(s.seats) do wait(); s.seats[seat] = 'me' end", "seats"),
-        ("world.call('post', 'deliver', { jobs = s.queue }); table.clear(s.queue)", "queue"),
+        ("world.send('post', 'deliver', { jobs = s.queue }); wait(); table.clear(s.queue)", "queue"),
         ("local n = rawget(s.scores, 'ada'); wait(); rawset(s.scores, 'ada', n + 1)", "scores"),
         ("local n = s.scores.ada; wait(); local t = s.scores; rawset(t, 'ada', n)", "scores"),
         ("local copy = table.clone(s); wait(); s.scores.ada = copy.scores.ada + 1", "scores"),
