@@ -23,6 +23,10 @@ impl World {
         if owner.gate.contains(&id) && !is_top {
             return;
         }
+        // A view or a vote may be overdue, and a holder that has ended no turn then waits on as a draft.
+        if matches!(handler.wait, Wait::Fetch(..) | Wait::Vote) {
+            next.extend(self.let_go(id, setting));
+        }
         match handler.wait {
             Wait::Ready => next.extend(self.run_or_lapse(object, handler, false, setting)),
             Wait::Lane => {
