@@ -1,4 +1,4 @@
-//! The line at a gate is served oldest first.
+//! No one starves in the line at a gate: at most a few later handlers take the gate first.
 //!
 //! A breach costs only time, so no answer shows it. Under faults a line is made anew by each owner, so only calm runs count.
 

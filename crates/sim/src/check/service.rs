@@ -33,6 +33,14 @@ fn is_excused(history: &History, attempt: &Attempt) -> bool {
             || lines::explain_refusal(history, attempt)
             || (history.ran_out_of_time(attempt) && lines::explain_timeout(history, attempt));
     }
+    // A handler that only writes catches nothing, so its write's timeout is its own.
+    if let Some(write) = plan.handler(attempt.tag).filter(|handler| handler.passes).map(|handler| handler.steps[0]) {
+        let took_its_time = attempt.ended - attempt.began >= u64::from(limits::DEFAULT_TIMEOUT_MS) * MS * 98 / 100;
+        let write = Attempt { tag: write, by: Party::Object(step.host.clone()), ..attempt.clone() };
+        if attempt.code() == Some(Code::Timeout) && took_its_time && waits::holds_up(history, &write) {
+            return true;
+        }
+    }
     let is_demanding = matches!(step.action, Action::Read { bound: Bound::Ms(ms), .. }
         if ms < limits::DEFAULT_MAX_AGE_MS && u64::from(ms) * MS < unhindered);
     if attempt.code() == Some(Code::Stale) {

@@ -190,6 +190,17 @@ impl<'h> Course<'h> {
         calls.iter().enumerate().filter(|(_, it)| may_pause(it)).map(pause).collect()
     }
 
+    /// Before a turn that ends in a letter counts, its handler may hold the gate and wait for the target's, for a call's time.
+    fn knocks(&self, handler: Tag) -> impl Iterator<Item = Span> {
+        let letters = self
+            .steps_of(handler)
+            .filter(|step| matches!(self.history.plan.action(*step), Action::Write { .. } | Action::Call { .. }));
+        letters.filter_map(|step| {
+            let made = self.began_at(step)?;
+            Some((self.history.first_asked_at(step, made).max(made.saturating_sub(LONGEST_CALL)), made))
+        })
+    }
+
     /// When the handler first took the gate, if it had to stand in line for that. A call back does not.
     pub fn served_at(&self, handler: Tag) -> Option<Micros> {
         let plan = self.history.plan;
@@ -212,6 +223,6 @@ impl<'h> Course<'h> {
     /// When the handler ran, paused or held its object.
     pub fn activity(&self, handler: Tag) -> impl Iterator<Item = Span> {
         let turns = self.turns(handler).chain(self.undoings(handler)).map(|at| (at, at + SCRIPT_TICK));
-        turns.chain(self.pauses(handler)).chain(self.holds(handler).map(|(_, span)| span))
+        turns.chain(self.pauses(handler)).chain(self.knocks(handler)).chain(self.holds(handler).map(|(_, span)| span))
     }
 }

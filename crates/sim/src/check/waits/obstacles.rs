@@ -31,7 +31,7 @@ pub fn of(course: &Course, attempt: &Attempt) -> Vec<Span> {
     match attempt.by {
         Party::Client(_) => {
             spans.extend(clients_earlier_writes(course, attempt));
-            spans.extend(clients_earlier_question(course, attempt));
+            spans.extend(clients_earlier_events(course, attempt));
         }
         _ => {
             spans.extend(earlier_letters(course, attempt, target));
@@ -103,27 +103,36 @@ fn clients_earlier_writes(course: &Course, request: &Attempt) -> Vec<Span> {
     history.all_attempts().filter(is_ahead).flat_map(|it| while_in_line(course, it)).collect()
 }
 
-/// A client's write also stays behind its event that is asking a failed callee's shard about a letter, until the failover.
-fn clients_earlier_question(course: &Course, write: &Attempt) -> Option<Span> {
+/// A client's write also stays behind its event that has asked about a letter's target, and those that came behind that one.
+fn clients_earlier_events(course: &Course, write: &Attempt) -> Vec<Span> {
     let (history, plan) = (course.history, course.history.plan);
-    let victim = history.victim.as_ref().filter(|_| matches!(plan.action(write.tag), Action::Write { .. }))?;
-    let is_to_victim = |step: Tag| {
-        matches!(plan.action(step), Action::Write { .. } | Action::Call { .. })
-            && victim.shards.contains(&history.cluster.map().shard_of(target_of(history, step)).id)
+    if !matches!(plan.action(write.tag), Action::Write { .. } | Action::Delete) {
+        return Vec::new();
+    }
+    let is_letter = |step: Tag| matches!(plan.action(step), Action::Write { .. } | Action::Call { .. });
+    let is_ahead = |event: &&Attempt| {
+        let is_before = |copy: &Attempt| event.by == copy.by && event.began <= copy.began;
+        plan.handler(event.tag).is_some()
+            && plan.steps[event.tag].host == plan.steps[write.tag].host
+            && history.attempts[write.tag].iter().any(is_before)
     };
-    let may_ask = |event: &Attempt| {
-        (&event.by, &plan.steps[event.tag].host) == (&write.by, &plan.steps[write.tag].host)
-            && event.began <= write.began
-            && course.began_at(event.tag).is_none_or(|at| at >= write.began)
-            && course.steps_of(event.tag).skip(1).any(is_to_victim)
-    };
-    history.all_attempts().any(may_ask).then_some((victim.since, victim.since + SECOND))
+    let mut events = Vec::from_iter(history.all_attempts().filter(is_ahead));
+    events.sort_by_key(|event| event.began);
+    let mut spans = Vec::<Span>::new();
+    for event in events {
+        let follows_one = spans.iter().any(|(_, until)| *until >= event.began);
+        if follows_one || course.steps_of(event.tag).any(is_letter) {
+            spans.push((event.began, course.began_at(event.tag).unwrap_or(event.ended + LINGERS)));
+        }
+    }
+    spans
 }
 
-/// When a write can have waited for a holder.
+/// When a write can have waited for a holder or an event.
 fn while_in_line(course: &Course, write: &Attempt) -> impl Iterator<Item = Span> + use<> {
     let stay = (write.began, if write.is_in_doubt() { write.ended + LINGERS } else { write.ended });
-    let spans = holders_against(course, write.tag).into_iter().filter(move |it| meet(*it, stay));
+    let spans = holders_against(course, write.tag).into_iter().chain(clients_earlier_events(course, write));
+    let spans = spans.filter(move |it| meet(*it, stay));
     spans.map(move |(from, until)| (from, until.min(stay.1)))
 }
 
