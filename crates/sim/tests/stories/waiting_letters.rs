@@ -15,6 +15,8 @@ const STALL: &str = r#"return {
         world.call(event.args.depot, "deliver", event.args.steps, { timeout_ms = event.args.timeout_ms })
     end,
     deliver = function(self, event) for _ = 1, event.args do end self.state.delivered += 1 end,
+    post = function(_, event) world.send(event.args, "deliver", 1); return world.call(event.args, "tally") end,
+    tally = function(self) return self.state.delivered end,
     ask = function(self, event) self.state.asked += 1; self.state.asked += world.call(event.args, "ask_back") end,
     ask_back = function(_, event) world.call(event.from, "deliver", 1); return 0 end,
 }"#;
@@ -52,6 +54,26 @@ fn every_buyer_is_served_while_clients_overload_the_depot() {
     let served = served(cluster, &purchases);
     assert_eq!(cluster.field(&depot, "delivered"), served);
     assert!(served > purchases.len() * 3 / 4, "{served} were served");
+}
+
+#[test]
+fn a_call_follows_its_objects_send_while_clients_overload_the_depot() {
+    let mut plaza = Plaza::new();
+    plaza.cluster.deploy("stall", STALL).unwrap();
+    let (lamp, depot) = (plaza.object("ann", "lamp", json!({})), plaza.id("depot"));
+    let cluster = &mut plaza.cluster;
+    let (depot, seller) = (stall(cluster, "ann", depot), stall_on(cluster, 2, "ann", "fair"));
+    let (mut crowd, mut posts) = (Vec::new(), Vec::new());
+    for _ in 0..300 {
+        crowd.extend((0..100).map(|_| cluster.submit(0, Call::new(&*lamp, event("work", json!(50_000))))));
+        posts.push(cluster.begin_event(&seller, "post", json!(depot)));
+        cluster.run_for(10 * MS);
+    }
+    assert!(served(cluster, &crowd) < crowd.len() * 2 / 3, "the depot was not overloaded");
+    assert!(served(cluster, &posts) > posts.len() / 2);
+    let mut tallies = Vec::from_iter(posts.iter().filter_map(|post| cluster.wait_for_result(*post).ok()?.as_u64()));
+    tallies.sort_unstable();
+    assert_eq!(tallies, Vec::from_iter(1..=tallies.len() as u64));
 }
 
 #[test]
