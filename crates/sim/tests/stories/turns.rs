@@ -182,11 +182,11 @@ fn with_a_silent_buyer() -> (Shop, RequestId) {
 }
 
 #[test]
-fn rivals_wait_for_a_draft_with_the_gate_only_until_its_trade_times_out() {
+fn a_draft_that_waits_for_a_silent_server_does_not_keep_the_gate() {
     let (mut shop, purchase) = with_a_silent_buyer();
     let slowest = flip_prices_during(&mut shop, purchase);
     assert_eq!(code(shop.cluster.wait(purchase)), Some(Code::Timeout));
-    assert!((9 * SECOND..10_100 * MS).contains(&slowest), "{slowest}");
+    assert!((100 * MS..250 * MS).contains(&slowest), "{slowest}");
     shop.cluster.event(&shop.id, "flip_price", json!(null)).unwrap();
 }
 
@@ -200,12 +200,13 @@ fn a_draft_with_the_gate_keeps_out_plain_writes_that_clash_and_lets_others_pass(
     }
     let [writer, other] = [(); 2].map(|()| shop.cluster.add_client(Principal::operator(), false));
     let write = Op::Write(Write { set: Packed::from_json(&json!({ "price": 10 })), ..Write::default() });
-    let write = shop.cluster.submit(writer, Call::new(shop.id.clone(), write).timeout_ms(20_000));
+    let write = shop.cluster.submit(writer, Call::new(shop.id.clone(), write));
     let note = shop.cluster.submit(other, Call::new(shop.id.clone(), event("note", json!("passed"))));
     shop.cluster.wait(note).unwrap();
-    shop.cluster.run_for(500 * MS);
-    assert!(shop.cluster.outcome(write).is_none() && shop.cluster.outcome(purchase).is_none());
+    shop.cluster.run_for(80 * MS);
+    assert!(shop.cluster.outcome(write).is_none());
     shop.cluster.wait(write).unwrap();
+    assert!(shop.cluster.outcome(purchase).is_none());
     assert_eq!(shop.state()["price"], 10);
 }
 

@@ -162,6 +162,13 @@ impl Owner {
         }
     }
 
+    /// The same, unless it runs inside another holder.
+    pub(in crate::owner) fn let_go_if_alone(&mut self, handler: &mut Handler) {
+        if self.gates().of(&handler.start).is_some_and(|gate| gate.holders.is_only_a_draft(handler.id)) {
+            self.let_go(handler);
+        }
+    }
+
     pub(super) fn leave_holders(&mut self, key: &Key, handler: u64) {
         let gate = self.gates_mut().by_object.get_mut(key).expect("it is a holder");
         let was_inherited = gate.holders.get(handler).is_some_and(|holder| holder.tenure == Tenure::Inherited);
