@@ -7,9 +7,9 @@ They judged by reading, except where [a fault was planted](#planted-faults).
 
 | Change | What it let through | Now |
 |---|---|---|
-| `19-callees` allowed 120 ms in place of 50 | A call's wait for a cut-off callee | It allows 60. The old bound is bug 380's marked test |
-| `62-count` accepted `timeout` | A count after an effect that never returns | The old case passes again. The other checks every payment, and ends within 2,050 ms |
-| The simulator's `check_ahead` went | Claims that are too wide | `19-side-by-side` draws 50 handlers that must run side by side. Seeds still miss a needless wait that ends in time |
+| `callees-and-leaves` allowed 120 ms in place of 50 | A call's wait for a cut-off callee | It allows 60. The old bound is bug 380's marked test |
+| `counts-beside-trades` accepted `timeout` | A count after an effect that never returns | The old case passes again. The other checks every payment, and ends within 2,050 ms |
+| The simulator's `check_ahead` went | Claims that are too wide | `side-by-side-shapes` draws 50 handlers that must run side by side. Seeds still miss a needless wait that ends in time |
 | `serial`'s `share_gate` | Any wait behind a gate whose other users needed the failed node, which is bug 174 | Those users add their time, and their need of that node excuses nothing. A seed that meets bug 174 fails |
 | `contract` passed over stamps for a second after any machine's freeze | An error of any size, on any link | A stamp may be late only by as much as clocks stood still. Allowing for the receiver's clock alone failed 17 of 200 seeds, since senders and hops hide time too |
 | `phase` allowed all machines' freezes, early or late | Any phase, once they added up to 850 ms | Only freezes of the timer's owner count, and only for late ticks |
@@ -40,10 +40,10 @@ They judged by reading, except where [a fault was planted](#planted-faults).
 | `serial`'s windows, after a call to the other shop | That a stretch stands at the place in the book of its gift, or of its look by a computed id | As for a call back above |
 | `claims`, by `is_awaited` | That a circle's call keeps to the line while a holder has let go | Bystanders in that line wait for the holder, and it for the call. The product itself says which calls those are, as it does for calls back |
 | Two stories of large results in `budget.rs` | That a holder whose handlers have overdrawn its keys can still send keyed events to that creator | The other choice forgot outcomes (bug 353). The release refused sooner. It is a part of bug 63 again, and has no marked test |
-| `400-read-asked-anew`, whose slower line takes 700 ms and not 800 | That a read of 800 ms which is asked anew ends within its 1 s | At 800 ms the read's whole second is used up, so the seed decides: it waits 200 ms for the fetch under way, and 800 ms for its own. On eight seeds, 799 ms always passes and 801 ms never does, in 62b93f0 too. Both lines still take over half of the timeout, which is what shows bug 400 |
+| `deadlines-of-a-read-asked-anew`, whose slower line takes 700 ms and not 800 | That a read of 800 ms which is asked anew ends within its 1 s | At 800 ms the read's whole second is used up, so the seed decides: it waits 200 ms for the fetch under way, and 800 ms for its own. On eight seeds, 799 ms always passes and 801 ms never does, in 62b93f0 too. Both lines still take over half of the timeout, which is what shows bug 400 |
 | `upgrades-come` marks sleeps of seven minutes again | Nothing that 3da40e6 required | The fix that passed it was undone, and the test of that fix went with it |
 | The control of bug 73's first test, which is not in this repository | That a new follower's first view is from before a turn that is being saved | No promise names that view. `followers.rs` requires the emit of every turn after the first view, whichever that is |
-| Seven cases of `19-callees`, `380-question`, `120-order` and `140-gifts` are marked as bug 380 | That a client waits at most about 100 ms behind its own event's call to a failed node | It is a product fault, and the cost of fixing bug 301's `conflict`. The bounds are the same, and any other failure still fails them. The wait may now last until the call's timeout, which `380-question` holds. Two of the seven share no field with the stuck event, and no fix has been tried for those |
+| Seven cases of `callees-and-leaves`, `questions-to-a-failed-callee`, `order-of-a-clients-events` and `gifts-from-callees` are marked as bug 380 | That a client waits at most about 100 ms behind its own event's call to a failed node | It is a product fault, and the cost of fixing bug 301's `conflict`. The bounds are the same, and any other failure still fails them. The wait may now last until the call's timeout, which `questions-to-a-failed-callee` holds. Two of the seven share no field with the stuck event, and no fix has been tried for those |
 | `errors`, by `wait_for_room` | That a client's request does not time out while a whole room of its earlier ones to that shard is open | A session takes requests in order, and only seeds with a room of 4 to 64 can fill it. Those ahead are judged only if they time out too |
 | `age`, by `is_shared` | That a peek keeps its age if two followers stood still with the node that served it | That is a wrong answer, but a part of bug 34 that the manual names and a marked test shows. It is wider than that needs: two followers of any one of that node's shards are enough. Ghosts now get the allowances that actors had. For scripts it is stricter, since one follower was enough |
 | `isolation`, by `needs_callers_lock` | That a call ends soon if its callee asks for a lock that the caller holds | A lock is held until its handler ends, so that call can only time out. It adds that call's own timeout, twice if keyed. It goes by the plan, so it adds that time even if the callee never reached the lock |
@@ -51,13 +51,13 @@ They judged by reading, except where [a fault was planted](#planted-faults).
 | `service`, by `is_too_far_back` and `is_draining` | That an avatar's line never refuses an event | The manual has that refusal, and the rule for draining still catches bug 461. Each drain must go back to a refusal by a line of over 8 |
 | The client of `check_room_behind_peeks_of_a_lost_shard`, in `peeks.rs` | That the story holds for a client whose two ways into the grid both fail | It got such a client only by a shift of random draws, and the assertions are the same. That client found bug 460, which has two stories. Neither requires that peeks which reach a node late give up their places when their client's time is up |
 | The pinned seeds of bugs 394 to 396 went | That those three seeds keep failing | Bugs 394 and 395 have stories that pass. Bug 396 was the checker's fault, and has no test |
-| `serial`'s `waits_to_destroy` | That a destroy takes no time from earlier handlers that use nothing of its shop | The old bound was wrong: bug 20's fix makes it wait for them. Their need of a failed node still excuses nothing. It goes by the plan, so it also adds the time of a handler whose only call is its last step, and for a destroy that is never reached. `549-destroy-in-line` bounds the wait |
+| `serial`'s `waits_to_destroy` | That a destroy takes no time from earlier handlers that use nothing of its shop | The old bound was wrong: bug 20's fix makes it wait for them. Their need of a failed node still excuses nothing. It goes by the plan, so it also adds the time of a handler whose only call is its last step, and for a destroy that is never reached. `destroy-in-line` bounds the wait |
 | `await_room_in_busy_logs`, before a seed mends its scripts | That all logs are idle at once within 1.25 s. They now have 120 s | The old wait was wrong, since nothing promises idle logs while handlers still call each other. A log must still save within a second all that it had, so a stuck or slow one fails as before. The other callers keep the old wait |
 | `upkeep` first switches off nodes that have left the map | That its chores hold beside a drained node that still runs | It took such a node for a spare (bug 548). Only seeds that lost a drain's answer had one. No limit changed, and a story of `folders.rs` requires the replacement once a node has joined |
 | The six pinned seeds of bugs 546 to 549 went | That those seeds keep failing | Bug 546 has a test in the log's `owners.rs`, and two seeds were the checkers' mistakes. The other three are parts of bugs 173 and 422, which have marked cases. On bab7c241, seeds 16204716 and 16037639 still fail, and 16025561 passes with no fix of its cause |
 | `a_callee_that_sits_out_an_outage_can_be_deleted_and_its_start_given_up` | That the delete succeeds at once. It must get `conflict`, and succeed a minute later | The old story required a delete to cut a half-done handler, which is bug 523. All that follows is the same. The minute is a real cost of that fix |
-| `560-timers-in-claims` lost 59 passing cases | That timers and watches are part of a claim | Their fix was undone, and no test of 9c8c2cfd required them. Marked cases show timers, sends and spawns, but none shows a watch. Its crowds are new ones, and the four old ones still pass on bab7c241 |
-| One case of `528-old-answers`, two of `551-two-flags` and one of `536-door` are marked again, and the door that reads passes went | What fixes since 9c8c2cfd had given | Those fixes caused bugs 577, 572 and 579, and were undone or narrowed. These are product faults, which the README lists. The marked cases keep their load and assertions. No test of 9c8c2cfd required any of the five |
+| `timers-and-sends-of-holders` lost 59 passing cases | That timers and watches are part of a claim | Their fix was undone, and no test of 9c8c2cfd required them. Marked cases show timers, sends and spawns, but none shows a watch. Its crowds are new ones, and the four old ones still pass on bab7c241 |
+| One case of `drafts-and-old-answers`, two of `views-of-two-flags` and one of `crowds-at-a-door` are marked again, and the door that reads passes went | What fixes since 9c8c2cfd had given | Those fixes caused bugs 577, 572 and 579, and were undone or narrowed. These are product faults, which the README lists. The marked cases keep their load and assertions. No test of 9c8c2cfd required any of the five |
 
 ## As strict, with a setting that is not the default
 
@@ -97,7 +97,7 @@ The settings stand for costs. Three members that have restarted no longer serve 
 | `names_until`, in the tests of HTTP | It passes over the new `unreachable`, and asserts the same of `line` and `missed`. No test requires that a healthy node is never named |
 | The seeded story of sends and calls in `channels.rs` | It waits up to 10 s for owners before each fault, since it could not fail over a shard that had none. So no fault begins in such a gap. It has two more seeds, and the same assertions |
 | `the_operators_keys_leave_a_full_shard_room_for_keys_to_creators_objects` | Three creators fill the shard, where one did not. It requires of 600 keys what it did of one |
-| `301-wrong-guess` | Its first three cases slow the link later, so that the caller still guesses. Their assertions are the same, and four new cases require service on a link that was always slow |
+| `callees-of-one-name` | Its first three cases slow the link later, so that the caller still guesses. Their assertions are the same, and four new cases require service on a link that was always slow |
 | The story of an id that a release made again, in `tokens.rs` | It makes the same comparison after a failover too |
 | The fault harness | A restarted process has its limit on memory from its first instruction |
 | `both_sides_of_every_transfer_keep_their_history_across_a_restore` | It asserts the same of the restored lists. Its guard now counts live lists that wait for a verdict (bug 506), where it counted rows that they lacked. Run with no verdict held back, the guard counts 0 in place of 50, and fails as it should. It no longer requires an answer to those live lists, which `undecided.rs` does |
@@ -107,21 +107,21 @@ The settings stand for costs. Three members that have restarted no longer serve 
 | `deleting_a_script_whose_starts_all_fail_holds_up_no_one` | It asserted bug 502. It now requires all 2,000 starts after the deletion and none after a deploy, with the same bound on writes in both |
 | Bug 355's mark in `transit.rs` | It requires 12 writes in place of 3, which include those. The bug shows only in later ones, so the mark rests on timing |
 | `assert_outlives_strangers`, in `folders.rs` | It also requires that no stranger rescues a shard. Each older caller restarts the same nodes |
-| `173-no-order` | Its two marked cases pass, in rings of 2 and 3 and with four gaps. The new marked ones add a write before the call |
-| `303-second-views` | The marked drain passes, in six forms. Each first writes the field `n`, which the marked one did not. That one was run again, and passes too |
+| `circles-with-no-order` | Its two marked cases pass, in rings of 2 and 3 and with four gaps. The new marked ones add a write before the call |
+| `sleeps-and-own-views` | The marked drain passes, in six forms. Each first writes the field `n`, which the marked one did not. That one was run again, and passes too |
 | The grid's `hidden_pause.rs` | Its marked case passes. The link is idle for 151 ms longer, and the frame comes 49 ms sooner after the pause. 31 more pauses are tried |
-| `36-rolls`, `62-count`, `301-wrong-guess`, `393-no-circle`, `421-check-then-view`, `422-lock-and-gate`, `423-read-beside-a-trade`, and the tests of bugs 34, 201, 325 and 424 | Marks came off. Each keeps its case and requires at least as much. `421-check-then-view` now also requires that the loser gets `conflict` |
+| `offers-and-rolls`, `counts-beside-trades`, `callees-of-one-name`, `slow-holder-is-no-circle`, `sleeps-between-check-and-view`, `locks-in-calls-back`, `deadlines-of-a-read-beside-a-trade`, and the tests of bugs 34, 201, 325 and 424 | Marks came off. Each keeps its case and requires at least as much. `sleeps-between-check-and-view` now also requires that the loser gets `conflict` |
 | The simulator's `phase`, its freezes and its client | A freeze records each shard's real voters, and an answer records the node that sent it. `phase` allows the same |
-| The loop of `421-check-then-view` that tests all values for something else | It required two handlers to get one seat, which is a lost update. It now requires that one does, and that the other gets `conflict` |
-| The board of `501-older-view`, and `rush` in `525-busy-board` | The board has a script with one handler, which only a new case calls. `rush` takes near buyers and more handlers, which only new cases pass. The older cases have the same load, timing and assertions, and the files as they were still pass after the fix of bug 543 |
-| `462-view-across-an-effect`, `523-removals`, `533-loops-and-computed-keys`, `removals.rs`, `room.rs` and `cli/tests/sim.rs` | They only gained cases, and their scripts handlers for those. The new mark of bug 462 is on a case that was right before the fix of [bug 536](bugs/536-a-door-serves-one-at-a-time.md), though no test required it. Bug 546's mark is a pinned seed, so a change of timing can hide the bug and fail that test |
+| The loop of `sleeps-between-check-and-view` that tests all values for something else | It required two handlers to get one seat, which is a lost update. It now requires that one does, and that the other gets `conflict` |
+| The board of `views-of-paused-turns`, and `rush` in `crowds-at-a-busy-board` | The board has a script with one handler, which only a new case calls. `rush` takes near buyers and more handlers, which only new cases pass. The older cases have the same load, timing and assertions, and the files as they were still pass after the fix of bug 543 |
+| `views-across-an-effect`, `destroy-and-go-on`, `sleeps-and-computed-keys`, `removals.rs`, `room.rs` and `cli/tests/sim.rs` | They only gained cases, and their scripts handlers for those. The new mark of bug 462 is on a case that was right before the fix of [bug 536](bugs/536-a-door-serves-one-at-a-time.md), though no test required it. Bug 546's mark is a pinned seed, so a change of timing can hide the bug and fail that test |
 | The deletes of `removals.rs` | They required a delete to succeed after its wait, which is bug 523. They now require `conflict` and whole gold within the same times. The old mark's assertion is among them |
 | Bug 357's marked write in `room.rs` | It passes, as one of seven ways under three faults, with a wait of 20 s in place of 2. Five of those 21 cases were marked again when [bug 569](bugs/569-retried-write-lands-late.md) was fixed, and a write and a call side by side gave way to a call beside a sleep. No test of 9c8c2cfd required those |
-| `501-older-view`, `523-removals`, `525-busy-board`, `528-old-answers`, `533-loops-and-computed-keys` and `536-door` | Thirteen marks came off. The files of 9c8c2cfd were run on bab7c241: those 13 failed only because their bugs no longer show, and the other 132 cases passed. One case of bug 523 is now refused with no effect, where the mark asked only for whole gold. The door's switch now has a field that keeps changing, which is harder |
+| `views-of-paused-turns`, `destroy-and-go-on`, `crowds-at-a-busy-board`, `drafts-and-old-answers`, `sleeps-and-computed-keys` and `crowds-at-a-door` | Thirteen marks came off. The files of 9c8c2cfd were run on bab7c241: those 13 failed only because their bugs no longer show, and the other 132 cases passed. One case of bug 523 is now refused with no effect, where the mark asked only for whole gold. The door's switch now has a field that keeps changing, which is harder |
 | `claims`, by `has_lock_of_call`, and `serial`'s `may_suspend_after` | Each adds a condition to an old allowance, so both are only stricter |
 | The log's simulated network, `old_keys.rs`, and the callers of `RestoreScript` | Only their set-up changed. No older test stalls a link |
 | `follow_over_a_narrow_line`, in the client's `reads.rs` | It waits 5 ms, so that the stage acknowledges a `Follow` before its views, as a real owner does. Its sizes, rounds and bounds on resets are the same |
-| The crowds of `fresh_crowds.rs`, and the door's races in `536-door` | The crowds moved into a helper, with the same load and 900 ms. The races start their second event and then wait for it, and have three more cases |
+| The crowds of `fresh_crowds.rs`, and the door's races in `crowds-at-a-door` | The crowds moved into a helper, with the same load and 900 ms. The races start their second event and then wait for it, and have three more cases |
 
 ## Planted faults
 
@@ -131,7 +131,7 @@ Each was run on seeds 1 to 300, which pass without it, under the narrowed checke
 |---|---|
 | A new owner does not make up a repeating timer's lost time | `phase`, in 14 seeds |
 | A line refuses with ten times its margin | `service`, in 3 seeds |
-| Every handler that waits takes the gate alone | No seed. 40 of the 50 cases of `19-side-by-side` |
+| Every handler that waits takes the gate alone | No seed. 40 of the 50 cases of `side-by-side-shapes` |
 | Events that are held for an upgrade are not woken by it | No seed |
 | An owner ignores that its clock has stood still | No seed. Nor did `age` object in seeds 301 to 1,500. Seed 718 failed `serial`, by a `conflict` that was not traced |
 

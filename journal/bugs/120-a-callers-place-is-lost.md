@@ -19,7 +19,7 @@ would make them need the failed node, against promise 5. Without the gate, a cal
 
 ## Tests and cost
 
-`crates/cli/tests/bugs/120-order.test.luau`. Before the fix, all of its cases on order failed, and 62b93f0 passed them.
+`crates/cli/tests/bugs/order-of-a-clients-events.test.luau`. Before the fix, all of its cases on order failed, and 62b93f0 passed them.
 
 A client's plain requests now wait for its question too: a round trip, or 100 ms at most ([bug 380](380-question-delays-its-client.md)). An event that clashes with a waiter that keeps its place needs whatever that one needs.
 A claim with the gate notes whether its holder has work left, in a field that it already had.

@@ -18,7 +18,7 @@ A trade carries its handler's callers, and the object that votes on it adds the 
 Two wider rules were dropped. Claiming all items for each such call would hold up the object's stall. Adding every arriving item to the holder's claim would let any transfer do so.
 
 A gift still lands as a transfer does if its call has timed out. So it does if its caller has let others in [for a circle](300-letting-go-lets-everyone-in.md), and they have clashed both with the gift and with the caller. No order fits then, and they have already seen the caller half done.
-The only other choice is to refuse the gift, which its caller has paid for. `173-no-order.test.luau` marks that case.
+The only other choice is to refuse the gift, which its caller has paid for. `circles-with-no-order.test.luau` marks that case.
 
 Nothing helps once the circle has formed. [Bug 173](173-conflict-after-letting-go.md#keeping-first-calls-from-forming-a-circle) has the rule that keeps first calls from forming one, and the program for which no fix exists.
 
@@ -30,14 +30,14 @@ Seed 15100275 has one whose calls are made inside `world.all`, which asks no que
 This was built and dropped. A holder that had let go kept out any turn which would leave it passed both by a count of its items and by a clash with its own uses. No gift could then be out of order, and seeds 15816373 and 15100275 passed.
 
 But the circle was no longer parted. In the marked cases the call timed out after its caller's effect, with no fault, so the order never got its sword. That is [bug 24](24-paid-then-conflict.md) again, and lasts, where the half-done view is brief.
-It also failed the eight cases of `173-no-order.test.luau` in which the holder gets no gift, and an order exists. Applying it only to holders with a further call would spare those eight, but not a holder whose further call gives nothing. Nor would it cover a gift from the circle's own call.
+It also failed the eight cases of `circles-with-no-order.test.luau` in which the holder gets no gift, and an order exists. Applying it only to holders with a further call would spare those eight, but not a holder whose further call gives nothing. Nor would it cover a gift from the circle's own call.
 Refusing the gift loses the same payment. It would also refuse after a count of some other item, since a count claims all items.
 
 **No fix is left to try.** Each choice either shows the caller half done or leaves it so.
 
 ## Tests and cost
 
-**Test.** `crates/cli/tests/bugs/140-gifts.test.luau`, of which 16 cases failed before the fix.
+**Test.** `crates/cli/tests/bugs/gifts-from-callees.test.luau`, of which 16 cases failed before the fix.
 
 **Cost.** "Count, call, return" goes one at a time if its callee has a trade anywhere in its code. The stall, the door, the light and the standard mix make no such call. `Prepare` has one more field on the wire.
 

@@ -48,17 +48,17 @@ The first plan was that the question reserve the callee's gate. It was dropped o
 The wait is [short](526-outranked-caller-times-out.md), so that a slow or failed server behind the earlier caller is hardly felt. Ranks are not logged, so a holder has none after a failover.
 A circle can form in those cases, and is then parted as before.
 
-It also forms if the later caller does not ask: one that has work left, has only read, has traded, makes an offer or forks. `173-no-order.test.luau` marks the first of these.
+It also forms if the later caller does not ask: one that has work left, has only read, has traded, makes an offer or forks. `circles-with-no-order.test.luau` marks the first of these.
 Letting every first call without an offer or a fork ask was built and dropped. The Luau tests of bugs passed, but two stories failed, since the change that a handler makes before a call is then not saved until its callee answers.
 That would also spread [bug 380](380-question-delays-its-client.md) to every "count, call, record". A caller that has only read or has traded keeps no place while it asks, so its client's later events could pass it where they now wait for its claim.
 
-**Test.** `crates/cli/tests/bugs/173-let-go.test.luau` replaces the pinned seed. Before the fix it failed with the seed's error. `173-no-order.test.luau` has 17 circles of first calls, of which nine or ten failed before the ranks.
+**Test.** `crates/cli/tests/bugs/circles-and-hidden-uses.test.luau` replaces the pinned seed. Before the fix it failed with the seed's error. `circles-with-no-order.test.luau` has 17 circles of first calls, of which nine or ten failed before the ranks.
 
 **Cost.** A turn that passes a holder which has let go logs that holder's claim again, if it has used something new. Claims have two more parts, which an earlier release cannot read.
 A handler that counts and then makes several calls takes one more round trip, and its client's later requests to the object wait for that. An outranked caller waits even if its callee would not have.
 
 **Independent review.** 24 new scripts let go in a circle and then needed their object again, through slow links, crashes and cuts. They found [bug 300](300-letting-go-lets-everyone-in.md) and
-[bug 302](302-new-owner-parts-no-circle.md). `173-no-order.test.luau` marks the case that has no order.
+[bug 302](302-new-owner-parts-no-circle.md). `circles-with-no-order.test.luau` marks the case that has no order.
 
 **Independent review of the ranks.** On five nodes 40 ms apart, ten peers that pay, call and record at random had 5 `conflict`s in 120 events, against 56 before.
 But a caller also waits where there is no circle. One whose callee was waiting for a slow third object took 1.2 s, against 0.3 s. With a call timeout of 10 s and a deadline of 5 s it timed out in 10 of 10 runs, which the earlier code and 62b93f0 served.

@@ -38,9 +38,9 @@ Claims that an earlier release logged count as sharing the gate, so they keep ne
 
 ## Tests
 
-`crates/cli/tests/bugs/19-*.test.luau`: the two cases, 83 races in varied styles and with crashes, 60 rings, and callees that are cut off. The `serial` check now allows
+`calls-back-last-seat`, `calls-back-one-reward`, `races-in-many-styles` and `callees-and-leaves` in `crates/cli/tests/bugs`: the two cases, 83 races in varied styles and with crashes, 60 rings, and callees that are cut off. The `serial` check now allows
 no `conflict` from a circle within an object and no answered call back outside its cause, and its search is complete. Four stories that expected such a `conflict` now
-expect the serial result. A stretch with changes may take effect before its last calls back, as that of a holder which has let go does; its values must still fit one order. The simulator's check that a claim foresees no more code than lies ahead is gone with its subject. `19-side-by-side.test.luau` draws 50 handlers
+expect the serial result. A stretch with changes may take effect before its last calls back, as that of a holder which has let go does; its values must still fit one order. The simulator's check that a claim foresees no more code than lies ahead is gone with its subject. `side-by-side-shapes.test.luau` draws 50 handlers
 from the shapes that the manual runs side by side, and bounds the simulated time of 16 rivals.
 
 The generator draws the shapes of 19 to 26. Each was put back alone, and each seed below fails `serial` with its bug and passes without it. A change to the generator or to timing moves these seeds.

@@ -17,7 +17,7 @@ So a draining line also judges its last eight, counts the turn at its head and t
 
 Letting an early turn keep its vote would mend the first load with no refusal. It was not built: the earlier event may need or count the items that the vote holds.
 
-**Tests.** `crates/cli/tests/bugs/200-mixed-purchases.test.luau`, and `a_load_of_unequal_events_that_was_served_in_full_is_so_again_after_a_fault` in `stories/steady.rs`. Both failed first.
+**Tests.** `crates/cli/tests/bugs/load-after-a-slow-event.test.luau`, and `a_load_of_unequal_events_that_was_served_in_full_is_so_again_after_a_fault` in `stories/steady.rs`. Both failed first.
 
 **Cost.** Refusals come in spells. A spell lasts until the line is empty, which is about a quarter of the events' timeout, and it also refuses that client's quick events for that avatar and object.
 

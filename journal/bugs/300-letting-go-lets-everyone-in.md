@@ -17,7 +17,7 @@ It now waits for all that the holder has used. Since [bug 422](422-lock-and-gate
 **Checkers.** `claims` lets a call pass the line while a holder has let go. `serial` lets a stretch take effect before its later gifts and looks by an outside id, as it did for calls back, if it has
 called the other shop. Seed 11009399 had such an order, and the search had not been allowed to find it.
 
-**Tests.** `300-let-go-for-calls.test.luau` and `serial-circles.test.luau`, in `crates/cli/tests/bugs`. The latter's 24 scripts all failed before this fix and that of [bug 302](302-new-owner-parts-no-circle.md).
+**Tests.** `circles-keep-rivals-out.test.luau` and `serial-circles.test.luau`, in `crates/cli/tests/bugs`. The latter's 24 scripts all failed before this fix and that of [bug 302](302-new-owner-parts-no-circle.md).
 
 **Cost.** Bystanders wait until the holder ends, as they do with no circle. No format changes. What is left is under [bug 173](173-conflict-after-letting-go.md) and [bug 140](140-callees-gift-escapes-its-caller.md).
 

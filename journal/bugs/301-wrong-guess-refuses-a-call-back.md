@@ -12,9 +12,9 @@ gold was debited and never credited. Release 62b93f0 ran that call back as a han
 | A guesser records who passes it, so that its call back gets a place before or after them | The call back was still refused if later events had clashed both with it and with its caller |
 | Ask for three of the node's measured round trips | Served links that are always slow, but not one that turns slow, a node that had not been heard, or a failover |
 | Ask for as long as the callee's node is heard | Nodes that share no group send each other nothing, so a healthy one is silent too |
-| Take the gate after 100 ms, and never guess | With a callee 300 ms away, a client's plain write passed its earlier event in the line (`120-order.test.luau`). Other clients waited for a failed callee too. |
+| Take the gate after 100 ms, and never guess | With a callee 300 ms away, a client's plain write passed its earlier event in the line (`order-of-a-clients-events.test.luau`). Other clients waited for a failed callee too. |
 
-**Test.** `crates/cli/tests/bugs/301-wrong-guess.test.luau`. The case of a link that turns slow failed before this fix.
+**Test.** `crates/cli/tests/bugs/callees-of-one-name.test.luau`. The case of a link that turns slow failed before this fix.
 
 **Cost.** [Bug 380](380-question-delays-its-client.md) has grown. A client's later requests to the object wait for a failed callee's failover, or for the call's timeout, where they waited 100 ms. Other senders do not wait.
 Seven cases that held that wait to about 100 ms are now marked. In one run of the independent history check's `near` part, with 35 faults, 3 of 10,618 bystanders' requests were too slow, at 258 to 275 ms, and none failed. Nothing changes while callees answer within 100 ms.

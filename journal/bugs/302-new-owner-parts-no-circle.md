@@ -10,4 +10,4 @@ Two objects called each other, and one's server crashed. One call then gave up w
 
 **Cost.** None.
 
-**Independent review.** The 18 new scripts with circles in `serial-styles.test.luau` and `305-waiting-call-back.test.luau` each met four crashes and two cuts, and this rule failed none. No claim that an earlier build had logged was tried.
+**Independent review.** The 18 new scripts with circles in `serial-styles.test.luau` and `circles-with-a-waiting-call-back.test.luau` each met four crashes and two cuts, and this rule failed none. No claim that an earlier build had logged was tried.

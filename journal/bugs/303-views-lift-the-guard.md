@@ -12,7 +12,7 @@ A copy by `table.clone(self.state)` had the same holes.
 
 The first try refused a right write from a second view whenever the first had lacked the field, since such a look had no place in the code. It now has the view's.
 
-**Test.** `crates/cli/tests/bugs/303-second-views.test.luau`. Ten of its first 24 cases failed before the fix.
+**Test.** `crates/cli/tests/bugs/sleeps-and-own-views.test.luau`. Ten of its first 24 cases failed before the fix.
 
 **Cost.** A handler that keeps a first look at a field, and writes that field from a later view or copy, gets `conflict` if the field has changed, even if it took the right field. Reading the field itself passes.
 Handlers that a release began keep their rules.

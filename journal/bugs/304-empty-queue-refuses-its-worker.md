@@ -6,7 +6,7 @@
 
 **Fix.** A place that was last found empty holds no element that the handler can have meant. An index that comes from an earlier look is still judged.
 
-**Test.** `crates/cli/tests/bugs/304-empty-queue.test.luau`, whose first case failed before the fix.
+**Test.** `crates/cli/tests/bugs/sleeps-and-queues.test.luau`, whose first case failed before the fix.
 
 **Cost.** None.
 

@@ -7,7 +7,7 @@ No rival had touched anything that either of them used. An independent try at th
 
 **Fix.** If the caller keeps a record of who has passed it, the call back may wait. It takes a claim of its own, and each of its turns is judged against that record.
 
-**Test.** `crates/cli/tests/bugs/305-waiting-call-back.test.luau`, of which eight cases failed before the fix.
+**Test.** `crates/cli/tests/bugs/circles-with-a-waiting-call-back.test.luau`, of which eight cases failed before the fix.
 
 **Cost.** Where no order fits ([bug 173](173-conflict-after-letting-go.md)), the `conflict` can now come in a later turn of the call back, after that one's own effects.
 

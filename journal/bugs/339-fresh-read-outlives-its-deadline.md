@@ -11,7 +11,7 @@ it ended after 2.7 s. Beside plain writes it was still waiting after 7 s.
 
 A call that has had its answer, or whose arguments differ in the next run, is a new call with all its time. If only plain writes keep that up, it is [bug 381](381-plain-writes-starve-a-turn.md).
 
-**Tests.** `crates/cli/tests/bugs/339-first-deadline.test.luau`. It came from a sweep of 15 kinds of call, after six openings, with three kinds of rival, to a slow or a silent owner.
+**Tests.** `crates/cli/tests/bugs/deadlines-across-reruns.test.luau`. It came from a sweep of 15 kinds of call, after six openings, with three kinds of rival, to a slow or a silent owner.
 
 **Cost.** Such a read raises `timeout` if its runs together outlast its time, though each would have been answered in time.
 

@@ -36,7 +36,7 @@ The row is an ordinary key, so it passes through failovers, splits and backups. 
 
 A number that another handler has stored is state like any other, and is not followed. A buyer cannot roll it again by being denied.
 
-**Test.** `crates/cli/tests/bugs/36-rolls.test.luau`. Seven of its ways sold dragons after the first fix. Two more did until draws were logged, one of them through the callee's failover. `crates/script/tests/engine/odds.rs` has the long sleep, and fails without that rule.
+**Test.** `crates/cli/tests/bugs/offers-and-rolls.test.luau`. Seven of its ways sold dragons after the first fix. Two more did until draws were logged, one of them through the callee's failover. `crates/script/tests/engine/odds.rs` has the long sleep, and fails without that rule.
 
 **Cost.** An offer with `want` is denied after a call to any handler that draws, whatever for, and after a call that has timed out and has not returned since.
 A handler that a release suspended keeps its rule for timeouts and callees' draws. Receipts and handlers' notes each have a new variant.

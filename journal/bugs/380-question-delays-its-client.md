@@ -30,4 +30,4 @@ Nor would passing mend the history check or five of the seven marked cases, whos
 
 Remembering a callee's answer, and using it only once the callee has been silent for 100 ms, was weighed again and not built. It would refuse a call back after a debit whenever a deploy had come since.
 
-**Test.** `crates/cli/tests/bugs/380-question.test.luau` has the bounds of 50 and 100 ms, marked, and holds the wait to the call's timeout. Its last four cases are those of the table. `19-callees.test.luau`, `120-order.test.luau` and `140-gifts.test.luau` have five more marked cases.
+**Test.** `crates/cli/tests/bugs/questions-to-a-failed-callee.test.luau` has the bounds of 50 and 100 ms, marked, and holds the wait to the call's timeout. Its last four cases are those of the table. `callees-and-leaves.test.luau`, `order-of-a-clients-events.test.luau` and `gifts-from-callees.test.luau` have five more marked cases.

@@ -31,4 +31,4 @@ A handler that makes its fresh reads first is not affected, unless one of them f
 
 ## Test
 
-`crates/cli/tests/bugs/381-plain-writes.test.luau`. Its last test is marked as expected to fail, as is that of `339-first-deadline.test.luau`.
+`crates/cli/tests/bugs/drafts-beside-plain-writes.test.luau`. Its last test is marked as expected to fail, as is that of `deadlines-across-reruns.test.luau`.

@@ -14,7 +14,7 @@ A new owner does so for every handler that has had no turn under it, since it ha
 The circle still costs the destroyer's caller a `timeout`: the destroy waits for the first handler, whose call waits for that caller. No order serves both, since the first handler would outlive its object.
 Refusing a call that may destroy, before its effect, was considered. It would also refuse one that destroys only now and then, as a monster does at its last hit point.
 
-**Test.** `crates/cli/tests/bugs/394-destroy.test.luau` replaces the pinned seed, and failed with its error before the fix.
+**Test.** `crates/cli/tests/bugs/destroy-in-a-circle.test.luau` replaces the pinned seed, and failed with its error before the fix.
 
 **Cost.** In such a script, events that need the gate wait for a holder that has let go with nothing used, as they do for any other.
 

@@ -9,7 +9,7 @@ It came with the fix of [bug 339](339-fresh-read-outlives-its-deadline.md), and 
 **Fix** (`read`, in `owner/turn.rs`). A read that is asked anew has all its time again, as in 62b93f0, unless its turn trades. Votes are what kept waking the turn of bug 339.
 Giving new time only to the read that woke the turn would not do, since another branch's answer may still be on its way.
 
-**Test.** `crates/cli/tests/bugs/400-read-asked-anew.test.luau`. All four cases failed without the fix, and pass on 62b93f0.
+**Test.** `crates/cli/tests/bugs/deadlines-of-a-read-asked-anew.test.luau`. All four cases failed without the fix, and pass on 62b93f0.
 Its slower line first took 800 ms, which failed on one seed in eight, also before the fix of 339. That is the edge of the timeout: 700 ms passes on all eight, and 850 ms on none, in 62b93f0 too.
 A new question waits for a fetch that has been under way for 100 ms (`replica/fetch.rs`). Asked at 600 ms, it leaves at 800 ms and is answered at 1,600 ms, which is its deadline.
 

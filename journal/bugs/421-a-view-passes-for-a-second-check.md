@@ -21,7 +21,7 @@ The other way was to count no view as a second look after a look at the field it
 
 The rule closes none of [bug 26](26-lost-updates.md). Its three shapes read the field itself, or never read it. A loop that only counts, after a check that names the entry in another way than the write does, is its second shape: a second look that is tested for something else.
 
-**Test.** `crates/cli/tests/bugs/421-check-then-view.test.luau` has each wrong shape by four kinds of look, and right ones beside them.
+**Test.** `crates/cli/tests/bugs/sleeps-between-check-and-view.test.luau` has each wrong shape by four kinds of look, and right ones beside them.
 
 **Cost.** After a check and a sleep, `self.state.n = next_of(table.clone(self.state))` gets `conflict` if `n` has changed, even if that function takes `n`. So does a write from a call that was given `self.state`,
 and one from a clone of an inner table while the first look is kept. So does a copy that is put back after a store by a computed key, or after a helper had it, if another of its entries has changed since a loop over them. 62b93f0 served those. Reading the field itself passes. Handlers that a release began keep their rules.

@@ -34,7 +34,7 @@ Seeds 16025561 and 30011541 of 84252f0a show it ([bug 547](547-conflicts-with-no
 One narrower fix is left, and was not built. In seeds 16025561 and 16037639 the clash was only with what the call back had changed just before it asked for the lock. That turn could be undone until the lock is free.
 It would have to keep its place in the lock's line with no turn standing, or a busy lock would starve calls back that are served today. A call back that takes its lock first avoids this shape.
 
-**Test.** `crates/cli/tests/bugs/422-lock-and-gate.test.luau`, of which eight cases failed before the fix. The timeout and both shapes of the `conflict` are marked.
+**Test.** `crates/cli/tests/bugs/locks-in-calls-back.test.luau`, of which eight cases failed before the fix. The timeout and both shapes of the `conflict` are marked.
 
 **Cost.** A call that holds up a claim sends a tracer when it waits for a lock. No format changes.
 

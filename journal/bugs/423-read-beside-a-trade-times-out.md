@@ -10,7 +10,7 @@ One write to the field made it raise `timeout`. 62b93f0 finishes it.
 **Fix** (`extend_read`, in `owner/reads.rs`). Whether the turn trades no longer matters. A read that is asked anew keeps the deadline of the question that was waiting.
 If that question has had its answer by then, the read gets a deadline of its own. So a silent owner still ends it on time, and a slow one has the whole timeout for each answer.
 
-**Test.** `crates/cli/tests/bugs/423-read-beside-a-trade.test.luau`. Four of its five writes made it time out without the fix. The tests of bugs 339 and 400 are unchanged.
+**Test.** `crates/cli/tests/bugs/deadlines-of-a-read-beside-a-trade.test.luau`. Four of its five writes made it time out without the fix. The tests of bugs 339 and 400 are unchanged.
 
 **Independent review.** On real processes, a timeout of about two round trips still failed. A second fetch waits for a slow first one, and that wait counted against it. Its time now counts from when the first answer woke it, and the test has three such cases.
 

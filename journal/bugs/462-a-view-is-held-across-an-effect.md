@@ -22,7 +22,7 @@ To know at deploy whether a view's value can reach the write does not separate t
 Sharing the claim among equal views, as for [bug 536](536-a-door-serves-one-at-a-time.md), would still stop every such door whose view changes, or whose code is not plain. To raise `conflict` at the write would end right handlers half-way, after their effects.
 No fix is left to try that keeps the door concurrent.
 
-**Test.** `crates/cli/tests/bugs/462-view-across-an-effect.test.luau`. Its four cases of a field failed without the fix, and three others are marked.
+**Test.** `crates/cli/tests/bugs/views-across-an-effect.test.luau`. Its four cases of a field failed without the fix, and three others are marked.
 
 **Cost.** Handlers that read an object other than their avatar, wait after an effect and then overwrite a field run one at a time unless they have the same views, and wait for a failed server that the holder needs.
 

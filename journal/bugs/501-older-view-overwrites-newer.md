@@ -22,7 +22,7 @@ For keys alone, one way is left and was not tried: to note the keys that such a 
 
 A handler that has had an effect cannot run again, which is [bug 462](462-a-view-is-held-across-an-effect.md).
 
-**Test.** `crates/cli/tests/bugs/501-older-view.test.luau`: four kinds of read, near and far, into a field, a key and an emit, and a watch's view. All 25 failed without the fix. So did the two of a rival's write and call. So did those of a key and an emit behind a write, and of steady rivals that emit. Three more hold that a busy board starves no turn. A key behind a call is marked.
+**Test.** `crates/cli/tests/bugs/views-of-paused-turns.test.luau`: four kinds of read, near and far, into a field, a key and an emit, and a watch's view. All 25 failed without the fix. So did the two of a rival's write and call. So did those of a key and an emit behind a write, and of steady rivals that emit. Three more hold that a busy board starves no turn. A key behind a call is marked.
 
 **Cost.** Every read notes a version, which is one more lookup and one allocation for the turn. That was not measured. A turn runs again when a later one that has seen a newer version ends first.
 Rivals that only call, send or emit on a newer view wait while a starved turn has its run.

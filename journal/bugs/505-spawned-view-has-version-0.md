@@ -9,7 +9,7 @@ Found by an independent tester.
 **Fix.** The read ends the turn, as a count or a `read_all` of such an object does since [bug 35](35-trade-misses-own-spawn.md). The made-up view is gone.
 Giving it the shard's revision would have kept versions from going back, but `if_version` would still never have matched.
 
-**Test.** The last in `crates/cli/tests/bugs/35-own-spawn.test.luau`.
+**Test.** The last in `crates/cli/tests/bugs/uses-of-a-fresh-spawn.test.luau`.
 
 **Cost.** The spawn is then an effect, which a later error does not undo, and tables that were kept from before the read are frozen.
 

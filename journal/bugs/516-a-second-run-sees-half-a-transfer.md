@@ -12,7 +12,7 @@ Reads that were under way together, in branches of `world.all`, have no order an
 
 To keep the first run's views was weighed. That would bring back [bug 501](501-older-view-overwrites-newer.md).
 
-**Test.** `crates/cli/tests/bugs/516-half-a-transfer.test.luau`. Its eight cases of a transfer failed without the fix.
+**Test.** `crates/cli/tests/bugs/views-of-a-transfer.test.luau`. Its eight cases of a transfer failed without the fix.
 
 **Cost.** Such a run takes another round trip, and asks again for its trade's vote. If plain writes outdate each run during that trade, and an object that it reads before a fresh read changes as often, that is [bug 381](381-plain-writes-starve-a-turn.md).
 If events do, they go one at a time, which is what is left of [bug 525](525-a-busy-view-starves-a-stall.md).

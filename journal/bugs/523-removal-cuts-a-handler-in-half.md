@@ -32,7 +32,7 @@ In the simulator, 13 shapes of going on were run from nine kinds of start, with 
 
 Refusing the destroy would end it half-way too. Refusing its first effect would refuse every handler that has such a destroy in a branch that it does not take.
 
-**Tests.** `crates/cli/tests/bugs/523-removals.test.luau`, which marks the first two cases, and `stories/removals.rs`. The cases of going on failed before the second fix, and the first four stories fail with the delete's wait and refusal undone.
+**Tests.** `crates/cli/tests/bugs/destroy-and-go-on.test.luau`, which marks the first two cases, and `stories/removals.rs`. The cases of going on failed before the second fix, and the first four stories fail with the delete's wait and refusal undone.
 
 **Cost.** A delete of a busy object takes up to a second, and is refused for a minute if its handlers keep overlapping. A callee that sits out an outage can be deleted only after a minute. A failover begins that minute anew.
 A handler that has destroyed its object cannot be stopped, but ends within its 1,024 waits. No format changed.

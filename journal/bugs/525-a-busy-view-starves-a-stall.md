@@ -18,7 +18,7 @@ since the turn would do the same on it. In doubt the read sees the whole view, a
 To give the second run the first one's views would mend the stock. That needs each draft to keep those views, within their bounds, and was not tried.
 To spare far buyers needs proof that the price reaches no record, but it decides whether the trade succeeds, and so whether the record is made. To stop outdating them after a few runs brings back bug 501's wrong answer.
 
-**Test.** `crates/cli/tests/bugs/525-busy-board.test.luau`. Three cases failed without the first fix and two without the second, and the two open ones are marked. `501-older-view.test.luau` takes the price in 16 ways that the search must not miss.
+**Test.** `crates/cli/tests/bugs/crowds-at-a-busy-board.test.luau`. Three cases failed without the first fix and two without the second, and the two open ones are marked. `views-of-paused-turns.test.luau` takes the price in 16 ways that the search must not miss.
 
 **Cost.** Each `world.read` looks up its place in the code, and hashes the fields that it names. That was not measured.
 

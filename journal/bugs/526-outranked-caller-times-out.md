@@ -8,7 +8,7 @@ Found by an independent tester. It came with the ranks of [bug 173](173-conflict
 
 **Fix.** A circle of first calls forms only while they are on their way. So a holder counts for one grace after its call, which is 100 ms or three round trips. The whole wait ends after two graces, or a quarter of the call's or the request's time.
 
-**Test.** `crates/cli/tests/bugs/526-outranked.test.luau`, whose two cases failed before the fix.
+**Test.** `crates/cli/tests/bugs/calls-to-a-held-object.test.luau`, whose two cases failed before the fix.
 
 **Cost.** A circle can form if an earlier caller's call is slower to arrive than that. It is then parted as any other.
 The ranks still slow peers that all call each other. In one run of the tester's load, ten peers 40 ms apart each counted and called another twice. At 10, 20 and 30 requests a second the medians were 469, 582 and 681 ms.

@@ -15,7 +15,7 @@ A run that goes on to read its object's newer state needs the present time, and 
 A refusal that follows no read of the other side may be as old. A stall that checks its stock and a handler that checks a flag `was_paid` both read a changed field, and then make the same trade.
 The second must ask again, and the first then starves its poor buyers, which was tried and is bug 537. A vote stays true because it holds the items, but a refusal holds nothing. For neither part is a fix left to try that keeps the stall concurrent.
 
-**Test.** `crates/cli/tests/bugs/528-old-answers.test.luau`. The count's case failed without the fix, and the clock's and the refusal's are marked.
+**Test.** `crates/cli/tests/bugs/drafts-and-old-answers.test.luau`. The count's case failed without the fix, and the clock's and the refusal's are marked.
 
 **Cost.** Such a trade takes one more round trip.
 

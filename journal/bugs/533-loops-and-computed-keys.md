@@ -22,7 +22,7 @@ or a loop's key that is tested in another way. Proving a function pure needs a s
 
 A loop over the table itself still passes after a check that names the entry in another way than the write does. That is the second shape of [bug 26](26-lost-updates.md).
 
-**Test.** `crates/cli/tests/bugs/533-loops-and-computed-keys.test.luau`. Without the fix, 41 of its 65 unmarked cases fail.
+**Test.** `crates/cli/tests/bugs/sleeps-and-computed-keys.test.luau`. Without the fix, 41 of its 65 unmarked cases fail.
 Bug 421's test required that both handlers get one seat if a loop tests all values for something else. That is a lost update, and it now requires that one does.
 
 **Cost.** After an effect, a check and a sleep, a write that is made in a loop over a copy gets `conflict` if a rival has changed the value, unless it is by the loop's key. That includes a table that the loop

@@ -8,7 +8,7 @@ Found by an independent tester. It came with the fix of [bug 525](525-a-busy-vie
 
 **Fix** (`owner/sightings.rs`). The comparison uses the time of this run's look. And each turn of a rival outdates a paused turn at most once, whatever the next run sees, so no comparison can keep it running alone.
 
-**Test.** `crates/cli/tests/bugs/535-vanished-view.test.luau`, which hung without the fix.
+**Test.** `crates/cli/tests/bugs/views-of-a-vanished-object.test.luau`, which hung without the fix.
 
 **Cost.** None is known.
 

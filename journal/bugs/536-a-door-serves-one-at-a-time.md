@@ -14,7 +14,7 @@ Only those share that wait for a write to an object which they have not viewed, 
 **What is open.** Handlers still go one at a time if what they read keeps changing, if each reads another object, if they call, trade or read again, or if their code is not plain. After one change, so do those that come while the earlier holders finish.
 A constant is no proof against an older view, since the view can choose the branch that sets it. To share among those with no object in common was tried, widened bug 579, and was undone. No fix is left to try that keeps bug 462's cases right.
 
-**Test.** `crates/cli/tests/bugs/536-door.test.luau`. Two cases failed without the first fix and one without the second. Six hold that a newer record is kept. A call, and a field that keeps changing, are marked.
+**Test.** `crates/cli/tests/bugs/crowds-at-a-door.test.luau`. Two cases failed without the first fix and one without the second. Six hold that a newer record is kept. A call, and a field that keeps changing, are marked.
 
 **Cost.** Bug 462 is open again for a view of the avatar, as in 62b93f0, and has a marked test for that. A handler that joins others looks at each of them.
 

@@ -8,7 +8,7 @@ Found by an independent tester. It came with the fix of [bug 528](528-a-second-r
 
 **Fix** (`forget_refusals_by`, in `owner/recall.rs`). A refusal stands while the items in the newer view still fall short.
 
-**Test.** `crates/cli/tests/bugs/537-poor-buyers.test.luau`, which failed without the fix.
+**Test.** `crates/cli/tests/bugs/crowds-of-poor-buyers.test.luau`, which failed without the fix.
 
 **Cost.** None is known.
 

@@ -6,7 +6,7 @@
 
 **Fix.** Such a call waits as a client's event does, unless it is known to be a call back.
 
-**Test.** `crates/cli/tests/bugs/539-events-behind-a-start.test.luau`, seen failing first.
+**Test.** `crates/cli/tests/bugs/starts-hold-events.test.luau`, seen failing first.
 
 **Cost.** A call to a handler that neither code has gets its `not_found` later.
 

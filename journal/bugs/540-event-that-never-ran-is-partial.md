@@ -6,7 +6,7 @@
 
 **Fix.** They get `refused`, with the start's message, and their keys stay free.
 
-**Test.** `crates/cli/tests/bugs/539-events-behind-a-start.test.luau`, seen failing first.
+**Test.** `crates/cli/tests/bugs/starts-hold-events.test.luau`, seen failing first.
 
 **Cost.** None.
 

@@ -9,7 +9,7 @@ So it was with a write in place of the call, or a spawn in place of the send. 62
 Emits, timers and watches do not count, since they end with the object in any case. A sleep or a lock is such a wait too, if a write, call, send or spawn lies ahead.
 A handler inside `world.all` is not refused, nor is one on the whitelist whose script is too large for the search. Since the second fix of bug 523 those go on, and make their sends.
 
-**Test.** Four cases in `crates/cli/tests/bugs/523-removals.test.luau` failed before the fix. Two more hold that a send before the last call, and an emit after it, are still allowed.
+**Test.** Four cases in `crates/cli/tests/bugs/destroy-and-go-on.test.luau` failed before the fix. Two more hold that a send before the last call, and an emit after it, are still allowed.
 
 **Cost.** Such a handler now has no effect where it made its one call, even if its send is in a branch that it would not have taken.
 Since the fix of bug 523, that also holds for one call in a loop, such as a keyed retry, because the search cannot count rounds. `CHANGELOG.md` has the upgrade step. No format changed.

@@ -16,7 +16,7 @@ To count a receipt only once its handler changes the object's state was weighed.
 **What is open.** The stall still starves if those writes change what it reads, if it sees the whole view, or if the rivals call a far board, whose replica lags behind their receipts. The callers in the second case above do record newer prices, so the visits must run again.
 Without that, 432 of 1,800 events stored an older view over a newer one, in silence. This bug gives errors. No fix is left to try that keeps those answers right.
 
-**Test.** `crates/cli/tests/bugs/525-busy-board.test.luau`. The timer's two cases failed without the fix, and two in which the price changes are marked.
+**Test.** `crates/cli/tests/bugs/crowds-at-a-busy-board.test.luau`. The timer's two cases failed without the fix, and two in which the price changes are marked.
 
 **Cost.** That of bug 525's second fix.
 

@@ -22,7 +22,7 @@ Joining alone would have refused a loop that picks the best key for a write afte
 
 Handlers that a release began are not asked this question, so they replay as before.
 
-**Test.** `crates/cli/tests/bugs/533-loops-and-computed-keys.test.luau`, from `crosses` on. Of its 18 wrong programs, 17 lost the update before the fix. Seven right ones must still be served.
+**Test.** `crates/cli/tests/bugs/sleeps-and-computed-keys.test.luau`, from `crosses` on. Of its 18 wrong programs, 17 lost the update before the fix. Seven right ones must still be served.
 
 **Cost.** After an effect, a check and a sleep, a right write from a copy gets `conflict` if its key is made twice by an `if` or a comparison, or is a field that is read twice with a helper's call, a wait, a loop or a store by a computed key between.
 62b93f0 served those. A key in the function's own local is safe. No format changed.

@@ -11,4 +11,4 @@ Seed 30011541 is like the first, but there the lock's holder needed an item that
 
 **How they were traced.** By printing every ruling on the object's turns, with its uses and blockers. The latest changes to the rules for circles were suspected, and play no part.
 
-**Tests.** Two marked cases in `422-lock-and-gate.test.luau`, and the last of `173-no-order.test.luau`, replace the pinned seeds.
+**Tests.** Two marked cases in `locks-in-calls-back.test.luau`, and the last of `circles-with-no-order.test.luau`, replace the pinned seeds.

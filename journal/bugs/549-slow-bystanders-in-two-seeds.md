@@ -4,7 +4,7 @@ Found by a sweep of seeds, on 84252f0a. Both failed `isolation`, and the failed 
 
 **Seed 16208565.** An event that only calls `world.destroy` took 200 ms. Three earlier handlers each made two writes, one handler at a time, and the destroy waited for them, as [bug 20](20-destroy-cuts-handler-short.md) requires. A later one did not pass it.
 The checker knew no claim of a handler that uses nothing of its shop. `waits_to_destroy` now adds the time of those that came first and write or call. Their need of a failed node excuses nothing.
-`549-destroy-in-line.test.luau` requires that order and bounds the wait.
+`destroy-in-line.test.luau` requires that order and bounds the wait.
 
 **Seed 16037639.** Handler 80 called its own object. The callee changed `diary` and waited for the lock `gate`, whose holder needed `diary`. Both stood still until the call timed out.
 That is what is left of [bug 422](422-lock-and-gate-wait-for-each-other.md#what-is-left), whose marked cases replace the pinned seed. The seed still fails.

@@ -8,7 +8,7 @@ Found by an independent tester. 62b93f0 has it.
 
 **Fix** (`awaits_save`, in `owner/reads.rs`). Any read of another object waits until the reader's own creation is saved. It is part of the rule for [bug 551](551-two-fresh-reads-miss-each-other.md).
 
-**Test.** `crates/cli/tests/bugs/550-child-reads-its-parent.test.luau`. Both cases failed without the fix.
+**Test.** `crates/cli/tests/bugs/starts-read-their-parent.test.luau`. Both cases failed without the fix.
 
 **Cost.** An `_init` that reads another object waits for one commit of the log.
 

@@ -11,7 +11,7 @@
 **What is open.** A handler can see an unsaved flag that a rival has set. To wait for rivals' changes too was tried, and fixed that. But a crowd then takes a commit for each handler, which was [bug 572](572-fresh-reads-take-a-commit-each.md).
 Left to try: have the other object's owner hold the answer until its own changes are saved. That needs a new kind of fetch, for which no watermark may vouch.
 
-**Test.** `crates/cli/tests/bugs/551-two-flags.test.luau`. Eight cases failed without the fix, and three of a rival's flag are marked.
+**Test.** `crates/cli/tests/bugs/views-of-two-flags.test.luau`. Eight cases failed without the fix, and three of a rival's flag are marked.
 
 **Cost.** Such a read takes one commit of the log longer, within its own timeout. A handler that holds a lock, a claim or the gate across it keeps its rivals waiting for that long, even if it reads a neighbour.
 

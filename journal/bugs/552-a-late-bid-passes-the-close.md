@@ -20,7 +20,7 @@ The first version also reran a turn that looked at the clock both before and aft
 
 A stall that checks a cooldown beside a ticking timer makes the same calls as the auction, and must stay concurrent. No fix is left to try that keeps it so.
 
-**Test.** `crates/cli/tests/bugs/552-late-bid.test.luau`. Four cases failed without the fix, and two are marked. `525-busy-board.test.luau` holds that four stalls which read the clock serve near and far buyers.
+**Test.** `crates/cli/tests/bugs/clock-and-late-bids.test.luau`. Four cases failed without the fix, and two are marked. `crowds-at-a-busy-board.test.luau` holds that four stalls which read the clock serve near and far buyers.
 
 **Cost.** On a busy object such a turn runs twice. If its trade depends on the time, or it must ask a fresh read anew, it also makes those round trips twice. A span that it measures across the pause reads as nothing.
 

@@ -10,7 +10,7 @@ ran after it, and cleared the new target, 10 times of 10. 62b93f0 did the same. 
 **Fix.** Such a `_watch_lost` is dropped too, if its watch has ended or been set again (`is_loss_outdated` in `world`'s `owner/watches.rs`). A watch that is set again tells its own loss.
 A timer that a script has given that name is left alone.
 
-**Test.** `crates/cli/tests/bugs/554-ended-watch.test.luau`. Its first two cases failed before the fix.
+**Test.** `crates/cli/tests/bugs/watches-ended-by-a-holder.test.luau`. Its first two cases failed before the fix.
 
 **Cost.** None.
 

@@ -22,7 +22,7 @@ The figures are from the simulator unless they name real nodes. In a *ring*, obj
 Every way of making the rival wait has either failed handlers half-way or made ordinary crowds go one at a time. One way is left, for timers alone: a cancel could wait only for a holder whose code ahead names that very timer and id, and never under a lock. The search does not know ids today.
 None is known for sends, since the code ahead does not show whether their order matters.
 
-**Test.** `crates/cli/tests/bugs/560-timers-in-claims.test.luau`, which also requires that rings end side by side.
+**Test.** `crates/cli/tests/bugs/timers-and-sends-of-holders.test.luau`, which also requires that rings end side by side.
 
 **Independent review.** On 3f9489f9 the seat was right in 20 of 20 runs. But "trade, write, set a timer" served 7 of 200 at 40 ms, and of two objects that count, call each other and set a timer, 8 of 10 handlers ended half-way. With the fix undone, on 4e8a73c1, 14 such crowds were served in full and ten kinds of circle all finished.
 

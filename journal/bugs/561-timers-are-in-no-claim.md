@@ -13,6 +13,6 @@ Of 200 handlers that set one timer, called and counted, 11 were served. Timers' 
 
 **One fix is left to try.** A handler could hold its timers without the gate, and only a cancel or the timer's own run would wait for that, and only as a bystander. The like try at [bug 560](560-timer-set-after-its-cancel.md#what-was-tried) shows its risks: a circle through a lock, and a cancel that starves or holds up a crowd.
 
-**Test.** Marked in `crates/cli/tests/bugs/560-timers-in-claims.test.luau`.
+**Test.** Marked in `crates/cli/tests/bugs/timers-and-sends-of-holders.test.luau`.
 
 **Independent review.** On 3f9489f9 the door was right in 40 of 40 runs. But of 200 timers with ids whose runs call in a `pcall` and count, 15 were done after 2.5 s. Timers' and watches' runs that called each other failed in 6 to 8 of 10, if the callee set or ended that timer or watch. With the fix undone, on 4e8a73c1, all finished.

@@ -15,4 +15,4 @@
 
 Both put a request that has done nothing into the log, which the rules for resends, keys and backups have never had to meet from a live owner.
 
-**Test.** `crates/cli/tests/bugs/567-sleeper.test.luau`, whose second case is marked.
+**Test.** `crates/cli/tests/bugs/sleeps-through-a-failover.test.luau`, whose second case is marked.

@@ -8,7 +8,7 @@ Found by an independent tester. It came with a fix of [bug 528](528-a-second-run
 
 **Fix.** That change is undone, and every run gets the present time. A rival that comes during the first run's read can still do this, which is [bug 552](552-a-late-bid-passes-the-close.md).
 
-**Test.** "a second run's time is no older than its object's state" in `crates/cli/tests/bugs/528-old-answers.test.luau`, which failed without the fix.
+**Test.** "a second run's time is no older than its object's state" in `crates/cli/tests/bugs/drafts-and-old-answers.test.luau`, which failed without the fix.
 
 **Cost.** The clock's part of bug 528 is open again, as in 62b93f0.
 

@@ -8,7 +8,7 @@ Found by an independent tester. It came with the second fix of [bug 536](536-a-d
 
 **Fix** (`claim_for_views`, in `owner/claims/views.rs`). Only a handler that has no read ahead, and no call or trade, shares. That includes its own fields and keys, since a tester showed that a watch can put a newer price there. Sharing among handlers that have viewed different objects is undone.
 
-**Test.** The cases of a later read, a field and a call's result in `crates/cli/tests/bugs/536-door.test.luau`. All three failed without the fix.
+**Test.** The cases of a later read, a field and a call's result in `crates/cli/tests/bugs/crowds-at-a-door.test.luau`. All three failed without the fix.
 
 **Cost.** A door that reads a switch and calls its visitor, or counts after its write, or reads each visitor's pass, serves one at a time again.
 

@@ -11,4 +11,4 @@ Nothing is lost, and a new object with the same id is not held up.
 
 **Left to try.** End the waits for locks where the sleeps are ended. No fix has been tried. Bug 523's fix stays, since a handler that ends half-way is worse than this delay.
 
-**Test.** The last in `crates/cli/tests/bugs/523-removals.test.luau`, marked.
+**Test.** The last in `crates/cli/tests/bugs/destroy-and-go-on.test.luau`, marked.

@@ -13,4 +13,4 @@ Each call waits for the other shop's claim, and neither holder can let go. So on
 **Why it stays.** Both handlers have had an effect, so neither can be undone, and no order of whole handlers serves both calls. To serve either would show it a handler half done.
 Two ways to shorten the wait have not been tried: to refuse one call as soon as the circle is seen, or to have such callers ask their callees first. Both changes to claims that were made for [bug 560](560-timer-set-after-its-cancel.md) broke other circles.
 
-**Test.** `crates/cli/tests/bugs/582-circle-stands-still.test.luau`, whose second case is marked.
+**Test.** `crates/cli/tests/bugs/circles-that-use-a-field-again.test.luau`, whose second case is marked.

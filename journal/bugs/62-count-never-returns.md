@@ -10,7 +10,7 @@ A count after an effect is no draft. It must show its object's own trades, so be
 It now takes the same claim once three answers have been outrun (`give_count_precedence`, in `owner/claims/precedence.rs`). To claim from the start would stop the object's trades of that item
 for as long as the other object is silent. A silent one gives no answers, so it earns no claim. Six cases failed without this.
 
-The tests are `crates/cli/tests/bugs/62-count.test.luau` and the story `a_count_that_transfers_keep_outdating_times_out`. The cost is that such trades wait for a few round trips, and 2 s at most.
+The tests are `crates/cli/tests/bugs/counts-beside-trades.test.luau` and the story `a_count_that_transfers_keep_outdating_times_out`. The cost is that such trades wait for a few round trips, and 2 s at most.
 
 An independent try ran one race that counts its partner and trades through slow links, crashes and cuts. Each gave what some serial order gives.
 

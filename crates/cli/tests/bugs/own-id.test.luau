@@ -2,7 +2,7 @@
 
 local function setup()
     sim.spawn("hq:helper", { script = "rivals-helper" })
-    sim.spawn("fair:shop", { script = "22-own-id", state = { left = 1 } })
+    sim.spawn("fair:shop", { script = "own-id", state = { left = 1 } })
     sim.slow("hq:helper", 100)
 end
 

@@ -1,4 +1,4 @@
--- A claim on very many names stands for them by all of the state, and still keeps rivals out.
+-- A footprint of very many names stands for them by all of the state, and still keeps rivals out.
 
 test("a large claim covers the fields that it has read, and every other", function()
     sim.deploy("probe", [[return {

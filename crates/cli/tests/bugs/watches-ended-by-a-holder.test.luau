@@ -1,4 +1,4 @@
--- Bug 554: `_watch_lost` waits behind a claim, whose holder ends the watch or sets it again.
+-- `_watch_lost` waits behind a holder, which ends the watch or sets it again.
 
 local LIGHT = [[return {
     follow = function(self, event)

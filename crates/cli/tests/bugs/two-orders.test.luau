@@ -2,7 +2,7 @@
 
 local function serve(handler, items, overlap)
     sim.spawn("hq:helper", { script = "rivals-helper" })
-    sim.spawn("cafe:shop", { script = "24-two-orders", items = items })
+    sim.spawn("cafe:shop", { script = "two-orders", items = items })
     sim.slow("hq:helper", 40)
     for avatar, args in { ada = { dish = "tea", extra = "cake" }, bo = { dish = "cake", extra = "tea" } } do
         sim.spawn(avatar, { items = { coins = 10 } })
