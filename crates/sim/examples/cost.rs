@@ -1,7 +1,7 @@
 //! A steady load on five simulated nodes in one thread, for a profiler. Virtual time keeps it the same on a busy
 //! machine, or under `valgrind --tool=callgrind --toggle-collect='*measured*'`.
 //!
-//! Usage: `cost key-check|market|door|move [REQUESTS [AVATARS]]`. With many avatars, most of the cost is cache misses.
+//! Usage: `cost key-check|market|door|reward|greet|move [REQUESTS [AVATARS]]`. With many avatars, most of the cost is cache misses.
 
 use lanternfall_client::Call;
 use lanternfall_model::protocol::{Op, Write};
@@ -27,6 +27,9 @@ function place.door(self, event)
     world.after(5000, "_close")
 end
 function place._close(self) end
+function place.reward(_, event) return world.write(event.avatar, { add = { step = 1 } }) end
+function place.greet(_, event) return world.call(event.avatar, "ring") end
+function place.ring(self) self.state.step += 1; return self.state.step end
 return place
 "#;
 
@@ -71,7 +74,11 @@ fn main() {
     let client = cluster.add_client(Principal::operator(), false);
     cluster.deploy("place", SCRIPT).expect("the script is sound");
     let place = create_op(Some("place"), json!({ "price": 10, "sold": 0 }), &[("apple", 1 << 40)]);
-    let avatar = create_op(None, json!({ "name": "Walker", "step": 1 }), &[("coins", 1 << 40), ("brass-key", 1)]);
+    let avatar = create_op(
+        (work == "greet").then_some("place"),
+        json!({ "name": "Walker", "step": 1 }),
+        &[("coins", 1 << 40), ("brass-key", 1)],
+    );
     let places =
         (0..population / AVATARS_PER_PLACE).map(|index| Call::new(format_name!("r{index}:place"), place.clone()));
     let avatars = (0..population).map(|index| Call::new(format_name!("a-{index}"), avatar.clone()));
