@@ -182,6 +182,10 @@ impl Owner {
             }
             (end, Some(looks)) => {
                 let patch = if let TurnEnd::Finished { patch, .. } = end { Some(patch) } else { None };
+                let has_acted = patch.is_some_and(Packed::has_fields) || !actions.calls.is_empty();
+                if actions.has_let_go && !has_acted && actions.items.is_none() && *looks == Looks::default() {
+                    return Ruling::Stands(None);
+                }
                 let used = self.footprint(handler, (*looks, patch), (actions, patch.is_none()));
                 if actions.has_let_go {
                     return Self::rule_on_rest(handler, &used, actions, false);
@@ -289,8 +293,12 @@ impl Owner {
         engine: &mut Engine,
         cx: &mut Context,
     ) -> Ruling {
-        let used = self.footprint(handler, (frame.looks(), Some(patch)), (actions, false));
         let (ending, call) = (self.ending(handler, (frame, patch), actions, engine), timed_call(actions));
+        let keeps_nothing = matches!(&ending, Ending::Declares(declaration) if declaration.ahead.is_empty());
+        let used = match keeps_nothing && !self.gates().is_contested(&handler.start) {
+            true => Footprint::default(),
+            false => self.footprint(handler, (frame.looks(), Some(patch)), (actions, false)),
+        };
         if matches!(ending, Ending::Declares(_)) && !self.is_guess(handler, actions) {
             self.ask_ahead(handler, actions, cx);
         }
