@@ -15,3 +15,5 @@ neither can be undone: one must fail half-way, or both pass one check, as in [bu
 which is after its effect. So the gate is a claim on all that cannot be foreseen. It is wider than the uses that turn out to be real, and for that reason it stays among the known issues.
 
 **Test.** `a_handler_that_needs_the_gate_does_not_wait_for_a_holder_that_shares_nothing_with_it`, in `stories/needs.rs`, marked as expected to fail. It also requires the wait to end by the holders' deadlines.
+
+It stays, as part of [the rule](../gate.md): a handler that needs the gate waits for its holder. Only the first caller of a failed shard holds it meanwhile.

@@ -27,3 +27,5 @@ No fix is left to try that keeps the door concurrent.
 **Cost.** Handlers that read an object other than their avatar, wait after an effect and then overwrite a field run one at a time unless they have the same views, and wait for a failed server that the holder needs.
 
 **Independent review.** On dbfd1579, the cost falls on a door that counts a key, writes to or calls its visitor, and sets `open = true` or the name of the last visitor, though no two visitors view the same object. At 40 ms and 100 visitors a second it served 25 to 28 of 300, and at 0 ms and 500 a second 731 and 820 of 1,000. 62b93f0 served all. Without the count, or with `+= 1`, all were served.
+
+[The gate](../gate.md) ended it: what lies ahead of a sharer is kept whole, and no one who has taken a view passes a holder.

@@ -16,3 +16,5 @@ They were 343, 335 and 446 ms before the ranks, and 472, 939 and 1,348 ms before
 
 **Independent review.** On real processes, the first case took a median of 300 ms with a busy bank, and 319 with an idle one. Five peers 10 ms apart then called each other in five shapes, with second calls, calls back and locks.
 All 2,036 requests succeeded, the slowest in 0.63 s, and the counts agreed. In that one run, on a busy host, peers that call twice finished 269 requests, against 479 on dbaeb58 and 517 on 62b93f0.
+
+With [the gate](../gate.md), a call to a leaf passes the callee's holder. Any other call after a change knocks first, and so waits for that holder.

@@ -24,3 +24,5 @@ A constant is no proof against an older view, since the view can choose the bran
 But sharing let an older view win again. A handler that shared a field read the board after its call and recorded price 2, and a slower sharer then wrote 1, in 10 of 10 runs and in none on 84252f0a. On 39621966 a first read of any other object was enough to share.
 
 **Independent review.** On 5595b83c three doors that read a switch and write each served 200 of 200 at 40 ms, where 84252f0a served 17 at most. Through two kills and two pauses of their owner, 40 doors served all 480 visitors, and kept the newest price and the right count.
+
+With [the gate](../gate.md), a door that counts by `+=` goes side by side whatever it has read. One that assigns a shared field after its write goes one at a time.

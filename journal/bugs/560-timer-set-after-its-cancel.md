@@ -29,3 +29,5 @@ None is known for sends, since the code ahead does not show whether their order 
 **Independent review.** With the second fix, on 5595b83c, the seat was right in 20 of 20 runs, and those crowds and circles all finished. But where half of the events count, call and set a timer, and half count and cancel another timer, 56 of 200 were served at 40 ms. With a trade for the count and one cancel in ten, 49 were. 84252f0a served all.
 
 **Independent review.** On 5595b83c the seat was right in 80 of 80 runs in which its owner was killed or paused during the call. But in two runs 20 of 20 joins timed out after their effect when the holder of a lock that their callee needed called the cancel. Joins and leaves were served 118 and 96 of 300, and a cancel behind joins that claim holders had called timed out both times. 84252f0a and 62b93f0 served all, and so did b0f781b9, which undid that fix.
+
+[The gate](../gate.md) ended it: timers, watches, sends, emits and spawns are parts of a footprint.

@@ -16,3 +16,5 @@ Of 200 handlers that set one timer, called and counted, 11 were served. Timers' 
 **Test.** Marked in `crates/cli/tests/bugs/timers-and-sends-of-holders.test.luau`.
 
 **Independent review.** On 3f9489f9 the door was right in 40 of 40 runs. But of 200 timers with ids whose runs call in a `pcall` and count, 15 were done after 2.5 s. Timers' and watches' runs that called each other failed in 6 to 8 of 10, if the callee set or ended that timer or watch. With the fix undone, on 4e8a73c1, all finished.
+
+[The gate](../gate.md) ended it: timers, watches, sends, emits and spawns are parts of a footprint.

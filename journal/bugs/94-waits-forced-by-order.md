@@ -32,3 +32,5 @@ In `crates/sim/tests/stories/needs.rs`, with a shard that stays lost:
 - `no_order_makes_a_request_wait_for_a_shard_that_it_does_not_need` shows the first four, and is marked as expected to fail.
 - `a_wait_that_an_order_forces_ends_by_the_deadline_of_what_it_waits_for` requires each of those to end, and a trade for held items too.
 - `a_clients_events_do_not_wait_for_the_verdict_that_its_burns_need` does so for the last.
+
+It stays, as part of [the rule](../gate.md): what cannot pass waits, until the deadline of what it waits for.

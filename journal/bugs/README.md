@@ -100,7 +100,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [91](91-offer-holds-coins-for-failed-stall.md) | A purchase that was sent after its stall had failed held the buyer's coins | Fixed |
 | [92](92-first-use-waits-for-script-home.md) | A script's first use waited for the node that keeps it | **Partly fixed** |
 | [93](93-backup-spreads-pause.md) | A backup spread one node's pause to all trades and calls | **Partly fixed** |
-| [94](94-waits-forced-by-order.md) | A promised order makes some requests wait for a failed server | **Open** |
+| [94](94-waits-forced-by-order.md) | A promised order makes some requests wait for a failed server | A rule |
 | [110](110-backup-crosses-order.md) | A backup could hold a later change and lack an earlier one | Fixed |
 | [111](111-refused-send-of-destroyed-sender.md) | A refused send was kept nowhere if its sender had been destroyed | Fixed |
 | [112](112-split-stops-restore.md) | A split stopped a restore, and a backup replaced its link | Fixed |
@@ -116,7 +116,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [171](171-event-times-out-after-healing.md) | An event timed out long after the cluster had healed | Fixed |
 | [172](172-joiner-is-ready-on-an-empty-disk.md) | Nodes that had joined were ready at once on empty disks | Fixed |
 | [173](173-conflict-after-letting-go.md) | A handler got `conflict` after it had let a rival in | Fixed |
-| [174](174-bystander-waits.md) | A handler waits for the gate, though it shares nothing with the holder | **Open** |
+| [174](174-bystander-waits.md) | A handler waits for the gate, though it shares nothing with the holder | A rule |
 | [175](175-hot-objects-time-out-when-far-apart.md) | With 40 ms between nodes, a hot object's requests timed out | Fixed |
 | [200](200-avatar-stays-refused.md) | After one slow event, a part of an avatar's purchases was refused for good | Fixed |
 | [201](201-reworded-error-ends-old-handler.md) | A handler that 5364db3 suspended was ended half-way if it had caught an error | Fixed |
@@ -174,7 +174,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [372](372-log-stream-skips-in-silence.md) | A stream of logs skipped lines in silence | Fixed |
 | [373](373-false-avatar-by-send-or-watch.md) | A game token turned a script's sends and watches on a creator's object | Fixed |
 | [374](374-log-stream-hides-a-silent-node.md) | A stream of logs did not say that a node had stopped answering | Fixed |
-| [380](380-question-delays-its-client.md) | A question to a failed callee delays its client's later requests | **Open** |
+| [380](380-question-delays-its-client.md) | A question to a failed callee delays its client's later requests | A rule |
 | [381](381-plain-writes-starve-a-turn.md) | Plain writes can keep a turn from ending | **Open** |
 | [390](390-first-link-fails.md) | What a client sent on its only link waited 100 ms if that machine failed | Fixed |
 | [391](391-newer-trades-pass-a-crowd.md) | Newer trades passed all but the oldest that waited for scarce items | Fixed |
@@ -193,7 +193,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [430](430-a-strangers-map-splits-a-shard.md) | A node on an earlier world's folder split a shard by that world's map | Fixed |
 | [460](460-a-peek-is-refused-for-its-own-copy.md) | Peeks were refused for the room that their own copies took | Fixed |
 | [461](461-one-hasty-event-closes-an-avatars-line.md) | One hasty event made an avatar's line refuse all others | Fixed |
-| [462](462-a-view-is-held-across-an-effect.md) | A view that is held across an effect overwrites a newer one | **Partly fixed** |
+| [462](462-a-view-is-held-across-an-effect.md) | A view that is held across an effect overwrites a newer one | Fixed |
 | [500](500-one-offer-pays-twice.md) | One offer paid for two trades | Fixed |
 | [501](501-older-view-overwrites-newer.md) | A paused turn wrote an older view over a newer one | **Partly fixed** |
 | [502](502-deleted-script-skips-init.md) | An object whose script was deleted for a moment never ran `_init` | Fixed |
@@ -220,7 +220,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [523](523-removal-cuts-a-handler-in-half.md) | Three kinds of removal ended a handler between its debit and its credit | Fixed |
 | [524](524-new-object-is-upgraded.md) | An object that was made after a deploy was upgraded from the version before | Fixed |
 | [525](525-a-busy-view-starves-a-stall.md) | A stall that read a busy object refused most buyers | **Partly fixed** |
-| [526](526-outranked-caller-times-out.md) | A caller waited for its callee's unrelated call, and timed out | Fixed |
+| [526](526-outranked-caller-times-out.md) | A caller waited for its callee's unrelated call, and timed out | A rule |
 | [527](527-lock-has-two-holders.md) | Two handlers were inside one lock | Fixed |
 | [528](528-a-second-run-keeps-old-answers.md) | A second run kept a refusal or a fresh read that was older than what it had seen | **Partly fixed** |
 | [530](530-turned-away-caller-outlives-its-deadline.md) | A caller that was turned away applied after its deadline | Fixed |
@@ -228,7 +228,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [533](533-loops-and-computed-keys.md) | A loop over a view passed for a second check, and a computed key did not | [Refused at deploy](../check-of-sleeps.md) |
 | [534](534-old-keys-are-invalid.md) | Some keys of older releases were `invalid` after an upgrade | A right refusal, stated in the manual |
 | [535](535-a-vanished-view-reruns-for-ever.md) | A handler ran again for ever if an object that it had missed came and went | Fixed |
-| [536](536-a-door-serves-one-at-a-time.md) | A door served one visitor at a time | **Partly fixed** |
+| [536](536-a-door-serves-one-at-a-time.md) | A door served one visitor at a time | A rule |
 | [537](537-poor-buyers-time-out.md) | A stall with a stock timed out buyers who could not pay | Fixed |
 | [539](539-call-misses-a-new-handler.md) | A call to a newly deployed handler got `not_found` | Fixed |
 | [540](540-event-that-never-ran-is-partial.md) | An event that never ran got `partial`, and its key kept that | Fixed |
@@ -251,8 +251,8 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [557](557-new-watch-waits-for-a-trade.md) | A new HTTP watch stood still behind an undecided trade, and did not say so | Fixed |
 | [558](558-old-handlers-end-half-way.md) | Three kinds of a release's suspended handler ended half-way after the upgrade | Fixed |
 | [559](559-restore-closes-old-objects.md) | A restore closed the objects of a 0.1.0 script that has its own `state_version` | Fixed |
-| [560](560-timer-set-after-its-cancel.md) | A handler lets its rivals in while it has a timer to set | **Open** |
-| [561](561-timers-are-in-no-claim.md) | A timer that a waiting handler has set is in no claim | **Open** |
+| [560](560-timer-set-after-its-cancel.md) | A handler lets its rivals in while it has a timer to set | Fixed |
+| [561](561-timers-are-in-no-claim.md) | A timer that a waiting handler has set is in no claim | Fixed |
 | [562](562-large-follow-never-catches-up.md) | A follower of over 64 MiB of objects never caught up | Fixed |
 | [563](563-refused-follow-stays-silent.md) | An object that a `Following` had been refused could not be added again | Fixed |
 | [564](564-python-guesses-the-last-word.md) | The Python client guessed which errors were final | Fixed |

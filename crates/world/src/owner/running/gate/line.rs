@@ -8,7 +8,7 @@
 //! callee would stall everyone.
 
 use super::index::Index;
-use super::want::{Blocker, Keeps, Need};
+use super::want::{Keeps, Need};
 use crate::owner::schedule::pace::Pace;
 use crate::owner::schedule::queue::Job;
 use lanternfall_model::Micros;
@@ -42,7 +42,6 @@ pub struct Client {
 pub struct Waiter {
     pub who: Who,
     pub need: Need,
-    pub blocker: Option<Blocker>,
     pub alarm_ms: Option<u64>,
     shelf: Option<Shelf>,
     bars: bool,
@@ -106,8 +105,7 @@ impl Line {
         self.firm_clients.extend(client.map(|it| (it.session, place)));
         self.writes += usize::from(matches!(who, Who::Write(_)));
         self.askers += usize::from(matches!(need, Need::Answer));
-        self.waiters
-            .insert(place, Waiter { who, need, blocker: None, alarm_ms: None, shelf: None, bars: false, client });
+        self.waiters.insert(place, Waiter { who, need, alarm_ms: None, shelf: None, bars: false, client });
     }
 
     pub fn leave(&mut self, place: u64) -> Option<Waiter> {

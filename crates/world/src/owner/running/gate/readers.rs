@@ -42,7 +42,7 @@ impl Owner {
         let place = handler.place();
         self.wind_back(handler, cx);
         (handler.first_id, handler.needs) = (Some(place), self.books.revision);
-        (handler.progress.had_effect, handler.due_ms) = (false, handler.due_before_effect_ms.take());
+        handler.progress.had_effect = false;
         if self.drop_if_overdue(handler, cx) { (false, 0) } else { self.first_turn_again(handler, engine, cx) }
     }
 }

@@ -131,7 +131,7 @@ impl Owner {
     /// Whether a handler could still be refused, and its caller will have given up within this time.
     fn is_due_within(&self, handler: &Handler, span: Micros) -> bool {
         let is_due = |due_ms: u64| due_ms < self.books.now_ms + span / MS;
-        !handler.progress.had_effect && handler.start.origin.is_some() && handler.due_ms.is_some_and(is_due)
+        handler.start.origin.is_some() && handler.dropped_at_ms().is_some_and(is_due)
     }
 
     /// Refuses a newcomer whom the line would not reach in time.
@@ -252,7 +252,6 @@ impl Owner {
         }
         self.set_alarm(key, place, alarms.into_iter().flatten().min());
         let line = &mut self.gates_mut().by_object.get_mut(key).expect("just seen").line;
-        line.get_mut(place).expect("just seen").blocker = Some(blocker);
         line.file(place, Some(shelf));
         line.set_bars(place, !is_overdue);
     }

@@ -22,7 +22,7 @@ struct Shop {
 fn object(cluster: &mut Cluster, node: NodeId, name: &str, far: &str, items: &[(&str, u64)]) -> Name {
     let id = cluster.id_on(node, name);
     let state = json!({ "far": far, "left": 3, "price": 1, "n": 0, "gold": 100 });
-    cluster.create(&id, Some("claims"), state, items).unwrap();
+    cluster.create(&id, Some("shop"), state, items).unwrap();
     assert!(cluster.poll_until(5 * SECOND, |cluster| cluster.owner_of(&id) == Some(node)));
     id
 }
@@ -30,7 +30,7 @@ fn object(cluster: &mut Cluster, node: NodeId, name: &str, far: &str, items: &[(
 impl Shop {
     fn new(items: &[(&str, u64)]) -> Shop {
         let mut cluster = world();
-        cluster.deploy("claims", include_str!("claims.luau")).unwrap();
+        cluster.deploy("shop", include_str!("holders.luau")).unwrap();
         let far = object(&mut cluster, 5, "far", "", &[]);
         let id = object(&mut cluster, 1, "shop", &far, items);
         cluster.network.slow(&[1], &[2, 3, 4, 5], 20 * MS);
@@ -38,7 +38,7 @@ impl Shop {
         Shop { cluster, id, far }
     }
 
-    /// Each has a client of its own, so that only claims order them.
+    /// Each has a client of its own, so that only the gate orders them.
     fn begin(&mut self, op: Op) -> RequestId {
         let client = self.cluster.add_client(Principal::operator(), false);
         self.cluster.submit(client, Call::new(self.id.clone(), op).timeout_ms(20_000))
@@ -56,10 +56,9 @@ impl Shop {
         self.cluster.object_on(3, &format!("buyer{n}-"), &[("coins", 10)])
     }
 
-    /// Begins a handler, and lets it get as far as its first call. Word of whether the callee may call back comes before that.
+    /// Begins a handler, and lets it get as far as its first call.
     fn begin_holder(&mut self, op: Op) -> RequestId {
-        self.cluster
-            .hold(|it| matches!(it, PeerMessage::Receipts { .. }) && !format!("{it:?}").contains("never calls back"));
+        self.cluster.hold(|it| matches!(it, PeerMessage::Receipts { .. }));
         let request = self.begin(op);
         self.cluster.await_held();
         request
@@ -106,7 +105,7 @@ fn no_wait_between_a_check_and_its_record_oversells() {
 }
 
 #[test]
-fn a_claim_outlives_its_owner() {
+fn a_holder_outlives_its_owner() {
     let mut shop = Shop::new(&[]);
     let holder = shop.begin_holder(event("seat", json!("ada")));
     shop.cluster.crash(1, Crash::PowerLoss);
@@ -128,7 +127,7 @@ fn a_change_in_mid_handler_is_hidden_from_handlers_and_not_from_plain_requests()
 }
 
 #[test]
-fn keys_are_claimed_one_by_one() {
+fn keys_are_kept_one_by_one() {
     let mut shop = Shop::new(&[]);
     let began = shop.cluster.now();
     let sent = shop.crowd("redeem", (0..40).map(|n| json!(format!("code{}", n % 20))));
