@@ -100,7 +100,9 @@ fn the_types_declare_every_call() {
     let types = succeed(&mut in_folder(folder.path(), "types"));
     let declared = |global: &str| {
         let block = types.split_once(&format!("declare {global}: {{\n")).unwrap().1;
-        let names = block.lines().take_while(|line| *line != "}").map(|line| line.split(':').next().unwrap());
+        // A long signature goes on in lines that are indented further, and ends with a bracket.
+        let lines = block.lines().take_while(|line| *line != "}").filter(|line| !line[4..].starts_with([' ', ')']));
+        let names = lines.map(|line| line.split(':').next().unwrap());
         names.map(|name| format!("{name} = true,")).collect::<String>()
     };
     let names = "local function names(of) local found = {} for name in of do found[name] = true end return found end";

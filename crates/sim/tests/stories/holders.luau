@@ -273,6 +273,16 @@ function shop.swap(self: any, event: any)
     keys:set(event.args[2], event.args[1])
 end
 
+function shop.arm(self: any)
+    if world.count(self.id, "sword") == 0 then
+        world.call(self.state.far, "lend")
+    end
+end
+
+function shop.lend(_: any, event: any)
+    world.trade({ with = event.from, give = { sword = 1 } })
+end
+
 function shop.swapped()
     local keys = world.store("keys")
     return keys:get("a") ~= nil and keys:get("a") == keys:get("b")

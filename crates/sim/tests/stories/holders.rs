@@ -461,3 +461,20 @@ fn a_write_that_waits_for_a_holder_outlasts_its_deadline_if_it_is_sent_again_und
     shop.cluster.wait(second).unwrap();
     assert_eq!(shop.cluster.field(&shop.id, "chair"), "bo");
 }
+
+#[test]
+fn a_waiter_counts_what_the_holders_callee_has_given_though_the_verdict_is_late() {
+    let mut shop = Shop::new(&[]);
+    let swords = Supply { mint: Items::of([("sword", 2)]), ..Supply::default() };
+    shop.cluster.call(&shop.far, Op::Supply(Box::new(swords))).unwrap();
+    // So that neither has to start again, which would make it count anew.
+    shop.cluster.event(&shop.id, "arm", json!(null)).unwrap();
+    let back = Transfer { to: shop.far.clone(), give: Items::of([("sword", 1)]), take: Items::NONE };
+    shop.cluster.call(&shop.id, Op::Transfer(back.into())).unwrap();
+    shop.cluster.hold(|message| matches!(message, PeerMessage::Commit { .. }));
+    let sent = shop.crowd("arm", [json!(null), json!(null)]);
+    shop.cluster.run_for(400 * MS);
+    shop.cluster.let_go();
+    shop.results(sent);
+    assert_eq!(shop.cluster.count(&shop.id, "sword"), 1);
+}

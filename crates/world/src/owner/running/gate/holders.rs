@@ -3,7 +3,7 @@
 use super::callers::new_token;
 use super::{Key, key};
 use crate::context::Context;
-use crate::ledger::{Claim, Footprint, Role};
+use crate::ledger::{Awaited, Claim, Footprint, Role};
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
 use lanternfall_model::Name;
@@ -143,12 +143,17 @@ impl Owner {
     }
 
     /// At a takeover. Releases let a call back wait for a lock, whose holder could not go on if it waited for their gate.
-    pub(in crate::owner) fn invite_lock_holder(&mut self, waiter: &Handler, lock: &Name, cx: &mut Context) {
-        let is_inherited = self.gates().of(&waiter.start).is_some_and(|gate| gate.holders.are_inherited());
-        let holds_lock = |other: &&Handler| other.progress.locks.contains(lock) && other.progress.claim.is_none();
-        let guest = is_inherited.then(|| self.handlers_of(&waiter.start.event.object).find(holds_lock)).flatten();
-        if let Some(guest) = guest.filter(|_| waiter.progress.callers.is_some()).map(|guest| guest.id) {
-            let claim = Claim::new(new_token(&waiter.start.event.object, cx), Role::Guest, Footprint::default());
+    pub(in crate::owner) fn invite_lock_holders(&mut self, waiter: u64, cx: &mut Context) {
+        let Handler { start, progress, .. } = &*self.running.handlers.by_id[&waiter];
+        if progress.callers.is_none() || !self.gates().of(start).is_some_and(|gate| gate.holders.are_inherited()) {
+            return;
+        }
+        let is_awaited =
+            |lock: &Name| progress.waits.iter().any(|it| matches!(&it.on, Awaited::Lock(name) if name == lock));
+        let is_guest = |other: &&Handler| other.progress.claim.is_none() && other.progress.locks.iter().any(is_awaited);
+        let object = start.event.object.clone();
+        for guest in Vec::from_iter(self.handlers_of(&object).filter(is_guest).map(|guest| guest.id)) {
+            let claim = Claim::new(new_token(&object, cx), Role::Guest, Footprint::default());
             self.running.handlers.by_id.get_mut(&guest).expect("just seen").progress.claim = Some(Arc::new(claim));
         }
     }
