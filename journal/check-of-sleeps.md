@@ -55,6 +55,12 @@ The plan was to fail any change to a changed field when the turn ends. That was 
 - It missed the commonest lost update. If the rival made 1 into 2, and the handler writes back 2, the table looks untouched. So a guarded table is frozen when it is fetched, which also lets `pcall` catch the error.
 - It ended a handler in the fixtures of three releases, which sets `scores.ada` after a rival has set `scores.bo`. So values are compared at the refused place, with keys from the event filled in.
 
+A first version also guarded a store whose count had changed, and the serial check found that the handler's own `set` had changed it.
+
+Two older checks stay for every script. An assignment to a changed field or key that has not been read again raises `conflict`, even after `hold = false`, since that costs one comparison.
+And a handler with no effect starts again, passing its sleeps, so a stored script that relied on that never meets the guard. A release's suspended handlers are walked with every wait as a gap,
+since plain writes could land in any of theirs.
+
 ## Handlers that caught an old refusal
 
 A `Lost` note says that a write was refused, by a hash of its path and line. With no hook, a replay must raise that error at the same write. It finds the path among the entries that had changed, and sets a trap.
