@@ -14,7 +14,7 @@ Only those share that wait for a write to an object which they have not viewed, 
 **What is open.** Handlers still go one at a time if what they read keeps changing, if each reads another object, if they call, trade or read again, or if their code is not plain. After one change, so do those that come while the earlier holders finish.
 A constant is no proof against an older view, since the view can choose the branch that sets it. To share among those with no object in common was tried, widened bug 579, and was undone. No fix is left to try that keeps bug 462's cases right.
 
-**Test.** `crates/cli/tests/bugs/536-door.test.luau`. Two cases failed without the first fix and one without the second. Six hold that a newer record is kept. A call, and a field that keeps changing, are marked.
+**Test.** `crates/cli/tests/bugs/crowds-at-a-door.test.luau`. Two cases failed without the first fix and one without the second. Six hold that a newer record is kept. A call, and a field that keeps changing, are marked.
 
 **Cost.** Bug 462 is open again for a view of the avatar, as in 62b93f0, and has a marked test for that. A handler that joins others looks at each of them.
 
@@ -24,3 +24,5 @@ A constant is no proof against an older view, since the view can choose the bran
 But sharing let an older view win again. A handler that shared a field read the board after its call and recorded price 2, and a slower sharer then wrote 1, in 10 of 10 runs and in none on 84252f0a. On 39621966 a first read of any other object was enough to share.
 
 **Independent review.** On 5595b83c three doors that read a switch and write each served 200 of 200 at 40 ms, where 84252f0a served 17 at most. Through two kills and two pauses of their owner, 40 doors served all 480 visitors, and kept the newest price and the right count.
+
+With [the gate](../gate.md), a door that counts by `+=` goes side by side whatever it has read. One that assigns a shared field after its write goes one at a time.
