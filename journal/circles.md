@@ -51,6 +51,8 @@ The first three went into the model first. It then found no counter-example in 7
   was 624 ms and one payment took 3,338. With the holder next in line, the worst was within 3% of that percentile. The model has no line, so it could not show this.
 - **We expected the knocking callee above to let go and knock again for ever.** The model showed a `conflict` instead, and the planned rule against that was dropped.
 - **A holder guessed that its callee was a leaf**, as a reader does. It cannot start again, so a wrong guess raised `conflict`. A race of gifts through a crash found it.
+- **A knock's answer went to the owner of the caller's shard, as the target's node knew it.** A node that had missed the news of a takeover answered the wrong one for good.
+  A seed found it, and the answer now goes back to the node that asked.
 
 ## Results
 

@@ -4,7 +4,7 @@ use crate::restore::restored;
 use crate::world::{World, world};
 use lanternfall_model::{MS, Name, SECOND};
 use lanternfall_sim::Cluster;
-use lanternfall_sim::cluster::{Crash, Fate};
+use lanternfall_sim::cluster::{Address, Crash, Fate};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
 
@@ -146,5 +146,27 @@ fn a_circle_is_parted_after_a_restore() {
         let (mut cluster, shops) = ordering_until(stop);
         // An order that still knocks has had no effect, so no backup has it.
         assert_eq!(served(&mut restored(&mut cluster), &shops), u64::from(stop != Stop::Knocks), "{stop:?}");
+    }
+}
+
+#[test]
+fn a_knock_is_answered_by_a_node_that_has_missed_the_news_of_its_callers_owner() {
+    for target_node in 2..=5 {
+        let mut cluster = world();
+        cluster.deploy("orders", SHOP).unwrap();
+        let (shop, target) = (cluster.id_on(1, "east"), cluster.id_on(target_node, "west"));
+        for id in [&shop, &target] {
+            let state = json!({ "orders": 0, "visits": 0, "smith": target });
+            cluster.create(id, Some("orders"), state, &[("sword", 1)]).unwrap();
+        }
+        cluster.intercept(move |packet| match packet.peer_message() {
+            Some(PeerMessage::TookOver { .. }) if packet.to == Address::Node(target_node) => Fate::Drop,
+            _ => Fate::Pass,
+        });
+        cluster.crash(1, Crash::PowerLoss);
+        cluster.run_for(2 * SECOND);
+        let began = cluster.now();
+        cluster.event(&shop, "order", json!(target)).unwrap();
+        assert!(cluster.now() - began < SECOND, "node {target_node}");
     }
 }

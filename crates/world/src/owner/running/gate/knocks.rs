@@ -18,7 +18,7 @@ use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::Actions;
 use crate::resends::Sent;
 use crate::{Knock, PeerMessage};
-use lanternfall_model::Name;
+use lanternfall_model::{Name, NodeId};
 use lanternfall_script::{Call, Ticket};
 use std::collections::BTreeMap;
 
@@ -40,9 +40,10 @@ pub enum Stage {
     Waived,
 }
 
-/// The knocks that wait at an object, by the handler that keeps each out and by the one that has knocked.
+/// The knocks that wait at an object, by the handler that keeps each out and by the one that has knocked. Each
+/// is answered to the node that sent it, since this one may have missed the news of who owns the caller.
 #[derive(Default)]
-pub struct Knocks(BTreeMap<(u64, Name, u64), Knock>);
+pub struct Knocks(BTreeMap<(u64, Name, u64), (NodeId, Knock)>);
 
 impl Knocks {
     pub fn first_keeper(&self) -> Option<u64> {
@@ -122,7 +123,7 @@ impl Owner {
     }
 
     /// Answers a knock, or keeps it until its keeper has left. Past the bound on what may wait, a knock is just answered.
-    pub fn handle_knock(&mut self, knock: Knock) {
+    pub fn handle_knock(&mut self, from: NodeId, knock: Knock) {
         let (keeper, most) = (self.keeper_of_knock(&knock), self.books.capacities.parked_per_object);
         match keeper.filter(|(key, _)| self.gates().by_object[key].knocks.0.len() < most) {
             Some((key, keeper)) => {
@@ -130,10 +131,10 @@ impl Owner {
                     .open(key.clone())
                     .knocks
                     .0
-                    .insert((keeper, knock.caller.clone(), knock.handler), knock);
+                    .insert((keeper, knock.caller.clone(), knock.handler), (from, knock));
                 self.trace_soon(key);
             }
-            None => self.gates_mut().answered.push(knock),
+            None => self.gates_mut().answered.push((from, knock)),
         }
     }
 
@@ -143,17 +144,14 @@ impl Owner {
             return;
         };
         let behind = (keeper, Name::default(), 0)..(keeper + 1, Name::default(), 0);
-        for (_, knock) in Vec::from_iter(gate.knocks.0.extract_if(behind, |_, _| true)) {
-            self.handle_knock(knock);
+        for (_, (from, knock)) in Vec::from_iter(gate.knocks.0.extract_if(behind, |_, _| true)) {
+            self.handle_knock(from, knock);
         }
     }
 
     pub(super) fn answer_knocks(&mut self, cx: &mut Context) {
-        for Knock { caller, handler, number, .. } in std::mem::take(&mut self.gates_mut().answered) {
-            cx.link.send_to_shard(
-                cx.link.routes.shard_of(&caller),
-                PeerMessage::KnockAnswered { caller, handler, number },
-            );
+        for (from, Knock { caller, handler, number, .. }) in std::mem::take(&mut self.gates_mut().answered) {
+            cx.link.send(from, PeerMessage::KnockAnswered { caller, handler, number });
         }
     }
 

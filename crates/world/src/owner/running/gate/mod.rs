@@ -84,7 +84,7 @@ pub struct Gates {
     leaves: Leaves,
     /// When objects send their next tracers, and the knocks whose answers have yet to leave.
     tracings: BTreeSet<(u64, Key)>,
-    answered: Vec<crate::Knock>,
+    answered: Vec<(lanternfall_model::NodeId, crate::Knock)>,
     presences: Presences,
 }
 
