@@ -39,7 +39,7 @@ No fix is left to try. What holds: each stretch between sleeps and locks is atom
 
 ## Tests and cost
 
-`crates/cli/tests/bugs/26-*.test.luau`. `sleeps-and-look-alikes.test.luau` has the three pairs, with the wrong halves marked.
+`crates/cli/tests/bugs/sleeps-*.test.luau`. `sleeps-and-look-alikes.test.luau` has the three pairs, with the wrong halves marked.
 
 Some handlers now get `conflict` where they overwrote in silence. A view of `self` logs the whole state with its handler. A `world.all` with a trade and changes runs up to three
 times, with one vote. Handlers' notes have format 5, and older ones replay by their own rules.
