@@ -18,7 +18,8 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Turns](turns.md): atomic until the first effect
 - [The gate](gate.md), which replaced [claims](claims.md) and the search of [the code ahead](code-ahead.md)
 - [The whitelist](whitelist.md) of plain code, and [circles](circles.md) of calls
-- [Who waits behind a paused handler](lines.md)
+- [Drafts](drafts.md): when a turn runs again, and what it may reuse
+- [Lanes](lanes.md), which replaced [lines behind a paused handler](lines.md)
 
 - [The check of sleeps](check-of-sleeps.md) at deploy, which replaced [the trace and second looks](second-looks.md)
 

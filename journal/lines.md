@@ -1,5 +1,7 @@
 # Who waits behind a paused handler
 
+[Lanes](lanes.md) have since replaced this.
+
 **Problem.** A turn that paused with changes made all of its client's later requests to the object wait. One game server
 speaks for thousands of players, so one player whose avatar was on a lost shard stopped a door for all of them: a healthy
 player's touch waited 304 ms behind one for a paused node, and timed out at 20 s behind twelve. A script's plain write timed out

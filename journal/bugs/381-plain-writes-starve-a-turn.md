@@ -1,6 +1,6 @@
 # Bug 381: plain writes can keep a turn from ending
 
-**Open.** No answer is wrong, and 62b93f0 does the same. The interface's rules leave no full fix.
+**Fixed.** A draft now takes the gate after two setbacks, which keeps out plain writes that clash. See [drafts](../drafts.md). The rest of this page is from before that. No answer is wrong, and 62b93f0 does the same. The interface's rules leave no full fix.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 501: a paused turn wrote an older view over a newer one
 
-**Partly fixed.** Found by an independent tester.
+**Fixed.** Any ended turn, change or receipt now outdates a draft. See [drafts](../drafts.md). The rest of this page is from before that. Found by an independent tester.
 
 **How it showed.** A shop's handler read a board, traded, and set `self.state.price` from the board. One visit read price 1 and paused. A second read 2 and recorded it. The first then recorded 1, in ten runs of ten.
 

@@ -1,6 +1,6 @@
 # Bug 525: a stall that read a busy object refused most buyers
 
-**Partly fixed.** Found by an independent tester. It came with the fixes of [bugs 501](501-older-view-overwrites-newer.md) and [516](516-a-second-run-sees-half-a-transfer.md), and no release has it.
+**A rule.** Such buyers are all served, one at a time. Fresh reads should come first. See [drafts](../drafts.md). The rest of this page is from before that. Found by an independent tester. It came with the fixes of [bugs 501](501-older-view-overwrites-newer.md) and [516](516-a-second-run-sees-half-a-transfer.md), and no release has it.
 
 **How it showed.** A stall read a board that changed every 20 ms, counted its buyer's coins, fresh, and traded. At 100 buyers a second and 40 ms, it served 64 of 600.
 

@@ -1,6 +1,6 @@
 # Bug 528: a second run kept a refusal or a fresh read that was older than what it had seen
 
-**Partly fixed.** Found by an independent tester. It is what [bug 516](516-a-second-run-sees-half-a-transfer.md)'s fix left, and 62b93f0 has both parts.
+**Fixed.** An answer is now reused only while nothing that the turn had seen has changed. See [drafts](../drafts.md). The rest of this page is from before that. Found by an independent tester. It is what [bug 516](516-a-second-run-sees-half-a-transfer.md)'s fix left, and 62b93f0 has both parts.
 
 **How it showed.** A turn that ran again counted one coin of its avatar's, and then got `insufficient` for it. Another saw a time 200 ms after a bid was acknowledged, and then missed that bid in a fresh read.
 

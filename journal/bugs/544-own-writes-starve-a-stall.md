@@ -1,6 +1,6 @@
 # Bug 544: an object's own writes to a board starve its stall
 
-**Partly fixed.** It comes from the fix of [bug 501](501-older-view-overwrites-newer.md), and 62b93f0 does not have it.
+**A rule.** A read now waits for its object's own writes to that target, and such buyers are all served in turn. See [drafts](../drafts.md). The rest of this page is from before that. It comes from the fix of [bug 501](501-older-view-overwrites-newer.md), and 62b93f0 does not have it.
 
 **How it showed.** Found by an independent tester, on real processes 40 ms apart with no fault. A stall read an unchanged price from a board, read its buyer fresh, traded and set a field.
 While its own timer added to another field of the board, it served 33 of 400 buyers. Beside handlers that called the board and recorded its answer, 196 of 607 were served.

@@ -1,6 +1,6 @@
 # Bug 551: two objects each set a flag, and their fresh reads both missed the other's
 
-**Partly fixed.** Found by an independent tester. 62b93f0 has it.
+**Fixed.** A fresh fetch now waits at its owner until the changes there are saved. See [drafts](../drafts.md). The rest of this page is from before that. Found by an independent tester. 62b93f0 has it.
 
 **How it showed.** Two objects each set a flag and ended that turn, by a lock, a sleep, a trade or a timer. Each then read the other, fresh, and entered if it had no flag. Both entered in up to 20 of 20 rounds, with no fault.
 

@@ -1,6 +1,6 @@
 # Bug 552: a paused turn kept an old time, so a paid bid landed after the close
 
-**Partly fixed.** Found by an independent tester. 62b93f0 has it.
+**Fixed.** Any ended turn now outdates a draft, whose next run takes the time anew. See [drafts](../drafts.md). The rest of this page is from before that. Found by an independent tester. 62b93f0 has it.
 
 **How it showed.** A bid checked `world.now()` against the auction's end, and paused at its trade. A timer closed the auction with no winner. The bid then took the coins and answered "leading", in 20 of 20 runs with no fault.
 

@@ -1,6 +1,6 @@
 # Bug 567: an event that has only slept is lost when its owner changes
 
-**Open.** Found by an independent tester. Release 62b93f0 has it too. Its caller was told `timeout` and nothing was done, so no answer is wrong and no acknowledged change is lost.
+**Fixed.** A handler is now logged at its first sleep. See [drafts](../drafts.md). The rest of this page is from before that. Found by an independent tester. Release 62b93f0 has it too. Its caller was told `timeout` and nothing was done, so no answer is wrong and no acknowledged change is lost.
 
 **How it shows.** An event sleeps before its first change, and its caller times out. The owner is stopped. The manual said that such a handler runs to its end, but none of 20 did.
 

@@ -1,6 +1,6 @@
 # Bug 571: a read that waits for a verdict can show a write without the trade that came before it
 
-**Open.** Found by an independent tester. 62b93f0 has it too.
+**Fixed.** A client's read that has been overtaken now waits again, and its object takes no new hold meanwhile. See [drafts](../drafts.md). The rest of this page is from before that. Found by an independent tester. 62b93f0 has it too.
 
 **How it showed.** Four buyers shared an avatar. Each bought an apple, waited for the answer, and then counted it in the avatar's state. At 20 ms, 25 of 376 reads showed a count above its apples. With one buyer none of 391 did.
 Nothing is lost. Such a view has an `age_ms` above 0, which covers the missing trade.

@@ -1,6 +1,6 @@
 # Bug 572: handlers that read a neighbour fresh took a commit each
 
-**Partly fixed.** Found by an independent tester. It came with the first fix of [bug 551](551-two-fresh-reads-miss-each-other.md), and no release has it.
+**Fixed.** A fresh read no longer waits for its own object's log. See [drafts](../drafts.md). The rest of this page is from before that. Found by an independent tester. It came with the first fix of [bug 551](551-two-fresh-reads-miss-each-other.md), and no release has it.
 
 **How it showed.** A handler took a lock, read a neighbour fresh and counted. At 100 events a second and 40 ms it served 32 of 200. Handlers that came by a sleep, a timer or a send fared the same.
 

@@ -175,7 +175,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [373](373-false-avatar-by-send-or-watch.md) | A game token turned a script's sends and watches on a creator's object | Fixed |
 | [374](374-log-stream-hides-a-silent-node.md) | A stream of logs did not say that a node had stopped answering | Fixed |
 | [380](380-question-delays-its-client.md) | A question to a failed callee delays its client's later requests | A rule |
-| [381](381-plain-writes-starve-a-turn.md) | Plain writes can keep a turn from ending | **Open** |
+| [381](381-plain-writes-starve-a-turn.md) | Plain writes can keep a turn from ending | Fixed |
 | [390](390-first-link-fails.md) | What a client sent on its only link waited 100 ms if that machine failed | Fixed |
 | [391](391-newer-trades-pass-a-crowd.md) | Newer trades passed all but the oldest that waited for scarce items | Fixed |
 | [392](392-calls-to-oneself-taken-for-a-circle.md) | Two calls to one's own object were taken for a circle | Fixed |
@@ -195,7 +195,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [461](461-one-hasty-event-closes-an-avatars-line.md) | One hasty event made an avatar's line refuse all others | Fixed |
 | [462](462-a-view-is-held-across-an-effect.md) | A view that is held across an effect overwrites a newer one | Fixed |
 | [500](500-one-offer-pays-twice.md) | One offer paid for two trades | Fixed |
-| [501](501-older-view-overwrites-newer.md) | A paused turn wrote an older view over a newer one | **Partly fixed** |
+| [501](501-older-view-overwrites-newer.md) | A paused turn wrote an older view over a newer one | Fixed |
 | [502](502-deleted-script-skips-init.md) | An object whose script was deleted for a moment never ran `_init` | Fixed |
 | [503](503-a-cancelled-timer-is-retried.md) | A timer that was cancelled or put off during a try was tried again | Fixed |
 | [504](504-a-send-passes-a-retry.md) | A later send passed one that was being retried, if its handler took a lock | Fixed |
@@ -219,10 +219,10 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [522](522-host-fails-on-a-drained-founder.md) | `host` could not start on a new disk if one of its founders had been drained | Fixed |
 | [523](523-removal-cuts-a-handler-in-half.md) | Three kinds of removal ended a handler between its debit and its credit | Fixed |
 | [524](524-new-object-is-upgraded.md) | An object that was made after a deploy was upgraded from the version before | Fixed |
-| [525](525-a-busy-view-starves-a-stall.md) | A stall that read a busy object refused most buyers | **Partly fixed** |
+| [525](525-a-busy-view-starves-a-stall.md) | A stall that read a busy object refused most buyers | A rule |
 | [526](526-outranked-caller-times-out.md) | A caller waited for its callee's unrelated call, and timed out | A rule |
 | [527](527-lock-has-two-holders.md) | Two handlers were inside one lock | Fixed |
-| [528](528-a-second-run-keeps-old-answers.md) | A second run kept a refusal or a fresh read that was older than what it had seen | **Partly fixed** |
+| [528](528-a-second-run-keeps-old-answers.md) | A second run kept a refusal or a fresh read that was older than what it had seen | Fixed |
 | [530](530-turned-away-caller-outlives-its-deadline.md) | A caller that was turned away applied after its deadline | Fixed |
 | [532](532-room-waiters-deadlock.md) | Handlers that waited for room filled the shard themselves | Fixed |
 | [533](533-loops-and-computed-keys.md) | A loop over a view passed for a second check, and a computed key did not | [Refused at deploy](../check-of-sleeps.md) |
@@ -235,15 +235,15 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [541](541-delete-after-a-verdict-skips-its-wait.md) | A delete that had waited for a verdict did not wait for the handler | Fixed |
 | [542](542-failover-times-out-a-held-back-branch.md) | A failover timed out a branch that was held back by a wait for room | Fixed |
 | [543](543-destroy-first-loses-a-send.md) | A handler that destroyed itself, called and then sent lost the send | Fixed |
-| [544](544-own-writes-starve-a-stall.md) | An object's own writes to a board starve its stall | **Partly fixed** |
+| [544](544-own-writes-starve-a-stall.md) | An object's own writes to a board starve its stall | A rule |
 | [545](545-keys-from-branches-pass-for-each-other.md) | Keys that branches make passed for each other, and an update was lost | [Refused at deploy](../check-of-sleeps.md) |
 | [546](546-late-beats-put-off-an-election.md) | A deposed owner's late messages put off the election | Fixed |
 | [547](547-conflicts-with-no-known-cause.md) | Two conflicts with no cause that the checkers know | Fixed |
 | [548](548-unwritable-node-keeps-its-shards.md) | A node whose disk took no writes kept its shards | Fixed |
 | [549](549-slow-bystanders-in-two-seeds.md) | Events that needed no failed node were slow, in two seeds | Fixed |
 | [550](550-a-child-reads-half-a-turn.md) | A spawned object's read of its parent lacked the turn that made it | Fixed |
-| [551](551-two-fresh-reads-miss-each-other.md) | Two objects each set a flag, and their fresh reads both missed the other's | **Partly fixed** |
-| [552](552-a-late-bid-passes-the-close.md) | A paused turn kept an old time, so a paid bid landed after the close | **Partly fixed** |
+| [551](551-two-fresh-reads-miss-each-other.md) | Two objects each set a flag, and their fresh reads both missed the other's | Fixed |
+| [552](552-a-late-bid-passes-the-close.md) | A paused turn kept an old time, so a paid bid landed after the close | Fixed |
 | [553](553-count-changes-inside-a-turn.md) | An object's own items changed in the middle of a long turn | Fixed |
 | [554](554-a-loss-is-told-after-its-watch.md) | `_watch_lost` ran after its watch had ended | Fixed |
 | [555](555-waiting-send-vanishes.md) | A send that waited while its object went was on no list | Fixed |
@@ -258,12 +258,12 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [564](564-python-guesses-the-last-word.md) | The Python client guessed which errors were final | Fixed |
 | [565](565-python-loads-key.md) | A Python load's key means something else over HTTP | Fixed |
 | [566](566-python-watch-outlives-a-restore.md) | A Python watch that outlived a restore kept showing the old world | Fixed |
-| [567](567-sleeper-is-lost-in-a-handover.md) | An event that has only slept is lost when its owner changes | **Open** |
+| [567](567-sleeper-is-lost-in-a-handover.md) | An event that has only slept is lost when its owner changes | Fixed |
 | [568](568-restore-merges-counted-quotas.md) | A restore into fewer shards ended handlers at the quotas that bug 510 had left | Fixed |
 | [569](569-retried-write-lands-late.md) | A write that was made again landed after a later one | Fixed |
 | [570](570-peek-after-not-found.md) | A peek showed an object alive after another read had said `not_found` | Fixed |
-| [571](571-read-shows-a-write-without-its-trade.md) | A read that waits for a verdict can show a write without the trade that came before it | **Open** |
-| [572](572-fresh-reads-take-a-commit-each.md) | Handlers that read a neighbour fresh took a commit each | **Partly fixed** |
+| [571](571-read-shows-a-write-without-its-trade.md) | A read that waits for a verdict can show a write without the trade that came before it | Fixed |
+| [572](572-fresh-reads-take-a-commit-each.md) | Handlers that read a neighbour fresh took a commit each | Fixed |
 | [575](575-busy-object-is-never-deleted.md) | An object whose handlers keep overlapping could never be deleted | Fixed |
 | [577](577-a-second-run-turns-the-clock-back.md) | A second run held a time from before its own object's state | Fixed |
 | [578](578-follow-never-starts-after-a-split.md) | After a split, new follows in the old shard never started | Fixed |
