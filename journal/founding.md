@@ -23,6 +23,9 @@ machines and 54 s for 256 on one host, and 500 on one starved host never finishe
 The node keeps no timer, so the command's pauses are the whole backoff: 25 ms, plus half a millisecond for each missing node, plus an eighth of the time since the last progress, up to 3 s. No one hails any more.
 Only the first founder enters the new world, so two commands at once begin one. The command draws the id, which is how it knows whether it founded the world or met one.
 
+In the simulator, 2,000 nodes on 250 machines had their world 1.3 s after the command began, and were all ready after 3.3 s. While they waited, each got 6 frames a second.
+At first the directory's node got 3,500, until blank nodes stopped reporting to it and asking it for revocations. `up` had 64 real nodes serving in 5 s on three cores, in an unoptimised build. No starved fleet of 500 was tried again.
+
 The second of listening is kept, between the last answer and the founding. A joiner of an earlier world that still runs brings the founders into its own in that time.
 
 `up` notes in `up.json` that it made the folder, and clears the note once the nodes have been ready. So a first start that is killed is finished by the next, and emptied folders are not founded again.

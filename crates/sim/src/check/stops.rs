@@ -2,8 +2,8 @@
 //!
 //! It comes before a storm, which then finds the timers' clock ahead of the shard's.
 
+use super::progress;
 use super::timers::shortest;
-use super::{Verdict, progress};
 use crate::cluster::{Cluster, Crash, true_time_of};
 use fastrand::Rng;
 use lanternfall_model::protocol::Op;
@@ -25,12 +25,12 @@ struct End {
     at: u64,
 }
 
-pub fn run(cluster: &mut Cluster, slack: Micros, rng: &mut Rng) -> Verdict {
+/// Says whether a wall clock was wrong.
+pub fn run(cluster: &mut Cluster, slack: Micros, rng: &mut Rng) -> Result<bool, String> {
     let (nodes, stop) = (cluster.nodes(), (2 * SECOND) << rng.u8(..7));
     let wrong = cluster.host(rng.choice(&nodes).copied().expect("a cluster has nodes")).machine;
-    let mut jump =
-        |cluster: &mut Cluster| cluster.machine_mut(wrong).clock.set_wall_error(rng.i64(-1..=1) * rng.i64(1..50));
-    jump(cluster);
+    let [error_before, error_after] = [(); 2].map(|()| rng.i64(-1..=1) * rng.i64(1..50));
+    cluster.machine_mut(wrong).clock.set_wall_error(error_before);
     let id = "stop:clock";
     let span_ms = (SETTLING + stop + 3 * SECOND) / MS;
     let waits_ms = Vec::from_iter((1..=WAITS as u64).map(|part| span_ms * part / WAITS as u64));
@@ -42,7 +42,7 @@ pub fn run(cluster: &mut Cluster, slack: Micros, rng: &mut Rng) -> Verdict {
 
     cluster.tell(format!("the whole cluster stops for {} s", stop / SECOND));
     nodes.iter().for_each(|node| cluster.crash(*node, Crash::PowerLoss));
-    jump(cluster);
+    cluster.machine_mut(wrong).clock.set_wall_error(error_after);
     cluster.run_for(stop);
     nodes.iter().for_each(|node| cluster.start(*node));
     progress::await_ready(cluster)?;
@@ -68,5 +68,5 @@ pub fn run(cluster: &mut Cluster, slack: Micros, rng: &mut Rng) -> Verdict {
     cluster.machine_mut(wrong).clock.set_wall_error(0);
     cluster.call(id, Op::Delete).map_err(failed)?;
     cluster.run_for(SETTLING);
-    Ok(())
+    Ok([error_before, error_after] != [0, 0])
 }

@@ -162,10 +162,16 @@ fn another_old_worlds_folder_does_not_take_an_id_that_has_only_been_proposed() {
 }
 
 #[test]
-fn a_large_cluster_is_founded_with_a_few_frames_for_each_node() {
+fn a_large_cluster_waits_quietly_and_is_founded_with_a_few_frames_for_each_node() {
     let setup = Setup::on_machines(200, 100, 1).in_cells(10);
     let cluster = &mut Cluster::new(Setup { founding_wait: FOUNDING_WAIT, checks_contract: false, ..setup });
-    cluster.run_for(3 * SECOND);
+    cluster.run_for(6 * SECOND);
+    let received =
+        |cluster: &Cluster| Vec::from_iter(cluster.nodes().iter().map(|it| cluster.host(*it).frames.received));
+    let before = received(cluster);
+    cluster.run_for(SECOND);
+    let most = received(cluster).iter().zip(before).map(|(after, before)| after - before).max().unwrap();
+    assert!(most < 100, "a waiting node got {most} frames in a second");
     let answers = std::rc::Rc::new(std::cell::Cell::new(0));
     let counted = answers.clone();
     cluster.observe(move |packet| {

@@ -57,6 +57,10 @@ impl Node {
     }
 
     pub(super) fn enter_world(&mut self, world: World) {
+        if self.log.world().is_blank() {
+            // The director has had no report from it.
+            self.placement.next_check = 0;
+        }
         let lacked_id = self.log.world().lacks_id();
         self.log.enter_world(world);
         if lacked_id && !self.log.world().lacks_id() {
