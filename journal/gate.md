@@ -62,6 +62,10 @@ search of bytecode left is a whitelist, whose gaps cost only waiting, and whose 
 - **That a handler with only reads left can always let go.** A count of a busy purse then never settled, since its own object kept trading with that purse.
 - **That logging a handler at its first sleep changed nothing else.** A watch's handler that slept first paid twice after a crash, since its news was
   logged only with an effect.
+- **That a passer's send needs to clash only with other sends.** A shop wrote `open` to its sign and held. A rival closed the shop and sent that to the sign, passed, and so counted as earlier,
+  but its send landed last. A write or call now reads its target, and a send changes it.
+- **That a waiter may keep its count of its own items.** The holder's callee gave a sword whose verdict was late, and the waiter ordered a second (seed 820). A receipt now spoils such a count.
+- **That a waiting write can be retried at its deadline.** A resend under its key had moved the deadline, so it joined the line again at once, for ever.
 - **That old handlers could all follow the new rule.** 7cc21189 let a call back wait for a lock. That lock's holder then waited for the gate, for good. It is now let in.
 
 ## What it costs
@@ -70,3 +74,11 @@ search of bytecode left is a whitelist, whose gaps cost only waiting, and whose 
 declared letters to the same target. The second removed the fresh reads that [shortcuts](fewer-legs.md) had needed.
 
 The stories in `hot_objects.rs` send 5,000 events a second to one object at 40 ms, in each shape, beside rivals whose callee has failed.
+
+Instructions for each request, with the client and the simulator, by callgrind on the `cost` example in the dev profile. The write was measured
+before it stopped working out a footprint that no one needs.
+
+| | A count | A purchase | A door | A write | A call to a leaf |
+|---|---|---|---|---|---|
+| 7cc21189 | 26,336 | 125,914 | 49,385 | 120,488 | 192,225 |
+| The gate | 25,926 | 127,907 | 48,209 | 129,644 | 142,509 |

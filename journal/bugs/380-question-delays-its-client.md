@@ -30,4 +30,6 @@ Nor would passing mend the history check or five of the seven marked cases, whos
 
 Remembering a callee's answer, and using it only once the callee has been silent for 100 ms, was weighed again and not built. It would refuse a call back after a debit whenever a deploy had come since.
 
-**Test.** `crates/cli/tests/bugs/questions-to-a-failed-callee.test.luau` has the bounds of 50 and 100 ms, marked, and holds the wait to the call's timeout. Its last four cases are those of the table. `callees-and-leaves.test.luau`, `order-of-a-clients-events.test.luau` and `gifts-from-callees.test.luau` have five more marked cases.
+With [the gate](../gate.md), other avatars' events pass a question after 250 ms, and at once if its shard is known to be overdue. Events for no avatar still wait, since they keep their order.
+
+**Test.** `crates/cli/tests/bugs/questions-to-a-failed-callee.test.luau` has the bounds, and the cases of the table. `order-of-a-clients-events.test.luau` has the marked case.

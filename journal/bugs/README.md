@@ -174,7 +174,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [372](372-log-stream-skips-in-silence.md) | A stream of logs skipped lines in silence | Fixed |
 | [373](373-false-avatar-by-send-or-watch.md) | A game token turned a script's sends and watches on a creator's object | Fixed |
 | [374](374-log-stream-hides-a-silent-node.md) | A stream of logs did not say that a node had stopped answering | Fixed |
-| [380](380-question-delays-its-client.md) | A question to a failed callee delays its client's later requests | A rule |
+| [380](380-question-delays-its-client.md) | A question to a failed callee delays its client's later requests | **Partly fixed** |
 | [381](381-plain-writes-starve-a-turn.md) | Plain writes can keep a turn from ending | **Open** |
 | [390](390-first-link-fails.md) | What a client sent on its only link waited 100 ms if that machine failed | Fixed |
 | [391](391-newer-trades-pass-a-crowd.md) | Newer trades passed all but the oldest that waited for scarce items | Fixed |

@@ -162,6 +162,28 @@ test("only the first caller of a shard that is cut off holds its object", functi
     sim.send("near:shop", "order")
 end)
 
+test("no send passes a holder's write to the same object, though one to another does", function()
+    open([[function shop.open(self)
+            world.write("far:sign", { set = { open = true } })
+            world.sleep(300, { hold = true })
+            self.state.open = true
+        end
+        function shop.close(self, event) self.state.open = false; world.send(event.args, "show", false) end
+        function shop.show(self, event) self.state.open = event.args end]])
+    sim.spawn("far:sign", { script = "shop" })
+    sim.spawn("sea:sign", { script = "shop" })
+    local opening = sim.start("near:shop", "open", { avatar = "ada" })
+    sim.advance(100)
+    expect(time_of("near:shop", "close", { avatar = "bo", args = "sea:sign" }) < 20, true)
+    sim.wait(opening)
+    opening = sim.start("near:shop", "open", { avatar = "ada" })
+    sim.advance(100)
+    sim.send("near:shop", "close", { avatar = "bo", args = "far:sign" })
+    sim.wait(opening)
+    sim.advance(100)
+    expect(sim.get("far:sign").state.open, sim.get("near:shop").state.open)
+end)
+
 test("a free lock lets no one in", function()
     open([[function shop.bump(self)
             local n = self.state.n

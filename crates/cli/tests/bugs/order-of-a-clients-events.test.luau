@@ -1,5 +1,7 @@
 -- A client's events that change their object before they first wait take effect in order.
 
+local known_bug = require("./known_bug")
+
 local RELAY = [[return {
     call = function(self, event) self.state.order ..= event.args; return world.call("far:relay", "nothing") end,
     loop = function(self, event) self.state.order ..= event.args; return world.call("far:relay", "answer") end,
@@ -72,7 +74,7 @@ for _, ms in { 120, 200 } do
     end
 end
 
-test("an event for no avatar waits behind those only until their calls have timed out", function()
+test("an event for no avatar that uses something else does not wait for those", known_bug(380, "it waited", function()
     relays(0)
     sim.cut("far:relay")
     for _, name in { "call", "set", "call" } do
@@ -80,8 +82,9 @@ test("an event for no avatar waits behind those only until their calls have time
     end
     local began = sim.now()
     sim.send("near:relay", "other")
-    assert(sim.now() - began < 2100, `it waited {sim.now() - began} ms`)
-end)
+    expect(sim.now() - began < 2100, true)
+    assert(sim.now() - began < 120, `it waited {sim.now() - began} ms`)
+end))
 
 for _, ms in { 0, 40, 300 } do
     test(`plain requests keep their places among callers whose callee takes {ms} ms`, function()

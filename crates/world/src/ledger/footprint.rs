@@ -30,12 +30,16 @@ pub enum Part {
     Sends,
     Emits,
     Spawns,
+    Targets,
+    /// The order in which another object hears from this one. A write or call reads it, and a send changes it.
+    Target(Name),
 }
 
 impl Part {
     fn container(&self) -> Option<Part> {
         match self {
-            Part::Object | Part::Timers | Part::Watches | Part::Sends | Part::Emits | Part::Spawns => None,
+            Part::Object | Part::Timers | Part::Watches | Part::Targets => None,
+            Part::Sends | Part::Emits | Part::Spawns => None,
             Part::State | Part::Stores | Part::Items => Some(Part::Object),
             Part::Field(_) => Some(Part::State),
             Part::Store(_) => Some(Part::Stores),
@@ -43,6 +47,7 @@ impl Part {
             Part::Item(_) => Some(Part::Items),
             Part::Timer(_) => Some(Part::Timers),
             Part::Watch(_) => Some(Part::Watches),
+            Part::Target(_) => Some(Part::Targets),
         }
     }
 
@@ -50,7 +55,7 @@ impl Part {
     fn bytes(&self) -> Option<usize> {
         match self {
             Part::Field(name) | Part::Store(name) | Part::Item(name) => Some(name.len()),
-            Part::Timer(name) | Part::Watch(name) => Some(name.len()),
+            Part::Timer(name) | Part::Watch(name) | Part::Target(name) => Some(name.len()),
             Part::Key(store, key) => Some(store.len() + key.len()),
             _ => None,
         }
@@ -129,7 +134,9 @@ impl Footprint {
             let is_counted = matches!(part, Part::Field(_) | Part::Sends | Part::Emits | Part::Spawns)
                 && self.has(part, Mode::ChangesSome);
             let mut around = std::iter::successors(Some(part.clone()), Part::container);
-            is_counted || around.any(|part| self.has(&part, Mode::Changes) || self.has(&part, *mode))
+            // Only a send changes a target, and its other part stands for both.
+            let is_target = matches!(part, Part::Target(_) | Part::Targets);
+            is_counted || is_target || around.any(|part| self.has(&part, Mode::Changes) || self.has(&part, *mode))
         };
         used.0.iter().filter(|(_, mode)| matches!(mode, Mode::Reads | Mode::Changes)).all(allows)
     }
@@ -141,7 +148,7 @@ impl Footprint {
             return;
         }
         self.0.retain(|(part, _)| part.bytes().is_none());
-        for part in [Part::State, Part::Stores, Part::Items, Part::Timers, Part::Watches] {
+        for part in [Part::State, Part::Stores, Part::Items, Part::Timers, Part::Watches, Part::Targets] {
             for (some, all) in [(Mode::ReadsSome, Mode::Reads), (Mode::ChangesSome, Mode::Changes)] {
                 if self.has(&part, some) {
                     self.add(part.clone(), all);

@@ -70,6 +70,12 @@ fn add_reads(used: &mut Footprint, looks: Looks, actions: &Actions) {
 }
 
 fn add_action(used: &mut Footprint, call: &Call, own: &Name) {
+    // A passer counts as earlier, so its send must not land after a holder's write or call to the same object.
+    match call {
+        Call::Write { id, .. } | Call::Call { id, .. } => used.add(Part::Target(id.clone()), Mode::Reads),
+        Call::Send { id, .. } => used.add(Part::Target(id.clone()), Mode::Changes),
+        _ => {}
+    }
     let part = match call {
         Call::Trade { give, take, .. } => return add_trade(used, give, take),
         Call::Set { store, key, .. } => Part::Key(store.clone(), key.clone()),
