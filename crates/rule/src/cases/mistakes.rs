@@ -47,6 +47,7 @@ fn of_the_gate() -> Vec<Case> {
 
 fn of_passing() -> Vec<Case> {
     let newer = |look, change| rivals_after(&[&[look, WAIT, Put(Y), Get(X)], &[look, Put(X)]], &[change]);
+    let sign = rivals(&[&[Write(B, X, 1), WAIT, Set(X, 1)], &[Set(X, 2), Send(B, 2)], &[Set(X, 2)]]);
     let nested = rivals(&[&[Call(B, 2), MORE], &[Add(X)], &[Call(A, 3), MORE], &[Get(X), WAIT, Get(X)]]);
     let timers = once(&[&[After(1), Also(2)], &[WAIT, Set(X, 1)], &[Set(X, 2)]]);
     let bid = rivals_after(&[&[Now, Fresh(B), Set(X, 1)], &[Get(X)], &[]], &[Tick, Run(A, 2), Tick]).impatient();
@@ -55,6 +56,7 @@ fn of_passing() -> Vec<Case> {
     let vote = peers(&[&[WAIT, Get(X), Call(B, 2)], &[WAIT, Get(X), Call(A, 2)], &[Trade, Set(X, 2)]]).with_coins(1);
     vec![
         case("a passer's update is lost", PasserClashes, rivals(&[&[Get(X), WAIT, Get(X), Put(X)], &[Add(X)]])),
+        case("a sign ends unlike its shop", PasserSendsBehindALetter, sign),
         case("a passer sees half", PasserReadsAChange, rivals(&[&[Set(X, 1), WAIT, Set(Y, 1)], &[Get(X), Get(Y)]])),
         case("a holder sees what came of a newer view than its own", PasserViews, newer(View(B), RAISE)),
         case("a holder sees what came of a later time than its own", PasserReadsTheClock, newer(Now, Tick)),

@@ -22,6 +22,8 @@ impl Footprint {
     pub const ALL: Footprint = Footprint { changes: !0, ..Footprint::NONE };
     /// A view reads both fields.
     pub const VIEW: Footprint = Footprint { reads: 0b11, ..Footprint::NONE };
+    /// A passer counts as earlier than the holder, so it may not send behind the holder's letter.
+    pub const LETTER: Footprint = Footprint { reads: 1 << SENDS, ..Footprint::NONE };
 
     pub fn change(part: usize) -> Footprint {
         Footprint { changes: 1 << part, ..Footprint::NONE }

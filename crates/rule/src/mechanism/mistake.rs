@@ -23,6 +23,7 @@ pub enum Mistake {
     NoOnePasses,
     PasserClashes,
     PasserReadsAChange,
+    PasserSendsBehindALetter,
     PasserViews,
     PasserReadsTheClock,
     PasserIgnoresCallsBack,

@@ -375,6 +375,9 @@ impl Turn<'_> {
         owner.apply(id, std::mem::take(&mut run.changes), self.mistake);
         owner.coins += u8::from(std::mem::take(&mut run.has_traded));
         (run.has_effect, run.inputs) = (true, Inputs::default());
+        if letter.is_some() && self.mistake != Mistake::PasserSendsBehindALetter {
+            run.used = run.used.with(Footprint::LETTER);
+        }
         run.line += usize::from(letter.is_some() || op == Some(Op::Sleep));
         self.take_gate();
         let handler = &mut self.handler;

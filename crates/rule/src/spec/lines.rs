@@ -184,6 +184,8 @@ impl Spec {
         let (Some(ask), second) = op.letters(object) else { unreachable!("{op:?} posts no letter") };
         let may_let_go = self.may_let_go(at, scenario);
         self.handlers[at].line += 1;
+        // Whoever passes from now on counts as earlier, and its sends would come later.
+        self.objects[object].used[SENDS] = self.objects[object].used[SENDS].max(READ);
         let letters = [(ids::of_letter(id, line, false), Some(ask)), (ids::of_second_letter(id, line), second)];
         for (id, ask) in letters.into_iter().filter_map(|(id, ask)| Some((id, ask?))) {
             self.handlers[at].awaits.extend(ask.target().map(|target| (id, target)));

@@ -1,6 +1,6 @@
 //! When a request may be served, and when it may be refused.
 
-use super::{CHANGED, PURSE, Request, Spec};
+use super::{CHANGED, Handler, PURSE, Request, Spec};
 use crate::ids;
 use crate::program::{A, Ask, CONFLICT, Op, Scenario, only, picture};
 
@@ -94,6 +94,12 @@ impl Spec {
             false => earlier.is_declared || matches!(earlier.ask, Ask::Write(..)),
         };
         let has_same_way = |it: &&Request| (it.from, it.ask.target()) == (request.from, request.ask.target());
-        request.from.is_some() && self.requests[..at].iter().filter(has_same_way).any(leads)
+        // A send that has begun still leads until its first turn has ended.
+        let is_unfinished_send = |it: &Handler| {
+            ids::is_send(it.id) && !it.has_effect && (it.from, Some(it.object)) == (request.from, request.ask.target())
+        };
+        request.from.is_some()
+            && (self.requests[..at].iter().filter(has_same_way).any(leads)
+                || self.handlers.iter().any(is_unfinished_send))
     }
 }
