@@ -45,3 +45,21 @@ end)
 test("a rival's world.destroy waits for a handler that has had an effect", function()
     play("deliver")
 end)
+
+for _, how in { "world.destroy()", 'world.destroy(); world.write("far:book", { add = { n = 0 } })' } do
+    test(`a handler that has let go finishes its reads of others after a rival's {how}`, function()
+        sim.slow("far:book", 40)
+        sim.deploy("scribe", string.format([[return {
+            note = function()
+                world.write("far:book", { add = { n = 1 } })
+                return world.read("far:book", { fresh = true }).state.n + world.read("far:book", { fresh = true }).state.n
+            end,
+            close = function() %s end }]], how))
+        sim.spawn("far:book", { state = { n = 0 } })
+        sim.spawn("near:scribe", { script = "scribe" })
+        local noting = sim.start("near:scribe", "note")
+        sim.advance(10)
+        sim.send("near:scribe", "close")
+        expect(sim.wait(noting), 2)
+    end)
+end

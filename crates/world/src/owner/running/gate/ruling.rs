@@ -267,7 +267,10 @@ impl Owner {
         if actions.is_orphan {
             let gone = || Ruling::Fails(no_such_object(&handler.start.event.object));
             let uses_object = used.iter().any(|(part, _)| matches!(part, Part::State | Part::Stores | Part::Items));
-            return if uses_object { gone() } else { Ruling::Stands(None) };
+            // The claim tells its next turn that it needs no object.
+            let finishes = |claim: &Arc<Claim>| Arc::new(Claim::new(claim.token, Role::Finishes, Footprint::default()));
+            let claim = handler.progress.claim.as_ref().filter(|_| waits && handler.is_declared()).map(finishes);
+            return if uses_object { gone() } else { Ruling::Stands(claim) };
         }
         let claim = handler.progress.claim.as_ref().expect("it is declared");
         let mut kept = claim.footprint.clone();
