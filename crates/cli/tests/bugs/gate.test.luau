@@ -184,6 +184,17 @@ test("no send passes a holder's write to the same object, though one to another 
     expect(sim.get("far:sign").state.open, sim.get("near:shop").state.open)
 end)
 
+test("a holder destroys its object, though a buyer who waits for it has a vote", function()
+    open([[function shop.buy(self, event) world.trade({ with = event.avatar, take = { coins = 1 } }); self.state.sold += 1 end
+        function shop.close(self) self.state.sold = 0; world.sleep(150, { hold = true }); world.destroy() end]])
+    sim.spawn("sea:ada", { items = { coins = 1 } })
+    sim.slow("sea:ada", 20)
+    local buy = sim.start("near:shop", "buy", { avatar = "sea:ada", offer = { give = { coins = 1 } } })
+    sim.send("near:shop", "close")
+    expect_error("not_found", sim.wait, buy)
+    expect(sim.get("sea:ada").items.coins, 1)
+end)
+
 test("a free lock lets no one in", function()
     open([[function shop.bump(self)
             local n = self.state.n
