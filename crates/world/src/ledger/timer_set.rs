@@ -54,15 +54,21 @@ impl TimerSet {
         }
     }
 
-    /// Returns the timer that it replaces. It keeps that one's rank if both are due at the same time.
+    pub fn get_mut(&mut self, name: &Name) -> Option<&mut Timer> {
+        match self {
+            TimerSet::Few(few) => few.iter_mut().find(|timer| timer.name == *name),
+            TimerSet::Many(many) => many.by_name.get_mut(name),
+        }
+    }
+
+    /// Returns the timer that it replaces.
     #[inline]
     pub fn insert(&mut self, mut timer: Timer) -> Option<Timer> {
         let last_rank = match self {
             TimerSet::Few(few) => few.iter().map(|set| set.rank).max().unwrap_or(0),
             TimerSet::Many(many) => many.last_rank,
         };
-        timer.rank =
-            self.get(&timer.name).filter(|old| old.due_ms == timer.due_ms).map_or(last_rank + 1, |old| old.rank);
+        timer.rank = last_rank + 1;
         self.insert_ranked(timer)
     }
 
