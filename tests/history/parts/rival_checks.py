@@ -27,6 +27,7 @@ MARKING = [
     "poke",
     "ring",
     "plant",
+    "wind",
 ]
 
 
@@ -34,10 +35,21 @@ class World:
     """What a cluster held once it had come to rest."""
 
     def __init__(self, start, rest):
-        self.start, self.objects, self.listed, self.left, self.strays = (
+        self.start, self.objects, self.listed, self.half_done, self.left, self.strays = (
             start,
-            *(rest[it] for it in ("objects", "listed", "left", "strays")),
+            *(rest[it] for it in ("objects", "listed", "half_done", "left", "strays")),
         )
+
+    @functools.cached_property
+    def traces(self):
+        """For each request, the marks and moves that it left anywhere."""
+        rows = (
+            (key.split(":")[0], id, name, key)
+            for id in self.objects
+            for name in ("marks", "moves")
+            for key in self.store(id, name)
+        )
+        return dict(grouped(rows, lambda it: it[0]))
 
     def store(self, id, name):
         return self.objects[id]["stores"].get(name, {})
@@ -277,6 +289,41 @@ def garden_rules(w):
         yield has == due, f"{id} has {has} petals, and its flowers' records give it {due}"
 
 
+def send_lane_rules(w):
+    yield from w.oddities("lane")
+    for id in w.running("courier"):
+        for op, it in w.store(id, "marks").items():
+            if op.endswith(":tally"):
+                yield it["got"] >= it["due"], f"call {op} found {it['got']} of the {it['due']} sends before it at {id}"
+    sent, got = (sorted(w.objects[id]["state"][name] for id in w.running("courier")) for name in ("sent", "got"))
+    yield sent == got, f"the couriers sent {sent} parcels, and the depots got {got}"
+
+
+def timer_lane_rules(w):
+    """A timer falls due before one that is set later with no shorter delay. Its turn's others go by their delays."""
+    for id in w.running("courier"):
+        strikes = [it | {"turn": op.split(":")[0]} for op, it in w.store(id, "marks").items() if "place" in it]
+        wound, latest = w.objects[id]["state"]["wound"], collections.defaultdict(int)
+        yield len(strikes) == wound, f"{id} set {wound} timers, and {len(strikes)} fired"
+        for it in sorted(strikes, key=lambda it: it["number"]):
+            ahead = max((place for ms, place in latest.items() if ms <= it["ms"]), default=0)
+            yield it["place"] > ahead, f"{id} fired {it} before an earlier timer, which came {ahead}th"
+            latest[it["ms"]] = max(latest[it["ms"]], it["place"])
+        for timers in grouped(strikes, lambda it: it["turn"]).values():
+            places = [it["place"] for it in sorted(timers, key=lambda it: (it["ms"], it["number"]))]
+            yield places == sorted(places), f"{id} fired one turn's timers out of order: {timers}"
+
+
+def list_rules(w):
+    """A teller always fails. It is listed once if any of it stands, and nothing stands of its last turn."""
+    tellers = set(w.running("teller"))
+    listed = collections.Counter(it["args"]["op"] for id in tellers for it in w.half_done[id])
+    for op, traces in w.traces.items():
+        if any(id in tellers for _, id, _, _ in traces):
+            yield listed[op] == 1, f"{op} left {traces}, and is listed {listed[op]} times"
+            yield not any(key.endswith(":undone") for *_, key in traces), f"the failed turn of {op} left {traces}"
+
+
 def rest_rules(w):
     yield (
         not any(w.left.values()),
@@ -296,6 +343,9 @@ STATE_RULES = [
     delivery_rules,
     watch_rules,
     garden_rules,
+    send_lane_rules,
+    timer_lane_rules,
+    list_rules,
     rest_rules,
 ]
 
@@ -326,7 +376,7 @@ def may_fail_with(it):
     return {
         "denied": message.startswith("fumbled") and args.get("fumble") or it.get("is_moody"),
         "insufficient": it.get("is_moody"),
-        "conflict": it["kind"] == "nap" and args["effect"] or "if_version" in it,
+        "conflict": it["kind"] == "nap" and (args["lock"] or not args["holds"]) or "if_version" in it,
         "partial": True,
     }.get(it["code"])
 
@@ -339,15 +389,7 @@ def may_fail_with(it):
 def answers_tell_the_truth(h):
     """What was acknowledged is there once, as it was told. What was refused left no trace anywhere."""
     yield from h.end.oddities("twice")
-    traces = grouped(
-        (
-            (key.split(":")[0], id, name, key)
-            for id in h.end.objects
-            for name in ("marks", "moves")
-            for key in h.end.store(id, name)
-        ),
-        lambda it: it[0],
-    )
+    traces = h.end.traces
     for op, it in h.ops.items():
         if it["kind"] not in MARKING or it["fate"] == "unknown":
             continue
@@ -524,6 +566,76 @@ def no_old_code_on_new_state(h):
 @check(lambda r: next(it for it in r["final"]["listed"].values() if it).pop())
 def failed_deliveries(h):
     yield from delivery_rules(h.end)
+
+
+@check(
+    lambda r: next(it for it in store(r, r["groups"]["courier"][0][1], "marks").values() if "due" in it).update(got=-1)
+)
+def calls_follow_sends(h):
+    yield from send_lane_rules(h.end)
+
+
+@check(lambda r: a_mark(r, "courier", lambda it: it.get("number", 0) > 3 and it["ms"] == 30).update(place=1))
+def timers_keep_order(h):
+    yield from timer_lane_rules(h.end)
+
+
+def errors_of_handlers(h):
+    """Each request's errors that its handler is known to have raised, or that say that it had an effect."""
+    for op, it in h.ops.items():
+        for call in it["tries"]:
+            body, is_passed_on = call["body"] or {}, call["kind"] == "delegate"
+            error = body.get("result" if is_passed_on else "error")
+            if error and (error["code"] not in IN_DOUBT + NOT_DONE or error.get("had_effect") or is_own(error)):
+                yield op, call, error
+
+
+def is_own(error):
+    return "botched" in error["message"] or "fumbled" in error["message"]
+
+
+def deny_an_effect(record):
+    next(it for it in record["calls"] if it["kind"] == "botch" and it["code"] == "partial")["body"]["error"].update(
+        had_effect=False
+    )
+
+
+@check(deny_an_effect)
+def errors_admit_effects(h):
+    """An error says `had_effect` if any of its handler stands, and not otherwise."""
+    for op, call, error in errors_of_handlers(h):
+        says, traces, args = bool(error.get("had_effect")), h.end.traces.get(op), call.get("args", {})
+        complaint = f"{said(call)} with {args} got {error}, and left {traces}"
+        if traces or error["code"] == "partial":
+            yield says and error["code"] not in NOT_DONE, complaint
+        elif is_own(error) and call["kind"] != "deal":  # A write leaves no mark, nor does a deal's trade that failed.
+            yield says == (args.get("how") == "write"), complaint
+    for it in h.calls:
+        if it["code"] and it["kind"] in ("get", "peek", "write", "gift", "phoenix", "trespass", "glance", "look"):
+            is_caller = it.get("request", {}).get("name") == "meddle"
+            says = it["body"] and it["body"]["error"].get("had_effect")
+            yield is_caller or not says, f"{said(it)} can have had no effect, and got {it['body']}"
+
+
+@check(lambda r: next(it for id, it in r["final"]["half_done"].items() if it and id.endswith("shop")).pop())
+def half_done_handlers_are_listed(h):
+    """Once each, at their own objects. No handler is listed that succeeded, or whose error named no effect."""
+    yield from list_rules(h.end)
+    listed = collections.Counter()
+    for id, entries in h.end.half_done.items():
+        for it in entries:
+            yield it["had_effect"], f"{id} lists {it}"
+            if isinstance(it["args"], dict) and "op" in it["args"]:
+                listed[id, it["handler"], it["args"]["op"]] += 1
+    for op, call, error in errors_of_handlers(h):
+        if "args" in call:
+            id, name = (call["args"]["to"], "botch") if call["kind"] == "delegate" else (call["id"], call["kind"])
+            times = listed[id, name, op]
+            yield times == bool(error.get("had_effect")), f"{said(call)} got {error}, and is listed {times} times"
+    for (id, name, op), times in listed.items():
+        it = h.ops.get(op)
+        if it and (it["id"], it["kind"]) == (id, name):
+            yield times == 1 and it["code"] and it["fate"] != "not done", f"{said(it)} got {it['body']}, and is listed"
 
 
 def beacon_views(h):
@@ -907,8 +1019,14 @@ def restore_keeps_the_rules(h):
 @check(lambda r: r["counters"].clear())
 def fast_paths_ran(h):
     """Not a promise. Without these, the run would say nothing of them."""
-    for name in ("offers_held", "trades_foreseen", "shortcuts_sent"):
+    for name in ("trades_foreseen", "shortcuts_sent"):
         yield any(it[name] for it in h.counters.values()), f"no node counted {name}"
+    offers = grouped((it for it in h.by_kind["purchase"] if it.get("is_moody")), lambda it: it["avatar"])
+    rivals = (pair for calls in offers.values() for pair in itertools.pairwise(sorted(calls, key=lambda it: it["t0"])))
+    yield (
+        any(two["t0"] < one["t1"] and {one["code"], two["code"]} == {None, "insufficient"} for one, two in rivals),
+        "no two offers of one buyer were open at once, with coins for only one",
+    )
 
 
 def only_peeks(h):

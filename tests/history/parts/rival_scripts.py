@@ -49,7 +49,7 @@ function clerk.note(self, event) common.mark(event.args, true) return VERSION en
 function clerk.serve(self, event)
     local it = event.args
     if it.early then common.mark(it.op .. ":served", true) end
-    if it.nap > 0 then world.sleep(it.nap) end
+    if it.nap > 0 then world.sleep(it.nap, { hold = false }) end
     local ok, seen = pcall(world.call, event.from, "confirm", it.op, { timeout_ms = 20000 })
     if not it.early then common.mark(it.op .. ":served", true) end
     return if ok then seen else seen.code
@@ -173,7 +173,7 @@ function vault.enter(self, event)
     self.state.inside = it.op
     common.mark(it.op .. ":begun", VERSION)
     local before, began = self.state.entries, world.now()
-    world.sleep(it.ms)
+    world.sleep(it.ms, { hold = false })
     if world.now() - began < it.ms * 0.99 - 2 then common.odd("lock", it.op, `slept {world.now() - began} ms of {it.ms}`) end
     if it.call then pcall(world.call, it.clerk, "note", it.op .. ":note") end
     self.state.entries, self.state.inside = before + 1, ""
@@ -182,8 +182,8 @@ end
 function vault.nap(self, event)
     local it, before = event.args, self.state.naps
     if it.effect then common.mark(it.op .. ":dozed", true) end
-    if it.lock then world.lock("bed") else world.sleep(it.ms) end
-    if it.lock then world.sleep(it.ms) end
+    if it.lock then world.lock("bed", { hold = false }) end
+    if it.holds then world.sleep(it.ms, { hold = true }) else world.sleep(it.ms, { hold = false }) end
     self.state.naps = before + 1
     return common.mark(it.op, { chain = "naps", serial = before + 1, before = before, after = before + 1 })
 end
@@ -409,6 +409,85 @@ end
 return guild"""
 )
 
+# It fails after each kind of step. Whatever stands of it leaves a mark, here or at the clerk.
+TELLER = (
+    HEAD
+    + """local teller = {}
+function teller.botch(self, event)
+    local it = event.args
+    local step = it.step
+    local function pay(leg)
+        world.trade({ with = it.clerk, give = { coins = 1 } })
+        common.moved(it.op .. leg, it.clerk, -1, 0)
+    end
+    if it.changes then common.mark(it.op .. ":begun", true) end
+    if step == "read" then world.read(it.clerk, { fresh = true })
+    elseif step == "trade" then pay(":first")
+    elseif step == "trade and read" then pay(":first") world.read(it.clerk, { fresh = true })
+    elseif step == "two trades" then pay(":first") pay(":second")
+    elseif step == "write" then world.write(it.clerk, { add = { writes = 1 } })
+    elseif step == "call" then world.call(it.clerk, "note", it.op .. ":note")
+    elseif step == "sleep" then world.sleep(5, { hold = false })
+    end
+    common.mark(it.op .. ":undone", true)
+    error({ code = it.code, message = "botched" })
+end
+function teller.delegate(self, event)
+    local _, why = pcall(world.call, event.args.to, "botch", event.args, { timeout_ms = 5000 })
+    return why
+end
+return teller"""
+)
+
+# Parcels and strikes may be slow, which tempts later ones to pass. They catch their reads' errors, so no try fails.
+COURIER = (
+    HEAD
+    + """local courier = {}
+local function send(self, it)
+    for _, is_slow in it.parcels do
+        self.state.sent += 1
+        world.send(it.to, "parcel", { number = self.state.sent, via = is_slow and it.via })
+    end
+    return self.state.sent
+end
+function courier.send_and_call(self, event)
+    local it = event.args
+    return world.call(it.to, "tally", { op = it.op, due = send(self, it) })
+end
+function courier.send_and_hold(self, event)
+    local it = event.args
+    world.call(it.to, "tally", { op = it.op, due = send(self, it) })
+    for _ = 1, 2 do self.state.held += 1 end
+end
+function courier.send_and_write(self, event)
+    local it = event.args
+    return world.write(it.to, { set = { written = send(self, it) } })
+end
+function courier.parcel(self, event)
+    local it = event.args
+    if it.via then pcall(world.read, it.via, { fresh = true, timeout_ms = 300 }) end
+    if self.state.written >= it.number then common.odd("lane", tostring(it.number), `met a write from after send {self.state.written}`) end
+    if self.state.got + 1 ~= it.number then common.odd("lane", tostring(it.number), `came after send {self.state.got}`) end
+    self.state.got = it.number
+end
+function courier.tally(self, event) common.mark(event.args.op .. ":tally", { due = event.args.due, got = self.state.got }) end
+function courier.wind(self, event)
+    local it = event.args
+    for at, timer in it.timers do
+        self.state.wound += 1
+        world.after(timer.ms, "_strike", { op = `{it.op}:{at}`, number = self.state.wound, ms = timer.ms, via = timer.is_slow and it.via })
+    end
+    return common.mark(it.op, { wound = self.state.wound })
+end
+function courier._strike(self, event)
+    local it = event.args
+    if it.via then pcall(world.read, it.via, { fresh = true, timeout_ms = 300 }) end
+    self.state.struck += 1
+    common.mark(it.op, { number = it.number, ms = it.ms, place = self.state.struck })
+end
+return courier"""
+)
+
 # name: (creator, source). Those that set `state_version` make their objects upgrade at each deploy.
 SCRIPTS = {
     name: ("alice", source)
@@ -426,6 +505,8 @@ SCRIPTS = {
         "queue": QUEUE,
         "garden": GARDEN,
         "guild": GUILD,
+        "teller": TELLER,
+        "courier": COURIER,
     }.items()
 } | {"spy": ("bob", WATCHER)}
 TWINS = [

@@ -17,7 +17,7 @@ from .rival_scripts import COMMON, SCRIPTS, SURGE, TWINS
 IN_DOUBT, NOT_DONE = ("timeout", "lost", "silent"), ("overloaded", "refused", "stale")
 SESSIONS = {"game": "game", "game2": "game", "alice": "alice", "bob": "bob", "operator": "operator"}
 GAUGES = ["suspended_handlers", "locks", "open_trades", "queued_messages", "waiting_deliveries", "failed_deliveries"]
-COUNTERS = ["switch_beats", "offers_held", "trades_foreseen", "shortcuts_sent", "overloaded", "takeovers"]
+COUNTERS = ["switch_beats", "trades_foreseen", "shortcuts_sent", "overloaded", "takeovers"]
 APPLE = {"give": {"coins": 1}, "want": {"apple": 1}}
 
 
@@ -67,9 +67,19 @@ async def come_to_rest(cluster, world):
             if not any(gauges.values()) or now() > deadline:
                 return gauges
 
+    async def take_half_done(id):
+        """The events and calls on its list, which are cleared, since they cannot be retried."""
+        path, taken = f"/v1/objects/{id}/failed", []
+        while page := [it for it in (await cluster.must("GET", path))["failed"] if it["kind"] in ("event", "call")]:
+            taken += page
+            for it in page:
+                await cluster.must("DELETE", f"{path}/{it['number']}")
+        return taken
+
     offices, rest = [id for id, it in world.items() if it.get("script") == "office"], {"listed": {}}
     await asyncio.sleep(1)
     await left(GAUGES[:-1])
+    rest["half_done"] = dict(zip(world, await asyncio.gather(*map(take_half_done, world))))
     for id in offices:
         rest["listed"][id] = (await cluster.must("GET", f"/v1/objects/{id}/failed"))["failed"]
         await cluster.must("PATCH", f"/v1/objects/{id}", {"set": {"mended": True}})
@@ -167,6 +177,11 @@ class Rivals(Recorder):
                     make(at + 1, "smith", "guild", goods),
                 )
             )
+            teller = make(at, "teller", "teller", {"coins": STOCK})
+            group["teller"].append((teller, make(at + 2, "deputy", "teller"), clerk))
+            counts = dict.fromkeys(["sent", "held", "got", "written", "wound", "struck"], 0)
+            depot = make(at + 2, "depot", "courier", **counts)
+            group["courier"].append((make(at, "courier", "courier", **counts), depot, clerk))
             group["phoenix"].append(f"{self.regions[at]}:phoenix")
         await asyncio.gather(*(must("PUT", f"/v1/objects/{id}", body) for id, body in world.items()))
         self.record.update(
@@ -353,6 +368,7 @@ class Rivals(Recorder):
             "call": self.chance(0.3),
             "effect": self.chance(0.3),
             "lock": self.chance(0.3),
+            "holds": self.chance(0.2),
         }
         await asyncio.gather(*(self.act(id, name, args()) for _ in range(3)))
 
@@ -366,6 +382,31 @@ class Rivals(Recorder):
             "bad": self.chance(0.04),
         }
         await self.act(id, self.random.choice(["post", "alarm"]), args | ({"via": clerk} if self.chance(0.25) else {}))
+
+    async def teller(self, id, deputy, clerk):
+        """A handler that fails, as an event or as another's call."""
+        pick = self.random.choice
+        step = pick(["none", "read", "trade", "trade and read", "two trades", "write", "call", "sleep"])
+        args = {
+            "op": self.op(),
+            "clerk": clerk,
+            "step": step,
+            "changes": step == "write" or self.chance(0.6),  # A write leaves no mark of its own.
+            "code": pick(["denied", "denied", "conflict", "overloaded", "stale"]),
+        }
+        await (self.act(deputy, "delegate", args | {"to": id}) if self.chance(0.3) else self.act(id, "botch", args))
+
+    async def courier(self, id, depot, via):
+        """Sends with a write or a call behind them, and timers that fall due close together."""
+        pick, few = self.random.choice, lambda low: range(self.random.randint(low, 3))
+        name = lambda: pick(["send_and_call", "send_and_hold", "send_and_write"])
+        args = lambda: {"op": self.op(), "to": depot, "via": via, "parcels": [self.chance(0.4) for _ in few(0)]}
+        timers = [{"ms": pick([0, 0, 1, 5, 30]), "is_slow": self.chance(0.4)} for _ in few(2)]
+        await asyncio.gather(
+            self.act(id, name(), args()),
+            self.act(id, name(), args()),
+            self.act(pick([id, depot]), "wind", {"op": self.op(), "via": via, "timers": timers}),
+        )
 
     def view(self, id, **facts):
         """A get or a peek, as `lib` takes them."""
@@ -636,6 +677,8 @@ class Rivals(Recorder):
             "garden": 1.5,
             "churn": 1,
             "guild": slow,
+            "teller": 2 * slow,
+            "courier": slow,
             "newcomer": 2,
         }
         name = self.random.choices(list(weights), list(weights.values()))[0]
@@ -782,6 +825,7 @@ class Rivals(Recorder):
             "gift",
             "garden",
             "guild",
+            "courier",
         ]:
             await asyncio.gather(*(getattr(self, name)(*group) for group in self.groups[name]))
         while self.tasks:

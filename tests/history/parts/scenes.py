@@ -76,6 +76,13 @@ class Scenes:
         self.note(scene, "probes failed", errors, usual_errors)
         self.note(scene, "ms for the slowest probe", slowest, usual + 100)
 
+    async def follows(self, scene, first, second):
+        """The handlers' rule makes `second` wait for `first`, and for nothing more."""
+        await first
+        ended = now()
+        self.note(scene, "requests failed that only had to wait their turn", bool((await second)[0]), 0)
+        self.note(scene, "ms did a request outlast the one that it had to wait for", (now() - ended) * 1000, 100)
+
     async def saved_on_three(self):
         id = await self.prop(1, "vault")
         followers = (await self.cluster.must("GET", f"/v1/objects/{id}/owner"))["followers"]
@@ -327,12 +334,26 @@ class Scenes:
         )
 
     async def behind_an_avatar(self):
-        async def probe():
-            self.client.ask({"do": "event", "id": door, "name": "open", "args": far, "avatar": avatar})
-            return await self.ask(door, "blink", avatar=avatar)
+        """An avatar's event needs what her earlier one needs. The same client's other requests do not."""
 
-        door, avatar, far = [await self.prop(*it) for it in [(1, "hatch"), (2, "visitor"), (3, "keyring")]]
-        await self.bystander("isolation-behind-an-avatar", probe, list, times=[0])
+        async def probe():
+            opening = asyncio.ensure_future(self.ask(door, "open", far, avatar=avatar))
+            blinking = asyncio.ensure_future(self.ask(door, "blink", avatar=avatar))
+            self.later.append(asyncio.ensure_future(self.follows(scene, opening, blinking)))
+            await asyncio.sleep(0)
+            others = await asyncio.gather(
+                self.client.ask({"do": "event", "id": door, "name": "blink", "args": None, "avatar": other}),
+                self.client.ask({"do": "write", "id": door, "add": {"n": 1}}),
+                self.client.ask({"do": "get", "id": door}),
+            )
+            return [any(it["code"] for it in others)]
+
+        scene, self.later = "isolation-behind-an-avatar", []
+        door, avatar, other, far = [
+            await self.prop(*it) for it in [(1, "hatch"), (2, "visitor"), (2, "passer-by"), (3, "keyring")]
+        ]
+        await self.bystander(scene, probe, list, times=[0])
+        await asyncio.gather(*self.later)
 
     async def behind_a_rival(self):
         """Two bookings at one office, and neither has a claim. Only the first reads an object of node 3."""
@@ -366,26 +387,34 @@ class Scenes:
         await asyncio.gather(*self.later)
 
     async def behind_an_upgrade(self):
-        """A handler that has had an effect waits for node 3. A deploy then makes the object's other events wait for it."""
+        """A handler that has had an effect waits for node 3. After a deploy, only its own object's events may wait for it."""
 
         async def deploy():
             source = PROP.replace(
                 "local prop = {}", f"local prop = {{ state_version = {next(versions)} }}\nfunction prop._upgrade() end"
             )
-            await self.cluster.must("PUT", f"/v1/scripts/{script}", source)
+            # Through a healthy node, since a paused one cannot answer its own callers.
+            return await self.nodes[1].http("PUT", f"/v1/scripts/{script}", self.cluster.token, source)
 
         async def probe():
             ringing = asyncio.ensure_future(self.event(bell, "ring", far))
             await asyncio.sleep(0.03)
-            await deploy()
+            deployed = await deploy()
             await asyncio.sleep(0.03)
-            self.later.append(ringing)
-            return await self.event(bell, "blink")
+            blinking = asyncio.ensure_future(self.event(bell, "blink"))
+            self.later.append(asyncio.ensure_future(self.follows(scene, ringing, blinking)))
+            others = await asyncio.gather(
+                self.event(twin, "blink"),
+                self.nodes[1].http("PATCH", f"/v1/objects/{bell}", self.cluster.token, {"add": {"n": 1}}),
+                self.nodes[1].http("GET", f"/v1/objects/{bell}", self.cluster.token),
+            )
+            return [any(code for code, _, _ in [deployed, *others])]
 
-        script, versions, self.later = "chime", itertools.count(1), []
+        scene, script, versions, self.later = "isolation-behind-an-upgrade", "chime", itertools.count(1), []
         await deploy()
-        bell, far = await self.prop(1, "chime", script=script), await self.prop(3, "far-lamp")
-        await self.bystander("isolation-behind-an-upgrade", probe, list, times=[0])
+        bell, twin = [await self.prop(1, name, script=script) for name in ("chime", "twin")]
+        far = await self.prop(3, "far-lamp")
+        await self.bystander(scene, probe, list, times=[0])
         await asyncio.gather(*self.later)
 
     async def avatars_line(self):

@@ -250,7 +250,7 @@ end
 function prop._fade(self, event)
     print(event.view.version, world.now())
     if self.state.x == event.view.state.x then return end
-    world.sleep(event.view.state.ms)
+    world.sleep(event.view.state.ms, { hold = false })
     self.state.x = event.view.state.x
 end
 return prop"""
