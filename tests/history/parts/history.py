@@ -7,6 +7,7 @@ import itertools
 CARRY_ON_S = 3  # from this far into a lone fault, every request must be served
 RETURN_S = 2  # how long after its end bystanders are still watched
 STOCK = 1_000_000
+IN_DOUBT, NOT_DONE = ("timeout", "lost", "silent"), ("overloaded", "refused", "stale")
 BYSTANDER_SLACK = 0.2  # seconds over its slowest calm request; waiting for a failover costs at least 0.3
 HANG_SLACK = 1.5  # seconds over a request's own deadline
 

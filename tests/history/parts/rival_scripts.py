@@ -416,15 +416,15 @@ TELLER = (
 function teller.botch(self, event)
     local it = event.args
     local step = it.step
-    local function pay(leg)
+    local function pay()
         world.trade({ with = it.clerk, give = { coins = 1 } })
-        common.moved(it.op .. leg, it.clerk, -1, 0)
+        common.moved(it.op, it.clerk, -1, 0)
     end
     if it.changes then common.mark(it.op .. ":begun", true) end
     if step == "read" then world.read(it.clerk, { fresh = true })
-    elseif step == "trade" then pay(":first")
-    elseif step == "trade and read" then pay(":first") world.read(it.clerk, { fresh = true })
-    elseif step == "two trades" then pay(":first") pay(":second")
+    elseif step == "trade" then pay()
+    elseif step == "trade and read" then pay() world.read(it.clerk, { fresh = true })
+    elseif step == "two trades" then pay() world.trade({ with = it.clerk, give = { gold = 1 } })
     elseif step == "write" then world.write(it.clerk, { add = { writes = 1 } })
     elseif step == "call" then world.call(it.clerk, "note", it.op .. ":note")
     elseif step == "sleep" then world.sleep(5, { hold = false })
