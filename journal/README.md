@@ -17,9 +17,10 @@ One page for each design decision: the problem, the options with their numbers, 
 
 - [Turns](turns.md): atomic until the first effect
 - [The gate](gate.md), which replaced [claims](claims.md) and the search of [the code ahead](code-ahead.md)
+- [The whitelist](whitelist.md) of plain code, and [circles](circles.md) of calls
 - [Who waits behind a paused handler](lines.md)
 
-- [Hidden reads and second looks](second-looks.md)
+- [The check of sleeps](check-of-sleeps.md) at deploy, which replaced [the trace and second looks](second-looks.md)
 
 - [Surviving a crash](handler-replay.md) by replaying inputs
 - [Failed sends, timers and watches](failed-deliveries.md), and [handlers that end half-way](half-done-handlers.md)
@@ -63,6 +64,7 @@ One page for each design decision: the problem, the options with their numbers, 
 
 ## Callers and security
 
+- [Bare names are the operator's](bare-names.md)
 - [HTTP keys](http-keys.md) and [uploads](http-uploads.md)
 - [The register of tokens](token-register.md), and [tokens after a restore](restored-tokens.md)
 - [Clients that are forked, and buttons that are pressed again](callers-repeats.md)

@@ -29,13 +29,13 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [23](23-late-call-back.md) | A call back that outlasted its call ran between a check and its record | Fixed |
 | [24](24-paid-then-conflict.md) | A buyer got `conflict` after paying | Fixed |
 | [25](25-rival-takes-deposit.md) | A rival took a deposit when an outer caller gave up | Fixed |
-| [26](26-lost-updates.md) | Updates were silently lost across a sleep, against a plain write, and between branches | **Partly fixed** |
+| [26](26-lost-updates.md) | Updates were silently lost across a sleep, against a plain write, and between branches | [Refused at deploy](../check-of-sleeps.md) |
 | [27](27-start-repeats-a-call.md) | A failed `_init` or `_upgrade` applied one write or call twice | Fixed |
 | [28](28-replay-fails-after-payment.md) | A handler's replay failed after it had taken payment | Fixed |
 | [29](29-watch-repeats-a-view.md) | A watch's handler ran again on the same version after a failover | Fixed |
 | [30](30-destroyed-object-is-read.md) | A script read an object that its own call had destroyed | Fixed |
 | [31](31-caught-conflict-fails-after-upgrade.md) | A handler that 76422ca suspended was ended half-way | Fixed |
-| [32](32-trace-meets-limits.md) | A rival's change made a handler fail with `limit` after its trade | **Partly fixed** |
+| [32](32-trace-meets-limits.md) | A rival's change made a handler fail with `limit` after its trade | [Fixed](../check-of-sleeps.md) |
 | [33](33-watch-falls-silent.md) | After a failover a watch stopped for up to a minute, and said nothing | Fixed |
 | [34](34-hidden-pause.md) | A pause that the clock did not show gave an old fresh read, and too small an age | What is left is an assumption of the promises |
 | [35](35-trade-misses-own-spawn.md) | A handler could not trade with what it had just spawned | Fixed |
@@ -108,14 +108,14 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [130](130-length-of-table-with-gaps.md) | `#` of a table with gaps could differ in a replay | **Partly fixed** |
 | [131](131-call-stacks-were-not-counted.md) | Call stacks counted against no budget | Fixed |
 | [132](132-poison-spreads.md) | A script that crashed or hung one node took its heirs too | **Partly fixed** |
-| [140](140-callees-gift-escapes-its-caller.md) | An item that a callee gave its caller landed outside the caller's order | **Partly fixed** |
+| [140](140-callees-gift-escapes-its-caller.md) | An item that a callee gave its caller landed outside the caller's order | Fixed |
 | [141](141-slow-creator-blocks-a-channel.md) | Sends that another creator was slow to take held up their creator's writes and calls | **Partly fixed** |
 | [150](150-data-in-transit-has-no-budget.md) | Data in transit was in no memory budget | Fixed |
 | [160](160-load-behind-first-fetch.md) | A load that arrived before its script held the core for seconds | Fixed |
 | [170](170-read-all-is-stale-with-no-fault.md) | `world.read_all` raised `stale` with no fault | Fixed |
 | [171](171-event-times-out-after-healing.md) | An event timed out long after the cluster had healed | Fixed |
 | [172](172-joiner-is-ready-on-an-empty-disk.md) | Nodes that had joined were ready at once on empty disks | Fixed |
-| [173](173-conflict-after-letting-go.md) | A handler got `conflict` after it had let a rival in | **Partly fixed** |
+| [173](173-conflict-after-letting-go.md) | A handler got `conflict` after it had let a rival in | Fixed |
 | [174](174-bystander-waits.md) | A handler waits for the gate, though it shares nothing with the holder | **Open** |
 | [175](175-hot-objects-time-out-when-far-apart.md) | With 40 ms between nodes, a hot object's requests timed out | Fixed |
 | [200](200-avatar-stays-refused.md) | After one slow event, a part of an avatar's purchases was refused for good | Fixed |
@@ -126,7 +126,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [301](301-wrong-guess-refuses-a-call-back.md) | A wrong guess about a callee refused its call back | Fixed |
 | [302](302-new-owner-parts-no-circle.md) | A new owner could not part a circle | Fixed |
 | [303](303-views-lift-the-guard.md) | A view of `self` hid a lost update | Fixed |
-| [304](304-empty-queue-refuses-its-worker.md) | A worker that had seen an empty queue could not take its head | **Partly fixed** |
+| [304](304-empty-queue-refuses-its-worker.md) | A worker that had seen an empty queue could not take its head | [Refused at deploy](../check-of-sleeps.md) |
 | [305](305-waiting-call-back-is-refused.md) | A call back that had to wait was refused, though an order fitted | Fixed |
 | [310](310-small-trades-wait-behind-a-large-one.md) | Small trades wait behind a large one that needs a failed server | **Open** |
 | [311](311-upgrade-holds-events-for-a-failed-server.md) | An object that drains for an upgrade holds events for a failed server | A rule |
@@ -172,7 +172,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [370](370-avatar-changes-a-calls-key.md) | A script's keyed call was `invalid` when another handler repeated it | Fixed |
 | [371](371-key-of-a-whole-list.md) | `failed --key` called its own rerun `invalid` | Fixed |
 | [372](372-log-stream-skips-in-silence.md) | A stream of logs skipped lines in silence | Fixed |
-| [373](373-false-avatar-by-send-or-watch.md) | A game token turned a script's sends and watches on a creator's object | **Partly fixed** |
+| [373](373-false-avatar-by-send-or-watch.md) | A game token turned a script's sends and watches on a creator's object | Fixed |
 | [374](374-log-stream-hides-a-silent-node.md) | A stream of logs did not say that a node had stopped answering | Fixed |
 | [380](380-question-delays-its-client.md) | A question to a failed callee delays its client's later requests | **Open** |
 | [381](381-plain-writes-starve-a-turn.md) | Plain writes can keep a turn from ending | **Open** |
@@ -187,7 +187,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [410](410-restore-misplaces-a-source-kept-twice.md) | A restore put a source that was kept twice at its older place | Fixed |
 | [420](420-later-seats-hide-a-strange-disk.md) | Two earlier folders still rebuilt shards if the later world's seats were ahead | Fixed |
 | [421](421-a-view-passes-for-a-second-check.md) | A view of `self` passed for a second check of a field | Fixed |
-| [422](422-lock-and-gate-wait-for-each-other.md) | A lock's holder and the gate's holder wait for each other | **Partly fixed** |
+| [422](422-lock-and-gate-wait-for-each-other.md) | A lock's holder and the gate's holder wait for each other | Fixed |
 | [423](423-read-beside-a-trade-times-out.md) | One rival made a fresh read beside a trade time out | Fixed |
 | [424](424-earlier-folders-where-a-disk-was-replaced.md) | Two earlier folders still rebuilt shards if one of their nodes had had a new disk | Fixed |
 | [430](430-a-strangers-map-splits-a-shard.md) | A node on an earlier world's folder split a shard by that world's map | Fixed |
@@ -225,7 +225,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [528](528-a-second-run-keeps-old-answers.md) | A second run kept a refusal or a fresh read that was older than what it had seen | **Partly fixed** |
 | [530](530-turned-away-caller-outlives-its-deadline.md) | A caller that was turned away applied after its deadline | Fixed |
 | [532](532-room-waiters-deadlock.md) | Handlers that waited for room filled the shard themselves | Fixed |
-| [533](533-loops-and-computed-keys.md) | A loop over a view passed for a second check, and a computed key did not | **Partly fixed** |
+| [533](533-loops-and-computed-keys.md) | A loop over a view passed for a second check, and a computed key did not | [Refused at deploy](../check-of-sleeps.md) |
 | [534](534-old-keys-are-invalid.md) | Some keys of older releases were `invalid` after an upgrade | A right refusal, stated in the manual |
 | [535](535-a-vanished-view-reruns-for-ever.md) | A handler ran again for ever if an object that it had missed came and went | Fixed |
 | [536](536-a-door-serves-one-at-a-time.md) | A door served one visitor at a time | **Partly fixed** |
@@ -236,7 +236,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [542](542-failover-times-out-a-held-back-branch.md) | A failover timed out a branch that was held back by a wait for room | Fixed |
 | [543](543-destroy-first-loses-a-send.md) | A handler that destroyed itself, called and then sent lost the send | Fixed |
 | [544](544-own-writes-starve-a-stall.md) | An object's own writes to a board starve its stall | **Partly fixed** |
-| [545](545-keys-from-branches-pass-for-each-other.md) | Keys that branches make passed for each other, and an update was lost | **Partly fixed** |
+| [545](545-keys-from-branches-pass-for-each-other.md) | Keys that branches make passed for each other, and an update was lost | [Refused at deploy](../check-of-sleeps.md) |
 | [546](546-late-beats-put-off-an-election.md) | A deposed owner's late messages put off the election | Fixed |
 | [547](547-conflicts-with-no-known-cause.md) | Two conflicts with no cause that the checkers know | Fixed |
 | [548](548-unwritable-node-keeps-its-shards.md) | A node whose disk took no writes kept its shards | Fixed |
@@ -270,5 +270,5 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [579](579-a-sharer-learns-a-newer-price.md) | A handler that shared a field recorded a newer price, and lost it | Fixed |
 | [580](580-follow-asked-again-at-the-limit.md) | A client at its limit of follows was refused when it asked for one again | Fixed |
 | [581](581-lock-waiter-outlives-its-object.md) | A handler that waits for a destroyed object's lock times out | Fixed |
-| [582](582-circle-stands-still.md) | Two objects that call each other in mid-work stand still until a timeout | **Open** |
+| [582](582-circle-stands-still.md) | Two objects that call each other in mid-work stand still until a timeout | Fixed |
 | [630](630-a-new-reign-releases-an-old-peek.md) | After a hidden pause, a new reign's check released a peek with too small an age | Fixed |

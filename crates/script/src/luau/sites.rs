@@ -1,13 +1,11 @@
 //! Where in a script's code a thread stands.
 
+use super::Stack;
+use super::frames::{RawFrame, RawPrototype};
 use super::layout::RawThread;
-use super::steps::{RawFrame, RawPrototype};
-use super::{Stack, Val};
-use crate::bytecode::makings::Builtin;
-use crate::bytecode::op::{self, Instruction};
 use std::{ptr, slice};
 
-/// How many of a thread's innermost calls `Sites` holds.
+/// How many of a thread's innermost calls `sites` gives.
 const DEPTH: usize = 4;
 
 /// One function's place. It is empty for a native function, and past the thread's first.
@@ -16,9 +14,6 @@ pub struct Site {
     prototype: usize,
     next_word: usize,
 }
-
-/// Innermost first. They are good only while the handler lives, since that keeps its script loaded.
-pub type Sites = [Site; DEPTH];
 
 /// Tells a native function's frame from no frame.
 const NATIVE: usize = 1;
@@ -34,49 +29,15 @@ impl Site {
         let code = unsafe { slice::from_raw_parts(prototype.code, prototype.code_words as usize) };
         Some((code, ((self.next_word - code.as_ptr().addr()) / size_of::<u32>()).checked_sub(1)?))
     }
-
-    /// Each with its position and the word after it.
-    fn instructions(&self) -> impl Iterator<Item = (usize, Instruction, u32)> {
-        let code = self.code().unwrap_or_default().0;
-        let at = |at: usize| Some((at, Instruction(*code.get(at)?), code.get(at + 1).copied().unwrap_or(0)));
-        std::iter::successors(at(0), move |(position, it, _)| at(position + it.words()))
-    }
-
-    /// The number must come from one of the function's instructions.
-    unsafe fn constant(&self, number: u32) -> Val<'_> {
-        unsafe { *(*ptr::with_exposed_provenance::<RawPrototype>(self.prototype)).constants.add(number as usize) }
-    }
-
-    /// The position and the key of each of the function's instructions that gets or sets an entry by a constant key.
-    pub fn constant_keys(&self) -> impl Iterator<Item = (usize, Val<'_>)> {
-        self.instructions().filter_map(|(position, instruction, operand)| match instruction.op() {
-            op::GETTABLEN | op::SETTABLEN => Some((position, Val::of_number(f64::from(instruction.c()) + 1.0))),
-            op::GETTABLEKS | op::SETTABLEKS => Some((position, unsafe { self.constant(operand) })),
-            _ => None,
-        })
-    }
-
-    /// The position of each instruction that fetches a known builtin, as a global or a method.
-    pub fn builtins(&self) -> impl Iterator<Item = (usize, Builtin)> {
-        let name = |number: u32| str::from_utf8(unsafe { self.constant(number) }.text()?).ok();
-        self.instructions().filter_map(move |(position, instruction, operand)| {
-            let path = match instruction.op() {
-                op::GETIMPORT => op::import_path(operand).map(name).collect::<Option<_>>()?,
-                op::NAMECALL => vec!["string", name(operand)?],
-                _ => return None,
-            };
-            Some((position, Builtin::named(&path)?))
-        })
-    }
 }
 
 impl Stack<'_> {
-    /// From the innermost function that is written in Luau.
+    /// From the innermost function that is written in Luau. They are good only while the handler keeps its script loaded.
     #[inline]
-    pub fn sites(self) -> Sites {
+    pub fn sites(self) -> [Site; DEPTH] {
         let thread = unsafe { &*self.raw.cast::<RawThread>() };
         let (mut frame, first) = (thread.frame.cast::<RawFrame>(), thread.first_frame.cast::<RawFrame>());
-        let mut sites = Sites::default();
+        let mut sites = [Site::default(); DEPTH];
         while frame > first && unsafe { (*frame).prototype.is_null() } {
             frame = frame.wrapping_sub(1);
         }
