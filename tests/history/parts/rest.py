@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 
 from .cluster import now
 
@@ -21,6 +22,15 @@ async def metrics(cluster, node):
         )
         return {it[0].removeprefix("lanternfall_").removesuffix("_total"): float(it[-1]) for it in lines}
     return {}
+
+
+async def operators_objects(cluster):
+    """Only a backup names them all."""
+    if not await cluster.run("backup", path := cluster.folder + "/at-rest.jsonl"):
+        raise RuntimeError("a cluster at rest could not be backed up")
+    with open(path) as file:
+        objects = [json.loads(line)["object"] for line in file if line.startswith('{"object":')]
+    return [it["id"] for it in objects if it["contents"]["creator"] == "operator" and ":" in it["id"]]
 
 
 async def come_to_rest(cluster, world):
@@ -53,6 +63,9 @@ async def come_to_rest(cluster, world):
         await cluster.must("PATCH", f"/v1/objects/{id}", {"set": {"mended": True}})
         await cluster.must("POST", f"/v1/objects/{id}/failed/retry")
     await left(GAUGES[:-1])
+    if (await left(GAUGES, 1))["failed_deliveries"]:  # The background load's handlers can end half-way too.
+        lists = {id: await take_half_done(id) for id in await operators_objects(cluster)}
+        rest["background"] = {id: it for id, it in lists.items() if it}
     rest["left"] = await left(GAUGES, 1)
     rest["strays"] = {
         id: failed for id in world if (failed := (await cluster.must("GET", f"/v1/objects/{id}/failed"))["failed"])
