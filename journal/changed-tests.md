@@ -140,3 +140,21 @@ Each was run on seeds 1 to 300, which pass without it, under the narrowed checke
 For a while `age` excused a client's read after any freeze of a machine that held an owner and one of its followers, so that seed 11401044 passed. An independent review found that
 this hid [a part of bug 34 that a fix could see](bugs/34-hidden-pause.md#two-followers-that-can-tell), and any other fault that ages a peek in such a seed. That part is fixed, and the like allowance for scripts' reads is gone too.
 Both now need two followers that stood still with the node which served the read.
+
+## The history check, under the gate
+
+These were changed by the review that ran the check, which wrote none of the product's changes. No bound on delay was raised.
+
+| Check or script | Change | Why |
+|---|---|---|
+| `fast-paths-ran` | In place of `offers_held`, the record must show two offers of one buyer open at once, of which one paid and one was short | That path was removed on purpose. The race that it served must still have run |
+| `isolation-behind-an-avatar` | **Less strict:** the avatar's second event may wait, but only until 100 ms after her first. The old bound now holds for the same client's write, read and other avatar | The handlers' rule keeps an avatar's events in order |
+| `isolation-behind-an-upgrade` | **Less strict** in the same way, for the event behind `_upgrade`. The old bound holds for the deploy, a write, a read and another object of that script | `_upgrade` stands in line by the rule |
+| The same | Its deploy goes through a healthy node | It chose one at random. A paused node cannot answer its callers, so one run in five took 10 s |
+| The vault's `nap` | **Less strict:** with `hold = false` it may get `conflict` before an effect too. One in five says `hold = true`, and without a lock may get none. Its chain of records is judged as before | Such a handler no longer starts again |
+| The vault's `enter`, the clerk's `serve`, the prop's `_fade` | Their sleeps say `hold = false` | A deploy refuses them otherwise. They let others in as they did |
+| The agent's `push` | Its write and call say `hold = false` | Its retry loop is not plain, so it now held the agent. At 40 ms that overloaded agents with no fault. The upgrade step keeps the old concurrency, and the checks on bystanders need no exemption |
+| `nothing-is-left`, `restore-keeps-the-rules` | Entries of the kinds `event` and `call` are read and cleared first. Any other still fails | They are new, and cannot be retried. `half-done-handlers-are-listed` judges those of the recorded load |
+| `answers-tell-the-truth` | A refused request is not charged with the mark `:saw` | A separate `follow` makes that under the same name, whatever the first request's fate |
+
+`errors-admit-effects`, `half-done-handlers-are-listed`, `calls-follow-sends` and `timers-keep-order` are new. Their requests take about 2% of the second load's actions.
