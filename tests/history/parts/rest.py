@@ -64,8 +64,9 @@ async def come_to_rest(cluster, world):
         await cluster.must("POST", f"/v1/objects/{id}/failed/retry")
     await left(GAUGES[:-1])
     if (await left(GAUGES, 1))["failed_deliveries"]:  # The background load's handlers can end half-way too.
-        lists = {id: await take_half_done(id) for id in await operators_objects(cluster)}
-        rest["background"] = {id: it for id, it in lists.items() if it}
+        ids, rest["background"] = await operators_objects(cluster), []
+        for at in range(0, len(ids), 100):
+            rest["background"] += filter(None, await asyncio.gather(*map(take_half_done, ids[at : at + 100])))
     rest["left"] = await left(GAUGES, 1)
     rest["strays"] = {
         id: failed for id in world if (failed := (await cluster.must("GET", f"/v1/objects/{id}/failed"))["failed"])
