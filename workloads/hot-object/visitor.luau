@@ -2,7 +2,7 @@
 
 local visitor = {}
 
-function visitor.visit(self)
+function visitor.visit(self: Self)
     self.state.visits += 1
     return 7
 end

@@ -121,7 +121,7 @@ end
 
 function script.checks_in_a_loop(self, event)
     for _, seat in event.args do
-        assert(not self.state.seats[seat])
+        assert(not self.state.seats[seat], "taken")
     end
     world.sleep(100)
     self.state.seats[event.args[1]] = event.avatar -- refused
