@@ -3,6 +3,53 @@
 A fix may not weaken the test that it has to pass. So independent reviews, which wrote none of the fixes, have read every change to a test or checker since release 62b93f0.
 They judged by reading, except where [a fault was planted](#planted-faults).
 
+## Since release 7cc21189
+
+Each verdict is by a reader who wrote neither the change nor its code. Tests that only lost a mark, or gained a step such as `found`, are left out.
+
+### Rejected
+
+| Change | What it let through | Now |
+|---|---|---|
+| `turns.rs` had rivals wait 9 to 10 s for a draft that held the gate and had a silent buyer | A breach of promise 5. The model allows that draft to let go | It lets go once its answer is overdue, and the old bound of 250 ms is back |
+| Two cases of `sleeps-and-own-views` asserted that a loop clears a rival's value which it never used | A lost update, which 7cc21189 refused | They require the value or a refusal, and are marked as [bug 303](bugs/303-views-lift-the-guard.md#open-again) |
+
+### Less strict, and standing
+
+| Change | What is no longer required | Why it stands |
+|---|---|---|
+| `crowds-at-a-busy-board` (nine cases), `crowds-of-poor-buyers`, `views-of-a-transfer` | Running side by side, for a busy view or the time before a fresh read, or a refusal with an effect | The model shows each old answer to be wrong for a later run. All must still be served, and exactly |
+| `crowds-at-a-door`, and the late counts of `side-by-side-shapes` | Running side by side, for an assignment or an emit after a view and a letter | That was bug 462: an older view's assignment could land last. The doors now count |
+| The crowds of `timers-and-sends-of-holders` | 60 mutual calls in 350 ms | They change a field before the call and use one after it. The model gives `conflict` if such handlers share. They have no bound now but their timeouts |
+| `callees-and-leaves`: six of 60 rings. `circles-with-no-order`, `locks-in-calls-back` | That all are served | 7cc21189 served them by showing a handler half done. One prompt `conflict` is required, with exact states |
+| `restore.rs`: six callers no longer form a ring | Circles of later calls across a restore, under load | `circles.rs` restores one such circle |
+| `callees-and-leaves`, `gifts-from-callees`, `questions-to-a-failed-callee` | Marked bounds of 50 to 120 ms beside a failed callee | 7cc21189 never met them. Another avatar now waits 250 ms at most. Events with no avatar still wait, and that part stays marked as bug 380 |
+| `calls-to-a-held-object` | That a callee which may call back is reached beside its object's holder | The knock waits for that holder. The old bounds hold for a leaf |
+| `needs.rs`, `upgrades-come` | Marks of 86, 94, 174 and 311, and 150 ms for an event behind an upgrade | The waits are now the rule. Each must end by the deadline of what it waits for |
+| `watches-through-failovers`, `replicas.rs`, `lines.luau` | Reads and watches beside their object's slow call to the same target | Those wait now, or a reward is given twice. The calls say `hold = false`, and the assertions are the same |
+| `room.rs`, `starts-recover` | Marks of 357, and two of 60 | They assert `had_effect` and one entry on the list, so the failure is visible but remains |
+| `shares.rs` | 10 ms for a ping while other nodes beat. It allows 14 | The old test passed by its phase, and there are six phases now. Any log message between other nodes grants the 14, and how often that happens was not counted. A neighbour that waited for even two more steps would still fail |
+| The simulator's `claims` became `line` | That no later handler takes the gate first. It allows two | See [judging the gate](judging-the-gate.md#wrong-guesses-and-blind-spots). This verdict is its author's own |
+| The simulator's `WallJump` | Three nodes on two machines that are wrong in one direction | The promises now assume that of a shard's members, where 7cc21189 assumed nothing of wall clocks. The fault is skipped for any three nodes, which is a little more than that |
+| The simulator's `phase` | A timer's beat after a wrong wall clock in the opening stop | Any other jump of a wall clock already had that exemption |
+| `folders.rs`, for bug 366 | That a world of a release which has no id yet gives out a map | `found` gives it one, and the upgrade says to run that |
+
+### As strict, under a changed rule
+
+| Change | What it asserts now |
+|---|---|
+| `slow-holder-is-no-circle`, `calls_to_oneself.rs` | A call behind a slow holder gets `timeout` and applies once, where it got `conflict` |
+| `races-in-many-styles`, `holders.rs`, `circles.rs` | Circles that could fail must be served, with exact counts |
+| `clock-and-late-bids`, `views-of-a-vanished-object`, `early.rs`, `locks.rs` | The rival waits for the holder or the receipt, and then sees its work |
+| `lines.rs`, `steady.rs`, the other cases of `turns.rs` | A write follows its object's send until that has failed, and a draft takes the gate at its second setback |
+| `destroy-and-go-on`, `removals.rs`, `remade.rs`, `returns.rs` | A handler ends whole after its destroy, and its id is taken until then. A delete stands in line |
+| `undecided.rs` | The same four purchases with no write, which was bug 571, and three new cases for that |
+| The other `sleeps-` files, and `gaps.rs` and `guard.rs` for the tests of the trace | A wrong program is refused at deploy, and its right twin is served. Judged by their names and removed assertions |
+| `two_disks.rs`, `tokens.rs`, `folders.rs` | An operator's word in place of a wait of 30 or 40 s. They wait for longer than before to see that nothing goes on without it |
+| `avatars.rs`, `budget.rs`, `transit.rs`, and the keys of bugs 519 and 534 | Refusals that are now the rule. Judged by their names and removed assertions |
+| `serial`'s cause for a `conflict` after a sleep | For a while any change to the same table would do. Now the line must assign to a field or key that a rival changed after its last use |
+| `serial`, `isolation`, `service` and `errors` | [The creators' rule](judging-the-gate.md). This verdict is their author's own |
+
 ## Less strict, and since made stricter
 
 | Change | What it let through | Now |

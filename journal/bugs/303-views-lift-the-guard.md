@@ -42,3 +42,8 @@ A second review ran 37 more shapes on the mended fix and on 62b93f0, with loops 
 loop that clears fields was wrongly refused. A first look that is only tested was not guarded against a write from a view: [bug 421](421-a-view-passes-for-a-second-check.md).
 
 **Independent review.** The shapes that were run on real nodes are under [bug 421](421-a-view-passes-for-a-second-check.md). None of them was a loop that emits each field and clears it, so that rule was only read.
+
+## Open again
+
+[The check of sleeps](../check-of-sleeps.md) follows a loop's earlier rounds only through locals. So it accepts a loop that emits `n` in one round, sleeps, and reads and clears `n` in the next. A rival's change in between is
+cleared and never emitted, where 7cc21189 raised `conflict`. A sweeper has nearly the same shape and must pass. Two cases of `sleeps-and-own-views.test.luau` are marked.

@@ -20,7 +20,7 @@ fn ping_times(plaza: &mut Plaza, door: &str) -> Vec<u64> {
     times.collect()
 }
 
-/// A ping takes two steps of 4 ms. It takes a third if its entry finds the disk busy with the outcome of a loop that has just been ended.
+/// A ping takes two steps of 4 ms. It takes a third if its followers spend one on their own shards' heartbeats.
 #[test]
 fn endless_loops_do_not_delay_a_neighbour() {
     for phase in 0..6 {

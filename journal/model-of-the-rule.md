@@ -1,0 +1,39 @@
+# A model of the handlers' rule
+
+## The problem
+
+Claims were mended case by case, and the list of known issues went from 26 to 54. Each fix was argued in prose, and each argument left out a view, a clock, a timer or a gift.
+Seeds found such holes only after the code was written, and only if the generator happened to draw the right two handlers.
+
+## What was built
+
+`crates/rule` runs tiny programs on three objects through two interpreters: the mechanism, and a naive reading of the creators' rule. It tries every interleaving of both, and
+each outcome of the first must be one of the second. The design study wrote the first such model. It was written again here in files of one job each, and its cases became tests.
+
+| Question | Chosen | Over |
+|---|---|---|
+| In what language? | Rust, with a search of 40 lines | TLA+ or a model checker's crate. Neither was tried. The comparison of two sets of outcomes is no invariant, and `cargo test` must run it |
+| How is a state remembered? | By a 64-bit digest | The whole state, which has a dozen vectors |
+| How is it known not to be blind? | Each clause can be switched off, and a named case must then fail | Trusting a clean sweep |
+| What runs by default? | The cases, and 1,000 seeds of at most 5,000 states, in 6 s | All cases. The six largest payments take over half a minute, so they go with a long sweep |
+
+Seeds 0 to 30,000 gave 33.7 million states and no counter-example. 857 of them were too large to finish. That was before the last four changes below, each of which had 1,500 to 8,000 seeds.
+
+## Changes to the rule that went through it
+
+| Change | What the model said |
+|---|---|
+| A callee's view of its caller joins the holder's footprint | It needs three things: every such view goes to the owner, the holder's footprint gains all fields, and that is saved before the answer. Without any one, `x = call() + 1` loses a passer's `x += 1` |
+| Knocks after a sleep, waived knocks, and a holder that declares its last call | Three more circles are served |
+| A handler lets go when it has only views left | Safe, also after a trade and in a call back |
+| A client's plain request passes its event that waits at a held gate | The specification had to allow it. Otherwise one stuck event stalled a game server's reads of that object for up to 17 s |
+| A holder that has ended no turn lets go while its view or vote is overdue | Safe |
+| A holder's letter keeps out a passer's send | See below |
+
+## What it missed
+
+A passer counts as earlier than the holder, but its send lands after the holder's earlier write. A shop then stays open while its sign says closed. Handwritten scripts found that, and the model had not,
+for two reasons. The specification allowed passing on the mechanism's own terms, and it let a write overtake a send that had begun. And the scenarios that are held to strictly one at a time have no sends.
+Two interpreters by one author share that author's blind spots.
+
+It also cannot see a receipt that overtakes the verdict of its callee's gift, since it has no gifts. [`serial`](judging-the-gate.md) found that one.
