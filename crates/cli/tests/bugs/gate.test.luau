@@ -162,6 +162,39 @@ test("only the first caller of a shard that is cut off holds its object", functi
     sim.send("near:shop", "order")
 end)
 
+test("no send passes a holder's write to the same object, though one to another does", function()
+    open([[function shop.open(self)
+            world.write("far:sign", { set = { open = true } })
+            world.sleep(300, { hold = true })
+            self.state.open = true
+        end
+        function shop.close(self, event) self.state.open = false; world.send(event.args, "show", false) end
+        function shop.show(self, event) self.state.open = event.args end]])
+    sim.spawn("far:sign", { script = "shop" })
+    sim.spawn("sea:sign", { script = "shop" })
+    local opening = sim.start("near:shop", "open", { avatar = "ada" })
+    sim.advance(100)
+    expect(time_of("near:shop", "close", { avatar = "bo", args = "sea:sign" }) < 20, true)
+    sim.wait(opening)
+    opening = sim.start("near:shop", "open", { avatar = "ada" })
+    sim.advance(100)
+    sim.send("near:shop", "close", { avatar = "bo", args = "far:sign" })
+    sim.wait(opening)
+    sim.advance(100)
+    expect(sim.get("far:sign").state.open, sim.get("near:shop").state.open)
+end)
+
+test("a holder destroys its object, though a buyer who waits for it has a vote", function()
+    open([[function shop.buy(self, event) world.trade({ with = event.avatar, take = { coins = 1 } }); self.state.sold += 1 end
+        function shop.close(self) self.state.sold = 0; world.sleep(150, { hold = true }); world.destroy() end]])
+    sim.spawn("sea:ada", { items = { coins = 1 } })
+    sim.slow("sea:ada", 20)
+    local buy = sim.start("near:shop", "buy", { avatar = "sea:ada", offer = { give = { coins = 1 } } })
+    sim.send("near:shop", "close")
+    expect_error("not_found", sim.wait, buy)
+    expect(sim.get("sea:ada").items.coins, 1)
+end)
+
 test("a free lock lets no one in", function()
     open([[function shop.bump(self)
             local n = self.state.n
