@@ -55,11 +55,13 @@ pub fn served_circles() -> Vec<Case> {
         once(&[&[Set(X, 1), Both(1, 2)], &[Call(C, 3)], &[Set(X, 1), Write(B, Y, 1), Call(A, 3), MORE], &[Get(X)]]);
     let record = |to| vec![Get(X), Call(to, 2), Set(X, 3)];
     let counts = mutual(|to| vec![Add(X), Call(to, 2), Add(Y)], count).plain();
+    let duel = mutual(|to| vec![Call(to, 2 + to), Add(X)], view_payer).plain();
     let after_sleep = mutual(|to| [vec![Sleep], pay(to), vec![Put(Y)]].concat(), count);
     let after_write = mutual(|to| vec![Add(X), Write(C, X, 1), Call(to, 2)], count);
     let after_send = once(&[&[Get(Y), Send(B, 1), Call(B, 2), MORE], &[Call(A, 2), MORE], RECEIVE]);
     vec![
         case("both read, call and record", None, mutual(|to| vec![Get(Y), Call(to, 2), Put(X)], receive)),
+        case("both call one that views them, and count", None, duel),
         case("both pay and call", None, mutual(pay, receive)),
         case("both pay and write", None, mutual(|to| vec![Get(X), Put(X), Write(to, X, 5)], receive)),
         case("both view, pay and call", None, mutual(|to| [vec![View(to)], pay(to)].concat(), receive)),
