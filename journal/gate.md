@@ -59,7 +59,8 @@ search of bytecode left is a whitelist, whose gaps cost only waiting, and whose 
   among its client's requests. Letting others pass broke 22 tests of that. Holding the client's requests outside the line kept the order, and
   asked one question for each round trip. Now they wait in the line, where they ask side by side. Only other avatars' events pass, and only once
   the question is overdue.
-- **That a handler with only reads left can always let go.** A count of a busy purse then never settled, since its own object kept trading with that purse.
+- **That a handler which has let go should see its object's later trades.** A count of a busy purse then never settled. Holding for counts mended that, and served 20 buyers in 2.3 s. It now sees what had been done when it asked.
+- **That whatever joins a holder's footprint ends its chance to start again.** A callee's view does not, and two objects whose callees read their callers got `conflict` in 9 rounds of 10.
 - **That logging a handler at its first sleep changed nothing else.** A watch's handler that slept first paid twice after a crash, since its news was
   logged only with an effect.
 - **That a passer's send needs to clash only with other sends.** A shop wrote `open` to its sign and held. A rival closed the shop and sent that to the sign, passed, and so counted as earlier,

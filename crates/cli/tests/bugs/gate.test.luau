@@ -195,6 +195,42 @@ test("a holder destroys its object, though a buyer who waits for it has a vote",
     expect(sim.get("sea:ada").items.coins, 1)
 end)
 
+test("two that call each other first, and whose callees read their callers, are both served", function()
+    open([[function shop.strike(self, event) local dealt = world.call(event.args, "hit"); self.state.n += dealt end
+        function shop.hit(self, event) world.read(event.from); self.state.other += 1; return 1 end]])
+    sim.spawn("far:shop", { script = "shop", state = { n = 0, other = 0 } })
+    sim.slow("far:shop", 20)
+    for _ = 1, 5 do
+        local one = sim.start("near:shop", "strike", { args = "far:shop" })
+        sim.wait(sim.start("far:shop", "strike", { args = "near:shop" }))
+        sim.wait(one)
+    end
+    for _, id in { "near:shop", "far:shop" } do
+        expect({ sim.get(id).state.n, sim.get(id).state.other }, { 5, 5 })
+    end
+end)
+
+test("a stall that counts its buyer's goods after its record serves buyers side by side", function()
+    open([[function shop.sell(self, event)
+            world.trade({ with = event.avatar, give = { apple = 1 } })
+            self.state.sold += 1
+            return (world.count(event.avatar, "apple"))
+        end]])
+    sim.write("near:shop", { mint = { apple = 20 } })
+    for index = 1, 20 do
+        sim.spawn(`sea:buyer{index}`)
+    end
+    sim.slow("sea:buyer1", 40)
+    local pending, began = {}, sim.now()
+    for index = 1, 20 do
+        pending[index] = sim.start("near:shop", "sell", { avatar = `sea:buyer{index}` })
+    end
+    for _, one in pending do
+        expect(sim.wait(one), 1)
+    end
+    assert(sim.now() - began < 400, `they took {sim.now() - began} ms`)
+end)
+
 test("a free lock lets no one in", function()
     open([[function shop.bump(self)
             local n = self.state.n

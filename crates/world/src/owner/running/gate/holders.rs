@@ -192,7 +192,7 @@ impl Owner {
         let holders = &mut handlers.gates.by_object.get_mut(key).expect("it is a holder").holders;
         holders.seat(handler, Tenure::Logged).footprint.join(used);
         let Some(claim) = &handler.progress.claim else { return };
-        let mut grown = Claim { is_reader: false, ..Claim::clone(claim) };
+        let mut grown = Claim::clone(claim);
         grown.footprint.join(used);
         if grown != **claim {
             let claim = Some(Arc::new(grown));

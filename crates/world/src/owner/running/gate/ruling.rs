@@ -370,10 +370,6 @@ impl Owner {
 
     fn has_only_reads_left(&mut self, handler: &Handler, frame: &script::Handler, engine: &mut Engine) -> bool {
         let [Wait { on: Awaited::Read { query, .. }, .. }] = &handler.progress.waits[..] else { return false };
-        // Rivals' trades could keep a count waiting for good.
-        if matches!(query, script::Query::Count(..) | script::Query::Items(_)) {
-            return false;
-        }
         if query.ids().contains(&handler.start.event.object) || handler.may_stall() || frame.has_first_rules() {
             return false;
         }
