@@ -5,12 +5,28 @@ import copy
 import functools
 import itertools
 
-from . import checks
-from .history import Frontier, History, grouped
-from .rivals import IN_DOUBT, NOT_DONE
+from . import checks, effect_checks, view_checks
+from .history import IN_DOUBT, NOT_DONE, Frontier, grouped
+from .rival_history import RivalHistory, World, a_mark, first_of, last, said, store
+from .state_rules import (
+    STATE_RULES,
+    bank_rules,
+    broker_rules,
+    call_back_rules,
+    delivery_rules,
+    garden_rules,
+    goods_rules,
+    lock_rules,
+    rest_rules,
+    send_lane_rules,
+    shop_rules,
+    timer_lane_rules,
+    upgrade_rules,
+)
 
-CHECKS = []
+CHECKS = effect_checks.CHECKS + view_checks.CHECKS
 check = functools.partial(checks.check, checks=CHECKS)
+
 MARKING = [
     "buy",
     "restock",
@@ -27,280 +43,8 @@ MARKING = [
     "poke",
     "ring",
     "plant",
+    "wind",
 ]
-
-
-class World:
-    """What a cluster held once it had come to rest."""
-
-    def __init__(self, start, rest):
-        self.start, self.objects, self.listed, self.left, self.strays = (
-            start,
-            *(rest[it] for it in ("objects", "listed", "left", "strays")),
-        )
-
-    def store(self, id, name):
-        return self.objects[id]["stores"].get(name, {})
-
-    def running(self, *scripts):
-        return [id for id, it in self.start.items() if it.get("script") in scripts]
-
-    def oddities(self, kind):
-        for id in self.objects:
-            found = {key: what for key, what in self.store(id, "oddities").items() if key.startswith(kind)}
-            yield not found, f"{id} noted {len(found)} times, such as {list(found.items())[:2]}"
-
-    def chains(self, id):
-        marks = [
-            it | {"op": op} for op, it in self.store(id, "marks").items() if isinstance(it, dict) and "chain" in it
-        ]
-        return grouped(sorted(marks, key=lambda it: it["serial"]), lambda it: it["chain"])
-
-
-class RivalHistory(History):
-    """`ops` has one row for each request that makes a mark, with all of its tries."""
-
-    def __init__(self, record):
-        self.__dict__.update(record)
-        self.end, self.by_kind, self.ops = World(self.world, self.final), grouped(self.calls, lambda it: it["kind"]), {}
-        for op, tries in grouped((it for it in self.calls if "op" in it), lambda it: it["op"]).items():
-            settled = min(
-                (it for it in tries if it["code"] not in IN_DOUBT + NOT_DONE), key=lambda it: it["t1"], default=None
-            )
-            fate = "told" if settled else "unknown" if any(it["code"] in IN_DOUBT for it in tries) else "not done"
-            self.ops[op] = dict(settled or tries[-1], t0=min(it["t0"] for it in tries), fate=fate, tries=tries)
-
-    def answered(self, *kinds):
-        return [it for kind in kinds for it in self.by_kind[kind] if not it["code"]]
-
-    def done(self, *kinds):
-        return [it for it in self.ops.values() if it["kind"] in kinds and not it["code"]]
-
-    def script_time(self, unix_ms):
-        """No later than the moment that a script's `world.now()` stands for."""
-        return unix_ms / 1000 - self.epoch - 0.002
-
-
-def last(record, kind, test=lambda call: True):
-    return checks.latest(record, kind, test)
-
-
-def store(record, id, name, rest=None):
-    return (rest or record["final"])["objects"][id]["stores"].setdefault(name, {})
-
-
-def first_of(record, group):
-    return record["groups"][group][0][0]
-
-
-def a_mark(record, group, test):
-    return next(
-        it
-        for id, *_ in record["groups"][group]
-        for it in store(record, id, "marks").values()
-        if isinstance(it, dict) and test(it)
-    )
-
-
-def said(it):
-    return f"{it['kind']} {it.get('op', '')} at {it['id']} by {it.get('session', 'HTTP')}{' under a key' * bool(it['key'])}"
-
-
-# -- rules that the last state must keep by itself, and so a restored one too
-
-
-def chain_rules(w, scripts, ends):
-    """Each record must begin where the one before it ended, as if the handlers had run one at a time."""
-    for id in w.running(*scripts):
-        for name, marks in w.chains(id).items():
-            value = w.start[id]["state"].get("left", 0)
-            for serial, it in enumerate(marks, 1):
-                yield (
-                    (it["serial"], it["before"]) == (serial, value) and it["after"] >= 0,
-                    f"record {serial} of {id} follows {value}, and is {it}",
-                )
-                value = it["after"]
-            yield ends(id, name) == value, f"{id} ended with {ends(id, name)} {name}, and its records with {value}"
-
-
-def paid_rules(w, scripts):
-    for id in w.running(*scripts):
-        recorded = {
-            op
-            for op, it in w.store(id, "marks").items()
-            if "restock" not in it and it.get("after", 0) - it.get("before", 0) != 2 or "bank" in id
-        }
-        yield (
-            not (wrong := recorded ^ w.store(id, "moves").keys()),
-            f"{id} has a trade or a record, and not both, for {sorted(wrong)[:5]}",
-        )
-
-
-def shop_rules(w):
-    yield from chain_rules(
-        w, ["shop", "stall"], lambda id, name: w.objects[id]["state"]["left" if name == "stock" else "sold"]
-    )
-    yield from paid_rules(w, ["shop", "stall"])
-
-
-def bank_rules(w):
-    yield from chain_rules(w, ["bank"], lambda id, name: w.store(id, "accounts")[name]["balance"])
-    yield from paid_rules(w, ["bank"])
-
-
-def call_back_rules(w):
-    yield from chain_rules(w, ["hub"], lambda id, name: w.objects[id]["state"]["serial"])
-    for id in w.running("hub"):
-        marks = w.store(id, "marks")
-        for it in w.chains(id)["orders"]:
-            if isinstance(it["seen"], str):  # The call back has 20 s, so only a wait for its own cause can time it out.
-                yield it["seen"].removeprefix("call ") in NOT_DONE, f"{id} did not get its call back: {it}"
-            else:
-                yield (
-                    it["seen"] == it["before"] == marks.get(it["op"] + ":back") and it["confirmed"],
-                    f"a call back did not run inside its cause at {id}: {it}",
-                )
-        backs = sum(op.endswith(":back") for op in marks)
-        yield (
-            backs == w.objects[id]["state"]["confirms"],
-            f"{id} counts {w.objects[id]['state']['confirms']} of {backs} calls back",
-        )
-
-
-def goods_rules(w):
-    books = {id: collections.Counter(it["items"]) for id, it in w.start.items()}
-    for id in w.objects:
-        for it in w.store(id, "moves").values():
-            for item in ("coins", "apple"):
-                books[id][item] += it[item]
-                books[it["with"]][item] -= it[item]
-    for id, due in books.items():
-        has = [
-            w.objects[id]["items"].get("coins", 0) + w.objects[id]["state"].get("burnt", 0),
-            w.objects[id]["items"].get("apple", 0),
-        ]
-        yield (
-            has == [due["coins"], due["apple"]],
-            f"{id} has {has} coins and apples, and the scripts' records give it {dict(due)}",
-        )
-    for item in ("gold", "pearl"):
-        now, before = (sum(it["items"].get(item, 0) for it in objects.values()) for objects in (w.objects, w.start))
-        yield now == before, f"the world has {now} of {item}, and began with {before}"
-
-
-def broker_rules(w):
-    yield from chain_rules(w, ["broker"], lambda id, name: w.objects[id]["state"]["deals"])
-    for id in w.running("broker"):
-        for it in w.chains(id)["deals"]:
-            legs = {leg: it[leg] == "ok" for leg in ("first", "again", "second") if leg in it}
-            fits = all((f"{it['op']}:{leg}" in w.store(id, "moves")) == is_ok for leg, is_ok in legs.items())
-            yield fits and not (legs["first"] and legs.get("again")), f"{id} recorded {it}"
-
-
-def lock_rules(w):
-    yield from chain_rules(w, ["vault"], lambda id, name: w.objects[id]["state"][name])
-    yield from w.oddities("lock")
-    for id in w.running("vault"):
-        marks = w.store(id, "marks")
-        for op in (it.removesuffix(":begun") for it in marks if it.endswith(":begun")):
-            yield (
-                marks.get(op, {}).get("version") == marks[op + ":begun"],
-                f"{op} began at {id} on code {marks[op + ':begun']}, and ended as {marks.get(op)}",
-            )
-
-
-def upgrade_rules(w):
-    yield from w.oddities("shape")
-    for id in w.running("shop", "bank", "hub"):
-        state = w.objects[id]["state"]
-        notes = sum(op.startswith(id + " to") for op in w.store(state["clerk"], "marks"))
-        yield (
-            state["upgrades_begun"] == state["upgrades_ended"] == notes,
-            f"{id} ended as {state}, and its upgrades made {notes} calls",
-        )
-
-
-def delivery_rules(w):
-    yield from w.oddities("timer")
-    posted = {
-        op: it for id in w.running("office") for op, it in w.store(id, "marks").items() if not op.endswith(":got")
-    }
-    for box in w.running("office"):
-        due, marks = {op: it for op, it in posted.items() if it["box"] == box}, w.store(box, "marks")
-        got = {op.removesuffix(":got"): place for op, place in marks.items() if op.endswith(":got")}
-        yield (
-            not (wrong := got.keys() ^ due.keys()),
-            f"{box} lacks, or should not have, the sends and timers {sorted(wrong)[:5]}",
-        )
-        listed, bad = (
-            sorted(it["args"]["op"] for it in w.listed[box]),
-            sorted(op for op, it in due.items() if it["bad"]),
-        )
-        yield (
-            listed == bad,
-            f"{box} lists failures wrongly: {[it for it in w.listed[box] if it['args']['op'] not in bad][:2]}; missing {set(bad) - set(listed)}",
-        )
-        sends = sorted(
-            (it["number"], got[op]) for op, it in due.items() if "number" in it and not it["bad"] and op in got
-        )
-        for one, two in itertools.pairwise(sends):
-            yield one[1] < two[1], f"{box} took send {two[0]} before send {one[0]}"
-
-
-def watch_rules(w):
-    yield from w.oddities("watch")
-    for id in w.running("watcher", "spy"):
-        state = w.objects[id]["state"]
-        beacon = w.objects[state["beacon"]]
-        yield (
-            (state["version"], state["n"], state["inside"]) == (beacon["version"], beacon["state"]["n"], False),
-            (f"{id} ended as {state}, and its beacon at version {beacon['version']}"),
-        )
-
-
-def garden_rules(w):
-    petals = collections.Counter()
-    for id in w.running("garden"):
-        marks = w.store(id, "marks")
-        for op in (op for op in marks if not op.endswith(":gone")):
-            yield (
-                (gone := marks.get(op + ":gone")) and gone["inits"] == 1 and gone["petals"] <= 1,
-                f"flower {op} of {id} ended as {gone}",
-            )
-        for op, gone in marks.items():
-            if op.endswith(":gone"):
-                yield op.removesuffix(":gone") in marks, f"{id} never planted {op}"
-                petals.update({gone["to"]: gone["petals"]})
-                petals.subtract({id: gone["petals"]})
-    for id, it in w.objects.items():
-        has, due = it["items"].get("petal", 0), w.start[id]["items"].get("petal", 0) + petals[id]
-        yield has == due, f"{id} has {has} petals, and its flowers' records give it {due}"
-
-
-def rest_rules(w):
-    yield (
-        not any(w.left.values()),
-        f"at rest the nodes still hold { ({name: n for name, n in w.left.items() if n}) }; failures: {w.strays}",
-    )
-
-
-STATE_RULES = [
-    lambda w: w.oddities("twice"),
-    shop_rules,
-    bank_rules,
-    call_back_rules,
-    goods_rules,
-    broker_rules,
-    lock_rules,
-    upgrade_rules,
-    delivery_rules,
-    watch_rules,
-    garden_rules,
-    rest_rules,
-]
-
-
-# -- the checks
 
 
 def in_real_time(h, *kinds):
@@ -326,7 +70,7 @@ def may_fail_with(it):
     return {
         "denied": message.startswith("fumbled") and args.get("fumble") or it.get("is_moody"),
         "insufficient": it.get("is_moody"),
-        "conflict": it["kind"] == "nap" and args["effect"] or "if_version" in it,
+        "conflict": it["kind"] == "nap" and (args["lock"] or not args["holds"]) or "if_version" in it,
         "partial": True,
     }.get(it["code"])
 
@@ -339,20 +83,13 @@ def may_fail_with(it):
 def answers_tell_the_truth(h):
     """What was acknowledged is there once, as it was told. What was refused left no trace anywhere."""
     yield from h.end.oddities("twice")
-    traces = grouped(
-        (
-            (key.split(":")[0], id, name, key)
-            for id in h.end.objects
-            for name in ("marks", "moves")
-            for key in h.end.store(id, name)
-        ),
-        lambda it: it[0],
-    )
+    traces = h.end.traces
     for op, it in h.ops.items():
         if it["kind"] not in MARKING or it["fate"] == "unknown":
             continue
         mark, found = h.end.store(it["target"] if it["kind"] == "ring" else it["id"], "marks").get(op), traces.get(op)
         if it["fate"] == "not done":
+            found = [row for row in found or [] if not row[3].endswith(":saw")]  # A `follow` of its own made that.
             yield (
                 not found,
                 f"{said(it)} got only {[(t['code'], t['body']['error']['message']) for t in it['tries']]}, and left {found}",
@@ -526,259 +263,16 @@ def failed_deliveries(h):
     yield from delivery_rules(h.end)
 
 
-def beacon_views(h):
-    """Every view of a beacon. `got` is no later than when its reader got it."""
-    beacons = set(h.groups["beacon"])
-    for it in h.answered("get", "peek"):
-        if it["id"] in beacons:
-            yield it | it["body"] | {"got": it["t0"], "by": f"a {it['kind']} of {it['session']}"}
-    for it in h.answered("glance"):
-        if it["args"]["id"] in beacons and "version" in (view := it["body"]["result"]):
-            got = max(it["t0"], h.script_time(view["at"]))
-            yield it | view | it["args"] | {"got": got, "by": f"a read of {it['id']}", "watcher": it["id"]}
-    for it in h.followed:
-        if it.get("view") and it["id"] in beacons:
-            yield it | it["view"] | {"by": f"a follow of {it['session']}"}
-        elif it.get("name") == "saw":
-            yield (
-                it
-                | it["data"]
-                | {
-                    "got": h.script_time(it["data"]["at"]),
-                    "bound": 250,
-                    "by": f"the watch of {it['id']}",
-                    "watcher": it["id"],
-                }
-            )
-
-
-def view_rules(h, is_judged):
-    writes = grouped((it for it in h.ops.values() if it["kind"] == "write"), lambda it: it["id"])
-    for id, views in grouped(beacon_views(h), lambda it: it["id"]).items():
-        done, end = [it for it in writes[id] if not it["code"]], h.end.objects[id]
-        known = Frontier(
-            [(it["t1"], it["body"]["version"]) for it in done] + [(it["t1"], it["version"]) for it in views]
-        )
-        contents = {it["version"]: (it["state"]["n"], it["state"]["last"]) for it in views + [end]}
-        for it in filter(is_judged, views):
-            cause = h.ops.get(it["state"]["last"])
-            fits = (
-                not cause
-                or cause["t0"] < it["t1"]
-                and (cause["fate"] == "unknown" or not cause["code"] and cause["body"]["version"] == it["version"])
-            )
-            yield (
-                fits and contents[it["version"]] == (it["state"]["n"], it["state"]["last"]),
-                f"{it['by']} showed {it['state']} as version {it['version']} of {id}",
-            )
-            if "got" in it:
-                due = known.before(it["got"] - (it["age_ms"] / 1000 if it["bound"] else 0))
-                yield (
-                    it["version"] >= due and it["age_ms"] <= (it["bound"] or it["age_ms"]),
-                    (
-                        f"{it['by']} with bound {it['bound']} gave version {it['version']} of {id} as {it['age_ms']} ms old; {due} was due"
-                    ),
-                )
-        if is_judged({}):
-            versions = sorted(contents.keys() | {it["body"]["version"] for it in done})
-            place = {version: at for at, version in enumerate(versions)}
-            for it in done:
-                yield (
-                    it["body"]["version"] > known.before(it["t0"]),
-                    f"{said(it)} got version {it['body']['version']}, which was known before",
-                )
-                if "if_version" in it:
-                    yield (
-                        place[it["body"]["version"]] == place[it["if_version"]] + 1,
-                        f"{said(it)} asked for version {it['if_version']}, and made {it['body']['version']}",
-                    )
-            unknown = sum(it["fate"] == "unknown" for it in writes[id])
-            yield (
-                len(done) <= len(versions) - 1 + (1 not in versions)
-                and len(versions) - 1 <= end["state"]["n"]
-                and len(done) <= end["state"]["n"] <= len(done) + unknown,
-                (
-                    f"{id} counts {end['state']['n']} writes in {len(versions)} versions; {len(done)} were acknowledged and {unknown} are in doubt"
-                ),
-            )
-
-
-@check(lambda r: last(r, "peek", lambda it: it["id"].endswith("beacon"))["body"].update(age_ms=6000))
-def client_views(h):
-    yield from view_rules(h, lambda it: "watcher" not in it)
-
-
-@check(lambda r: next(it for it in r["followed"] if it.get("name") == "saw")["data"].update(at=1e15))
-def watches_keep_order(h):
-    yield from watch_rules(h.end)
-    yield from view_rules(h, lambda it: "watcher" in it)
-
-
-@check(lambda r: last(r, "peek")["body"].update(version=1))
-def client_never_goes_back(h):
-    """Within one session. A follow's `t0` is when it was asked for its next update."""
-    shown, told = collections.defaultdict(list), collections.defaultdict(list)
-    for it in h.calls:
-        if "session" in it and not it["code"]:
-            if it["kind"] in ("get", "peek", "purse"):
-                shown[it["session"], it["id"]].append(it | {"version": it["body"]["version"]})
-            for id, field in [(it["id"], "version"), (it["id"], "from_version"), (it.get("to"), "to_version")]:
-                told[it["session"], id] += [(it["t1"], it["body"][field])] if field in it["body"] else []
-    for it in h.followed:
-        if "version" in it:
-            shown[it["session"], it["id"]].append(it | {"kind": "follow"})
-    for (session, id), views in shown.items():
-        seen, heard = Frontier((it["t1"], it["version"]) for it in views), Frontier(told[session, id])
-        for it in views:
-            due = max(seen.before(it["t0"]), 0 if it["kind"] == "follow" else heard.before(it["t0"]))
-            yield (
-                it["version"] >= due,
-                f"a {it['kind']} of {session} showed {id} at {it['version']}, after that client had had {due}",
-            )
-    for id, changes in grouped(h.answered("phoenix"), lambda it: it["id"]).items():
-        known = Frontier((it["t1"], it["body"]["version"]) for it in changes)
-        for it in changes:
-            yield (
-                it["body"]["version"] > known.before(it["t0"]),
-                f"a {it['does']} of {id} got version {it['body']['version']}, after {known.before(it['t0'])}",
-            )
-
-
-@check(lambda r: last(r, "glance", lambda it: "version" in it["body"]["result"])["body"]["result"].update(version=0))
-def scripts_never_go_back(h):
-    """Also across failovers, and for an id that is deleted and made again."""
-    views = [
-        it | it["body"]["result"] | {"id": it["args"]["id"], "reader": it["id"]}
-        for it in h.answered("glance")
-        if "version" in it["body"]["result"]
-    ]
-    yield from checks.never_back(views, lambda view: view["reader"])
-
-
-def drop_an_emit(record):
-    record["followed"] = [it for it in record["followed"] if it.get("data", {}).get("count") != 5]
-
-
-@check(drop_an_emit)
-def client_follows(h):
-    yield not (errors := [it for it in h.followed if "code" in it]), f"a follow failed: {errors[:2]}"
-    for (session, id), updates in grouped(
-        (it for it in h.followed if "id" in it and it["session"] != "game2"), lambda it: (it["session"], it["id"])
-    ).items():
-        count, may_skip = 0, True
-        for it in updates:
-            if "data" in it:
-                fits = it["data"]["count"] == count + 1 or may_skip and it["data"]["count"] > count
-                yield (
-                    fits,
-                    f"{session} got emit {it['data']['count']} of {id} after emit {count}, and was {'' if may_skip else 'not '}told that it missed some",
-                )
-                count, may_skip = it["data"]["count"], False
-            may_skip |= "missed" in it
-        if id in h.end.objects:
-            newest = max((it["version"] for it in updates if "version" in it), default=0)
-            yield (
-                newest == h.end.objects[id]["version"],
-                f"{session} followed {id} to version {newest} of {h.end.objects[id]['version']}",
-            )
-
-
-def skip_first_emits(record):
-    for it in record["followed"]:
-        if it["session"] == "game2" and it.get("view"):
-            it["view"]["state"]["count"] -= 1
-
-
-@check(skip_first_emits)
-def new_followers_miss_nothing(h):
-    """One that is shown the object from before a turn gets that turn's emit, or is told that it missed some."""
-    for updates in grouped((it for it in h.followed if it["session"] == "game2"), lambda it: it["stream"]).values():
-        view, emit = (next((it for it in updates if it.get(field)), None) for field in ("view", "data"))
-        if view and emit and not any("missed" in it for it in updates[: updates.index(emit)]):
-            count = view["view"]["state"]["count"]
-            yield (
-                emit["data"]["count"] <= count + 1,
-                f"a new follower of {view['id']} was shown {count} runs, and its first emit was {emit['data']['count']}",
-            )
-
-
-def forget_purchases(record):
-    for it in record["calls"]:
-        if it["kind"] == "peek" and it["id"].startswith("cat") and not it["code"]:
-            it["body"]["items"]["apple"] = 0
-
-
-@check(forget_purchases)
-def peeks_hold_own_purchases(h):
-    purchases, peeks = (
-        grouped(h.done("purchase"), lambda it: it["avatar"]),
-        grouped(h.answered("peek"), lambda it: it["id"]),
-    )
-    for buyer in (it for _, buyers in h.groups["stall"] for it in buyers):
-        known = Frontier((it["t1"], it["body"]["result"]["own"]) for it in purchases[buyer])
-        for it in peeks[buyer]:
-            apples = it["body"]["items"].get("apple", 0)
-            yield (
-                apples >= known.before(it["t0"]),
-                f"a peek showed {buyer} with {apples} apples, after its client had heard of sale {known.before(it['t0'])}",
-            )
-
-
-@check(lambda r: last(r, "look")["body"].update(result=1))
-def own_writes_after_early_answers(h):
-    """Once a client has heard of a script's write or call, that script's reads and new watches hold it, as do fresh reads."""
-    changes, looks, gets = (
-        grouped(rows, lambda it: it["id"])
-        for rows in (h.done("poke", "bare", "ring"), h.answered("look"), h.answered("get"))
-    )
-    for id, target in h.groups["usher"]:
-        known = Frontier((it["t1"], it["body"]["result"]) for it in changes[id])
-        for it in changes[id]:
-            yield (
-                it["body"]["result"] > known.before(it["t0"]),
-                f"{said(it)} got version {it['body']['result']}, after {known.before(it['t0'])}",
-            )
-        for it in looks[id] + gets[target]:
-            version = it["body"].get("result", it["body"]["version"])
-            yield (
-                version >= known.before(it["t0"]),
-                f"a {it['kind']} showed {target} at {version}, after {id} had made {known.before(it['t0'])}",
-            )
-        chained = {it["after"] for it in h.by_kind["follow"] if "after" in it}
-        for key, saw in h.end.store(id, "marks").items():
-            if key.endswith(":saw"):
-                op = key.removesuffix(":saw")
-                due = max(known.before(h.script_time(saw["at"])), h.ops[op]["body"]["result"] if op in chained else 0)
-                yield (
-                    saw["version"] >= due,
-                    f"a new watch of {id} showed {target} at {saw['version']}, after its client had heard of {due} ({op})",
-                )
-
-
 @check(
-    lambda r: last(r, "purse")["body"]["items"].update(
-        apple=0, coins=r["world"][last(r, "purse")["id"]]["items"]["coins"]
-    )
+    lambda r: next(it for it in store(r, r["groups"]["courier"][0][1], "marks").values() if "due" in it).update(got=-1)
 )
-def purchases_are_seen(h):
-    purchases, purses = (
-        grouped(h.done("purchase"), lambda it: it["avatar"]),
-        grouped(h.answered("purse"), lambda it: it["id"]),
-    )
-    for buyer in (it for _, buyers in h.groups["stall"] for it in buyers):
-        known = Frontier((it["t1"], it["body"]["result"]["own"]) for it in purchases[buyer])
-        for it in purses[buyer]:
-            items = it["body"]["items"]
-            fits = (
-                items.get("apple", 0) >= known.before(it["t0"])
-                and sum(items.values()) == h.world[buyer]["items"]["coins"]
-            )
-            yield fits, f"{buyer} held {items} after sale {known.before(it['t0'])}"
-    for it in h.answered("audit"):
-        yield (
-            it["body"]["result"]["apples"] >= it["body"]["result"]["sold"],
-            f"{it['id']} did not see its own trades: {it['body']}",
-        )
+def calls_follow_sends(h):
+    yield from send_lane_rules(h.end)
+
+
+@check(lambda r: a_mark(r, "courier", lambda it: it.get("number", 0) > 3 and it["ms"] == 30).update(place=1))
+def timers_keep_order(h):
+    yield from timer_lane_rules(h.end)
 
 
 @check(lambda r: last(r, "burst", lambda it: it["does"] == "step")["body"]["result"].update(w=1e12))
@@ -827,17 +321,6 @@ def roles_are_kept(h):
         )
     for id, it in h.end.objects.items():
         yield not {"meddled", "_meddled"} & it["state"].keys(), f"a forbidden write reached {id}"
-
-
-@check(
-    lambda r: last(r, "peek", lambda it: it["session"] == "bob" and it["id"].endswith("beacon"))["body"]["state"][
-        "deep"
-    ].update(_secret="hush")
-)
-def private_fields_stay_private(h):
-    for it in beacon_views(h):
-        is_own = not it["watcher"].endswith("spy") if "watcher" in it else it["session"] == "alice"
-        yield is_own or "hush" not in str(it["state"]), f"{it['by']} showed {it['state']}"
 
 
 @check(
@@ -907,8 +390,14 @@ def restore_keeps_the_rules(h):
 @check(lambda r: r["counters"].clear())
 def fast_paths_ran(h):
     """Not a promise. Without these, the run would say nothing of them."""
-    for name in ("offers_held", "trades_foreseen", "shortcuts_sent"):
+    for name in ("trades_foreseen", "shortcuts_sent"):
         yield any(it[name] for it in h.counters.values()), f"no node counted {name}"
+    offers = grouped((it for it in h.by_kind["purchase"] if it.get("is_moody")), lambda it: it["avatar"])
+    rivals = (pair for calls in offers.values() for pair in itertools.pairwise(sorted(calls, key=lambda it: it["t0"])))
+    yield (
+        any(two["t0"] < one["t1"] and {one["code"], two["code"]} == {None, "insufficient"} for one, two in rivals),
+        "no two offers of one buyer were open at once, with coins for only one",
+    )
 
 
 def only_peeks(h):
