@@ -86,6 +86,17 @@ for name, shape in SHAPES do
     end
 end
 
+-- The first round also learns that the callee is no leaf, so only the later ones begin with a call that holds.
+for name, receive in { ["reads its caller"] = `world.read(event.from); {GET}`, ["writes"] = `{GET}; {RECORD}` } do
+    test(`two purses that call one that {name}, and then pay, are served round after round`, function()
+        local ids = open_purses(2, `{CALL}; {PAY}`, receive)
+        for _ = 1, 4 do
+            finish({ sim.start(ids[1], "give", { args = ids[2] }), sim.start(ids[2], "give", { args = ids[1] }) })
+        end
+        expect_gold(ids, 100)
+    end)
+end
+
 local BUSY = `{PAY}; {CALL}; self.state.sent += 1`
 
 test("two purses that are kept busy take turns, and leave no payment behind", function()

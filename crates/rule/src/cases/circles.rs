@@ -80,6 +80,11 @@ pub fn served_circles() -> Vec<Case> {
         case("both sleep, pay, call and record", NoKnockAfterASleep, after_sleep),
         case("a callee knocks at one that waits for its caller", KnocksAreNeverWaived, knocking_callee()),
         case("both pay, write to a third, and call", HolderDeclaresNoCall, after_write),
+        case(
+            "both call one that views them, and record",
+            None,
+            mutual(|to| vec![Call(to, 2 + to), Put(X)], view_payer),
+        ),
         case("three read, call and record", None, ring(|call| vec![Get(Y), call, Put(X)])),
         case("three pay and call", None, ring(|call| vec![Get(X), Put(X), call])),
         case("three pay, call and record", None, ring(|call| vec![Get(X), Put(X), call, Put(X)])),
