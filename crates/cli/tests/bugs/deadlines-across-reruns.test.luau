@@ -54,3 +54,24 @@ test("a trade of an amount that plain writes keep changing ends", function()
     local trade = 'world.trade({ with = "sea:ada", give = { coins = 1 + seen } }, { timeout_ms = 1000 })'
     assert(time_of(trade, write), "the turn never ended while they lasted")
 end)
+
+test("a bound that cannot be met raises stale, however often rivals have the turn run again", function()
+    sim.deploy("sign", [[return {
+        look = function()
+            local _, problem = pcall(world.read, "sea:ada", { max_age_ms = 5 })
+            return { code = problem.code, at = world.now() }
+        end,
+        wave = function(self) self.state.waves += 1 end,
+    }]])
+    sim.spawn("near:sign", { script = "sign", state = { waves = 0 } })
+    sim.spawn("sea:ada")
+    sim.slow("sea:ada", 40)
+    local began, looking = sim.now(), sim.start("near:sign", "look")
+    for _ = 1, 150 do
+        sim.start("near:sign", "wave")
+        sim.advance(20)
+    end
+    local seen = sim.wait(looking)
+    expect(seen.code, "stale")
+    assert(seen.at - began < 300, `it took {seen.at - began} ms`)
+end)
