@@ -44,7 +44,8 @@ Each was planted in the real gate, and run on seeds 1 to 120, which pass without
 | Plain writes always pass; turns ignore sharers | 1 each, by `serial` |
 | Passers may look; timers pass; timers are no part; a sharer keeps only what is ahead; a callee's view or a call back's uses join nothing; sends always count; no one passes; no one shares | None for that mistake |
 
-So 120 seeds are far too few to guard most clauses. The model's cases and the Luau tests must do that.
+`serial` saw the third in seed 124 as well. Seven of the others had a few hundred more seeds each, and none was caught. The right shapes must meet on one gauge or field within a round trip,
+and only one market in three is drawn for overlap at all. So the default seeds are far too few to guard most clauses. The model's cases guard the rule, and the Luau tests were not run against these mistakes.
 
 ## Wrong guesses and blind spots
 
