@@ -131,7 +131,8 @@ fn two_lost_members_of_the_directory_are_replaced_by_one_command() {
     let map = ShardMap::founding(cluster.ids().into_iter().map(node_info).collect(), 1);
     let members = &map.shard_of(MAP_OBJECT).members;
     members[..2].iter().for_each(|node| cluster.kill(*node));
-    let advice = format!("`lanternfall drain {} --lost`", members[1]);
+    let [first, second] = [members[0].min(members[1]), members[0].max(members[1])];
+    let advice = format!("`lanternfall drain {first} {second} --lost`");
     wait_for("the advice", || status(&cluster).contains(&advice).then_some(()));
 
     let mut both = drain(&cluster, members[0]);

@@ -32,8 +32,8 @@ pub struct Args {
     pub(super) once: Once,
 }
 
-/// What `status` says of a node that shards wait for.
-pub fn advice(Awaited { node, up, shards, at_stake }: &Awaited) -> String {
+/// What `status` says of a node that shards wait for. Its command names all that are away, since the drain of one may wait for another.
+pub fn advice(Awaited { node, up, shards, at_stake }: &Awaited, all: &[Awaited]) -> String {
     if *up {
         let remedy = "Its log may say why. If its folder is from another world, start it with an empty one";
         return format!("{} shards wait for the vote of node {node}, though it runs. {remedy}", shards.len());
@@ -44,10 +44,12 @@ pub fn advice(Awaited { node, up, shards, at_stake }: &Awaited) -> String {
             "That may lose acknowledged changes: in {count} of those shards, another node was started on an old copy of its folder"
         ),
     };
+    let away = Vec::from_iter(all.iter().filter(|other| !other.up).map(|other| other.node.to_string()));
     format!(
-        "{} shards are not served until node {node} is back. Start it, or if its disk is gone for good, run \
-         `lanternfall drain {node} --lost`. {risk}",
-        shards.len()
+        "{} shards are not served until node {node} is back. Start every node that you can. If the disks of the rest are \
+         gone for good, run `lanternfall drain {} --lost`. {risk}",
+        shards.len(),
+        away.join(" ")
     )
 }
 
@@ -125,7 +127,7 @@ fn declare_lost(nodes: &[NodeId], http: &Http) -> anyhow::Result<()> {
         http.post::<Json>(&format!("/v1/cluster/nodes/{node}/lost"), &json!({}), &new_key())?;
     }
     for other in overview.awaited.iter().filter(|awaited| !nodes.contains(&awaited.node)) {
-        warn(format_args!("the drain may not end yet: {}", advice(other)));
+        warn(format_args!("the drain may not end yet: {}", advice(other, &overview.awaited)));
     }
     Ok(())
 }

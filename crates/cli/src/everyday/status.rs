@@ -73,7 +73,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         let doubled = Option::<Vec<Doubled>>::deserialize(&status["doubled"])?.unwrap_or_default();
         let awaited = Option::<Vec<Awaited>>::deserialize(&status["awaited"])?.unwrap_or_default();
         let bare_names = Option::<BareNames>::deserialize(&status["bare_names"])?.unwrap_or_default();
-        let risks = awaited.iter().map(super::drain::advice).chain(describe_doubled(&doubled));
+        let risks = awaited.iter().map(|node| super::drain::advice(node, &awaited)).chain(describe_doubled(&doubled));
         let risks = risks.chain(describe_bare_names(&bare_names, rows)).collect();
         show_nodes(nodes, &Vec::deserialize(&status["machines"])?, risks, rows);
         say("");
