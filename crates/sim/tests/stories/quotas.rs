@@ -122,9 +122,12 @@ fn a_creator_at_its_limit_of_follows_may_ask_for_one_of_them_again() {
     let mut plaza = Plaza::new();
     let (Batch { shard, reign, .. }, _) = plaza.batch();
     let most = limits::FOLLOWS_PER_CREATOR_CONNECTION;
-    for (number, (range, refusals)) in (1..).zip([(0..most, 0), (0..1, 0), (most..most + 1, 1)]) {
-        let ids = range.map(|at| format_name!("{}:{at}", plaza.region)).collect();
-        plaza.cluster.send_raw(plaza.mallory, 1, wire::encode(&ToNode::Follow { shard, reign, number, ids }));
+    // The client unfollows what it has not asked for itself, so the frames of a round go together.
+    for (last, refusals) in [(0..1, 0), (most..most + 1, 1)] {
+        for (number, range) in (1..).zip([0..most, last]) {
+            let ids = range.map(|at| format_name!("{}:{at}", plaza.region)).collect();
+            plaza.cluster.send_raw(plaza.mallory, 1, wire::encode(&ToNode::Follow { shard, reign, number, ids }));
+        }
         plaza.cluster.run_for(100 * MS);
         assert_eq!(plaza.cluster.refused_frames.len(), refusals);
     }
