@@ -72,7 +72,7 @@ All of these were possible in 62b93f0.
 - A script or `peek` no longer reads an object that its own call has destroyed. A handler can trade with, count and `read_all` one that it has just spawned.
 - `world.count` returns while its object keeps trading that item, also after an effect. Trades that wait for scarce items are no longer starved by newer ones.
 - A paused turn no longer records an older view of another object over a rival's newer one. A handler that reads an object other than its avatar, waits and then sets a field now keeps rivals for that field waiting, unless they have seen the same. A turn that runs again no longer sees a transfer on one side, and then misses it in a fresh read of the other.
-- A paused turn that has checked `world.now()` runs again if a rival has acted meanwhile, so a bid no longer passes the timer that closes its auction. [Limits](../docs/script-api.md#older-views) remain.
+- A paused turn that has checked `world.now()` runs again if a rival has acted meanwhile, so a bid no longer passes the timer that closes its auction. [Limits](../docs/script-api.md#what-is-not-held) remain.
 - Two handlers that each set a flag, end that turn and read the other object fresh no longer both miss it, and a spawned object's reads hold the turn that made it. Such a read waits for the log, which takes a round trip.
 - A pause that the clock hides no longer gives an old answer, a replica past its bound or a wrongly refused trade. [Very short ones](../docs/promises.md#beyond-the-assumptions) can still add to an age.
 - A creator's sends that wait for another creator's slow objects no longer hold up its writes and calls. Nor does a slow call from before a split.
@@ -149,7 +149,7 @@ For creators:
 - After a restore of a backup that 62b93f0 wrote, only operators see the transfers from before it.
 - Run `lanternfall check`. A deploy over HTTP or the binary protocol now refuses what it refuses, and it names each call that takes its object's gate.
 - More handlers wait. One that waits with work left runs one at a time with its object's other waiting handlers, unless its code is plain: no loop, closure, `pcall`, edit of a table, second
-  key or later wait. So does one that calls inside `world.all`, makes an offer, or calls a handler that itself calls, writes or trades. Objects that call each other and both have work left wait until one call fails. `world.destroy` waits for its object's waiting handlers. "Check, trade, record" is unchanged. See [Rivals](../docs/script-api.md#rivals).
+  key or later wait. So does one that calls inside `world.all`, makes an offer, or calls a handler that itself calls, writes or trades. Objects that call each other and both have work left wait until one call fails. `world.destroy` waits for its object's waiting handlers. "Check, trade, record" is unchanged. See [Rivals](../docs/script-api.md#who-waits).
 - "Count, call, return" first asks its callee whether it can call back. That costs a round trip, and its changes show only after it. Its client's later requests to the object wait for that, and so for a failed callee's failover. A handler that counts and then only calls others asks too, and may wait for an earlier caller of its callee, so that they form no [circle](../docs/script-api.md#circles).
 - A node's first fetch from a shard takes one more round trip between nodes. So does a change that follows a read of a replica, except in the first turn of an event from another machine.
 - A trade with, a count of or a `read_all` of an object that the turn has spawned now ends the turn, so a later error does not undo the spawn.
