@@ -20,12 +20,9 @@ One page for each design decision: the problem, the options with their numbers, 
 - [The whitelist](whitelist.md) of plain code, and [circles](circles.md) of calls
 - [Drafts](drafts.md): when a turn runs again, and what it may reuse
 - [Lanes](lanes.md), which replaced [lines behind a paused handler](lines.md)
-
 - [The check of sleeps](check-of-sleeps.md) at deploy, which replaced [the trace and second looks](second-looks.md)
-
 - [Surviving a crash](handler-replay.md) by replaying inputs
 - [Failed sends, timers and watches](failed-deliveries.md), and [handlers that end half-way](half-done-handlers.md)
-
 - [`_init`, timers and watches](timers.md), and [timers that make up a stop](catching-up.md)
 - [Upgrades, and starts that fail](upgrades.md)
 - [Removals, starts and upgrades behind the gate](removals-and-starts.md)
@@ -87,5 +84,6 @@ One page for each design decision: the problem, the options with their numbers, 
 ## Runs
 
 - Speed: [the baseline](runs/baseline.md), [figures up to 62b93f0](runs/figures-to-62b93f0.md), [the cost of the fixes since](runs/cost-of-fixes.md), [each feature](runs/feature-timing.md), [small pages](runs/cost-of-small-pages.md), [memory over an hour](runs/node-memory.md)
+- [The cost of the gate](runs/cost-of-the-gate.md), against 7cc21189
 - Scale: [from 32 to 2,000 nodes](runs/scale-runs.md), and [packets in the simulator](runs/simulated-scale.md)
 - Promises: [the harness](runs/harness-runs.md), [the check of 62b93f0](runs/final-check.md), [later checks](runs/promise-checks.md), [open seeds](runs/open-seeds.md), [upgrades](runs/upgrade-check.md), [roles](runs/roles-pass.md), [tries of the fixes](runs/tries-of-the-fixes.md)

@@ -1,5 +1,7 @@
 # Hidden reads and second looks
 
+Replaced by [the check of sleeps](check-of-sleeps.md).
+
 ## The problem
 
 The guard against lost updates compares what a handler read with what is there when it writes. Two kinds of script got past it, and
