@@ -7,7 +7,7 @@ function auction._init(self: Self)
     world.after(self.state.lasts_ms, "_close")
 end
 
--- Debts are kept in the state and paid by a timer, so a bidder who is out of reach holds up no one.
+-- Debts are kept in the state and paid by a timer, so a bid succeeds even if the last leader is out of reach.
 local function owe(self: Self, avatar: string, items: Items)
     table.insert(self.state.owed, { avatar = avatar, items = items })
     world.after(0, "_pay")
