@@ -12,7 +12,7 @@ Each verdict is by a reader who wrote neither the change nor its code. Tests tha
 | Change | What it let through | Now |
 |---|---|---|
 | `turns.rs` had rivals wait 9 to 10 s for a draft that held the gate and had a silent buyer | A breach of promise 5. The model allows that draft to let go | It lets go once its answer is overdue, and the old bound of 250 ms is back |
-| Two cases of `sleeps-and-own-views` asserted that a loop clears a rival's value which it never used | A lost update, which 7cc21189 refused | They require the value or a refusal, and are marked as [bug 303](bugs/303-views-lift-the-guard.md#open-again) |
+| Two cases of `sleeps-and-own-views` asserted that a loop clears a rival's value which it never used | A lost update, which 7cc21189 refused | They require a refusal, since [bug 303](bugs/303-views-lift-the-guard.md#open-again) is mended again |
 
 ### Less strict, and standing
 

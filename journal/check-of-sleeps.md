@@ -39,11 +39,32 @@ came out the same, so `if n > 0 then return end`, a sleep and `if n < 9 then n =
 | The trial's 8 right and 12 unclear handlers | All as it wanted |
 | The 35 write-backs of the old guard's tests, each in five kinds of place | All 175 refused |
 | The wrong programs of bugs 26, 304, 421, 533 and 545 | All refused. So are nearly all their right twins that go through a copy or a view of `self`, which run once they say `hold = false` |
-| Two of bug 303's, which use a value in one round of a loop and clear it in the next | Accepted, where the old guard raised `conflict`. A sweeper has the same shape |
+| Two of bug 303's, which use a value in one round of a loop and clear it in the next | Accepted at first, where the old guard raised `conflict`. [Now refused](#earlier-rounds-of-a-loop) |
 
 The same author wrote the walk and the ordinary handlers, so those counts flatter it. The simulator's own interpreter of steps is too intricate for it, and spells out `hold`.
 
 The change deleted about 3,100 lines and added nearly as many: 1,900 for the walk, and the rest for old scripts and notes. The gain is in what a creator can rely on, and not in size.
+
+## Earlier rounds of a loop
+
+Each round at first forgot what earlier ones had read, so that sweepers would pass. That reopened [bug 303](bugs/303-views-lift-the-guard.md#open-again). Only the last of these rules was built.
+
+| Rule | Trouble |
+|---|---|
+| Forget nothing | Refuses a sweeper, whose test came out the other way in the last round |
+| Forget a use once the same line is passed again | Refuses a loop that shows a level in one arm and resets it in the other |
+| Forget a read once it is made again | Bug 303's loops do read again, and ignore what they get |
+| **What an earlier round used counts, unless this one has used it anew on every path** | Any use will do, so a round that tests a value may clear it, though only the last one paid it out |
+
+To use a value is to test it, store it or hand it to `world`. A table's keys do not stand for its values.
+
+## Found by an independent test
+
+| Finding | Now |
+|---|---|
+| `world.write(self.id, { set = { n = n + 1 } })` wrote an old value back unseen | Without `if_version`, each field of `set` is a change like any other. No guard stops it in a stored script |
+| The `conflict` advised `world.lock`, which the walk does not take as a remedy | It advises `hold`. Handlers that a release began keep the old words |
+| A cooldown that stamps the time before and after its sleep is accepted, and raises `conflict` if a rival has stamped it between | The manual says so. The walk cannot tell that stamp from a `busy` flag that keeps rivals out, and without the `conflict` a rival's value would be lost in silence |
 
 ## Scripts that are already stored
 

@@ -45,5 +45,5 @@ loop that clears fields was wrongly refused. A first look that is only tested wa
 
 ## Open again
 
-[The check of sleeps](../check-of-sleeps.md) follows a loop's earlier rounds only through locals. So it accepts a loop that emits `n` in one round, sleeps, and reads and clears `n` in the next. A rival's change in between is
-cleared and never emitted, where 7cc21189 raised `conflict`. A sweeper has nearly the same shape and must pass. Two cases of `sleeps-and-own-views.test.luau` are marked.
+[The check of sleeps](../check-of-sleeps.md) at first followed a loop's earlier rounds only through locals. So it accepted a loop that emits `n` in one round, sleeps, and reads and clears `n` in the next. A rival's change in between was
+cleared and never emitted, where 7cc21189 raised `conflict`. A deploy now [refuses that](../check-of-sleeps.md#earlier-rounds-of-a-loop), and a stored script gets `conflict` again.

@@ -125,7 +125,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [300](300-letting-go-lets-everyone-in.md) | A holder that parted a circle let in every rival | Fixed |
 | [301](301-wrong-guess-refuses-a-call-back.md) | A wrong guess about a callee refused its call back | Fixed |
 | [302](302-new-owner-parts-no-circle.md) | A new owner could not part a circle | Fixed |
-| [303](303-views-lift-the-guard.md) | A view of `self` hid a lost update | **Partly fixed** |
+| [303](303-views-lift-the-guard.md) | A view of `self` hid a lost update | Fixed |
 | [304](304-empty-queue-refuses-its-worker.md) | A worker that had seen an empty queue could not take its head | [Refused at deploy](../check-of-sleeps.md) |
 | [305](305-waiting-call-back-is-refused.md) | A call back that had to wait was refused, though an order fitted | Fixed |
 | [310](310-small-trades-wait-behind-a-large-one.md) | Small trades wait behind a large one that needs a failed server | **Open** |

@@ -1,6 +1,5 @@
 -- A view of `self` shows every field, so a write that is made from one of them need not have seen another's change.
 
-local known_bug = require("./known_bug")
 local sleepers = require("./sleepers")
 
 local function count(name: string, body: string, start: number?, is_right: boolean?)
@@ -111,14 +110,9 @@ for name, body in {
         for key, value in self.state do if round == 1 then world.emit(key, value) else self.state[key] = nil end end
         world.sleep(100) end]],
 } do
-    test(`a rival's value is not cleared unused if {name}`, known_bug(303, "it was cleared", function()
-        local worked, state = pcall(after_new_field, body)
-        if worked then
-            assert(state.n == 10, "it was cleared")
-        else
-            assert(state.code == "invalid" or state.code == "conflict", state)
-        end
-    end))
+    test(`a rival's value is not cleared unused if {name}`, function()
+        sleepers.expect_refusal(`return \{ go = function(self) {body} end }`)
+    end)
 end
 
 test("a sweep is refused if a check comes before its sleep", function()

@@ -173,6 +173,7 @@ impl<'t> Walk<'t> {
             }
             "assert" => {
                 self.may_raise();
+                self.note_use(&first.sources);
                 self.flow.take_outcome(first, true);
                 arguments.clone()
             }
@@ -231,6 +232,7 @@ impl<'t> Walk<'t> {
             // No entry is lost by these two.
             "insert" => {
                 let element = arguments.get(arguments.first.len().max(2) - 1);
+                self.note_stored(element);
                 table.tables().for_each(|table| self.store(table, &any_key, element.clone()));
                 Values::default()
             }
@@ -300,7 +302,10 @@ impl<'t> Walk<'t> {
         for store in stores {
             match method {
                 "get" => results.push(self.fetch(&Value::default(), store, key)),
-                "set" => self.change(store.child(key), arguments.get(2), Manner::Sets),
+                "set" => {
+                    self.note_stored(arguments.get(2));
+                    self.change(store.child(key), arguments.get(2), Manner::Sets);
+                }
                 "count" => {
                     let sources = [self.read(store.clone(), 1, None)].into();
                     results.push(Value { sources, ..Value::data(Key::computed(store.symbol())) });
@@ -331,7 +336,13 @@ impl<'t> Walk<'t> {
             "all" => return self.run_branches(arguments.get(0)),
             "sleep" => self.rest(GapKind::Sleep, arguments.get(1)),
             "lock" => self.rest(GapKind::Lock, arguments.get(1)),
-            _ => _ = self.look_at(arguments),
+            _ => {
+                let given = self.look_at(arguments);
+                self.note_use(&given.sources);
+            }
+        }
+        if name == "write" && arguments.get(0).referents.contains(&Referent::OwnId) {
+            self.write_to_itself(arguments.get(1));
         }
         if matches!(name, "read" | "read_all" | "count" | "items" | "write" | "call" | "trade") {
             self.hold();
@@ -343,6 +354,26 @@ impl<'t> Walk<'t> {
             result.sources.insert(self.read(Place::state(), ALL, None));
         }
         Values::many(result)
+    }
+
+    /// Its `set` assigns fields, unless `if_version` stops it once they have changed.
+    fn write_to_itself(&mut self, change: &Value<'t>) {
+        let mut unconditional = change.clone();
+        unconditional.referents.retain(
+            |it| matches!(it, Referent::Table(table) if !self.tables[*table].fields.contains_key("if_version")),
+        );
+        let set = self.index(&unconditional, &Value::data(Key::text("set")));
+        let mut entries = Vec::new();
+        for table in set.tables().map(|table| &self.tables[table]) {
+            entries.extend(table.fields.iter().map(|(name, value)| (Key::text(name), value.clone())));
+            entries.extend(table.others.clone().map(|value| (table.keys.key, value)));
+        }
+        if set.places().next().is_some() {
+            entries.push((self.unknown(), set));
+        }
+        for (key, value) in entries {
+            self.nested(|walk| walk.change(Place::state().child(key), &value, Manner::Sets));
+        }
     }
 
     fn rest(&mut self, kind: GapKind, options: &Value<'t>) {

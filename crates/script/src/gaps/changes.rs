@@ -14,11 +14,18 @@ pub struct Read<'t> {
     /// How many levels of entries it has seen. To fetch a table sees none, and to loop over it sees one.
     pub depth: usize,
     pub line: Line,
+    /// Whether any path has tested it, stored it or handed it to `world`.
+    pub is_used: bool,
 }
 
 impl Read<'_> {
     fn may_see(&self, changed: &Place) -> bool {
         self.place.may_meet(changed) && changed.0.len() <= self.place.0.len().saturating_add(self.depth)
+    }
+
+    /// Whether it shows this place as closely as another did. A table's keys do not show its values.
+    fn shows_as_much(&self, other: &Read, place: &Place) -> bool {
+        self.may_see(place) && (self.depth == ALL || self.place.0.len() >= other.place.0.len().min(place.0.len()))
     }
 }
 
@@ -61,7 +68,7 @@ impl<'t> Walk<'t> {
     pub fn read(&mut self, place: Place<'t>, depth: usize, gap: Option<Gap>) -> ReadId {
         self.charge(8);
         self.flow.note_read(self.reads.len(), gap);
-        self.reads.push(Read { place, depth, line: self.line });
+        self.reads.push(Read { place, depth, line: self.line, is_used: false });
         self.reads.len() - 1
     }
 
@@ -89,6 +96,17 @@ impl<'t> Walk<'t> {
             sources.extend(part.places().map(|place| self.read_through(&part, place, place.clone(), depth)));
         }
         sources
+    }
+
+    pub fn note_use(&mut self, reads: &BTreeSet<ReadId>) {
+        reads.iter().for_each(|read| self.reads[*read].is_used = true);
+        let new = Vec::from_iter(reads.iter().filter(|read| self.flow.gap_after(**read).is_none()));
+        self.flow.used.extend(new);
+    }
+
+    pub fn note_stored(&mut self, value: &Value<'t>) {
+        let sources = self.sources_in(value);
+        self.note_use(&sources);
     }
 
     pub fn sources_in(&mut self, value: &Value<'t>) -> BTreeSet<ReadId> {
@@ -176,7 +194,14 @@ impl<'t> Walk<'t> {
         let is_own = |(read, gap): &(ReadId, Gap)| gap.kind != GapKind::BetweenBranches || *read >= first_of_branch;
         let outdated = self.flow.current().filter_map(|(read, gap)| Some((read, gap?)));
         let outdated = outdated.filter(is_own).filter(|(read, _)| self.reads[*read].may_see(place));
-        outdated.max_by_key(|(read, gap)| (gap.kind, self.reads[*read].place.0.len()))
+        // Each round of a loop may act anew, but only on what it has used itself.
+        let is_used_anew = |read: ReadId| {
+            let mut used = self.flow.used.iter().map(|used| &self.reads[*used]);
+            self.flow.is_of_earlier_round(read) && used.any(|used| used.shows_as_much(&self.reads[read], place))
+        };
+        outdated
+            .filter(|(read, _)| !is_used_anew(*read))
+            .max_by_key(|(read, gap)| (gap.kind, self.reads[*read].place.0.len()))
     }
 
     pub fn end_branches(&mut self) {

@@ -309,7 +309,14 @@ impl<'t> Walk<'t> {
 
     fn assign(&mut self, target: &Target<'t>, value: Value<'t>) {
         match target {
-            Target::Variable(cell) => _ = self.flow.assigned.insert(*cell, value),
+            Target::Variable(cell) => {
+                // A later round may use it. But only what is worked out from a read, such as a sum, uses that now.
+                value.sources.iter().for_each(|read| self.reads[*read].is_used = true);
+                if value.places().next().is_none() {
+                    self.note_use(&value.sources);
+                }
+                self.flow.assigned.insert(*cell, value);
+            }
             Target::Entry(entry, line) => {
                 self.line = *line;
                 self.set(&entry[0], &entry[1], &value, Manner::Sets);
@@ -319,6 +326,7 @@ impl<'t> Walk<'t> {
 
     pub fn set(&mut self, table: &Value<'t>, key: &Value<'t>, value: &Value<'t>, manner: Manner) {
         self.may_edit_event |= table.referents.is_empty();
+        self.note_stored(value);
         // If it may be either of two places, the handler has set neither on every path.
         let untouched = (table.places().count() > 1).then(|| self.fork());
         for referent in &table.referents {

@@ -26,6 +26,8 @@ enum Bearing {
     Unknown,
     /// It has gone into a condition, and the handler is here because that came out this way.
     Tested(Symbol),
+    /// An earlier round of a loop has used it.
+    EarlierRound,
     /// It has been made again, or has only led to another read.
     Superseded,
 }
@@ -38,6 +40,8 @@ pub struct Flow<'t> {
     pub assigned: BTreeMap<Cell, Value<'t>>,
     /// The reads on any path, each with the gap that has followed it.
     reads: BTreeMap<(ReadId, Bearing), Option<Gap>>,
+    /// The reads that the handler has used on every path since its last gap.
+    pub used: BTreeSet<ReadId>,
     /// The places that the handler has set on every path.
     own_places: BTreeSet<Place<'t>>,
     /// Those that it has set on every path that has had a gap, if any has.
@@ -51,6 +55,7 @@ impl<'t> Flow<'t> {
 
     pub fn size(&self) -> usize {
         self.reads.len()
+            + self.used.len()
             + self.own_places.len()
             + self.own_across_gaps.as_ref().map_or(0, BTreeSet::len)
             + self.assigned.values().map(|value| 1 + value.size()).sum::<usize>()
@@ -73,6 +78,7 @@ impl<'t> Flow<'t> {
             self.assigned.insert(cell, value);
         }
         other.reads.into_iter().for_each(|(read, gap)| self.put(read, gap));
+        self.used.retain(|read| other.used.contains(read));
         self.own_places.retain(|place| other.own_places.contains(place));
         let own_across_gaps = self.own_across_gaps.take().into_iter().chain(other.own_across_gaps);
         self.own_across_gaps = own_across_gaps.reduce(|own, others| &own & &others);
@@ -115,7 +121,15 @@ impl<'t> Flow<'t> {
         current.map(|((read, _), gap)| (*read, *gap))
     }
 
+    /// Whether it counts only as something that an earlier round has used.
+    pub fn is_of_earlier_round(&self, read: ReadId) -> bool {
+        self.reads.range((read, Bearing::Unknown)..(read, Bearing::EarlierRound)).next().is_none()
+    }
+
     pub fn pass(&mut self, gap: Gap) {
+        if gap.kind != GapKind::BetweenBranches {
+            self.used.clear();
+        }
         self.own_across_gaps = Some(self.own_places.clone());
         let is_weaker = |known: &&mut Option<Gap>| known.is_none_or(|known| known.kind == GapKind::BetweenBranches);
         self.reads.values_mut().filter(is_weaker).for_each(|known| *known = Some(gap).max(*known));
@@ -136,6 +150,14 @@ impl<'t> Flow<'t> {
 
     pub fn supersede(&mut self, reads: Range<ReadId>) {
         self.supersede_if(|read, _| reads.contains(&read));
+    }
+
+    /// Begins a round of a loop, whose earlier rounds have made these reads.
+    pub fn begin_round(&mut self, reads: Range<ReadId>, is_used: impl Fn(ReadId) -> bool) {
+        let is_current = |read, bearing| reads.contains(&read) && bearing != Bearing::Superseded;
+        for ((read, _), gap) in Vec::from_iter(self.reads.extract_if(.., |it, _| is_current(it.0, it.1))) {
+            self.put((read, if is_used(read) { Bearing::EarlierRound } else { Bearing::Superseded }), gap);
+        }
     }
 
     /// Takes the path on which a condition has come out one way. If it has no value from before a gap, it replaces any

@@ -8,10 +8,11 @@
 //! - A change to a place that the handler has not read before the gap, or whose test it has made again since.
 //! - A change to a place that the handler has set itself on every path, such as its own flag.
 //!
-//! The last two may use no value that was read before the gap, except in `==` or `~=`. A loop's earlier rounds count only
-//! through variables. A handler that is too intricate to follow is refused.
+//! The last two may use no value that was read before the gap, except in `==` or `~=`. What a loop's earlier round has
+//! used counts as read, unless this round has used it anew on every path. A `world.write` that sets the handler's own fields
+//! is a change like any other. A handler that is too intricate to follow is refused.
 //!
-//! The walk says nothing of writes, calls or trades that are made from an old value, nor of an update in place that an
+//! The walk says nothing of other writes, calls or trades that are made from an old value, nor of an update in place that an
 //! old test has let through. And scripts that were stored before it existed still run. So a node walks a handler again if
 //! that is about to change something which has changed under it, and `guard` stops any such change that the walk refuses.
 

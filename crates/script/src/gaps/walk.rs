@@ -3,11 +3,12 @@
 use super::changes::{Branches, Fault, Read};
 use super::flow::{Flow, Gap};
 use super::values::{
-    Cell, Closure, Key, Line, Referent, Scope, Symbol, Table, TableId, Value, Values, Variable, symbol_of,
+    Cell, Closure, Key, Line, ReadId, Referent, Scope, Symbol, Table, TableId, Value, Values, Variable, symbol_of,
 };
 use lanternfall_luau::syntax::{Block, Expression, Form, Function, Local, Statement};
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
+use std::ops::Range;
 
 /// For a script's top-level code, and again for each handler.
 pub const STEPS_MAX: usize = 50_000;
@@ -134,6 +135,7 @@ impl<'t> Walk<'t> {
 
     /// Goes on where the condition is true, and returns the paths on which it is false.
     pub fn test(&mut self, condition: &Value) -> Flow<'t> {
+        self.note_use(&condition.sources);
         let mut otherwise = self.fork();
         self.flow.take_outcome(condition, true);
         otherwise.take_outcome(condition, false);
@@ -244,7 +246,7 @@ impl<'t> Walk<'t> {
             let condition = walk.value(condition);
             last_test = round_began..walk.reads.len();
             let ended = if is_endless { Flow::dead() } else { walk.test(&condition) };
-            walk.flow.supersede(first_read..round_began);
+            walk.begin_round(first_read..round_began);
             walk.body(body);
             ended
         });
@@ -253,7 +255,7 @@ impl<'t> Walk<'t> {
     fn repeat_until(&mut self, body: &'t Block, condition: &'t Expression) {
         let first_read = self.reads.len();
         self.rounds(|walk| {
-            walk.flow.supersede(first_read..walk.reads.len());
+            walk.begin_round(first_read..walk.reads.len());
             walk.body(body);
             if walk.flow.is_dead {
                 return Flow::dead();
@@ -268,12 +270,16 @@ impl<'t> Walk<'t> {
         let first_read = self.reads.len();
         self.rounds(|walk| {
             let ended = walk.fork();
-            walk.flow.supersede(first_read..walk.reads.len());
+            walk.begin_round(first_read..walk.reads.len());
             let values = next(walk);
             walk.declare_all(names, &values);
             walk.body(body);
             ended
         });
+    }
+
+    fn begin_round(&mut self, earlier_reads: Range<ReadId>) {
+        self.flow.begin_round(earlier_reads, |read| self.reads[read].is_used);
     }
 
     /// Its locals stay in sight, for the condition of a `repeat`.
@@ -298,10 +304,13 @@ impl<'t> Walk<'t> {
                 break;
             }
         }
-        self.flow = ended;
+        // A loop that has run no round has had nothing to use.
+        let used = mem::replace(&mut self.flow, ended).used;
         let broken = mem::replace(&mut self.exits.broken, outer_broken);
         self.exits.continued = outer_continued;
         self.join(broken);
+        let used = Vec::from_iter(used.into_iter().filter(|read| self.flow.gap_after(*read).is_none()));
+        self.flow.used.extend(used);
     }
 
     /// Sums up what the next round would find, in terms that do not grow with the rounds. The numbers are those of the

@@ -198,6 +198,71 @@ function script.guard_patrols(self)
     end
 end
 
+function script.tank_overflows(self)
+    while self.state.running do
+        local level = self.state.level
+        if level > 10 then
+            self.state.level = 0
+        else
+            world.emit("level", level)
+        end
+        world.sleep(100)
+    end
+end
+
+function script.ball_wraps_round(self)
+    while self.state.running do
+        world.sleep(100)
+        if self.state.ball.x > 9 then
+            self.state.ball.x = 0
+        end
+        world.emit("ball", self.state.ball)
+    end
+end
+
+function script.dead_monsters_are_swept(self)
+    while self.state.running do
+        for id, monster in self.state.monsters do
+            if monster.health <= 0 then
+                self.state.monsters[id] = nil
+            else
+                world.emit("roar", monster.name)
+            end
+        end
+        world.sleep(100)
+    end
+end
+
+function script.mail_is_sent_and_cleared(self)
+    while self.state.running do
+        for to, letter in self.state.mail do
+            world.send(to, "hear", letter)
+        end
+        table.clear(self.state.mail)
+        world.sleep(100)
+    end
+end
+
+function script.mail_is_sent_in_batches(self)
+    while self.state.running do
+        local batch = {}
+        for to, letter in self.state.mail do
+            batch[to] = letter
+            self.state.mail[to] = nil
+        end
+        world.emit("batch", batch)
+        world.sleep(100)
+    end
+end
+
+function script.writes_to_itself_safely(self)
+    local view = world.read(self.id)
+    world.sleep(100)
+    world.write(self.id, { set = { gold = view.state.gold + 1 }, if_version = view.version })
+    world.write(self.id, { add = { gold = view.state.prize } })
+    world.write(self.id, { set = { gold = self.state.gold * 2 } })
+end
+
 function script.guest_stays_a_while(self, event)
     if #self.state.guests >= 8 then
         return "full"

@@ -110,6 +110,65 @@ function script.carries_a_value_round(self)
     end
 end
 
+function script.pays_in_one_round_and_clears_in_the_next(self, event)
+    for round = 1, 2 do
+        local owed = self.state.owed or 0
+        if round == 1 then
+            world.trade({ with = event.avatar, give = { coins = owed } })
+        end
+        if round == 2 then
+            self.state.owed = 0 -- refused
+        end
+        world.sleep(100)
+    end
+end
+
+function script.keeps_in_one_round_and_clears_in_the_next(self)
+    local owed, kept
+    while self.state.running do
+        owed = self.state.owed
+        if kept then
+            self.state.owed = 0 -- refused
+            return kept
+        end
+        kept = owed
+        world.sleep(100)
+    end
+end
+
+function script.tests_in_one_round_and_claims_in_the_next(self, event)
+    for round = 1, 2 do
+        world.sleep(100)
+        if round == 1 then
+            assert(not self.state.owner, "taken")
+        else
+            self.state.owner = event.avatar -- refused
+        end
+    end
+end
+
+function script.looks_only_at_keys_in_the_next_round(self)
+    for round = 1, 2 do
+        for name, owed in self.state.debts do
+            if name == "bank" then
+                continue
+            elseif round == 1 then
+                self.state.paid += owed
+            else
+                self.state.debts[name] = nil -- refused
+            end
+        end
+        world.sleep(100)
+    end
+end
+
+function script.writes_back_to_itself(self, event)
+    local gold = self.state.gold
+    world.sleep(100)
+    world.write(self.id, { set = { gold = gold + 1 } }) -- refused
+    world.write(self.id, { set = { [event.args] = gold } }) -- refused
+end
+
 function script.claims_inside_a_round(self, event)
     while self.state.running do
         if not self.state.owner then
