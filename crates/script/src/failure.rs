@@ -2,36 +2,45 @@
 
 use crate::gaps::lost_update;
 use crate::luau::{Flow, Kind, Known, Slot, Stack, Table};
-use crate::releases::Format;
+use crate::releases::{Format, Rules};
 use crate::run::Run;
 use crate::value;
 use lanternfall_model::limits::LOG_LINE_BYTES;
 use lanternfall_model::{Code, Error};
+use std::borrow::Cow;
 
 /// Throwing and catching a C++ exception.
 const CAUGHT_COST: usize = 2_500;
 const READONLY: &[u8] = b"attempt to modify a readonly table";
 
-/// Words of a `conflict`, and what they were up to release 76422ca. A handler may keep a message, so its replay must get
-/// the same one. Any other that a script can catch needs such an entry, for its own formats, before it is reworded.
-const REWORDED: [(&str, &str); 2] = [
+/// Words of a `conflict`, and what they were up to a release, newest first. A handler may keep a message, so its replay
+/// must get the same one. Any other that a script can catch needs such an entry before it is reworded.
+const REWORDED: [(Format, &str, &str); 3] = [
+    (Format::Fourth, "or give the sleep or lock { hold = true }", "or take world.lock first"),
     (
+        Format::Second,
         "use only what you read after the wait, or take world.lock first",
         "read it again after the wait, or use world.lock",
     ),
-    ("again after the wait, or from its store.", "again after the wait."),
+    (Format::Second, "again after the wait, or from its store.", "again after the wait."),
 ];
+
+fn as_worded_for(rules: Rules, message: &str) -> Cow<'_, str> {
+    let applies = |release| match release {
+        Format::Second => rules.refuse_as_up_to(release),
+        _ => rules.are_up_to(release),
+    };
+    let rewordings = REWORDED.iter().filter(|(release, ..)| applies(*release));
+    rewordings.fold(message.into(), |message, (_, new, old)| message.replace(new, old).into())
+}
 
 /// Pushes `{ code, message, had_effect? }`.
 pub fn push_error(stack: Stack, error: &Error) {
     stack.meter().charge(200);
     stack.reserve(4);
     stack.push_table(0, 2);
-    let reworded =
-        REWORDED.iter().find(|(new, _)| stack.rules().refuse_as_up_to(Format::Second) && error.message.contains(new));
-    let older = reworded.map(|(new, old)| error.message.replace(new, old));
-    let message = older.as_deref().unwrap_or(&error.message);
-    for (key, text) in [(Known::Code, error.code.as_str()), (Known::Message, message)] {
+    let message = as_worded_for(stack.rules(), &error.message);
+    for (key, text) in [(Known::Code, error.code.as_str()), (Known::Message, &*message)] {
         stack.push_known(key);
         stack.push_text(text);
         stack.set(-3);

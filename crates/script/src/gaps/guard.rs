@@ -43,7 +43,7 @@ impl Part<'_> {
 }
 
 pub fn lost_update(path: &str) -> Error {
-    let advice = "use only what you read after the wait, or take world.lock first";
+    let advice = "use only what you read after the wait, or give the sleep or lock { hold = true }";
     Code::Conflict.because(format!("{path} changed while this handler waited; {advice}"))
 }
 

@@ -1,7 +1,9 @@
 //! What a deploy accepts and refuses after a sleep or a lock.
 
-use crate::rig::handler;
+use crate::rig::{Rig, assert_error, handler};
+use lanternfall_model::Code;
 use lanternfall_script::{Finding, lint};
+use serde_json::json;
 use std::thread;
 
 const ACCEPTED: &str = include_str!("gaps/accepted.luau");
@@ -99,8 +101,6 @@ fn a_handler_that_is_too_intricate_to_follow_must_spell_out_hold() {
 /// A node walks stored scripts on its core's thread, whatever a release has let them hold.
 #[test]
 fn a_node_guards_a_stored_handler_that_is_too_intricate_to_follow() {
-    use crate::rig::{Rig, assert_error};
-    use serde_json::json;
     for statement in intricate_statements() {
         let source = handler(&format!(
             "self.state.n += 1; world.sleep(1); if event.args then {statement} end; self.state.n += 1"
@@ -111,6 +111,32 @@ fn a_node_guards_a_stored_handler_that_is_too_intricate_to_follow() {
         rig.host.had_effect = true;
         let handler = rig.start().waits();
         rig.set(json!({"n": 5}));
-        assert_error(rig.resume(handler, 0).outcome(), lanternfall_model::Code::Conflict, "self.state.n changed");
+        assert_error(rig.resume(handler, 0).outcome(), Code::Conflict, "self.state.n changed");
     }
+}
+
+/// A handler with an effect, whose rival changes `n` while it sleeps.
+fn outcome_beside_a_rival(body: &str) -> Result<serde_json::Value, lanternfall_model::Error> {
+    let mut rig = Rig::new(body, json!({"n": 1}));
+    rig.host.had_effect = true;
+    let handler = rig.start().waits();
+    rig.set(json!({"n": 5}));
+    rig.resume(handler, 0).outcome()
+}
+
+#[test]
+fn a_stored_loop_cannot_clear_what_only_an_earlier_round_has_used() {
+    let body = "for round = 1, 2 do
+        local n = self.state.n
+        if round == 1 then world.emit('n', n); world.sleep(1) else self.state.n = 0 end
+    end";
+    assert_error(outcome_beside_a_rival(body), Code::Conflict, "self.state.n changed");
+}
+
+#[test]
+fn a_field_that_was_set_and_has_changed_since_must_be_read_again_or_held() {
+    let cooldown = |again| format!("if self.state.n > 9 then return end; self.state.n = 2; world.sleep(1); {again}");
+    let advice = "or give the sleep or lock { hold = true }";
+    assert_error(outcome_beside_a_rival(&cooldown("self.state.n = 3")), Code::Conflict, advice);
+    outcome_beside_a_rival(&cooldown("self.state.n = math.max(self.state.n, 3)")).unwrap();
 }
