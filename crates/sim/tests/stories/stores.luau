@@ -25,7 +25,7 @@ local function take(steps: { { any } }): { any }
         elseif kind == "top" then
             table.insert(found, keys(store:top(first)))
         elseif kind == "sleep" then
-            world.sleep(first)
+            world.sleep(first, { hold = false })
         elseif kind == "read" then
             world.read(first, { fresh = true })
         elseif kind == "open" then
