@@ -450,14 +450,14 @@ Seeds 44 and 45 were run again to keep their records, and failed again. They als
 The check is now `tests/history`, with [a new list of promises](../../tests/history/README.md) and [some changed cases](../changed-tests.md#the-history-check-under-the-gate).
 It ran on four commits as fixes came in, each with a new seed, on six cores with the nodes' folders in memory. The host's load was 30 to 110, on 32 cores.
 Two parts ran at a time on the first two commits, and on the others one, though `scenes` overlapped the end of `far` and the start of `cuts`.
-Nineteen runs made 2,277,665 requests through 512 faults. No acknowledged change was lost or doubled. **The verdict is FAIL,** by the delays below.
+Twenty runs made 2,483,023 requests through 541 faults. No acknowledged change was lost or doubled. **The verdict is FAIL,** by the delays below.
 
 | Commit, seed | Held | Broke |
 |---|---|---|
 | 98d19748, 10101 | `scenes` | `calls-follow-sends` in `rivals-near`. Checks of bystanders in `near`, `far`, `cuts` and `rivals-far`. The check's own mistakes, in all four `rivals` parts |
 | eab857d3, 10102 | `rivals-near` | Checks of bystanders in `far` and `cuts`, and `healed-cluster-serves` in `far`. Slow bystanders: 18 of 37,994 in `grid`, 5 of 2,503 in `rivals-cuts`, 1 of 1,778 in `rivals-far` |
 | 05c195c5, 10104 | `rivals-cuts` | 6 slow bystanders of 10,561 in `near` |
-| 96bcbde0, 10105 | `scenes` | 15 slow of 8,684 in `cuts`. In `far`, 24 slow and 16 with an error of 12,070, and `carries-on` in 3 of 1,228 |
+| 96bcbde0, 10105 | `scenes`, `rivals-near` | 15 slow of 8,684 in `cuts`. In `far`, 24 slow and 16 with an error of 12,070, and `carries-on` in 3 of 1,228 |
 
 `long` and `rivals-long` did not run. The harness ran once, on 2807ecf8 with seed 10103, each usual fault, `--abandon` and a restore. It held over 64,117 requests, and its `carries-on` judged nothing.
 
@@ -473,7 +473,7 @@ Nineteen runs made 2,277,665 requests through 512 faults. No acknowledged change
 
 - **[Bug 380](../bugs/380-question-delays-its-client.md)** fits 6 of the 6 slow bystanders in `near`, 21 of 24 in `far` and 14 of 15 in `cuts`. It repeats alone, and with two events on an idle cluster.
 - **A contested `compare` seems to hold its cell.** It reads its own state and then counts fresh, so by the rule it takes the gate, for about 600 ms at 40 ms. A `push` to that cell then outlasts its 400 ms and tries again.
-  That fits 15 of the 16 errors in `far`, and the three of `carries-on`. The other was an `overloaded` at a cell with four `compare`s. It repeats alone, and needs no fault: 4 of 142 calm pushes tried again.
+  Of the 16 errors in `far`, which include the three of `carries-on`, 13 were such pushes beside a `compare`, and one an `overloaded` beside four. Two short pushes had none beside them, and look like resends. It repeats alone, and needs no fault: 4 of 142 calm pushes tried again.
   7cc21189 had no such error. The rule allows the wait, but a record cannot show who has the gate, so the checks got no exemption.
 - **Two `book`s and two `push`es** were slow, each over a second after the failed node's return. They were not traced.
 - The slow bystanders of `rivals-cuts` did not repeat alone. `rivals-far` and `grid` were not run alone.
