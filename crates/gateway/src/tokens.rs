@@ -147,7 +147,8 @@ impl Tokens {
         let (holder, id) = self.read(token)?;
         self.check_unrevoked(id)?;
         if !has_list && id.number != NODES {
-            let why = "this node has just started, is cut off or waits for `lanternfall found`, and cannot tell which tokens are revoked";
+            // The console knows a cut-off node by how this begins.
+            let why = "this node has just started or is cut off, or waits for `lanternfall found`, and cannot tell which tokens are revoked";
             return Err(Code::Refused.because(why));
         }
         Ok((holder, id))
