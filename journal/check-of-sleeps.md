@@ -57,6 +57,7 @@ Each round at first forgot what earlier ones had read, so that sweepers would pa
 | **What an earlier round used counts, unless this one has used it anew on every path** | Any use will do, so a round that tests a value may clear it, though only the last one paid it out |
 
 To use a value is to test it, store it or hand it to `world`. A table's keys do not stand for its values.
+Of 44 ordinary handlers that another author wrote, it refuses no more than before. It does refuse a loop that interprets steps, such as a get, a sleep and a set, and one story's script now spells out `hold`.
 
 ## Found by an independent test
 
@@ -65,6 +66,7 @@ To use a value is to test it, store it or hand it to `world`. A table's keys do 
 | `world.write(self.id, { set = { n = n + 1 } })` wrote an old value back unseen | Without `if_version`, each field of `set` is a change like any other. No guard stops it in a stored script |
 | The `conflict` advised `world.lock`, which the walk does not take as a remedy | It advises `hold`. Handlers that a release began keep the old words |
 | A cooldown that stamps the time before and after its sleep is accepted, and raises `conflict` if a rival has stamped it between | The manual says so. The walk cannot tell that stamp from a `busy` flag that keeps rivals out, and without the `conflict` a rival's value would be lost in silence |
+| The writer of a release's fixture could not deploy its scripts | They spell out `hold`, and meet their `conflict` by an unread field or a kept table. A fixture written so opens and restores with every check passing |
 
 ## Scripts that are already stored
 

@@ -63,7 +63,7 @@ function rival.awaits_call_back(self)
 end
 
 function rival.record_later(self, event)
-    ask_gate(self)
+    world.call(beside(self, "gate"), "echo_once_open", nil, { timeout_ms = 60000, hold = false })
     world.call(event.from, "record", nil, LONG)
 end
 
@@ -100,7 +100,7 @@ local function meet_rival(self)
     local list = self.state.list
     self.state.first = list[1]
     world.after(10, "_change_list")
-    world.sleep(500)
+    world.sleep(500, { hold = false })
     return list
 end
 
@@ -117,7 +117,7 @@ end
 function rival.caught_lost_update(self)
     meet_rival(self)
     keep_error_and_wait(self, function()
-        self.state.list[1] = 0
+        self.state.list = { 0 }
     end)
 end
 
@@ -129,9 +129,9 @@ function rival.caught_old_table(self)
 end
 
 function rival.caught_in_builtin(self)
-    meet_rival(self)
+    local old = meet_rival(self)
     keep_error_and_wait(self, function()
-        table.move({ 5 }, 1, 1, 1, self.state.list)
+        table.move({ 5 }, 1, 1, 1, old)
     end)
 end
 

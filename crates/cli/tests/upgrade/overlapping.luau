@@ -2,6 +2,7 @@
 local crowd = {}
 local book = world.store("book")
 local LONG = { timeout_ms = 60000 }
+local OPEN = { timeout_ms = 60000, hold = false }
 
 local function beside(self, name)
     return `{string.split(self.id, ":")[1]}:{name}`
@@ -56,7 +57,7 @@ function crowd._calls_and_records(self, event)
     end
 end
 
--- The lock's holder waits for the gate, and a call back for the lock.
+-- The lock's holder waits for the gate, and a callee for the lock. In 7cc21189 that was a call back, which may no longer wait.
 function crowd.locks_out_a_call_back(self)
     world.after(50, "_visits")
     world.lock("books")
@@ -69,12 +70,12 @@ end
 
 function crowd._visits(self)
     count(self, "visits")
-    pcall(world.call, beside(self, "clerk"), "relay", nil, LONG)
+    pcall(world.call, beside(self, "clerk"), "relay", nil, OPEN)
     count(self, "done")
 end
 
 function crowd.relay(_, event)
-    world.call(event.from, "sign", nil, LONG)
+    world.call(event.from, "sign", nil, OPEN)
 end
 
 function crowd.sign(self)
@@ -87,15 +88,17 @@ function crowd._change_ada(self)
     self.state.scores.ada = 9
 end
 
--- One line's write passed for bo, and was refused for ada.
+-- One line's write passed for bo, and was refused for ada, whose table it had kept from before the sleep.
 function crowd.caught_second_write(self)
-    local old = table.clone(self.state.scores)
+    local kept = self.state.scores
+    local old = table.clone(kept)
     world.trade({ with = beside(self, "clerk"), give = { gem = 1 } })
     world.after(10, "_change_ada")
-    world.sleep(500)
+    world.sleep(500, { hold = false })
     for _, name in { "bo", "ada" } do
         local is_written, problem = pcall(function()
-            self.state.scores[name] = old[name] + 1
+            local scores = if name == "ada" then kept else self.state.scores
+            scores[name] = old[name] + 1
         end)
         self.state[name] = is_written or problem.code
     end

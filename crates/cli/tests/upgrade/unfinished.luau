@@ -13,7 +13,7 @@ end
 
 local function sleep_until_open(self)
     repeat
-        world.sleep(300)
+        world.sleep(300, { hold = false })
     until world.read(beside(self, "gate"), { fresh = true }).state.open
 end
 
@@ -95,12 +95,12 @@ function worker.reads(self)
     count(self, "done")
 end
 
--- A client changes `scores` under it, so it goes on with a trace.
+-- A client changes `scores` under it. Releases up to 7cc21189 then went on with a trace.
 function worker.traced(self)
     local ada = self.state.scores.ada
     count(self, "begun")
     repeat
-        world.sleep(100)
+        world.sleep(100, { hold = false })
     until self.state.scores.bo
     count(self, "traced")
     ask_gate(self)
@@ -135,7 +135,7 @@ end
 function worker.loses(self)
     local total = self.state.total
     count(self, "begun")
-    local more = ask_gate(self, 5)
+    local more = world.call(beside(self, "gate"), "echo_once_open", 5, { timeout_ms = 60000, hold = false })
     local _, problem = pcall(function()
         self.state.total = total + more
     end)
