@@ -205,3 +205,22 @@ These were changed by the review that ran the check, which wrote none of the pro
 | `answers-tell-the-truth` | A refused request is not charged with the mark `:saw` | A separate `follow` makes that under the same name, whatever the first request's fate |
 
 `errors-admit-effects`, `half-done-handlers-are-listed`, `calls-follow-sends` and `timers-keep-order` are new. Their requests take about 2% of the second load's actions.
+
+### Verdicts
+
+These are by a later reader, who wrote none of the changes. They were judged from the diffs, against the design and the manual. Only `nap` was run.
+
+| Change | Verdict | Why |
+|---|---|---|
+| The vault's `nap` | **Rejected in part.** The check is still too loose | The manual allows that `conflict` only once the handler has had an effect, and the reason given above is wrong: a handler with none [still starts again](check-of-sleeps.md). Eight such naps at once were all served in the simulator, with and without the lock and `hold`. `may_fail_with` should also require `args["effect"]`, as it did. The new case with `hold = true` is stricter, and stands |
+| `isolation-behind-an-avatar` | Less strict, and stands | The rule puts an event behind its avatar's earlier one, and promise 5 then gives it that one's needs. The wait is bounded, and three more requests are held to the old bound |
+| `isolation-behind-an-upgrade` | Less strict, and stands | The rule and the manual make events wait behind `_upgrade`. It is a real loss, since 7cc21189 served that event in about 100 ms. The pause is too short to show that the old code serves an event which would time out |
+| Its deploy through a healthy node | As strict | A caller needs the node that it calls. The deploy's answer is now judged too |
+| The agent's `push` | Less strict, and stands | It is the changelog's step for a loop of retries. But the load no longer shows what such a script suffers if no one takes that step: overload at 40 ms, with no fault |
+| `nothing-is-left`, `restore-keeps-the-rules` | Less strict, and stands | These entries cannot be retried, so they must be cleared. Those of the background load are kept in the record, and no check judges them |
+| `enter`, `serve` and `_fade` | As strict | They let others in as before, and their checks are the same |
+| `fast-paths-ran` | As strict | It judges no promise, and still requires the race |
+| `answers-tell-the-truth` | As strict | Only the watch of a `follow` makes a `:saw`, and the checks of views judge that mark |
+| The simulator's `phase`, after a wrong wall clock in the opening stop | Less strict, and stands | The manual lets one wrong clock move a beat by under a second, which is any phase at this period. Eight in nine seeds with a stop now skip that check |
+| The limit of follows, in `quotas.rs` | As strict | A repeat at the limit is still taken, and one new id is still refused. The second round shows that such a round reaches the limit. No one found which change made the simulated client unfollow sooner |
+| `hold = false` in `stores.luau` | As strict | No assertion changed. The option removes the coarse guard, so the story's conflicts must come from the check of assignments, which is what it tests |
