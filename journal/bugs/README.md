@@ -274,3 +274,5 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [630](630-a-new-reign-releases-an-old-peek.md) | After a hidden pause, a new reign's check released a peek with too small an age | Fixed |
 | [640](640-leaves-that-read-their-callers-conflict.md) | Leaves that read their callers by a stored id meet in a circle | **Open** |
 | [641](641-buyers-refuse-a-holders-destroy.md) | Buyers' trades refuse a holder's destroy | **Open** |
+| [700](700-waiting-drafts-keep-scarce-items.md) | Drafts that wait keep scarce items from other trades | **Open** |
+| [701](701-a-call-gets-another-calls-timeout.md) | After a wait in the line, a call got another call's timeout | Fixed |

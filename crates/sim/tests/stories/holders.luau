@@ -70,6 +70,16 @@ function shop.seat(self: any, event: any)
     return self.state.chair
 end
 
+function shop.enquire(self: any)
+    world.call(self.state.far, "nothing", nil, { timeout_ms = self.state.patience or 5 })
+    ask(self.state.far)
+end
+
+function shop.award(self: any)
+    world.trade({ with = self.state.far, give = { pearl = 1 } })
+    self.state.chair = "winner"
+end
+
 function shop.look(self: any)
     return self.state.chair or "empty"
 end

@@ -5,6 +5,7 @@ use crate::strangers::{code, event};
 use crate::world::{World, buy, world};
 use fastrand::Rng;
 use lanternfall_client::Call;
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::protocol::{Key, Op, Supply, Transfer, Write};
 use lanternfall_model::{Code, Items, MS, Name, NodeId, Offer, Packed, Principal, SECOND};
 use lanternfall_sim::Cluster;
@@ -477,4 +478,36 @@ fn a_waiter_counts_what_the_holders_callee_has_given_though_the_verdict_is_late(
     shop.cluster.let_go();
     shop.results(sent);
     assert_eq!(shop.cluster.count(&shop.id, "sword"), 1);
+}
+
+#[test]
+fn a_waiter_whose_next_run_makes_another_call_gets_that_calls_time() {
+    let mut shop = Shop::new(&[]);
+    let holder = shop.begin_holder(event("seat", json!("ada")));
+    let waiter = shop.begin(event("enquire", json!(null)));
+    shop.assert_waits(waiter);
+    let write = Write { set: Packed::from_json(&json!({ "patience": 5_000 })), ..Write::default() };
+    shop.cluster.call(&shop.id, Op::Write(write)).unwrap();
+    shop.cluster.let_go();
+    shop.results(vec![holder, waiter]);
+}
+
+#[test]
+fn rivals_for_the_last_pearl_hear_that_it_is_gone_though_a_holder_comes_between() {
+    let failures = |has_holder: bool| {
+        let mut shop = Shop::new(&[("pearl", 1)]);
+        let sent = shop.crowd("award", vec![json!(null); 12]);
+        if has_holder {
+            shop.begin_holder(event("seat", json!("ada")));
+            shop.cluster.run_for(3 * SECOND);
+            shop.cluster.let_go();
+        }
+        let codes = Vec::from_iter(sent.into_iter().filter_map(|request| code(shop.cluster.wait(request))));
+        shop.cluster.run_for(SECOND);
+        assert_eq!([&shop.id, &shop.far].map(|id| shop.cluster.count(id, "pearl")), [0, 1]);
+        codes
+    };
+    assert_eq!(failures(false), [Code::Insufficient; 11]);
+    let codes = failures(true);
+    known_bug(700, "Timeout", || assert_eq!(codes, [Code::Insufficient; 11]));
 }

@@ -39,9 +39,11 @@ pub struct Seat {
     pub(super) has_retried: bool,
 }
 
+/// The next run may make another call under the same ticket, so only the time spent carries over.
 struct TimedCall {
     ticket: Ticket,
-    left_ms: u64,
+    timeout_ms: u64,
+    spent_ms: u64,
     /// Since when its time has been running.
     since_ms: Option<u64>,
 }
@@ -51,27 +53,25 @@ impl Seat {
     fn run_time(&mut self, runs: bool, now_ms: u64) -> Option<u64> {
         let call = self.calls.last_mut()?;
         let since_ms = std::mem::replace(&mut call.since_ms, runs.then_some(now_ms));
-        call.left_ms = call.left_ms.saturating_sub(since_ms.map_or(0, |since_ms| now_ms - since_ms));
-        runs.then_some(now_ms + call.left_ms)
+        call.spent_ms += since_ms.map_or(0, |since_ms| now_ms - since_ms);
+        runs.then_some(now_ms + call.timeout_ms.saturating_sub(call.spent_ms))
     }
 
     /// Takes what a call has spent in the line from its time, and fails it if none is left.
     #[inline]
     pub fn charge_wait(&self, ticket: Ticket, call: &mut Call) -> Result<(), Error> {
         let Some(timed) = self.calls.iter().find(|timed| timed.ticket == ticket) else { return Ok(()) };
-        match call {
-            Call::Read { .. } | Call::Write { .. } | Call::Call { .. } | Call::Trade { .. } if timed.left_ms == 0 => {
-                Err(Code::Timeout.because("its time ran out before it could be made; it has done nothing"))
+        if let Call::Read { timeout_ms, .. }
+        | Call::Write { timeout_ms, .. }
+        | Call::Call { timeout_ms, .. }
+        | Call::Trade { timeout_ms, .. } = call
+        {
+            if timed.spent_ms >= u64::from(*timeout_ms) {
+                return Err(Code::Timeout.because("its time ran out before it could be made; it has done nothing"));
             }
-            Call::Read { timeout_ms, .. }
-            | Call::Write { timeout_ms, .. }
-            | Call::Call { timeout_ms, .. }
-            | Call::Trade { timeout_ms, .. } => {
-                *timeout_ms = timed.left_ms.min((*timeout_ms).into()) as u32;
-                Ok(())
-            }
-            _ => Ok(()),
+            *timeout_ms -= timed.spent_ms as u32;
         }
+        Ok(())
     }
 }
 
@@ -101,9 +101,9 @@ impl Owner {
         seat.has_met_letters |= matches!(want.need, Need::Receipts(..));
         seat.wants_gate |= matches!(want.need, Need::Turn { keeps: Keeps::Gate | Keeps::GateAndCalls, .. });
         seat.has_waited |= !matches!(want.need, Need::Answer);
-        let (ticket, timeout_ms) = want.call.unwrap_or((RUN_AGAIN, u32::MAX));
-        let earlier = seat.calls.extract_if(.., |call| call.ticket == ticket).next();
-        seat.calls.push(earlier.unwrap_or(TimedCall { ticket, left_ms: timeout_ms.into(), since_ms: None }));
+        let (ticket, left_ms) = want.call.unwrap_or((RUN_AGAIN, u32::MAX));
+        let spent_ms = seat.calls.extract_if(.., |call| call.ticket == ticket).next().map_or(0, |call| call.spent_ms);
+        seat.calls.push(TimedCall { ticket, timeout_ms: spent_ms + u64::from(left_ms), spent_ms, since_ms: None });
 
         let client = client.filter(|_| seat.leads_client);
         let (key, place) = (key(&handler.start), handler.place());
