@@ -124,6 +124,19 @@ fn an_assignment_after_a_sleep_does_not_overwrite_what_it_has_not_seen() {
 }
 
 #[test]
+fn a_handler_goes_on_after_its_destroy_past_a_lock_but_not_past_a_sleep() {
+    let verdict = |wait: Act| {
+        let history = History::of(&[&[Destroy, wait, Load(0, "stock")], &[Lock { holds: false }]]);
+        let history = history.visit("0=0;1?0;1=0;2=6;").visit("0?0;0=0;");
+        let (mut remains, shop) = (history.remains(), &history.market.shops[0].id);
+        remains.objects.remove(shop);
+        check(&history.market, &history.visits, &remains).map(drop)
+    };
+    assert_eq!(verdict(Lock { holds: false }), Ok(()));
+    assert!(verdict(Sleep { ms: 1, holds: false }).is_err_and(|fault| fault.contains("Exists(true)")));
+}
+
+#[test]
 fn only_a_lock_that_is_taken_lets_a_rival_in() {
     let history = |first: Act| {
         let locker = [Load(0, "stock"), Lock { holds: false }, Load(0, "stock")];
