@@ -46,6 +46,8 @@ those must take the operator's token. And the overlap is counted in one map, so 
 - The first drain of two lost nodes stalled for 30 s. A stand-in had taken one's seat, so the map named a member that was neither a voter nor yet down. The director now waits for no newcomer that is being drained.
 - Twelve of the first hundred seeds hung. The first guess was a node that could not start on a full disk. In fact the storm had a blackout of its own, the shards rightly waited, and the simulated operator was not yet looking.
 - Two tests of folders from an earlier world with no id had passed only through the 30 s limit. Such a node answers, and its vote does not count, so `status` has a line for that too.
+- Seed 100908 left a shard with its heir for good, and the word and the pace of returns were both suspected wrongly. The map had gone from `[6, 7, 8, 9]` to `[4, 6, 7, 8]` and back while node 4 was dead.
+  The owner compared the map with the voters alone, which had never changed, so the log went on preferring node 4. It now compares the logged target too. 7cc21189 made the same comparison.
 
 ## Tests
 

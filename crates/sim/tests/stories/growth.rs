@@ -125,6 +125,27 @@ fn a_node_that_joins_and_never_starts_holds_up_no_other_move() {
 }
 
 #[test]
+fn a_shard_whose_move_was_called_off_still_returns_to_its_preferred_owner() {
+    let mut cluster = filled(5, 3);
+    administer(&mut cluster, Admin::Join(node_info(6)));
+    let is_promised = |cluster: &Cluster| cluster.map().shards.iter().any(|shard| shard.members[0] == 6);
+    assert!(cluster.poll_until(20 * SECOND, is_promised), "{:#?}", cluster.map());
+    cluster.run_for(2 * SECOND);
+    administer(&mut cluster, Admin::Drain(6));
+    assert!(cluster.poll_until(120 * SECOND, |cluster| cluster.map().node(6).is_none()), "{:#?}", cluster.map());
+
+    let is_at_home = |cluster: &Cluster| {
+        let is_preferred = |it: &ShardInfo| cluster.owner_of(&cluster.id_in(it.id, "o")) == Some(it.members[0]);
+        cluster.map().shards.iter().all(is_preferred)
+    };
+    for node in 1..=5 {
+        cluster.pause_machine(node, SECOND);
+        cluster.run_for(2 * SECOND);
+        assert!(cluster.poll_until(20 * SECOND, is_at_home), "node {node} has not got its shards back");
+    }
+}
+
+#[test]
 fn a_new_client_finds_an_owner_whose_replacement_is_dead() {
     let mut cluster = filled(5, 4);
     cluster.crash(1, Crash::PowerLoss);
