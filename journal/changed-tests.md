@@ -29,7 +29,7 @@ Each verdict is by a reader who wrote neither the change nor its code. Tests tha
 | `watches-through-failovers`, `replicas.rs`, `lines.luau` | Reads and watches beside their object's slow call to the same target | Those wait now, or a reward is given twice. The calls say `hold = false`, and the assertions are the same |
 | `room.rs`, `starts-recover` | Marks of 357, and two of 60 | They assert `had_effect` and one entry on the list, so the failure is visible but remains |
 | `shares.rs` | 10 ms for a ping while other nodes beat. It allows 14 | The old test passed by its phase, and there are six phases now. Any log message between other nodes grants the 14, and how often that happens was not counted. A neighbour that waited for even two more steps would still fail |
-| The simulator's `claims` became `line` | That no later handler takes the gate first. It allows two | See [judging the gate](judging-the-gate.md#wrong-guesses-and-blind-spots). This verdict is its author's own |
+| The simulator's `claims` became `line` | That no later handler takes the gate first. It allows two | Rejected in part, [below](#two-allowances-of-the-simulators-checkers) |
 | The simulator's `WallJump` | Three nodes on two machines that are wrong in one direction | The promises now assume that of a shard's members, where 7cc21189 assumed nothing of wall clocks. The fault is skipped for any three nodes, which is a little more than that |
 | The simulator's `phase` | A timer's beat after a wrong wall clock in the opening stop | Any other jump of a wall clock already had that exemption |
 | `folders.rs`, for bug 366 | That a world of a release which has no id yet gives out a map | `found` gives it one, and the upgrade says to run that |
@@ -224,3 +224,24 @@ These are by a later reader, who wrote none of the changes. They were judged fro
 | The simulator's `phase`, after a wrong wall clock in the opening stop | Less strict, and stands | The manual lets one wrong clock move a beat by under a second, which is any phase at this period. Eight in nine seeds with a stop now skip that check |
 | The limit of follows, in `quotas.rs` | As strict | A repeat at the limit is still taken, and one new id is still refused. The second round shows that such a round reaches the limit. No one found which change made the simulated client unfollow sooner |
 | `hold = false` in `stores.luau` | As strict | No assertion changed. The option removes the coarse guard, so the story's conflicts must come from the check of assignments, which is what it tests |
+
+## Two allowances of the simulator's checkers
+
+These were judged by a reader who wrote neither them nor the gate, by running seeds without them. Neither was changed.
+
+**`line` allows two overtakers: rejected in part.** The manual promises no order at the gate, so the allowance hides no broken promise. But a count is the wrong test, and errs both ways. Overtakers had two causes:
+
+- A send is let in first to part a circle, as a call is. The checker excuses only calls. So it wrongly fails seed 50068 of 61c46843, where all that came later and went first were such letters, and the waiter was served in its place.
+- A handler that becomes first in its avatar's lane runs before the line moves, and a waiter that needs no gate does not bar it (seeds 811 and 882, by about 60 ms). That departs from "oldest first", and the allowance hides it.
+  A stream of one avatar's calls did not starve a waiter in three shapes that were tried, but nothing shows that it cannot.
+
+With sends excused and no other overtaker allowed, only those two of seeds 1 to 1,500 fail `line`. The checker should name both causes and allow no other.
+
+**A client's write may wait behind any of its earlier events that has a write or call: needed, but too wide.** The promises keep a write only behind an event that waits for plain code, or has changed something and must ask about its callee.
+The checker also excuses it behind one that only waits for a holder, or whose letter comes in a later turn. Without the allowance one of 1,100 seeds fails for a write's wait (1103, after 5.3 s), so it is seldom needed, and whether that event had asked was not traced.
+So the seeds would miss writes that wrongly queue behind such events, though not behind events with no letter. The witness should record questions. Only time is at stake.
+
+## A lock after a destroy
+
+`serial` ended a stretch at any lock that a rival might have had, and then required the shop to exist. A destroy ends those rivals, so the lock is free and the handler rightly goes on (seeds 103532 and 104236).
+That one stretch is now judged whole, and a sleep there is still refused. This verdict is its author's own.
