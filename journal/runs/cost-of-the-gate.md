@@ -16,3 +16,33 @@ scripts/measure market --rate 80000 --seconds 5 --nodes 8 --machines 4
 | | 7cc21189 | 21,540 / 22,814 / 18,995 | 49 / 46 / **52** |
 
 By the medians a core serves 0.97 and 0.92 times as much. Both lie inside the release's own range, and the driver's CPU rose and fell with the nodes', so the host's drift is larger than any difference.
+
+## With the check of sleeps, and on one hot object
+
+5b2488e6 took turns with the release in the same way. The host withheld 63, 26 and 13 core-seconds from the first three runs, of which two were the release's. No answer was wrong.
+
+| Load | Version | Answers/s for each server core | Worst p99, ms |
+|---|---|---|---|
+| The standard mix | 5b2488e6 | 32,723 / 47,204 / 39,484 | **88** / 39 / 43 |
+| | 7cc21189 | 31,316 / 35,700 / 43,232 | **82** / 46 / 40 |
+| Purchases | 5b2488e6 | 15,207 / 19,260 / 17,228 | **72 / 58 / 57** |
+| | 7cc21189 | 13,590 / 14,116 / 17,446 | **121 / 86 / 58** |
+
+Only the third round was quiet for both, and there the ratios are 0.91 and 0.99. So neither comparison shows a gain, and a loss of some percent is not ruled out.
+
+```sh
+scripts/measure hot-object --variant stall --rtt-ms 40 --rate 5000 --seconds 2 --warm-up 1 --nodes 8 --machines 4
+```
+
+| Variant | 5b2488e6's p99, ms | 7cc21189's |
+|---|---|---|
+| `stall` | 150 / 189 / 192 | 163 / 200 / 151 |
+| `door` | 95 / 93 / 134 | 136 / 94 / 135 |
+| `light` | 93 / 133 / 134 | 94 / 134 / 134 |
+| `count_write` | 196 / 237 / 238 | 249 / 196 / 198 |
+| `count_call` | 210 / 216 / 220 | **328 / 320 / 295** |
+| `price_call_count` | **389 / 336 / 381** | **379 / 381 / 383** |
+| `check_write_record` | **15% errors / 385 / 381** | 202 / 240 / 201 |
+
+The limit is 250 ms here. Runs of one version differ by a round trip, probably by which machines the driver links to. All runs answered 5,000 a second with no error, but for the first of `check_write_record`,
+which answered 4,611 on the disturbed host. That shape is worse than in the release. Its tickets are drawn at random, so few should clash, and the cause has not been traced.

@@ -144,3 +144,17 @@ Each change of a checker that names its commit here was read by someone who had 
 | The set-up | It made its own requests before a tiny log had drained, or a watch had come to rest | `caf81e3`, `5c14930` |
 
 The search of `serial` has needed a better first guess after three sweeps. One that can undo any guess would end that series, and is not built.
+
+## With the gate
+
+Seeds 100000 to 105999 ran on 96bcbde0, and eight failed. None lost or doubled anything.
+
+| Seeds | Checker | Cause |
+|---|---|---|
+| 100169, 101051, 101143 | `service`, `isolation` | A trade times out with no failed node, which fits bug 700 |
+| 103532, 104236 | `serial` | The checker cut a stretch at a free lock after a destroy. It is mended. |
+| 100908 | `progress` | A move that was called off kept its target, as in 7cc21189. It is mended. |
+| 100891 | `serial` | Its search was too long, and proves nothing |
+| 102956 | `isolation` | A handler took 303 ms. Not traced. |
+
+`line` fails some seeds in which sends are let in to part a circle, such as 50068 on 61c46843. It excuses only calls.
