@@ -158,3 +158,13 @@ Seeds 100000 to 105999 ran on 96bcbde0, and eight failed. None lost or doubled a
 | 102956 | `isolation` | A handler took 303 ms. Not traced. |
 
 `line` fails some seeds in which sends are let in to part a circle, such as 50068 on 61c46843. It excuses only calls.
+
+Of seeds 200000 to 205999 on ca7d8a89, these failed. None has been traced to its end.
+
+| Seeds | Checker | First reading |
+|---|---|---|
+| 200089, 200265, and 1299 | `errors` | A client's event times out after 30 s. In 1299 its object is busy throughout. |
+| 200378 | `progress` | A deploy times out |
+| 201662 | `serial` | A call back's callee views the shop between two of that call back's turns. The values fit, and the checker seems to take the call back as one piece. |
+| 202381, 205131, 204925 | `service` | A read's time runs out before it is made, or a trade is refused, with no fault |
+| 204145 | `isolation` | A handler takes 918 ms |

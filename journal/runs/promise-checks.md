@@ -486,3 +486,13 @@ Twenty runs made 2,483,023 requests through 541 faults. No acknowledged change w
 - The 10 s that `isolation-behind-an-upgrade` sometimes showed was the check's doing. A deploy through the paused node took 10,013 ms, and through the others 104 to 145.
   The event behind `_upgrade` ended within 1 ms of the call that it waited for, after about 210 ms.
 - The check's own mistakes were three. It recorded a second trade in the turn that then failed, charged a refused request with another's mark, and did not look for listed handlers in the background load.
+
+## The gate, on d4b0b338
+
+An independent run of nine parts, with seeds 9401 to 9409, made 1,256,121 requests through 238 faults. Nothing was lost or doubled, and nothing panicked. The fault harness held too, though its `carries-on` judged nothing.
+
+| Parts | Result |
+|---|---|
+| `scenes`, `rivals-near`, `rivals-lone`, `rivals-far` | Held |
+| `near`, `far`, `cuts`, `grid` | **41 of 77,701 bystanders were slow, and 5 were retried.** Of the slow ones, 25 fit bug 380, 14 fit a contested "read state, then count fresh", and two are not traced. |
+| `rivals-cuts` | **One false entry on a list:** [bug 702](../bugs/702-a-success-is-listed.md) |

@@ -70,7 +70,10 @@ def may_fail_with(it):
     return {
         "denied": message.startswith("fumbled") and args.get("fumble") or it.get("is_moody"),
         "insufficient": it.get("is_moody"),
-        "conflict": it["kind"] == "nap" and (args["lock"] or not args["holds"]) or "if_version" in it,
+        "conflict": it["kind"] == "nap"
+        and args["effect"]
+        and (args["lock"] or not args["holds"])
+        or "if_version" in it,
         "partial": True,
     }.get(it["code"])
 
