@@ -46,6 +46,12 @@ function common.checking(check: Check): Check
     end
 end
 
+function common.scripted(script: string, state: { [string]: any }?): (id: string) -> Object
+    return function(id: string): Object
+        return { id = id, script = script, state = state }
+    end
+end
+
 -- The nodes that the ids from 1 to `count` belong to.
 function common.homes(ctx: Context, count: number, id_of: (at: number) -> string): { number }
     local homes = table.create(count, 0)

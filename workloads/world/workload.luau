@@ -5,25 +5,7 @@ local common = require("../common")
 local crowd = require("../crowd")
 local purchases = require("../purchases")
 
-type Kind = { names: { string } }
-
-local slots: { { name: string, make: (id: string) -> common.Object } } = {}
-
--- Adds `count` objects to every region.
-local function kind(name: string, count: number, make: (id: string) -> common.Object): Kind
-    local names = {}
-    for number = 1, count do
-        names[number] = ":" .. name .. "-" .. number
-        table.insert(slots, { name = names[number], make = make })
-    end
-    return { names = names }
-end
-
-local function scripted(script: string, state: { [string]: any }?): (id: string) -> common.Object
-    return function(id: string): common.Object
-        return { id = id, script = script, state = state }
-    end
-end
+local kind, scripted = crowd.kind, common.scripted
 
 local SENSOR = kind("sensor", 35, scripted("sensor"))
 local DOOR = kind("door", 20, scripted("swing-door", { open = false, visits = 0 }))
@@ -31,22 +13,16 @@ local BOARD = kind("board", 10, scripted("scoreboard"))
 local LAMP = kind("lamp", 25, scripted("lamp", { lit = false, switches = 0 }))
 local BELL = kind("bell", 5, scripted("bell"))
 local STALL = kind("stall", 5, purchases.stall)
-assert(#slots == crowd.REGION_OBJECTS, "the kinds must fill a region")
 
 local function keys_of(badge: number): number
     return badge % 3 + 1
 end
 
-local function object(i: number, n: number): common.Object
-    local badge = i - crowd.regions_of(n) * #slots
-    if badge <= 0 then
-        local slot = slots[(i - 1) % #slots + 1]
-        return slot.make(crowd.object_id((i - 1) // #slots + 1, slot.name))
-    end
+local function walker(id: string, badge: number): common.Object
     local items = purchases.purse()
     items["brass-key"] = keys_of(badge)
     local state = { badge = badge, name = "Walker " .. badge, position = { 0, 0, 0 }, step = 0, rings = 0 }
-    return { id = "walker-" .. badge, script = "walker", state = state, items = items }
+    return { id = id, script = "walker", state = state, items = items }
 end
 
 local avatars: common.Avatars
@@ -77,15 +53,6 @@ local function setup(ctx: common.Context)
     door_seen, lamp_seen, stall_seen = table.create(regions, 0), table.create(regions, 0), table.create(regions, 0)
 end
 
--- An avatar, an object of this kind in its region, and that region if the object is the kind's busiest there.
-local function meeting(ctx: common.Context, of: Kind): (number, string, number?)
-    local avatar, region = crowd.visitor(ctx.t_ms)
-    if math.random() < 0.8 then
-        return avatar, crowd.object_id(region, of.names[1]), region
-    end
-    return avatar, crowd.object_id(region, of.names[math.random(2, #of.names)]), nil
-end
-
 -- Whether a request got a higher count than any acknowledged before it was sent.
 local function rose(seen: { number }, request: common.Request, count: number): boolean
     local region = request.region
@@ -95,15 +62,15 @@ local function rose(seen: { number }, request: common.Request, count: number): b
     return count > request.seen
 end
 
-local function visit(of: Kind, event: string, seen: { number }, ctx: common.Context): common.Request
-    local avatar, to, region = meeting(ctx, of)
+local function visit(of: crowd.Kind, event: string, seen: { number }, ctx: common.Context): common.Request
+    local avatar, to, region = crowd.meeting(ctx.t_ms, of)
     local before = if region then seen[region] else 0
     return { to = to, event = event, avatar = avatars.id(avatar), who = avatar, region = region, seen = before }
 end
 
 local function read(event: string): (ctx: common.Context) -> common.Request
     return function(ctx: common.Context): common.Request
-        local avatar, to = meeting(ctx, SENSOR)
+        local avatar, to = crowd.meeting(ctx.t_ms, SENSOR)
         return {
             to = to,
             event = event,
@@ -147,7 +114,7 @@ local streams: { { [string]: any } } = {
         name = "ten-reads",
         share = 0.05,
         request = function(ctx: common.Context): common.Request
-            local avatar, to = meeting(ctx, BOARD)
+            local avatar, to = crowd.meeting(ctx.t_ms, BOARD)
             local first = crowd.first_of_match(avatar)
             local ids = table.create(10, "")
             for place = 1, 10 do
@@ -200,7 +167,7 @@ local streams: { { [string]: any } } = {
         share = 0.03,
         counted_in = "rings",
         request = function(ctx: common.Context): common.Request
-            local avatar, to = meeting(ctx, BELL)
+            local avatar, to = crowd.meeting(ctx.t_ms, BELL)
             local event = if ctx.random(2) == 1 then "reward" else "greet"
             return { to = to, event = event, avatar = avatars.id(avatar), who = avatar, seen = get(avatar, VERSION) }
         end,
@@ -246,7 +213,7 @@ return {
     objects = 1_000_000,
     warm_up_s = 5,
     variants = { "near", "roaming" },
-    object = object,
+    object = crowd.objects(walker),
     setup = setup,
     streams = streams,
     audit = audit,

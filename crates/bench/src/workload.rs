@@ -3,6 +3,7 @@
 use crate::convert::{items, name, optional_name, pack, unpack};
 use anyhow::{Context, Result, bail, ensure};
 use lanternfall_model::protocol::{Create, ObjectView, Op, Outcome, Reply, Write};
+use lanternfall_model::source::{Bundler, modules};
 use lanternfall_model::{Name, Offer, Packed, ShardMap};
 use mlua::{Function, Lua, LuaString, Table, Value};
 use rand::{SeedableRng, rngs::SmallRng};
@@ -86,10 +87,20 @@ pub fn scripts(folder: &Path, objects: u64) -> Result<BTreeMap<String, String>> 
         let path = entry?.path();
         let file = path.file_name().unwrap_or_default().to_string_lossy();
         if let Some(name) = file.strip_suffix(".luau").filter(|_| file != MAIN_FILE && !file.starts_with('.')) {
-            scripts.insert(name.to_owned(), read_source(&path)?);
+            scripts.insert(name.to_owned(), with_modules(folder, name, &read_source(&path)?)?);
         }
     }
+    let required = Vec::from_iter(scripts.values().flat_map(|bundle| modules(bundle)).map(|(name, _)| name.to_owned()));
+    scripts.retain(|name, _| !required.contains(name));
     Ok(scripts)
+}
+
+fn with_modules(folder: &Path, name: &str, source: &str) -> Result<String> {
+    let mut bundler = Bundler::new(name, source)?;
+    while let Some(module) = bundler.wanted() {
+        bundler.add(Ok(&read_source(&folder.join(format!("{module}.luau")))?))?;
+    }
+    Ok(bundler.finish())
 }
 
 fn evaluate(folder: &Path, seed: u64) -> Result<(Lua, Table)> {

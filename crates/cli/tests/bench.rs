@@ -59,6 +59,7 @@ fn every_workload_is_answered_rightly_on_one_cluster_and_again() {
     let cluster = Cluster::start(5);
     for name in [
         "world",
+        "town",
         "market",
         "hot-stall",
         "limited-stall",
