@@ -32,6 +32,9 @@ the stop can only seem shorter. The three must span two machines, since members 
 **Another:** repeating timers kept their beat by the two owners' clocks, for up to a minute. An owner that was 30 s off brought a tick 30 s forward, which is one wrong clock firing early. A first fix took
 any figure between the members' earliest and latest, and with two wrong clocks that range was hours wide. It is now under a second, and at most 0.3 s beyond what the members allow.
 
+**A third:** owners compared the clocks once a second, and a restore's end leaves a shard with no agreed time. A stop within that second was not made up, so timers
+came 8 s late after a stop of 8 s. An owner that has none now looks at the end of every turn, and logs it with the entry that ends the restore.
+
 ## What it costs
 
 - A stop is made up short by up to 0.3 s and the clocks' differences. A loss under half a second, as in a failover, is not made up, except in the beat.

@@ -45,6 +45,10 @@ fn set(cluster: &mut Cluster, id: &str, events: &[&str], span: Micros) -> Micros
 
 fn stop_for(cluster: &mut Cluster, span: Micros, meanwhile: impl FnOnce(&mut Cluster)) {
     cluster.run_for(3 * SECOND);
+    stop_at_once(cluster, span, meanwhile);
+}
+
+fn stop_at_once(cluster: &mut Cluster, span: Micros, meanwhile: impl FnOnce(&mut Cluster)) {
     cluster.nodes().into_iter().for_each(|node| cluster.crash(node, Crash::PowerLoss));
     meanwhile(cluster);
     cluster.run_for(span);
@@ -189,6 +193,24 @@ fn a_backup_keeps_what_was_left_after_a_stop_and_its_restore_makes_up_nothing() 
     restored.restore(&pages, &mut fastrand::Rng::with_seed(0)).unwrap();
     let due = restored.now() + left;
     stop_for(&mut restored, 5 * SECOND, |_| {});
+    restored.run_to(due - SECOND);
+    assert_eq!(restored.field(&id, "rang"), json!(null));
+    restored.run_to(due + SECOND);
+    assert_eq!([times(&mut restored, &id, "rang").len(), times(&mut restored, &id, "woke").len()], [1, 1]);
+}
+
+#[test]
+fn a_stop_just_after_a_founding_or_a_restore_is_made_up() {
+    let (mut cluster, id) = with_clock(Cluster::ready(Setup::new(4, 1)));
+    let due = set(&mut cluster, &id, &["after", "sleep"], 30 * SECOND);
+    let (left, pages) = (due - cluster.now(), back_up(&mut cluster, &mut fastrand::Rng::with_seed(0)));
+    stop_at_once(&mut cluster, 10 * SECOND, |_| {});
+    assert_end_at(&mut cluster, &id, &["rang", "woke"], due);
+
+    let mut restored = Cluster::ready(Setup { begins_at: cluster.now(), ..Setup::new(4, 1) });
+    restored.restore(&pages, &mut fastrand::Rng::with_seed(0)).unwrap();
+    let due = restored.now() + left;
+    stop_at_once(&mut restored, 10 * SECOND, |_| {});
     restored.run_to(due - SECOND);
     assert_eq!(restored.field(&id, "rang"), json!(null));
     restored.run_to(due + SECOND);

@@ -26,14 +26,16 @@ pub struct WallClocks {
 }
 
 impl Node {
-    /// At every turn. The log's ticks bring those often enough.
+    /// At the end of every turn, which the log's ticks bring often enough. A shard with no agreed time, as when a restore
+    /// has just ended, logs it with that turn's entries. A stop could not be measured otherwise.
     pub(super) fn follow_wall_clocks(&mut self) {
         let (clocks, now) = (&mut self.wall_clocks, self.cx.link.now);
-        if now < clocks.next_check {
-            return;
+        let is_due = now >= clocks.next_check;
+        if is_due {
+            clocks.next_check = now + CHECK_INTERVAL;
         }
-        clocks.next_check = now + CHECK_INTERVAL;
-        for owner in &mut self.shards.owners {
+        let owners = self.shards.owners.iter_mut();
+        for owner in owners.filter(|owner| is_due || owner.books.calendar.unix_offset_ms.is_none()) {
             owner.follow_wall_time(clocks.of_shard(owner.books.shard, &self.log, &self.cx.link), &self.cx);
         }
     }

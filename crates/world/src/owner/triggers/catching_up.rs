@@ -97,7 +97,6 @@ impl Owner {
         self.triggers.pace = Pace { missed_before_ms: now_ms.saturating_sub(MISSED_AFTER_MS), fired_ms: now_ms };
     }
 
-    /// About once a second.
     pub fn follow_wall_time(&mut self, wall: Option<WallTime>, cx: &Context) {
         self.log_calendar(self.calendar_for(self.books.calendar.lead_ms, wall), cx);
     }
