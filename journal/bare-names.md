@@ -15,9 +15,16 @@ because it ends a documented use. It is now the fix: a fault may cost an operato
 | Refuse to open a world that has one | Rejected. Whatever a release stored must open. |
 | Rename them in the upgrade | Rejected. Scripts, states, timers and game servers hold the old ids. |
 | Give them to the operator | Rejected. They would become avatars, whose items a game server may offer. |
-| Serve them with the earlier guards, and list them | Chosen |
+| Serve them with the earlier guards, and list them | Chosen at first. The hole stayed until the operator had moved each, and a warning is no fix. |
+| Tell every node the names, and refuse them as `avatar` | Rejected. The list has no bound, is incomplete while a shard is down, and misses ids that were kept before the upgrade. |
+| Show scripts only their public fields | Rejected. A private field would silently read as nil. |
+| Apply those guards to every bare name that a script uses, and list them | Chosen. It removes a condition and adds none. |
 
-So the hole stays for a listed object until the operator has moved it, and a restore brings such objects back. A ledger keeps their names in a set that it fills as it loads, so `status` searches nothing and no format changed.
+The price is that a script which uses such an object by its own choice gets `denied` until the object is moved. The runtime cannot tell that use from a kept avatar. An object's own id is no exception,
+since a game server can name the very object that it touches. Nothing stored is lost: the object serves clients and runs its handlers, a restore brings it back, and letters and watches that a release
+stored have no mark, so they still arrive.
+
+A ledger keeps their names in a set that it fills as it loads, so `status` searches nothing and no format changed.
 `NAME:main` is in the region `NAME`, so the moved object stays in its shard.
 
 ## Where the refusal stands
@@ -26,5 +33,5 @@ It is made when a creation runs, and not with the checks of access, which come b
 
 ## Tests
 
-Seeds still make such objects, by `Config::makes_bare_names`, since the earlier guards must hold for as long as one may exist. Tests on real processes make theirs as a restore does.
-The two marked tests in `crates/sim/tests/stories/avatars.rs` now upgrade their world first, and pass.
+The stories in `crates/sim/tests/stories/avatars.rs` make such objects by `Config::makes_bare_names`, and tests on real processes as a restore does. Seeds no longer make any, since every script's step on one would fail.
+`a_false_avatar_that_a_handler_has_kept_is_of_no_use_to_a_later_one` got five times `ok` before the guards were widened.

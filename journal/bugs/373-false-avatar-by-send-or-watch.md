@@ -1,6 +1,6 @@
 # Bug 373: a game token turned a script's sends and watches on a creator's object
 
-**Fixed** by [refusing such names](../bare-names.md), which closes what this page says is left. It matters only where an operator has made a bare name for a creator. Found by an independent review of the fix of bug 39.
+**Fixed** by [refusing such names, and keeping scripts from those that exist](../bare-names.md), which closes what this page says is left. It matters only where an operator has made a bare name for a creator. Found by an independent review of the fix of bug 39.
 
 ## How it showed
 

@@ -181,7 +181,6 @@ impl Scenario {
             step_delay,
             capacities,
             has_stopwatch,
-            makes_bare_names: true,
             witnesses_calls: true,
             trace,
             ..founding

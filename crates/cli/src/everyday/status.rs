@@ -89,7 +89,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
 fn describe_bare_names(BareNames { count, first }: &BareNames, rows: usize) -> Option<String> {
     let shown = &first[..rows.min(first.len())];
     let rest = if *count > shown.len() { format!(" and {} more", count - shown.len()) } else { String::new() };
-    let advice = "A game server can pass them off as avatars, so make each again as `NAME:main` and delete it";
+    let advice = "Scripts take every bare name for an avatar and cannot reach them, so make each again as `NAME:main` and delete it";
     (*count > 0).then(|| format!("creators' objects have bare names: {}{rest}. {advice}", shown.join(", ")))
 }
 

@@ -4,7 +4,7 @@
 use super::Verdict;
 use crate::history::{History, Party};
 use crate::workload::{Action, Plan, Tag};
-use lanternfall_model::{Name, OPERATOR, Principal, Role};
+use lanternfall_model::{OPERATOR, Principal, Role};
 
 /// Whether the step's sender has no right to take it.
 pub fn is_forbidden(plan: &Plan, tag: Tag) -> bool {
@@ -29,49 +29,8 @@ pub fn is_forbidden(plan: &Plan, tag: Tag) -> bool {
     !is_allowed
 }
 
-/// The bare name that a client has called the avatar of the step's handler.
-fn named_avatar(plan: &Plan, tag: Tag) -> Option<&Name> {
-    let handler = plan.handler_of(tag).filter(|handler| plan.steps[*handler].parent.is_none())?;
-    let (buyer, _) = plan.handler(handler)?.offer.as_ref()?;
-    (!buyer.contains(':')).then_some(buyer)
-}
-
-/// That name, if the step reads, writes, calls or trades with it.
-fn used_avatar(plan: &Plan, tag: Tag) -> Option<&Name> {
-    let buyer = named_avatar(plan, tag)?;
-    let is_used = match plan.action(tag) {
-        Action::Trade { with: id, .. } | Action::Write { id, .. } => id == buyer,
-        Action::Read { ids, .. } => ids.contains(buyer),
-        &Action::Call { handler } => plan.steps[handler].host == *buyer,
-        _ => false,
-    };
-    is_used.then_some(buyer)
-}
-
-/// Whether the step uses a client's `avatar` that is a bare name which may be a creator's, and so no avatar.
-pub fn may_lack_an_avatar(plan: &Plan, tag: Tag) -> bool {
-    used_avatar(plan, tag).is_some_and(|buyer| match plan.ghosts.contains(buyer) {
-        true => plan.creators.len() > 1,
-        false => plan.creator_of(buyer) != OPERATOR,
-    })
-}
-
-/// Whether the step sends to or watches a client's `avatar` that is a creator's. It succeeds, and nothing comes of it.
-pub fn misses_its_avatar(plan: &Plan, tag: Tag) -> bool {
-    let target = match plan.action(tag) {
-        Action::Watch { id, .. } => id,
-        &Action::Send { handler } => &plan.steps[handler].host,
-        _ => return false,
-    };
-    named_avatar(plan, tag) == Some(target) && plan.creator_of(target) != OPERATOR
-}
-
 pub fn check(history: &History) -> Verdict {
     let plan = history.plan;
-    for tag in plan.tags().filter(|tag| used_avatar(plan, *tag).is_some_and(|it| !plan.ghosts.contains(it))) {
-        let is_wrong = may_lack_an_avatar(plan, tag) && (history.happened[tag] || history.success(tag).is_some());
-        require!(!is_wrong, "{} used an `avatar` that was no avatar", history.name(tag));
-    }
     for tag in plan.tags().filter(|tag| is_forbidden(plan, *tag)) {
         require!(history.success(tag).is_none(), "{} is forbidden, and succeeded", history.name(tag));
         let applied = plan.inside(tag).find(|inner| history.happened[*inner]);

@@ -47,7 +47,7 @@ fn is_explained(history: &History, attempt: &Attempt, error: &Error) -> bool {
         (Code::Expired, _) => history.scenario.trouble == Trouble::LongStorm,
         // `serial` judges these.
         (_, Action::Visit(_)) => true,
-        (Code::Denied, _) if access::is_forbidden(plan, tag) || access::may_lack_an_avatar(plan, tag) => true,
+        (Code::Denied, _) if access::is_forbidden(plan, tag) => true,
         (Code::Stale, Action::Read { .. } | Action::Write { guarded: true, .. }) => true,
         (Code::Conflict | Code::NotFound, Action::Rollback) => rollbacks::may_find_no_earlier(history, attempt),
         (Code::Exists, Action::Claim | Action::Create { .. }) => true,

@@ -1,7 +1,6 @@
 //! A send is delivered if and only if its turn stands, in order for each pair of objects. So is a spawn.
 
 use super::Verdict;
-use super::access::misses_its_avatar;
 use crate::history::History;
 use crate::workload::{Action, Tag};
 use lanternfall_model::{Map, Name};
@@ -10,7 +9,7 @@ pub fn check(history: &History) -> Verdict {
     let plan = history.plan;
     for tag in plan.tags() {
         if let Action::Send { handler } | Action::Spawn { handler } = plan.action(tag) {
-            let sent = history.happened[tag] && !misses_its_avatar(plan, tag);
+            let sent = history.happened[tag];
             let delivered = history.happened[*handler];
             require!(sent == delivered, "{}: sent is {sent}, and delivered is {delivered}", history.name(tag));
         }
@@ -27,7 +26,7 @@ pub fn check(history: &History) -> Verdict {
         for entry in diary {
             let Action::Send { handler } = plan.action(entry.tag) else { continue };
             let (receiver, opening) = (&plan.steps[*handler].host, plan.handler(*handler).expect("it is one").steps[0]);
-            if !matches!(plan.action(opening), Action::Mark) || misses_its_avatar(plan, entry.tag) {
+            if !matches!(plan.action(opening), Action::Mark) {
                 continue;
             }
             let place = history.diaries[receiver].iter().position(|entry| entry.tag == opening);

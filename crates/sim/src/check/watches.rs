@@ -4,7 +4,6 @@
 //! Once the world is at rest the runner changes every actor. Exactly its watchers must then see that.
 
 use super::Verdict;
-use super::access::misses_its_avatar;
 use crate::history::{History, Party, number_in};
 use crate::workload::Action;
 
@@ -16,7 +15,7 @@ pub fn check(history: &History) -> Verdict {
         for (target, poke) in &history.ending.poked {
             let last_word =
                 history.diaries[watcher].iter().rev().find_map(|entry| match history.plan.action(entry.tag) {
-                    Action::Watch { id, .. } if id == target => Some(!misses_its_avatar(history.plan, entry.tag)),
+                    Action::Watch { id, .. } if id == target => Some(true),
                     Action::Unwatch { id } if id == target => Some(false),
                     _ => None,
                 });

@@ -96,7 +96,7 @@ pub fn generate(scenario: &Scenario, rng: &mut Rng) -> Plan {
     let impatience = if rng.bool() { 0.0 } else { 0.2 };
     let usual_bound = if rng.u8(..4) == 0 { Bound::Ms(5000) } else { Bound::Default };
     let mut generator = Generator { rng, plan: Plan::default(), step_mix, impatience, usual_bound };
-    generator.populate(scenario.actors);
+    generator.populate(scenario.actors, scenario.has_roles);
     generator.plan.holders = vec![Principal::operator(); scenario.clients];
     if scenario.has_flood {
         generator.plan.add_flood(scenario, generator.rng);
@@ -142,12 +142,14 @@ impl Generator<'_> {
         self.rng.f32() < share
     }
 
-    fn populate(&mut self, count: usize) {
+    fn populate(&mut self, count: usize, has_roles: bool) {
         self.plan.add(&Name::default(), None, Action::Sleep { ms: 0 });
         self.plan.creators.push(OPERATOR.into());
         let salt = self.rng.u8(..);
         let mut name = |kind: &str, index: usize| match self.rng.u8(..3) {
             0 => format_name!("r{salt}-{}:{kind}{index}", self.rng.u8(..2)),
+            // Only an object with a region can be a creator's. Every other actor may still be an avatar.
+            _ if has_roles && (kind == "ghost" || index.is_multiple_of(2)) => format_name!("{kind}{index}-{salt}:main"),
             _ => format_name!("{kind}{index}-{salt}"),
         };
         let ids: Vec<Name> = (0..count).map(|index| name("a", index)).collect();

@@ -12,7 +12,7 @@ const CREATORS: [&str; 2] = ["ann", "bob"];
 impl Plan {
     pub(super) fn share_out(&mut self, rng: &mut Rng) {
         self.creators.extend(CREATORS.map(Name::from));
-        for actor in &mut self.actors {
+        for actor in self.actors.iter_mut().filter(|actor| actor.id.contains(':')) {
             actor.creator = [OPERATOR, CREATORS[0], CREATORS[0], CREATORS[1]][rng.usize(..4)].into();
         }
         let others = [(Role::Game, "game"), (Role::Creator, CREATORS[0]), (Role::Creator, CREATORS[1])]

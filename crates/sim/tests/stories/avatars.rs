@@ -16,7 +16,6 @@ const BOOTH: &str = "return {
     give = function(_, event) world.trade({ with = event.avatar, give = { key = 1 } }) end,
     call = function(_, event) world.call(event.avatar, 'poke') end,
     write = function(_, event) world.write(event.avatar, { add = { n = 1 } }) end,
-    by_name = function() world.call('mascot', 'poke') return world.read('mascot').state._pin end,
     later = function(self, event)
         world.sleep(1000)
         local id, codes = event.avatar, {}
@@ -33,15 +32,32 @@ const BOOTH: &str = "return {
         world.send(id, 'poke')
         self.state.codes = codes
     end,
-    pay = function(_, event) return world.call(event.avatar or 'mascot', 'pin', nil, { key = 'k' }) end,
+    pay = function(_, event) return world.call(event.avatar, 'pin', nil, { key = 'k' }) end,
     pin = function(self) self.state.n += 1 return self.state._pin end,
     send = function(_, event) world.send(event.avatar, 'poke') end,
     watch = function(_, event) world.watch(event.avatar, '_seen') end,
-    watch_by_name = function() world.watch('mascot', '_seen') end,
     _seen = function(self, event) self.state[event.view.id] = event.view.state end,
     _watch_lost = function(self, event) self.state[event.args.id] = event.args.code end,
     keep = function(_, event) world.after(10, '_look', event.avatar) end,
     check_and_keep = function(_, event) world.read(event.avatar) world.after(1000, '_look', event.avatar) end,
+    remember = function(self, event) self.state.guest = event.avatar end,
+    use_guest = function(self)
+        local id, codes = self.state.guest, {}
+        for at, use in {
+            function() world.read(id) end,
+            function() world.count(id, 'key') end,
+            function() world.trade({ with = id, give = { key = 1 } }) end,
+            function() world.call(id, 'poke') end,
+            function() world.write(id, { add = { n = 1 } }) end,
+        } do
+            local ok, problem = pcall(use)
+            codes[at] = if ok then 'ok' else problem.code
+        end
+        world.send(id, 'poke')
+        world.watch(id, '_seen')
+        return codes
+    end,
+    relay = function(_, event) return world.call(event.args, 'use_guest') end,
     look_up = function(_, event) return world.read(event.args).state._pin end,
     _look = function(self, event) self.state.seen = world.read(event.args).state._pin end,
     poke = function(self, event) assert(event.avatar == nil) self.state.n += 1 end,
@@ -95,15 +111,12 @@ fn a_handler_cannot_be_turned_on_a_creators_object_by_naming_it_as_the_avatar() 
             assert_eq!(ask(cluster, booth, handler, "mascot"), Err(Code::Denied), "{handler} at {booth}");
             assert_eq!(ask(cluster, booth, handler, "ada").is_ok(), handler != "write", "{handler} at {booth}");
         }
-        // A script still uses its creator's object by its own choice.
-        assert_eq!(ask(cluster, booth, "by_name", "ada"), Ok(json!(4711)));
-        assert_eq!(cluster.event(booth, "look_up", json!("mascot")), Ok(json!(4711)));
     }
     cluster.run_for(SECOND);
     let counts = ["ada", "mascot"].map(|id| cluster.get(id).unwrap());
     assert_eq!(
         counts.map(|it| (it.state.to_json()["n"].as_u64(), it.items.count(b"key"))),
-        [(Some(2), 7), (Some(2), 5)]
+        [(Some(2), 7), (Some(0), 5)]
     );
 }
 
@@ -166,12 +179,16 @@ fn nor_does_a_send_or_a_call_that_a_backup_caught_on_its_way() {
 }
 
 #[test]
-fn a_call_to_a_false_avatar_neither_gets_a_keys_outcome_nor_spoils_it() {
+fn a_call_to_a_false_avatar_does_not_spoil_its_key() {
     let cluster = &mut fair();
     for _ in 0..2 {
         assert_eq!(ask(cluster, BOOTHS[0], "pay", "mascot"), Err(Code::Denied));
-        assert_eq!(cluster.event(BOOTHS[0], "pay", json!(null)), Ok(json!(4711)));
     }
+    let transfer = Transfer { to: "ada".into(), give: Items::of([("key", 5)]), take: Items::NONE };
+    cluster.call("mascot", Op::Transfer(Box::new(transfer))).unwrap();
+    cluster.call("mascot", Op::Delete).unwrap();
+    cluster.create("mascot", Some("booth"), json!({ "n": 0, "_pin": 1 }), &[]).unwrap();
+    assert_eq!(ask(cluster, BOOTHS[0], "pay", "mascot"), Ok(json!(1)));
 }
 
 #[test]
@@ -194,9 +211,6 @@ fn a_watch_never_sees_a_false_avatar_even_after_a_failover_or_a_restore() {
             let seen = ["mascot", "ada"].map(|id| field(&mut cluster, booth, id));
             assert_eq!(seen, [json!("not_found"), json!({ "n": n })], "{booth}");
         }
-        ask(&mut cluster, booth, "watch_by_name", "ada").unwrap();
-        cluster.run_for(SECOND);
-        assert_eq!(field(&mut cluster, booth, "mascot"), json!({ "n": 3, "_pin": 4711 }));
     }
 }
 
@@ -232,8 +246,28 @@ fn a_creators_bare_name_serves_and_is_listed_after_an_upgrade_a_split_and_a_rest
     cluster.run_for(20 * SECOND);
     assert_eq!((cluster.map().shards.len(), listed(&cluster)), (10, vec!["mascot".into()]));
     let mut cluster = crate::restore::restored(&mut cluster);
-    assert_eq!(ask(&mut cluster, BOOTHS[0], "by_name", "ada"), Ok(json!(4711)));
+    assert_eq!(ask(&mut cluster, "mascot", "pin", "ada"), Ok(json!(4711)));
+    assert_eq!(cluster.event("mascot", "look_up", json!(BOOTHS[0])), Ok(json!(4711)));
+    ask(&mut cluster, "mascot", "give", "ada").unwrap();
+    assert_eq!(cluster.get("mascot").unwrap().items.count(b"key"), 4);
     assert_eq!(listed(&cluster), ["mascot"]);
+}
+
+#[test]
+fn a_false_avatar_that_a_handler_has_kept_is_of_no_use_to_a_later_one() {
+    let cluster = &mut fair();
+    upgrade(cluster);
+    for (booth, other) in [(BOOTHS[0], BOOTHS[1]), (BOOTHS[1], BOOTHS[0])] {
+        ask(cluster, booth, "remember", "mascot").unwrap();
+        assert_eq!(ask(cluster, booth, "use_guest", "ada"), Ok(json!(vec!["denied"; 5])), "{booth}");
+        assert_eq!(cluster.event(other, "relay", json!(booth)), Ok(json!(vec!["denied"; 5])), "{booth}");
+        cluster.run_for(2 * SECOND);
+        assert_eq!(field(cluster, booth, "mascot"), "not_found");
+    }
+    ask(cluster, "mascot", "keep", "mascot").unwrap();
+    cluster.run_for(SECOND);
+    let mascot = cluster.get("mascot").unwrap();
+    assert_eq!((mascot.state.to_json(), mascot.items.count(b"key")), (json!({ "n": 0, "_pin": 4711 }), 5));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Creators' objects that have bare names. Releases up to 7cc21189 made them, and a game server can pass one off as an avatar.
 //!
-//! They serve as before, and are listed until the operator has moved them.
+//! They serve clients and run their own handlers as before, but no script can reach one by its name. They are listed until the
+//! operator has moved them.
 
 use super::Ledger;
 use lanternfall_model::{Name, OPERATOR, check_id, region_of};
