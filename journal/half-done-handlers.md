@@ -15,8 +15,9 @@ nor hide it. The same place puts the handler on its object's list.
 | A third field in the binary form | Postcard has no optional fields. Errors lie in keys, outcomes, notes, waits and lists, so five formats would change |
 | **Bit 6 of the code's byte** | Old bytes decode as before, and JSON has a plain field |
 
-A write or a call counts as an effect even if its callee then does nothing, as it always has for `partial`. So the flag may be set when nothing has changed, and is never missing
-when something has. An outcome that 7cc21189 stored under a key has no flag.
+At first a write or a call counted even if it was refused, so a poor buyer whose purse said no was told that something stood, and was listed. A handler's progress now has a *trace*, which is logged:
+nothing, in doubt (a letter got no answer), or stands. Only the first clears the flag, and handlers that a release saved count as the last.
+An outcome that 7cc21189 stored under a key has no flag.
 
 ## The list
 

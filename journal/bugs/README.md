@@ -276,4 +276,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [641](641-buyers-refuse-a-holders-destroy.md) | Buyers' trades refuse a holder's destroy | **Open** |
 | [700](700-waiting-drafts-keep-scarce-items.md) | Drafts that wait keep scarce items from other trades | **Open** |
 | [701](701-a-call-gets-another-calls-timeout.md) | After a wait in the line, a call got another call's timeout | Fixed |
-| [702](702-a-success-is-listed.md) | An event that succeeded is on its object's list of failures | **Open** |
+| [702](702-a-success-is-listed.md) | An event that succeeded is on its object's list of failures | Fixed |

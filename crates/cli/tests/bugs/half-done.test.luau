@@ -17,6 +17,18 @@ function shop.ask(self, event)
     local _, failure = pcall(world.call, "fair:shop", "fail", event.args, { key = event.args.key })
     return { code = failure.code, had_effect = failure.had_effect }
 end
+function shop.relay(self, event)
+    local first = event.args.first
+    if first == "change" then
+        self.state.relayed = true
+    elseif first == "send" then
+        world.send("fair:shop", "rest")
+    elseif first then
+        pcall(world.write, first, { add = { n = 1 } })
+    end
+    world.call("fair:shop", "fail", event.args)
+end
+function shop.rest() end
 return shop
 ]]
 
@@ -72,5 +84,24 @@ for code, late_code in { denied = "denied", timeout = "timeout", conflict = "con
         expect(sim.get("fair:shop").state.tries, 1)
         expect(listed("fair:shop"), { `call hill:agent fail {code} true` })
         expect(listed("hill:agent"), {})
+    end)
+end
+
+for name, case in
+    {
+        ["alone"] = {},
+        ["after a refused write"] = { first = "fair:nothing" },
+        ["after a write"] = { first = "fair:shop", stands = true },
+        ["after a change"] = { first = "change", stands = true },
+        ["after a send"] = { first = "send", stands = true },
+        ["by a callee that had an effect"] = { late = true, stands = true },
+    }
+do
+    test(`a call that is refused {name} says had_effect only if something stands`, function()
+        open()
+        local args = { code = "overloaded", first = case.first, late = case.late }
+        local code = if case.stands then "partial" else "overloaded"
+        expect(failure_of("hill:agent", "relay", { args = args }), { code = code, had_effect = case.stands })
+        expect(#listed("hill:agent"), if case.stands then 1 else 0)
     end)
 end

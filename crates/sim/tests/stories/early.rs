@@ -1,5 +1,6 @@
 //! Answers that follow from a receipt alone, and are given before the handler's end is saved.
 
+use crate::half_done::half_done;
 use crate::strangers::event;
 use crate::world::{World, world};
 use lanternfall_client::Call;
@@ -43,6 +44,7 @@ fn an_early_answer_stands_though_the_next_owner_times_out() {
         let has_timed_out = cluster.logs.iter().any(|line| line.text.contains("timeout"));
         assert_eq!(has_timed_out, !gets_receipt, "the next owner runs the last turn again");
         assert_eq!((cluster.wait_for_result(request), cluster.field(&other, "n")), (Ok(json!(1)), json!(1)));
+        assert_eq!(half_done(&mut cluster, &caller), []);
         assert_eq!(cluster.event(&caller, "call_add", json!(other)), Ok(json!(2)));
     }
 }
@@ -68,6 +70,8 @@ const BELL: &str = r#"
     function bell.direct(_, event) return pcall(world.call, event.args.id, "add") end
     function bell.branch(_, event) return world.all({ function() return write(event.args.id) end }) end
     function bell.locked(_, event) world.lock("rope") return write(event.args.id) end
+    function bell.counts(self, event) self.state.rung = true return write(event.args.id, event.args.opts) end
+    function bell.records(self, event) write(event.args.id, event.args.opts) self.state.rung = false end
     function bell.fails(_, event) return world.call(event.args.id, "missing") end
     function bell.watch(_, event) world.watch(event.args.id, "_seen") end
     function bell._seen(self, event) self.state.first = self.state.first or event.view.state.n end
@@ -152,4 +156,30 @@ fn a_client_ignores_a_receiver_whose_caller_may_have_timed_out() {
     cluster.release_held();
     assert_eq!(cluster.wait(write).map_err(|error| error.code), Err(lanternfall_model::Code::Timeout));
     assert_eq!(cluster.field(&other, "n"), json!(1));
+}
+
+#[test]
+fn a_late_receipt_lists_only_the_events_whose_clients_had_the_error() {
+    for (handler, succeeds) in [("write", true), ("counts", false), ("records", false)] {
+        let (mut cluster, bell, other) = with_a_bell();
+        cluster.hold(is_receipt);
+        let answer = cluster.event(&bell, handler, json!({ "id": other, "opts": { "timeout_ms": 300 } }));
+        cluster.run_for(SECOND);
+        let listed = half_done(&mut cluster, &bell).len();
+        let expected = if succeeds { (None, 0) } else { (Some(true), 1) };
+        assert_eq!((answer.err().map(|error| error.had_effect), listed), expected, "{handler}");
+    }
+}
+
+#[test]
+fn the_next_owner_knows_that_a_refused_call_was_all_that_its_handler_did() {
+    let (mut cluster, bell, other) = with_a_bell();
+    cluster.hold(is_receipt);
+    let request = cluster.begin_event(&bell, "fails", json!({ "id": other }));
+    cluster.await_held();
+    cluster.crash(1, Crash::PowerLoss);
+    cluster.let_go();
+    let error = cluster.wait(request).unwrap_err();
+    assert_eq!((error.code, error.had_effect), (lanternfall_model::Code::NotFound, false));
+    assert_eq!(half_done(&mut cluster, &bell), []);
 }

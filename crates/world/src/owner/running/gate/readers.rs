@@ -2,7 +2,7 @@
 //! starts again and hears no error.
 
 use crate::context::Context;
-use crate::ledger::{Awaited, Receipt, Role, Wait};
+use crate::ledger::{Awaited, Receipt, Role, Trace, Wait};
 use crate::owner::Owner;
 use crate::owner::running::handlers::{Handler, Lived};
 use lanternfall_script::Engine;
@@ -42,7 +42,7 @@ impl Owner {
         let place = handler.place();
         self.wind_back(handler, cx);
         (handler.first_id, handler.needs) = (Some(place), self.books.revision);
-        handler.progress.had_effect = false;
+        (handler.progress.had_effect, handler.progress.trace) = (false, Trace::Nothing);
         if self.drop_if_overdue(handler, cx) { (false, 0) } else { self.first_turn_again(handler, engine, cx) }
     }
 }
