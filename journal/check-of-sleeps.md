@@ -95,3 +95,11 @@ A `Lost` note says that a write was refused, by a hash of its path and line. Wit
 | **Try each, at each of twelve fetches, until the replay's fingerprints agree** | A write that both would miss, with no fetch in between. Such a handler still ends as diverged |
 
 The engine of 7cc21189 wrote 630 sets of notes for 210 handlers, in three formats. 625 replayed with the two traps alone, and all with the delays. 135 of them are kept as a test.
+
+**The traps were then replaced.** Those handlers had few loops. Of 37 more sets of notes, from 16 handlers that go through a table or write in a loop, 30 diverged. No trap can both let a loop see an entry and stop only one of its writes.
+
+So the replay of a release's handler now turns on Luau's hook for debuggers, as the release did, and refuses a write that fits the note (`releases/lost.rs`). Live turns and today's replays run without the hook.
+Where several writes fit, a failed replay tries again and allows some: first all from one place in the code, then single ones (`releases/guesses.rs`). All 172 kept sets replay. Each attempt is a slice of its own, where up to 64 ran in one.
+
+The search ends after 2,000 attempts. Notes of 7cc21189 name the path and the line, so they seldom need a second. Those of earlier releases name nothing, and a single line that was allowed and refused dozens of times in
+one turn, in no pattern, could use them all. Only that release's own searches of bytecode could say more, and those are the code that was removed.

@@ -237,8 +237,12 @@ impl Context<'_> {
         if !notes.is_next(Tag::Lost) || notes.next_place().is_some_and(|noted| noted != place) {
             return Ok(());
         }
+        let is_refused = self.run.lost.as_ref().is_none_or(|lost| lost.refuses(stack));
+        if !is_refused {
+            return Ok(());
+        }
         notes.skip_refusal();
-        self.expect_refusal(stack);
+        self.expect_refusal();
         Err(lost_update(name))
     }
 }

@@ -46,7 +46,7 @@ impl Context<'_> {
         let tables = &mut self.notebook(stack, store).tables;
         if let Some(live) = tables.get(key).filter(|live| live.turn == turn) {
             let table = stack.kept(&live.table);
-            self.expect_refusal(stack);
+            self.expect_refusal();
             return Ok(table);
         }
         let (old, decoded) = (tables.remove(key), value::decode(stack, value.bytes()));
@@ -67,7 +67,7 @@ impl Context<'_> {
                 self.guard_table(stack, decoded, Part::Key(store, key), change)?;
             }
         }
-        self.expect_refusal(stack);
+        self.expect_refusal();
         Ok(decoded)
     }
 

@@ -3,9 +3,12 @@
 //! A replay must do just what the first run did, so a handler ends under the rules that it began with. The first byte of
 //! its notes says which those are.
 
+mod guesses;
 mod lost;
 
+use guesses::Guesses;
 pub use lost::LostNotes;
+use std::sync::{Arc, Mutex};
 
 /// Which release began a handler. The numbers are those in its notes.
 #[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
@@ -69,12 +72,13 @@ impl Rules {
 }
 
 /// Not all that a release did is in its notes, so a replay guesses the rest, and tries again if it goes astray.
-#[derive(Clone, Copy)]
 pub struct Attempt {
     pub rules: Rules,
-    /// How often it has been through all the refusals. Each time tables have other addresses, on which `#` of a table with
-    /// gaps could depend up to `Third`, and `lost` makes other guesses.
-    pub round: u8,
+    /// Which writes were refused.
+    pub guesses: Arc<Mutex<Guesses>>,
+    /// How often it has been through all the guesses. Each time tables have other addresses, on which `#` of a table with
+    /// gaps could depend up to `Third`.
+    round: u8,
 }
 
 const ROUNDS: u8 = 64;
@@ -82,16 +86,23 @@ const ROUNDS: u8 = 64;
 impl Attempt {
     pub fn first(format: Format) -> Attempt {
         let refusals = if format <= Format::Second { format } else { Format::Current };
-        Attempt { rules: Rules { format, refusals }, round: 0 }
+        Attempt { rules: Rules { format, refusals }, guesses: Arc::default(), round: 0 }
     }
 
-    pub fn next(self) -> Option<Attempt> {
-        let with = |refusals| Some(Attempt { rules: Rules { refusals, ..self.rules }, ..self });
-        match self.rules.refusals {
-            Format::First => with(Format::Second),
-            Format::Second => with(Format::Current),
-            _ if self.rules.format == Format::Current || self.round + 1 == ROUNDS => None,
-            _ => Some(Attempt { round: self.round + 1, ..Attempt::first(self.rules.format) }),
-        }
+    /// After this one has failed. Other addresses would not help one that has passed a limit.
+    pub fn next(mut self, has_passed_limit: bool) -> Option<Attempt> {
+        self.rules.refusals = match self.rules.refusals {
+            Format::First => Format::Second,
+            Format::Second => Format::Current,
+            _ => {
+                let has_guess = self.guesses.lock().expect("no guess panics").advance();
+                self.round += u8::from(!has_guess);
+                if !has_guess && (has_passed_limit || self.rules.format > Format::Third || self.round == ROUNDS) {
+                    return None;
+                }
+                Attempt::first(self.rules.format).rules.refusals
+            }
+        };
+        Some(self)
     }
 }

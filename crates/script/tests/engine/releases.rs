@@ -201,7 +201,8 @@ fn a_replay_that_needs_a_later_releases_words_still_gives_its_calls_for_a_retry(
     let mut handler = rig.start().waits();
     rig.engine.take_notes(&mut handler, &mut rig.notes);
     rig.notes[0] = FIRST_FORMAT;
-    let mut handler = rig.engine.replay_for_retry(&rig.script, &"c".into(), &rig.event, &rig.notes).0.unwrap();
+    let slice = rig.engine.replay_for_retry(&rig.script, &"c".into(), &rig.event, &rig.notes);
+    let mut handler = rig.finish_replay(slice).unwrap();
     assert_eq!(handler.take_replayed_calls().len(), 1);
 }
 

@@ -261,7 +261,7 @@ impl Rig {
         (self.script.bytecode, self.engine) = (bytecode.into(), Engine::new(None));
     }
 
-    fn finish_replay(&mut self, mut slice: (Result<Handler, Error>, u64)) -> Result<Handler, Error> {
+    pub fn finish_replay(&mut self, mut slice: (Result<Handler, Error>, u64)) -> Result<Handler, Error> {
         loop {
             self.slice_costs.push(slice.1);
             match slice.0? {
