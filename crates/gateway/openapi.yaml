@@ -822,6 +822,8 @@ components:
         had_effect:
           const: true
           description: The handler had an effect before it failed, and that stands. Absent otherwise.
+        cause:
+          description: "`kept` if a key keeps this transient code as the outcome, `revoked` for a dead token, or `cut_off` from a node that cannot hear the others. Ignore any other value."
     Items: { type: object, additionalProperties: { type: integer, minimum: 0, maximum: 9007199254740991 } }
     Delivery:
       type: object

@@ -37,7 +37,6 @@ SAME_ERROR_MAX = 3
 KEY_BYTES = 256
 IN_DOUBT = "no answer came in time; the request may have applied, or may yet, once"
 TRANSIENT = frozenset({"overloaded", "refused", "stale", "timeout"})
-KEPT = "that is the request's outcome, and its key keeps it"
 # How many keys of calls that ended in `timeout` are remembered. The oldest is forgotten first.
 DOUBTS_MAX = 100_000
 
@@ -46,19 +45,23 @@ class _BadToken(LanternfallError):
     """A 401, which speaks only for its own attempt."""
 
 
+class _Kept(LanternfallError):
+    """A transient code that is the request's last word, since its key keeps it."""
+
+
 def _read_error(response: HTTPResponse, key: str | None = None) -> LanternfallError:
     body = response.read()
     try:
         error = json.loads(body)["error"]
-        kind = _BadToken if response.status == 401 else LanternfallError
+        kind = _BadToken if response.status == 401 else _Kept if error.get("cause") == "kept" else LanternfallError
         return kind(error["code"], error["message"], key, "had_effect" in error)
-    except (ValueError, KeyError, TypeError):
+    except (ValueError, KeyError, TypeError, AttributeError):
         # A proxy's answer says nothing about what the node did.
         return LanternfallError("timeout", f"HTTP {response.status} from something that is not a node", key)
 
 
 def _is_final(error: LanternfallError) -> bool:
-    return error.code not in TRANSIENT or error.had_effect or error.message.endswith(KEPT)
+    return error.code not in TRANSIENT or error.had_effect or isinstance(error, _Kept)
 
 
 def _key_header(key: str) -> str:

@@ -2,8 +2,8 @@
 
 use anyhow::{Result, ensure};
 use lanternfall_client::{Call, Client};
+use lanternfall_model::Map;
 use lanternfall_model::protocol::Outcome;
-use lanternfall_model::{Code, Map};
 use std::time::{Duration, Instant};
 
 const IN_FLIGHT: usize = 4_096;
@@ -37,7 +37,7 @@ pub async fn bulk(
         let mut backs_off = false;
         for (tag, outcome) in outcomes.drain(..) {
             match outcome {
-                Err(error) if matches!(error.code, Code::Timeout | Code::Overloaded | Code::Refused | Code::Stale) => {
+                Err(error) if error.code.is_transient() => {
                     ensure!(progressed.elapsed() < PATIENCE, "gave up on {}: {error}", waiting[&tag].object);
                     pipeline.submit(tag, waiting[&tag].clone());
                     backs_off = true;

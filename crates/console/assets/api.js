@@ -22,11 +22,6 @@ const RETRY_MS = 2000;
 const RESEND_MINUTES = 2;
 const TRIES = 3;
 const HIDDEN_MS = 250;
-/** How an error ends if it is the request's own outcome, and how a node begins to say that it is cut off. */
-const [KEPT, CUT_OFF] = [
-  "that is the request's outcome, and its key keeps it",
-  /^this node (has just started or )?is cut off/,
-];
 /** Goes beside the answer to a resend, since the change may be long past. */
 export const EARLIER = "This answers the earlier try, whose outcome was not known. To make a new request, do it again.";
 
@@ -44,10 +39,11 @@ export function setToken(value) {
 }
 
 export class ApiError extends Error {
-  /** @param {{ code: string, message: string, had_effect?: boolean }} error */
-  constructor({ code, message, had_effect = false }) {
+  /** @param {{ code: string, message: string, had_effect?: boolean, cause?: unknown }} error */
+  constructor({ code, message, had_effect = false, cause }) {
     super(`${code}: ${message}${had_effect ? ". The handler had an effect before it failed, and that stands." : ""}`);
     this.code = code;
+    this.cause = cause;
     this.reason = message;
     this.isTokenRefused = false;
   }
@@ -101,7 +97,7 @@ export async function request(path, options) {
   if (response.status === 401 && shown === token()) dispatchEvent(new Event("token-refused"));
   const error = new ApiError((await response.json()).error);
   error.isTokenRefused = response.status === 401;
-  if (error.code === "refused" && CUT_OFF.test(error.reason)) dispatchEvent(new Event("node-cut-off"));
+  if (error.cause === "cut_off") dispatchEvent(new Event("node-cut-off"));
   throw error;
 }
 
@@ -129,7 +125,7 @@ async function send(method, path, body, key, isResend) {
     if (!(error instanceof ApiError)) return { doubt: "The answer was lost" };
     // A refusal may come before the key is looked up, and then says nothing of the earlier try.
     const mayBeOpen = hasCode(error, "timeout", ...(isResend ? ["refused", "overloaded", "stale"] : []));
-    if (mayBeOpen && !error.reason.endsWith(KEPT)) return { doubt: error.reason };
+    if (mayBeOpen && error.cause !== "kept") return { doubt: error.reason };
     if (isResend && error.isTokenRefused) return { doubt: error.reason };
     throw error;
   }

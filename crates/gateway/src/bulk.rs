@@ -13,8 +13,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use futures_util::StreamExt;
 use lanternfall_client::{Call, Pipeline};
-use lanternfall_model::tokens::revoked_error;
-use lanternfall_model::{Code, Error, Map, Name, Role, check_id};
+use lanternfall_model::{Cause, Code, Error, Map, Name, Role, check_id};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::collections::BTreeMap;
@@ -188,8 +187,7 @@ impl Load {
                     again.push((line, sent));
                 }
                 Err(error) => {
-                    self.has_stopped |= matches!(error.code, Code::Timeout | Code::Refused | Code::Overloaded)
-                        || error == revoked_error();
+                    self.has_stopped |= error.code.is_transient() || *error.cause() == Cause::Revoked;
                     self.fail(line, Some(sent.call.object), error);
                 }
             }

@@ -3,8 +3,7 @@
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use lanternfall_model::tokens::revoked_error;
-use lanternfall_model::{Code, Error};
+use lanternfall_model::{Cause, Code, Error};
 use serde_json::json;
 
 #[derive(Debug)]
@@ -17,7 +16,7 @@ pub type Answer<T = Response> = Result<T, Failure>;
 
 pub fn status_of(error: &Error) -> StatusCode {
     match error.code {
-        Code::Denied if *error == revoked_error() => StatusCode::UNAUTHORIZED,
+        Code::Denied if *error.cause() == Cause::Revoked => StatusCode::UNAUTHORIZED,
         Code::Invalid => StatusCode::BAD_REQUEST,
         Code::Denied => StatusCode::FORBIDDEN,
         Code::NotFound => StatusCode::NOT_FOUND,

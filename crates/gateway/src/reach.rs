@@ -5,7 +5,7 @@
 use crate::Gateway;
 use crate::gather::Question;
 use futures_util::future::join_all;
-use lanternfall_model::{Code, Error, NodeId, ShardMap};
+use lanternfall_model::{Cause, Code, Error, NodeId, ShardMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
@@ -28,7 +28,9 @@ impl Reach {
 }
 
 pub fn cut_off() -> Error {
-    Code::Refused.because("this node is cut off from the other machines, or they are down; ask another")
+    Code::Refused
+        .because("this node is cut off from the other machines, or they are down; ask another")
+        .caused_by(Cause::CutOff)
 }
 
 pub fn nodes_elsewhere(map: &ShardMap, own: NodeId) -> Vec<NodeId> {

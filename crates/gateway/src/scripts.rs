@@ -160,7 +160,7 @@ pub async fn list(caller: Caller, Query(Listing { creator, after }): Query<Listi
                 ids.extend(more);
                 ranges.push(slots);
             }
-            Err(error) if matches!(error.code, Code::Timeout | Code::Refused | Code::Overloaded) => {}
+            Err(error) if error.code.is_transient() => {}
             other => Err(other.err().unwrap_or_else(unexpected))?,
         }
     }

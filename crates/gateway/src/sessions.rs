@@ -7,8 +7,7 @@
 use futures_util::FutureExt;
 use lanternfall_client::{Call, Client, ClusterFile, Options};
 use lanternfall_model::protocol::{Key, Outcome, Relay};
-use lanternfall_model::tokens::revoked_error;
-use lanternfall_model::{Code, Error, Role};
+use lanternfall_model::{Cause, Code, Error, Role};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
@@ -84,7 +83,7 @@ impl Sessions {
 
 /// `first` and `second` are the codes with which the client gave up on each. `outcome` is the second's.
 fn of_both_tries(first: Code, second: Option<Code>, outcome: Outcome) -> Outcome {
-    let is_turned_away = |error: &Error| error.code == Code::Overloaded || *error == revoked_error();
+    let is_turned_away = |error: &Error| error.code == Code::Overloaded || *error.cause() == Cause::Revoked;
     let says_not_done = second == Some(Code::Refused) || outcome.as_ref().is_err_and(is_turned_away);
     if says_not_done && first == Code::Timeout { Err(Error::in_doubt()) } else { outcome }
 }
@@ -105,6 +104,7 @@ fn send(client: &Client, mut call: Call, needs_key: bool) -> impl Future<Output 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use lanternfall_model::tokens::revoked_error;
 
     #[test]
     fn a_second_try_s_refusal_is_not_told_while_the_first_is_in_doubt() {

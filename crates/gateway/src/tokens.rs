@@ -4,7 +4,7 @@ use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use lanternfall_model::tokens::{
     Bearer, ERAS, RETIRED, TokenHolder, TokenId, TokenRole, UNLISTED_TOKENS, revoked_error,
 };
-use lanternfall_model::{Code, Error, Map, OPERATOR, Principal, Set};
+use lanternfall_model::{Cause, Code, Error, Map, OPERATOR, Principal, Set};
 use ring::hmac;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, RwLock};
@@ -147,9 +147,8 @@ impl Tokens {
         let (holder, id) = self.read(token)?;
         self.check_unrevoked(id)?;
         if !has_list && id.number != NODES {
-            // The console knows a cut-off node by how this begins.
             let why = "this node has just started or is cut off, or waits for `lanternfall found`, and cannot tell which tokens are revoked";
-            return Err(Code::Refused.because(why));
+            return Err(Code::Refused.because(why).caused_by(Cause::CutOff));
         }
         Ok((holder, id))
     }

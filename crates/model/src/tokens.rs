@@ -4,7 +4,7 @@
 //! every node already has: one of [`ERAS`], with which each later token's number begins, and then [`RETIRED`].
 
 use crate::directory::Revocations;
-use crate::{Code, Error, Name, Role};
+use crate::{Cause, Code, Error, Name, Role};
 use serde::{Deserialize, Serialize};
 
 /// The object that holds the register. It shares the map's region, so one log entry can change both.
@@ -61,7 +61,7 @@ impl Bearer {
 
 /// It says nothing of an earlier try of the same request.
 pub fn revoked_error() -> Error {
-    Code::Denied.because("the token has been revoked, or retired by a restore")
+    Code::Denied.because("the token has been revoked, or retired by a restore").caused_by(Cause::Revoked)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use crate::releases::{Format, Rules};
 use crate::run::Run;
 use crate::value;
 use lanternfall_model::limits::LOG_LINE_BYTES;
-use lanternfall_model::{Code, Error};
+use lanternfall_model::{Cause, Code, Error};
 use std::borrow::Cow;
 
 /// Throwing and catching a C++ exception.
@@ -51,6 +51,29 @@ pub fn push_error(stack: Stack, error: &Error) {
     }
     stack.push_known(Known::ErrorMeta);
     stack.set_metatable(-2);
+}
+
+/// An error's table has no cause, so a handler remembers the last few errors that had one. If the script lets such an error
+/// go uncaught it gets its cause back, while one that the script has worded itself has none.
+#[derive(Default)]
+pub struct Causes(Vec<Error>);
+
+impl Causes {
+    const REMEMBERED: usize = 8;
+
+    pub fn note(&mut self, error: &Error) {
+        if *error.cause() != Cause::Other && !self.0.contains(error) {
+            self.0.truncate(Self::REMEMBERED - 1);
+            self.0.insert(0, error.clone());
+        }
+    }
+
+    fn restore(&self, error: Error) -> Error {
+        match self.0.iter().find(|raised| raised.code == error.code && raised.message == error.message) {
+            Some(raised) => error.caused_by(raised.cause().clone()),
+            None => error,
+        }
+    }
 }
 
 /// Where a handler failed.
@@ -159,7 +182,7 @@ pub fn uncaught(stack: Stack, run: &Run, script: &str, line: Option<u32>) -> Err
         Some(line) if error.code == Code::ScriptError && !has_place(&error.message) => {
             error.code.because(format!("{script}:{line}: {}", error.message))
         }
-        _ => error,
+        _ => run.causes.restore(error),
     }
 }
 

@@ -114,7 +114,7 @@ impl Seeds {
             match runtime.block_on(async { question(connect.await?).await }) {
                 Ok(Some(answer)) => return Ok(answer),
                 Ok(None) => thread::sleep(MAP_POLL),
-                Err(error) if matches!(error.code, Code::Refused | Code::Timeout | Code::Overloaded) => {
+                Err(error) if error.code.is_transient() => {
                     tracing::warn!(%error, "cannot join yet");
                     thread::sleep(JOIN_RETRY);
                 }

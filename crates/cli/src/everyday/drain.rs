@@ -95,10 +95,6 @@ fn order(node: NodeId, common: &Common) -> Call {
     common.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Drain(node))))
 }
 
-fn is_passing(error: &Error) -> bool {
-    matches!(error.code, Code::Timeout | Code::Refused | Code::Overloaded)
-}
-
 #[derive(Deserialize)]
 struct Overview {
     nodes: Vec<Listed>,
@@ -136,7 +132,7 @@ fn declare_lost(nodes: &[NodeId], http: &Http) -> anyhow::Result<()> {
 async fn begin_when_directed(node: NodeId, client: &Client, common: &Common) -> Result<(), Error> {
     loop {
         match client.request(order(node, common)).await {
-            Err(error) if is_passing(&error) => tokio::time::sleep(POLL_INTERVAL).await,
+            Err(error) if error.code.is_transient() => tokio::time::sleep(POLL_INTERVAL).await,
             Err(error) if error.code != Code::NotFound => return Err(error),
             _ => return Ok(()),
         }
@@ -149,7 +145,7 @@ async fn await_leaving(node: NodeId, client: &Client, common: &Common) -> Result
     loop {
         match client.request(order(node, common)).await {
             Err(error) if error.code == Code::NotFound => break,
-            Err(error) if !is_passing(&error) => return Err(error),
+            Err(error) if !error.code.is_transient() => return Err(error),
             _ => spinner.tick(),
         }
         tokio::time::sleep(POLL_INTERVAL).await;

@@ -91,8 +91,11 @@ impl Attempt {
             Ok(founding) => founding,
             Err(failure) => {
                 let error = failure.downcast::<Error>()?;
-                let may_pass = matches!(error.code, Code::Refused | Code::Timeout | Code::Overloaded);
-                return if may_pass { Ok(self.wait(error.message.to_string(), 0)) } else { Err(error.into()) };
+                return if error.code.is_transient() {
+                    Ok(self.wait(error.message.to_string(), 0))
+                } else {
+                    Err(error.into())
+                };
             }
         };
         self.was_unnamed |= founding.stage == FoundingStage::Unnamed;

@@ -158,7 +158,7 @@ impl Common {
         let note = if had_effect { " (had_effect: what the handler did before it failed stands)" } else { "" };
         let message = format!("{failure:#}{note}");
         if self.json {
-            say_json(&json!({ "error": Error { code, message: message_of(failure, code).into(), had_effect } }));
+            say_json(&json!({ "error": code.because(message_of(failure, code)).with_effect(had_effect) }));
         }
         if !self.json || terminal::is_output_lost() {
             warn(format_args!("{} {}", console::style("error:").for_stderr().red().bold(), escaped(&message)));

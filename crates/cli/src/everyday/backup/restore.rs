@@ -86,7 +86,7 @@ async fn tell_every_shard(client: &Client, requests: impl Fn(&ShardMap) -> Vec<R
             outcome = outcome.and(answer.await.map(drop));
         }
         let may_pass =
-            |error: &Error| matches!(error.code, Code::Conflict | Code::Expired | Code::Overloaded | Code::Refused);
+            |error: &Error| error.code.is_turned_away() || matches!(error.code, Code::Conflict | Code::Expired);
         if !outcome.as_ref().is_err_and(may_pass) || started.elapsed().as_millis() >= TIMEOUT_MS.into() {
             return outcome;
         }

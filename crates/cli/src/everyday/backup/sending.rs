@@ -78,9 +78,8 @@ pub async fn send_all(
         let (before, answered) = (sent.len(), outcomes.len());
         for (tag, outcome) in outcomes.drain(..) {
             // A script may have waited behind slow ones, and is safe to deploy twice.
-            let may_repeat = |error: &Error| match error.code {
-                Code::Overloaded | Code::Refused => true,
-                code => code == Code::Timeout && sent[&tag].0.is_script(),
+            let may_repeat = |error: &Error| {
+                error.code.is_turned_away() || (error.code == Code::Timeout && sent[&tag].0.is_script())
             };
             match outcome {
                 Err(error) if is_patient && may_repeat(&error) => sent[&tag].0.submit(tag, &mut pipeline),

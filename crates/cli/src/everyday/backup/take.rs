@@ -75,8 +75,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
             continue;
         }
         tries += 1;
-        let may_pass =
-            |error: &Error| matches!(error.code, Code::Conflict | Code::Overloaded | Code::Refused | Code::Timeout);
+        let may_pass = |error: &Error| error.code.is_worth_rerun();
         if tries == TRIES || !failure.downcast_ref().is_some_and(may_pass) {
             return Err(failure.context("no backup was written"));
         }

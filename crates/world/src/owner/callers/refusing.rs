@@ -26,8 +26,7 @@ impl Owner {
     /// A request is about to be turned away. If the cause may pass, its key stays free, so that it can be sent again.
     /// Returns what to answer.
     pub(in crate::owner) fn free_key(&mut self, origin: &mut Origin, mut error: Error, cx: &mut Context) -> Error {
-        let may_pass = matches!(error.code, Code::Overloaded | Code::Refused | Code::Stale | Code::Timeout)
-            || self.callers.keys.frees_key_on_failure(origin, &error);
+        let may_pass = error.code.is_transient() || self.callers.keys.frees_key_on_failure(origin, &error);
         let Some(claim) = origin.key.take_if(|_| may_pass) else { return error };
         if self.callers.keys.has_stray_copy(&claim) {
             error = Error::in_doubt();

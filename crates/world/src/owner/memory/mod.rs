@@ -3,6 +3,7 @@
 pub mod budget;
 pub mod bulk;
 pub mod quotas;
+pub mod shortage;
 
 #[derive(Default)]
 pub struct Memory {

@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::waits::RUN_AGAIN;
-use lanternfall_model::{Code, Error};
+use lanternfall_model::Error;
 
 const SHORTEST_MS: u64 = 100;
 const LONGEST_MS: u64 = 10_000;
@@ -23,7 +23,7 @@ pub struct Backoff {
 
 /// Whether a fault that may heal could have caused it. A callee that has had an effect cannot be called again.
 pub fn is_outage(error: &Error) -> bool {
-    matches!(error.code, Code::Timeout | Code::Stale | Code::Refused | Code::Overloaded) && !error.had_effect
+    error.code.is_transient() && !error.had_effect
 }
 
 impl Handler {

@@ -25,7 +25,7 @@ impl Handler {
             return false;
         };
         match claim.role {
-            Role::Inherited => OLD_REFUSALS.contains(&&*error.split_draw().1.message),
+            Role::Inherited => OLD_REFUSALS.contains(&&*error.message),
             _ => claim.is_reader && *receipt == Some(Receipt::Unmade),
         }
     }

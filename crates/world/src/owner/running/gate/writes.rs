@@ -13,7 +13,7 @@ use crate::owner::Owner;
 use crate::owner::schedule::queue::{Caller, Job};
 use lanternfall_model::backup::Callers;
 use lanternfall_model::protocol::{Op, Write};
-use lanternfall_model::{Code, Name};
+use lanternfall_model::{Error, Name};
 
 const SPARED_MS: u64 = 60_000;
 
@@ -89,7 +89,7 @@ impl Owner {
         let ((key, _), now_ms) = (self.gate_at(&job.object).expect("a handler is in its way"), self.books.now_ms);
         self.gates_mut().open(key).holders.note_refused_delete(now_ms);
         let advice = "try again, and after a minute a delete will end the same one";
-        let error = Code::Conflict.because(format!("{} has a handler that is half done; {advice}", job.object));
+        let error = Error::conflict_at(&job.object, &format!("has a handler that is half done; {advice}"));
         self.unbar_lane(&job);
         self.refuse(job, error, self.books.revision, cx);
     }
