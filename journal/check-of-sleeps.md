@@ -68,6 +68,22 @@ Of 44 ordinary handlers that another author wrote, it refuses no more than befor
 | A cooldown that stamps the time before and after its sleep is accepted, and raises `conflict` if a rival has stamped it between | The manual says so. The walk cannot tell that stamp from a `busy` flag that keeps rivals out, and without the `conflict` a rival's value would be lost in silence |
 | The writer of a release's fixture could not deploy its scripts | They spell out `hold`, and meet their `conflict` by an unread field or a kept table. A fixture written so opens and restores with every check passing |
 
+## The four shapes that it missed
+
+The manual listed four accepted shapes that could go wrong in silence. Each came from an exemption, so each exemption was narrowed or removed.
+
+| Shape | Now | Tried on paper, and dropped |
+|---|---|---|
+| `if stock > 0`, a sleep, `stock -= 1` | An old test counts against an update in place, unless the handler acted on it at once and now undoes that | Counting every old read, which refuses `emit(visits)`, a sleep and `visits += 1`. Taking any new test as enough, which passes `if accounts[id]` after `if accounts[id] >= price`. |
+| Reading a debt, a sleep, and paying it | A trade or letter may use no old value, unless the handler changed its place before the gap | Refusing only if the handler changes that place later, which misses a debt that a call back clears |
+| Sending a count in one round, and clearing it in the next | This round must repeat every earlier use on all its paths, or no test of anything else may decide the change | Letting emits off, which was bug 303 itself |
+| Branches that may get one key | Refused. `world.all` takes `hold = false`, and a handler that is too intricate must say so too | |
+
+More handlers now have to repeat a test, so the walk splits `and` and `or`, and knows that `a <= b` denies `a > b`. Two of our 44 ordinary handlers were of the first shape: two callers could pass a limit together. They are now refused.
+A stored script still makes its updates in place and its letters, since a `conflict` after its trade would do more harm than the old test.
+
+One exemption stays on purpose: a loop such as `while health < max do sleep; health = math.min(max, health + 5) end`, whose update bounds itself.
+
 ## Scripts that are already stored
 
 A node walks a handler only when that reads something which has changed under it, and remembers the result. Nothing new is stored, so a later release may mend the walk. The worst handlers that were tried

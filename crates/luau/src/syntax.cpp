@@ -192,7 +192,7 @@ struct Writer {
         else if (auto it = node->as<AstStatFunction>())
             all(Statement::Assign, size_t(1), it->name, size_t(1), static_cast<AstExpr*>(it->func));
         else if (auto it = node->as<AstStatCompoundAssign>())
-            all(Statement::Update, it->var, it->value);
+            all(Statement::Update, size_t(it->op), it->var, it->value);
         else if (node->is<AstStatTypeAlias>() || node->is<AstStatTypeFunction>())
             all(Statement::Do, size_t(0));
         else

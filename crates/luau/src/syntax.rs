@@ -28,7 +28,7 @@ pub enum Statement {
     DeclareFunction(Local, Function),
     Assign(Vec<Expression>, Vec<Expression>),
     /// Such as `+=`.
-    Update(Expression, Expression),
+    Update(Binary, Expression, Expression),
 }
 
 #[derive(Debug, Deserialize)]

@@ -58,7 +58,7 @@ declare world: {
     read_all: (ids: { string }, opts: ReadOptions?) -> { View },
     count: (id: string, item: string, opts: ReadOptions?) -> (number, number, number),
     items: (id: string, opts: ReadOptions?) -> (Items, number, number),
-    all: (branches: { () -> ...any }) -> { any },
+    all: (branches: { () -> ...any }, opts: HoldOptions?) -> { any },
     write: (id: string, change: Change, opts: { timeout_ms: number?, key: string?, hold: boolean? }?) -> number,
     call: (
         id: string,

@@ -229,7 +229,7 @@ race(
             end
         end
         local first, second = if event.args.n == 2 then "b" else "a", if event.args.n == 2 then "a" else "b"
-        return world.all({ seat(first, event.args.peer), seat(second, event.args.far) })
+        return world.all({ seat(first, event.args.peer), seat(second, event.args.far) }, { hold = false })
     end]]
 )
 

@@ -2,8 +2,8 @@
 
 use super::changes::{ALL, Manner};
 use super::expressions::builtin;
-use super::flow::{Flow, Gap, GapKind};
-use super::values::{Closure, Key, Place, Referent, TableId, Value, Values, symbol_of};
+use super::flow::{Flow, Gap, GapKind, Use};
+use super::values::{Closure, Key, Place, Referent, TableId, Trend, Value, Values, symbol_of};
 use super::walk::{Exits, Waits, Walk};
 use lanternfall_model::source::MODULE_PREFIX;
 use std::{mem, ptr};
@@ -46,6 +46,9 @@ impl<'t> Walk<'t> {
             Referent::Builtin("table", Some(name)) => walk.table_function(name, arguments),
             Referent::Builtin(name, None) => walk.global_function(name, arguments),
             Referent::Builtin("math", Some("random")) => Values::of([walk.look_at(arguments)]),
+            Referent::Builtin("math", name @ Some("min" | "max" | "clamp")) => {
+                Values::of([Value { trend: Trend::Bounded, ..walk.compute(name, arguments) }])
+            }
             Referent::Builtin(library, name) => Values::many(walk.compute((library, name), arguments)),
             Referent::Table(table) if let Some(function) = walk.metamethod(table, "__call") => {
                 walk.call(&function, &arguments.clone().after(Value::of(callee.clone(), 0)))
@@ -173,8 +176,7 @@ impl<'t> Walk<'t> {
             }
             "assert" => {
                 self.may_raise();
-                self.note_use(&first.sources);
-                self.flow.take_outcome(first, true);
+                self.test(first);
                 arguments.clone()
             }
             "require" => {
@@ -229,10 +231,10 @@ impl<'t> Walk<'t> {
     fn table_function(&mut self, name: &'t str, arguments: &Values<'t>) -> Values<'t> {
         let (table, any_key) = (arguments.get(0), Value::data(self.unknown()));
         match name {
-            // No entry is lost by these two.
             "insert" => {
                 let element = arguments.get(arguments.first.len().max(2) - 1);
                 self.note_stored(element);
+                table.places().for_each(|list| self.change(list.child(any_key.key), element, Manner::Inserts));
                 table.tables().for_each(|table| self.store(table, &any_key, element.clone()));
                 Values::default()
             }
@@ -333,14 +335,15 @@ impl<'t> Walk<'t> {
                 let store = Place::store(arguments.get(0).key);
                 return Values::of([Value::of(Referent::Store(store.clone()), store.symbol())]);
             }
-            "all" => return self.run_branches(arguments.get(0)),
+            "all" => return self.run_branches(arguments.get(0), arguments.get(1)),
             "sleep" => self.rest(GapKind::Sleep, arguments.get(1)),
             "lock" => self.rest(GapKind::Lock, arguments.get(1)),
             _ => {
                 let given = self.look_at(arguments);
-                self.note_use(&given.sources);
+                self.note_use(&given.sources, Use::Given);
             }
         }
+        self.judge_letter(name, arguments);
         if name == "write" && arguments.get(0).referents.contains(&Referent::OwnId) {
             self.write_to_itself(arguments.get(1));
         }
@@ -354,6 +357,21 @@ impl<'t> Walk<'t> {
             result.sources.insert(self.read(Place::state(), ALL, None));
         }
         Values::many(result)
+    }
+
+    fn judge_letter(&mut self, call: &str, arguments: &Values<'t>) {
+        let mut field = |at, name| self.index(arguments.get(at), &Value::data(Key::text(name)));
+        let (target, contents) = match call {
+            "trade" => (field(0, "with"), vec![field(0, "give"), field(0, "take")]),
+            "write" if arguments.get(0).referents.contains(&Referent::OwnId) => return,
+            "write" | "call" | "send" => (arguments.get(0).clone(), arguments.skip(1).all().cloned().collect()),
+            _ => return,
+        };
+        // A loop may go through the members that it found at its start.
+        let target = Some(target).filter(|_| self.loop_start.is_none());
+        for value in contents.iter().chain(&target) {
+            self.judge_sent(value);
+        }
     }
 
     /// Its `set` assigns fields, unless `if_version` stops it once they have changed.
@@ -403,14 +421,15 @@ impl<'t> Walk<'t> {
     }
 
     /// One after another, and each to its end, since an error in one does not stop the others.
-    fn run_branches(&mut self, list: &Value<'t>) -> Values<'t> {
+    fn run_branches(&mut self, list: &Value<'t>, options: &Value<'t>) -> Values<'t> {
+        let is_checked = self.index(options, &Value::data(Key::text("hold"))).key != Key::constant(false);
         let (outer, (results, value)) = (self.branches.running, self.new_table());
         for function in Vec::from_iter(list.tables().flat_map(|table| self.tables[table].functions.clone())) {
             if self.given_up_at.is_some() {
                 break;
             }
             self.branches.count += 1;
-            self.branches.running = Some((self.branches.count, self.reads.len()));
+            self.branches.running = is_checked.then_some((self.branches.count, self.reads.len())).or(outer);
             let result = self.protected(&Value::of(function, 0), &Values::default(), &Value::default());
             self.store(results, &Value::default(), result.get(1).clone());
         }

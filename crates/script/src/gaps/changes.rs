@@ -1,7 +1,7 @@
 //! A handler's reads of its object, and the rule that says which changes may follow them across a gap.
 
-use super::flow::{Gap, GapKind};
-use super::values::{Key, Line, Place, ReadId, Referent, Value};
+use super::flow::{Gap, GapKind, Use};
+use super::values::{Key, Line, Place, ReadId, Referent, Trend, Value};
 use super::walk::Walk;
 use std::collections::BTreeSet;
 
@@ -14,13 +14,22 @@ pub struct Read<'t> {
     /// How many levels of entries it has seen. To fetch a table sees none, and to loop over it sees one.
     pub depth: usize,
     pub line: Line,
-    /// Whether any path has tested it, stored it or handed it to `world`.
-    pub is_used: bool,
+    /// What any path has done with it, and where.
+    pub uses: BTreeSet<(Use, Line)>,
 }
 
 impl Read<'_> {
     fn may_see(&self, changed: &Place) -> bool {
         self.place.may_meet(changed) && changed.0.len() <= self.place.0.len().saturating_add(self.depth)
+    }
+
+    fn is_like(&self, other: &Read) -> bool {
+        (self.line, self.depth, self.place.0.len()) == (other.line, other.depth, other.place.0.len())
+            && self.place.may_meet(&other.place)
+    }
+
+    fn is_tested(&self) -> bool {
+        self.uses.first().is_some_and(|(first, _)| *first == Use::Tested)
     }
 
     /// Whether it shows this place as closely as another did. A table's keys do not show its values.
@@ -32,25 +41,32 @@ impl Read<'_> {
 #[derive(Clone, Copy)]
 pub enum Manner {
     Sets,
+    /// It puts an element into a list, which loses no other.
+    Inserts,
     /// A builtin removes or moves entries. It is in place if it has just found them.
     Edits {
         is_in_place: bool,
     },
 }
 
-/// A change that may overwrite what another has done during a gap.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Mistake {
+    Overwrites,
+    /// It stores a value that it has kept from another place.
+    StoresOldValue,
+    /// It updates in place, for a reason that may no longer hold.
+    TrustsOldRead,
+    /// It makes a trade or a letter from a value that it has kept.
+    SendsOldValue,
+}
+
+/// A step that may be wrong after what another has done during a gap.
 pub struct Fault<'t> {
+    pub mistake: Mistake,
     pub place: Place<'t>,
     pub line: Line,
     pub read: Read<'t>,
     pub gap: Gap,
-}
-
-impl Fault<'_> {
-    /// Otherwise it stores a value that it has kept from another place.
-    pub fn changes_what_it_read(&self) -> bool {
-        self.read.may_see(&self.place)
-    }
 }
 
 /// Of the `world.all` that is being walked. A fault between branches counts only if another branch changes its place.
@@ -60,15 +76,15 @@ pub struct Branches<'t> {
     pub running: Option<(usize, ReadId)>,
     pub count: usize,
     changes: Vec<(usize, Place<'t>)>,
-    /// Each with its branch, and whether it writes an old value back.
-    faults: Vec<(usize, Fault<'t>, bool)>,
+    /// Each with its branch.
+    faults: Vec<(usize, Fault<'t>)>,
 }
 
 impl<'t> Walk<'t> {
     pub fn read(&mut self, place: Place<'t>, depth: usize, gap: Option<Gap>) -> ReadId {
         self.charge(8);
         self.flow.note_read(self.reads.len(), gap);
-        self.reads.push(Read { place, depth, line: self.line, is_used: false });
+        self.reads.push(Read { place, depth, line: self.line, uses: BTreeSet::new() });
         self.reads.len() - 1
     }
 
@@ -76,9 +92,12 @@ impl<'t> Walk<'t> {
     fn read_through(&mut self, table: &Value<'t>, held: &Place<'t>, place: Place<'t>, depth: usize) -> ReadId {
         self.charge(table.sources.len());
         let fetches = table.sources.iter().filter(|read| self.reads[**read].place == *held);
-        let old = fetches.filter_map(|read| Some((self.flow.gap_after(*read)?, self.reads[*read].line))).max();
+        let old = fetches.filter_map(|read| Some((self.flow.gap_after(*read)?, *read))).max();
         let read = self.read(place, depth, old.map(|(gap, _)| gap));
-        self.reads[read].line = old.map_or(self.line, |(_, line)| line);
+        if let Some((_, fetch)) = old {
+            self.reads[read].line = self.reads[fetch].line;
+            self.flow.inherit_action(read, fetch);
+        }
         read
     }
 
@@ -98,15 +117,33 @@ impl<'t> Walk<'t> {
         sources
     }
 
-    pub fn note_use(&mut self, reads: &BTreeSet<ReadId>) {
-        reads.iter().for_each(|read| self.reads[*read].is_used = true);
-        let new = Vec::from_iter(reads.iter().filter(|read| self.flow.gap_after(**read).is_none()));
-        self.flow.used.extend(new);
+    pub fn note_use(&mut self, reads: &BTreeSet<ReadId>, how: Use) {
+        self.note_possible_use(reads, how);
+        for read in Vec::from_iter(reads.iter().copied().filter(|read| self.flow.gap_after(*read).is_none())) {
+            self.charge(self.loop_start.map_or(0, |_| self.flow.size() / 4));
+            if self.given_up_at.is_some() {
+                return;
+            }
+            let uses = self.flow.used.entry(read).or_default();
+            uses.insert((how, self.line));
+            // Once a round has done with a value all that an earlier one did, it owes nothing to that one.
+            if self.loop_start.is_some() {
+                let (new, uses) = (&self.reads[read], uses.clone());
+                let is_repeated = |old: &Read| old.is_like(new) && uses.is_superset(&old.uses);
+                self.flow.supersede_earlier_rounds(|old| is_repeated(&self.reads[old]));
+            }
+        }
+    }
+
+    pub fn note_possible_use(&mut self, reads: &BTreeSet<ReadId>, how: Use) {
+        for read in reads {
+            self.reads[*read].uses.insert((how, self.line));
+        }
     }
 
     pub fn note_stored(&mut self, value: &Value<'t>) {
         let sources = self.sources_in(value);
-        self.note_use(&sources);
+        self.note_use(&sources, Use::Stored);
     }
 
     pub fn sources_in(&mut self, value: &Value<'t>) -> BTreeSet<ReadId> {
@@ -155,8 +192,9 @@ impl<'t> Walk<'t> {
         if let Some((branch, _)) = self.branches.running {
             self.branches.changes.push((branch, place.clone()));
         }
-        let checked = self.outdated_read_of(&place);
+        let checked = self.outdated_read_of(&place, |_| true);
         let is_in_place = match manner {
+            Manner::Inserts => true,
             Manner::Edits { is_in_place } => is_in_place,
             // Any amount may be added to what is there now, as with `+=`.
             _ if self.is_made_from(&place, &Value { sources: value.base.clone(), ..Value::default() }) => true,
@@ -168,52 +206,100 @@ impl<'t> Walk<'t> {
             }
             _ => self.is_made_from(&place, value),
         };
+        let trend = match manner {
+            Manner::Sets => value.trend,
+            Manner::Inserts => Trend::Adds,
+            Manner::Edits { .. } => Trend::Removes,
+        };
         if is_in_place {
-            return;
+            self.judge_update(&place, value, trend);
+        } else {
+            self.judge_overwrite(&place, value, checked);
         }
-        let is_own = self.flow.owns(&place);
+        self.flow.note_action(trend, |read| self.reads[read].may_see(&place));
+        if !is_in_place && matches!(manner, Manner::Sets) {
+            self.flow.note_set(place);
+        }
+    }
+
+    fn judge_overwrite(&mut self, place: &Place<'t>, value: &Value<'t>, checked: Option<(ReadId, Gap)>) {
         let (_, mut kept) = self.by_age(value);
-        kept.retain(|(read, gap)| gap.kind > GapKind::Holding || self.reads[*read].may_see(&place));
-        let written_back = kept.iter().find(|(read, _)| self.reads[*read].may_see(&place)).copied();
-        if let Some((read, gap)) = written_back.or(checked.filter(|_| !is_own)).or(kept.first().copied()) {
-            let fault = Fault { place: place.clone(), line: self.line, read: self.reads[read].clone(), gap };
-            match self.branches.running.filter(|_| gap.kind == GapKind::BetweenBranches) {
-                Some((branch, _)) => self.branches.faults.push((branch, fault, written_back.is_some())),
-                None => self.faults.push(fault),
+        kept.retain(|(read, gap)| gap.kind > GapKind::Holding || self.reads[*read].may_see(place));
+        let written_back = kept.iter().find(|(read, _)| self.reads[*read].may_see(place)).copied();
+        if let Some(old) = written_back.or(checked.filter(|_| !self.flow.owns(place))) {
+            self.fault(Mistake::Overwrites, place, old);
+        } else if let Some(old) = kept.first() {
+            self.fault(Mistake::StoresOldValue, place, *old);
+        }
+    }
+
+    /// An update in place loses no other, but two that one test has let through may take the last apple twice.
+    fn judge_update(&mut self, place: &Place<'t>, value: &Value<'t>, trend: Trend) {
+        // Having taken an apple at once, a handler may put one back later.
+        let is_undone = |walk: &Self, read| walk.flow.action_on(read).is_some_and(|first| first != trend);
+        // A loop's late round does no harm if the update bounds itself.
+        let is_bounded = |read| trend == Trend::Bounded && self.loop_start.is_some_and(|first| read >= first);
+        // To fetch a table tells nothing of its entries.
+        let is_fetch = |read: &Read<'t>| read.depth == 0 && read.place == *place && value.tables().next().is_some();
+        let decides = |read: ReadId| {
+            self.reads[read].is_tested() && !is_fetch(&self.reads[read]) && !is_undone(self, read) && !is_bounded(read)
+        };
+        let tested = self.outdated_read_of(place, decides).filter(|_| !self.flow.owns(place));
+        let (_, kept) = self.by_age(value);
+        let amount = kept.into_iter().find(|(read, _)| self.reads[*read].place == *place && !is_undone(self, *read));
+        if let Some(old) = tested.or(amount) {
+            self.fault(Mistake::TrustsOldRead, place, old);
+        }
+    }
+
+    /// Two handlers that have read one debt would both pay it, unless each took it out of the state before its gap.
+    pub fn judge_sent(&mut self, value: &Value<'t>) {
+        for (read, gap) in self.by_age(value).1 {
+            if self.flow.action_on(read).is_none() {
+                self.fault(Mistake::SendsOldValue, &self.reads[read].place.clone(), (read, gap));
             }
         }
-        if !matches!(manner, Manner::Edits { .. }) {
-            self.flow.note_set(place);
+    }
+
+    fn fault(&mut self, mistake: Mistake, place: &Place<'t>, (read, gap): (ReadId, Gap)) {
+        self.charge(self.reads[read].uses.len());
+        let fault = Fault { mistake, place: place.clone(), line: self.line, read: self.reads[read].clone(), gap };
+        match self.branches.running.filter(|_| gap.kind == GapKind::BetweenBranches) {
+            Some((branch, _)) => self.branches.faults.push((branch, fault)),
+            None => self.faults.push(fault),
         }
     }
 
     /// A read of this place from before a gap, which may be why the handler changes it. What the code around a
     /// `world.all` has checked holds for all its branches together.
-    fn outdated_read_of(&self, place: &Place<'t>) -> Option<(ReadId, Gap)> {
+    fn outdated_read_of(&self, place: &Place<'t>, counts: impl Fn(ReadId) -> bool) -> Option<(ReadId, Gap)> {
         let first_of_branch = self.branches.running.map_or(0, |(_, read)| read);
         let is_own = |(read, gap): &(ReadId, Gap)| gap.kind != GapKind::BetweenBranches || *read >= first_of_branch;
         let outdated = self.flow.current().filter_map(|(read, gap)| Some((read, gap?)));
-        let outdated = outdated.filter(is_own).filter(|(read, _)| self.reads[*read].may_see(place));
-        // Each round of a loop may act anew, but only on what it has used itself.
-        let is_used_anew = |read: ReadId| {
-            let mut used = self.flow.used.iter().map(|used| &self.reads[*used]);
-            self.flow.is_of_earlier_round(read) && used.any(|used| used.shows_as_much(&self.reads[read], place))
-        };
         outdated
-            .filter(|(read, _)| !is_used_anew(*read))
+            .filter(is_own)
+            .filter(|(read, _)| self.reads[*read].may_see(place) && counts(*read) && !self.is_used_anew(*read, place))
             .max_by_key(|(read, gap)| (gap.kind, self.reads[*read].place.0.len()))
+    }
+
+    /// Whether this round of a loop changes the place for its own reasons, and not because an earlier round made the read.
+    /// It has used the value, and no test of anything else, such as the round's number, decides the change.
+    fn is_used_anew(&self, read: ReadId, place: &Place<'t>) -> bool {
+        if !self.flow.is_of_earlier_round(read) {
+            return false;
+        }
+        let (earlier, mut used) = (&self.reads[read], self.flow.used.keys().map(|used| &self.reads[*used]));
+        let mut conditions = self.flow.conditions.iter().filter(|(reads_before, _)| *reads_before > read);
+        let decides_alone = conditions.all(|(_, it)| it.sources.iter().any(|read| self.reads[*read].may_see(place)));
+        decides_alone && used.any(|used| used.shows_as_much(earlier, place))
     }
 
     pub fn end_branches(&mut self) {
         let Branches { changes, faults, .. } = std::mem::take(&mut self.branches);
-        for (branch, fault, is_written_back) in faults {
+        for (branch, fault) in faults {
             self.charge(changes.len());
-            // Branches often check and fill one entry each, under keys that only the script knows to differ.
-            let may_clash = |place: &Place<'t>| match is_written_back {
-                true => fault.read.may_see(place),
-                false => fault.read.may_see(place) && (place.holds(&fault.read.place) || fault.read.place.holds(place)),
-            };
-            if self.given_up_at.is_none() && changes.iter().any(|(by, place)| *by != branch && may_clash(place)) {
+            let is_rival = |(by, place): &(usize, Place<'t>)| *by != branch && fault.read.may_see(place);
+            if self.given_up_at.is_none() && changes.iter().any(is_rival) {
                 self.faults.push(fault);
             }
         }

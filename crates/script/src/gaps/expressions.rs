@@ -1,8 +1,9 @@
 //! What expressions give, and where assignments go.
 
 use super::changes::Manner;
+use super::flow::Use;
 use super::values::{
-    Cell, Closure, Key, Line, Place, Referent, Scope, Table, TableId, Value, Values, Variable, symbol_of,
+    Cell, Closure, Key, Line, Place, Referent, Scope, Table, TableId, Trend, Value, Values, Variable, symbol_of,
 };
 use super::walk::Walk;
 use lanternfall_luau::syntax::{Binary, Expression, Form, Function, Local, Unary};
@@ -167,13 +168,21 @@ impl<'t> Walk<'t> {
 
     fn binary(&mut self, operator: Binary, mut left: Value<'t>, right: &'t Expression) -> Value<'t> {
         let skipped = matches!(operator, Binary::And | Binary::Or).then(|| self.fork());
+        if skipped.is_some() && matches!(right.form, Form::Call(..) | Form::MethodCall(..)) {
+            self.note_possible_use(&left.sources, Use::Tested);
+        }
         let right = self.value(right);
         let (symbols, is_equality) =
             ((left.key.symbol, right.key.symbol), matches!(operator, Binary::Equal | Binary::NotEqual));
         if let Some(skipped) = skipped {
             self.join(skipped);
+            let is_and = operator == Binary::And;
+            let parts = [left.outcome(is_and), right.outcome(is_and)];
+            let both = symbol_of((Binary::And, parts[0].symbol, parts[1].symbol));
             left.absorb(right);
-            return Value { key: Key::computed(symbol_of((operator, symbols))), ..left };
+            left.key = Key::computed(if is_and { both } else { !both });
+            self.conjunctions.insert(left.outcome(is_and), parts);
+            return left;
         }
         let base = match operator {
             Binary::Add | Binary::Subtract | Binary::Concatenate if left.base.is_empty() => left.sources.clone(),
@@ -184,12 +193,24 @@ impl<'t> Walk<'t> {
         let mut result = self.run_metamethods(&operands);
         result.sources.extend(operands.all().flat_map(|operand| &operand.sources));
         // To ask whether a value is still the same is no use of the old one.
-        result.sources.retain(|read| !is_equality || self.flow.gap_after(*read).is_none());
+        let is_new = |read: &usize| self.flow.gap_after(*read).is_none();
+        if is_equality && result.sources.iter().any(is_new) {
+            result.sources.retain(is_new);
+        }
+        let swapped = (symbols.1, symbols.0);
         let symbol = match operator {
             Binary::NotEqual => !symbol_of((Binary::Equal, symbols)),
+            Binary::GreaterOrEqual => !symbol_of((Binary::Less, symbols)),
+            Binary::Greater => symbol_of((Binary::Less, swapped)),
+            Binary::LessOrEqual => !symbol_of((Binary::Less, swapped)),
             _ => symbol_of((operator, symbols)),
         };
-        Value { key: Key::computed(symbol), base, ..result }
+        let trend = match operator {
+            Binary::Add => Trend::Adds,
+            Binary::Subtract => Trend::Removes,
+            _ => Trend::Unknown,
+        };
+        Value { key: Key::computed(symbol), base, trend, ..result }
     }
 
     fn either(&mut self, [condition, first, second]: &'t [Expression; 3]) -> Value<'t> {
@@ -297,13 +318,13 @@ impl<'t> Walk<'t> {
         }
     }
 
-    pub fn update(&mut self, target: &'t Expression, amount: &'t Expression) {
+    pub fn update(&mut self, operator: Binary, target: &'t Expression, amount: &'t Expression) {
         let target = self.target(target);
         let old = match &target {
             Target::Variable(cell) => self.variable(*cell),
             Target::Entry(entry, _) => self.index(&entry[0], &entry[1]),
         };
-        let new = Value { key: self.unknown(), ..self.binary(Binary::Add, old, amount) };
+        let new = Value { key: self.unknown(), ..self.binary(operator, old, amount) };
         self.assign(&target, new);
     }
 
@@ -311,9 +332,9 @@ impl<'t> Walk<'t> {
         match target {
             Target::Variable(cell) => {
                 // A later round may use it. But only what is worked out from a read, such as a sum, uses that now.
-                value.sources.iter().for_each(|read| self.reads[*read].is_used = true);
+                self.note_possible_use(&value.sources, Use::Stored);
                 if value.places().next().is_none() {
-                    self.note_use(&value.sources);
+                    self.note_use(&value.sources, Use::Stored);
                 }
                 self.flow.assigned.insert(*cell, value);
             }
@@ -332,7 +353,9 @@ impl<'t> Walk<'t> {
         for referent in &table.referents {
             self.nested(|walk| match referent {
                 Referent::Object => walk.change(Place::state(), value, manner),
-                Referent::Place(_) if walk.is_append(table, key) => {}
+                Referent::Place(place) if walk.is_append(table, key) => {
+                    walk.change(place.child(key.key), value, Manner::Inserts)
+                }
                 Referent::Place(place) => walk.change(place.child(key.key), value, manner),
                 Referent::Table(id) => {
                     walk.store(*id, key, value.clone());

@@ -1,6 +1,6 @@
 //! What a handler has done on the paths that lead to one point in its code.
 
-use super::values::{Cell, Line, Place, ReadId, Symbol, Value, Variable};
+use super::values::{Cell, Line, Outcome, Place, ReadId, Symbol, Trend, Value, Variable};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -18,6 +18,14 @@ pub enum GapKind {
 pub struct Gap {
     pub kind: GapKind,
     pub line: Line,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Use {
+    Tested,
+    Stored,
+    /// To a function of `world`.
+    Given,
 }
 
 /// How a read may bear on what the handler does next, apart from the values that are made from it.
@@ -40,8 +48,12 @@ pub struct Flow<'t> {
     pub assigned: BTreeMap<Cell, Value<'t>>,
     /// The reads on any path, each with the gap that has followed it.
     reads: BTreeMap<(ReadId, Bearing), Option<Gap>>,
-    /// The reads that the handler has used on every path since its last gap.
-    pub used: BTreeSet<ReadId>,
+    /// The reads that the handler has used on every path since its last gap, each with the uses that all paths share.
+    pub used: BTreeMap<ReadId, BTreeSet<(Use, Line)>>,
+    /// The reads whose place the handler has changed before any gap, on every path that has made them.
+    acted_on: BTreeMap<ReadId, Trend>,
+    /// The outcomes of `if`s that hold on every path, each with the number of reads that came before it.
+    pub conditions: BTreeSet<(ReadId, Outcome)>,
     /// The places that the handler has set on every path.
     own_places: BTreeSet<Place<'t>>,
     /// Those that it has set on every path that has had a gap, if any has.
@@ -55,7 +67,9 @@ impl<'t> Flow<'t> {
 
     pub fn size(&self) -> usize {
         self.reads.len()
-            + self.used.len()
+            + self.used.values().map(|uses| 1 + uses.len()).sum::<usize>()
+            + self.acted_on.len()
+            + self.conditions.iter().map(|(_, outcome)| 1 + outcome.sources.len()).sum::<usize>()
             + self.own_places.len()
             + self.own_across_gaps.as_ref().map_or(0, BTreeSet::len)
             + self.assigned.values().map(|value| 1 + value.size()).sum::<usize>()
@@ -73,15 +87,40 @@ impl<'t> Flow<'t> {
         for (cell, value) in &mut self.assigned {
             value.absorb(other.assigned.remove(cell).unwrap_or_else(|| variables[*cell].value.clone()));
         }
-        for (cell, mut value) in other.assigned {
+        for (cell, mut value) in std::mem::take(&mut other.assigned) {
             value.absorb(variables[cell].value.clone());
             self.assigned.insert(cell, value);
         }
+        let acted_on = self.acted_on.iter().chain(&other.acted_on).map(|(read, trend)| (*read, *trend));
+        self.acted_on = acted_on.filter(|it| self.agrees_with(*it) && other.agrees_with(*it)).collect();
+        self.conditions.retain(|condition| other.conditions.contains(condition));
         other.reads.into_iter().for_each(|(read, gap)| self.put(read, gap));
-        self.used.retain(|read| other.used.contains(read));
+        self.used.retain(|read, _| other.used.contains_key(read));
+        for (read, uses) in &mut self.used {
+            uses.retain(|it| other.used[read].contains(it));
+        }
         self.own_places.retain(|place| other.own_places.contains(place));
         let own_across_gaps = self.own_across_gaps.take().into_iter().chain(other.own_across_gaps);
         self.own_across_gaps = own_across_gaps.reduce(|own, others| &own & &others);
+    }
+
+    fn agrees_with(&self, (read, trend): (ReadId, Trend)) -> bool {
+        let is_unread = self.reads.range((read, Bearing::Unknown)..=(read, Bearing::Superseded)).next().is_none();
+        is_unread || self.action_on(read) == Some(trend)
+    }
+
+    pub fn note_action(&mut self, trend: Trend, is_of_its_place: impl Fn(ReadId) -> bool) {
+        let new = self.current().filter(|(read, _)| self.gap_after(*read).is_none() && is_of_its_place(*read));
+        self.acted_on.extend(Vec::from_iter(new.map(|(read, _)| (read, trend))));
+    }
+
+    /// What lies in a table that the handler has taken out of the state is taken too.
+    pub fn inherit_action(&mut self, read: ReadId, table: ReadId) {
+        self.acted_on.extend(self.action_on(table).map(|trend| (read, trend)));
+    }
+
+    pub fn action_on(&self, read: ReadId) -> Option<Trend> {
+        self.acted_on.get(&read).copied()
     }
 
     pub fn note_set(&mut self, place: Place<'t>) {
@@ -152,6 +191,10 @@ impl<'t> Flow<'t> {
         self.supersede_if(|read, _| reads.contains(&read));
     }
 
+    pub fn supersede_earlier_rounds(&mut self, is_repeated: impl Fn(ReadId) -> bool) {
+        self.supersede_if(|read, bearing| bearing == Bearing::EarlierRound && is_repeated(read));
+    }
+
     /// Begins a round of a loop, whose earlier rounds have made these reads.
     pub fn begin_round(&mut self, reads: Range<ReadId>, is_used: impl Fn(ReadId) -> bool) {
         let is_current = |read, bearing| reads.contains(&read) && bearing != Bearing::Superseded;
@@ -162,13 +205,13 @@ impl<'t> Flow<'t> {
 
     /// Takes the path on which a condition has come out one way. If it has no value from before a gap, it replaces any
     /// earlier test that was spelled the same and came out the same.
-    pub fn take_outcome(&mut self, condition: &Value, is_true: bool) {
-        if condition.sources.is_empty() || condition.sources.iter().any(|read| self.gap_after(*read).is_some()) {
+    pub fn take_outcome(&mut self, Outcome { symbol, sources }: &Outcome) {
+        if sources.is_empty() || sources.iter().any(|read| self.gap_after(*read).is_some()) {
             return;
         }
-        let test = Bearing::Tested(if is_true { condition.key.symbol } else { !condition.key.symbol });
+        let test = Bearing::Tested(*symbol);
         self.supersede_if(|_, bearing| bearing == test);
-        for read in &condition.sources {
+        for read in sources {
             self.reads.remove(&(*read, Bearing::Unknown));
             self.put((*read, test), None);
         }

@@ -4,6 +4,7 @@
 //! taken straight from the event, any entry counts. Nothing sees what is done to a table, so a guarded one is frozen before the script
 //! gets it.
 
+use super::changes::Mistake;
 use super::values::{Key, Symbol, symbol_of};
 use super::walk::{Waits, Walk};
 use crate::context::Context;
@@ -106,7 +107,7 @@ fn find_guarded(source: &[u8], handler: &str, waits: Waits) -> (Guarded, usize) 
         None if verdict.may_edit_event => Step::Any,
         None => Step::Computed(key.symbol),
     };
-    let faults = verdict.faults.iter().filter(|fault| fault.changes_what_it_read());
+    let faults = verdict.faults.iter().filter(|fault| fault.mistake == Mistake::Overwrites);
     let places: BTreeSet<Vec<Step>> = faults.map(|fault| fault.place.0.iter().map(step).collect()).collect();
     let places = if places.len() > PLACES_MAX { vec![Vec::new()] } else { Vec::from_iter(places) };
     let has_followed_gaps = verdict.given_up_at.is_none() && verdict.first_gap.is_some();

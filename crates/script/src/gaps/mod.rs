@@ -4,17 +4,18 @@
 //! A deploy walks each handler's syntax tree, with the script's functions inlined, and notes each read of the state or
 //! of a store, and which values are made from it. After a gap it allows only these changes:
 //!
-//! - An update in place: `+=` and its like, `x = f(x)`, an insert, or the removal of what has just been found.
+//! - An update in place, such as `+=`, `x = f(x)` or an insert, unless an old test of that place has let it through. A test
+//!   is not old if the handler has made it again, or acted on it at once and now undoes that.
 //! - A change to a place that the handler has not read before the gap, or whose test it has made again since.
 //! - A change to a place that the handler has set itself on every path, such as its own flag.
 //!
-//! The last two may use no value that was read before the gap, except in `==` or `~=`. What a loop's earlier round has
-//! used counts as read, unless this round has used it anew on every path. A `world.write` that sets the handler's own fields
-//! is a change like any other. A handler that is too intricate to follow is refused.
+//! The last two may use no value that was read before the gap, except to ask whether it is still the same. Nor may a trade or
+//! a letter, unless the handler took that value out of the state at once. What a loop's earlier round has used counts as
+//! read, unless this round stands on its own. A `world.write` that sets the handler's own fields is a change like any other.
+//! A handler that is too intricate to follow is refused.
 //!
-//! The walk says nothing of other writes, calls or trades that are made from an old value, nor of an update in place that an
-//! old test has let through. And scripts that were stored before it existed still run. So a node walks a handler again if
-//! that is about to change something which has changed under it, and `guard` stops any such change that the walk refuses.
+//! Scripts that were stored before the walk existed still run. So a node walks a handler again if that is about to change
+//! something which has changed under it, and `guard` stops it from overwriting that.
 
 mod calls;
 mod changes;
@@ -27,7 +28,7 @@ mod walk;
 pub use guard::{Change, Guards, Part, lost_update};
 
 use crate::Finding;
-use changes::Fault;
+use changes::{Fault, Mistake};
 use flow::{Flow, Gap, GapKind};
 use lanternfall_luau::syntax::{self, Function};
 use lanternfall_model::Name;
@@ -99,6 +100,7 @@ impl<'t> Walk<'t> {
         self.closures.truncate(closures);
         self.tables.truncate(self.constant_tables);
         self.reads.clear();
+        self.conjunctions.clear();
         Verdict {
             faults: std::mem::take(&mut self.faults),
             first_gap: self.first_gap.take(),
@@ -125,8 +127,9 @@ pub fn refusals(bundle: &str) -> Vec<Finding> {
         findings.extend(faults.iter().map(|fault| (fault.line, explain(&files, fault))));
         if let Some((lost_at, gap)) = given_up_at.zip(first_gap.map(|gap| gap.line).or(bare_gap)) {
             let message = format!(
-                "other handlers run during this wait, and the code at {} is too intricate to tell whether it could \
-                 overwrite their changes; pass {{ hold = true }} to keep them out, or {{ hold = false }} to allow that",
+                "other handlers or branches run during this wait, and the code at {} is too intricate to tell whether it \
+                 could overwrite their changes; pass {{ hold = false }} to allow that, or {{ hold = true }} to keep other \
+                 handlers out of a sleep or lock",
                 name_of(&files, lost_at, gap)
             );
             findings.push((gap, message));
@@ -142,16 +145,27 @@ pub fn refusals(bundle: &str) -> Vec<Finding> {
     findings.into_iter().map(located).collect()
 }
 
-/// For a walk that has given up before it met a gap: the first line that has `world.sleep` or `world.lock`, and no `hold`.
+/// For a walk that has given up before it met a gap: the first `world.sleep`, `lock` or `all` that has no `hold`.
 fn first_bare_gap(files: &[File]) -> Option<Line> {
     files.iter().enumerate().find_map(|(file, File { text, .. })| {
         let tokens = source::tokens(text);
-        let mut lines = tokens.chunk_by(|one, next| one.0 == next.0);
-        let is_gap =
-            |pair: &[(u32, Token)]| matches!(pair, [(_, Token::Word("world")), _, (_, Token::Word("sleep" | "lock"))]);
-        let bare =
-            lines.find(|line| line.windows(3).any(is_gap) && line.iter().all(|it| it.1 != Token::Word("hold")))?;
-        Some(Line { file, number: bare[0].0 })
+        // Each wait whose brackets are still open, by the depth outside them.
+        let (mut open, mut depth) = (Vec::new(), 0);
+        for (at, (number, token)) in tokens.iter().enumerate() {
+            match token {
+                Token::Word("sleep" | "lock" | "all") if at >= 2 && tokens[at - 2].1 == Token::Word("world") => {
+                    // Otherwise it is an argument, as of `pcall`.
+                    let is_called = matches!(tokens.get(at + 1), Some((_, Token::Sign(b'(' | b'{'))));
+                    open.push((depth - i32::from(!is_called), *number));
+                }
+                Token::Word("hold") => _ = open.pop(),
+                Token::Sign(b'(' | b'{') => depth += 1,
+                Token::Sign(b')' | b'}') if open.last().is_some_and(|(outside, _)| *outside == depth - 1) => break,
+                Token::Sign(b')' | b'}') => depth -= 1,
+                _ => {}
+            }
+        }
+        open.last().map(|(_, number)| Line { file, number: *number })
     })
 }
 
@@ -165,25 +179,27 @@ fn name_of(files: &[File], line: Line, from: Line) -> String {
 }
 
 fn explain(files: &[File], fault: &Fault) -> String {
-    let Fault { place, read, gap, line } = fault;
+    let Fault { mistake, place, read, gap, line } = fault;
     let (read_at, gap_at) = (name_of(files, read.line, *line), name_of(files, gap.line, *line));
+    let problem = match mistake {
+        Mistake::Overwrites => format!("this changes {place}, which {read_at} read"),
+        Mistake::StoresOldValue => format!("this sets {place} from {}, which {read_at} read", read.place),
+        Mistake::TrustsOldRead => format!("this update of {place} relies on what {read_at} read there"),
+        Mistake::SendsOldValue => format!("this passes on {place}, which {read_at} read"),
+    };
     let (wait, call) = match gap.kind {
         GapKind::Sleep => ("sleep", "world.sleep(ms"),
         GapKind::Lock => ("lock", "world.lock(name"),
         GapKind::BetweenBranches | GapKind::Holding => {
             return format!(
-                "this changes {place}, which {read_at} read before the wait on {gap_at}, and another branch of world.all \
-                 may change it during that wait; wait first and read afterwards, or return the result and change {place} \
-                 after world.all"
+                "{problem} before the wait on {gap_at}, and another branch of world.all may change it during that wait; \
+                 wait first and read afterwards, or return the result and change {place} after world.all, or write \
+                 world.all(functions, {{ hold = false }}) if this is safe"
             );
         }
     };
-    let problem = match fault.changes_what_it_read() {
-        true => format!("this changes {place}, which {read_at} read"),
-        false => format!("this sets {place} from {}, which {read_at} read", read.place),
-    };
     format!(
-        "{problem} before the {wait} on {gap_at}, and other handlers may change it meanwhile; read or test it after the \
-         {wait}, or write {call}, {{ hold = true }}) to keep them out, or {{ hold = false }} if this is safe"
+        "{problem} before the {wait} on {gap_at}, and other handlers may change it meanwhile; read it or repeat the test after \
+         the {wait}, or write {call}, {{ hold = true }}) to keep them out, or {{ hold = false }} if this is safe"
     )
 }

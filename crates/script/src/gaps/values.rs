@@ -119,6 +119,17 @@ pub enum Referent<'t> {
     Builtin(&'t str, Option<&'t str>),
 }
 
+/// The last step by which a value was made from another, or what an edit does to a list.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Trend {
+    #[default]
+    Unknown,
+    Adds,
+    Removes,
+    /// By `math.min`, `max` or `clamp`.
+    Bounded,
+}
+
 #[derive(Clone, Default)]
 pub struct Value<'t> {
     pub key: Key<'t>,
@@ -126,6 +137,7 @@ pub struct Value<'t> {
     pub sources: BTreeSet<ReadId>,
     /// If it is some value plus or minus an amount, or with text appended, the sources of that value alone.
     pub base: BTreeSet<ReadId>,
+    pub trend: Trend,
 }
 
 impl<'t> Value<'t> {
@@ -135,6 +147,11 @@ impl<'t> Value<'t> {
 
     pub fn of(referent: Referent<'t>, symbol: Symbol) -> Value<'t> {
         Value { referents: [referent].into(), ..Value::data(Key::computed(symbol)) }
+    }
+
+    /// That this value, as a condition, has come out one way.
+    pub fn outcome(&self, is_true: bool) -> Outcome {
+        Outcome { symbol: if is_true { self.key.symbol } else { !self.key.symbol }, sources: self.sources.clone() }
     }
 
     pub fn size(&self) -> usize {
@@ -148,6 +165,9 @@ impl<'t> Value<'t> {
         }
         if self.base != other.base {
             self.base.clear();
+        }
+        if self.trend != other.trend {
+            self.trend = Trend::Unknown;
         }
         self.referents.extend(other.referents);
         self.sources.extend(other.sources);
@@ -167,6 +187,13 @@ impl<'t> Value<'t> {
     pub fn tables(&self) -> impl Iterator<Item = TableId> {
         self.referents.iter().filter_map(|it| if let Referent::Table(table) = it { Some(*table) } else { None })
     }
+}
+
+/// What a test has found. The opposite outcome has the complement of its symbol.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Outcome {
+    pub symbol: Symbol,
+    pub sources: BTreeSet<ReadId>,
 }
 
 /// A call's arguments or results. Any that follow the `first` are like the `rest`.

@@ -1,9 +1,10 @@
 //! Follows a script's statements along all their paths at once.
 
 use super::changes::{Branches, Fault, Read};
-use super::flow::{Flow, Gap};
+use super::flow::{Flow, Gap, Use};
 use super::values::{
-    Cell, Closure, Key, Line, ReadId, Referent, Scope, Symbol, Table, TableId, Value, Values, Variable, symbol_of,
+    Cell, Closure, Key, Line, Outcome, ReadId, Referent, Scope, Symbol, Table, TableId, Value, Values, Variable,
+    symbol_of,
 };
 use lanternfall_luau::syntax::{Block, Expression, Form, Function, Local, Statement};
 use std::collections::{BTreeMap, BTreeSet};
@@ -54,6 +55,8 @@ pub struct Walk<'t> {
     /// The functions that are being walked.
     pub calls: Vec<&'t Function>,
     pub branches: Branches<'t>,
+    /// The first read of the outermost loop that is being walked.
+    pub loop_start: Option<ReadId>,
 
     pub variables: Vec<Variable<'t>>,
     /// By file and name.
@@ -65,6 +68,8 @@ pub struct Walk<'t> {
     pub edits: Vec<TableId>,
     pub closures: Vec<Closure<'t>>,
     pub reads: Vec<Read<'t>>,
+    /// The two outcomes that follow from a true `and`, or from a false `or`.
+    pub conjunctions: BTreeMap<Outcome, [Outcome; 2]>,
     pub modules: BTreeMap<&'t str, Value<'t>>,
     pub handlers: Value<'t>,
 
@@ -135,11 +140,39 @@ impl<'t> Walk<'t> {
 
     /// Goes on where the condition is true, and returns the paths on which it is false.
     pub fn test(&mut self, condition: &Value) -> Flow<'t> {
-        self.note_use(&condition.sources);
+        self.note_use(&condition.sources, Use::Tested);
         let mut otherwise = self.fork();
-        self.flow.take_outcome(condition, true);
-        otherwise.take_outcome(condition, false);
+        for outcome in self.outcomes(condition, false) {
+            otherwise.take_outcome(&outcome);
+            otherwise.conditions.insert((self.reads.len(), outcome));
+        }
+        for outcome in self.outcomes(condition, true) {
+            self.flow.take_outcome(&outcome);
+            self.flow.conditions.insert((self.reads.len(), outcome));
+        }
         otherwise
+    }
+
+    /// Every round passes a loop's own test, so that is no condition of any one round.
+    fn test_of_loop(&mut self, condition: &Value) -> Flow<'t> {
+        let conditions = self.flow.conditions.clone();
+        let mut otherwise = self.test(condition);
+        otherwise.conditions.clone_from(&conditions);
+        self.flow.conditions = conditions;
+        otherwise
+    }
+
+    /// Splits a condition, so that a handler need only repeat the part that bears on its change.
+    fn outcomes(&mut self, condition: &Value, is_true: bool) -> Vec<Outcome> {
+        let (mut unsplit, mut outcomes) = (vec![condition.outcome(is_true)], Vec::new());
+        while let Some(outcome) = unsplit.pop().filter(|_| self.given_up_at.is_none()) {
+            self.charge(1 + outcome.sources.len() + self.flow.size() / 8);
+            match self.conjunctions.get(&outcome) {
+                Some(parts) => unsplit.extend(parts.clone()),
+                None => outcomes.push(outcome),
+            }
+        }
+        outcomes
     }
 
     pub fn declare(&mut self, name: Local, value: Value<'t>) -> Cell {
@@ -180,6 +213,7 @@ impl<'t> Walk<'t> {
             Statement::NumericFor(name, bounds, body) => {
                 let bounds = self.values(bounds);
                 let sources = bounds.all().flat_map(|bound| &bound.sources).copied().collect();
+                self.note_use(&sources, Use::Tested);
                 let counter = Value { sources, ..Value::default() };
                 self.repeat_for(&[*name], body, |walk| Values::of([Value { key: walk.unknown(), ..counter.clone() }]));
             }
@@ -210,7 +244,7 @@ impl<'t> Walk<'t> {
                 self.variables[cell].value = self.closure(function);
             }
             Statement::Assign(targets, values) => self.assign_all(targets, values),
-            Statement::Update(target, value) => self.update(target, value),
+            Statement::Update(operator, target, value) => self.update(*operator, target, value),
         }
     }
 
@@ -245,7 +279,7 @@ impl<'t> Walk<'t> {
             let is_endless = matches!(condition.form, Form::Boolean(true));
             let condition = walk.value(condition);
             last_test = round_began..walk.reads.len();
-            let ended = if is_endless { Flow::dead() } else { walk.test(&condition) };
+            let ended = if is_endless { Flow::dead() } else { walk.test_of_loop(&condition) };
             walk.begin_round(first_read..round_began);
             walk.body(body);
             ended
@@ -261,7 +295,7 @@ impl<'t> Walk<'t> {
                 return Flow::dead();
             }
             let condition = walk.value(condition);
-            let again = walk.test(&condition);
+            let again = walk.test_of_loop(&condition);
             mem::replace(&mut walk.flow, again)
         });
     }
@@ -279,7 +313,7 @@ impl<'t> Walk<'t> {
     }
 
     fn begin_round(&mut self, earlier_reads: Range<ReadId>) {
-        self.flow.begin_round(earlier_reads, |read| self.reads[read].is_used);
+        self.flow.begin_round(earlier_reads, |read| !self.reads[read].uses.is_empty());
     }
 
     /// Its locals stay in sight, for the condition of a `repeat`.
@@ -295,6 +329,8 @@ impl<'t> Walk<'t> {
         let outer_continued = mem::replace(&mut self.exits.continued, Flow::dead());
         let (scope, start) = (self.scope, (self.variables.len(), self.tables.len(), self.edits.len()));
         let (mut ended, mut carried) = (Flow::dead(), self.carried(start));
+        let outer_start = self.loop_start;
+        self.loop_start.get_or_insert(self.reads.len());
         while !self.flow.is_dead && self.given_up_at.is_none() {
             ended.join(round(self), &self.variables);
             self.scope = scope;
@@ -304,12 +340,13 @@ impl<'t> Walk<'t> {
                 break;
             }
         }
+        self.loop_start = outer_start;
         // A loop that has run no round has had nothing to use.
         let used = mem::replace(&mut self.flow, ended).used;
         let broken = mem::replace(&mut self.exits.broken, outer_broken);
         self.exits.continued = outer_continued;
         self.join(broken);
-        let used = Vec::from_iter(used.into_iter().filter(|read| self.flow.gap_after(*read).is_none()));
+        let used = Vec::from_iter(used.into_iter().filter(|(read, _)| self.flow.gap_after(*read).is_none()));
         self.flow.used.extend(used);
     }
 

@@ -43,7 +43,7 @@ fn a_refusal_names_the_read_the_gap_and_the_remedy_across_modules() {
                   slow.nap()\nself.state.gold = gold + 1\nend }\n";
     let module = "return {\nnap = function() world.sleep(1) end }";
     let message = "this changes self.state.gold, which line 3 read before the sleep on line 2 of slow, and other handlers \
-                   may change it meanwhile; read or test it after the sleep, or write world.sleep(ms, { hold = true }) to \
+                   may change it meanwhile; read it or repeat the test after the sleep, or write world.sleep(ms, { hold = true }) to \
                    keep them out, or { hold = false } if this is safe";
     assert_eq!(
         lint("s", &format!("{script}\0module slow\n{module}")),
@@ -87,11 +87,14 @@ fn a_handler_that_is_too_intricate_to_follow_must_spell_out_hold() {
     let check = || {
         for statement in intricate_statements() {
             let with = |before, after| lint("s", &handler(&format!("{before}\n{statement}\n{after}")));
-            for (found, line) in [(with("world.sleep(1)", ""), 2), (with("", "world.sleep(1)"), 4)] {
+            for (found, line) in
+                [(with("world.sleep(1)", ""), 2), (with("", "world.sleep(1)"), 4), (with("", "world.all({})"), 4)]
+            {
                 let is_refusal = |it: &Finding| it.line == line && it.message.contains("is too intricate");
                 assert!(matches!(&found[..], [only] if is_refusal(only)), "{statement:.80}: {found:?}");
             }
             assert_eq!(with("world.sleep(1, { hold = false })", ""), [], "{statement:.80}");
+            assert_eq!(with("", "world.all({\n}, { hold = false })"), [], "{statement:.80}");
             assert_eq!(with("", ""), [], "{statement:.80}");
         }
     };

@@ -107,13 +107,13 @@ fn a_second_look_does_not_let_the_first_value_be_written_back() {
 #[test]
 fn a_write_that_is_made_from_the_second_look_or_from_neither_goes_through() {
     for (body, expected) in [
-        ("if READ < 10 then wait(); WRITE<READ + 1> end", 3),
-        ("local paid = READ; wait(); WRITE<READ - paid * 2>", 0),
+        ("if READ < 10 then wait(); WRITE<READ + 1> end --[[refused]]", 3),
+        ("local paid = READ; wait(); WRITE<READ - paid * 2> --[[refused]]", 0),
         ("if READ == 7 then return end; wait(); if READ ~= 7 then WRITE<7> end", 7),
         ("local n = READ; wait(); n = READ; WRITE<n + 1>", 3),
         ("local n = READ; if n == 7 then error(`it is {n}`) end; wait(); if READ ~= 7 then WRITE<7> end", 7),
         ("if READ < 7 then wait(); local seven = math.max(7, #'') if READ < 7 then WRITE<seven> end end", 7),
-        ("local n = READ; wait(); if n == 1 then WRITE<READ + 1> end", 3),
+        ("local n = READ; wait(); if n == 1 then WRITE<READ + 1> end --[[refused]]", 3),
         (
             "local function take() if READ == 7 then return 0 end; wait(); if READ ~= 7 then WRITE<7> end; return 1 end
             local taken = take(); wait(); print(taken)",
@@ -128,7 +128,8 @@ fn a_write_that_is_made_from_the_second_look_or_from_neither_goes_through() {
     ] {
         // The last place's key is not known to be the one that is set.
         for &place in &PLACES[..4] {
-            assert!(!is_refused(body, place), "{body} on {place:?}");
+            // A deploy refuses an update that relies on an old read, but a stored script still makes it.
+            assert_eq!(is_refused(body, place), body.contains("refused"), "{body} on {place:?}");
             // Starting again is always right, and no one can tell.
             assert!(matches!(contested(body, place, false).0, Step::Restart), "{body} on {place:?}");
             let (step, number) = contested(body, place, true);

@@ -155,7 +155,7 @@ function actions.all(run: Run, step: Step, _: Note, all_actions: any)
             return index
         end
     end
-    for index, result in world.all(branches) do
+    for index, result in world.all(branches, { hold = false }) do
         assert(result == index, "world.all returned its results out of order")
     end
 end

@@ -398,14 +398,14 @@ function script.prize_is_paid_later(self, event)
         return
     end
     world.sleep(1000)
-    add(self.state.winnings, event.avatar, prize)
+    if (self.state.winnings[event.avatar] or 0) <= 100 then
+        add(self.state.winnings, event.avatar, prize)
+    end
     scores:set(event.avatar, (scores:get(event.avatar) or 0) + prize)
 end
 
 function script.record_is_updated(_, event)
-    if (carts:get(event.avatar) or { count = 0 }).count > 9 then
-        return
-    end
+    world.emit("cart", carts:get(event.avatar))
     world.sleep(1000)
     local cart = carts:get(event.avatar) or { count = 0 }
     cart.count += 1
@@ -460,6 +460,80 @@ function script.checks_asks_everyone_and_records(self)
         end,
     })
     self.state.total = answers[1] + answers[2]
+end
+
+function script.repeats_part_of_its_test(self)
+    if not self.state.open or self.state.stock <= 0 then
+        return
+    end
+    world.sleep(100)
+    if self.state.stock > 0 then
+        self.state.stock -= 1
+    end
+end
+
+function script.counts_what_it_has_shown(self)
+    world.emit("visits", self.state.visits or 0)
+    world.sleep(100)
+    self.state.visits += 1
+end
+
+function script.waits_for_stock(self)
+    while true do
+        if self.state.stock > 0 then
+            break
+        end
+        world.sleep(100)
+    end
+    self.state.stock -= 1
+end
+
+function script.burns_down(self)
+    while true do
+        self.state.fuel -= 1
+        if self.state.fuel <= 0 then
+            break
+        end
+        world.sleep(100)
+    end
+end
+
+function script.tries_while_it_is_open(self, event)
+    for _ = 1, 5 do
+        if self.state.open and not self.state.rider then
+            self.state.rider = event.avatar
+            return
+        end
+        world.sleep(100)
+    end
+end
+
+function script.takes_a_debt_and_pays_it_later(self, event)
+    local debt, order = self.state.debt, self.state.orders[event.avatar]
+    self.state.debt, self.state.orders[event.avatar] = 0, nil
+    world.sleep(100)
+    world.trade({ with = event.avatar, give = { coins = debt } })
+    world.send(order.to, "deliver", order.goods)
+end
+
+function script.greets_its_members_slowly(self)
+    for _, member in self.state.members do
+        world.send(member, "greet", self.state.greeting)
+        world.sleep(100)
+    end
+end
+
+function script.branches_have_keys_that_differ(self)
+    local asks = {}
+    for at, member in self.state.members do
+        asks[at] = function()
+            if not self.state.names[member] then
+                local name = world.call(member, "name")
+                self.state.names[member] = name
+            end
+        end
+    end
+    world.all(asks, { hold = false })
 end
 
 function script._init(self)

@@ -247,6 +247,102 @@ function script.branches_share_a_read(self, event)
     world.all(asks)
 end
 
+function script.sells_after_an_old_test(self)
+    if self.state.stock > 0 then
+        world.sleep(100)
+        self.state.stock -= 1 -- refused
+        self.state.stock = math.max(0, self.state.stock - 1) -- refused
+    end
+end
+
+function script.tests_an_old_value(self)
+    local stock = self.state.stock
+    world.sleep(100)
+    if stock ~= 0 then
+        self.state.stock -= 1 -- refused
+    end
+end
+
+function script.sells_twice_after_one_test(self)
+    assert(self.state.stock >= 2)
+    self.state.stock -= 1
+    world.sleep(100)
+    self.state.stock -= 1 -- refused
+end
+
+function script.tests_by_and(self)
+    local function sell()
+        world.lock("till")
+        self.state.stock -= 1 -- refused
+    end
+    return self.state.stock > 0 and sell()
+end
+
+function script.seats_after_an_old_test(self, event)
+    if #self.state.guests < 8 then
+        world.sleep(100)
+        table.insert(self.state.guests, event.avatar) -- refused
+        self.state.guests[#self.state.guests + 1] = event.avatar -- refused
+    end
+end
+
+function script.fills_a_cart_after_an_old_test(_, event)
+    if (book:get(event.avatar) or { count = 0 }).count > 9 then
+        return
+    end
+    world.sleep(100)
+    local cart = book:get(event.avatar) or { count = 0 }
+    cart.count += 1 -- refused
+    book:set(event.avatar, cart) -- refused
+end
+
+function script.pays_an_old_debt(self, event)
+    local debt, heir = self.state.debt, self.state.heir
+    world.sleep(100)
+    world.trade({ with = event.avatar, give = { coins = debt } }) -- refused
+    world.trade({ with = heir, give = { crown = 1 } }) -- refused
+    world.call(event.avatar, "credit", { coins = debt }) -- refused
+    world.send(event.avatar, "credit", debt) -- refused
+    world.write(event.avatar, { add = { coins = debt } }) -- refused
+    self.state.debt -= debt -- refused
+end
+
+function script.sends_in_one_round_and_clears_in_the_next(self, event)
+    for round = 1, 2 do
+        local count = self.state.count
+        if round == 1 then
+            world.send(event.avatar, "count", count)
+        elseif count > 0 then
+            self.state.count = 0 -- refused
+        end
+        world.sleep(100)
+    end
+end
+
+function script.emits_until_it_clears(self)
+    for round = 1, 2 do
+        if round == 2 and self.state.count > 0 then
+            self.state.count = 0 -- refused
+        else
+            world.emit("count", self.state.count)
+        end
+        world.sleep(100)
+    end
+end
+
+function script.branches_may_get_one_key(self, event)
+    local asks = {}
+    for at, seat in event.args do
+        asks[at] = function()
+            if not self.state.seats[seat] then
+                local guest = world.call("hall:queue", "next")
+                self.state.seats[seat] = guest -- refused
+            end
+        end
+    end
+    world.all(asks)
+end
+
 local Purse = {}
 Purse.__index = Purse
 
