@@ -272,8 +272,8 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [581](581-lock-waiter-outlives-its-object.md) | A handler that waits for a destroyed object's lock times out | Fixed |
 | [582](582-circle-stands-still.md) | Two objects that call each other in mid-work stand still until a timeout | Fixed |
 | [630](630-a-new-reign-releases-an-old-peek.md) | After a hidden pause, a new reign's check released a peek with too small an age | Fixed |
-| [640](640-leaves-that-read-their-callers-conflict.md) | Leaves that read their callers by a stored id meet in a circle | **Open** |
-| [641](641-buyers-refuse-a-holders-destroy.md) | Buyers' trades refuse a holder's destroy | **Open** |
+| [640](640-leaves-that-read-their-callers-conflict.md) | Leaves that read their callers by a stored id meet in a circle | Fixed |
+| [641](641-buyers-refuse-a-holders-destroy.md) | Buyers' trades refuse a holder's destroy | Fixed |
 | [700](700-waiting-drafts-keep-scarce-items.md) | Drafts that wait keep scarce items from other trades | **Open** |
 | [701](701-a-call-gets-another-calls-timeout.md) | After a wait in the line, a call got another call's timeout | Fixed |
 | [702](702-a-success-is-listed.md) | An event that succeeded is on its object's list of failures | Fixed |

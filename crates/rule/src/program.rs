@@ -142,6 +142,29 @@ impl Scenario {
         self.programs[program].iter().all(|op| op.suits_a_leaf())
     }
 
+    /// Whether any program that can run at the object writes, calls or trades. Those programs stand for its script.
+    pub fn has_letters(&self, object: usize) -> bool {
+        let mut asks = self.clients.concat();
+        asks.extend(self.watch.map(|program| Ask::Run(A, program)));
+        let mut runs = Vec::new();
+        while let Some(ask) = asks.pop() {
+            let Ask::Run(at, program) = ask else { continue };
+            if runs.contains(&(at, program)) {
+                continue;
+            }
+            runs.push((at, program));
+            for op in &self.programs[program] {
+                let (first, second) = match *op {
+                    Op::After(program) | Op::Also(program) => (Some(Ask::Run(at, program)), None),
+                    Op::Send(other, program) => (Some(Ask::Run(other, program)), None),
+                    op => op.letters(at),
+                };
+                asks.extend(first.into_iter().chain(second));
+            }
+        }
+        runs.iter().any(|(at, program)| *at == object && !self.is_leaf(*program))
+    }
+
     /// Whether the rest of a handler begins with a view, and the whitelist can tell that it leaves the object alone.
     pub fn only_views(&self, rest: &[Op]) -> bool {
         rest.first().is_some_and(|op| op.is_read()) && self.accepts(rest)

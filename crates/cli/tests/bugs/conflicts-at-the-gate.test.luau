@@ -1,5 +1,4 @@
--- Handlers that get `conflict` though their scripts do nothing wrong. State and items stay right.
-local known_bug = require("./known_bug")
+-- Handlers that wait for each other, or for buyers, and must get no `conflict`.
 
 local TWIN = [[return {
     strike = function(self)
@@ -12,7 +11,7 @@ local TWIN = [[return {
     end,
 }]]
 
-test("twins may call each other's leaf, which reads its caller by a stored id", known_bug(640, "in a circle of calls", function()
+test("twins may call each other's leaf, which reads its caller by a stored id", function()
     sim.deploy("twin", TWIN)
     sim.spawn("one:twin", { script = "twin", state = { twin = "two:twin", dealt = 0, health = 0 } })
     sim.spawn("two:twin", { script = "twin", state = { twin = "one:twin", dealt = 0, health = 0 } })
@@ -25,7 +24,7 @@ test("twins may call each other's leaf, which reads its caller by a stored id", 
             sim.wait(strike)
         end
     end
-end))
+end)
 
 local PIGGY = [[return {
     save = function(self, event)
@@ -42,7 +41,7 @@ local PIGGY = [[return {
     end,
 }]]
 
-test("a holder destroys its object while buyers' trades are being agreed", known_bug(641, "a trade that is under way", function()
+test("a holder destroys its object while buyers' trades are being agreed", function()
     sim.deploy("desk", "return { quote = function() return 5 end }")
     sim.deploy("piggy", PIGGY)
     sim.spawn("far:desk", { script = "desk" })
@@ -64,4 +63,4 @@ test("a holder destroys its object while buyers' trades are being agreed", known
         save({ "di", "ada" })
         sim.wait(smash)
     end
-end))
+end)

@@ -58,6 +58,10 @@ pub fn served_circles() -> Vec<Case> {
     let duel = mutual(|to| vec![Call(to, 2 + to), Add(X)], view_payer).plain();
     let after_sleep = mutual(|to| [vec![Sleep], pay(to), vec![Put(Y)]].concat(), count);
     let after_write = mutual(|to| vec![Add(X), Write(C, X, 1), Call(to, 2)], count);
+    let viewing_ring = of(
+        &[&[Add(X), Call(B, 3)], &[Add(X), Call(C, 4)], &[Add(X), Call(A, 5)], &[View(C)], &[View(A)], &[View(B)]],
+        &[&[Run(A, 0)], &[Run(B, 1)], &[Run(C, 2)]],
+    );
     let after_send = once(&[&[Get(Y), Send(B, 1), Call(B, 2), MORE], &[Call(A, 2), MORE], RECEIVE]);
     vec![
         case("both read, call and record", None, mutual(|to| vec![Get(Y), Call(to, 2), Put(X)], receive)),
@@ -88,6 +92,7 @@ pub fn served_circles() -> Vec<Case> {
         case("three read, call and record", None, ring(|call| vec![Get(Y), call, Put(X)])),
         case("three pay and call", None, ring(|call| vec![Get(X), Put(X), call])),
         case("three pay, call and record", None, ring(|call| vec![Get(X), Put(X), call, Put(X)])),
+        case("three count, and call one that views the next", LeafAwaitsLetters, viewing_ring),
         case("a member credits its hall", None, hall(&[Add(X), Call(A, 3)])),
         case("a member credits its hall, and goes on", NoOnePasses, hall(&[Add(X), Call(A, 3), MORE])),
         case("a member writes, and then credits its hall", None, hall(&[Add(X), Write(C, X, 1), Call(A, 3), Add(X)])),

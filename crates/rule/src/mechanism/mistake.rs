@@ -65,6 +65,7 @@ pub enum Mistake {
     AnyCalleeIsALeaf,
     LeafReadsFresh,
     LeafViewsItsCaller,
+    LeafAwaitsLetters,
     LeafIsNotEnforced,
     ReadsPassDeclared,
     CallsPassDeclared,

@@ -213,7 +213,9 @@ impl Turn<'_> {
         let is_declared = match op {
             Some(Op::Write(..)) => is_plain || *mistake == Mistake::AnyWriteLetsGo,
             Some(Op::Call(..)) if self.holds && *mistake == Mistake::HolderDeclaresNoCall => false,
-            Some(Op::Call(_, callee)) => is_plain && self.passes_for_leaf(callee),
+            Some(Op::Call(other, callee)) => {
+                is_plain && self.passes_for_leaf(callee) && (self.is_reader() || !self.may_await_letters(other, callee))
+            }
             _ => false,
         };
         let keeps = match (op, mistake) {
@@ -229,6 +231,19 @@ impl Turn<'_> {
 
     fn letters(&self, op: Option<Op>) -> (Option<Ask>, Option<Ask>) {
         op.map_or((None, None), |op| op.letters(self.owner.object))
+    }
+
+    /// Whether it has done nothing that anyone could see, and so can start again if its letter is refused.
+    fn is_reader(&self) -> bool {
+        let Handler { id, run, .. } = &self.handler;
+        let has_only_read = !run.has_effect && (!run.has_changes() || self.mistake == Mistake::RestartAfterAChange);
+        has_only_read && !ids::is_timer(*id) && !ids::is_send(*id) && !self.has_restarted()
+    }
+
+    /// Whether the callee's view could wait for its own object's declared letters, and so close a circle.
+    fn may_await_letters(&self, other: usize, callee: usize) -> bool {
+        let is_known = !self.scenario.is_redeployed && !matches!(self.mistake, Mistake::LeafAwaitsLetters);
+        is_known && self.scenario.programs[callee].iter().any(|op| op.is_read()) && self.scenario.has_letters(other)
     }
 
     fn passes_for_leaf(&self, callee: usize) -> bool {
@@ -350,10 +365,11 @@ impl Turn<'_> {
         let holds_for_one = matches!(op, Some(Op::Write(..) | Op::Call(..))) && !plan.is_declared;
         let begins_stretch = !if mistake == Mistake::NoKnockAfterASleep { run.has_effect } else { *keeps_gate };
         let is_first = holds_for_one && begins_stretch && self.owner.gate.iter().all(|holder| holder == id);
-        let has_only_read = !run.has_effect && (!run.has_changes() || mistake == Mistake::RestartAfterAChange);
-        let is_reader = has_only_read && !ids::is_timer(*id) && !ids::is_send(*id) && !self.has_restarted();
+        let is_reader = self.is_reader();
+        let may_be_refused = !plan.keeps.is_empty()
+            || matches!(op, Some(Op::Call(other, callee)) if self.may_await_letters(other, callee));
         let must_knock = is_first && !is_reader && !has_knocked && mistake != Mistake::NoKnock;
-        self.handler.can_restart = is_reader && (is_first || (plan.is_declared && !plan.keeps.is_empty()));
+        self.handler.can_restart = is_reader && (is_first || (plan.is_declared && may_be_refused));
         let is_to_another =
             |letter: &Request| letter.target() != self.owner.object || mistake == Mistake::KnocksAtItself;
         let letter = letter.filter(|letter| must_knock && is_to_another(letter))?;

@@ -88,7 +88,7 @@ struct Rehearsal<'a> {
 pub fn advice(heap: &Heap, handlers: &Ref, names: &[Name]) -> Vec<Finding> {
     let (stack, mut findings) = (heap.vm.main(), Vec::new());
     let (leaves, _) = leaves(heap, handlers, names);
-    let non_leaves = &names.iter().filter(|name| !leaves.contains(*name)).cloned().collect();
+    let non_leaves = &names.iter().filter(|name| !leaves.contains_key(*name)).cloned().collect();
     let mut run = Run::default();
     run.handlers = handlers.alias();
     // Nothing runs beside a start in any case.

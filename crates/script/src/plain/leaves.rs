@@ -12,6 +12,14 @@ use crate::heap::Heap;
 use crate::luau::{Kind, Prototype, Ref, Stack, Table, Val};
 use lanternfall_model::{Map, Name, Set};
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Leaf {
+    AwaitsNoLetter,
+    /// It reads, and another handler of its script may write or call. A read waits for its object's letters to the same
+    /// target, so a call to this leaf can close a circle.
+    MayAwaitLetters,
+}
+
 /// Where the function in a register has come from.
 #[derive(Clone, Copy)]
 enum Origin<'a> {
@@ -47,13 +55,16 @@ struct Reached<'a> {
 
 /// Also returns the cost. Once that is a stretch's worth, no further handler is a leaf.
 #[cold]
-pub fn leaves(heap: &Heap, handlers: &Ref, names: &[Name]) -> (Set<Name>, u64) {
+pub fn leaves(heap: &Heap, handlers: &Ref, names: &[Name]) -> (Map<Name, Leaf>, u64) {
     let stack = heap.vm.main();
     let mut search = Search { stack, builtins: heap.builtins(), members: Map::default(), steps: 0 };
     search.list_members(stack.kept(handlers));
     let handler = |name: &Name| Some(stack.kept(handlers).table()?.field(stack.new_text(name.as_bytes())));
-    let leaves = names.iter().filter(|name| handler(name).and_then(|it| search.prove_leaf(it)).is_some());
-    (leaves.cloned().collect(), STEP_COST * search.steps)
+    let reached = Vec::from_iter(names.iter().filter_map(|name| Some((name, search.reach(handler(name)?)?))));
+    let has_letters = reached.len() < names.len();
+    let kind = |it: Reached| if it.has_read && has_letters { Leaf::MayAwaitLetters } else { Leaf::AwaitsNoLetter };
+    let leaves = reached.into_iter().filter(|(_, it)| !(it.has_read && it.names_caller));
+    (leaves.map(|(name, it)| (name.clone(), kind(it))).collect(), STEP_COST * search.steps)
 }
 
 impl<'a> Search<'a> {
@@ -85,13 +96,14 @@ impl<'a> Search<'a> {
         }
     }
 
-    fn prove_leaf(&mut self, handler: Val<'a>) -> Option<()> {
+    /// Gives nothing if the handler may write, call or trade.
+    fn reach(&mut self, handler: Val<'a>) -> Option<Reached<'a>> {
         let mut reached = Reached::default();
         self.call(&[Origin::Value(handler)], &mut reached)?;
         while let Some(function) = reached.unsearched.pop() {
             self.search(&function, &mut reached)?;
         }
-        (!(reached.has_read && reached.names_caller)).then_some(())
+        Some(reached)
     }
 
     fn search(&mut self, function: &Function<'a>, reached: &mut Reached<'a>) -> Option<()> {

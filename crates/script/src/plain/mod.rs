@@ -16,7 +16,7 @@ mod walk;
 
 pub use advice::advice;
 pub use builtins::Builtins;
-pub use leaves::leaves;
+pub use leaves::{Leaf, leaves};
 
 use crate::heap::Heap;
 use crate::run::Run;

@@ -351,13 +351,31 @@ fn generated_handlers_use_no_more_than_is_proved() {
 }
 
 #[test]
-fn a_leaf_can_reach_no_write_call_or_trade_and_no_view_of_its_caller() {
+fn a_leaf_takes_no_view_of_its_caller_and_any_other_may_await_its_scripts_letters() {
+    let cases = [
+        ("world.read('r:c')", "world.send('r:b', 'x')", Some(lanternfall_script::Leaf::AwaitsNoLetter)),
+        ("world.read('r:c')", "world.call('r:b', 'x')", Some(lanternfall_script::Leaf::MayAwaitLetters)),
+        ("world.read(event.from)", "", None),
+        ("peek(event.from)", "", None),
+    ];
+    for (view, other, leaf) in cases {
+        let source = format!(
+            "local function peek(id) return world.items(id) end
+            return {{ go = function(self, event) return {view} end, other = function() {other} end }}"
+        );
+        let mut rig = Rig::module(&source, json!({}));
+        assert_eq!(rig.engine.leaf(&rig.script, &"bo".into(), &"go".into()).0, leaf, "{view}, {other}");
+    }
+}
+
+#[test]
+fn a_leaf_can_reach_no_write_call_or_trade() {
     let leaves = [
         "for _, n in ipairs(self.state.list) do bump(self, n) end return self.state[event.args.field]",
         "self:tidy(); M.tidy(self); pcall(bump, self, 1); emit('give', event.offer.give)",
         "claims:set(event.from, ('a'):rep(2)); world.send(event.from, 'give')",
         "local function add(n) bump(self, n) end add(1); table.sort({}, function(a, b) return a < b end)",
-        "world.sleep(1); return world.read('r:c').state",
+        "world.sleep(1)",
     ];
     let others = [
         "world.write('r:b', {})",
@@ -376,8 +394,6 @@ fn a_leaf_can_reach_no_write_call_or_trade_and_no_view_of_its_caller() {
         "xpcall(ask, print)",
         "table.foreach({ 1 }, ask)",
         "callable()",
-        "return world.read(event.from)",
-        "return peek(event.from)",
     ];
     let cases = leaves.map(|body| (body, true)).into_iter().chain(others.map(|body| (body, false)));
     for (body, is_leaf) in cases {
@@ -385,7 +401,6 @@ fn a_leaf_can_reach_no_write_call_or_trade_and_no_view_of_its_caller() {
             "{TOP}
             local call = world.call
             local function ask() return call('r:b', 'x') end
-            local function peek(id) return world.items(id) end
             local callable = setmetatable({{}}, {{ __call = ask }})
             function Ask() ask() end
             function M.give(self) ask() end
@@ -393,7 +408,7 @@ fn a_leaf_can_reach_no_write_call_or_trade_and_no_view_of_its_caller() {
             return M"
         );
         let mut rig = Rig::module(&source, json!({}));
-        assert_eq!(rig.engine.is_leaf(&rig.script, &"bo".into(), &"go".into()).0, is_leaf, "{body}");
+        assert_eq!(rig.engine.leaf(&rig.script, &"bo".into(), &"go".into()).0.is_some(), is_leaf, "{body}");
     }
 }
 

@@ -2,7 +2,8 @@
 //! callee's owner knows which those are.
 //!
 //! A reader just guesses that it is one. The letter says so, the callee's owner refuses it if that is wrong, and the reader
-//! starts again. Any other caller cannot start again once its turn stands, so it first asks.
+//! starts again. Any other caller cannot start again once its turn stands, so it first asks. The answer is no for a leaf
+//! that may wait for its own object's letters, since a circle could refuse that call.
 
 use super::callers::Mark;
 use super::questions::{Query, send_question};
@@ -14,7 +15,7 @@ use crate::owner::running::turn::Actions;
 use crate::{Topic, Word};
 use lanternfall_model::protocol::{Op, Reply};
 use lanternfall_model::{Code, Error, Map, Name, Set};
-use lanternfall_script::{Call, Engine};
+use lanternfall_script::{Call, Engine, Leaf};
 
 /// How long an answer counts for other callers. A deploy that ends a leaf can give `conflict` for so long.
 const TRUST_MS: u64 = 1_000;
@@ -53,8 +54,8 @@ impl Owner {
         let has_asked_enough =
             handler.first_id.is_some() || handler.asking().is_some_and(|it| it.answers() >= QUESTIONS);
         match self.heard_of(handler, (id, name)) {
+            _ if is_reader && !self.gates().leaves.doubts.contains(&(handler.start.kind, name.clone())) => Ok(true),
             Some(is_leaf) => Ok(is_leaf),
-            None if is_reader && !self.gates().leaves.doubts.contains(&(handler.start.kind, name.clone())) => Ok(true),
             None if has_asked_enough => Ok(false),
             None => Err((id.clone(), Topic::Leaf(name.clone()))),
         }
@@ -62,7 +63,7 @@ impl Owner {
 
     /// Whether a reader's letter is a call to a callee that it has not heard to be a leaf.
     pub(super) fn is_guess(&self, handler: &Handler, actions: &Actions) -> bool {
-        matches!(&actions.calls[..], [(_, Call::Call { id, name, .. })] if self.heard_of(handler, (id, name)).is_none())
+        matches!(&actions.calls[..], [(_, Call::Call { id, name, .. })] if self.heard_of(handler, (id, name)) != Some(true))
     }
 
     /// A handler's letter has been refused. If it was a declared call, its like ask first from now on.
@@ -86,7 +87,7 @@ impl Owner {
         let Some(kind) = kind.filter(|kind| !self.has_other_version(id, *kind)) else { return false };
         let (script, creator) =
             (&self.code.scripts.kinds[kind as usize].script, &self.books.kinds[kind as usize].creator);
-        script.as_ref().is_some_and(|script| engine.is_leaf(script, creator, name).0)
+        script.as_ref().is_some_and(|script| engine.leaf(script, creator, name).0 == Some(Leaf::AwaitsNoLetter))
     }
 
     /// Asks about a turn's callee without waiting for the answer, so that the next run of this turn or of its like need not.
@@ -124,7 +125,7 @@ impl Owner {
         let (script, name) = (&handler.script, &handler.start.event.name);
         let may_run = match handler.mark() {
             None | Some(Mark::OneTurn) => true,
-            Some(Mark::Leaf) => !script.has_handler(name) || engine.is_leaf(script, creator, name).0,
+            Some(Mark::Leaf) => !script.has_handler(name) || engine.leaf(script, creator, name).0.is_some(),
             Some(Mark::Question | Mark::Tracer) => false,
         };
         if !may_run {

@@ -54,7 +54,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// Of looking at one waiter, or at one use, in the engine's units.
-const LOOK_COST: usize = 150;
+pub(super) const LOOK_COST: usize = 150;
 
 /// An object and its life.
 type Key = (Name, u32);

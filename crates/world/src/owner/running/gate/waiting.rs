@@ -6,7 +6,6 @@ use super::questions::Asking;
 use super::want::{Asker, Blocker, Keeps, Need, Want};
 use super::{Key, LOOK_COST, key};
 use crate::context::Context;
-use crate::ledger::Start;
 use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::{Handler, Lived};
@@ -285,18 +284,6 @@ impl Owner {
             unreachable!("just seen")
         };
         self.apply_waiting_write(*job, cx);
-    }
-
-    /// The object is to be destroyed. Those who wait for its holder have had no effect, so their trades must not prevent that.
-    pub(in crate::owner) fn drop_votes_behind_holder(&mut self, start: &Start, cx: &mut Context) {
-        let Some(gate) = self.gates().of(start).filter(|gate| !gate.holders.is_empty()) else { return };
-        let handler_of = |(_, waiter): (u64, &Waiter)| if let Who::Handler(id) = waiter.who { Some(id) } else { None };
-        for id in Vec::from_iter(gate.line.iter().filter_map(handler_of)) {
-            self.schedule.queues.charge(LOOK_COST);
-            if self.running.handlers.by_id[&id].recall.has_live_trade() {
-                self.note_lapse(id, cx);
-            }
-        }
     }
 
     /// Has a handler in the line run again, whatever it waits for.
