@@ -38,6 +38,43 @@ const CASES: [(&str, &str, &str); 10] = [
     ("loop_map", SMALL, "loop_map"),
 ];
 
+/// The scripts of the workload `town`, each with its handler.
+const TOWN: [(&str, &str); 8] = [
+    ("innkeeper", "talk"),
+    ("campfire", "say"),
+    ("club-door", "knock"),
+    ("allotment", "water"),
+    ("quest-post", "report"),
+    ("dartboard", "throw"),
+    ("bakery", "buy"),
+    ("citizen", "practise"),
+];
+
+fn town_bundle(script: &str) -> String {
+    let text = |name| std::fs::read_to_string(format!("{}/../../workloads/town/{name}.luau", env!("CARGO_MANIFEST_DIR")));
+    let modules = ["ranks", "speech"].map(|module| format!("\0module {module}\n{}", text(module).unwrap()));
+    text(script).unwrap() + &modules.concat()
+}
+
+fn town_host() -> Idle {
+    let bed = json!({"crop": "leeks", "height": 0, "is_wet": false, "waterings": 0});
+    let topic = |line: &str| json!({"line": format!("{line}, %s."), "choices": [format!("More of {line}"), "Goodbye"]});
+    let (profile, skills) = (json!({"name": "Ash 7", "guild": "Smiths", "xp": 907}), json!({"archery": 0, "fencing": 0}));
+    let state = json!({
+        "beds": {"east": bed, "north": bed, "south": bed},
+        "topics": {"rooms": topic("Four coins a night"), "rumours": topic("The mill is haunted"), "weather": topic("Rain")},
+        "recent": Vec::from_iter((0..6).map(|n| format!("[Smiths] Ash {n}: anyone for the mill run tonight?"))),
+        "wares": {"bun": {"price": 2, "sold": 0}, "loaf": {"price": 5, "sold": 0}, "pie": {"price": 12, "sold": 0}},
+        "guilds": ["Weavers", "Smiths"], "is_open": true, "office": "r1:office", "profile": profile, "skills": skills,
+        "lessons": 0, "reports": 0, "said": 0, "sales": 0, "waterings": 0,
+    });
+    let remote = json!({
+        "profile": profile, "skills": skills, "lessons": 0, "pose": {"at": 0, "facing": 0, "gait": "idle"},
+        "outfit": {"hat": "felt cap", "coat": "oilskin", "colours": [40, 90, 7]},
+    });
+    Idle { state: Packed::from_json(&state), remote: Packed::from_json(&remote) }
+}
+
 struct Idle {
     state: Packed,
     remote: Packed,
@@ -83,8 +120,17 @@ impl Host for Idle {
 fn event(name: &str, number: usize) -> Invocation {
     let offer = (name == "buy").then(|| Offer { give: Items::of([("coins", 10)]), ..Offer::default() });
     let walker = |offset: usize| format_name!("walker-{}", 100_000 + 10 * number + offset);
-    let args =
-        if name == "rank" { Packed::from_json(&(0..10).map(|n| json!(walker(n))).collect()) } else { Packed::NIL };
+    let args = Packed::from_json(&match name {
+        "rank" => (0..10).map(|n| json!(walker(n))).collect(),
+        "talk" => json!({"topic": "rooms"}),
+        "say" => json!({"text": format!("Drat that knave took my {number} pies"), "saying": 3}),
+        "water" => json!({"bed": "north"}),
+        "report" => json!({"quest": "lost-sheep", "done": 2}),
+        "throw" => json!({"darts": [{"points": 7}, {"points": 20}, {"points": 3, "times": 2}]}),
+        "buy" => json!({"ware": "pie"}),
+        "practise" => json!({"skill": "fencing", "hours": 1}),
+        _ => json!(null),
+    });
     let avatar = Some(walker(0));
     Invocation { object: "r1:stall".into(), name: name.into(), args, avatar, offer, ..Invocation::default() }
 }
@@ -179,6 +225,9 @@ fn main() {
         wanted => {
             let cases = CASES.into_iter().filter(|(name, ..)| wanted.is_none_or(|wanted| wanted == *name));
             cases.for_each(|case| time_events(case, once, host));
+            for (script, handler) in TOWN.into_iter().filter(|it| wanted.is_none_or(|wanted| [it.1, "town"].contains(&wanted))) {
+                time_events((handler, &town_bundle(script), handler), once, &mut town_host());
+            }
         }
     }
 }
