@@ -51,7 +51,8 @@ const TOWN: [(&str, &str); 8] = [
 ];
 
 fn town_bundle(script: &str) -> String {
-    let text = |name| std::fs::read_to_string(format!("{}/../../workloads/town/{name}.luau", env!("CARGO_MANIFEST_DIR")));
+    let text =
+        |name| std::fs::read_to_string(format!("{}/../../workloads/town/{name}.luau", env!("CARGO_MANIFEST_DIR")));
     let modules = ["ranks", "speech"].map(|module| format!("\0module {module}\n{}", text(module).unwrap()));
     text(script).unwrap() + &modules.concat()
 }
@@ -59,7 +60,8 @@ fn town_bundle(script: &str) -> String {
 fn town_host() -> Idle {
     let bed = json!({"crop": "leeks", "height": 0, "is_wet": false, "waterings": 0});
     let topic = |line: &str| json!({"line": format!("{line}, %s."), "choices": [format!("More of {line}"), "Goodbye"]});
-    let (profile, skills) = (json!({"name": "Ash 7", "guild": "Smiths", "xp": 907}), json!({"archery": 0, "fencing": 0}));
+    let (profile, skills) =
+        (json!({"name": "Ash 7", "guild": "Smiths", "xp": 907}), json!({"archery": 0, "fencing": 0}));
     let state = json!({
         "beds": {"east": bed, "north": bed, "south": bed},
         "topics": {"rooms": topic("Four coins a night"), "rumours": topic("The mill is haunted"), "weather": topic("Rain")},
@@ -225,7 +227,9 @@ fn main() {
         wanted => {
             let cases = CASES.into_iter().filter(|(name, ..)| wanted.is_none_or(|wanted| wanted == *name));
             cases.for_each(|case| time_events(case, once, host));
-            for (script, handler) in TOWN.into_iter().filter(|it| wanted.is_none_or(|wanted| [it.1, "town"].contains(&wanted))) {
+            for (script, handler) in
+                TOWN.into_iter().filter(|it| wanted.is_none_or(|wanted| [it.1, "town"].contains(&wanted)))
+            {
                 time_events((handler, &town_bundle(script), handler), once, &mut town_host());
             }
         }

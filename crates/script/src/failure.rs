@@ -2,44 +2,22 @@
 
 use crate::gaps::lost_update;
 use crate::luau::{Flow, Kind, Known, Slot, Stack, Table};
-use crate::releases::{Format, Rules};
+use crate::releases::Quirk;
 use crate::run::Run;
 use crate::value;
 use lanternfall_model::limits::LOG_LINE_BYTES;
 use lanternfall_model::{Cause, Code, Error};
-use std::borrow::Cow;
 
 /// Throwing and catching a C++ exception.
 const CAUGHT_COST: usize = 2_500;
 const READONLY: &[u8] = b"attempt to modify a readonly table";
-
-/// Words of a `conflict`, and what they were up to a release, newest first. A handler may keep a message, so its replay
-/// must get the same one. Any other that a script can catch needs such an entry before it is reworded.
-const REWORDED: [(Format, &str, &str); 3] = [
-    (Format::Fourth, "or give the sleep or lock { hold = true }", "or take world.lock first"),
-    (
-        Format::Second,
-        "use only what you read after the wait, or take world.lock first",
-        "read it again after the wait, or use world.lock",
-    ),
-    (Format::Second, "again after the wait, or from its store.", "again after the wait."),
-];
-
-fn as_worded_for(rules: Rules, message: &str) -> Cow<'_, str> {
-    let applies = |release| match release {
-        Format::Second => rules.refuse_as_up_to(release),
-        _ => rules.are_up_to(release),
-    };
-    let rewordings = REWORDED.iter().filter(|(release, ..)| applies(*release));
-    rewordings.fold(message.into(), |message, (_, new, old)| message.replace(new, old).into())
-}
 
 /// Pushes `{ code, message, had_effect? }`.
 pub fn push_error(stack: Stack, error: &Error) {
     stack.meter().charge(200);
     stack.reserve(4);
     stack.push_table(0, 2);
-    let message = as_worded_for(stack.rules(), &error.message);
+    let message = stack.rules().wording(&error.message);
     for (key, text) in [(Known::Code, error.code.as_str()), (Known::Message, &*message)] {
         stack.push_known(key);
         stack.push_text(text);
@@ -135,7 +113,7 @@ pub fn on_caught(stack: Stack, run: &Run) {
     if stack.meter().stopped().is_none()
         && stack.top() > 0
         // Luau's own errors stay text, as in stock Luau, except where the cause may be a `conflict`.
-        && (run.state.has_frozen_tables || run.last_guarded.is_some() || run.notes.rules.are_first())
+        && (run.state.has_frozen_tables || run.last_guarded.is_some() || run.notes.rules.have(Quirk::ExplainsEveryFrozenTable))
         && let Some(error) = stack.text(-1).and_then(|text| explain_readonly(text, run))
     {
         push_error(stack, &error);

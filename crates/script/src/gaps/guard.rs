@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::luau::{Stack, Val};
 use crate::meter::Stop;
 use crate::notes::{self, Tag};
-use crate::releases::Format;
+use crate::releases::Quirk;
 use crate::run::Run;
 use crate::value::{self, look_alike};
 use bytes::Bytes;
@@ -157,13 +157,13 @@ impl Context<'_> {
         if let Some(lost) = lost {
             lost.note_change(part, values);
         }
-        let Some(guards) = self.guards.as_deref_mut().filter(|_| !notes.rules.are_first()) else {
+        let Some(guards) = self.guards.as_deref_mut().filter(|_| !notes.rules.have(Quirk::NoGuard)) else {
             return Change::Harmless;
         };
         let waits = match *opened_in >= Some(seen_in) {
             true => Waits::Open,
             // Releases let plain writes land during any wait. Today only a call back can, and that runs inside its caller.
-            false if notes.rules.are_up_to(Format::Fourth) => Waits::All,
+            false if notes.rules.have(Quirk::NoGate) => Waits::All,
             false => return Change::Harmless,
         };
         let guarded = guards.of(handler_of(event), waits);
@@ -178,7 +178,11 @@ impl Context<'_> {
     #[cold]
     pub fn restart_unless_bound(&mut self, stack: Stack) -> Result<(), Stop> {
         let is_free = self.host.as_deref().is_some_and(|host| !host.has_had_effect());
-        if is_free && !self.run.notes.rules.are_first() { Err(stack.meter().stop(Stop::Restart)) } else { Ok(()) }
+        if is_free && !self.run.notes.rules.have(Quirk::NoGuard) {
+            Err(stack.meter().stop(Stop::Restart))
+        } else {
+            Ok(())
+        }
     }
 
     /// For an assignment to a part that another has changed. A replay goes by its notes, which a release may have made.
@@ -225,7 +229,7 @@ impl Context<'_> {
             return Err(stack.meter().stop(Stop::Restart).into());
         }
         let notes = &mut self.run.notes;
-        stack.meter().allocated_outside(match notes.rules.are_up_to(Format::Third) {
+        stack.meter().allocated_outside(match notes.rules.have(Quirk::BareLostNotes) {
             true => notes.put(Tag::Lost, &()),
             false => notes.put(Tag::Lost, &notes::place_of_write(&name, stack.line().unwrap_or(0))),
         });

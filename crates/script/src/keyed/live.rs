@@ -8,7 +8,7 @@ use super::Stores;
 use crate::context::Context;
 use crate::gaps::Part;
 use crate::luau::{Ref, Slot, Stack, Val};
-use crate::releases::Format;
+use crate::releases::Quirk;
 use crate::value::{self, look_alike};
 use lanternfall_model::{Error, Name, Packed};
 
@@ -39,7 +39,7 @@ impl Context<'_> {
         (store, key): (&Name, &Name),
         value: &Packed,
     ) -> Result<Val<'a>, Error> {
-        if self.run.notes.rules.are_up_to(Format::Second) {
+        if self.run.notes.rules.have(Quirk::LooseStores) {
             return Ok(value::decode(stack, value.bytes())?);
         }
         let turn = self.run.turn;

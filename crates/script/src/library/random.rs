@@ -4,7 +4,7 @@ use super::guard;
 use crate::context::Context;
 use crate::luau::{Flow, Slot, Stack};
 use crate::notes::Tag;
-use crate::releases::Format;
+use crate::releases::Quirk;
 use lanternfall_model::limits::COUNT_END;
 use lanternfall_model::{Code, Error};
 
@@ -39,7 +39,8 @@ fn step_as_at_first(state: &mut u64) -> u64 {
 fn state<'c>(stack: Stack, context: &'c mut Context) -> Result<&'c mut u64, Error> {
     if context.run.random.is_none() {
         let seed = context.input(stack, Tag::Seed, |host| Ok(host.random_seed()))?;
-        context.run.random = Some(if context.run.notes.rules.are_first() { seed } else { seeded(seed) });
+        context.run.random =
+            Some(if context.run.notes.rules.have(Quirk::FirstGenerator) { seed } else { seeded(seed) });
     }
     context.run.has_drawn = true;
     Ok(context.run.random.get_or_insert_default())
@@ -47,7 +48,7 @@ fn state<'c>(stack: Stack, context: &'c mut Context) -> Result<&'c mut u64, Erro
 
 /// Version 0.1 took no text for a number.
 fn number(stack: Stack, slot: Slot) -> Option<f64> {
-    if stack.rules().refuse_as_up_to(Format::First) { stack.number(slot) } else { stack.coerced_number(slot) }
+    if stack.rules().have(Quirk::FirstLibrary) { stack.number(slot) } else { stack.coerced_number(slot) }
 }
 
 /// As Luau reads a bound, but up to 2^53, where its own overflows past 2^31.
@@ -56,7 +57,7 @@ fn whole(stack: Stack, slot: Slot) -> Option<i64> {
 }
 
 fn random(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
-    let is_first = context.run.notes.rules.are_first();
+    let is_first = context.run.notes.rules.have(Quirk::FirstGenerator);
     let range = match stack.top() {
         0 => {
             let state = state(stack, context)?;
@@ -69,7 +70,7 @@ fn random(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
         count => whole(stack, 1).zip(whole(stack, 2)).filter(|_| count == 2 || is_first),
     };
     let Some((low, high)) = range.filter(|(low, high)| low <= high) else {
-        if stack.rules().refuse_as_up_to(Format::First) {
+        if stack.rules().have(Quirk::FirstLibrary) {
             return Err(Code::Invalid.because("math.random needs a range of numbers that is not empty"));
         }
         // The builtin raises its own error. It must get no bound that it would wrap round, and so accept.
@@ -94,12 +95,13 @@ fn random(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
 fn randomseed(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
     let seed = match number(stack, 1) {
         Some(seed) => seed,
-        None if stack.rules().refuse_as_up_to(Format::First) => {
+        None if stack.rules().have(Quirk::FirstLibrary) => {
             return Err(Code::Invalid.because("math.randomseed needs a number"));
         }
         None => return Ok(Flow::Builtin),
     };
-    let state = if context.run.notes.rules.are_first() { seed.to_bits() } else { seeded(seed as i64 as u64) };
+    let state =
+        if context.run.notes.rules.have(Quirk::FirstGenerator) { seed.to_bits() } else { seeded(seed as i64 as u64) };
     context.run.random = Some(state);
     Ok(Flow::Return(0))
 }

@@ -5,21 +5,23 @@
 
 mod guesses;
 mod lost;
+mod quirks;
 
 use guesses::Guesses;
 pub use lost::LostNotes;
+pub use quirks::Quirk;
 use std::sync::{Arc, Mutex};
 
 /// Which release began a handler. The numbers are those in its notes.
 #[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
 pub enum Format {
-    /// Version 0.1. Every wait ended a turn, and nothing else did. It let more values into the state.
+    /// Version 0.1.
     First = 2,
-    /// Release 76422ca. It gave copies of a store's tables, dropped the sign of zero, and refused less.
+    /// Release 76422ca.
     Second,
-    /// Release 62b93f0. Shards had no budgets, fewer things counted as a read, and a `Lost` note did not name its write.
+    /// Release 62b93f0.
     Third,
-    /// Release 7cc21189. Sleeps and locks took no options.
+    /// Release 7cc21189.
     Fourth,
     #[default]
     Current,
@@ -39,31 +41,15 @@ pub fn predate_budgets(notes: &[u8]) -> bool {
 
 #[derive(Clone, Copy, Default)]
 pub struct Rules {
-    pub format: Format,
+    format: Format,
     /// The release whose refusals, and words for them, the handler gets. Those after `Second` gave older handlers their own
     /// and left no sign of that, so a replay tries each in turn.
-    pub refusals: Format,
+    refusals: Format,
 }
 
 impl Rules {
     /// Top-level code runs again on every node long after its deploy, so it may do all that any release let it.
     pub const OF_TOP_LEVEL: Rules = Rules { format: Format::First, refusals: Format::Current };
-
-    /// Whether that release, or an earlier one, began the handler.
-    #[inline]
-    pub fn are_up_to(self, format: Format) -> bool {
-        self.format <= format
-    }
-
-    #[inline]
-    pub fn are_first(self) -> bool {
-        self.format == Format::First
-    }
-
-    #[inline]
-    pub fn refuse_as_up_to(self, format: Format) -> bool {
-        self.refusals <= format
-    }
 
     /// Version 0.1 never held a vector, so a handler that is given one has outlived that version.
     pub fn after_vector(self) -> Rules {

@@ -4,6 +4,7 @@
 //! part of the state that a handler only moves, or leaves alone, is encoded as it was. Lists without nulls share one mark.
 
 use crate::luau::{Known, Stack, Table, Val};
+use crate::releases::Quirk;
 use lanternfall_model::packed::Fields;
 use lanternfall_model::{Packed, Value};
 
@@ -65,7 +66,7 @@ fn attach<'a>(stack: Stack<'a>, table: Table<'a>, at: usize, nulls: &[u8]) {
 #[cold]
 pub fn keep_null_elements<'a>(stack: Stack<'a>, list: Table<'a>, count: usize) {
     let nulls: Vec<u8> = (0..count).map(|at| list.element(at).is_none_or(Val::is_nil).into()).collect();
-    if nulls.contains(&1) && !stack.rules().are_first() {
+    if nulls.contains(&1) && !stack.rules().have(Quirk::LooseTables) {
         attach(stack, list, OF_LIST, &nulls);
     }
 }
@@ -73,7 +74,7 @@ pub fn keep_null_elements<'a>(stack: Stack<'a>, list: Table<'a>, count: usize) {
 /// Records which of the fields that a table was decoded from are null.
 #[cold]
 pub fn keep_null_fields<'a>(stack: Stack<'a>, map: Table<'a>, fields: Fields) {
-    if stack.rules().are_first() {
+    if stack.rules().have(Quirk::LooseTables) {
         return;
     }
     let nulls = Packed::build(|writer| {
