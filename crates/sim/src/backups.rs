@@ -6,9 +6,15 @@ use crate::cluster::{ClientIndex, Cluster, RequestId};
 use crate::faults::Faults;
 use fastrand::Rng;
 use lanternfall_client::Call;
-use lanternfall_model::backup::{Backup, Captured, FREEZE_MS, Page, Row, Settlement, cover_the_world, shard_addresses};
+use lanternfall_model::backup::{Backup, Captured, Cut, Cutter, Page, Round, Row, Settlement, may_pass};
 use lanternfall_model::protocol::{Op, Reply};
-use lanternfall_model::{Code, Map, Micros, Name, Principal, SECOND};
+use lanternfall_model::{Code, MS, Map, Micros, Name, Principal, SECOND};
+
+/// The longest time over which a round's requests leave, and the time between two looks at their answers.
+const SPREAD: Micros = 80 * MS;
+const POLL: Micros = 20 * MS;
+/// A cut may give way to another backup's after this long without a request.
+const GIVES_WAY: Micros = 3 * SECOND;
 
 /// A complete backup, with its holds and sends settled.
 #[derive(Clone, Default)]
@@ -36,16 +42,25 @@ impl Taken {
     }
 }
 
-/// One try at a backup.
 struct Taker {
     client: ClientIndex,
     rng: Rng,
-    take: u64,
-    shards: Vec<Name>,
-    round: Backup,
-    unsent: Vec<(Name, Backup)>,
-    asked: Vec<RequestId>,
-    taken: Taken,
+    began: Micros,
+    cutter: Cutter,
+}
+
+/// A round of the cut that is under way.
+struct Asking {
+    round: Round,
+    began: Micros,
+    /// For each of the round's shards, once it has been asked.
+    requests: Vec<Option<RequestId>>,
+}
+
+/// A shard's pages so far, and the request for the next unless it has been read.
+struct Part {
+    pages: Vec<Page>,
+    request: Option<RequestId>,
 }
 
 pub fn plan(faults: &mut Faults, cluster: &mut Cluster, at: Micros, rng: Rng) {
@@ -55,75 +70,99 @@ pub fn plan(faults: &mut Faults, cluster: &mut Cluster, at: Micros, rng: Rng) {
 
 impl Taker {
     fn begin(client: ClientIndex, mut rng: Rng, faults: &mut Faults, cluster: &mut Cluster) {
-        let (take, shards) = (rng.u64(..), shard_addresses(cluster.map()));
-        let round = Backup::Freeze { take, ms: rng.u32(250..=FREEZE_MS) };
-        let taken = Taken { began: cluster.now(), ..Taken::default() };
-        let mut taker =
-            Taker { client, rng, take, shards, round: round.clone(), unsent: Vec::new(), asked: Vec::new(), taken };
-        taker.begin_round(round);
-        taker.proceed(faults, cluster);
+        Taker { client, cutter: Cutter::new(rng.u64(..)), rng, began: cluster.now() }.begin_round(faults, cluster);
     }
 
-    fn begin_round(&mut self, request: Backup) {
-        self.unsent = self.shards.iter().map(|shard| (shard.clone(), request.clone())).collect();
-        self.rng.shuffle(&mut self.unsent);
-        self.round = request;
+    fn begin_again(mut self, faults: &mut Faults, cluster: &mut Cluster) {
+        let at = cluster.now() + self.rng.u64(..2 * SECOND);
+        faults.errand_at(at, move |faults, cluster| Taker::begin(self.client, self.rng, faults, cluster));
     }
 
-    fn proceed(mut self, faults: &mut Faults, cluster: &mut Cluster) {
-        if self.unsent.is_empty() && self.asked.iter().all(|request| cluster.outcome(*request).is_some()) {
-            let (take, has_failed) = (self.take, !self.read_answers(cluster));
-            match self.round {
-                Backup::Abandon { .. } => {
-                    // Takers that never paused could spoil each other's freezes for ever.
-                    let at = cluster.now() + self.rng.u64(..2 * SECOND);
-                    return faults
-                        .errand_at(at, move |faults, cluster| Taker::begin(self.client, self.rng, faults, cluster));
-                }
-                _ if has_failed => self.begin_round(Backup::Abandon { take }),
-                Backup::Freeze { .. } => self.begin_round(Backup::Capture { take }),
-                Backup::Capture { .. } if cover_the_world(&self.taken.captures) => {
-                    self.begin_round(Backup::Page { take, at: 0 })
-                }
-                Backup::Capture { .. } => self.begin_round(Backup::Abandon { take }),
-                _ if self.unsent.is_empty() => return self.finish(faults, cluster),
-                _ => {}
+    fn ask(&self, cluster: &mut Cluster, shard: &Name, request: Backup) -> RequestId {
+        cluster.submit(self.client, Call::new(shard.clone(), Op::Backup(Box::new(request))))
+    }
+
+    fn begin_round(mut self, faults: &mut Faults, cluster: &mut Cluster) {
+        let round = self.cutter.next_round(cluster.map());
+        let began = cluster.now() + u64::from(round.pause_ms) * MS;
+        let asking = Asking { requests: vec![None; round.shards.len()], round, began };
+        faults.errand_at(began, move |faults, cluster| self.cut(asking, faults, cluster));
+    }
+
+    fn cut(mut self, mut asking: Asking, faults: &mut Faults, cluster: &mut Cluster) {
+        let is_last_chance = cluster.now() >= asking.began + SPREAD;
+        for (shard, request) in asking.round.shards.iter().zip(&mut asking.requests).filter(|(_, it)| it.is_none()) {
+            let is_due = is_last_chance || self.rng.u8(..3) == 0;
+            *request = is_due.then(|| self.ask(cluster, shard, asking.round.request.clone()));
+        }
+        let answer = |request: &Option<RequestId>| {
+            let request = &cluster.requests[(*request)?];
+            // This taker looks for answers only now and then.
+            let noticed_after = (request.answered_at - asking.began).div_ceil(POLL).saturating_mul(POLL);
+            Some((request.outcome.clone()?, (noticed_after / MS) as u32))
+        };
+        let Some(answers) = asking.requests.iter().map(answer).collect() else {
+            return faults.errand_at(cluster.now() + POLL, move |faults, cluster| self.cut(asking, faults, cluster));
+        };
+        match self.cutter.end_round(answers) {
+            Ok(None) => self.begin_round(faults, cluster),
+            Ok(Some(cut)) => {
+                // A small world is read at once, so this wait is what lets owners change between the cut and its reading.
+                let wait = self.rng.u64(..GIVES_WAY);
+                let first_page = Backup::Page { take: cut.take, after: None };
+                let read = move |faults: &mut Faults, cluster: &mut Cluster| {
+                    let part =
+                        |shard| Part { pages: vec![], request: Some(self.ask(cluster, shard, first_page.clone())) };
+                    let parts = cut.shards.iter().map(part).collect();
+                    self.read(cut, parts, faults, cluster);
+                };
+                faults.errand_at(cluster.now() + wait, read);
+            }
+            Err(error) => {
+                assert!(may_pass(&error), "a backup failed for good, with {error}");
+                self.begin_again(faults, cluster);
             }
         }
-        for (shard, request) in self.unsent.split_off(self.rng.usize(..self.unsent.len().max(1))) {
-            self.asked.push(cluster.submit(self.client, Call::new(shard, Op::Backup(Box::new(request)))));
-        }
-        faults.soon(cluster, move |faults, cluster| self.proceed(faults, cluster));
     }
 
-    /// Says whether all the requests of the round succeeded.
-    fn read_answers(&mut self, cluster: &Cluster) -> bool {
-        self.asked.drain(..).all(|request| {
-            match cluster.outcome(request).expect("the round is over").clone() {
-                Ok(Reply::Captured(captured)) => self.taken.captures.push(*captured),
-                Ok(Reply::Page(page)) => {
-                    let shard = cluster.requests[request].object.clone();
-                    self.unsent.extend(page.next.map(|at| (shard, Backup::Page { take: self.take, at })));
-                    self.taken.pages.push(*page);
+    fn read(self, cut: Cut, mut parts: Vec<Part>, faults: &mut Faults, cluster: &mut Cluster) {
+        let take = cut.take;
+        for (shard, Part { pages, request }) in cut.shards.iter().zip(&mut parts) {
+            match request.and_then(|request| cluster.outcome(request)).cloned() {
+                None => continue,
+                Some(Ok(Reply::Page(page))) if page.is_first => *pages = vec![*page],
+                Some(Ok(Reply::Page(page))) => pages.push(*page),
+                Some(Err(error)) if may_pass(&error) => {}
+                Some(Err(error)) if error.code == Code::NotFound => {
+                    assert!(cluster.now() >= self.began + GIVES_WAY, "a shard has lost a cut that was in use");
+                    cut.shards.iter().for_each(|shard| _ = self.ask(cluster, shard, Backup::Abandon { take }));
+                    return self.begin_again(faults, cluster);
                 }
-                Ok(_) => {}
-                Err(error) => {
-                    let may_pass =
-                        matches!(error.code, Code::Conflict | Code::Overloaded | Code::Refused | Code::Timeout);
-                    assert!(may_pass, "a backup failed for good, with {error}");
-                    return false;
-                }
+                Some(other) => panic!("a backup failed for good, with {other:?}"),
             }
-            true
-        })
+            *request = match pages.last().map(|page| page.next) {
+                Some(None) => {
+                    self.ask(cluster, shard, Backup::Abandon { take });
+                    None
+                }
+                next => Some(self.ask(cluster, shard, Backup::Page { take, after: next.flatten() })),
+            };
+        }
+        if parts.iter().any(|part| part.request.is_some()) {
+            return faults.soon(cluster, move |faults, cluster| self.read(cut, parts, faults, cluster));
+        }
+        let pages = parts.into_iter().flat_map(|part| part.pages).collect();
+        let taken =
+            Taken { began: self.began, ended: cluster.now(), captures: cut.captures, pages, ..Taken::default() };
+        finish(taken, faults, cluster);
     }
+}
 
-    fn finish(mut self, faults: &mut Faults, cluster: &mut Cluster) {
-        let holds: usize = self.taken.rows().map(|row| row.holds.len()).sum();
-        cluster.tell(format!("a backup is complete, with {holds} holds"));
-        self.taken.versions = self.taken.rows().map(|row| (row.id.clone(), row.object.version)).collect();
-        let settlement = Settlement::of(self.taken.captures.clone());
-        self.taken.pages.iter_mut().for_each(|page| settlement.settle(page));
-        faults.backups.push(Taken { ended: cluster.now(), ..self.taken });
-    }
+fn finish(mut taken: Taken, faults: &mut Faults, cluster: &mut Cluster) {
+    let holds: usize = taken.rows().map(|row| row.holds.len()).sum();
+    cluster.tell(format!("a backup is complete, with {holds} holds"));
+    taken.versions = taken.rows().map(|row| (row.id.clone(), row.object.version)).collect();
+    let settlement = Settlement::of(taken.captures.clone());
+    taken.pages.iter_mut().for_each(|page| settlement.settle(page));
+    faults.backups.push(taken);
 }

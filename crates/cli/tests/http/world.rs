@@ -212,7 +212,10 @@ pub fn names_away_from(cluster: &Cluster, node: NodeId) -> impl Iterator<Item = 
 pub fn restore_object(cluster: &Cluster, id: &str, mut object: Value) {
     use lanternfall_model::{backup::Backup, protocol::Op};
     object["version"] = 1.into();
-    let request = Backup::RestoreObject { object: serde_json::from_value(object).unwrap(), is_dormant: false };
+    let request = Backup::Small(lanternfall_model::backup::Small::Object {
+        object: serde_json::from_value(object).unwrap(),
+        is_dormant: false,
+    });
     let call = lanternfall_client::Call::new(id, Op::Backup(Box::new(request)));
     let file = &cluster.file;
     let restore = async { crate::library::connect(file).await.request(call).await.unwrap() };

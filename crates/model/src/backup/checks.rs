@@ -2,7 +2,9 @@
 //!
 //! The limits on new input do not apply. A ledger may hold more than they allow, and all that it holds must come back.
 
-use super::{Backup, Body, Key, Letter, Object, StorePart, Timer, Transfer, Watch, split_avatar_mark, without_marks};
+use super::{
+    Backup, Body, Key, Letter, Object, Small, StorePart, Timer, Transfer, Watch, split_avatar_mark, without_marks,
+};
 use crate::deliveries::{Delivery, Kind, Stage};
 use crate::protocol::{Outcome, Reply};
 use crate::stores::check_key;
@@ -19,17 +21,26 @@ impl Backup {
     pub fn check(&self) -> Result<(), Error> {
         match self {
             &Backup::BeginRestore { clock_ms, revision, .. } => check_counters(clock_ms, revision),
-            Backup::RestoreObject { object, .. } => object.check(),
-            Backup::RestoreKey(key) => key.check(),
+            Backup::Small(request) => request.check(),
+            Backup::Batch(requests) => requests.iter().try_for_each(|(id, request)| check_id(id).and(request.check())),
             Backup::RestoreStore(part) => part.check(),
             Backup::RestoreDelivery(delivery) => check_delivery(delivery),
             Backup::RestoreLetters(letters) => letters.iter().try_for_each(Letter::check),
             Backup::RestoreAnswer { letter, outcome } => check_receipt(outcome).and(letter.check()),
             Backup::RestoreHandler { caller, .. } => caller.as_deref().map_or(Ok(()), Letter::check),
             Backup::RestoreHistory(transfers) => transfers.iter().try_for_each(Transfer::check),
-            Backup::RestoreTimer(timer) => timer.check(),
-            Backup::Start { watches, .. } => watches.iter().try_for_each(Watch::check),
             _ => Ok(()),
+        }
+    }
+}
+
+impl Small {
+    fn check(&self) -> Result<(), Error> {
+        match self {
+            Small::Object { object, .. } => object.check(),
+            Small::Key(key) => key.check(),
+            Small::Timer(timer) => timer.check(),
+            Small::Start { watches, .. } => watches.iter().try_for_each(Watch::check),
         }
     }
 }

@@ -9,7 +9,7 @@ use crate::{Error, Name, Packed, Set, check_id};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
-use std::io::{self, BufRead, Write};
+use std::io::{self, Write};
 use xxhash_rust::xxh3::Xxh3;
 
 pub const FORMAT: u32 = 5;
@@ -100,7 +100,7 @@ impl SetAside {
 
 impl Line {
     /// As much of the line as a restore can take, and why that is not all.
-    fn sifted(mut self) -> (Option<Line>, Result<(), Error>) {
+    pub(super) fn sifted(mut self) -> (Option<Line>, Result<(), Error>) {
         let checked = match &self {
             &Line::Counters { clock_ms, revision } => check_counters(clock_ms, revision),
             Line::Object { id, contents, .. } => check_id(id).and(contents.check()),
@@ -127,7 +127,7 @@ impl Line {
     }
 
     /// Whose record it is.
-    fn object(&self) -> Option<&Name> {
+    pub(super) fn object(&self) -> Option<&Name> {
         match self {
             Line::Object { id, .. } | Line::Transfer(backup::Transfer { id, .. }) => Some(id),
             Line::Store { object, .. } | Line::Delivery { object, .. } | Line::Handler { object, .. } => Some(object),
@@ -176,6 +176,26 @@ pub struct Summary {
 }
 
 impl Summary {
+    fn add(&mut self, part: Summary) {
+        self.objects += part.objects;
+        self.scripts += part.scripts;
+        self.keys += part.keys;
+        self.store_entries += part.store_entries;
+        self.undelivered_sends += part.undelivered_sends;
+        self.unanswered_writes_and_calls += part.unanswered_writes_and_calls;
+        self.failed_and_retried += part.failed_and_retried;
+        self.suspended_handlers += part.suspended_handlers;
+        self.transfers += part.transfers;
+        part.items.iter().for_each(|(item, count)| self.count_item(item, *count));
+    }
+
+    fn count_item(&mut self, item: &str, count: u128) {
+        match self.items.get_mut(item) {
+            Some(total) => *total += count,
+            None => _ = self.items.insert(item.into(), count),
+        }
+    }
+
     fn count(&mut self, line: &Line) {
         match line {
             Line::Script(_) => self.scripts += 1,
@@ -191,7 +211,7 @@ impl Summary {
             Line::Object { contents, .. } => {
                 self.objects += 1;
                 for (item, count) in contents.items.iter() {
-                    *self.items.entry(String::from_utf8_lossy(item).into()).or_default() += u128::from(count);
+                    self.count_item(&String::from_utf8_lossy(item), count.into());
                 }
             }
             Line::LanternfallBackup(_)
@@ -215,6 +235,58 @@ impl fmt::Display for Summary {
     }
 }
 
+/// A page's lines. Making them is most of a backup's work, and any thread may do it.
+#[derive(Default)]
+pub struct PageText {
+    text: Vec<u8>,
+    /// Where each line ends, with its line feed.
+    ends: Vec<usize>,
+    summary: Summary,
+    /// Only the writer knows which of these the file has already.
+    sources: Vec<backup::Source>,
+    clock_ms: u64,
+    revision: u64,
+}
+
+impl PageText {
+    /// The page must have been settled.
+    pub fn of(page: Page) -> PageText {
+        // With no `..`, a new kind of record cannot be forgotten here.
+        #[rustfmt::skip]
+        let Page {
+            scripts, rows, keys, letters, answers, transfers, handlers, sources, stores, deliveries, clock_ms,
+            revision, unix_ms: _, is_first: _, next: _, bytes: _,
+        } = page;
+        let object = |backup::Row { id, object, plans, .. }| Line::Object { id, contents: object, plans };
+        let handler = |backup::Handler { object, code, frame, caller }| Line::Handler { object, code, frame, caller };
+        let lines = (scripts.into_iter().map(Line::Script))
+            .chain(rows.into_iter().map(object))
+            .chain(stores.into_iter().map(|(object, part)| Line::Store { object, part }))
+            .chain(deliveries.into_iter().map(|(object, delivery)| Line::Delivery { object, delivery }))
+            .chain(keys.into_iter().map(Line::Key))
+            .chain(letters.into_iter().map(Line::Letter))
+            .chain(answers.into_iter().map(Line::Answer))
+            .chain(transfers.into_iter().map(Line::Transfer))
+            .chain(handlers.into_iter().map(handler));
+        PageText { sources, clock_ms, revision, ..PageText::of_lines(lines) }
+    }
+
+    fn of_lines(lines: impl IntoIterator<Item = Line>) -> PageText {
+        let mut page = PageText::default();
+        for line in lines {
+            page.summary.count(&line);
+            serde_json::to_writer(&mut page.text, &line).expect("every record has a JSON form");
+            page.text.push(b'\n');
+            page.ends.push(page.text.len());
+        }
+        page
+    }
+
+    pub fn objects_and_scripts(&self) -> u64 {
+        self.summary.objects + self.summary.scripts
+    }
+}
+
 pub struct Writer<W> {
     output: W,
     hash: Xxh3,
@@ -229,113 +301,45 @@ impl<W: Write> Writer<W> {
     pub fn begin(output: W, header: Header) -> io::Result<Writer<W>> {
         let (sources, summary) = Default::default();
         let mut writer = Writer { output, hash: Xxh3::new(), sources, clock_ms: 0, revision: 0, summary };
-        writer.write(&Line::LanternfallBackup(Header { format: FORMAT, ..header }))?;
+        writer.write(Line::LanternfallBackup(Header { format: FORMAT, ..header }))?;
         Ok(writer)
     }
 
-    fn write(&mut self, line: &Line) -> io::Result<()> {
-        self.summary.count(line);
-        let text = serde_json::to_string(line)?;
-        self.hash.update(text.as_bytes());
-        writeln!(self.output, "{text}")
+    fn write(&mut self, line: Line) -> io::Result<()> {
+        self.write_text(PageText::of_lines([line]))
+    }
+
+    pub fn write_text(&mut self, mut page: PageText) -> io::Result<()> {
+        page.sources.retain(|source| self.sources.insert(source.hash));
+        page.sources.into_iter().try_for_each(|source| self.write(Line::Source(source)))?;
+        (self.clock_ms, self.revision) = (self.clock_ms.max(page.clock_ms), self.revision.max(page.revision));
+        self.summary.add(page.summary);
+        for (start, end) in [&0].into_iter().chain(&page.ends).zip(&page.ends) {
+            self.hash.update(&page.text[*start..end - 1]);
+        }
+        self.output.write_all(&page.text)
     }
 
     /// The page must have been settled.
     pub fn write_page(&mut self, page: Page) -> io::Result<()> {
-        // With no `..`, a new kind of record cannot be forgotten here.
-        #[rustfmt::skip]
-        let Page {
-            scripts, rows, keys, letters, answers, transfers, handlers, mut sources, stores, deliveries, clock_ms,
-            revision, unix_ms: _, next: _, bytes: _,
-        } = page;
-        (self.clock_ms, self.revision) = (self.clock_ms.max(clock_ms), self.revision.max(revision));
-        sources.retain(|source| self.sources.insert(source.hash));
-        let object = |backup::Row { id, object, plans, .. }| Line::Object { id, contents: object, plans };
-        let handler = |backup::Handler { object, code, frame, caller }| Line::Handler { object, code, frame, caller };
-        (scripts.into_iter().map(Line::Script))
-            .chain(rows.into_iter().map(object))
-            .chain(stores.into_iter().map(|(object, part)| Line::Store { object, part }))
-            .chain(deliveries.into_iter().map(|(object, delivery)| Line::Delivery { object, delivery }))
-            .chain(keys.into_iter().map(Line::Key))
-            .chain(letters.into_iter().map(Line::Letter))
-            .chain(answers.into_iter().map(Line::Answer))
-            .chain(transfers.into_iter().map(Line::Transfer))
-            .chain(sources.into_iter().map(Line::Source))
-            .chain(handlers.into_iter().map(handler))
-            .try_for_each(|line| self.write(&line))
+        self.write_text(PageText::of(page))
     }
 
     pub fn finish(mut self) -> io::Result<(W, Summary)> {
-        self.write(&Line::Counters { clock_ms: self.clock_ms, revision: self.revision })?;
-        self.write(&Line::End { summary: self.summary.clone(), checksum: format!("{:016x}", self.hash.digest()) })?;
+        self.write(Line::Counters { clock_ms: self.clock_ms, revision: self.revision })?;
+        self.write(Line::End { summary: self.summary.clone(), checksum: format!("{:016x}", self.hash.digest()) })?;
         self.output.flush()?;
         Ok((self.output, self.summary))
     }
 }
 
-/// The oldest format had no vectors, so what looks like one is a plain table.
-fn parse_without_vectors(text: &str) -> serde_json::Result<Line> {
-    if text.contains(VECTOR_KEY) {
-        serde_json::from_str(&escape_vector_keys(text)?)
-    } else {
-        serde_json::from_str(text)
-    }
-}
-
-/// As much of each line as a restore can take, with what it cannot. The last is the file's `End`, or an error.
-pub fn read(input: impl BufRead) -> impl Iterator<Item = io::Result<(Option<Line>, Option<SetAside>)>> {
-    let mut texts = (1u64..).zip(input.lines());
-    let (mut hash, mut has_begun, mut has_ended, mut has_vectors) = (Xxh3::new(), false, false, true);
-    // Only the checksum can tell a damaged line from one that was written so.
-    let mut first_unread: Option<String> = None;
-    let fail = |message: String| Err(io::Error::new(io::ErrorKind::InvalidData, message));
-    let mut next = move || loop {
-        let Some((number, text)) = texts.next() else {
-            return if has_ended { Ok(None) } else { fail("the backup is cut short: it has no end line".into()) };
-        };
-        let text = match text {
-            Ok(text) => text,
-            Err(cause) => return fail(format!("line {number} of the backup cannot be read: {cause}")),
-        };
-        let text = text.trim_start_matches('\u{feff}').trim();
-        if text.is_empty() {
-            continue;
-        }
-        let line = if has_vectors { serde_json::from_str(text) } else { parse_without_vectors(text) };
-        match (&line, std::mem::replace(&mut has_begun, true)) {
-            _ if has_ended => return fail(format!("line {number} comes after the backup's end")),
-            (Ok(Line::LanternfallBackup(Header { format: format @ OLDEST_FORMAT..=FORMAT, .. })), false) => {
-                has_vectors = *format > OLDEST_FORMAT;
-            }
-            (Ok(Line::LanternfallBackup(Header { format, .. })), false) => {
-                let known = format!("{OLDEST_FORMAT} to {FORMAT}");
-                return fail(format!("the backup has format {format}, and this version reads formats {known}"));
-            }
-            (_, false) => return fail("the file is not one that `lanternfall backup` wrote".into()),
-            (Ok(Line::End { checksum, .. }), _) if *checksum != format!("{:016x}", hash.digest()) => {
-                let damaged = first_unread.take().unwrap_or_else(|| "the backup is damaged".into());
-                return fail(format!("{damaged}: its checksum does not match"));
-            }
-            (line, _) => has_ended = matches!(line, Ok(Line::End { .. })),
-        }
-        hash.update(text.as_bytes());
-        let aside = |whose: Option<Name>, why: String| {
-            let what = whose.map_or_else(|| format!("line {number}"), |id| format!("line {number}, of {id}"));
-            SetAside { what, why, record: text.into() }
-        };
-        return Ok(Some(match line.map(Line::upgraded) {
-            Ok(line) => {
-                let whose = line.object().cloned();
-                let (line, checked) = line.sifted();
-                (line, checked.err().map(|error| aside(whose, error.message.to_string())))
-            }
-            Err(cause) => {
-                first_unread.get_or_insert_with(|| format!("the backup is damaged at line {number}"));
-                (None, Some(aside(None, cause.to_string())))
-            }
-        }));
+pub(super) fn parse(text: &str, format: u32) -> serde_json::Result<Line> {
+    // The oldest format had no vectors, so what looks like one is a plain table.
+    let line = match format == OLDEST_FORMAT && text.contains(VECTOR_KEY) {
+        true => serde_json::from_str(&escape_vector_keys(text)?),
+        false => serde_json::from_str(text),
     };
-    std::iter::from_fn(move || next().transpose())
+    line.map(Line::upgraded)
 }
 
 #[cfg(test)]
@@ -348,7 +352,7 @@ mod tests {
         let state = r#"{"a": {"$vector": [1, 2]}, "b": [{"$$vector": 1}]}"#;
         let contents =
             format!(r#"{{"creator": "alice", "script": null, "state": {state}, "items": {{}}, "version": 1}}"#);
-        let line = parse_without_vectors(&format!(r#"{{"object": {{"id": "a", "contents": {contents}}}}}"#));
+        let line = parse(&format!(r#"{{"object": {{"id": "a", "contents": {contents}}}}}"#), OLDEST_FORMAT);
         let Ok(Line::Object { contents, .. }) = line else { panic!("it is an object") };
         assert_eq!(contents.state.to_json(), serde_json::json!({"a": {"$$vector": [1, 2]}, "b": [{"$$$vector": 1}]}));
     }
@@ -356,7 +360,7 @@ mod tests {
     #[test]
     fn a_line_from_before_vectors_that_mentions_one_keeps_its_long_hash() {
         let line = format!(r#"{{"source": {{"hash": {}, "name": "a", "text": "-- $vector"}}}}"#, u128::MAX);
-        assert!(matches!(parse_without_vectors(&line), Ok(Line::Source(source)) if source.hash == u128::MAX));
+        assert!(matches!(parse(&line, OLDEST_FORMAT), Ok(Line::Source(source)) if source.hash == u128::MAX));
     }
 
     #[test]
@@ -373,9 +377,9 @@ mod tests {
             state_version: None,
             life: None,
         };
-        writer.write(&Line::Object { id: "a:b".into(), contents, plans: None }).unwrap();
+        writer.write(Line::Object { id: "a:b".into(), contents, plans: None }).unwrap();
         let (sound, _) = writer.finish().unwrap();
-        let is_taken = |bytes: &[u8]| read(bytes).all(|line| line.is_ok());
+        let is_taken = |bytes: &[u8]| backup::Restore::read(io::Cursor::new(bytes)).is_ok();
         assert!(is_taken(&sound));
         for at in 0..sound.trim_ascii_end().iter().rposition(|byte| *byte == b'\n').unwrap() {
             assert!(!is_taken(&sound[..at]), "cut at {at}");

@@ -1,11 +1,12 @@
 //! Taking a running world's backup, with no transfer in half and no send lost or repeated, and restoring it.
 //!
-//! The taker *freezes* every shard, which copies its ledger. The shard works on, but treats all later entries as unsaved,
-//! so no one learns of them. Once all are frozen the taker *captures* each copy, which also thaws its shard. So whatever
-//! a capture holds was done before anyone could know of a change that the captures lack: they are one moment of the world.
+//! The taker *freezes* every shard, which logs a *cut*: an effect that keeps a copy of the ledger. The shard works on, but
+//! treats all later entries as unsaved, so no one learns of them. Once all are frozen the taker *captures* each cut, which
+//! also thaws its shard. So whatever a capture holds was done before anyone could know of a change that the captures
+//! lack: they are one moment of the world. A freeze lapses by itself, and `cutter` keeps it short.
 //!
-//! A freeze lapses by itself, soon after healthy shards would have answered. A failed node therefore costs the taker
-//! another try, and the others little.
+//! From then on each shard is read by itself, from whoever owns it. A failover, a move or a split costs only the pages
+//! that had been read of that shard.
 //!
 //! A trade goes: hold (participant), `Vote`, verdict (coordinator), `Commit`, release (participant), `Settled`, and
 //! the verdict is dropped. A hold therefore counts exactly if some capture has its verdict. A send goes: outbox,
@@ -19,23 +20,28 @@
 //! letters, timers, watches and stores are all back. So nothing runs in a world that lacks a part. The shards' clocks
 //! stand still until every object has started, so no one's wait runs out for an object that is still dormant.
 
+mod blocks;
 mod checks;
+mod cutter;
 pub mod file;
 mod plan;
 mod restoring;
 
 pub use checks::require;
-pub use plan::{Request, Restore, Stage, can_go_on_after};
+pub use cutter::{Cut, Cutter, Round, may_pass};
+pub use plan::{Request, Restore, Stage, can_go_on_after, is_done, requests_in};
 pub use restoring::{is_restored_key, pieces_of};
 
 use crate::deliveries::Delivery;
 use crate::directory::Directory;
 use crate::protocol::{Outcome, TransferRecord, Write};
-use crate::{Code, Items, Name, Offer, Packed, Set, ShardMap, Slot, format_name, slot_of};
+use crate::{Code, Items, Name, Offer, Packed, Reign, Set, ShardMap, Slot, format_name, slot_of};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub const FREEZE_MS: u32 = 1_000;
+/// How often a taker sends `Keep`.
+pub const KEEP_MS: u32 = 1_000;
 /// A page ends with the record that takes it past this.
 pub const PAGE_BYTES: usize = 256 << 10;
 
@@ -45,52 +51,95 @@ pub enum Backup {
     /// How many objects and scripts the shard has, in `Reply::Version`.
     Count,
     /// Lapses by itself after `ms`, at most [`FREEZE_MS`].
-    Freeze { take: u64, ms: u32 },
+    Freeze {
+        take: u64,
+        ms: u32,
+    },
     /// Answered with `Reply::Captured`, or `conflict` if the freeze has lapsed or the owner has changed.
-    Capture { take: u64 },
-    /// Answered with `Reply::Page`. The first is at 0, and the last frees the capture.
-    Page { take: u64, at: u64 },
-    /// Thaws the shard and frees the capture.
-    Abandon { take: u64 },
-    /// Makes the request's object, with a later version, and runs no `_init`.
-    RestoreObject { object: Object, is_dormant: bool },
-    /// The request's object is any in the key's shard.
-    RestoreKey(Key),
+    Capture {
+        take: u64,
+    },
+    /// Answered with `Reply::Page`: the one after this position, or else the first.
+    Page {
+        take: u64,
+        after: Option<Position>,
+    },
+    /// A cut that no one asks about is dropped after a minute.
+    Keep {
+        take: u64,
+    },
+    /// Thaws the shard and drops the cut.
+    Abandon {
+        take: u64,
+    },
+    Small(Small),
     /// Gives the letter's receiver, which is the request's object, the outcome under the letter's key.
-    RestoreAnswer { letter: Box<Letter>, outcome: Outcome },
+    RestoreAnswer {
+        letter: Box<Letter>,
+        outcome: Outcome,
+    },
     /// Adds these to the shard's history, oldest first.
     RestoreHistory(Vec<Transfer>),
     /// Gives a dormant object one of its suspended handlers. Its outcome will go under the key of `caller`.
-    RestoreHandler { frame: Vec<u8>, code: Source, caller: Option<Box<Letter>> },
-    /// Gives a dormant object one of its timers.
-    RestoreTimer(Timer),
+    RestoreHandler {
+        frame: Vec<u8>,
+        code: Source,
+        caller: Option<Box<Letter>>,
+    },
     /// Posts these in order, from the request's object, which may be gone. This comes after every handler and key.
     RestoreLetters(Vec<Letter>),
-    /// Wakes a dormant object, and starts its watches. This comes after all its parts.
-    Start { awaits_init: bool, watches: Vec<Watch> },
     /// Part of a request whose encoding has this hash. If an earlier part is missing it is `refused`: send all again.
-    Piece { hash: u128, at: usize, is_last: bool, bytes: Vec<u8> },
+    Piece {
+        hash: u128,
+        at: usize,
+        is_last: bool,
+        bytes: Vec<u8>,
+    },
     /// Gives a dormant object some keys of one of its stores.
     RestoreStore(StorePart),
     /// Gives a dormant object a send, timer or watch that waits for another try, or has failed.
     RestoreDelivery(Box<Delivery>),
     /// Moves the shard's clock and count of versions up to these, stops the clock, and keeps backups from being taken.
-    BeginRestore { slots: (Slot, Slot), clock_ms: u64, revision: u64 },
+    BeginRestore {
+        slots: (Slot, Slot),
+        clock_ms: u64,
+        revision: u64,
+    },
     /// Starts the clock again, and allows backups.
-    FinishRestore { slots: (Slot, Slot) },
+    FinishRestore {
+        slots: (Slot, Slot),
+    },
+    /// Small requests for one shard, each with its object. The owner stops at the first that it cannot do at once, and says
+    /// in `Reply::Version` how many it has done.
+    Batch(Vec<(Name, Small)>),
+}
+
+/// The requests that a restore may have for every object.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Small {
+    /// Makes the request's object, with a later version, and runs no `_init`.
+    Object { object: Object, is_dormant: bool },
+    /// The request's object is any in the key's shard.
+    Key(Box<Key>),
+    /// Gives a dormant object one of its timers.
+    Timer(Timer),
+    /// Wakes a dormant object, and starts its watches. This comes after all its parts.
+    Start { awaits_init: bool, watches: Vec<Watch> },
 }
 
 impl Backup {
-    /// Whether it begins or ends a freeze, or measures how long one must be.
+    /// Whether it begins or ends a freeze, measures how long one must be, or keeps a cut.
     pub fn is_urgent(&self) -> bool {
-        matches!(self, Backup::Count | Backup::Freeze { .. } | Backup::Capture { .. } | Backup::Abandon { .. })
+        use Backup::*;
+        matches!(self, Count | Freeze { .. } | Capture { .. } | Keep { .. } | Abandon { .. })
     }
 }
 
-/// How long to freeze, if asking every shard takes `round_ms`, and so many freezes have lapsed.
-pub fn freeze_ms(round_ms: u32, lapses: u32) -> u32 {
-    const MARGIN_MS: u64 = 20;
-    ((2 * u64::from(round_ms) + MARGIN_MS) << (lapses / 2).min(10)).min(FREEZE_MS.into()) as u32
+/// Where a page ends, which only the reign that gave it can tell.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Position {
+    pub reign: Reign,
+    pub at: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -128,7 +177,9 @@ pub struct Page {
     /// The shard's clock, and its count of versions.
     pub clock_ms: u64,
     pub revision: u64,
-    pub next: Option<u64>,
+    /// A new owner begins again, and the shard's earlier pages must then be dropped.
+    pub is_first: bool,
+    pub next: Option<Position>,
     pub bytes: usize,
 }
 

@@ -1,29 +1,92 @@
 //! A restore's requests, stage by stage, from its file. Whoever drives it sends them, and reports those that are refused.
 
+use super::blocks::{BLOCK_BYTES, Block, Extent, Scanner, map_in_parallel};
 use super::file::{self, Header, Line, SetAside, Summary};
-use super::restoring::{Mail, Round, history_rounds};
-use super::{Backup, Key, Plans, Script, Source, Transfer, address_of, shard_addresses};
-use crate::protocol::Op;
-use crate::{Code, Error, Map, Name, Set, ShardMap, Slot, script_object_id};
+use super::restoring::{Mail, Round, batched, history_rounds};
+use super::{Backup, Key, Plans, Script, Small, Source, Transfer, address_of, shard_addresses};
+use crate::protocol::{Op, Outcome, Reply};
+use crate::{Code, Error, Items, Map, Name, Packed, Set, ShardMap, Slot, script_object_id};
 use std::collections::VecDeque;
-use std::io::{self, BufReader, Read, Seek};
+use std::io::{self, Read, Seek, SeekFrom};
+use std::sync::Mutex;
 
 /// Stands in for a script that cannot be compiled. Its objects then keep what fails, and do not skip their `_init`.
 const STAND_IN: &str = "-- This script could not be restored. Deploy it again.
 return { _init = function() error(\"this script could not be restored\") end }
 ";
 
+/// An owner does a batch in about a third of a millisecond.
+const BATCH_LEN: usize = 400;
+/// More would only wait for the one that reads the file.
+const THREADS_MAX: usize = 16;
+
 pub type Request = (Name, Op);
 /// Requests that may go in any order. All must be answered before the next stage begins.
 pub type Stage<'a> = Box<dyn Iterator<Item = io::Result<Request>> + 'a>;
 
-/// Whether a restore goes on after this refusal, through [`Restore::refuse`]. It is for what the request holds, or is a
+/// Whether a restore goes on after this refusal, through [`Restore::note_undone`]. It is for what the request holds, or is a
 /// `conflict` since its shard has split.
 pub fn can_go_on_after(error: &Error) -> bool {
     matches!(
         error.code,
         Code::Invalid | Code::Limit | Code::NotFound | Code::Exists | Code::ScriptError | Code::Conflict
     )
+}
+
+pub fn requests_in(op: &Op) -> u64 {
+    match op {
+        Op::Backup(request) if let Backup::Batch(batch) = &**request => batch.len() as u64,
+        _ => 1,
+    }
+}
+
+/// Whether all of a request has been done.
+pub fn is_done(op: &Op, outcome: &Outcome) -> bool {
+    match op {
+        Op::Backup(request) if let Backup::Batch(batch) = &**request => {
+            *outcome == Ok(Reply::Version(batch.len() as u64))
+        }
+        _ => outcome.is_ok(),
+    }
+}
+
+/// What the first reading keeps of one block.
+struct Survey {
+    extent: Extent,
+    /// All but the objects that have no plans, the keys and the answers, each with its number.
+    lines: Vec<(u64, Line)>,
+    set_aside: Vec<SetAside>,
+    first_unread: Option<u64>,
+    highest_version: u64,
+}
+
+impl Survey {
+    fn of(block: Block) -> Survey {
+        let (mut lines, mut set_aside, mut first_unread, mut highest_version) = (Vec::new(), Vec::new(), None, 0);
+        for (number, text) in block.lines() {
+            let (line, fault) = block.parse((number, text)).unwrap_or_else(|unread| {
+                first_unread.get_or_insert(number);
+                (None, Some(unread))
+            });
+            set_aside.extend(fault);
+            let Some(mut line) = line else { continue };
+            // The bulk of a record is read again when it is sent.
+            match &mut line {
+                Line::Object { contents, plans, .. } => {
+                    highest_version = contents.version.max(highest_version);
+                    (contents.state, contents.items) = (Packed::NIL, Items::NONE);
+                    plans.iter_mut().flat_map(|plans| &mut plans.timers).for_each(|timer| timer.args = Packed::NIL);
+                }
+                Line::Store { part, .. } => part.entries = Vec::new(),
+                Line::Delivery { delivery, .. } => delivery.args = Packed::NIL,
+                _ => {}
+            }
+            if !matches!(line, Line::Object { plans: None, .. } | Line::Key(_) | Line::Answer(_)) {
+                lines.push((number, line));
+            }
+        }
+        Survey { extent: block.extent, lines, set_aside, first_unread, highest_version }
+    }
 }
 
 enum Step {
@@ -38,7 +101,10 @@ enum Step {
 /// What a first reading keeps of the file. Objects, keys and handlers may be many, so they are read again.
 pub struct Restore<F> {
     file: F,
-    checksum: String,
+    /// In the order of their hashes. A file has each shard in one run, and this keeps all the new shards busy at once.
+    blocks: Vec<Extent>,
+    threads: usize,
+    pub batch_len: usize,
     pub header: Header,
     pub summary: Summary,
     /// The records that cannot be restored, so far.
@@ -56,7 +122,13 @@ pub struct Restore<F> {
     belonging_count: u64,
     /// The objects that have anything to run, or a store.
     dormant: Set<Name>,
+    /// The numbers of the lines with their plans, handlers, deliveries and stores.
+    belonging_lines: Set<u64>,
+    /// Those of their own lines, which are found as the objects are sent.
+    dormant_lines: Mutex<Set<u64>>,
     steps: VecDeque<Step>,
+    /// What the last stage's batches left undone.
+    leftovers: Round,
     /// What the last stage sent to shards that had split.
     stray_keys: Vec<Key>,
     stray_transfers: Vec<Transfer>,
@@ -64,6 +136,10 @@ pub struct Restore<F> {
 
 fn request(id: Name, request: Backup) -> Request {
     (id, Op::Backup(Box::new(request)))
+}
+
+fn restore_key(key: Key, addresses: &[Name], map: &ShardMap) -> (Name, Backup) {
+    (address_of(key.slot, addresses, map).clone(), Backup::Small(Small::Key(Box::new(key))))
 }
 
 fn requests_of(round: Round) -> Vec<Request> {
@@ -102,28 +178,35 @@ fn to_every_shard(map: &ShardMap, make: impl Fn((Slot, Slot)) -> Backup) -> Vec<
     shard_addresses(map).into_iter().zip(slots).map(|(id, slots)| request(id, make(slots))).collect()
 }
 
-impl<F: Read + Seek> Restore<F> {
+impl<F: Read + Seek + Send> Restore<F> {
     /// Reads the whole file, and checks each record.
     pub fn read(mut file: F) -> io::Result<Restore<F>> {
-        let (mut header, (mut summary, mut checksum, mut counters)) = (Header::default(), Default::default());
-        let (mut set_aside, mut scripts, mut transfers) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut sources, mut mail, mut dormant) = (Map::default(), Mail::default(), Set::default());
-        let (mut belonging_count, mut highest_version) = (0, 0);
+        let block_count = file.seek(SeekFrom::End(0))?.div_ceil(BLOCK_BYTES) as usize;
+        let threads =
+            std::thread::available_parallelism().map_or(1, usize::from).min(block_count).clamp(1, THREADS_MAX);
         file.rewind()?;
-        for read in file::read(BufReader::new(&mut file)) {
-            let (line, fault) = read?;
-            set_aside.extend(fault);
-            let Some(line) = line else { continue };
+        let mut scanner = Scanner::new(&mut file);
+        let mut surveys = map_in_parallel(&mut scanner, threads, Survey::of)?;
+        let (header, summary) = scanner.finish(surveys.iter().find_map(|survey| survey.first_unread))?;
+
+        let mut blocks = Vec::from_iter(surveys.iter().map(|survey| survey.extent));
+        blocks.sort_unstable_by_key(|extent| extent.hash);
+        let mut set_aside = Vec::from_iter(surveys.iter_mut().flat_map(|survey| survey.set_aside.drain(..)));
+        let mut highest_version = surveys.iter().map(|survey| survey.highest_version).max().unwrap_or(0);
+        let (mut scripts, mut transfers, mut counters, mut belonging_count) = (Vec::new(), Vec::new(), None, 0);
+        let (mut sources, mut mail) = (Map::default(), Mail::default());
+        let (mut dormant, mut belonging_lines) = (Set::default(), Set::default());
+        for (number, line) in surveys.into_iter().flat_map(|survey| survey.lines) {
+            if matches!(line, Line::Object { .. } | Line::Store { .. } | Line::Delivery { .. } | Line::Handler { .. }) {
+                belonging_lines.insert(number);
+            }
             match line {
-                Line::LanternfallBackup(found) => header = found,
                 Line::Counters { clock_ms, revision } => counters = Some((clock_ms, revision)),
                 Line::Script(script) => scripts.push(script),
-                Line::Object { id, contents, plans } => {
-                    highest_version = contents.version.max(highest_version);
-                    belonging_count += plans.as_ref().map_or(0, |plans| plans.timers.len() as u64);
-                    dormant.extend(plans.map(|_| id));
+                Line::Object { id, plans, .. } => {
+                    belonging_count += plans.map_or(0, |plans| plans.timers.len() as u64);
+                    dormant.insert(id);
                 }
-                Line::Key(_) | Line::Answer(_) | Line::Send { .. } => {}
                 Line::Store { object, .. } | Line::Delivery { object, .. } => {
                     belonging_count += 1;
                     dormant.insert(object);
@@ -144,7 +227,7 @@ impl<F: Read + Seek> Restore<F> {
                     set_aside.push(SetAside::of(format!("a handler of {object}"), "its source is missing", &line));
                 }
                 Line::Handler { object, .. } => drop(dormant.insert(object)),
-                Line::End { summary: found, checksum: sum } => (summary, checksum) = (found, sum),
+                Line::LanternfallBackup(_) | Line::Key(_) | Line::Answer(_) | Line::Send { .. } | Line::End { .. } => {}
             }
         }
         // Before format 5 a shard's clock began at 0, so it had yet to reach the wall clock's reading.
@@ -152,7 +235,9 @@ impl<F: Read + Seek> Restore<F> {
         let (clock_ms, revision) = counters.unwrap_or((unix_ms.try_into().unwrap_or(0), highest_version));
         Ok(Restore {
             file,
-            checksum,
+            blocks,
+            threads,
+            batch_len: BATCH_LEN,
             header,
             summary,
             set_aside,
@@ -165,7 +250,10 @@ impl<F: Read + Seek> Restore<F> {
             transfers,
             belonging_count,
             dormant,
+            belonging_lines,
+            dormant_lines: Mutex::default(),
             steps: VecDeque::new(),
+            leftovers: Round::new(),
             stray_keys: Vec::new(),
             stray_transfers: Vec::new(),
         })
@@ -181,7 +269,7 @@ impl<F: Read + Seek> Restore<F> {
         to_every_shard(map, |slots| Backup::FinishRestore { slots })
     }
 
-    /// Plans the stages, and says about how many requests they have.
+    /// Plans the stages, and says about how many requests they have, counting those inside batches.
     pub fn plan(&mut self, map: &ShardMap) -> u64 {
         let deploys = Vec::from_iter(self.scripts.iter().map(|script| deploys_of(script).len()));
         let batches = history_rounds(std::mem::take(&mut self.transfers), map).into_iter().chain(self.mail.rounds());
@@ -194,11 +282,19 @@ impl<F: Read + Seek> Restore<F> {
         others as u64 + self.belonging_count + objects + keys + suspended_handlers
     }
 
-    /// Takes note of a request of the last stage that was refused. It is sent again, or set aside.
-    pub fn refuse(&mut self, (id, op): Request, error: &Error) {
+    /// Takes note of a request of the last stage that has not been done. It is sent again, or set aside.
+    pub fn note_undone(&mut self, (id, op): Request, outcome: &Outcome) {
+        if let Op::Backup(request) = &op
+            && let Backup::Batch(batch) = &**request
+        {
+            // By itself each finds its shard after a split, waits for its script, or gets an error of its own.
+            let done = if let Ok(Reply::Version(done)) = outcome { *done as usize } else { 0 };
+            return self.leftovers.extend(batch.iter().skip(done).cloned().map(|(id, it)| (id, Backup::Small(it))));
+        }
+        let Err(error) = outcome else { return };
         if let (Op::Backup(request), Code::Conflict) = (&op, error.code) {
             match &**request {
-                Backup::RestoreKey(key) => return self.stray_keys.push(key.clone()),
+                Backup::Small(Small::Key(key)) => return self.stray_keys.push(*key.clone()),
                 Backup::RestoreHistory(transfers) => return self.stray_transfers.extend_from_slice(transfers),
                 _ => {}
             }
@@ -210,12 +306,12 @@ impl<F: Read + Seek> Restore<F> {
         }
         let part = match &op {
             Op::Backup(request) => match **request {
-                Backup::RestoreObject { .. } => "the object",
+                Backup::Small(Small::Object { .. }) => "the object",
                 Backup::RestoreHandler { .. } => "a suspended handler of",
                 Backup::RestoreStore(_) => "part of a store of",
-                Backup::RestoreTimer(_) => "a timer of",
+                Backup::Small(Small::Timer(_)) => "a timer of",
                 Backup::RestoreDelivery(_) => "a failed or retried delivery of",
-                Backup::Start { .. } => "the start of",
+                Backup::Small(Small::Start { .. }) => "the start of",
                 _ => "a record for",
             },
             _ => "a version of",
@@ -225,22 +321,28 @@ impl<F: Read + Seek> Restore<F> {
 
     /// Strays go before anything else, which keeps each object's history in order.
     fn reroute_strays(&mut self, map: &ShardMap) {
+        if !self.leftovers.is_empty() {
+            self.steps.push_front(Step::Batches(requests_of(std::mem::take(&mut self.leftovers))));
+        }
         if self.stray_keys.is_empty() && self.stray_transfers.is_empty() {
             return;
         }
         let shards = shard_addresses(map);
-        let keys =
-            self.stray_keys.drain(..).map(|it| (address_of(it.slot, &shards, map).clone(), Backup::RestoreKey(it)));
+        let keys = self.stray_keys.drain(..).map(|key| restore_key(key, &shards, map));
         let rounds = history_rounds(std::mem::take(&mut self.stray_transfers), map).into_iter().chain([keys.collect()]);
         rounds.rev().for_each(|round| self.steps.push_front(Step::Batches(requests_of(round))));
     }
 
-    pub fn next_stage(&mut self, map: &ShardMap) -> io::Result<Option<Stage<'_>>> {
+    pub fn next_stage(&mut self, map: &ShardMap) -> Option<Stage<'_>> {
         self.reroute_strays(map);
         let is_first = self.header.format == file::OLDEST_FORMAT;
-        let Restore { file, checksum, scripts, refused_scripts, sources, mail, dormant, steps, .. } = self;
-        let Some(step) = steps.pop_front() else { return Ok(None) };
-        Ok(Some(match step {
+        let step = self.steps.pop_front()?;
+        let Restore { scripts, refused_scripts, sources, mail, dormant, belonging_lines, dormant_lines, .. } = self;
+        let (sources, mail, dormant, dormant_lines) = (&*sources, &*mail, &*dormant, &*dormant_lines);
+        let dormant_lines = || dormant_lines.lock().expect("no thread has panicked");
+        let (file, blocks, threads, batch_len) = (&mut self.file, &self.blocks, self.threads, self.batch_len);
+        let reading = Reading { file, blocks, threads, batch_len, map: map.clone() };
+        Some(match step {
             Step::Deploys(round) => Box::new(scripts.iter().filter_map(move |script| {
                 deploys_of(script)
                     .get(round)
@@ -250,50 +352,86 @@ impl<F: Read + Seek> Restore<F> {
             Step::Batches(requests) => Box::new(requests.into_iter().map(Ok)),
             Step::ObjectsAndKeys => {
                 let (map, shards) = (map.clone(), shard_addresses(map));
-                read_again(file, checksum, move |line| match line {
-                    Line::Object { id, contents: object, .. } => {
-                        vec![(id.clone(), Backup::RestoreObject { object, is_dormant: dormant.contains(&id) })]
-                    }
-                    Line::Key(key) => vec![(address_of(key.slot, &shards, &map).clone(), Backup::RestoreKey(key))],
-                    Line::Answer(answer) => mail.restore_answer(answer).into_iter().collect(),
-                    _ => Vec::new(),
-                })?
+                reading.stage(
+                    |_| true,
+                    move |number, line, round| match line {
+                        Line::Object { id, contents: object, .. } => {
+                            let is_dormant = dormant.contains(&id);
+                            if is_dormant {
+                                dormant_lines().insert(number);
+                            }
+                            round.push((id, Backup::Small(Small::Object { object, is_dormant })));
+                        }
+                        Line::Key(key) => round.push(restore_key(key, &shards, &map)),
+                        Line::Answer(answer) => round.extend(mail.restore_answer(answer)),
+                        _ => {}
+                    },
+                )
             }
-            Step::Belongings => read_again(file, checksum, |line| match line {
-                Line::Handler { object, code, frame, caller } if let Some(code) = sources.get(&code) => {
-                    let caller = caller.and_then(|letter| mail.newly_keyed(letter));
-                    vec![(object, Backup::RestoreHandler { frame, code: code.clone(), caller })]
-                }
-                Line::Delivery { object, delivery } => vec![(object, Backup::RestoreDelivery(Box::new(delivery)))],
-                Line::Store { object, part } => vec![(object, Backup::RestoreStore(part))],
-                Line::Object { id, plans: Some(plans), .. } => {
-                    plans.timers.into_iter().map(|timer| (id.clone(), Backup::RestoreTimer(timer))).collect()
-                }
-                _ => Vec::new(),
-            })?,
-            Step::Starts => read_again(file, checksum, |line| match line {
-                Line::Object { id, plans, .. } if dormant.contains(&id) => {
-                    let Plans { awaits_init, watches, .. } = plans.unwrap_or_default();
-                    vec![(id, Backup::Start { awaits_init, watches })]
-                }
-                _ => Vec::new(),
-            })?,
-        }))
+            Step::Belongings => reading.stage(
+                |number| belonging_lines.contains(&number),
+                |_, line, round| match line {
+                    Line::Handler { object, code, frame, caller } if let Some(code) = sources.get(&code) => {
+                        let caller = caller.and_then(|letter| mail.newly_keyed(letter));
+                        round.push((object, Backup::RestoreHandler { frame, code: code.clone(), caller }));
+                    }
+                    Line::Delivery { object, delivery } => {
+                        round.push((object, Backup::RestoreDelivery(Box::new(delivery))))
+                    }
+                    Line::Store { object, part } => round.push((object, Backup::RestoreStore(part))),
+                    Line::Object { id, plans: Some(plans), .. } => round
+                        .extend(plans.timers.into_iter().map(|timer| (id.clone(), Backup::Small(Small::Timer(timer))))),
+                    _ => {}
+                },
+            ),
+            Step::Starts => {
+                let lines = std::mem::take(&mut *dormant_lines());
+                reading.stage(
+                    move |number| lines.contains(&number),
+                    |_, line, round| {
+                        if let Line::Object { id, plans, .. } = line {
+                            let Plans { awaits_init, watches, .. } = plans.unwrap_or_default();
+                            round.push((id, Backup::Small(Small::Start { awaits_init, watches })));
+                        }
+                    },
+                )
+            }
+        })
     }
 }
 
-/// The requests that `requests` makes of the file's lines. They end with an error if the file has been written over.
-fn read_again<'a>(
-    file: &'a mut (impl Read + Seek),
-    first_checksum: &'a str,
-    requests: impl Fn(Line) -> Vec<(Name, Backup)> + 'a,
-) -> io::Result<Stage<'a>> {
-    file.rewind()?;
-    Ok(Box::new(file::read(BufReader::new(file)).flat_map(move |read| match read {
-        Ok((Some(Line::End { checksum, .. }), _)) if checksum != first_checksum => {
-            vec![Err(io::Error::other("the backup's file has changed since it was checked"))]
-        }
-        Ok((line, _)) => line.into_iter().flat_map(&requests).map(|(id, it)| Ok(request(id, it))).collect(),
-        Err(error) => vec![Err(error)],
-    })))
+/// Another pass through the file.
+struct Reading<'a, F> {
+    file: &'a mut F,
+    blocks: &'a [Extent],
+    threads: usize,
+    batch_len: usize,
+    map: ShardMap,
+}
+
+impl<'a, F: Read + Seek + Send> Reading<'a, F> {
+    /// The requests that `add` makes of the lines with wanted numbers. One is an error if the file has been written over.
+    fn stage(
+        self,
+        is_wanted: impl Fn(u64) -> bool + Sync + 'a,
+        add: impl Fn(u64, Line, &mut Round) + Sync + 'a,
+    ) -> Stage<'a> {
+        let Reading { file, blocks, threads, batch_len, map } = self;
+        let addresses = shard_addresses(&map);
+        let requests_of_block = move |block: Block| {
+            let mut round = Round::new();
+            for (number, text) in block.lines().filter(|(number, _)| is_wanted(*number)) {
+                if let Ok((Some(line), _)) = block.parse((number, text)) {
+                    add(number, line, &mut round);
+                }
+            }
+            requests_of(batched(round, batch_len, &map, &addresses))
+        };
+        Box::new(blocks.chunks(threads).flat_map(move |extents| {
+            match map_in_parallel(extents.iter().map(|extent| extent.read(file)), extents.len(), &requests_of_block) {
+                Ok(requests) => requests.into_iter().flatten().map(Ok).collect(),
+                Err(error) => vec![Err(error)],
+            }
+        }))
+    }
 }

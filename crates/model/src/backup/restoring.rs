@@ -1,6 +1,6 @@
 //! How a restore shapes its requests.
 
-use super::{Answer, Backup, Letter, LetterId, Transfer, address_of, shard_addresses};
+use super::{Answer, Backup, Letter, LetterId, Small, Transfer, address_of, shard_addresses};
 use crate::{Map, Name, ShardMap, format_name, limits, slot_of, wire};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_128;
@@ -32,6 +32,28 @@ pub fn pieces_of(request: Backup) -> Vec<Backup> {
         bytes: bytes.to_vec(),
     };
     (0..).step_by(PIECE_BYTES).zip(whole.chunks(PIECE_BYTES)).map(piece).collect()
+}
+
+/// Puts the small requests for each shard in batches of at most so many. `addresses` are the map's.
+pub fn batched(requests: Round, batch_len: usize, map: &ShardMap, addresses: &[Name]) -> Round {
+    let (mut round, mut open) = (Round::new(), Map::<&Name, (Vec<(Name, Small)>, usize)>::default());
+    for (id, request) in requests {
+        let Backup::Small(small) = request else {
+            round.push((id, request));
+            continue;
+        };
+        let address = address_of(slot_of(&id), addresses, map);
+        let (batch, bytes) = open.entry(address).or_default();
+        *bytes += id.len() + wire::size(&small);
+        batch.push((id, small));
+        if batch.len() >= batch_len || *bytes >= BATCH_BYTES {
+            round.push((address.clone(), Backup::Batch(std::mem::take(batch))));
+            *bytes = 0;
+        }
+    }
+    let rest = addresses.iter().filter_map(|address| Some((address.clone(), open.remove(address)?.0)));
+    round.extend(rest.filter(|(_, batch)| !batch.is_empty()).map(|(address, batch)| (address, Backup::Batch(batch))));
+    round
 }
 
 /// Batches the rows for each address, in their order.

@@ -3,8 +3,8 @@
 use super::{Cluster, Crash};
 use fastrand::Rng;
 use lanternfall_model::backup::file::{Header, SetAside, Writer};
-use lanternfall_model::backup::{Page, Request, Restore, can_go_on_after, pieces_of};
-use lanternfall_model::protocol::Op;
+use lanternfall_model::backup::{Page, Request, Restore, can_go_on_after, is_done, pieces_of, requests_in};
+use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::{Code, Error, SECOND};
 use std::io::{self, Cursor};
 
@@ -36,32 +36,37 @@ impl Cluster {
     ) -> Result<Vec<SetAside>, Error> {
         let unreadable = |cause: io::Error| Code::Invalid.because(cause.to_string());
         let mut restore = Restore::read(Cursor::new(file)).map_err(unreadable)?;
-        restore.beginning(&self.map).into_iter().try_for_each(|request| self.send_whole(request))?;
+        // Small worlds need small batches, for crashes and splits to fall among them.
+        restore.batch_len = 2;
+        restore.beginning(&self.map).into_iter().try_for_each(|request| self.send_whole(request).map(drop))?;
         let (crash_at, mut sent) = (rng.u64(..restore.plan(&self.map).max(1)), 0);
         loop {
-            let Some(stage) = restore.next_stage(&self.map).map_err(unreadable)? else { break };
+            let Some(stage) = restore.next_stage(&self.map) else { break };
             let mut requests = stage.collect::<io::Result<Vec<_>>>().map_err(unreadable)?;
             rng.shuffle(&mut requests);
             for request in requests {
-                let id = request.0.clone();
+                let (id, count) = (request.0.clone(), requests_in(&request.1));
                 match self.send_whole(request.clone()) {
-                    Err(error) if can_go_on_after(&error) => restore.refuse(request, &error),
-                    outcome => outcome?,
+                    outcome if is_done(&request.1, &outcome) => {}
+                    Err(error) if !can_go_on_after(&error) => return Err(error),
+                    outcome => restore.note_undone(request, &outcome),
                 }
-                if let Some(owner) = self.owner_of(&id).filter(|_| sent == crash_at) {
+                if let Some(owner) = self.owner_of(&id).filter(|_| (sent..sent + count).contains(&crash_at)) {
                     self.crash(owner, Crash::PowerLoss);
                     self.run_for(SECOND);
                 }
-                sent += 1;
+                sent += count;
                 meanwhile(self);
             }
         }
-        restore.ending(&self.map).into_iter().try_for_each(|request| self.send_whole(request))?;
+        restore.ending(&self.map).into_iter().try_for_each(|request| self.send_whole(request).map(drop))?;
         Ok(restore.set_aside)
     }
 
-    fn send_whole(&mut self, (id, op): Request) -> Result<(), Error> {
-        let Op::Backup(request) = op else { return self.call(&id, op).map(drop) };
-        pieces_of(*request).into_iter().try_for_each(|piece| self.call(&id, Op::Backup(Box::new(piece))).map(drop))
+    fn send_whole(&mut self, (id, op): Request) -> Outcome {
+        let Op::Backup(request) = op else { return self.call(&id, op) };
+        pieces_of(*request)
+            .into_iter()
+            .try_fold(Reply::Version(0), |_, piece| self.call(&id, Op::Backup(Box::new(piece))))
     }
 }

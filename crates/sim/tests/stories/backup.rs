@@ -1,8 +1,11 @@
 //! Backups taken while items change hands.
 
+use crate::growth::is_even;
+use crate::world::World;
 use lanternfall_client::{Call, Peek};
-use lanternfall_known_bug::known_bug;
-use lanternfall_model::backup::{Backup, Captured, FREEZE_MS, Settlement, cover_the_world, freeze_ms, shard_addresses};
+use lanternfall_model::backup::{
+    Backup, Captured, Cut, Cutter, FREEZE_MS, Page, Round, Settlement, cover_the_world, shard_addresses,
+};
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Op, Outcome, Reply, Supply, Transfer, Write};
 use lanternfall_model::{Code, Items, MS, Name, Packed, Principal, SECOND};
@@ -22,6 +25,38 @@ fn market(seed: u64) -> Cluster {
 
 pub fn ask(cluster: &mut Cluster, shard: &Name, request: Backup) -> Outcome {
     cluster.call(shard, Op::Backup(Box::new(request)))
+}
+
+/// Reads a shard's cut, and drops it.
+pub fn read_pages(cluster: &mut Cluster, shard: &Name, take: u64) -> Vec<Page> {
+    let mut pages = Vec::<Page>::new();
+    while pages.last().is_none_or(|page| page.next.is_some()) {
+        let after = pages.last().and_then(|page| page.next);
+        let Reply::Page(page) = ask(cluster, shard, Backup::Page { take, after }).unwrap() else { panic!() };
+        pages.retain(|_| !page.is_first);
+        pages.push(*page);
+    }
+    ask(cluster, shard, Backup::Abandon { take }).unwrap();
+    pages
+}
+
+/// As the command does. `meanwhile` is called just before each round is sent.
+fn cut_the_world(cluster: &mut Cluster, mut meanwhile: impl FnMut(&mut Cluster, &Round)) -> Cut {
+    let (mut cutter, taker) = (Cutter::new(1), cluster.add_client(Principal::operator(), false));
+    loop {
+        let round = cutter.next_round(cluster.map());
+        cluster.run_for(u64::from(round.pause_ms) * MS);
+        meanwhile(cluster, &round);
+        let call = |shard: &Name| Call::new(shard.clone(), Op::Backup(Box::new(round.request.clone())));
+        let requests = Vec::from_iter(round.shards.iter().map(|shard| cluster.submit(taker, call(shard))));
+        let answer = |request| {
+            let (outcome, request) = (cluster.wait(request), &cluster.requests[request]);
+            (outcome, ((request.answered_at - request.sent_at) / MS) as u32)
+        };
+        if let Some(cut) = cutter.end_round(requests.into_iter().map(answer).collect()).unwrap() {
+            return cut;
+        }
+    }
 }
 
 fn transfer(to: usize, coins: u64) -> Op {
@@ -60,13 +95,14 @@ fn captures_taken_one_by_one_hold_no_transfer_in_half() {
             assert!(cover_the_world(&captures) && !cover_the_world(&captures[1..]));
             let (settlement, mut coins) = (Settlement::of(captures), 0);
             for shard in &shards {
-                let Ok(Reply::Page(mut page)) = ask(&mut cluster, shard, Backup::Page { take, at: 0 }) else {
+                let Ok(Reply::Page(mut page)) = ask(&mut cluster, shard, Backup::Page { take, after: None }) else {
                     panic!()
                 };
                 for row in &page.rows {
                     let committed = row.holds.iter().filter(|hold| settlement.is_committed(&row.id, hold)).count();
                     (counted, dropped) = (counted + committed, dropped + row.holds.len() - committed);
                 }
+                ask(&mut cluster, shard, Backup::Abandon { take }).unwrap();
                 settlement.settle(&mut page);
                 coins += page.rows.iter().map(|row| row.object.items.count(b"coins")).sum::<u64>();
             }
@@ -111,7 +147,7 @@ fn a_backup_that_holds_a_change_holds_all_that_was_acknowledged_before_it() {
     ask(&mut cluster, &vault, Backup::Capture { take: 1 }).unwrap();
     cluster.wait(mint).unwrap();
     let coins = [&purse, &vault].map(|id| {
-        let Ok(Reply::Page(page)) = ask(&mut cluster, id, Backup::Page { take: 1, at: 0 }) else { panic!() };
+        let Ok(Reply::Page(page)) = ask(&mut cluster, id, Backup::Page { take: 1, after: None }) else { panic!() };
         page.rows.iter().find(|row| row.id == *id).unwrap().object.items.count(b"coins")
     });
     assert_eq!(coins, [1, 0]);
@@ -135,24 +171,89 @@ fn no_one_sees_a_change_that_a_frozen_shards_capture_will_lack() {
 }
 
 #[test]
-fn a_node_that_is_paused_during_a_backup_holds_up_others_only_as_long_as_it_would_have_taken_to_answer() {
+fn a_node_that_stalls_whenever_it_is_to_freeze_is_backed_up_and_holds_up_no_other() {
     let mut cluster = market(1);
     let (from, to) = (cluster.id_on(1, "from"), cluster.id_on(2, "to"));
-    [&from, &to].iter().for_each(|id| _ = cluster.create(id, None, json!({}), &[("coins", 1)]).unwrap());
-    let (shards, taker) = (shard_addresses(cluster.map()), cluster.add_client(Principal::operator(), false));
-    let ask_all = |cluster: &mut Cluster, request: Backup| -> Vec<_> {
-        let call = |shard: &Name| Call::new(shard.clone(), Op::Backup(Box::new(request.clone())));
-        shards.iter().map(|shard| cluster.submit(taker, call(shard))).collect()
+    cluster.create(&to, None, json!({}), &[]).unwrap();
+    let pump = "return { pump = function(self, event)
+        local began = world.now()
+        world.write(event.args, { add = { n = 1 } })
+        self.state.longest = math.max(self.state.longest, world.now() - began)
+        self.state.writes += 1
+        world.send(self.id, 'pump', event.args)
+    end }";
+    cluster.deploy("pump", pump).unwrap();
+    cluster.create(&from, Some("pump"), json!({ "longest": 0, "writes": 0 }), &[]).unwrap();
+    cluster.event(&from, "pump", json!(to)).unwrap();
+    let mut stalls = 0;
+    cut_the_world(&mut cluster, |cluster, round| {
+        let has_node = round.shards.iter().any(|shard| cluster.owner_of(shard) == Some(3));
+        if has_node && matches!(round.request, Backup::Freeze { .. }) {
+            cluster.pause(3, 150 * MS);
+            stalls += 1;
+        }
+    });
+    cluster.run_for(50 * MS);
+    let state = cluster.get(&from).unwrap().state.to_json();
+    assert!(stalls > 1 && state["writes"].as_u64() > Some(20), "{stalls} stalls, {state}");
+    assert!(state["longest"].as_f64().unwrap() < 15.0, "{state}");
+}
+
+fn purses_in(cluster: &mut Cluster, cut: &Cut) -> Vec<u64> {
+    let pages = cut.shards.iter().flat_map(|shard| read_pages(cluster, shard, cut.take));
+    pages.flat_map(|page| page.rows).map(|row| row.object.items.count(b"coins")).collect()
+}
+
+#[test]
+fn a_cut_outlives_the_restart_of_every_node_and_the_split_and_move_of_every_shard() {
+    let (mut cluster, random) = (market(1), &mut fastrand::Rng::with_seed(1));
+    let cut = cut_the_world(&mut cluster, |_, _| {});
+    for node in cluster.nodes() {
+        trade_for_a_while(&mut cluster, random);
+        cluster.crash(node, Crash::PowerLoss);
+        cluster.run_for(SECOND);
+        cluster.start(node);
+        assert!(cluster.poll_until(20 * SECOND, |cluster| cluster.is_ready()));
+    }
+    cluster.join_five();
+    assert!(cluster.poll_until(120 * SECOND, |it| it.map().shards.len() == 10 && is_even(it, &it.nodes(), 1)));
+    assert_eq!(purses_in(&mut cluster, &cut), [COINS; TRADERS]);
+    let later = cut_the_world(&mut cluster, |_, _| {});
+    assert_ne!(purses_in(&mut cluster, &later), [COINS; TRADERS]);
+}
+
+#[test]
+fn a_new_owner_gives_a_half_read_cut_from_its_first_page() {
+    let mut cluster = market(1);
+    for number in 0..12 {
+        cluster.create(&format!("t0:book{number}"), None, json!({ "text": "x".repeat(60_000) }), &[]).unwrap();
+    }
+    let (shard, take) = (Name::from("t0"), 1);
+    ask(&mut cluster, &shard, Backup::Freeze { take, ms: FREEZE_MS }).unwrap();
+    ask(&mut cluster, &shard, Backup::Capture { take }).unwrap();
+    let page = |cluster: &mut Cluster, after| match ask(cluster, &shard, Backup::Page { take, after }) {
+        Ok(Reply::Page(page)) => page,
+        other => panic!("{other:?}"),
     };
-    ask_all(&mut cluster, Backup::Count).into_iter().for_each(|count| _ = cluster.wait(count).unwrap());
-    cluster.pause(3, 200 * MS);
-    ask_all(&mut cluster, Backup::Freeze { take: 1, ms: freeze_ms(5, 0) });
-    cluster.run_for(5 * MS);
-    let (started, give) = (cluster.now(), Items::of([("coins", 1)]));
-    cluster.call(&from, Op::Transfer(Box::new(Transfer { to, give, take: Items::NONE }))).unwrap();
-    let took = cluster.now() - started;
-    assert!(took < 50 * MS, "the transfer took {took} µs");
-    known_bug(93, "it waited", || assert!(took < 15 * MS, "it waited for the freeze to lapse"));
+    let after = page(&mut cluster, None).next;
+    assert!(!page(&mut cluster, after).is_first);
+    cluster.crash(cluster.owner_of(&shard).unwrap(), Crash::Kill);
+    assert!(page(&mut cluster, after).is_first);
+}
+
+#[test]
+fn a_cut_is_kept_while_its_backup_lives_and_dropped_a_minute_later_by_any_owner() {
+    let mut cluster = market(1);
+    let Cut { take, shards, .. } = cut_the_world(&mut cluster, |_, _| {});
+    for _ in 0..2 {
+        cluster.run_for(40 * SECOND);
+        shards.iter().for_each(|shard| _ = ask(&mut cluster, shard, Backup::Keep { take }).unwrap());
+    }
+    cluster.crash(2, Crash::Kill);
+    cluster.run_for(65 * SECOND);
+    for shard in &shards {
+        assert_eq!(ask(&mut cluster, shard, Backup::Keep { take }).unwrap_err().code, Code::NotFound);
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Backups taken while scripts are at work, and restored into a cluster of another size.
 
-use crate::backup::ask;
+use crate::backup::{ask, read_pages};
 use crate::world::World;
 use fastrand::Rng;
 use lanternfall_client::Call;
@@ -34,16 +34,9 @@ pub fn back_up(cluster: &mut Cluster, random: &mut Rng) -> Vec<Page> {
             }
         }
     }
-    let (settlement, mut pages) = (Settlement::of(captures), Vec::new());
-    for shard in &shards {
-        let mut next = Some(0);
-        while let Some(at) = next {
-            let Ok(Reply::Page(mut page)) = ask(cluster, shard, Backup::Page { take: 1, at }) else { panic!() };
-            settlement.settle(&mut page);
-            next = page.next;
-            pages.push(*page);
-        }
-    }
+    let mut pages = Vec::from_iter(shards.iter().flat_map(|shard| read_pages(cluster, shard, 1)));
+    let settlement = Settlement::of(captures);
+    pages.iter_mut().for_each(|page| settlement.settle(page));
     pages
 }
 
@@ -275,11 +268,11 @@ fn a_world_that_is_half_restored_cannot_be_backed_up() {
         state_version: None,
         life: None,
     };
-    ask(&mut cluster, &"half".into(), Backup::RestoreObject { object, is_dormant: true }).unwrap();
+    ask(&mut cluster, &"half".into(), Backup::Small(backup::Small::Object { object, is_dormant: true })).unwrap();
     for request in [Backup::Freeze { take: 1, ms: FREEZE_MS }, Backup::Capture { take: 1 }] {
         ask(&mut cluster, &"half".into(), request).unwrap();
     }
-    let refusal = ask(&mut cluster, &"half".into(), Backup::Page { take: 1, at: 0 }).unwrap_err();
+    let refusal = ask(&mut cluster, &"half".into(), Backup::Page { take: 1, after: None }).unwrap_err();
     assert_eq!(refusal.message, "a restore has not finished with half");
 }
 

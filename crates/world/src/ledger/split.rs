@@ -17,7 +17,8 @@ impl Ledger {
     /// their times, and a resend finds its outcome on either side.
     pub(super) fn split_off(&mut self, shard: ShardId, first_slot: Slot) -> Option<Ledger> {
         (self.splits, self.is_untrimmed) = (self.splits.checked_add(1)?, true);
-        let upper = Ledger { shard, first_slot, ..self.clone() };
+        let cuts = self.cuts.extract_if(.., |cut| cut.slot >= first_slot).collect();
+        let upper = Ledger { shard, first_slot, cuts, ..self.clone() };
         self.last_slot = first_slot.checked_sub(1)?;
         Some(upper)
     }

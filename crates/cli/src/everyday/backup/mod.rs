@@ -2,6 +2,7 @@
 
 mod aside;
 mod partial;
+mod reading;
 mod register;
 pub mod restore;
 mod sending;
@@ -28,7 +29,7 @@ async fn ask_all(client: &Client, shards: &[Name], request: Backup, timeout_ms: 
     outcomes.into_iter().collect()
 }
 
-/// Counts the world's objects and scripts. This also finds every owner, and the newest map.
+/// Counts the world's objects and scripts.
 async fn count(client: &Client, timeout_ms: u32) -> Result<u64, Error> {
     let replies = ask_all(client, &shard_addresses(&client.map()), Backup::Count, timeout_ms).await?;
     replies.into_iter().map(|reply| if let Reply::Version(count) = reply { Ok(count) } else { Err(unexpected()) }).sum()

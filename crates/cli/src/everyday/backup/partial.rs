@@ -3,12 +3,18 @@
 use super::aside;
 use anyhow::{Context, bail};
 use lanternfall_model::backup::Restore;
-use std::fs::File;
+use lanternfall_model::backup::file::SetAside;
+use rustix::fs::{AtFlags, CWD, linkat};
+use std::fs::{File, Permissions};
+use std::io::{self, Seek};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use tempfile::NamedTempFile;
+use tempfile::TempPath;
 
-/// Only its owner can read it, which private fields need. It is removed if it is dropped.
-pub struct Partial(NamedTempFile);
+/// It has no name until it is whole, so a backup that is killed leaves nothing. Only its owner can read it, which private
+/// fields need.
+pub struct Partial(File);
 
 pub fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
@@ -27,24 +33,46 @@ pub fn destination(path: &Path) -> anyhow::Result<PathBuf> {
 
 impl Partial {
     pub fn beside(path: &Path) -> anyhow::Result<Partial> {
-        let file = tempfile::Builder::new().suffix(".partial").tempfile_in(folder_of(path));
+        let file = tempfile::tempfile_in(folder_of(path))
+            .and_then(|file| file.set_permissions(Permissions::from_mode(0o600)).map(|()| file));
         file.map(Partial).with_context(|| format!("cannot write {}", path.display()))
     }
 
     pub fn file(&self) -> &File {
-        self.0.as_file()
+        &self.0
+    }
+
+    /// Only a rename can replace a file at one stroke, and that takes a name.
+    fn named_in(mut self, folder: &Path) -> io::Result<TempPath> {
+        let (mut names, unnamed) = (tempfile::Builder::new(), format!("/proc/self/fd/{}", self.0.as_raw_fd()));
+        let link = |name: &Path| Ok(linkat(CWD, &unnamed, CWD, name, AtFlags::SYMLINK_FOLLOW)?);
+        if let Ok(linked) = names.suffix(".partial").make_in(folder, link) {
+            return Ok(linked.into_temp_path());
+        }
+        // Some file systems, such as NFS, cannot name a file that was made without one.
+        let mut copy = names.tempfile_in(folder)?;
+        self.0.rewind()?;
+        io::copy(&mut self.0, copy.as_file_mut())?;
+        copy.as_file().sync_all().map(|()| copy.into_temp_path())
+    }
+
+    /// Syncs the file, and returns the records that a restore could not take.
+    pub fn read_back(&self) -> anyhow::Result<Vec<SetAside>> {
+        std::thread::scope(|scope| {
+            let (syncing, read) = (scope.spawn(|| self.0.sync_all()), Restore::read(&self.0));
+            syncing.join().expect("a sync does not panic").context("cannot write the new file")?;
+            Ok(read.context("the new file does not read back")?.set_aside)
+        })
     }
 
     /// If a restore could not take every record, an earlier file is spared, and this one is kept beside it.
-    pub fn replace(self, path: &Path) -> anyhow::Result<()> {
+    pub fn replace(self, path: &Path, set_aside: &[SetAside]) -> anyhow::Result<()> {
         let unwritable = || format!("cannot write {}", path.display());
-        self.file().sync_all().with_context(unwritable)?;
-        let Restore { set_aside, .. } = Restore::read(self.file()).context("the new file does not read back")?;
         let path = if set_aside.is_empty() { path.into() } else { path.with_added_extension("flawed") };
-        self.0.persist(&path).with_context(unwritable)?;
+        self.named_in(folder_of(&path)).with_context(unwritable)?.persist(&path).with_context(unwritable)?;
         File::open(folder_of(&path)).and_then(|folder| folder.sync_all()).with_context(unwritable)?;
         if !set_aside.is_empty() {
-            aside::name(&set_aside);
+            aside::name(set_aside);
             bail!("a restore would set {} records aside, so the file was saved as {}", set_aside.len(), path.display());
         }
         Ok(())
@@ -66,7 +94,19 @@ mod tests {
         let mut writer = Writer::begin(partial.file(), Header::default())?;
         writer.write_page(Page { rows, ..Page::default() })?;
         writer.finish()?;
-        partial.replace(path)
+        let set_aside = partial.read_back()?;
+        partial.replace(path, &set_aside)
+    }
+
+    #[test]
+    fn a_backup_that_is_killed_leaves_no_file_and_a_whole_one_is_private() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("world.jsonl");
+        std::mem::forget(Partial::beside(&path).unwrap());
+        assert_eq!(folder.path().read_dir().unwrap().count(), 0);
+        save(&path, "cleo").unwrap();
+        assert_eq!(folder.path().read_dir().unwrap().count(), 1);
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
     }
 
     #[test]

@@ -41,17 +41,17 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         let tokens::Settlement { client, calls, advice } =
             tokens::settle(&restore.header, args.keep_tokens, client, common).await?;
         let progress = progress(calls.len() as u64 + restore.plan(&client.map()));
-        if let Some((_, error)) = send_all(&client, calls.into_iter().map(Ok), &progress).await?.pop() {
+        if let Some((_, Err(error))) = send_all(&client, calls.into_iter().map(Ok), &progress).await?.pop() {
             return Err(error.into());
         }
         loop {
-            let Some(stage) = restore.next_stage(&client.map())? else { break };
+            let Some(stage) = restore.next_stage(&client.map()) else { break };
             let refused = send_all(&client, stage.map(|request| request.map(call_of)), &progress).await?;
             // The map that tells of a split is on its way.
-            if refused.iter().any(|(_, error)| error.code == Code::Conflict) {
+            if refused.iter().any(|(_, outcome)| outcome.as_ref().is_err_and(|error| error.code == Code::Conflict)) {
                 tokio::time::sleep(PAUSE_BETWEEN_TRIES).await;
             }
-            refused.into_iter().for_each(|(call, error)| restore.refuse((call.object, call.op), &error));
+            refused.into_iter().for_each(|(call, outcome)| restore.note_undone((call.object, call.op), &outcome));
         }
         progress.finish_and_clear();
         // Once the restore has finished, a backup may replace the only other copy of these.

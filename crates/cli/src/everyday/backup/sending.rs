@@ -5,8 +5,8 @@ use crate::everyday::window::Window;
 use anyhow::Context;
 use indicatif::ProgressBar;
 use lanternfall_client::{Call, Client, Pipeline};
-use lanternfall_model::backup::{Request, can_go_on_after, pieces_of};
-use lanternfall_model::protocol::Op;
+use lanternfall_model::backup::{Request, can_go_on_after, is_done, pieces_of, requests_in};
+use lanternfall_model::protocol::{Op, Outcome};
 use lanternfall_model::{Code, Error, Map, limits};
 use std::io;
 use std::time::{Duration, Instant};
@@ -52,13 +52,13 @@ impl Pieces {
     }
 }
 
-/// Makes all the calls, in any order, and repeats for a while those that were not done for load. Returns the
-/// refusals that a restore can go on after.
+/// Makes all the calls, in any order, and repeats for a while those that were not done for load. Returns those
+/// that are still not done, if a restore can go on after that.
 pub async fn send_all(
     client: &Client,
     calls: impl Iterator<Item = io::Result<Call>>,
     progress: &ProgressBar,
-) -> anyhow::Result<Vec<(Call, Error)>> {
+) -> anyhow::Result<Vec<(Call, Outcome)>> {
     let (mut calls, mut pipeline) = ((0..).zip(calls), client.pipeline());
     let (mut sent, mut outcomes, mut refused) = (Map::default(), Vec::new(), Vec::new());
     let (mut window, mut last_progress) = (Window::up_to(BYTES_IN_FLIGHT), Instant::now());
@@ -89,12 +89,14 @@ pub async fn send_all(
                 outcome => {
                     let (done, place) = sent.remove(&tag).expect("it was sent");
                     window.leave(place, Instant::now());
-                    refused.extend(outcome.err().map(|error| (done.whole, error)));
+                    progress.inc(requests_in(&done.whole.op));
+                    if !is_done(&done.whole.op, &outcome) {
+                        refused.push((done.whole, outcome));
+                    }
                 }
             }
         }
         let done = before - sent.len();
-        progress.inc(done as u64);
         if done > 0 {
             last_progress = Instant::now();
         }

@@ -1,28 +1,19 @@
-//! Taking a backup: freeze every shard, capture each, and then read the captures at leisure.
+//! Taking a backup: have every shard log the same moment, and then read and write the shards side by side.
 
 use super::partial::{Partial, destination};
-use super::{ask_all, call, count, progress, register, unexpected};
+use super::reading::Reader;
+use super::{ask_all, call, register};
 use crate::everyday::Common;
-use crate::everyday::window::Window;
 use anyhow::Context;
+use futures_util::future::join_all;
 use lanternfall_client::Client;
+use lanternfall_model::Error;
 use lanternfall_model::backup::file::{Header, Summary, Writer};
-use lanternfall_model::backup::{Backup, Captured, FREEZE_MS, PAGE_BYTES, Settlement};
-use lanternfall_model::backup::{cover_the_world, freeze_ms, shard_addresses};
-use lanternfall_model::protocol::Reply;
-use lanternfall_model::{Code, Error, Name};
-use std::collections::VecDeque;
-use std::fmt;
-use std::io::BufWriter;
+use lanternfall_model::backup::{Backup, Cut, Cutter, FREEZE_MS, KEEP_MS, Round, shard_addresses};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use tokio::signal::unix::{SignalKind, signal};
-
-const TRIES: u32 = 8;
-const PAUSE_BETWEEN_TRIES: Duration = Duration::from_secs(1);
-const BYTES_IN_FLIGHT: usize = 4 << 20;
-/// One object's timers can make a page of megabytes, which takes this long on a slow line.
-const PAGE_TIMEOUT_MS: u32 = 20_000;
+use tokio::sync::{mpsc, oneshot};
 
 #[derive(clap::Args)]
 #[command(
@@ -34,124 +25,92 @@ pub struct Args {
     file: PathBuf,
 }
 
-struct Attempt<'a> {
-    client: &'a Client,
-    shards: Vec<Name>,
-    take: u64,
-    timeout_ms: u32,
-    /// What the file says of the credentials.
-    header: &'a Header,
-}
-
 pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let path = destination(&args.file)?;
     let (client, timeout_ms) = (common.client().await?, common.timeout_ms as u32);
     let taken_with = Some(super::tokens::fingerprint(&common.cluster_file()?.token));
     // A restore is more cautious without it, so a gateway that is down stops no backup.
     let signer = common.http().and_then(|http| super::tokens::signer(&http)).ok();
-    let header = &Header { taken_with, signer, ..Header::default() };
+    let header = Header { taken_with, signer, ..Header::default() };
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let (mut tries, mut lapses) = (0, 0);
-    let summary = loop {
-        // The first round also finds the owners, and waits for any that is away.
-        let round_ms = time_round(&client, timeout_ms).await?.min(time_round(&client, timeout_ms).await?);
-        let freeze_ms = freeze_ms(round_ms, lapses);
-        let take = getrandom::u64().expect("the system has randomness");
-        let attempt = Attempt { client: &client, shards: shard_addresses(&client.map()), take, timeout_ms, header };
-        let saved = tokio::select! {
-            saved = attempt.save(&path, freeze_ms) => saved,
-            _ = interrupt.recv() => Err(anyhow::anyhow!("interrupted")),
-            _ = terminate.recv() => Err(anyhow::anyhow!("terminated")),
-        };
-        let failure = match saved {
-            Ok(summary) => break summary,
-            Err(failure) => failure,
-        };
-        // What this does not reach lapses by itself.
-        _ = ask_all(&client, &attempt.shards, Backup::Abandon { take }, FREEZE_MS).await;
-        if failure.is::<Lapsed>() && freeze_ms < FREEZE_MS {
-            lapses += 1;
-            tokio::time::sleep(Duration::from_millis(freeze_ms.into())).await;
-            continue;
-        }
-        tries += 1;
-        let may_pass = |error: &Error| error.code.is_worth_rerun();
-        if tries == TRIES || !failure.downcast_ref().is_some_and(may_pass) {
-            return Err(failure.context("no backup was written"));
-        }
-        eprintln!("{failure:#}; starting again");
-        tokio::time::sleep(PAUSE_BETWEEN_TRIES).await;
+    let (mut cutter, mut shards) = (Cutter::new(getrandom::u64()?), shard_addresses(&client.map()));
+    let saving = async {
+        let partial = Partial::beside(&path)?;
+        let (cut, frozen_for) = cut_the_world(&client, &mut cutter, timeout_ms).await?;
+        shards.clone_from(&cut.shards);
+        let saving = save(&client, &cut, header, frozen_for, partial, &path);
+        tokio::select! { saved = saving => saved, never = keep_alive(&client, &cut) => never }
     };
+    let saved = tokio::select! {
+        saved = saving => saved,
+        _ = interrupt.recv() => Err(anyhow::anyhow!("interrupted")),
+        _ = terminate.recv() => Err(anyhow::anyhow!("terminated")),
+    };
+    // A cut that this does not reach is dropped a minute later.
+    _ = ask_all(&client, &shards, Backup::Abandon { take: cutter.take() }, FREEZE_MS).await;
+    let summary = saved.context("no backup was written")?;
     common.answer(&summary, format!("saved {summary}"));
     Ok(())
 }
 
-async fn time_round(client: &Client, timeout_ms: u32) -> Result<u32, Error> {
-    let started = Instant::now();
-    count(client, timeout_ms).await.map(|_| started.elapsed().as_millis() as u32)
-}
-
-/// A longer freeze may succeed.
-#[derive(Debug)]
-struct Lapsed;
-
-impl fmt::Display for Lapsed {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("the shards were not all frozen at once")
-    }
-}
-
-fn lapsed_if(codes: &[Code], error: Error) -> anyhow::Error {
-    if codes.contains(&error.code) { anyhow::Error::from(error).context(Lapsed) } else { error.into() }
-}
-
-impl Attempt<'_> {
-    async fn capture(&self, ms: u32) -> anyhow::Result<Vec<Captured>> {
-        let frozen = ask_all(self.client, &self.shards, Backup::Freeze { take: self.take, ms }, ms).await;
-        frozen.map_err(|error| lapsed_if(&[Code::Timeout, Code::Refused], error))?;
-        let replies = ask_all(self.client, &self.shards, Backup::Capture { take: self.take }, self.timeout_ms).await;
-        let replies = replies.map_err(|error| lapsed_if(&[Code::Conflict], error))?;
-        let captured = |reply| if let Reply::Captured(captured) = reply { Ok(*captured) } else { Err(unexpected()) };
-        let captures = replies.into_iter().map(captured).collect::<Result<Vec<_>, _>>()?;
-        anyhow::ensure!(cover_the_world(&captures), Code::Conflict.because("a shard was being split"));
-        Ok(captures)
-    }
-
-    async fn save(&self, path: &Path, freeze_ms: u32) -> anyhow::Result<Summary> {
-        let (partial, started) = (Partial::beside(path)?, Instant::now());
-        let captures = self.capture(freeze_ms).await?;
-        let paused_ms = started.elapsed().as_millis() as u64;
-        let revoked = captures.iter().find_map(|it| it.directory.clone()).unwrap_or_default().revoked;
-        let tokens = register::read(self.client).await?;
-        let (unix_ms, revoked_tokens) = (jiff::Timestamp::now().as_millisecond(), revoked.into());
-        let header = Header { unix_ms, revoked_tokens, tokens, ..self.header.clone() };
-        let unwritable = || format!("cannot write {}", path.display());
-        let mut writer = Writer::begin(BufWriter::new(partial.file()), header).with_context(unwritable)?;
-        writer.summary.trades_paused_ms = paused_ms;
-        let total = captures.iter().map(|it| it.objects).sum();
-        let sizes = Vec::from_iter(captures.iter().map(|it| it.bytes.min(PAGE_BYTES)));
-        let settlement = Settlement::of(captures);
-
-        // The shards take turns, so that no capture lies unread for long enough to be freed.
-        let mut waiting: VecDeque<_> = self.shards.iter().zip(sizes).map(|(shard, bytes)| (shard, 0, bytes)).collect();
-        let (mut asked, mut window, progress) = (VecDeque::new(), Window::up_to(BYTES_IN_FLIGHT), progress(total));
-        loop {
-            while let Some((shard, at, bytes)) = waiting.pop_front_if(|_| window.has_room()) {
-                let page = call(shard, Backup::Page { take: self.take, at }, self.timeout_ms.max(PAGE_TIMEOUT_MS));
-                asked.push_back((shard, self.client.request(page), window.enter(bytes, Instant::now())));
-            }
-            let Some((shard, answer, place)) = asked.pop_front() else { break };
-            let Reply::Page(mut page) = answer.await? else { return Err(unexpected().into()) };
-            window.leave(place, Instant::now());
-            waiting.extend(page.next.map(|at| (shard, at, page.bytes)));
-            settlement.settle(&mut page);
-            writer.write_page(*page).with_context(unwritable)?;
-            progress.set_position(writer.summary.objects + writer.summary.scripts);
+/// Also returns the time from the last freeze to the last capture.
+async fn cut_the_world(client: &Client, cutter: &mut Cutter, timeout_ms: u32) -> Result<(Cut, Duration), Error> {
+    let mut last_round = Duration::ZERO;
+    loop {
+        let Round { pause_ms, shards, request } = cutter.next_round(&client.map());
+        if pause_ms > 0 {
+            tokio::time::sleep(Duration::from_millis(pause_ms.into())).await;
         }
-        progress.finish_and_clear();
-        let written = writer.summary.objects + writer.summary.scripts;
-        anyhow::ensure!(written == total, "the owners captured {total} objects and scripts, and sent {written}");
-        let (_, summary) = writer.finish().with_context(unwritable)?;
-        partial.replace(path).map(|()| summary)
+        let began = Instant::now();
+        let answers = Vec::from_iter(shards.iter().map(|id| client.request(call(id, request.clone(), timeout_ms))));
+        let timed = answers.into_iter().map(async |answer| (answer.await, began.elapsed().as_millis() as u32));
+        if let Some(cut) = cutter.end_round(join_all(timed).await)? {
+            return Ok((cut, last_round + began.elapsed()));
+        }
+        last_round = began.elapsed();
     }
+}
+
+/// Most shards of a large world wait minutes for their turn.
+async fn keep_alive(client: &Client, cut: &Cut) -> ! {
+    loop {
+        let kept = ask_all(client, &cut.shards, Backup::Keep { take: cut.take }, KEEP_MS);
+        _ = tokio::join!(kept, tokio::time::sleep(Duration::from_millis(KEEP_MS.into())));
+    }
+}
+
+async fn save(
+    client: &Client,
+    cut: &Cut,
+    header: Header,
+    frozen_for: Duration,
+    partial: Partial,
+    path: &Path,
+) -> anyhow::Result<Summary> {
+    let revoked = cut.captures.iter().find_map(|it| it.directory.clone()).unwrap_or_default().revoked;
+    let (unix_ms, tokens) = (jiff::Timestamp::now().as_millisecond(), register::read(client).await?);
+    let header = Header { unix_ms, revoked_tokens: revoked.into(), tokens, ..header };
+    let unwritable = || format!("cannot write {}", path.display());
+    let mut writer = Writer::begin(partial.file().try_clone()?, header).with_context(unwritable)?;
+    writer.summary.trades_paused_ms = frozen_for.as_millis() as u64;
+
+    let (parts, mut read_parts) = mpsc::unbounded_channel();
+    let reader = Reader::new(client, cut);
+    let reading = reader.read_all(parts);
+    let writing = on_a_thread(move || {
+        while let Some(part) = read_parts.blocking_recv() {
+            part.pages.into_iter().try_for_each(|page| writer.write_text(page))?;
+        }
+        writer.finish()
+    });
+    let ((), (_, summary)) = tokio::try_join!(reading, async { writing.await.with_context(unwritable) })?;
+    let (partial, set_aside) = on_a_thread(move || partial.read_back().map(|set_aside| (partial, set_aside))).await?;
+    partial.replace(path, &set_aside).map(|()| summary)
+}
+
+/// Unlike one of tokio's, this thread does not keep an interrupted command from ending.
+async fn on_a_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    let (done, result) = oneshot::channel();
+    std::thread::spawn(move || done.send(work()).is_ok());
+    result.await.expect("the thread has not panicked")
 }
