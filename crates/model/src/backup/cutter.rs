@@ -63,7 +63,7 @@ pub struct Cutter {
 
 /// Whether a request that failed so may succeed later.
 pub fn may_pass(error: &Error) -> bool {
-    matches!(error.code, Code::Conflict | Code::Expired | Code::Overloaded | Code::Refused | Code::Timeout)
+    error.code.is_worth_rerun() || error.code == Code::Expired
 }
 
 impl Cutter {

@@ -56,7 +56,7 @@ impl Cluster {
                     self.run_for(SECOND);
                 }
                 sent += count;
-                meanwhile(self);
+                (0..count).for_each(|_| meanwhile(self));
             }
         }
         restore.ending(&self.map).into_iter().try_for_each(|request| self.send_whole(request).map(drop))?;
