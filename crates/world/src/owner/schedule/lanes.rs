@@ -16,13 +16,14 @@
 
 use crate::context::Context;
 use crate::owner::Owner;
+use crate::owner::schedule::alarms::Alarms;
 use crate::owner::schedule::pace::Pace;
 use crate::owner::schedule::queue::{Caller, Job, Work};
 use lanternfall_model::deliveries::{Kind, Stage};
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{MS, Map, Micros, Name, Seeded, format_name};
+use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 
 /// A secret hash of the object and the sender, so that no one can aim at another's lane.
@@ -58,7 +59,7 @@ pub struct Lanes {
     /// The lanes whose parked letters wait for sends in the ledger, each with its object and that one's creator.
     behind_logged_sends: Map<LaneId, (Name, Name)>,
     /// When those behind a client's burn or delete will have waited long enough, with its session and object.
-    impatient: BTreeSet<(Micros, u64, Name)>,
+    impatient: Alarms<(u64, Name)>,
 }
 
 /// A lane's handlers, oldest first. Most lanes have only a first, and so allocate nothing.
@@ -143,7 +144,7 @@ impl Lanes {
     }
 
     pub fn deadline(&self) -> Option<Micros> {
-        self.impatient.first().map(|(due, ..)| *due)
+        self.impatient.next()
     }
 
     pub fn has_bar(&self, lane: LaneId, bar: Bar) -> bool {
@@ -251,7 +252,7 @@ impl Owner {
             }
             if job.is_ordered && barred.has(Bar::Plain) {
                 let until = *barred.patient_until.get_or_insert(cx.link.now + self.books.capacities.line_patience);
-                lanes.impatient.insert((until, job.origin.session, job.object.clone()));
+                lanes.impatient.set(until, (job.origin.session, job.object.clone()));
             }
         }
         self.park_request(&name, job, cx);
@@ -318,15 +319,14 @@ impl Owner {
 
     /// A verdict may need a failed server, and the requests behind a burn or delete do not.
     pub(in crate::owner) fn hurry_lanes(&mut self, cx: &mut Context) {
-        while self.schedule.lanes.deadline().is_some_and(|due| due <= cx.link.now) {
-            let lanes = &mut self.schedule.lanes;
-            let (due, session, object) = lanes.impatient.pop_first().expect("just seen");
+        while let Some((due, (session, object))) = self.schedule.lanes.impatient.pop_due(cx.link.now) {
+            let lanes = &self.schedule.lanes;
             let barred = lanes.barred.get(&lanes.id(&object, Source::Client(session)));
             if barred.and_then(|barred| barred.patient_until).is_none_or(|until| until > due) {
                 continue;
             }
             if self.is_mid_turn(&object) {
-                self.schedule.lanes.impatient.insert((cx.link.now + MS, session, object));
+                self.schedule.lanes.impatient.set(cx.link.now + MS, (session, object));
             } else {
                 self.stop_settling(&object, session, cx);
             }

@@ -34,7 +34,7 @@ impl Watches {
 }
 
 impl Owner {
-    pub(super) fn weigh_watches(&mut self, cx: &mut Context) {
+    pub(in crate::owner) fn weigh_watches(&mut self, cx: &mut Context) {
         let has_swollen =
             cx.replicas.pinned_growth - self.triggers.watches.weighed_growth > self.books.capacities.shard_bytes / 4;
         if cx.link.now < self.triggers.watches.next_weighing && !has_swollen {

@@ -1,0 +1,113 @@
+//! All that an owner does because a time has come, and not because something has arrived.
+//!
+//! Each *chore* is one row of `CHORES`, which says when it is next due and how to do it. `tick` does the rows that are due, and
+//! `deadline` wakes the node for the earliest, so the two cannot disagree. A row's time is a field or two of its room, which
+//! makes a step cheap for a shard with nothing due. A room with many times keeps them in `schedule::alarms`.
+
+use crate::context::Context;
+use crate::owner::Owner;
+use lanternfall_model::{Micros, SECOND};
+
+/// How often the clock is logged while timers wait, which bounds how late a restart makes them if the wall clocks cannot say.
+const CLOCK_INTERVAL_MS: u64 = 1_000;
+/// How often it is logged otherwise. A restart sets it back by this much at most, so the stamps that clients hold stay usable.
+pub const IDLE_CLOCK_INTERVAL_MS: u64 = 60_000;
+pub const HOUSEKEEPING_INTERVAL: Micros = 2 * SECOND;
+
+struct Chore {
+    /// On the node's clock.
+    due: fn(&Owner) -> Option<Micros>,
+    run: fn(&mut Owner, &mut Context),
+    wakes_node: bool,
+}
+
+const fn punctual(due: fn(&Owner) -> Option<Micros>, run: fn(&mut Owner, &mut Context)) -> Chore {
+    Chore { due, run, wakes_node: true }
+}
+
+/// A chore that matters only to other work, and so waits for a step that the node takes anyway.
+const fn lazy(due: fn(&Owner) -> Option<Micros>, run: fn(&mut Owner, &mut Context)) -> Chore {
+    Chore { due, run, wakes_node: false }
+}
+
+fn at_once(is_due: bool) -> Option<Micros> {
+    is_due.then_some(0)
+}
+
+/// In the order in which they are done. One may make a later one due in the same step.
+const CHORES: &[Chore] = &[
+    lazy(|it| Some(it.schedule.throttle.earliest_adjustment()), |it, cx| it.adjust_throttle(cx)),
+    lazy(|it| Some(it.memory.budget.next_measure), |it, cx| it.review_budget(cx)),
+    punctual(|it| it.on_shard_clock(it.next_timer_ms()), |it, cx| it.fire_timers(cx)),
+    punctual(|it| it.on_shard_clock(it.triggers.redelivery.next_ms()), |it, cx| it.fire_retries(cx)),
+    punctual(|it| it.on_shard_clock(it.running.handlers.next_ms()), |it, cx| it.expire_waits(cx)),
+    punctual(|it| at_once(!it.lifecycle.ended.is_empty()), |it, cx| it.wake_ended(cx)),
+    punctual(|it| at_once(it.triggers.timers.hurrying.has_work()), |it, cx| it.continue_hurrying(cx)),
+    punctual(|it| at_once(it.front.listing.has_work()), |it, cx| it.continue_listings(cx)),
+    lazy(|it| at_once(it.triggers.watches.deadline().is_some()), |it, cx| it.weigh_watches(cx)),
+    punctual(|it| it.on_shard_clock(it.triggers.watches.next_ms()), |it, cx| it.check_watches(cx)),
+    punctual(|it| it.triggers.watches.deadline(), |it, cx| it.check_watches(cx)),
+    punctual(|it| it.code.scripts.deadline(), |it, cx| it.check_scripts(cx)),
+    punctual(|it| Some(it.code.copies.next_check), |it, cx| it.send_copies(cx)),
+    punctual(|it| it.backups.deadline(), |it, cx| it.check_backups(cx)),
+    punctual(|it| it.trades.deadline(), |it, cx| it.retry_trades(cx)),
+    punctual(|it| at_once(it.readers.may_wake()), |it, cx| it.wake_settled(cx)),
+    punctual(|it| it.on_shard_clock(it.running.handlers.gates.next_ms()), |it, cx| it.move_lines(cx)),
+    punctual(|it| it.schedule.lanes.deadline(), |it, cx| it.hurry_lanes(cx)),
+    punctual(|it| at_once(it.schedule.queues.must_recount()), |it, cx| it.recount_parked(cx)),
+    punctual(|it| at_once(it.owes_repeats()), |it, cx| it.answer_repeats(cx)),
+    punctual(|it| Some(it.next_housekeeping), |it, cx| it.keep_house(cx)),
+    punctual(|it| it.on_shard_clock(it.clock_due_ms()), |it, cx| it.books.open_entry(it.books.header(cx))),
+];
+
+impl Owner {
+    /// Queues or does whatever has come due.
+    pub fn tick(&mut self, cx: &mut Context) {
+        for chore in CHORES {
+            if (chore.due)(self).is_some_and(|due| due <= cx.link.now) {
+                (chore.run)(self, cx);
+            }
+        }
+    }
+
+    /// When the shard next needs a step: for a chore, or for work and outputs that the last step has left.
+    pub fn deadline(&self) -> Micros {
+        if self.has_work() || self.has_more_to_send || self.books.has_open_entry() {
+            return 0;
+        }
+        let chores = CHORES.iter().filter(|chore| chore.wakes_node).filter_map(|chore| (chore.due)(self));
+        chores.chain(self.letters.outbox.deadline()).fold(self.books.outputs().deadline(), Micros::min)
+    }
+
+    #[inline]
+    fn on_shard_clock(&self, due_ms: Option<u64>) -> Option<Micros> {
+        due_ms.map(|due_ms| self.books.time_of(due_ms))
+    }
+
+    fn clock_due_ms(&self) -> Option<u64> {
+        let is_needed = || self.triggers.timers.next_ms().is_some() || self.running.handlers.next_ms().is_some();
+        (self.books.unsaved_bytes() == 0 && is_needed()).then_some(self.books.clock_ms + CLOCK_INTERVAL_MS)
+    }
+
+    /// Forgets what has expired, and looks again at what is stuck.
+    #[cold]
+    fn keep_house(&mut self, cx: &mut Context) {
+        self.next_housekeeping = (cx.link.now + 1).next_multiple_of(HOUSEKEEPING_INTERVAL);
+        self.expire_sessions(cx);
+        self.remind_senders(cx);
+        self.letters.shortcuts.expire(cx.link.now);
+        self.expire_keys(cx);
+        self.forget_old_scripts(cx);
+        self.running.waiting.forget_old_code();
+        self.expire_settling(cx);
+        self.drop_overdue_parked(cx);
+        self.log_stuck_sends(cx);
+        self.advance_upgrades(cx);
+        self.tidy_lanes();
+        self.forget_old_orphans();
+        self.check_backups(cx);
+        if self.books.now_ms >= self.books.clock_ms + IDLE_CLOCK_INTERVAL_MS {
+            self.books.open_entry(self.books.header(cx));
+        }
+    }
+}
