@@ -2,7 +2,6 @@
 
 use crate::strangers::{code, event, made_by};
 use crate::world::{World, world_of};
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Op, ToClient, Write};
 use lanternfall_model::{Code, MS, Name, NodeId, Packed, Principal, SECOND, format_name, wire};
@@ -248,7 +247,7 @@ fn creators_whose_large_sends_fill_the_cores_time_no_modest_one_out() {
     pairs.iter().for_each(|[from, to]| _ = cluster.begin_event(from, "flood", json!(to)));
     cluster.run_for(3 * SECOND);
     let codes = [(); 12].map(|()| write(&mut cluster));
-    known_bug(355, "Timeout", || assert!(codes == [None; 12], "its writes ended with {codes:?}"));
+    assert!(codes == [None; 12], "its writes ended with {codes:?}");
 }
 
 #[test]

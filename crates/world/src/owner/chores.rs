@@ -53,6 +53,7 @@ const CHORES: &[Chore] = &[
     punctual(|it| it.trades.deadline(), |it, cx| it.retry_trades(cx)),
     punctual(|it| at_once(it.readers.may_wake()), |it, cx| it.wake_settled(cx)),
     punctual(|it| it.on_shard_clock(it.running.handlers.gates.next_ms()), |it, cx| it.move_lines(cx)),
+    punctual(|it| it.schedule.queues.resting.next(), |it, _| it.schedule.queues.end_rests()),
     punctual(|it| it.schedule.lanes.deadline(), |it, cx| it.hurry_lanes(cx)),
     punctual(|it| at_once(it.schedule.queues.must_recount()), |it, cx| it.recount_parked(cx)),
     punctual(|it| at_once(it.owes_repeats()), |it, cx| it.answer_repeats(cx)),
