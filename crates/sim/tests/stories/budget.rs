@@ -3,7 +3,6 @@
 use crate::strangers::{code, event, made_by};
 use crate::world::{World, world_of};
 use lanternfall_client::Call;
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Key, Op, Outcome, Transfer, Write};
 use lanternfall_model::{Code, Items, MS, Name, Packed, Principal, Role, SECOND, format_name, script_object_id};
@@ -282,7 +281,7 @@ fn large_results_leave_a_small_shard_room_for_keys_and_for_other_creators() {
         assert!((BUDGET / 2..BUDGET).contains(&(yard.gauges().shard_bytes as usize)), "{name}");
         for number in 0..100 {
             let glance = yard.keyed(game, &book, event("glance", json!(null)), &format!("small{number}"));
-            assert_eq!(code(glance), (name == "paid_page").then_some(Code::Overloaded));
+            assert_eq!(code(glance), None);
         }
         let other = yard.hoarder("bob");
         yard.keyed(game, &other, event("glance", json!(null)), "other").unwrap();
@@ -334,7 +333,7 @@ fn one_creators_late_results_leave_room_for_keys_to_the_others_objects() {
     }
     let is_served =
         (100..1_000).all(|number| yard.keyed(game, &bob, event("glance", json!(null)), &format!("{number}")).is_ok());
-    known_bug(342, "it was locked out", || assert!(is_served, "it was locked out"));
+    assert!(is_served, "it was locked out");
 }
 
 #[test]
@@ -382,7 +381,12 @@ fn results_that_came_after_effects_do_not_lock_their_holder_out_of_small_events(
     let (book, game) = (yard.hoarder("operator"), yard.game());
     (0..10).for_each(|number| _ = yard.keyed(game, &book, event("paid_page", json!(null)), &format!("page{number}")));
     let glance = yard.keyed(game, &book, event("glance", json!(null)), "glance");
-    known_bug(63, "it was locked out", || assert!(glance.is_ok(), "it was locked out"));
+    assert!(glance.is_ok(), "it was locked out");
+    let paid = yard.cluster.field(&book, "n");
+    for name in ["paid_page", "page", "line"] {
+        assert_eq!(code(yard.keyed(game, &book, event(name, json!(null)), name)), Some(Code::Overloaded));
+    }
+    assert_eq!(yard.cluster.field(&book, "n"), paid);
 }
 
 #[test]
