@@ -3,7 +3,6 @@
 use crate::restore::{back_up, restore, restored};
 use crate::world::{World, world_of};
 use fastrand::Rng;
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::deliveries::FailedOp;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Create, Op, Reply};
@@ -317,7 +316,7 @@ fn sends_that_another_creator_is_slow_to_take_hold_up_no_send_to_another_object(
     let early = it.cluster.field(&it.lamp, "trail");
     it.cluster.run_for(60 * SECOND);
     assert_eq!([&it.lamp, &slow].map(|id| it.cluster.field(id, "trail")), [trail(1), trail(400)]);
-    known_bug(141, "it waited behind them", || assert_eq!(early, trail(1), "it waited behind them"));
+    assert_eq!(early, trail(1), "it waited behind them");
 }
 
 #[test]
@@ -371,5 +370,27 @@ fn sends_and_the_calls_that_pass_them_apply_once_through_resets_failovers_splits
             let rounds = last_round + 1;
             assert_eq!(trails, [trail(300), trail(10 * rounds), trail(20).repeat(rounds as usize)], "seed {seed}");
         }
+    }
+}
+
+#[test]
+fn sends_that_pass_a_flood_keep_their_order_when_batches_are_lost() {
+    for seed in 0..4 {
+        let (random, (mut it, slow)) = (&mut Rng::with_seed(seed), flooded(400));
+        let mut losses = random.fork();
+        it.cluster.intercept(move |packet| match packet.peer_message() {
+            Some(PeerMessage::Letters(_)) if losses.u8(..4) == 0 => Fate::Drop,
+            _ => Fate::Pass,
+        });
+        let mut last = 0;
+        for _ in 0..20 {
+            let first = last + 1;
+            last += random.u64(1..7);
+            it.cluster.event(&it.asker, "tell", json!({ "to": it.lamp, "first": first, "last": last })).unwrap();
+            it.cluster.run_for(random.u64(..100 * MS));
+        }
+        it.cluster.stop_intercepting();
+        it.cluster.run_for(60 * SECOND);
+        assert_eq!([&it.lamp, &slow].map(|id| it.cluster.field(id, "trail")), [trail(last), trail(400)], "seed {seed}");
     }
 }
