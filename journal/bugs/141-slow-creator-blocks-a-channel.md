@@ -1,6 +1,6 @@
 # Bug 141: sends that another creator was slow to take held up their creator's writes and calls
 
-**Partly fixed.** Its later sends to that shard still wait behind them, though they are for other objects.
+**Fixed for a flood to a few objects.** One that is spread thinly over hundreds of slow objects can still hold up its creator's other sends.
 
 **How it showed.** It was found while fixing [bug 54](54-one-object-stops-a-channel.md), and release 62b93f0 has it too. Once 8,192 of one creator's requests
 waited for another creator's objects in a shard, that creator's calls and writes to the shard timed out.
@@ -18,14 +18,14 @@ since it would otherwise have waited. So are later ones to the same object. A ch
 | Log the waiting sends at their objects | They would run in the receiver's own queue, which a stranger could then fill, and end with the receiver if it were destroyed |
 | A channel of their own for sends | A call would often pass the send just before it, which no release has done |
 
-**What is left.** A pair's sends must keep their order, and the channel's order is all that keeps it. Letting some sends pass would need the receiver to know, across failovers
-and splits, which pairs have one left behind. That has not been built. The later sends are late, and none is lost.
-
 **A further try.** A build put the sends into the second batches too. The later send still waited, and calls timed out in two tests that pass today: the batches go a window at a time, so everything stood behind the slow sends again.
 Leaving out only the sends to slow objects would avoid that. But two chains could then end a batch at the same letter and hold different sends, so one lost batch could swap a pair's sends.
-That needs chains with identities, or batches of their own. It is the fix that is left, and was not built, since it risks a promised order to save a delay that 62b93f0 has too.
+That needs chains with identities, or batches of their own.
 
-**Tests.** The last six in `crates/sim/tests/stories/channels.rs`, where the case of later sends is marked.
+**The fix for sends.** Chains now have ids. A send joins one if its object has under half a window of sends waiting, and no earlier letter of its pair was left out.
+Sends get half of each window, so calls never wait behind them. The receiver needs to know nothing across failovers, since each chain starts from the oldest open letter.
+
+**Tests.** The last seven in `crates/sim/tests/stories/channels.rs`.
 
 **Cost.** One more field in two messages. A write or call that passes is up to 50 ms late, and may run before an earlier send to the same object.
 It still takes its turn among the sends that its object's queue has already taken.

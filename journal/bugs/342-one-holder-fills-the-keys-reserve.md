@@ -1,6 +1,7 @@
 # Bug 342: one holder's keys got all others' keyed requests refused
 
-**Partly fixed.** Each holder now has a small reserve of its own. One that needs more than that is still refused, as are all once eight holders have used theirs.
+**Fixed for large results,** which no longer fill the reserve for keys: a key counts there for 1 KiB at most (`small_key_bytes`).
+If small outcomes alone have filled it, each other holder has only the 32nd of the budget that is described below.
 
 **How it showed.** A review of [bug 353](353-a-key-forgets-its-outcome.md) sent 150 keyed events at once to one creator's object, in a shard that was a third full. Each had an effect,
 slept and returned 20 KB. Every keyed request to any other creator's objects in that shard then got `overloaded`, and would have for a day. The same happened with small outcomes alone,
@@ -18,7 +19,7 @@ if one holder had taken its share and the operators' objects then grew. 62b93f0 
 
 No small fix is left. A key must keep its outcome for a day, and the shard's memory has a bound, so some key must be refused once both are used up. A larger reserve only moves that point.
 
-**Tests.** `one_creators_late_results_leave_room_for_keys_to_the_others_objects`, whose end is marked, and `one_holders_small_outcomes_leave_room_for_others_keys_when_the_operators_objects_grow`,
+**Tests.** `one_creators_late_results_leave_room_for_keys_to_the_others_objects` and `one_holders_small_outcomes_leave_room_for_others_keys_when_the_operators_objects_grow`,
 in `crates/sim/tests/stories/budget.rs`.
 
 **Cost.** A shard in that state can take a quarter of a budget more.

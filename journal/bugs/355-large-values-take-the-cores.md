@@ -1,6 +1,6 @@
 # Bug 355: creators' large values take the cores from other creators
 
-**Open.**
+**Fixed,** for creators. The operator has no share, as it has no quotas.
 
 ## How it showed
 
@@ -20,11 +20,22 @@ queues behind them at each leg. The throttle holds back only clients, and this l
 
 The charge for a logged byte was raised from 4 units to 40, 400 and 4,000. In the marked test two of the modest creator's three writes time out at 4, and one or two still did at each of the others.
 
-## What a fix needs
+## Fix
 
-A rate of bytes for each creator's turns, which falls while frames are late. That is a new mechanism, and it was not tried. No smaller fix is known, and a rate that is set wrongly would slow every creator. The checker is unchanged.
-Whether 62b93f0 is as slow was not measured: on nodes of 1 GiB it has no budget to keep it alive under this load.
+Each creator's account in a shard now counts its traffic as well as its time (`owner/schedule/account.rs`): logged bytes, large values that it sends to followers, and 64 bytes for each message.
+A client's request brings 1 KiB with it, since the throttle already holds those back.
+
+The node's gauge of lateness sets one *share* for all creators (`intake.rs`). There is none while frames are on time. Once they are 15 ms late it halves every 50 ms, from 64 MiB to 64 KiB a second,
+and it doubles in each calm second. So no rate has to be guessed for the hardware, and the heaviest creators meet it first. A queue that is half a second ahead of the share leaves the rounds until it is not.
+A guest pays for the turns that it starts at another creator's objects, and gets no room there while it is ahead.
+
+| Another way | Why not |
+|---|---|
+| A fixed rate | It would slow creators on large machines, and do nothing on small ones |
+| Cutting at the throttle's 45 ms | A purchase crosses eight legs, so it would still take a third of a second |
+
+A handler's later turns are charged to its object's creator, even if a guest started it.
 
 ## Test
 
-`creators_whose_large_sends_fill_the_cores_time_no_modest_one_out` in `crates/sim/tests/stories/transit.rs`, which is marked. It makes twelve writes, since a small change of timing let its first three pass.
+`creators_whose_large_sends_fill_the_cores_time_no_modest_one_out` in `crates/sim/tests/stories/transit.rs`. It makes twelve writes, since a small change of timing let its first three pass.

@@ -1,7 +1,6 @@
 # Bug 63: large results locked a game server out of keyed writes for a day
 
-**Partly fixed.** Large results that come after effects still lock their holder out of keyed events, at twice the old quota or seven eighths of a shard's budget.
-`results_that_came_after_effects_do_not_lock_their_holder_out_of_small_events` is marked.
+**Fixed.**
 
 ## How it showed
 
@@ -17,20 +16,20 @@ A holder's keys may keep 128 MiB of outcomes. Past that every new key was refuse
 A full quota now refuses only what it has no room for. A handler that ends with a result of over 1 KiB, and has had no effect, is
 undone with `overloaded` (`check_result`, in `owner/keys.rs`). All else runs, and its key keeps its outcome.
 
-A handler that has had an effect cannot be undone. Its result is kept until the keys hold twice the quota. Past that, new keyed
-events are refused, and other keyed requests go on. At first such a key forgot its result instead, which was [bug 353](353-a-key-forgets-its-outcome.md).
+A handler that has had an effect cannot be undone. Its result is kept until the keys hold twice the quota. Past that, the holder is
+overdrawn. At first such a key forgot its result instead, which was [bug 353](353-a-key-forgets-its-outcome.md).
 
 An independent review found the lock-out again on nodes of 1 GiB, where large results filled the shard's memory before the quota.
 They must now fit [the budget itself](52-memory-outside-quotas.md), and keys have a reserve beyond it.
 
-## What is left
+## The second fix
 
-No small fix is left. A result's size is known only after its handler's effects. So the shard must keep it without bound, forget it, which was bug 353, or refuse that holder's next events before they begin.
-Only the last loses nothing and keeps the node alive.
+At first all of an overdrawn holder's keyed events were refused, since a result's size is known only after its handler's effects. But a handler that ends in its first turn can still be undone.
+So the refusal has moved from admission to the end of a turn that waits (`check_later_result`). Other events run, and keep a result or an error's message of up to 128 bytes, which is no more than the key's own row.
 
 ## Test
 
-`large_results_do_not_lock_a_game_server_out_of_its_keyed_requests`, in `crates/sim/tests/stories/budget.rs`.
+`large_results_do_not_lock_a_game_server_out_of_its_keyed_requests` and `results_that_came_after_effects_do_not_lock_their_holder_out_of_small_events`, in `crates/sim/tests/stories/budget.rs`.
 
 ## Cost
 

@@ -68,7 +68,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [60](60-start-never-succeeds.md) | An `_init` or `_upgrade` never succeeded after its fault had healed, or could not be given up | Fixed |
 | [61](61-upgrade-never-comes.md) | An upgrade never reached a busy object, and one sleeper stopped its events | A rule |
 | [62](62-count-never-returns.md) | `world.count` neither returned nor timed out | Fixed |
-| [63](63-large-results-lock-out-keys.md) | Large results locked a game server out of keyed writes for a day | **Partly fixed** |
+| [63](63-large-results-lock-out-keys.md) | Large results locked a game server out of keyed writes for a day | Fixed |
 | [64](64-split-stops-letters.md) | After a split, one slow call stopped a creator's other letters | Fixed |
 | [65](65-branches-hold-the-core.md) | Sleeping branches held the core | Fixed |
 | [65](65-listings-and-deletions-hold-the-core.md) | A listing, or a script's deletion, held the core for over 100 ms | Fixed |
@@ -157,7 +157,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [352](352-a-start-holds-every-log.md) | A starting node held all its logs in memory | Fixed |
 | [353](353-a-key-forgets-its-outcome.md) | A key forgot an outcome that its caller had been given | Fixed |
 | [354](354-operators-keys-fill-the-reserve.md) | The operators' keys got all keyed requests to creators' objects refused | Fixed |
-| [355](355-large-values-take-the-cores.md) | Creators' large values take the cores from other creators | **Open** |
+| [355](355-large-values-take-the-cores.md) | Creators' large values take the cores from other creators | Fixed |
 | [356](356-old-sleepers-meet-the-budget.md) | A release's sleepers ended half-way under the new budget | Fixed |
 | [357](357-handlers-outgrow-the-reserve.md) | Handlers that have had effects can outgrow the reserve | A rule |
 | [358](358-the-cache-counts-half.md) | The cache of scripts held twice its bound | Fixed |
