@@ -7,12 +7,11 @@ use crate::context::Context;
 use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::gate::Mark;
-use crate::owner::running::handlers::{Handler, Lived};
+use crate::owner::running::handlers::Handler;
 use crate::owner::running::waits::RUN_AGAIN;
 use crate::owner::schedule::lanes::{Bar, Drafts, Followers, LaneId, Source};
 use crate::owner::triggers::timers::is_timer;
 use lanternfall_model::{Code, Error, MS};
-use lanternfall_script::Engine;
 use std::collections::hash_map::Entry;
 
 /// A shorter lane says too little about its pace to refuse anyone.
@@ -74,9 +73,7 @@ impl Owner {
     /// The first of its lane, unless it is that itself.
     #[inline]
     pub(in crate::owner) fn ahead_in_lane(&self, handler: &Handler) -> Option<u64> {
-        if self.schedule.lanes.drafts.is_empty() {
-            return None;
-        }
+        self.running.handlers.scenes.of(handler.start.life)?;
         let lane = self.lane_of(handler)?;
         let drafts = self.schedule.lanes.drafts.get(&lane)?;
         let is_only_send = || !drafts.has_followers() && self.passes_send(handler, lane);
@@ -135,21 +132,17 @@ impl Owner {
     }
 
     /// The turn has been undone, since it would have ended early.
-    pub(super) fn wait_in_lane(&mut self, handler: &mut Handler, cx: &mut Context) -> Lived {
-        if let Err(error) = self.may_suspend(handler).and_then(|()| self.check_pace_of_lane(handler, 2)) {
-            self.fail(handler, error, None, cx);
-            return (false, 0);
-        }
+    pub(super) fn wait_in_lane(&mut self, handler: &mut Handler, cx: &mut Context) -> Result<Obstacle, Error> {
+        self.check_pace_of_lane(handler, 2)?;
         self.step_aside(handler, cx);
         self.keep_for_later(handler, None, cx);
-        handler.draft.get_or_insert_default().obstacle = Some(Obstacle::Lane);
         handler.precedence.has_waited = true;
         // A count waits for the verdicts of its items, and this one's would only come after the count.
         let first = self.ahead_in_lane(handler).and_then(|first| self.running.handlers.by_id.get(&first));
         if first.is_some_and(|first| first.is_counting()) && handler.recall.has_live_trade() {
             self.drop_vote_in_lane(handler, cx);
         }
-        (true, 0)
+        Ok(Obstacle::Lane)
     }
 
     fn followers(&mut self, lane: Option<LaneId>) -> Option<&mut Followers> {
@@ -157,23 +150,20 @@ impl Owner {
     }
 
     /// An undone turn has been woken. If it must ask again and would then be too late, it is refused before it does.
-    pub(super) fn run_from_lane(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
-        if let Err(error) = self.check_pace_of_lane(handler, 2) {
-            self.fail(handler, error, None, cx);
-            return (false, 0);
-        }
+    pub(super) fn wake_in_lane(&mut self, handler: &mut Handler, cx: &mut Context) -> Result<(), Error> {
+        self.check_pace_of_lane(handler, 2)?;
         if self.is_behind(handler) {
             self.drop_vote_in_lane(handler, cx);
         }
         handler.precedence.has_lost_vote = false;
-        handler.draft.as_mut().expect("it waits").obstacle = None;
-        self.run_again(handler, engine, cx)
+        Ok(())
     }
 
     /// Refuses a new event before it asks anything of others, if its lane is too slow for it.
     #[inline]
     pub(super) fn admit_to_lane(&mut self, handler: &Handler) -> Result<(), Error> {
-        if self.schedule.lanes.drafts.is_empty() { Ok(()) } else { self.check_pace_of_lane(handler, 4) }
+        let is_alone = self.running.handlers.scenes.of(handler.start.life).is_none();
+        if is_alone { Ok(()) } else { self.check_pace_of_lane(handler, 4) }
     }
 
     /// Refuses a turn that has less than `margin` times the time that the lane would take to serve it.

@@ -132,8 +132,8 @@ impl Owner {
     /// Gives the gate to a handler whose turn has not ended, or adds to the footprint of one that has it.
     pub(in crate::owner) fn take_gate(&mut self, handler: &mut Handler, used: &Footprint, has_looked: bool) {
         if !handler.has_gate() {
-            self.running.handlers.rivalries.note_turn(handler);
-            handler.draft.get_or_insert_default().seat.has_gate = true;
+            self.running.handlers.scenes.note_turn(handler);
+            handler.draft().seat.has_gate = true;
         }
         let holder = self.gates_mut().open(key(&handler.start)).holders.seat(handler, Tenure::Draft { has_looked });
         holder.footprint.join(used);
@@ -154,7 +154,7 @@ impl Owner {
         let object = start.event.object.clone();
         for guest in Vec::from_iter(self.handlers_of(&object).filter(is_guest).map(|guest| guest.id)) {
             let claim = Claim::new(new_token(&object, cx), Role::Guest, Footprint::default());
-            self.running.handlers.by_id.get_mut(&guest).expect("just seen").progress.claim = Some(Arc::new(claim));
+            self.running.handlers.get_mut(guest).progress.claim = Some(Arc::new(claim));
         }
     }
 
@@ -175,7 +175,7 @@ impl Owner {
     }
 
     pub(super) fn leave_holders(&mut self, key: &Key, handler: u64) {
-        let gate = self.gates_mut().by_object.get_mut(key).expect("it is a holder");
+        let gate = self.gate_mut(key);
         let was_inherited = gate.holders.get(handler).is_some_and(|holder| holder.tenure == Tenure::Inherited);
         gate.holders.0.retain(|holder| holder.handler != handler);
         gate.line.test_those_behind(handler);

@@ -100,7 +100,7 @@ impl Owner {
     ) -> Want {
         let since_unix_ms = handler.knocking().map_or(cx.link.unix_ms, |earlier| earlier.since_unix_ms);
         let stage = Stage::Asked(send(&knock, cx));
-        handler.draft.get_or_insert_default().seat.knocking = Some(Box::new(Knocking { knock, stage, since_unix_ms }));
+        handler.draft().seat.knocking = Some(Box::new(Knocking { knock, stage, since_unix_ms }));
         Want::answer(call)
     }
 

@@ -40,27 +40,54 @@ pub use callers::{Mark, may_include};
 pub use ruling::{Ruling, Stop};
 pub use uses::is_awaited;
 pub use waiting::Seat;
+pub use want::Want;
 
 use crate::ledger::{Claim, Role, Start};
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
 use holders::Holders;
-use lanternfall_model::{Map, Name};
+use lanternfall_model::{Name, Seeded};
 use leaves::Leaves;
 use line::Line;
 use questions::Presences;
 use sharing::Sharing;
 use std::collections::BTreeSet;
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 /// Of looking at one waiter, or at one use, in the engine's units.
 pub(super) const LOOK_COST: usize = 150;
 
+const SPARE_GATES: usize = 64;
+
 /// An object and its life.
-type Key = (Name, u32);
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Key(Name, u32);
+
+/// Finds a `Key` with no copy of the name.
+struct KeyOf<'a>(&'a Start);
 
 fn key(start: &Start) -> Key {
-    (start.event.object.clone(), start.life)
+    Key(start.event.object.clone(), start.life)
+}
+
+/// Few objects share a life, so that is all that either hashes.
+impl Hash for Key {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.1.hash(hasher);
+    }
+}
+
+impl Hash for KeyOf<'_> {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.0.life.hash(hasher);
+    }
+}
+
+impl hashbrown::Equivalent<Key> for KeyOf<'_> {
+    fn equivalent(&self, Key(object, life): &Key) -> bool {
+        self.0.life == *life && self.0.event.object == *object
+    }
 }
 
 #[derive(Default)]
@@ -76,7 +103,10 @@ struct Gate {
 /// A shard's gates that are in use.
 #[derive(Default)]
 pub struct Gates {
-    by_object: Map<Key, Box<Gate>>,
+    by_object: hashbrown::HashMap<Key, Box<Gate>, Seeded>,
+    /// Idle ones, which keep their allocations. Each declared letter of a quiet object opens a gate and closes it.
+    #[expect(clippy::vec_box, reason = "the boxes move in and out of `by_object`")]
+    spare: Vec<Box<Gate>>,
     /// Those whose lines may be able to move.
     stirred: Vec<Key>,
     /// When to test a waiter again, by its place in the line.
@@ -91,11 +121,11 @@ pub struct Gates {
 impl Gates {
     #[inline]
     fn of(&self, start: &Start) -> Option<&Gate> {
-        if self.by_object.is_empty() { None } else { self.by_object.get(&key(start)).map(Box::as_ref) }
+        self.by_object.get(&KeyOf(start)).map(Box::as_ref)
     }
 
     fn open(&mut self, key: Key) -> &mut Gate {
-        self.by_object.entry(key).or_default()
+        self.by_object.entry(key).or_insert_with(|| self.spare.pop().unwrap_or_default())
     }
 
     /// Has the line looked at after this piece of work, or forgets a gate that no one uses.
@@ -104,7 +134,11 @@ impl Gates {
         if !gate.line.is_empty() {
             self.stirred.push(key);
         } else if gate.holders.is_empty() && gate.sharing.is_empty() {
-            self.by_object.remove(&key);
+            let mut idle = self.by_object.remove(&key).expect("just seen");
+            (idle.knocks, idle.tracing, idle.line.favoured, idle.sharing.usual_trip_ms) = Default::default();
+            if self.spare.len() < SPARE_GATES {
+                self.spare.push(idle);
+            }
         }
     }
 
@@ -175,6 +209,10 @@ impl Owner {
 
     fn gates_mut(&mut self) -> &mut Gates {
         &mut self.running.handlers.gates
+    }
+
+    fn gate_mut(&mut self, key: &Key) -> &mut Gate {
+        self.running.handlers.gates.by_object.get_mut(key).expect("it is in use")
     }
 
     /// Gives a handler the claim that its turn has earned, or none.

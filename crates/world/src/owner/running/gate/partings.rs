@@ -98,8 +98,8 @@ impl Owner {
         match parting {
             Parting::LetGo => self.give_way(id, before.last().and_then(|party| self.place_in_line(party))),
             Parting::Retry => {
-                let letter = self.running.handlers.by_id.get_mut(&id).expect("it is in the circle");
-                letter.draft.get_or_insert_default().seat.has_retried = true;
+                let letter = self.running.handlers.get_mut(id);
+                letter.draft().seat.has_retried = true;
                 self.wake_waiter(id);
             }
             Parting::Waive => self.end_knock(id, Stage::Waived),
@@ -112,12 +112,9 @@ impl Owner {
                 );
             }
             Parting::EndTry | Parting::RefuseUnseen | Parting::Refuse | Parting::RefuseDeclared => {
-                self.work_on(id, |owner, letter| {
-                    match parting {
-                        Parting::EndTry => owner.end(letter, Err(in_circle(object)), cx),
-                        _ => owner.refuse_letter(letter, in_circle(object), cx),
-                    }
-                    (false, 0)
+                self.work_on(id, |owner, letter| match parting {
+                    Parting::EndTry => owner.end(letter, Err(in_circle(object)), cx),
+                    _ => owner.refuse_letter(letter, in_circle(object), cx),
                 });
             }
         }

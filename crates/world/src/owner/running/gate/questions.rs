@@ -100,7 +100,7 @@ impl Owner {
     ) -> Want {
         let sent = send_question(handler, &query, cx);
         let patience_ms = if self.is_overdue_shard(handler, &query.0, cx) { 0 } else { OVERDUE_MS };
-        let asking = handler.draft.get_or_insert_default().seat.asking.get_or_insert_default();
+        let asking = handler.draft().seat.asking.get_or_insert_default();
         if asking.open.replace((query, sent)).is_none() {
             asking.overdue_at_ms = self.books.now_ms + patience_ms;
         }

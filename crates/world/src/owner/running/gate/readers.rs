@@ -4,7 +4,7 @@
 use crate::context::Context;
 use crate::ledger::{Awaited, Receipt, Role, Trace, Wait};
 use crate::owner::Owner;
-use crate::owner::running::handlers::{Handler, Lived};
+use crate::owner::running::handlers::Handler;
 use lanternfall_script::Engine;
 
 /// What the callees of releases up to 7cc21189 said to a caller that had to start again.
@@ -33,16 +33,11 @@ impl Handler {
 
 impl Owner {
     #[cold]
-    pub(in crate::owner) fn start_again(
-        &mut self,
-        handler: &mut Handler,
-        engine: &mut Engine,
-        cx: &mut Context,
-    ) -> Lived {
+    pub(in crate::owner) fn start_again(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) {
         let place = handler.place();
         self.wind_back(handler, cx);
         (handler.first_id, handler.needs) = (Some(place), self.books.revision);
         (handler.progress.had_effect, handler.progress.trace) = (false, Trace::Nothing);
-        if self.drop_if_overdue(handler, cx) { (false, 0) } else { self.first_turn_again(handler, engine, cx) }
+        if self.is_given_up(handler) { self.drop_given_up(handler, cx) } else { self.run_again(handler, engine, cx) }
     }
 }

@@ -13,15 +13,20 @@ use crate::owner::front::requests::no_such_object;
 use crate::owner::running::actions::lets_others_in;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::{Actions, TurnHost};
+use crate::owner::running::undoing::Reason;
 use lanternfall_model::{Code, Error, Name, Packed};
 use lanternfall_script::{self as script, Call, Engine, Looks, Ticket, TurnEnd};
 use std::sync::Arc;
 
-pub enum Ruling {
-    /// The turn counts, and this is its handler's claim from now on. One that has paused goes on.
-    Stands(Option<Arc<Claim>>),
-    Waits(Want),
-    Fails(Error),
+/// A turn counts, and this is its handler's claim from now on, or else it is undone. One that has paused just goes on.
+pub type Ruling = Result<Option<Arc<Claim>>, Box<Reason>>;
+
+fn waits_for(want: Want) -> Ruling {
+    Err(Box::new(Reason::Gate(want)))
+}
+
+fn fails(error: Error) -> Ruling {
+    Err(Box::new(Reason::Forbidden(error)))
 }
 
 /// A read or a trade at which a turn has stopped.
@@ -84,9 +89,7 @@ impl Handler {
 
     /// Whether its turn destroys its object, and can still be refused for having more to do.
     fn would_outlive_object(&self, frame: &script::Handler, actions: &Actions, engine: &Engine) -> bool {
-        !self.progress.had_effect
-            && actions.calls.iter().any(|(_, call)| matches!(call, Call::Destroy))
-            && engine.returns_after(frame).is_none()
+        !self.progress.had_effect && actions.destroys() && engine.returns_after(frame).is_none()
     }
 
     fn is_on_first_try(&self) -> bool {
@@ -168,10 +171,10 @@ impl Owner {
         cx: &mut Context,
     ) -> Ruling {
         if handler.mark() == Some(Mark::Leaf) && actions.calls.iter().any(|(_, call)| is_awaited(call)) {
-            return Ruling::Fails(self.not_a_leaf(handler));
+            return fails(self.not_a_leaf(handler));
         }
         match (end, looks) {
-            (TurnEnd::Paused { .. }, _) if actions.has_let_go => Ruling::Fails(beyond_proof()),
+            (TurnEnd::Paused { .. }, _) if actions.has_let_go => fails(beyond_proof()),
             (TurnEnd::Paused { handler: frame, .. }, _) => self.rule_on_pause(handler, frame, actions),
             (TurnEnd::Suspended { handler: frame, patch }, _) if actions.has_let_go => {
                 let used = self.footprint(handler, (frame.looks(), Some(patch)), (actions, false));
@@ -184,24 +187,24 @@ impl Owner {
                 let patch = if let TurnEnd::Finished { patch, .. } = end { Some(patch) } else { None };
                 let has_acted = patch.is_some_and(Packed::has_fields) || !actions.calls.is_empty();
                 if actions.has_let_go && !has_acted && actions.items.is_none() && *looks == Looks::default() {
-                    return Ruling::Stands(None);
+                    return Ok(None);
                 }
                 let used = self.footprint(handler, (*looks, patch), (actions, patch.is_none()));
                 if actions.has_let_go {
                     return Self::rule_on_rest(handler, &used, actions, false);
                 }
-                let keeps = match patch.is_some() && actions.calls.iter().any(|it| matches!(it.1, Call::Destroy)) {
+                let keeps = match patch.is_some() && actions.destroys() {
                     // It would end those who came earlier and still wait for the gate.
                     true => Keeps::Gate,
                     false if handler.may_pass(actions) => Keeps::NothingAndPasses,
                     false => Keeps::Nothing,
                 };
                 match self.admit_turn(handler, Need::Turn { used, keeps }, cx) {
-                    Ok(_) => Ruling::Stands(None),
-                    Err(need) => Ruling::Waits(Want { need, call: None }),
+                    Ok(_) => Ok(None),
+                    Err(need) => waits_for(Want { need, call: None }),
                 }
             }
-            (_, None) => Ruling::Stands(None),
+            (_, None) => Ok(None),
         }
     }
 
@@ -242,35 +245,35 @@ impl Owner {
         let wants_gate = handler.needs_gate() || handler.draft.as_ref().is_some_and(|draft| draft.seat.wants_gate);
         let is_held = self.gates().of(&handler.start).is_some_and(|gate| !gate.holders.is_empty());
         if !wants_gate && !is_held {
-            return Ruling::Stands(None);
+            return Ok(None);
         }
         let is_inside = self.caller_of(handler.id, &handler.start, handler.progress.callers.as_deref()).is_some();
         let takes = handler.has_gate() || is_inside || (wants_gate && !self.is_behind(handler));
         let keeps = match (takes, handler.may_pass(actions)) {
             (true, _) => Keeps::Gate,
-            (false, _) if !is_held => return Ruling::Stands(None),
+            (false, _) if !is_held => return Ok(None),
             (false, true) => Keeps::NothingAndPasses,
             (false, false) => Keeps::Nothing,
         };
         let need = Need::Turn { used: self.footprint(handler, (frame.looks(), None), (actions, false)), keeps };
         if self.is_kept_out(handler, &need) {
-            return Ruling::Waits(Want { need, call: None });
+            return waits_for(Want { need, call: None });
         }
         if let (true, Need::Turn { used, .. }) = (takes, &need) {
             self.take_gate(handler, used, handler.has_heard_from_outside(actions));
         }
-        Ruling::Stands(None)
+        Ok(None)
     }
 
     /// A handler that has let go needs no gate, and may use only what it has kept.
     fn rule_on_rest(handler: &Handler, used: &Footprint, actions: &Actions, waits: bool) -> Ruling {
         if actions.is_orphan {
-            let gone = || Ruling::Fails(no_such_object(&handler.start.event.object));
+            let gone = || fails(no_such_object(&handler.start.event.object));
             let uses_object = used.iter().any(|(part, _)| matches!(part, Part::State | Part::Stores | Part::Items));
             // The claim tells its next turn that it needs no object.
             let finishes = |claim: &Arc<Claim>| Arc::new(Claim::new(claim.token, Role::Finishes, Footprint::default()));
             let claim = handler.progress.claim.as_ref().filter(|_| waits && handler.is_declared()).map(finishes);
-            return if uses_object { gone() } else { Ruling::Stands(claim) };
+            return if uses_object { gone() } else { Ok(claim) };
         }
         let claim = handler.progress.claim.as_ref().expect("it is declared");
         let mut kept = claim.footprint.clone();
@@ -280,11 +283,9 @@ impl Owner {
             used.is_empty() && actions.calls.is_empty() && handler.progress.waits.iter().all(|wait| is_read(&wait.on))
         };
         match waits {
-            false if kept.allows(used) => Ruling::Stands(None),
-            true if only_reads() => {
-                Ruling::Stands(Some(Arc::new(Claim::new(claim.token, Role::Finishes, Footprint::default()))))
-            }
-            _ => Ruling::Fails(beyond_proof()),
+            false if kept.allows(used) => Ok(None),
+            true if only_reads() => Ok(Some(Arc::new(Claim::new(claim.token, Role::Finishes, Footprint::default())))),
+            _ => fails(beyond_proof()),
         }
     }
 
@@ -307,19 +308,17 @@ impl Owner {
         }
         let is_old = handler.progress.claim.as_ref().is_some_and(|it| matches!(it.role, Role::Inherited | Role::Guest));
         let (role, keeps) = match ending {
-            Ending::Asks(question) => return Ruling::Waits(self.ask(handler, question, call, cx)),
+            Ending::Asks(question) => return waits_for(self.ask(handler, question, call, cx)),
             Ending::Holds if let Some(to) = self.overdue_target(handler, actions, cx) => {
-                if self.gates().of(&handler.start).is_some_and(|gate| gate.holders.is_only_a_draft(handler.id)) {
-                    self.let_go(handler);
-                }
-                return Ruling::Waits(self.ask(handler, (to, Topic::Presence), call, cx));
+                self.let_go_if_alone(handler);
+                return waits_for(self.ask(handler, (to, Topic::Presence), call, cx));
             }
             Ending::LetsOthersIn if handler.would_outlive_object(frame, actions, engine) => {
                 let advice = "destroy last, or give the wait `hold = true`";
                 let problem = format!(
                     "a handler ends where it lets others in after world.destroy, and this one has work left; {advice}"
                 );
-                return Ruling::Fails(Code::Invalid.because(problem));
+                return fails(Code::Invalid.because(problem));
             }
             Ending::LetsOthersIn if is_old && !handler.progress.locks.is_empty() => (Role::Guest, Keeps::Nothing),
             Ending::LetsOthersIn => (Role::Rests, Keeps::Nothing),
@@ -340,11 +339,11 @@ impl Owner {
         let (mut used, keeps) = match self.admit_turn(handler, Need::Turn { used, keeps }, cx) {
             Ok(Need::Turn { used, keeps }) => (used, keeps),
             Ok(_) => unreachable!("it is the same need"),
-            Err(need) => return Ruling::Waits(Want { need, call }),
+            Err(need) => return waits_for(Want { need, call }),
         };
         let token = handler.progress.claim.as_ref().map(|claim| claim.token);
         if role == Role::Rests && token.is_none() && call.is_none() {
-            return Ruling::Stands(None);
+            return Ok(None);
         }
         let token = token.unwrap_or_else(|| new_token(&handler.start.event.object, cx));
         let mut claim = Claim::new(token, role, Footprint::default());
@@ -353,7 +352,7 @@ impl Owner {
         let may_knock = claim.role == Role::Holds && is_first && !claim.is_reader;
         if let Some(knock) = may_knock.then(|| handler.knock_for(actions)).flatten() {
             self.take_gate(handler, &used, handler.has_heard_from_outside(actions));
-            return Ruling::Waits(self.knock(handler, knock, call, cx));
+            return waits_for(self.knock(handler, knock, call, cx));
         }
         match keeps {
             Keeps::Share { firm, counts, .. } => (claim.footprint, claim.counts) = (firm, counts),
@@ -365,7 +364,7 @@ impl Owner {
             // No circle refuses a write that keeps nothing, and no one refuses a callee that is known to be a leaf.
             _ => claim.is_reader &= self.is_guess(handler, actions),
         }
-        Ruling::Stands(Some(Arc::new(claim)))
+        Ok(Some(Arc::new(claim)))
     }
 
     fn has_only_reads_left(&mut self, handler: &Handler, frame: &script::Handler, engine: &mut Engine) -> bool {

@@ -32,7 +32,7 @@ pub struct Sharing {
     sharers: BTreeSet<Rank>,
     footprints: Index,
     counts: Index,
-    usual_trip_ms: u64,
+    pub usual_trip_ms: u64,
 }
 
 impl Sharing {
@@ -126,7 +126,7 @@ impl Owner {
     /// A declared handler has had its receipt, or has given up on it.
     pub(super) fn end_letter(&mut self, key: &Key, handler: u64) {
         let now_ms = self.books.now_ms;
-        let gate = self.gates_mut().by_object.get_mut(key).expect("it has a letter out");
+        let gate = self.gate_mut(key);
         gate.line.test_those_behind(handler);
         if let Some(next) = gate.sharing.remove(handler, now_ms) {
             self.wake_in_turn(next);

@@ -8,12 +8,12 @@ use super::{Key, LOOK_COST, key};
 use crate::context::Context;
 use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
-use crate::owner::running::handlers::{Handler, Lived};
+use crate::owner::running::handlers::Handler;
 use crate::owner::running::waits::RUN_AGAIN;
 use crate::owner::schedule::lanes::Bar;
 use crate::owner::schedule::pace::Pace;
 use lanternfall_model::{Code, Error, MS, Micros, Name};
-use lanternfall_script::{Call, Engine, Ticket};
+use lanternfall_script::{Call, Ticket};
 
 /// How often a waiter looks whether its question has been lost.
 const QUESTION_CHECK_MS: u64 = 100;
@@ -22,7 +22,7 @@ const QUESTION_CHECK_MS: u64 = 100;
 #[derive(Default)]
 pub struct Seat {
     /// It holds the gate, though it has ended no turn.
-    pub(super) has_gate: bool,
+    pub has_gate: bool,
     /// It takes the gate if it pauses, since it would only lose its answers to rivals again.
     pub(super) wants_gate: bool,
     /// It has waited for declared letters to an object that it reads or trades with.
@@ -79,24 +79,21 @@ fn too_many(id: &Name) -> Error {
 }
 
 impl Owner {
-    /// Puts a handler whose turn has been undone in its object's line, or fails it.
-    pub(in crate::owner) fn wait_in_line(&mut self, handler: &mut Handler, want: Want, cx: &mut Context) -> Lived {
-        if self.may_wait_for_room(handler) && self.lacks_only_room(|owner| owner.may_suspend(handler)) {
-            return self.wait_until_there_is_room(handler, cx);
-        }
-        if let Err(error) = self.may_suspend(handler).and_then(|()| self.check_pace(handler, &want.need)) {
-            self.end_waiter(handler, error, cx);
-            return (false, 0);
-        }
+    /// Puts a handler whose turn has been undone in its object's line.
+    pub(in crate::owner) fn wait_in_line(
+        &mut self,
+        handler: &mut Handler,
+        want: Want,
+        cx: &mut Context,
+    ) -> Result<Obstacle, Error> {
+        self.check_pace(handler, &want.need)?;
         let client = handler.client_in_order();
         let line = self.gates().of(&handler.start).map(|gate| &gate.line);
         let follows = client.zip(line).is_some_and(|(it, line)| line.last_of_client(it, handler.place()).is_some());
         let joins_client = client.is_some() && (follows || handler.is_asking());
-        handler.draft.get_or_insert_default().seat.leads_client |= joins_client;
+        handler.draft().seat.leads_client |= joins_client;
         self.keep_for_later(handler, self.bar_for(handler, &want.need), cx);
-        let draft = handler.draft.get_or_insert_default();
-        draft.obstacle = Some(Obstacle::Gate);
-        let seat = &mut draft.seat;
+        let seat = &mut handler.draft().seat;
         seat.has_met_letters |= matches!(want.need, Need::Receipts(..));
         seat.wants_gate |= matches!(want.need, Need::Turn { keeps: Keeps::Gate | Keeps::GateAndCalls, .. });
         seat.has_waited |= !matches!(want.need, Need::Answer);
@@ -117,7 +114,7 @@ impl Owner {
         line.file(place, Some(Shelf::Ready));
         line.set_bars(place, true);
         self.gates_mut().stir(key);
-        (true, 0)
+        Ok(Obstacle::Gate)
     }
 
     /// A client's reads and writes stay behind its event that waits for a sharer. Any other wait is passed, as a read's is.
@@ -141,17 +138,6 @@ impl Owner {
         // With no margin, a line that is always full would serve each caller just as it gives up.
         let is_too_long = gate.is_some_and(|gate| self.is_due_within(handler, 2 * gate.line.wait_time()));
         if is_too_long { Err(too_many(&handler.start.event.object)) } else { Ok(()) }
-    }
-
-    /// Nothing was wrong with a script that is only refused, so its log gets no line.
-    fn end_waiter(&mut self, handler: &mut Handler, error: Error, cx: &mut Context) {
-        match handler.start.origin {
-            Some(_) if error.code == Code::Overloaded => {
-                self.count_refusal(&error, cx);
-                self.end(handler, Err(error), cx);
-            }
-            _ => self.fail(handler, error, None, cx),
-        }
     }
 
     /// Moves the lines that a piece of work or the time may have freed, before any new work can come first.
@@ -193,7 +179,7 @@ impl Owner {
     }
 
     pub(super) fn test_again(&mut self, key: Key, place: u64) {
-        let line = &mut self.gates_mut().by_object.get_mut(&key).expect("it is in the line").line;
+        let line = &mut self.gate_mut(&key).line;
         if line.woken != Some(place) {
             line.file(place, Some(Shelf::Ready));
         }
@@ -251,7 +237,7 @@ impl Owner {
             return self.let_in(key, place, cx);
         }
         self.set_alarm(key, place, alarms.into_iter().flatten().min());
-        let line = &mut self.gates_mut().by_object.get_mut(key).expect("just seen").line;
+        let line = &mut self.gate_mut(key).line;
         line.file(place, Some(shelf));
         line.set_bars(place, !is_overdue);
     }
@@ -274,7 +260,7 @@ impl Owner {
 
     /// A waiter's way is free, or its time is up.
     fn let_in(&mut self, key: &Key, place: u64, cx: &mut Context) {
-        let line = &mut self.gates_mut().by_object.get_mut(key).expect("it is in the line").line;
+        let line = &mut self.gate_mut(key).line;
         if let Who::Handler(id) = line.get(place).expect("it is in the line").who {
             line.file(place, None);
             line.woken = Some(place);
@@ -293,23 +279,15 @@ impl Owner {
         }
     }
 
-    /// Runs the undone turn of a handler that has been woken in the line.
-    pub(in crate::owner) fn run_from_line(
-        &mut self,
-        handler: &mut Handler,
-        engine: &mut Engine,
-        cx: &mut Context,
-    ) -> Lived {
+    /// For a handler that has been woken in the line. It is refused if its run would end too late.
+    pub(in crate::owner) fn leave_line(&mut self, handler: &mut Handler) -> Result<(), Error> {
         let turn_time = self.gates().of(&handler.start).map_or(0, |gate| gate.line.pace.turn_time());
         if self.is_due_within(handler, 2 * turn_time) {
-            self.end_waiter(handler, too_many(&handler.start.event.object), cx);
-            return (false, 0);
+            return Err(too_many(&handler.start.event.object));
         }
         self.take_from_line(&key(&handler.start), handler.place());
-        let draft = handler.draft.as_mut().expect("it waits");
-        draft.obstacle = None;
-        draft.seat.run_time(false, self.books.now_ms);
-        self.run_again(handler, engine, cx)
+        handler.draft().seat.run_time(false, self.books.now_ms);
+        Ok(())
     }
 
     /// A draft is over, or is to wait for something else. It gives up its place, and the gate if no turn has earned that.

@@ -164,7 +164,7 @@ impl Owner {
 
     pub(super) fn gate_at(&self, id: &Name) -> Option<(Key, &Gate)> {
         let gates = Some(&self.gates().by_object).filter(|gates| !gates.is_empty())?;
-        let key = (id.clone(), self.books.life_of(id)?);
+        let key = Key(id.clone(), self.books.life_of(id)?);
         gates.get(&key).map(|gate| (key, &**gate))
     }
 }

@@ -87,17 +87,6 @@ impl Owner {
         (may_try_again && !is_spent).then(|| error.clone())
     }
 
-    /// That turn has been undone. A handler with no effect just fails, and its start is tried again.
-    #[cold]
-    pub(in crate::owner) fn sit_out(&mut self, handler: &mut Handler, error: Error, cx: &mut Context) {
-        if handler.progress.had_effect {
-            let error = self.log_failure(handler, error, None, cx);
-            self.stall(handler, &error, cx);
-        } else {
-            self.fail(handler, error, None, cx);
-        }
-    }
-
     /// Keeps a handler whose turn has failed for another try.
     #[cold]
     pub(in crate::owner) fn stall(&mut self, handler: &mut Handler, error: &Error, cx: &mut Context) {
@@ -119,7 +108,7 @@ impl Owner {
             handler.progress.offer_used = opening.offer_used;
             let is_undone = |wait: &mut Wait| wait.ticket > opening.last_ticket;
             for wait in handler.progress.waits.extract_if(.., is_undone).collect::<Vec<_>>() {
-                self.drop_wait(handler.id, wait, cx);
+                self.drop_wait(wait, cx);
             }
             // While it waits for its letter, a call back still runs inside it.
             let on = if opening.wait.may_yet_apply() { Awaited::Receipt } else { opening.wait.on.clone() };
@@ -231,18 +220,12 @@ impl Owner {
     }
 
     fn await_same_letter(&mut self, handler: &mut Handler, ticket: Ticket, cx: &mut Context) {
-        let wait = self.take_wait(handler, ticket);
+        let wait = handler.take_wait(ticket);
         self.wait_again(handler, Wait { on: Awaited::Receipt, ..wait }, true, cx);
     }
 
-    pub(in crate::owner) fn take_wait(&mut self, handler: &mut Handler, ticket: Ticket) -> Wait {
-        let wait = handler.progress.waits.extract_if(.., |wait| wait.ticket == ticket).next().expect("it was found");
-        self.running.handlers.deadlines.remove(&(wait.due_ms, handler.id, ticket));
-        wait
-    }
-
     /// The timer of a start that has stalled has fired.
-    pub(super) fn retry_start(&mut self, id: u64, cx: &mut Context) {
+    pub(in crate::owner) fn retry_start(&mut self, id: u64, cx: &mut Context) {
         self.work_on(id, |owner, handler| {
             let newest = owner.code.scripts.kinds[handler.start.kind as usize].script.clone();
             let is_successor = |script: &script::Script| {
@@ -253,27 +236,13 @@ impl Owner {
                 handler.script = script;
             }
             owner.try_stalled_again(handler, cx);
-            (true, 0)
         });
     }
 
-    /// A start's callee has been woken, and nothing is in its way.
-    pub(in crate::owner) fn retry_callee_if_due(&mut self, handler: &mut Handler, cx: &mut Context) {
-        let is_due = handler.end_pause_if_due(self.books.now_ms);
-        if is_due {
-            self.try_stalled_again(handler, cx);
-        }
-    }
-
-    fn try_stalled_again(&mut self, handler: &mut Handler, cx: &mut Context) {
+    pub(super) fn try_stalled_again(&mut self, handler: &mut Handler, cx: &mut Context) {
         handler.drop_frame(cx);
         handler.is_retried = true;
         self.wake_all(handler);
-    }
-
-    fn wake_all(&mut self, handler: &Handler) {
-        let queue = self.queue_of_handler(handler);
-        handler.progress.waits.iter().for_each(|wait| self.schedule.queues.push_resume(queue, handler.id, wait.ticket));
     }
 
     fn make_failed_calls_again(&mut self, handler: &mut Handler, cx: &mut Context) {
@@ -290,34 +259,23 @@ impl Owner {
             if !handler.wait(ticket).is_some_and(|wait| wait.has_done_nothing()) {
                 continue;
             }
-            let wait = self.take_wait(handler, ticket);
-            self.drop_wait(handler.id, wait, cx);
+            let wait = handler.take_wait(ticket);
+            self.drop_wait(wait, cx);
             if let Some(answer) = self.host(handler, &mut actions, cx).0.call(ticket, call) {
-                self.add_wait(handler.id, &mut handler.progress, ticket, 0, Awaited::Turn(answer));
+                self.add_wait(&mut handler.progress, ticket, 0, Awaited::Turn(answer));
             }
         }
-        self.do_actions(handler, actions, cx);
+        self.do_actions(handler, &mut actions, cx);
         self.log_turns(handler, handler.progress.clone(), cx);
     }
 
     /// Ends the object's unfinished start, if it has one, and leaves its saved turns standing.
-    pub(super) fn abandon_start(&mut self, id: &Name, cx: &mut Context) {
+    pub(in crate::owner) fn abandon_start(&mut self, id: &Name, cx: &mut Context) {
         let Some(handler) = self.unfinished_start(id) else { return };
         self.work_on(handler, |owner, handler| {
             handler.drop_frame(cx);
             owner.wind_back(handler, cx);
-            (false, 0)
+            handler.has_ended = true;
         });
-    }
-
-    /// The object is going, and those of its handlers that only it could wake must learn so.
-    pub(super) fn wake_held_back(&mut self, id: &Name, cx: &mut Context) {
-        // A start that is running may be in mid-turn, and finds out by itself.
-        if self.books.start_timer(id).is_some() && !self.books.is_dormant(id) {
-            self.abandon_start(id, cx);
-        }
-        if self.schedule.queues.is_parked(id) || self.lifecycle.upgrades.is_put_off(id) {
-            self.wake_shelved(id);
-        }
     }
 }

@@ -1,0 +1,102 @@
+//! Each handler that waits has one alarm, for the earliest of its deadlines. Those are only fields of the handler, so the
+//! rest of the room sets and forgets them freely. An alarm that rings early is just set again.
+//!
+//! Only clients' requests are dropped at a deadline. A script's write or call is itself an effect of its handler, and still
+//! goes. Nothing runs past its deadline, since each piece of work looks first. The alarm only frees what still waits.
+
+use crate::context::Context;
+use crate::owner::Owner;
+use crate::owner::callers::refusing::too_late;
+use crate::owner::running::handlers::Handler;
+use crate::owner::running::waits::RUN_AGAIN;
+use std::collections::BTreeSet;
+
+/// How often a handler is looked at that has outlived its deadline, in a long turn or for a resend under its key.
+const OVERDUE_CHECK_MS: u64 = 50;
+
+/// By time on the shard's clock, and handler.
+#[derive(Default)]
+pub struct Alarms(pub(super) BTreeSet<(u64, u64)>);
+
+impl Alarms {
+    pub fn next_ms(&self) -> Option<u64> {
+        self.0.first().map(|(due_ms, _)| *due_ms)
+    }
+
+    pub(super) fn set(&mut self, handler: &mut Handler, now_ms: u64) {
+        let dropped_at_ms = handler.dropped_at_ms().map(|ms| if ms > now_ms { ms } else { now_ms + OVERDUE_CHECK_MS });
+        let of_waits = handler.progress.waits.iter().filter(|wait| wait.is_timed).map(|wait| wait.due_ms);
+        let due_ms = of_waits.chain(dropped_at_ms).chain(handler.patience_ends_ms).min();
+        if let Some(due_ms) = due_ms.filter(|due_ms| handler.alarm_ms.is_none_or(|set_ms| *due_ms < set_ms)) {
+            self.clear(handler);
+            handler.alarm_ms = Some(due_ms);
+            self.0.insert((due_ms, handler.id));
+        }
+    }
+
+    #[inline]
+    pub(super) fn clear(&mut self, handler: &mut Handler) {
+        if let Some(due_ms) = handler.alarm_ms.take() {
+            self.0.remove(&(due_ms, handler.id));
+        }
+    }
+}
+
+impl Handler {
+    /// One that has had an effect must finish. A reader that starts again has had none after all.
+    #[inline]
+    pub fn dropped_at_ms(&self) -> Option<u64> {
+        self.due_ms.filter(|_| !self.progress.had_effect)
+    }
+}
+
+impl Owner {
+    pub(in crate::owner) fn expire_waits(&mut self, cx: &mut Context) {
+        let now_ms = self.books.now_ms;
+        for _ in 0..self.books.capacities.due_per_step {
+            let handlers = &mut self.running.handlers;
+            let Some(&(_, id)) = handlers.alarms.0.first().filter(|(due_ms, _)| *due_ms <= now_ms) else { return };
+            handlers.alarms.clear(handlers.by_id.get_mut(&id).expect("an alarm goes with its handler"));
+            self.ring_alarm(id, cx);
+            if let Some(handler) = self.running.handlers.by_id.get_mut(&id) {
+                self.running.handlers.alarms.set(handler, now_ms);
+            }
+        }
+    }
+
+    /// Acts on one deadline that has passed.
+    fn ring_alarm(&mut self, id: u64, cx: &mut Context) {
+        let (handler, now_ms) = (&self.running.handlers.by_id[&id], self.books.now_ms);
+        let running = &self.schedule.queues.all[self.queue_of_handler(handler)].preempted;
+        if self.is_given_up(handler) && running.as_ref().is_none_or(|turn| turn.handler != id) {
+            self.work_on(id, |owner, handler| owner.drop_given_up(handler, cx));
+            return;
+        }
+        let handler = self.running.handlers.get_mut(id);
+        let due = handler.progress.waits.iter_mut().filter(|wait| wait.is_timed && wait.due_ms <= now_ms);
+        if let Some(wait) = due.min_by_key(|wait| (wait.due_ms, wait.ticket)) {
+            wait.is_timed = false;
+            let ticket = wait.ticket;
+            self.time_out(id, ticket, cx);
+        } else if handler.patience_ends_ms.is_some_and(|ms| ms <= now_ms) {
+            handler.patience_ends_ms = None;
+            match handler.is_paused() && !handler.is_backing_off() {
+                true => self.with_handler(id, Owner::let_go_if_alone),
+                false => self.wake(id, RUN_AGAIN),
+            }
+        }
+    }
+
+    /// Whether the handler has had no effect, and its caller waits no longer.
+    #[inline]
+    pub(super) fn is_given_up(&self, handler: &Handler) -> bool {
+        handler.start.origin.as_ref().is_some_and(|origin| self.is_overdue(handler.dropped_at_ms(), origin))
+    }
+
+    #[cold]
+    pub(super) fn drop_given_up(&mut self, handler: &mut Handler, cx: &mut Context) {
+        let error = self.free_key(handler.start.origin.as_mut().expect("it had a caller"), too_late(), cx);
+        handler.drop_frame(cx);
+        self.end(handler, Err(error), cx);
+    }
+}

@@ -1,0 +1,222 @@
+//! The start of each turn, and of each part of one that has paused or been preempted. `endings` takes what it has done.
+
+use crate::context::Context;
+use crate::ledger::{Awaited, Progress, Receipt, Wait};
+use crate::owner::running::drafts::Obstacle;
+use crate::owner::running::handlers::{Frame, Handler, Preempted};
+use crate::owner::running::recall::Opening;
+use crate::owner::running::turn::{Actions, Waiting};
+use crate::owner::running::undoing::Reason;
+use crate::owner::running::waits::{RUN_AGAIN, START_AGAIN};
+use crate::owner::{Owner, no_such_object};
+use lanternfall_script::{self as script, Answer, Engine, Query, Ticket};
+
+impl Owner {
+    /// Runs a handler's first turn, and returns the cost.
+    #[inline]
+    pub(in crate::owner) fn start(&mut self, mut handler: Handler, engine: &mut Engine, cx: &mut Context) -> u64 {
+        (handler.id, handler.is_exempt) = (self.running.handlers.next_id(), self.memory.budget.is_exempt);
+        if handler.mark().is_some() && self.turn_away(&mut handler, engine, cx) {
+            return 0;
+        }
+        if let Err(error) = self.admit_to_lane(&handler) {
+            self.count_refusal(&error, cx);
+            self.end(&mut handler, Err(error), cx);
+            return 0;
+        }
+        cx.link.counters.handlers_run += 1;
+        cx.usage.scripts[self.code.scripts.kinds[handler.start.kind as usize].usage].handlers += 1;
+        let cost = self.do_piece(&mut handler, |owner, handler| {
+            let waits = handler.start.event.offer.is_some() && owner.trade_ahead(handler, engine, cx);
+            if !waits {
+                owner.first_turn(handler, engine, cx);
+            }
+        });
+        if !handler.has_ended {
+            self.keep(Box::new(handler));
+        }
+        cost
+    }
+
+    #[inline]
+    pub(super) fn first_turn(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) {
+        let actions = &mut Actions::new(Waiting::Pauses, handler.progress.locks.len());
+        actions.rests = handler.recall.rests.clone();
+        if !self.load_object(handler, actions, cx) {
+            return;
+        }
+        let (mut host, script, event) = self.host(handler, actions, cx);
+        let turn = engine.start(script, event, &mut host);
+        self.close_turn(handler, turn, actions, engine, cx);
+    }
+
+    /// Gives a suspended handler the answer to one call, if that has come, and returns the cost.
+    pub(in crate::owner) fn resume(&mut self, id: u64, ticket: Ticket, engine: &mut Engine, cx: &mut Context) -> u64 {
+        self.work_on(id, |owner, handler| match ticket {
+            _ if owner.is_given_up(handler) => owner.drop_given_up(handler, cx),
+            START_AGAIN => owner.unshelve(handler, engine, cx),
+            RUN_AGAIN => owner.pass_obstacle(handler, engine, cx),
+            // Its other branches are woken when the undone turn has had its run.
+            _ if matches!(handler.obstacle(), Some(Obstacle::Gate | Obstacle::Room)) => {}
+            _ if handler.wait(ticket).is_none() || owner.is_out_of_turn(handler) => {}
+            _ if handler.is_foreseen() => owner.run_foreseen(handler, engine, cx),
+            _ if matches!(&handler.frame, Frame::Suspended(frame) if !frame.is_replaying()) => {
+                if handler.is_retried && !handler.may_stall() {
+                    handler.is_retried = false;
+                    owner.make_refused_calls_again(handler, cx);
+                }
+                let may_go_on = !handler.may_stall() || owner.may_go_on(handler, ticket, engine, cx);
+                if may_go_on {
+                    owner.answer_call(handler, ticket, engine, cx);
+                }
+            }
+            _ => owner.replay(handler, ticket, engine, cx),
+        })
+    }
+
+    #[inline]
+    fn answer_call(&mut self, handler: &mut Handler, ticket: Ticket, engine: &mut Engine, cx: &mut Context) {
+        let (frame, before) = (handler.take_frame(), self.books.revision);
+        let mut paused = handler.draft.as_mut().and_then(|draft| draft.paused.take());
+        if paused.is_some() {
+            handler.note_answer(ticket, self.books.now_ms);
+        }
+        if let Some(actions) = paused.take_if(|actions| self.is_outdated(handler, &frame, actions, cx)) {
+            return self.undo(handler, Some(frame), &actions, Reason::Outdated, engine, cx);
+        }
+        let is_private = (paused.is_some() || !handler.progress.had_effect) && !frame.has_first_rules();
+        let is_last_receipt = handler.is_all_in_its_letter();
+        let is_trade = handler.wait(ticket).is_some_and(|wait| matches!(wait.on, Awaited::Trade { .. }));
+        let must_start_again = handler.must_start_again();
+        if handler.progress.waits.iter().any(|wait| wait.receipt == Some(Receipt::Unmade)) {
+            self.doubt_callee(handler);
+        }
+        let (is_early, offer_used) =
+            (paused.is_some() && is_trade && handler.is_reading(), handler.progress.offer_used);
+        let mut taken = (!is_early).then(|| self.take_answer(handler, ticket, is_private, cx)).flatten();
+        if handler.may_stall() && paused.is_none() {
+            taken = taken.and_then(|taken| self.unless_stalling(handler, &frame, taken, engine, cx));
+        }
+        let Some((answer, wait)) = taken.and_then(|taken| self.unless_restocked(handler, taken, cx)) else {
+            handler.frame = Frame::Suspended(frame);
+            match paused {
+                // An earlier run's vote may hold the items that this read waits for.
+                None => self.drop_spare_trades(&mut handler.recall, cx),
+                Some(_) if !is_trade => self.wake_for_votes(handler),
+                Some(_) => {}
+            }
+            if let Some(draft) = &mut handler.draft {
+                draft.paused = paused;
+            }
+            return;
+        };
+        handler.patience_ends_ms = None;
+        if must_start_again {
+            engine.discard(frame);
+            return self.start_again(handler, engine, cx);
+        }
+        let (is_opening, has_recorded, is_rest) = (paused.is_none(), self.books.revision != before, wait.is_rest);
+        let mut actions = paused.unwrap_or_else(|| Self::next_turn(handler, &frame));
+        if handler.recall.trade.is_some() {
+            actions.waiting = Waiting::AlwaysEnds;
+        }
+        actions.has_let_go |= is_opening && handler.is_declared();
+        actions.began_with_receipt = is_last_receipt;
+        actions.has_recorded |= has_recorded;
+        let is_refused = self.may_call_again(handler, &wait) && !engine.catches(&frame, ticket);
+        actions.was_short_of_room |= is_refused;
+        self.note_items_seen(handler, &wait, &mut actions);
+        if is_opening {
+            let offer_used = if handler.recall.trade.is_some() { offer_used } else { handler.progress.offer_used };
+            let on = wait.lacking.map_or(wait.on, |trade| *trade);
+            let wait = Wait { on, lacking: None, ..wait };
+            // A new owner would find a refused trade's time long past.
+            let is_unlogged = has_recorded || is_refused;
+            handler.recall.opening = Some(Opening::new(wait, &handler.progress.waits, offer_used, is_unlogged));
+        } else if let Awaited::Read { .. } = wait.on {
+            handler.recall.note(wait.timeout_ms, wait.on, answer.as_ref().err(), false);
+        }
+        let is_old_destroyer = frame.has_destroyed() && !is_rest && !handler.progress.is_closing;
+        let goes_on_alone = (actions.has_let_go || is_old_destroyer) && self.load_orphan(handler, &mut actions);
+        if !goes_on_alone && !self.load_object(handler, &mut actions, cx) {
+            engine.discard(frame);
+            return;
+        }
+        let turn = engine.resume(frame, ticket, answer, &mut self.host(handler, &mut actions, cx).0);
+        self.close_turn(handler, turn, &mut actions, engine, cx);
+    }
+
+    /// A trade that lacked the object's own items is made again if they have come before its handler could hear of it.
+    #[inline]
+    fn unless_restocked(
+        &mut self,
+        handler: &mut Handler,
+        taken: (Answer, Wait),
+        cx: &mut Context,
+    ) -> Option<(Answer, Wait)> {
+        match taken.1.lacking.as_deref() {
+            Some(trade @ Awaited::Trade { give, .. }) if !self.lacks(&handler.start, give) => {
+                self.wait_again(handler, Wait { on: trade.clone(), ..taken.1 }, true, cx);
+                None
+            }
+            _ => Some(taken),
+        }
+    }
+
+    /// Notes what the end of a wait tells a turn of its object's items.
+    #[inline]
+    fn note_items_seen(&self, handler: &Handler, wait: &Wait, actions: &mut Actions) {
+        match wait.lacking.as_deref().unwrap_or(&wait.on) {
+            Awaited::Trade { give, .. } if wait.lacking.is_some() => actions.lacked.push(give.clone()),
+            Awaited::Read { query: Query::Count(id, _) | Query::Items(id), .. }
+                if *id == handler.start.event.object =>
+            {
+                actions.items = self.object_of(handler).map(|object| object.items.clone());
+            }
+            _ => {}
+        }
+    }
+
+    /// Opens a turn that is not its handler's first.
+    #[inline]
+    fn next_turn(handler: &Handler, frame: &script::Handler) -> Actions {
+        let Progress { had_effect, waits, locks, .. } = &handler.progress;
+        let waiting = match had_effect {
+            _ if frame.has_first_rules() => Waiting::Ends,
+            _ if !waits.is_empty() => Waiting::AlwaysEnds,
+            true => Waiting::TradePauses,
+            false => Waiting::Pauses,
+        };
+        Actions::new(waiting, locks.len())
+    }
+
+    pub(in crate::owner) fn proceed(
+        &mut self,
+        Preempted { handler, mut actions }: Preempted,
+        engine: &mut Engine,
+        cx: &mut Context,
+    ) -> u64 {
+        let object = self.running.handlers.by_id[&handler].start.event.object.clone();
+        let cost = self.work_on(handler, |owner, handler| {
+            let frame = handler.take_frame();
+            let turn = engine.proceed(frame, &mut owner.host(handler, &mut actions, cx).0);
+            owner.close_turn(handler, turn, &mut actions, engine, cx);
+        });
+        self.wake_settled_on(&object, cx);
+        self.stir_line_of(&object);
+        cost
+    }
+
+    /// Gives a turn its object as it is now, or fails the handler if that is gone.
+    #[inline]
+    fn load_object(&mut self, handler: &mut Handler, actions: &mut Actions, cx: &mut Context) -> bool {
+        let Some(object) = self.object_of(handler) else {
+            handler.needs = self.books.revision;
+            self.fail(handler, no_such_object(&handler.start.event.object.clone()), None, cx);
+            return false;
+        };
+        handler.needs = handler.needs.max(object.revision);
+        (actions.state, actions.version, actions.was_preempted) = (object.state.clone(), object.version, false);
+        true
+    }
+}

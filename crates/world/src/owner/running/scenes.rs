@@ -1,0 +1,209 @@
+//! An object's *scene* lists its handlers that wait, and notes what has happened at the object meanwhile. Most objects have
+//! none, and one look-up then tells a new turn that it has no rival.
+//!
+//! Any ended turn outdates a draft, so a count of turns is enough for that. Its fresh answers last longer: until something
+//! changes that the script had seen before it asked. Comparing values would miss a flag that went up and down again, so
+//! each such change leaves the ledger's revision here.
+
+use crate::owner::Owner;
+use crate::owner::running::handlers::Handler;
+use lanternfall_model::{Items, Map, Name, Packed};
+use lanternfall_script::{Looks, Ticket};
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::hash::BuildHasher;
+
+/// An object keeps so many changes at least. All older ones count as changes of everything.
+const CHANGES_KEPT: usize = 2_048;
+
+/// What an answer may depend on.
+#[derive(Clone, Copy, Hash)]
+pub enum Input<'a> {
+    Field(&'a [u8]),
+    /// Any field.
+    State,
+    Key(&'a Name, &'a Name),
+    /// Any key of this store.
+    Store(&'a Name),
+    /// A receipt from this object for a declared letter. Any other letter may have changed any object.
+    Receipt(Option<&'a Name>),
+    /// A trade with this object, of one item or of any. An older count would find one gem on both sides.
+    Goods(&'a Name, Option<&'a [u8]>),
+}
+
+#[derive(Default)]
+pub struct Scene {
+    /// In order.
+    handlers: VecDeque<u64>,
+    /// How many of them are drafts. With none, no change is noted.
+    drafts: u32,
+    turns: u64,
+    /// A crowd of buyers would fill `changes` with trades that no one asks about.
+    has_counts: bool,
+    /// The revision of each input's last change, by a hash. A collision only costs a round trip.
+    changes: Map<u64, u64>,
+    forgotten_up_to: u64,
+    /// The handler and call that wait for the object's last letter. No one waits for a send.
+    pub last_letter: Option<(u64, Ticket)>,
+}
+
+/// By the objects' lives. If two share one, their drafts only run more often, and their refused calls are given up sooner.
+#[derive(Default)]
+pub struct Scenes(pub(super) Map<u32, Scene>);
+
+impl Scene {
+    fn note_changes<'a>(&mut self, inputs: impl IntoIterator<Item = Input<'a>>, revision: u64) {
+        let Scene { changes, forgotten_up_to, .. } = self;
+        for input in inputs {
+            changes.insert(changes.hasher().hash_one(input), revision);
+        }
+        if changes.len() > 2 * CHANGES_KEPT {
+            let mut revisions = Vec::from_iter(changes.values().copied());
+            *forgotten_up_to = *revisions.select_nth_unstable(changes.len() - CHANGES_KEPT).1;
+            changes.retain(|_, revision| *revision > *forgotten_up_to);
+        }
+    }
+
+    fn position_of(&self, handler: u64) -> usize {
+        self.handlers.partition_point(|other| *other < handler)
+    }
+}
+
+impl Scenes {
+    #[inline]
+    pub fn of(&self, life: u32) -> Option<&Scene> {
+        self.0.get(&life)
+    }
+
+    #[inline]
+    fn with_drafts(&mut self, life: u32) -> Option<&mut Scene> {
+        self.0.get_mut(&life).filter(|scene| scene.drafts > 0)
+    }
+
+    /// The ids from `first` on.
+    pub fn handlers(&self, life: u32, first: u64) -> impl Iterator<Item = u64> {
+        self.of(life).into_iter().flat_map(move |scene| scene.handlers.range(scene.position_of(first)..).copied())
+    }
+
+    /// The handler is listed from now until it ends.
+    pub(super) fn enter(&mut self, handler: &mut Handler) -> &mut Scene {
+        let scene = self.0.entry(handler.start.life).or_default();
+        if !handler.is_in_scene {
+            handler.is_in_scene = true;
+            scene.handlers.insert(scene.position_of(handler.id), handler.id);
+        }
+        scene
+    }
+
+    #[inline]
+    pub(super) fn leave(&mut self, handler: &mut Handler) {
+        if !handler.is_in_scene {
+            return;
+        }
+        handler.is_in_scene = false;
+        let Entry::Occupied(mut entry) = self.0.entry(handler.start.life) else { unreachable!("it has entered") };
+        let scene = entry.get_mut();
+        scene.handlers.remove(scene.position_of(handler.id));
+        if scene.handlers.is_empty() {
+            entry.remove();
+        }
+    }
+
+    /// A turn has ended, or has taken the gate.
+    #[inline]
+    pub fn note_turn(&mut self, handler: &Handler) {
+        if let Some(scene) = self.0.get_mut(&handler.start.life) {
+            scene.turns += 1;
+        }
+    }
+
+    /// `waiter` is the call that waits for it, if any.
+    pub(super) fn note_letter(&mut self, handler: &mut Handler, waiter: Option<(u64, Ticket)>) {
+        let scene = if waiter.is_some() { Some(self.enter(handler)) } else { self.0.get_mut(&handler.start.life) };
+        if let Some(scene) = scene {
+            scene.last_letter = waiter;
+        }
+    }
+
+    pub(super) fn note_pause(&mut self, handler: &mut Handler, has_counted: bool) {
+        let scene = self.enter(handler);
+        let earlier = handler.draft().paused_after.replace(scene.turns);
+        scene.drafts += u32::from(earlier.is_none());
+        scene.has_counts |= has_counted;
+    }
+
+    pub(super) fn has_passed(&self, handler: &Handler) -> bool {
+        let paused_after = handler.draft.as_ref().and_then(|draft| draft.paused_after);
+        paused_after.is_some_and(|turns| self.0[&handler.start.life].turns != turns)
+    }
+
+    pub(super) fn forget_draft(&mut self, life: u32) {
+        let scene = self.0.get_mut(&life).expect("it has paused");
+        scene.drafts -= 1;
+        if scene.drafts == 0 {
+            scene.changes.clear();
+            scene.changes.shrink_to_fit();
+            (scene.has_counts, scene.forgotten_up_to) = (false, 0);
+        }
+    }
+
+    /// The revision of the last change of any of these since the object has had drafts, or else 0.
+    pub(super) fn last_change<'a>(&self, life: u32, inputs: impl Iterator<Item = Input<'a>>) -> u64 {
+        let Some(Scene { changes, forgotten_up_to, .. }) = self.of(life) else { return 0 };
+        let changed_at = |input| *changes.get(&changes.hasher().hash_one(input)).unwrap_or(forgotten_up_to);
+        inputs.map(changed_at).max().unwrap_or(0)
+    }
+}
+
+/// What a turn's reads of its own object depend on.
+pub(super) fn inputs_of(reads: &Looks) -> impl Iterator<Item = Input<'_>> {
+    let fields = reads.fields.iter().map(|field| Input::Field(field.as_bytes()));
+    let stores = reads.stores.iter();
+    let stores = stores.map(|(store, key)| key.as_ref().map_or(Input::Store(store), |key| Input::Key(store, key)));
+    fields.chain(stores).chain(reads.at_whole_state.then_some(Input::State))
+}
+
+/// Each of these follows the record of its change.
+impl Owner {
+    #[inline]
+    fn scene_with_drafts(&mut self, id: &Name) -> Option<&mut Scene> {
+        let scenes = Some(&mut self.running.handlers.scenes).filter(|scenes| !scenes.0.is_empty())?;
+        scenes.with_drafts(self.books.life_of(id)?)
+    }
+
+    /// `by` is the handler whose turn this is. A lone draft has no one to tell.
+    #[inline]
+    pub(in crate::owner) fn note_patch(&mut self, life: u32, patch: &Packed, by: Option<&Handler>) {
+        let own = u32::from(by.and_then(|by| by.draft.as_ref()?.paused_after).is_some());
+        if let Some(scene) = self.running.handlers.scenes.with_drafts(life).filter(|scene| scene.drafts > own) {
+            let fields = patch.fields().map(|(field, _)| Input::Field(field));
+            scene.note_changes(fields.chain([Input::State]), self.books.revision);
+        }
+    }
+
+    #[inline]
+    pub(super) fn note_key(&mut self, id: &Name, store: &Name, key: &Name) {
+        let revision = self.books.revision;
+        if let Some(scene) = self.scene_with_drafts(id) {
+            scene.note_changes([Input::Key(store, key), Input::Store(store)], revision);
+        }
+    }
+
+    /// `declared_to` is the letter's target, if it was declared.
+    pub(super) fn note_receipt(&mut self, life: u32, declared_to: Option<&Name>) {
+        if let Some(scene) = self.running.handlers.scenes.with_drafts(life) {
+            scene.turns += 1;
+            scene.note_changes([Input::Receipt(declared_to)], self.books.revision);
+        }
+    }
+
+    /// Unlike the others, this comes just before its record.
+    #[inline]
+    pub(in crate::owner) fn note_trade(&mut self, own: &Name, other: &Name, sides: [&Items; 2]) {
+        let revision = self.books.revision + 1;
+        if let Some(scene) = self.scene_with_drafts(own).filter(|scene| scene.has_counts) {
+            let items = sides.into_iter().flat_map(Items::iter).map(|(item, _)| Some(item)).chain([None]);
+            scene.note_changes(items.map(|item| Input::Goods(other, item)), revision);
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! The one way of trying a turn again: undo it, wait for whatever was in its way, and run it from its start.
+//!
+//! A first turn just starts anew. A later one is reached by a replay of the turns before it. Either keeps its answers and its
+//! vote in `recall`, so the next run seldom has to ask again.
+
+use crate::context::Context;
+use crate::ledger::Awaited;
+use crate::owner::Owner;
+use crate::owner::running::drafts::Obstacle;
+use crate::owner::running::gate::Want;
+use crate::owner::running::handlers::Handler;
+use crate::owner::running::turn::Actions;
+use lanternfall_model::{Code, Error};
+use lanternfall_script::{self as script, Engine};
+
+const RUNS_MAX: u32 = 1_000;
+
+/// Why a turn may not stand.
+pub enum Reason {
+    /// Something has happened at its object while it was paused.
+    Outdated,
+    /// It has only fetched what the next run needs, as `drafts` says.
+    Rehearsal,
+    Gate(Want),
+    Lane,
+    NewCode,
+    Room,
+    /// A start, or its callee, must not save this error.
+    Outage(Error),
+    /// No later run could stand either.
+    Forbidden(Error),
+}
+
+impl Owner {
+    #[cold]
+    pub(super) fn undo(
+        &mut self,
+        handler: &mut Handler,
+        frame: Option<script::Handler>,
+        actions: &Actions,
+        reason: Reason,
+        engine: &mut Engine,
+        cx: &mut Context,
+    ) {
+        let began_ms = handler.recall.began_ms;
+        if let Some(frame) = frame {
+            engine.discard(frame);
+        }
+        self.log_opening(handler, actions, cx);
+        self.set_aside(handler, actions, cx);
+        let obstacle = match reason {
+            Reason::Outdated => {
+                handler.draft().outdatings += 1;
+                return self.run_again(handler, engine, cx);
+            }
+            Reason::Rehearsal => {
+                handler.note_rehearsal(actions, began_ms);
+                return self.run_again(handler, engine, cx);
+            }
+            // With no effect it just fails, and its start is tried again.
+            Reason::Outage(error) if handler.progress.had_effect => {
+                let error = self.log_failure(handler, error, None, cx);
+                return self.stall(handler, &error, cx);
+            }
+            Reason::Outage(error) | Reason::Forbidden(error) => return self.fail(handler, error, None, cx),
+            Reason::Room => Ok(self.await_room(handler, cx)),
+            Reason::Gate(_)
+                if self.may_wait_for_room(handler) && self.lacks_only_room(|it| it.may_suspend(handler)) =>
+            {
+                Ok(self.await_room(handler, cx))
+            }
+            _ if let Err(error) = self.may_suspend(handler) => Err(error),
+            Reason::Gate(want) => self.wait_in_line(handler, want, cx),
+            Reason::Lane => {
+                self.ask_ahead(handler, actions, cx);
+                self.wait_in_lane(handler, cx)
+            }
+            Reason::NewCode => Ok(self.hold_for_new_code(handler, cx)),
+        };
+        match obstacle {
+            Ok(obstacle) => handler.draft().obstacle = Some(obstacle),
+            Err(error) => self.end_waiter(handler, error, cx),
+        }
+    }
+
+    /// A handler whose turn was undone has been woken.
+    pub(super) fn pass_obstacle(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) {
+        let has_backed_off = handler.end_pause_if_due();
+        let passed = match handler.obstacle() {
+            Some(Obstacle::Gate) => self.leave_line(handler),
+            Some(Obstacle::Lane) => self.wake_in_lane(handler, cx),
+            Some(Obstacle::Upgrade) => Ok(()),
+            Some(Obstacle::Room) if has_backed_off => {
+                self.ask_anew_after_shortage(handler, cx);
+                Ok(())
+            }
+            None if has_backed_off => return self.try_stalled_again(handler, cx),
+            Some(Obstacle::Room) | None => return,
+        };
+        if let Err(error) = passed {
+            return self.end_waiter(handler, error, cx);
+        }
+        handler.draft().obstacle = None;
+        self.run_again(handler, engine, cx);
+    }
+
+    /// Nothing was wrong with a script that is only refused, so its log gets no line.
+    fn end_waiter(&mut self, handler: &mut Handler, error: Error, cx: &mut Context) {
+        if handler.start.origin.is_none() || error.code != Code::Overloaded {
+            return self.fail(handler, error, None, cx);
+        }
+        self.count_refusal(&error, cx);
+        self.end(handler, Err(error), cx);
+    }
+
+    /// Runs the turn that `set_aside` has undone, or the first of a handler that has been wound back.
+    pub(in crate::owner) fn run_again(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) {
+        let is_first = handler.notes.is_empty();
+        let has_view = !is_first || (!self.is_loss_outdated(handler) && self.renew_view(&mut handler.start, cx));
+        handler.runs += 1;
+        if !has_view {
+            self.end(handler, Err(Code::Stale.because("the watch has no view to give")), cx);
+        } else if handler.runs > RUNS_MAX && !handler.progress.had_effect {
+            self.fail(handler, Code::Conflict.because("other handlers kept changing what this one had read"), None, cx);
+        } else if is_first {
+            self.first_turn(handler, engine, cx);
+        } else {
+            self.reopen(handler, cx);
+        }
+    }
+
+    /// Takes a handler back to its start under a new id, so that nothing meant for the old run reaches it.
+    pub(in crate::owner) fn wind_back(&mut self, handler: &mut Handler, cx: &mut Context) {
+        self.drop_draft(handler, cx);
+        self.set_claim(handler, None);
+        self.release_all(handler, cx);
+        self.forget_turns(handler, cx);
+        self.running.handlers.alarms.clear(handler);
+        self.running.handlers.scenes.leave(handler);
+        let id = self.running.handlers.next_id();
+        self.rename_in_lane(handler, id);
+        (handler.id, handler.progress.offer_used, handler.patience_ends_ms) = (id, false, None);
+    }
+}
+
+impl Handler {
+    /// Nothing has outdated a rehearsal, so the next run may begin at the same time.
+    fn note_rehearsal(&mut self, actions: &Actions, began_ms: Option<u64>) {
+        self.recall.rehearsals += u8::from(actions.is_interleaved);
+        let has_read_fresh = self.recall.calls().any(|on| matches!(on, Awaited::Read { max_age_ms: None, .. }));
+        // A later turn goes back through the queue, where a rival may come first.
+        self.recall.began_ms = began_ms.filter(|_| has_read_fresh && self.notes.is_empty());
+        if actions.has_old_refusal {
+            self.recall.forget_refusals();
+        }
+    }
+}
