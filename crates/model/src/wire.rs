@@ -52,10 +52,28 @@ pub fn size<T: Serialize + ?Sized>(message: &T) -> usize {
 /// Takes the next message off the front of a frame.
 #[inline]
 pub fn take<'a, T: Deserialize<'a>>(frame: &mut &'a [u8]) -> Result<T, Error> {
-    let (message, rest) = postcard::take_from_bytes(frame)
-        .map_err(|cause| Code::Invalid.because(format!("malformed message: {cause}")))?;
+    let (message, rest) = postcard::take_from_bytes(frame).map_err(malformed)?;
     *frame = rest;
     Ok(message)
+}
+
+/// Takes a list off the front of a frame, and adds its items to `list`.
+#[inline]
+pub fn take_list<'a, T: Deserialize<'a>>(frame: &mut &'a [u8], list: &mut Vec<T>) -> Result<(), Error> {
+    let mut reader = postcard::Deserializer::from_bytes(frame);
+    for _ in 0..usize::deserialize(&mut reader).map_err(malformed)? {
+        match T::deserialize(&mut reader) {
+            Ok(item) => list.push(item),
+            Err(cause) => return Err(malformed(cause)),
+        }
+    }
+    *frame = reader.finalize().map_err(malformed)?;
+    Ok(())
+}
+
+#[cold]
+fn malformed(cause: postcard::Error) -> Error {
+    Code::Invalid.because(format!("malformed message: {cause}"))
 }
 
 pub fn decode<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> Result<T, Error> {

@@ -11,23 +11,85 @@ use lanternfall_model::{Micros, Name, NodeId, Packed, ShardId};
 use lanternfall_script::Ticket;
 use std::collections::VecDeque;
 
+pub struct Answer {
+    pub session: u64,
+    pub seq: u64,
+    pub outcome: Outcome,
+}
+
 pub enum Outgoing {
-    Answer { session: u64, seq: u64, outcome: Outcome },
+    /// The answer to a deploy, which also waits for the script's copies.
+    Deployed(Answer),
     ToShard(ShardId, PeerMessage),
     Letters(Letters, Charge),
     ToNode(NodeId, PeerMessage),
-    Emit { id: Name, spell: u64, name: Name, data: Packed },
-    Read { handler: u64, ticket: Ticket },
+    Emit {
+        id: Name,
+        spell: u64,
+        name: Name,
+        data: Packed,
+    },
+    Read {
+        handler: u64,
+        ticket: Ticket,
+    },
+}
+
+pub struct Held<T> {
+    /// Each with the revision that must be saved first, in order.
+    unsaved: VecDeque<(u64, T)>,
+    /// These wait only for the lease.
+    saved: VecDeque<T>,
+    /// Each with the time that must be confirmed and the revision that must be saved. Those in the first were saved already.
+    reads: [VecDeque<(Micros, u64, T)>; 2],
+}
+
+impl<T> Default for Held<T> {
+    fn default() -> Held<T> {
+        Held { unsaved: VecDeque::new(), saved: VecDeque::new(), reads: Default::default() }
+    }
+}
+
+impl<T> Held<T> {
+    #[inline]
+    fn len(&self) -> usize {
+        self.unsaved.len() + self.saved.len()
+    }
+
+    #[inline]
+    pub fn until_saved(&mut self, revision: u64, output: T) {
+        self.unsaved.push_back((revision, output));
+    }
+
+    #[inline]
+    pub fn for_lease(&mut self, output: T) {
+        self.saved.push_back(output);
+    }
+
+    #[inline]
+    pub fn until_confirmed(&mut self, now: Micros, unsaved_revision: Option<u64>, output: T) {
+        self.reads[usize::from(unsaved_revision.is_some())].push_back((now, unsaved_revision.unwrap_or(0), output));
+    }
+
+    #[inline]
+    pub fn next(&mut self, saved_revision: u64, confirmed_at: Micros) -> Option<T> {
+        for reads in &mut self.reads {
+            if reads.front().is_some_and(|(at, needs, _)| *at <= confirmed_at && *needs <= saved_revision) {
+                return reads.pop_front().map(|(.., output)| output);
+            }
+        }
+        if self.saved.is_empty() && self.unsaved.front().is_some_and(|(needs, _)| *needs <= saved_revision) {
+            return self.unsaved.pop_front().map(|(_, output)| output);
+        }
+        self.saved.pop_front()
+    }
 }
 
 #[derive(Default)]
 pub struct Outputs {
-    /// Each with the revision that must be saved first, in order.
-    unsaved: VecDeque<(u64, Outgoing)>,
-    /// These wait only for the lease.
-    saved: VecDeque<Outgoing>,
-    /// Each with the time that must be confirmed and the revision that must be saved. Those in the first were saved already.
-    reads: [VecDeque<(Micros, u64, Outgoing)>; 2],
+    /// Most outputs are answers, which are a third as large as the others.
+    pub(super) answers: Held<Answer>,
+    pub(super) others: Held<Outgoing>,
     pub wants_confirmation: bool,
     in_turn: Vec<Outgoing>,
     /// These wait for a time first.
@@ -35,27 +97,13 @@ pub struct Outputs {
 }
 
 impl Outputs {
+    #[inline]
     pub fn len(&self) -> usize {
-        self.unsaved.len() + self.saved.len() + self.delayed.len()
+        self.answers.len() + self.others.len() + self.delayed.len()
     }
 
     pub fn deadline(&self) -> Micros {
         self.delayed.front().map_or(Micros::MAX, |(due, _)| *due)
-    }
-
-    #[inline]
-    pub fn hold_until_saved(&mut self, revision: u64, output: Outgoing) {
-        self.unsaved.push_back((revision, output));
-    }
-
-    pub fn hold_for_lease(&mut self, output: Outgoing) {
-        self.saved.push_back(output);
-    }
-
-    #[inline]
-    pub fn hold_read(&mut self, now: Micros, unsaved_revision: Option<u64>, output: Outgoing) {
-        self.reads[usize::from(unsaved_revision.is_some())].push_back((now, unsaved_revision.unwrap_or(0), output));
-        self.wants_confirmation = true;
     }
 
     pub fn hold_with_turn(&mut self, output: Outgoing) {
@@ -64,7 +112,9 @@ impl Outputs {
 
     #[inline]
     pub fn end_turns(&mut self, revision: u64) {
-        self.unsaved.extend(self.in_turn.drain(..).map(|output| (revision, output)));
+        if !self.in_turn.is_empty() {
+            self.others.unsaved.extend(self.in_turn.drain(..).map(|output| (revision, output)));
+        }
     }
 
     pub fn delay(&mut self, due: Micros, output: Outgoing) {
@@ -73,15 +123,7 @@ impl Outputs {
 
     pub fn end_delays(&mut self, now: Micros, revision: u64) {
         while let Some((_, output)) = self.delayed.pop_front_if(|(due, _)| now >= *due) {
-            self.hold_until_saved(revision, output);
+            self.others.until_saved(revision, output);
         }
-    }
-
-    #[inline]
-    pub fn next(&mut self, saved_revision: u64, confirmed_at: Micros) -> Option<Outgoing> {
-        let is_due = |(at, needs, _): &mut (Micros, u64, Outgoing)| *at <= confirmed_at && *needs <= saved_revision;
-        let read = self.reads.iter_mut().find_map(|reads| Some(reads.pop_front_if(is_due)?.2));
-        read.or_else(|| self.saved.pop_front())
-            .or_else(|| Some(self.unsaved.pop_front_if(|(needs, _)| *needs <= saved_revision)?.1))
     }
 }

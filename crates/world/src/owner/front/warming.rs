@@ -13,13 +13,6 @@ use lanternfall_model::{Name, prefetch};
 /// What is loaded much further ahead has left the cache again when it is needed.
 const AHEAD: usize = 32;
 
-/// How many at the front of a queue's `works` and `resumes` are loaded.
-#[derive(Default)]
-pub struct Warmed {
-    pub works: usize,
-    pub resumes: usize,
-}
-
 impl Work {
     fn object(&self) -> &Name {
         match self {
@@ -42,29 +35,24 @@ impl Work {
 }
 
 impl Owner {
-    #[inline]
-    pub(super) fn warm_next(&mut self, position: usize, cx: &Context) {
-        let queue = &self.schedule.queues.all[position];
-        if queue.warmed.resumes == 0 && !queue.resumes.is_empty() {
-            self.warm_handlers(queue.resumes.iter().take(AHEAD).map(|(handler, _)| *handler));
-            self.schedule.queues.all[position].warmed.resumes = queue.resumes.len().min(AHEAD);
-        } else if queue.warmed.works == 0 && queue.resumes.is_empty() && !queue.works.is_empty() {
-            self.warm_works(queue.works.iter().take(AHEAD).map(|(_, work)| work), cx);
-            self.schedule.queues.all[position].warmed.works = queue.works.len().min(AHEAD);
-        }
-    }
-
+    /// Returns how many of the queue's works are loaded.
     #[inline(never)]
-    fn warm_works<'a>(&self, works: impl Iterator<Item = &'a Work> + Clone, cx: &Context) {
+    pub(super) fn warm_works(&self, position: usize, cx: &Context) -> usize {
+        let works = self.schedule.queues.all[position].works.iter().take(AHEAD).map(|(_, work)| work);
+        let count = works.len();
         works.clone().for_each(prefetch);
         cx.replicas.warm(works.clone().filter_map(Work::likely_read));
         self.books.objects.warm(works.clone().map(Work::object), Object::touch);
         self.books.holds.warm(works.clone().map(Work::object), |_| ());
         self.books.plans.warm(works.filter(|work| work.runs_script()).map(Work::object), Plans::touch);
+        count
     }
 
+    /// The same for its resumes.
     #[inline(never)]
-    fn warm_handlers(&self, ids: impl Iterator<Item = u64> + Clone) {
+    pub(super) fn warm_handlers(&self, position: usize) -> usize {
+        let ids = self.schedule.queues.all[position].resumes.iter().take(AHEAD).map(|(handler, _)| *handler);
+        let count = ids.len();
         let handlers = ids.filter_map(|id| self.running.handlers.by_id.get(&id)).map(|handler| &**handler);
         handlers.clone().for_each(prefetch);
         for handler in handlers.clone() {
@@ -76,5 +64,6 @@ impl Owner {
             let reserved = self.trades.reserved.get(&handler.start.event.object);
             std::hint::black_box((reserved, self.is_behind(handler)));
         }
+        count
     }
 }

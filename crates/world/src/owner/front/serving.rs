@@ -1,0 +1,150 @@
+//! Gives the queues their turns at the core, a piece of work at a time, and charges each piece to its creator.
+
+use crate::context::Context;
+use crate::owner::Owner;
+use crate::owner::schedule::account::{MESSAGE_BYTES, PREPAID_BYTES};
+use crate::owner::schedule::queue::{Caller, Job, Next, QUANTUM, Work};
+use lanternfall_model::Micros;
+use lanternfall_script::Engine;
+
+/// A turn in real time. The count of units does not see the copying of shared tables, nor a busy machine.
+const QUANTUM_TIME: Micros = 700;
+/// What a piece of work costs besides its script.
+const OVERHEAD: u64 = 700;
+/// Every byte logged is copied, checked and applied on each member.
+const UNITS_PER_BYTE: u64 = 4;
+
+/// Whose account a piece's traffic goes to, and how much of it a client's request has paid for.
+struct Bill {
+    payer: usize,
+    prepaid: i64,
+}
+
+impl Owner {
+    /// Gives the shard its turn, which many queues may share if they need little, and returns what that cost.
+    pub fn run_queue(&mut self, engine: &mut Engine, cx: &mut Context) -> u64 {
+        let (mut spent, is_late) = (0, cx.time_limit(QUANTUM_TIME));
+        while let Some(position) = self.schedule.queues.begin_turn() {
+            if self.books.is_catching_up(cx.link.now) {
+                self.schedule.queues.all[position].sort_backlog(cx.link.now);
+            }
+            let (cost, has_more) = self.serve(position, engine, cx);
+            self.schedule.queues.end_turn(cost, has_more);
+            spent += cost;
+            if has_more || spent >= QUANTUM || !self.has_work() || is_late() {
+                break;
+            }
+        }
+        spent
+    }
+
+    /// One queue's turn. Returns its cost, and whether it ended before the work did.
+    fn serve(&mut self, position: usize, engine: &mut Engine, cx: &mut Context) -> (u64, bool) {
+        let (mut spent, mut pieces, is_late) = (0, 0_u32, cx.time_limit(QUANTUM_TIME));
+        let (mut warm_works, mut warm_resumes, share) = (0, 0, cx.intake.creators_share());
+        while spent < QUANTUM && (pieces % 8 != 7 || !is_late()) {
+            pieces += 1;
+            let queue = &mut self.schedule.queues.all[position];
+            cx.rows_walked += queue.unmix() as u64;
+            let Some(next) = queue.next(pieces % 2 == 0) else { return (spent, false) };
+            if queue.rests_until(cx.link.now).is_some() {
+                break;
+            }
+            match next {
+                Next::Work if warm_works == 0 => warm_works = self.warm_works(position, cx) - 1,
+                Next::Work => warm_works -= 1,
+                Next::Resume if warm_resumes == 0 => warm_resumes = self.warm_handlers(position) - 1,
+                Next::Resume => warm_resumes -= 1,
+                _ => {}
+            }
+            let (logged, traffic) = (self.books.unsaved_bytes(), share.map_or(0, |_| self.traffic(cx)));
+            let mut bill = Bill { payer: position, prepaid: 0 };
+            let mut cost = OVERHEAD + self.run_piece(position, next, &mut bill, engine, cx);
+            (self.memory.budget.is_under_way, self.memory.budget.is_exempt) = (false, false);
+            self.books.end_turns();
+            if let Some(share) = share {
+                self.schedule.queues.charge_traffic(bill.payer, self.traffic(cx) - traffic - bill.prepaid, share, cx);
+            }
+            cost += UNITS_PER_BYTE * self.books.unsaved_bytes().saturating_sub(logged) as u64;
+            cost += std::mem::take(&mut self.schedule.queues.charged);
+            self.schedule.queues.all[position].end_piece(next, cost);
+            spent += cost;
+            self.books.end_piece();
+            self.move_lines(cx);
+        }
+        (spent, true)
+    }
+
+    /// A count that each piece of work raises by the bytes of traffic that it causes.
+    fn traffic(&self, cx: &Context) -> i64 {
+        let messages = cx.link.counters.messages_sent as i64 + self.books.outputs().len() as i64;
+        let bytes = self.books.unsaved_bytes() as u64 + self.schedule.queues.charged / UNITS_PER_BYTE;
+        bytes as i64 + MESSAGE_BYTES * messages
+    }
+
+    #[inline]
+    fn run_piece(
+        &mut self,
+        position: usize,
+        next: Next,
+        bill: &mut Bill,
+        engine: &mut Engine,
+        cx: &mut Context,
+    ) -> u64 {
+        const FOUND: &str = "the queue has said that it is next";
+        let queue = &mut self.schedule.queues.all[position];
+        match next {
+            Next::Preempted => {
+                let turn = queue.preempted.take().expect(FOUND);
+                self.proceed(*turn, engine, cx)
+            }
+            Next::Cure => {
+                let job = queue.cures.pop_front().expect(FOUND);
+                self.run_request(job, bill, engine, cx)
+            }
+            Next::Resume => {
+                let (handler, ticket) = queue.resumes.pop_front().expect(FOUND);
+                self.resume(handler, ticket, engine, cx)
+            }
+            Next::Guest => {
+                let job = self.schedule.queues.pop_guest(position);
+                bill.payer = job.caller.creator().map_or(position, |guest| self.schedule.queues.of_creator(guest));
+                self.run_request(job, bill, engine, cx)
+            }
+            Next::Watch => {
+                let (object, target) = queue.watches.pop_front().expect(FOUND);
+                self.run_trigger(Work::Watch { object, target }, engine, cx)
+            }
+            Next::Work => {
+                queue.count_served(cx.link.now);
+                match queue.works.pop_front().expect(FOUND) {
+                    (_, Work::Request(job)) => self.run_request(job, bill, engine, cx),
+                    (_, trigger) => self.run_trigger(trigger, engine, cx),
+                }
+            }
+        }
+    }
+
+    #[inline]
+    fn run_request(&mut self, job: Job, bill: &mut Bill, engine: &mut Engine, cx: &mut Context) -> u64 {
+        if let Caller::Client(..) = job.caller {
+            bill.prepaid = PREPAID_BYTES;
+        }
+        // A script's write or call is an effect of its handler.
+        self.memory.budget.is_under_way = matches!(job.caller, Caller::Script { is_send: false, .. });
+        self.memory.budget.is_exempt = job.caller.is_exempt();
+        self.execute(job, Some(engine), cx)
+    }
+
+    #[inline(never)]
+    fn run_trigger(&mut self, work: Work, engine: &mut Engine, cx: &mut Context) -> u64 {
+        let handler = match work {
+            Work::Request(_) => unreachable!("a request is no trigger"),
+            Work::Timer { object, .. } | Work::Watch { object, .. } if self.books.is_closing(&object) => None,
+            Work::Timer { object, name, due_ms } => self.take_timer(object, name, due_ms, cx),
+            Work::Watch { object, target } => self.take_watch(object, target, cx),
+            Work::Retry { object, lane } => self.take_retry(object, lane, cx),
+        };
+        handler.map_or(0, |handler| self.start(handler, engine, cx))
+    }
+}
