@@ -665,6 +665,10 @@ paths:
                       type: object
                       required: [shard, machine]
                       properties: { shard: { type: integer }, machine: { type: string } }
+                  vital_zones:
+                    type: object
+                    description: How many shards would stop without each of these zones, in a cluster of three zones or more.
+                    additionalProperties: { type: integer }
                   bare_names:
                     type: object
                     description: Creators' objects that an earlier release made with bare names, in the shards that are served.
@@ -743,6 +747,14 @@ paths:
     get:
       operationId: getHealth
       summary: Whether this node's core is running.
+      security: []
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+  /servingz:
+    get:
+      operationId: getService
+      summary: Whether a load balancer should send callers to this node.
       security: []
       responses:
         "200": { $ref: "#/components/responses/Done" }

@@ -142,3 +142,18 @@ fn two_lost_members_of_the_directory_are_replaced_by_one_command() {
     assert_all_hold(&cluster, members[2], 1);
     assert!(status(&cluster).contains("4 of 4 nodes up"));
 }
+
+#[test]
+fn a_new_world_in_three_zones_serves_without_one_and_balancers_keep_the_rest() {
+    let mut cluster = filled(&["--nodes", "6", "--zones", "3", "--shards-per-node", "2"]);
+    assert_eq!(cluster.ok(1, "GET", "/v1/cluster", "")["vital_zones"], json!({}));
+    for (round, zone) in [[1, 4], [2, 5], [3, 6]].into_iter().enumerate() {
+        let survivor = zone[0] + 1;
+        zone.iter().for_each(|node| cluster.kill(*node));
+        add_to_all(&cluster, survivor);
+        assert_eq!(cluster.request(survivor, "GET", "/servingz", &[], "").0, 200);
+        assert_eq!(cluster.ok(survivor, "GET", "/v1/cluster", "")["waiting"], json!([]));
+        cluster.restart_all(&zone);
+        assert_all_hold(&cluster, zone[0], round as u64 + 1);
+    }
+}

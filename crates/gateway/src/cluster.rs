@@ -7,10 +7,11 @@ use crate::{Gateway, Shared, lost, machines, metrics};
 use axum::Json;
 use axum::extract::{Path, State};
 use lanternfall_model::protocol::{Admin, Op};
-use lanternfall_model::{Code, Error, MAP_OBJECT, Map, NodeId, Role, Set, ShardInfo, ShardMap, VOTERS};
+use lanternfall_model::{Code, Error, MAP_OBJECT, Map, NodeId, QUORUM, Role, Set, ShardInfo, ShardMap, VOTERS};
 use lanternfall_world::{BareNames, Status};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 /// How long a large cluster's overview is served again, however many consoles are open.
@@ -102,8 +103,7 @@ async fn survey(gateway: &Gateway) -> Result<Value, Error> {
     let (mut waiting, mut waits_at) = (Vec::new(), Map::<NodeId, usize>::default());
     for shard in &map.shards {
         let down = Vec::from_iter(shard.members.iter().filter(|member| !loads.contains_key(member)));
-        // An entry needs every voter but one.
-        if down.len() > 1 {
+        if shard.members.len() - down.len() < QUORUM {
             shard.members.iter().for_each(|member| *waits_at.entry(*member).or_default() += 1);
             waiting.push(json!({ "shard": shard.id, "down": down }));
         }
@@ -122,7 +122,7 @@ async fn survey(gateway: &Gateway) -> Result<Value, Error> {
     let (nodes, machines, shards) = (Vec::from_iter(nodes), machines::survey(&map, &loads), map.shards.len());
     let bare_names = BareNames::merge(loads.values().map(|load| &load.bare_names));
     Ok(
-        json!({ "nodes": nodes, "machines": machines, "shards": shards, "waiting": waiting, "awaited": lost::awaited(&map, &loads), "doubled": doubled_shards(&map), "bare_names": bare_names, "map_version": map.version }),
+        json!({ "nodes": nodes, "machines": machines, "shards": shards, "waiting": waiting, "awaited": lost::awaited(&map, &loads), "doubled": doubled_shards(&map), "vital_zones": vital_zones(&map), "bare_names": bare_names, "map_version": map.version }),
     )
 }
 
@@ -135,6 +135,16 @@ fn doubled_shards(map: &ShardMap) -> Vec<Value> {
         Some(json!({ "shard": shard.id, "machine": machines[at] }))
     };
     map.shards.iter().filter(|_| is_spread).filter_map(doubled).collect()
+}
+
+/// How many shards would stop with each zone that some depend on, in a cluster that has zones enough to avoid that.
+fn vital_zones(map: &ShardMap) -> BTreeMap<&str, usize> {
+    let is_spread = Set::from_iter(map.nodes.iter().map(|node| &node.zone)).len() >= QUORUM;
+    let mut counts = BTreeMap::new();
+    for shard in map.shards.iter().filter(|_| is_spread) {
+        Set::from_iter(map.vital_zones(shard)).into_iter().for_each(|zone| *counts.entry(zone).or_default() += 1);
+    }
+    counts
 }
 
 /// Where else to ask. Any client of the binary protocol learns as much from the map.
@@ -152,6 +162,14 @@ pub async fn drain(caller: Caller, Path(node): Path<NodeId>) -> Answer<Json<Valu
 
 pub async fn health(State(gateway): Shared) -> Answer<Json<Value>> {
     gateway.status().await?;
+    Ok(Json(json!({})))
+}
+
+/// For load balancers. Unlike `readiness`, it does not fail for what other machines lack.
+pub async fn service(State(gateway): Shared) -> Answer<Json<Value>> {
+    if let Some(cause) = gateway.status().await?.why_not_serving {
+        Err(Code::Refused.because(format!("this node is not serving: {cause}")))?;
+    }
     Ok(Json(json!({})))
 }
 

@@ -6,7 +6,7 @@ use crate::failure::Answer;
 use crate::gather::Question;
 use axum::Json;
 use axum::extract::Path;
-use lanternfall_model::{Map, NodeId, Role, ShardId, ShardMap};
+use lanternfall_model::{Map, NodeId, QUORUM, Role, ShardId, ShardMap};
 use lanternfall_world::{Status, Wait, disks_to_bar};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -50,15 +50,21 @@ pub fn awaited(map: &ShardMap, loads: &Map<NodeId, NodeLoad>) -> Vec<Awaited> {
         awaited.shards.insert(shard);
         awaited.at_stake.extend(is_at_stake.then_some(shard));
     };
+    // Members name one absent node, and of five voters they may be waiting for two.
+    let mut stakes = BTreeMap::<ShardId, bool>::new();
     for (shard, wait) in loads.values().flat_map(|load| &load.shards.waits) {
+        *stakes.entry(*shard).or_default() |= wait.has_changes_at_stake;
         note(wait.node, *shard, wait.has_changes_at_stake);
     }
     let barred = BTreeSet::from_iter(loads.values().flat_map(|load| &load.shards.barred));
     let served = BTreeSet::from_iter(loads.values().flat_map(|load| &load.shards.owned));
     for shard in &map.shards {
         let down = Vec::from_iter(shard.members.iter().filter(|member| !loads.contains_key(member)));
-        if 2 * down.len() >= shard.members.len() && !served.contains(&shard.id) {
-            down.into_iter().filter(|node| !barred.contains(node)).for_each(|node| note(*node, shard.id, false));
+        let stake = stakes.get(&shard.id);
+        if (stake.is_some() || shard.members.len() - down.len() < QUORUM) && !served.contains(&shard.id) {
+            down.into_iter()
+                .filter(|node| !barred.contains(node))
+                .for_each(|node| note(*node, shard.id, stake == Some(&true)));
         }
     }
     all.into_values().collect()

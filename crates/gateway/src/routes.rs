@@ -58,6 +58,7 @@ fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/cluster/nodes/{node}/lost", post(lost::declare))
         .route("/metrics", get(metrics::scrape))
         .route("/healthz", get(cluster::health))
+        .route("/servingz", get(cluster::service))
         .route("/readyz", get(cluster::readiness))
         .route("/openapi.yaml", get(async || ([(header::CONTENT_TYPE, "application/yaml")], OPENAPI)))
         .with_state(gateway)

@@ -24,6 +24,7 @@ type Place = [usize; 3];
 pub struct Machine {
     pub id: StationId,
     pub address: String,
+    pub zone: String,
     pub nodes: Vec<NodeId>,
     pub place: Place,
 }
@@ -33,6 +34,7 @@ pub struct Topology {
     positions: Map<StationId, usize>,
     /// Positions in `machines`, by plane, row and column.
     planes: Vec<Vec<Vec<usize>>>,
+    has_zones: bool,
 }
 
 /// What one station needs of the topology.
@@ -61,7 +63,8 @@ impl Topology {
             let id = machine_id(&node.address);
             let position = *positions.entry(id).or_insert_with(|| {
                 rows.entry(node.cell).or_default().push(machines.len());
-                machines.push(Machine { id, address: node.address.clone(), nodes: Vec::new(), place: [0; 3] });
+                let (address, zone) = (node.address.clone(), node.zone.clone());
+                machines.push(Machine { id, address, zone, nodes: Vec::new(), place: [0; 3] });
                 machines.len() - 1
             });
             machines[position].nodes.push(node.id);
@@ -74,7 +77,8 @@ impl Topology {
                 row.iter().enumerate().for_each(|(x, position)| machines[*position].place = [x, y, z]);
             }
         }
-        Topology { machines, positions, planes }
+        let has_zones = machines.iter().any(|machine| machine.zone != machines[0].zone);
+        Topology { machines, positions, planes, has_zones }
     }
 
     pub fn machine(&self, id: StationId) -> Option<&Machine> {
@@ -108,6 +112,12 @@ impl Topology {
         // A path may leave or enter its way's plane at any machine.
         let share_a_plane = self.planes.len() > 1 && one.place[2] == other.place[2];
         one.id != other.id && (is_one_row || (!share_a_plane && is_clear(one, other) && is_clear(other, one)))
+    }
+
+    /// Whether two machines are in one zone, though the cluster has another.
+    pub fn fall_together(&self, one: StationId, other: StationId) -> bool {
+        let (Some(one), Some(other)) = (self.machine(one), self.machine(other)) else { return false };
+        one.zone == other.zone && self.has_zones
     }
 
     /// The machine that `from` reaches by taking one coordinate of `to`.

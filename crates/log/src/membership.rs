@@ -5,7 +5,7 @@
 //! disk and is not one of those: it cannot have voted or saved anything in that seat.
 
 use crate::message::Position;
-use lanternfall_model::{NodeId, VOTERS};
+use lanternfall_model::{NodeId, QUORUM, VOTERS, VOTERS_MAX};
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState};
 use serde::{Deserialize, Serialize};
 
@@ -69,9 +69,9 @@ impl Membership {
     /// Whether raft-rs can be given this membership. Checked on all that come from outside.
     pub fn is_valid(&self) -> bool {
         let seats: Vec<Seat> = self.members().map(|member| member.replica.seat).collect();
-        self.voters.len() == VOTERS
-            && [0, VOTERS].contains(&self.outgoing.len())
-            && self.learners.len() <= VOTERS
+        !self.voters.is_empty()
+            && self.voter_sets().all(|voters| (VOTERS..=VOTERS_MAX).contains(&voters.len()))
+            && self.learners.len() <= VOTERS_MAX
             && is_target(&self.target)
             && is_distinct(&seats)
             && is_distinct(&self.outgoing)
@@ -117,12 +117,17 @@ impl Membership {
 
     /// Orders members by who should own the shard.
     pub fn preference(&self, replica: Replica) -> (usize, Seat) {
-        (self.target.iter().position(|&node| node == replica.node).unwrap_or(VOTERS), replica.seat)
+        (self.target.iter().position(|&node| node == replica.node).unwrap_or(VOTERS_MAX), replica.seat)
     }
 
     /// The greatest value that a quorum has reached.
     pub fn quorum_value(&self, value: impl Fn(Replica) -> u64) -> u64 {
-        self.voter_sets().map(|voters| reached_by_quorum(voters, &value)).min().unwrap_or(0)
+        self.voter_sets().map(|voters| reached_by(QUORUM, voters, &value)).min().unwrap_or(0)
+    }
+
+    /// The greatest value that some member of every possible quorum has reached.
+    pub fn witnessed_value(&self, value: impl Fn(Replica) -> u64) -> u64 {
+        self.voter_sets().map(|voters| reached_by(witnesses_needed(voters), voters, &value)).min().unwrap_or(0)
     }
 
     /// A decision needs a quorum of each.
@@ -191,18 +196,21 @@ pub struct Tombstone {
     pub removed_by: Option<Membership>,
 }
 
-pub const fn quorum_of(voters: usize) -> usize {
-    voters / 2 + 1
+/// Any quorum of these voters includes one of this many: two of four, or three of five. So that many members who have
+/// forgotten nothing know between them all that the group has decided. Every rule about bad disks asks for such *witnesses*.
+pub const fn witnesses_needed(voters: &[Member]) -> usize {
+    voters.len() - QUORUM + 1
 }
 
-pub fn reached_by_quorum(voters: &[Member], value: impl Fn(Replica) -> u64) -> u64 {
-    let mut values: [u64; VOTERS] = std::array::from_fn(|at| value(voters[at].replica));
+/// The greatest value that `count` of the voters have reached.
+pub fn reached_by(count: usize, voters: &[Member], value: impl Fn(Replica) -> u64) -> u64 {
+    let mut values: [u64; VOTERS_MAX] = std::array::from_fn(|at| voters.get(at).map_or(0, |it| value(it.replica)));
     values.sort_unstable();
-    values[(VOTERS - 1) / 2]
+    values[VOTERS_MAX - count]
 }
 
 pub fn is_target(nodes: &[NodeId]) -> bool {
-    nodes.len() == VOTERS && is_distinct(nodes)
+    (VOTERS..=VOTERS_MAX).contains(&nodes.len()) && is_distinct(nodes)
 }
 
 fn is_distinct<T: PartialEq>(items: &[T]) -> bool {

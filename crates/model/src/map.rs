@@ -1,9 +1,15 @@
-//! The shard map: which nodes there are, and which four of them keep each stretch of the hash line.
+//! The shard map: which nodes there are, and which of them keep each stretch of the hash line.
 
 use crate::{Map, NodeId, ShardId, Slot, slot_of};
 use serde::{Deserialize, Serialize};
 
+/// A shard's usual number of voters, and its least.
 pub const VOTERS: usize = 4;
+/// Four voters cannot be spread over three zones so that any two zones hold a quorum. Five can, as 2, 2 and 1.
+pub const VOTERS_MAX: usize = 5;
+/// How many of a shard's voters must sync an entry, or elect an owner. It is a majority of either number.
+pub const QUORUM: usize = 3;
+const _: () = assert!(QUORUM == VOTERS / 2 + 1 && QUORUM == VOTERS_MAX / 2 + 1);
 /// The object that holds the map, and takes `Op::Admin`.
 pub const MAP_OBJECT: &str = "$map";
 
@@ -104,6 +110,12 @@ impl ShardMap {
     /// The last slot of the shard that holds `slot`.
     pub fn last_slot(&self, slot: Slot) -> Slot {
         self.shards.get(self.position(slot) + 1).map_or(Slot::MAX, |next| next.first_slot - 1)
+    }
+
+    /// The zones without which the shard would have no quorum, once for each member there.
+    pub fn vital_zones<'a>(&'a self, shard: &'a ShardInfo) -> impl Iterator<Item = &'a str> {
+        let zones = || shard.members.iter().filter_map(|member| Some(self.node(*member)?.zone.as_str()));
+        zones().filter(move |zone| zones().filter(|other| other != zone).count() < QUORUM)
     }
 
     pub fn node(&self, id: NodeId) -> Option<&NodeInfo> {

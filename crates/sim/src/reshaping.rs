@@ -17,7 +17,10 @@ pub fn plan(faults: &mut Faults, scenario: &Scenario, cluster: &mut Cluster, rng
     let (joins, drains) = [(1, 0), (2, 0), (4, 0), (0, 1), (1, 1), (2, 2), (3, 4)][rng.usize(..7)];
     for number in 100..100 + joins {
         let machine = if rng.u8(..3) == 0 { rng.u32(1..=scenario.machines) } else { number };
-        let join = Admin::Join(NodeInfo { id: 0, ..node_on(number, machine) });
+        // A new machine takes the zone of one of the first three founders. Founder N is on machine N.
+        let beside = cluster.map().node(if machine == number { 1 + number % 3 } else { machine });
+        let zone = beside.expect("no founder has been drained yet").zone.clone();
+        let join = Admin::Join(NodeInfo { id: 0, zone, ..node_on(number, machine) });
         faults.at(start + rng.u64(..scenario.storm / 2), move |faults, cluster| order(faults, cluster, operator, join));
     }
     for _ in 0..drains {

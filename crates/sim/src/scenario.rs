@@ -34,6 +34,8 @@ pub struct Scenario {
     pub trouble: Trouble,
     pub nodes: u32,
     pub machines: u32,
+    /// Whether the machines are in three zones. Five or more then give each shard five voters.
+    pub has_zones: bool,
     /// Machines in a row of the grid.
     pub cell_size: u32,
     pub socket_bytes: usize,
@@ -125,6 +127,7 @@ impl Scenario {
             trouble,
             nodes,
             machines,
+            has_zones: seed % 3 == 1,
             cell_size: [machines, 2, 3, machines.isqrt() + 1][rng.usize(..4)],
             socket_bytes: if is_stormy { spread(rng, 1 << 10, 1 << 20) as usize } else { 1 << 20 },
             reset_delay: spread(rng, 2 * MS, 400 * MS),
@@ -173,6 +176,7 @@ impl Scenario {
     pub fn build(&self, trace: bool) -> Cluster {
         let Scenario { seed, snapshot_after_bytes, disk_delay, step_delay, capacities, has_stopwatch, .. } = *self;
         let founding = Setup::on_machines(self.nodes, self.machines, self.shards_per_node).in_cells(self.cell_size);
+        let founding = if self.has_zones { founding.in_zones() } else { founding };
         let founding = Setup { socket_bytes: self.socket_bytes, cores: self.cores, grid: self.grid, ..founding };
         let mut cluster = Cluster::new(Setup {
             seed,

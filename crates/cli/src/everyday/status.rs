@@ -74,6 +74,10 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         let awaited = Option::<Vec<Awaited>>::deserialize(&status["awaited"])?.unwrap_or_default();
         let bare_names = Option::<BareNames>::deserialize(&status["bare_names"])?.unwrap_or_default();
         let risks = awaited.iter().map(|node| super::drain::advice(node, &awaited)).chain(describe_doubled(&doubled));
+        let vital_zones = Option::<BTreeMap<String, usize>>::deserialize(&status["vital_zones"])?.unwrap_or_default();
+        let risks = risks.chain(
+            vital_zones.iter().map(|(zone, shards)| format!("{shards} shards would stop without zone {zone:?}")),
+        );
         let risks = risks.chain(describe_bare_names(&bare_names, rows)).collect();
         show_nodes(nodes, &Vec::deserialize(&status["machines"])?, risks, rows);
         say("");

@@ -33,6 +33,9 @@ pub struct Args {
     /// Group the nodes as on this many machines, each with a switch [default: one for each node]
     #[arg(long, value_name = "M", value_parser = value_parser!(u16).range(1..))]
     pub machines: Option<u16>,
+    /// Deal the machines out to this many zones [default: none]
+    #[arg(long, value_name = "Z", value_parser = value_parser!(u16).range(1..))]
+    pub zones: Option<u16>,
     /// Where the world is kept. Run again on the same folder to bring it back
     #[arg(long, default_value = ".lanternfall")]
     pub dir: PathBuf,
@@ -60,6 +63,8 @@ struct Shape {
     version: u32,
     nodes: u16,
     machines: Option<u16>,
+    #[serde(default)]
+    zones: u16,
     shards_per_node: u16,
     cell_size: Option<u16>,
     port: u16,
@@ -121,9 +126,13 @@ pub fn start(args: &Args) -> Result<Running> {
     // `cluster.json` says that the nodes serve, so `found` needs another file until then.
     let early_path = dir.join("starting.json");
     write_json(&early_path, &cluster)?;
-    let _founding = shape.is_new.then(|| begin_founding(&cluster)).transpose()?;
+    let founding = shape.is_new.then(|| begin_founding(&cluster)).transpose()?;
     let file_to_found = (!shape.is_new).then_some(early_path.as_path());
     ensure!(children.wait_until_ready(file_to_found)?, "interrupted before the nodes were ready");
+    if let Some((_keeper, thread)) = founding {
+        // In three zones, shards are still taking their fifth voters.
+        thread.join().expect("founding does not panic");
+    }
     write_json(&dir.join("up.json"), &Shape { is_new: false, ..shape })?;
     fs::remove_file(&early_path).with_context(|| format!("cannot remove {}", early_path.display()))?;
     cluster.nodes.retain(|node| children.is_running(node.pid));
@@ -138,10 +147,10 @@ fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
 }
 
 /// Founds on a thread of its own, so that a node that fails, or an interrupt, still ends `up` at once. The thread ends when the
-/// result is dropped, or it could found a second world on folders that are emptied later.
-fn begin_founding(cluster: &ClusterFile) -> Result<mpsc::Sender<()>> {
+/// sender is dropped, or it could found a second world on folders that are emptied later.
+fn begin_founding(cluster: &ClusterFile) -> Result<(mpsc::Sender<()>, thread::JoinHandle<()>)> {
     let (mut attempt, (keeper, kept)) = (Attempt::new(Http::new(cluster.clone(), ANSWER_TIMEOUT)?)?, mpsc::channel());
-    thread::Builder::new().spawn(move || {
+    let thread = thread::Builder::new().spawn(move || {
         loop {
             match attempt.step() {
                 Ok(Step::Waiting { pause, .. }) if kept.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) => {}
@@ -150,7 +159,7 @@ fn begin_founding(cluster: &ClusterFile) -> Result<mpsc::Sender<()>> {
             }
         }
     })?;
-    Ok(keeper)
+    Ok((keeper, thread))
 }
 
 impl Shape {
@@ -161,6 +170,7 @@ impl Shape {
                 version: SHAPE_VERSION,
                 nodes: args.nodes.unwrap_or(DEFAULT_NODES),
                 machines: args.machines,
+                zones: args.zones.unwrap_or(0),
                 shards_per_node: args.shards_per_node.unwrap_or(DEFAULT_SHARDS_PER_NODE),
                 cell_size: None,
                 port: args.port.unwrap_or(DEFAULT_HTTP_PORT),
@@ -176,6 +186,7 @@ impl Shape {
         for (option, asked, kept) in [
             ("--nodes", args.nodes, saved.nodes),
             ("--machines", args.machines, saved.machines()),
+            ("--zones", args.zones, saved.zones),
             ("--shards-per-node", args.shards_per_node, saved.shards_per_node),
         ] {
             ensure!(
@@ -221,10 +232,11 @@ impl Shape {
             Credentials::create(&credentials, &[])?;
         }
         write_json(&dir.join("up.json"), self)?;
-        let line = |at| {
+        let line = |at: u16| {
             let machine = at % self.machines();
             let (http, port) = (self.port + at, self.port + self.nodes + machine);
-            format!("127.0.0.1 machine=local-{} http={http} port={port}\n", machine + 1)
+            let zone = machine.checked_rem(self.zones).map_or(String::new(), |zone| format!(" zone=zone-{}", zone + 1));
+            format!("127.0.0.1 machine=local-{} http={http} port={port}{zone}\n", machine + 1)
         };
         write_private(hosts, &(0..self.nodes).map(line).collect::<String>())?;
         let Shape { shards_per_node, cell_size, .. } = *self;

@@ -81,6 +81,7 @@ fn every_documented_operation_answers_as_documented() {
         ("post", "/v1/cluster/found", "", r#"{"world": 7}"#),
         ("get", "/metrics", "", ""),
         ("get", "/healthz", "", ""),
+        ("get", "/servingz", "", ""),
         ("get", "/readyz", "", ""),
         ("delete", "/v1/tokens/{id}", "/v1/tokens/00000000000000ff", ""),
         ("post", "/v1/cluster/nodes/{node}/lost", "/v1/cluster/nodes/5/lost", ""),

@@ -24,7 +24,7 @@ impl Group {
         if self.is_contradicted_by(&append) {
             return self.stand_apart(cx, from);
         }
-        let Append { term, stamp, after, commit, entries } = append;
+        let Append { term, stamp, after, commit, entries, .. } = append;
         if cx.wal.backlog_bytes() < BACKLOG_BYTES_MAX && cx.disk_stall() < DISK_STUCK {
             let entries = (after.index + 1..).zip(entries).map(|(index, entry)| store::to_raft(index, entry)).collect();
             let message = eraftpb::Message {

@@ -149,6 +149,7 @@ impl Group {
             drop(self.raft.step(eraftpb::Message { msg_type: MessageType::MsgTimeoutNow, ..Default::default() }));
             if self.raft.state == StateRole::Candidate {
                 self.election.succession = None;
+                self.tally.begin_handover();
                 self.await_ballots(cx);
             }
         }

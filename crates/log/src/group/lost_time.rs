@@ -60,9 +60,7 @@ impl Group {
         if owner.peers.iter().filter(|it| it.difference.broken_at.is_some_and(|at| cx.since(at) < SECOND)).count() > 1 {
             cx.lost_time_at = cx.now;
             self.abdicate(cx, "this node's clock has stood still");
-        } else if is_reigning
-            && self.membership.quorum_value(|voter| (voter == self.me || is_unsure(voter)).into()) == 1
-        {
+        } else if is_reigning && self.membership.quorum_value(|voter| (!is_unsure(voter)).into()) == 0 {
             self.abdicate(cx, UNCHECKED);
         } else if is_unsure(from) && !was_unsure {
             self.beat_if(cx, |peer| !peer.difference.is_unsure(confirmed_at));

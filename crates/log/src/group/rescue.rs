@@ -3,6 +3,7 @@
 //! Every commit and every election took three of the four, so one of the two survivors has seen it. Together they may
 //! therefore elect an owner and commit: any ordinary quorum includes one of them, so the lost disks can undo nothing if they
 //! come back. Such an owner does not reign. It only seats the new disks, in the usual steps, until three voters are left.
+//! A group of five is never rescued: three survivors are a quorum, and two may have missed a commit.
 //!
 //! A copy counts as lost only on the word of its own node, or of an operator who has barred its disk. Silence never does.
 //!
@@ -12,11 +13,11 @@
 use super::Group;
 use crate::{
     context::Context,
-    membership::{DiskId, Member, Replica},
+    membership::{DiskId, Member, Replica, reached_by, witnesses_needed},
     message::{EntryKind, Standing},
     timing::{RESCUE_AFTER, STANDING_LIFE},
 };
-use lanternfall_model::{Micros, NodeId};
+use lanternfall_model::{Micros, NodeId, QUORUM};
 use std::collections::BTreeMap;
 
 /// What the members' nodes have said of their disks since they last started.
@@ -91,22 +92,24 @@ impl Group {
         is_familiar && cx.strange_disks.get(&disk).is_none_or(|until| cx.now >= *until)
     }
 
-    fn has_two_left(&self, cx: &Context, voters: &[Member]) -> bool {
-        voters.iter().filter(|voter| self.is_given_up(cx, voter)).count() == 2
+    /// Whether those who are left have seen every decision, but are too few to make another.
+    fn has_only_witnesses_left(&self, cx: &Context, voters: &[Member]) -> bool {
+        let left = voters.iter().filter(|voter| !self.is_given_up(cx, voter)).count();
+        (witnesses_needed(voters)..QUORUM).contains(&left)
     }
 
     pub(super) fn needs_rescue(&self, cx: &Context) -> bool {
-        self.membership.voter_sets().any(|voters| self.has_two_left(cx, voters))
+        self.membership.voter_sets().any(|voters| self.has_only_witnesses_left(cx, voters))
     }
 
     /// The greatest value that a quorum has reached, where two voters are one if the others are lost.
     pub(super) fn survivors_value(&self, cx: &Context, value: impl Fn(Replica) -> u64) -> u64 {
         let of = |voters: &[Member]| {
-            if self.has_two_left(cx, voters) {
+            if self.has_only_witnesses_left(cx, voters) {
                 let survivors = voters.iter().filter(|voter| !self.is_given_up(cx, voter));
                 survivors.map(|voter| value(voter.replica)).min().unwrap_or(0)
             } else {
-                crate::membership::reached_by_quorum(voters, &value)
+                reached_by(QUORUM, voters, &value)
             }
         };
         self.membership.voter_sets().map(of).min().unwrap_or(0)

@@ -230,9 +230,9 @@ impl Group {
         child.compaction.fork = Some((self.shard, self.applied()));
         child.transfers.no_copies_before = cx.now + FORK_GRACE;
         if is_new {
-            child.start_new(cx, self.is_reigning().then_some(FORK_GRACE));
-            // A disk that has gone back to before the split meets it again.
-            child.is_new = self.is_proven(cx);
+            // A disk that has gone back to before the split meets it again, at the latest as it catches up.
+            let is_first_time = self.is_new || (self.is_proven(cx) && self.catch_up_to != Some(self.applied()));
+            child.start_new(cx, is_first_time, self.is_reigning().then_some(FORK_GRACE));
         }
         child
     }

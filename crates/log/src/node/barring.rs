@@ -1,7 +1,7 @@
 //! An operator's word that a disk is gone.
 //!
 //! A barred disk counts as a lost copy in every group, so its members stop waiting for it (`group::tally`), and two that are
-//! left rebuild their shard (`group::rescue`). Neither step needs the word to be true for there to be one owner, since every
+//! left of four rebuild their shard (`group::rescue`). Neither step needs the word to be true for there to be one owner, since every
 //! quorum still overlaps every other. What a wrong word can cost is an entry that only the barred disk had.
 //!
 //! The bar is on the disk, so the node may come back with an empty one. The log does not store bars: its user repeats them at
@@ -10,7 +10,7 @@
 use super::Log;
 use crate::{
     Absence, DiskId, Machine,
-    membership::{Member, quorum_of},
+    membership::{Member, witnesses_needed},
     timing::STILL_ANSWERS,
 };
 use lanternfall_model::NodeId;
@@ -32,7 +32,7 @@ impl<M: Machine> Log<M> {
         // A rescue needs a member of every quorum that there has been.
         let is_last_hope = |voters: &[Member]| {
             let kept = Vec::from_iter(voters.iter().filter(|voter| !is_barred(voter)).map(|voter| voter.replica.node));
-            kept.contains(&node) && kept.len() - 1 <= voters.len() - quorum_of(voters.len())
+            kept.contains(&node) && kept.len() <= witnesses_needed(voters)
         };
         for (&shard, group) in &self.groups.all {
             let seats = group.membership().members().filter(|member| member.replica.node == node);

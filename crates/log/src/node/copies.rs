@@ -160,7 +160,7 @@ impl<M: Machine> Log<M> {
                 let (position, is_preferred) = (meta.position, meta.membership.target[0] == self.cx.node);
                 let mut group = Group::new(&mut self.cx, meta, Some(bytes), RecoveredLog::empty(seat, position));
                 if position == Position::ORIGIN {
-                    group.start_new(&self.cx, is_preferred.then_some(SECOND));
+                    group.start_new(&self.cx, self.cx.began_empty, is_preferred.then_some(SECOND));
                     // The other founders answer that they have no copy, and are sent one.
                     group.inquire(&mut self.cx);
                 }

@@ -1,6 +1,6 @@
 //! How a new cluster's groups come to exist, and why an empty disk in an old cluster founds nothing.
 //!
-//! Only a group's first member founds it, and only once the other three have said that their disks have never held it.
+//! Only a group's first member founds it, and only once all the others have said that their disks have never held it.
 //! It seats those very disks, and they get their copies as any newcomer would. The disks that once held a group may all
 //! have been replaced, so nothing is founded by a disk that is in no world, or in one that is known to be whole.
 
@@ -11,7 +11,7 @@ use crate::{
     membership::{DiskId, Membership, is_target},
     message::{Body, Item, Standing},
 };
-use lanternfall_model::{NodeId, ShardId, VOTERS};
+use lanternfall_model::{NodeId, ShardId};
 use std::{collections::BTreeMap, io};
 
 /// Founders are asked at every tick at first, and then once in `SLOW_TICKS`.
@@ -74,7 +74,7 @@ impl<M: Machine> Log<M> {
     pub(super) fn await_founding(&mut self, founding: Vec<Founding<M>>) -> io::Result<()> {
         for Founding { shard, members, machine } in founding {
             if !is_target(&members) {
-                let cause = format!("shard {shard} needs {VOTERS} different members, not {members:?}");
+                let cause = format!("shard {shard} needs four or five different members, not {members:?}");
                 return Err(io::Error::new(io::ErrorKind::InvalidInput, cause));
             }
             // A copy that was lost, and not removed, is expected back.
@@ -122,7 +122,7 @@ impl<M: Machine> Log<M> {
         awaited.blank_disks.insert(node, standing.disk);
         awaited.blank_disks.insert(self.cx.node, self.cx.wal.disk());
         if let Some(machine) = &awaited.machine
-            && awaited.blank_disks.len() == VOTERS
+            && awaited.blank_disks.len() == awaited.members.len()
             && !self.saved_world.is_blank()
             && !self.cx.world.is_whole
             && self.cx.wal.is_identity_durable()

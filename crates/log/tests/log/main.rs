@@ -1,6 +1,7 @@
 //! The log under a seeded simulator of its own, with a state machine that is only a hash of its entries.
 
 mod disks;
+mod five;
 mod guards;
 mod loading;
 mod members;

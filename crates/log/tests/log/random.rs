@@ -22,6 +22,7 @@ struct Storm {
 fn setup(random: &mut Random) -> Setup {
     Setup {
         nodes: random.pick(&[4, 5, 5, 6, 9]),
+        voters: 4,
         shards: random.pick(&[1, 1, 2, 4]),
         round_trip: random.pick(&[200, 2 * MS, 40 * MS]),
         jitter: random.pick(&[0, MS, 20 * MS]),
@@ -84,7 +85,7 @@ impl Storm {
             16 | 17 => {
                 let mut members: Vec<NodeId> = (0..nodes).collect();
                 members.sort_by_cached_key(|_| sim.random.below(1000));
-                members.truncate(4);
+                members.truncate(if sim.setup.voters == 5 && sim.random.chance(70) { 5 } else { 4 });
                 sim.owner(shard).inspect(|&owner| sim.process(owner).log.set_members(shard, members));
             }
             18 => {
@@ -110,8 +111,9 @@ fn heal(sim: &mut Sim) {
     sim.start_all();
 }
 
-fn run(seed: u64, victims: NodeId) {
+fn run(seed: u64, voters: NodeId, victims: NodeId) {
     let setup = setup(&mut Random::new(!seed));
+    let setup = Setup { voters, nodes: setup.nodes.max(voters), ..setup };
     let loss_percent = setup.loss_percent;
     let mut storm = Storm { sim: Sim::new(seed, setup), victims: Vec::new(), next_shard: 10 };
     storm.sim.say(format_args!("{:?}", storm.sim.setup));
@@ -153,15 +155,26 @@ fn run(seed: u64, victims: NodeId) {
 
 #[test]
 fn random_faults_lose_nothing_and_heal() {
-    run_seeds("0..150", 1);
+    run_seeds("0..150", 4, 1);
 }
 
 #[test]
 fn random_faults_with_two_bad_disks_lose_nothing_and_heal() {
-    run_seeds("0..40", 2);
+    run_seeds("0..40", 4, 2);
 }
 
-fn run_seeds(usual: &str, victims: NodeId) {
+/// Their groups also shrink to four and grow again.
+#[test]
+fn random_faults_among_five_lose_nothing_and_heal() {
+    run_seeds("0..80", 5, 1);
+}
+
+#[test]
+fn random_faults_among_five_with_two_bad_disks_lose_nothing_and_heal() {
+    run_seeds("0..30", 5, 2);
+}
+
+fn run_seeds(usual: &str, voters: NodeId, victims: NodeId) {
     let seeds = std::env::var("SEEDS").unwrap_or(usual.into());
     let (first, end) = seeds.split_once("..").expect("SEEDS=first..end");
     let (next, end): (_, u64) = (AtomicU64::new(first.parse().unwrap()), end.parse().unwrap());
@@ -170,7 +183,7 @@ fn run_seeds(usual: &str, victims: NodeId) {
         for _ in 0..std::thread::available_parallelism().unwrap().get().div_ceil(2) {
             scope.spawn(|| {
                 for seed in std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed)).take_while(|&it| it < end) {
-                    if catch_unwind(|| run(seed, victims)).is_err() {
+                    if catch_unwind(|| run(seed, voters, victims)).is_err() {
                         println!("seed {seed} failed");
                         failed.lock().unwrap().push(seed);
                     }

@@ -272,3 +272,21 @@ fn a_fourth_that_was_only_late_takes_a_snapshot_or_its_leave() {
         sim.settle();
     }
 }
+
+#[test]
+fn two_old_disks_are_not_proven_by_an_owner_that_they_have_deposed() {
+    for seed in 0..10 {
+        let mut sim = four(seed);
+        let old = [1, 2].map(|id| (id, sim.node(id).disk.clone()));
+        sim.node(0).paused_until = sim.now + 2 * SECOND;
+        (1..4).for_each(|other| sim.cut_both_ways(0, other));
+        sim.run_for(1500 * MS);
+        sim.kill(3);
+        old.into_iter().for_each(|(id, disk)| sim.replace_disk(id, disk));
+        sim.cuts.clear();
+        sim.run_for(10 * SECOND);
+        assert_eq!(sim.owner(0), None);
+        sim.start(3);
+        sim.settle();
+    }
+}

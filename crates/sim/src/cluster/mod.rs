@@ -113,6 +113,16 @@ impl Setup {
         self
     }
 
+    /// The same machines, dealt out to three zones in turn.
+    pub fn in_zones(mut self) -> Setup {
+        let mut ranks = Map::<String, usize>::default();
+        for node in &mut Arc::make_mut(&mut self.map).nodes {
+            let next = ranks.len();
+            node.zone = format!("z{}", *ranks.entry(node.address.clone()).or_insert(next) % 3);
+        }
+        self
+    }
+
     pub fn with_map(map: ShardMap) -> Setup {
         Setup {
             seed: 0,

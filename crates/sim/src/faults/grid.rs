@@ -101,6 +101,15 @@ impl GridFault {
     }
 }
 
+/// Where there are zones, one fault in three strikes the machine's whole zone.
+pub fn machines_struck_with(cluster: &Cluster, machine: MachineNumber, rng: &mut Rng) -> Vec<MachineNumber> {
+    let zone = |machine| cluster.machine(machine).nodes.iter().find_map(|node| Some(&cluster.map().node(*node)?.zone));
+    if zone(machine).is_none_or(String::is_empty) || rng.u8(..3) > 0 {
+        return vec![machine];
+    }
+    cluster.machines().into_iter().filter(|other| zone(*other) == zone(machine)).collect()
+}
+
 /// The machines that others' frames pass through: those that have forwarded any, and clients' ways in.
 pub fn thoroughfares(cluster: &Cluster) -> Vec<MachineNumber> {
     let ways: Vec<_> = cluster.clients().flat_map(|client| cluster.ways_of(client)).collect();

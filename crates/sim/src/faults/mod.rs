@@ -99,7 +99,7 @@ pub struct Faults {
     rng: Rng,
     /// Each deed with whether it is the operator's errand.
     agenda: BTreeMap<(Micros, u64), (bool, Deed)>,
-    kept_down: (NodeId, Micros),
+    kept_down: Map<NodeId, Micros>,
     deeds_made: u64,
     actors: Vec<Name>,
     disk_copies: Map<NodeId, SimDisk>,
@@ -120,7 +120,7 @@ impl Faults {
         let mut faults = Faults {
             rng,
             agenda: BTreeMap::new(),
-            kept_down: (0, 0),
+            kept_down: Map::default(),
             deeds_made: 0,
             actors: plan.actors.iter().map(|actor| actor.id.clone()).collect(),
             disk_copies: cluster.nodes().into_iter().map(|node| (node, cluster.host(node).disk.clone())).collect(),
@@ -241,7 +241,7 @@ impl Faults {
     /// Cuts a node's power for so long that no other fault's end brings it back.
     pub fn keep_down(&mut self, cluster: &mut Cluster, node: NodeId, span: Micros) {
         self.crash(cluster, node, cluster.now() + span);
-        self.kept_down = (node, cluster.now() + span);
+        self.kept_down.insert(node, cluster.now() + span);
     }
 
     pub fn at(&mut self, time: Micros, deed: impl FnOnce(&mut Faults, &mut Cluster) + 'static) {
@@ -374,7 +374,10 @@ impl Faults {
             Kind::Drift => self.drift(cluster, node),
             Kind::Grid(fault) => {
                 let (machine, mut rng) = (cluster.host(node).machine, self.rng.fork());
-                fault.strike(self, cluster, machine, GridFault::stretch(span, &mut rng), &mut rng);
+                let span = GridFault::stretch(span, &mut rng);
+                for machine in grid::machines_struck_with(cluster, machine, &mut rng) {
+                    fault.strike(self, cluster, machine, span, &mut rng);
+                }
             }
             Kind::WallJump => self.jump_wall_clock(cluster, node),
         }
@@ -400,7 +403,7 @@ impl Faults {
 
     fn start_at(&mut self, time: Micros, node: NodeId) {
         self.at(time, move |faults, cluster| {
-            if faults.kept_down.0 != node || cluster.now() >= faults.kept_down.1 {
+            if faults.kept_down.get(&node).is_none_or(|until| cluster.now() >= *until) {
                 cluster.start(node);
             }
         });

@@ -35,15 +35,15 @@ impl Faults {
             let mut members = cluster.map().shard_of(actor).members.clone();
             faults.rng.shuffle(&mut members);
             let old_disks = [members[0], members[1]].map(|node| (node, cluster.host(node).disk.clone()));
-            let (behind, plot) = (members[2], Plot { absent: members[3], old_disks, operator, storm_ends });
+            let plot = Plot { absent: members.remove(3), old_disks, operator, storm_ends };
             let later = cluster.now() + faults.rng.u64(..storm / 2);
             if faults.rng.u8(..3) == 0 {
-                faults.keep_down(cluster, behind, later - cluster.now());
+                members[2..].iter().for_each(|behind| faults.keep_down(cluster, *behind, later - cluster.now()));
                 faults.at(later, move |faults, cluster| faults.black_out_with_a_late_member(cluster, plot));
             } else {
                 faults.at(later, move |faults, cluster| {
                     cluster.crash(plot.absent, Crash::PowerLoss);
-                    faults.kept_down = (plot.absent, Micros::MAX);
+                    faults.kept_down.insert(plot.absent, Micros::MAX);
                     faults.await_survivors(cluster, plot, None);
                 });
             }

@@ -184,7 +184,7 @@ fn a_turn_that_is_saved_keeps_its_replicas_bound_after_a_hidden_pause() {
     assert_eq!(ways.map(|(reading, is_gateway)| reads_past_their_bound(reading, is_gateway)), [[0, 0]; 3], "{ways:?}");
 }
 
-/// Node 3 stays down, and no one can be elected meanwhile. So these and node 4 confirm the owner's next step.
+/// Node 3 is down, and no one can be elected meanwhile. So these and node 4 confirm the owner's next step.
 #[test]
 fn followers_that_restart_during_a_hidden_pause_vouch_for_no_clock() {
     let is_old = |seed: u64, restarted: &[u32]| {
@@ -204,6 +204,9 @@ fn followers_that_restart_during_a_hidden_pause_vouch_for_no_clock() {
         cluster.set_drift(1, 0);
         let read = event_op("read", json!({ "id": target, "opts": { "max_age_ms": 800 } }), None, None);
         let request = cluster.submit(0, Call::new(&*reader, read).timeout_ms(60_000));
+        // Two that have restarted wait for it, once the owner has had its chance to answer with their help.
+        cluster.run_for(2 * SECOND);
+        cluster.start(3);
         let Ok(Reply::Result { result, .. }) = cluster.wait(request) else { panic!("the read failed") };
         result.to_json() == json!(0)
     };

@@ -6,7 +6,7 @@ use lanternfall_sim::cluster::{Cluster, Crash, Setup};
 use serde_json::json;
 
 /// With an object in each shard.
-fn filled(setup: Setup) -> (Cluster, Vec<Name>) {
+pub fn filled(setup: Setup) -> (Cluster, Vec<Name>) {
     let mut cluster = Cluster::ready(setup);
     let ids = Vec::from_iter(cluster.map().shards.iter().map(|shard| cluster.id_in(shard.id, "chest")));
     ids.iter().for_each(|id| drop(cluster.create(id, None, json!({}), &[("coins", 5)]).unwrap()));
@@ -14,19 +14,19 @@ fn filled(setup: Setup) -> (Cluster, Vec<Name>) {
 }
 
 #[track_caller]
-fn assert_served(cluster: &mut Cluster, ids: &[Name], seconds: u64) {
+pub fn assert_served(cluster: &mut Cluster, ids: &[Name], seconds: u64) {
     let is_served = |cluster: &Cluster| ids.iter().all(|id| cluster.owner_of(id).is_some());
     assert!(cluster.poll_until(seconds * SECOND, is_served), "a shard has no owner");
     ids.iter().for_each(|id| assert_eq!(cluster.get(id).unwrap().items.count(b"coins"), 5));
 }
 
-fn black_out(cluster: &mut Cluster, absent: &[NodeId]) {
+pub fn black_out(cluster: &mut Cluster, absent: &[NodeId]) {
     cluster.nodes().into_iter().for_each(|node| cluster.crash(node, Crash::PowerLoss));
     cluster.nodes().into_iter().filter(|node| !absent.contains(node)).for_each(|node| cluster.start(node));
 }
 
 /// In less time than it takes to give up a node that is only silent.
-fn drain(cluster: &mut Cluster, lost: &[NodeId]) {
+pub fn drain(cluster: &mut Cluster, lost: &[NodeId]) {
     lost.iter().for_each(|node| drop(cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Drain(*node)))).unwrap()));
     let have_left = |cluster: &Cluster| lost.iter().all(|node| cluster.map().node(*node).is_none());
     assert!(cluster.poll_until(25 * SECOND, have_left), "{:?}", cluster.map());

@@ -1,11 +1,11 @@
-//! Where nodes stand, and so which four keep a shard.
+//! Where nodes stand, and so which of them keep a shard.
 //!
 //! Nodes form a ring. A shard lives on its home node and the next three that are on other machines, and in other zones
-//! if there are enough. The ring repeats its machines in the same order, so all of a machine's nodes keep their copies on
-//! the same few machines, however large the cluster is, and the log needs few links.
+//! if there are enough. In three zones it takes a fifth, so that no zone has more than two. The ring repeats its machines in the
+//! same order, so all of a machine's nodes keep their copies on the same few machines, and the log needs few links.
 
 use super::rows;
-use lanternfall_model::{Code, Error, NodeId, NodeInfo, ShardMap, VOTERS};
+use lanternfall_model::{Code, Error, NodeId, NodeInfo, QUORUM, ShardInfo, ShardMap, VOTERS, VOTERS_MAX};
 use std::sync::Arc;
 
 /// How far round the ring a shard looks for a backup on another machine or in another zone.
@@ -109,17 +109,32 @@ pub fn active(map: &ShardMap) -> Vec<&NodeInfo> {
     map.plan.ring.iter().filter(is_active).filter_map(|node| map.node(*node)).collect()
 }
 
+/// The shards that are to have a copy on `node`, and have none there yet.
+pub fn shards_bound_for(map: &ShardMap, node: NodeId) -> impl Iterator<Item = &ShardInfo> {
+    let ring = active(map);
+    let own = ring.iter().position(|it| it.id == node);
+    let before = own.into_iter().flat_map(|own| (0..=own).rev().chain((own + 1..ring.len()).rev()).take(REACH + 1));
+    let homes = Vec::from_iter(before.filter(|home| voters(&ring, *home).contains(&node)).map(|home| ring[home].id));
+    let is_bound = move |shard: &&ShardInfo| {
+        map.plan.homes.get(shard.id as usize).is_some_and(|home| homes.contains(home)) && !shard.members.contains(&node)
+    };
+    map.shards.iter().filter(is_bound)
+}
+
 /// Whether a shard has two copies on one machine, and is to have one on `node`, whose machine has none.
 pub fn is_doubled_without(map: &ShardMap, node: NodeId) -> bool {
     let machine = |node: &NodeId| map.node(*node).map(|node| &node.machine);
-    let (ring, own) = (active(map), machine(&node));
-    map.shards.iter().any(|shard| {
+    shards_bound_for(map, node).any(|shard| {
         let machines = Vec::from_iter(shard.members.iter().map(machine));
-        let home = || ring.iter().position(|it| Some(&it.id) == map.plan.homes.get(shard.id as usize));
-        (1..machines.len()).any(|at| machines[..at].contains(&machines[at]))
-            && !machines.contains(&own)
-            && home().is_some_and(|home| voters(&ring, home).contains(&node))
+        (1..machines.len()).any(|at| machines[..at].contains(&machines[at])) && !machines.contains(&machine(&node))
     })
+}
+
+/// Whether a shard would stop with one zone, and is to have a copy on `node`, whose zone has none.
+pub fn is_zone_awaited(map: &ShardMap, node: NodeId) -> bool {
+    let zone = |node: &NodeId| map.node(*node).map(|node| &node.zone);
+    shards_bound_for(map, node)
+        .any(|shard| map.vital_zones(shard).next().is_some() && shard.members.iter().all(|it| zone(it) != zone(&node)))
 }
 
 /// The nodes that could take a place beside these voters, of which some are `lost`. Those on other machines come first, in the
@@ -139,18 +154,24 @@ pub fn stand_ins(map: &ShardMap, voters: &[NodeId], lost: &[NodeId]) -> Vec<Node
 
 /// The voters of a shard whose home is at this place in the ring, home first.
 pub fn voters(ring: &[&NodeInfo], home: usize) -> Vec<NodeId> {
-    let mut chosen = vec![ring[home]];
-    let clashes: [fn(&NodeInfo, &NodeInfo) -> bool; 3] =
-        [|a, b| a.machine == b.machine || a.zone == b.zone, |a, b| a.machine == b.machine, |a, b| a.id == b.id];
-    for clash in clashes {
-        for candidate in ring[home + 1..].iter().chain(&ring[..home]).take(REACH) {
-            if chosen.len() == VOTERS {
+    let fill = |mut chosen: Vec<usize>, count: usize, per_zone: usize, per_machine: usize| {
+        for at in (home + 1..ring.len()).chain(0..home).take(REACH) {
+            if chosen.len() == count {
                 break;
             }
-            if !chosen.iter().any(|member| clash(member, candidate)) {
-                chosen.push(candidate);
+            let in_zone = chosen.iter().filter(|it| ring[**it].zone == ring[at].zone).count();
+            let on_machine = chosen.iter().filter(|it| ring[**it].machine == ring[at].machine).count();
+            if in_zone < per_zone && on_machine < per_machine && !chosen.contains(&at) {
+                chosen.push(at);
             }
         }
+        chosen
+    };
+    let apart = fill(vec![home], VOTERS, 1, 1);
+    let count = if apart.len() == 3 { VOTERS_MAX } else { VOTERS };
+    let mut chosen = fill(apart, count, VOTERS_MAX - QUORUM, 1);
+    if chosen.len() < VOTERS {
+        chosen = fill(fill(chosen, VOTERS, VOTERS, 1), VOTERS, VOTERS, VOTERS);
     }
-    chosen.into_iter().map(|node| node.id).collect()
+    chosen.into_iter().map(|at| ring[at].id).collect()
 }

@@ -14,7 +14,7 @@ mod stored;
 #[cfg(test)]
 mod tests;
 
-pub use layout::{drain, is_doubled_without, join, known_at, relocate, stand_ins};
+pub use layout::{drain, is_doubled_without, is_zone_awaited, join, known_at, relocate, shards_bound_for, stand_ins};
 pub use register::{Register, TOKENS_ID};
 pub use rows::deal as deal_rows;
 pub use saving::{HeldAnswer, Saving, lists_to_read};

@@ -26,6 +26,8 @@ fn direct(map: &mut ShardMap, rounds: u64, load: impl Fn(ShardId) -> u32) -> usi
         for shard in &new.shards {
             let before = &map.shard_at(shard.first_slot).members;
             assert!(shard.members.iter().filter(|node| !before.contains(node)).count() <= 1, "one voter at a time");
+            let was_safe = map.vital_zones(map.shard_at(shard.first_slot)).next().is_none();
+            assert!(!was_safe || new.vital_zones(shard).next().is_none(), "{before:?} to {shard:?} needs one zone");
         }
         (*map, changes) = (new, changes + 1);
     }
@@ -58,6 +60,24 @@ fn five_nodes_grow_to_two_hundred_with_no_two_voters_on_a_machine_or_in_a_zone()
     }
     let cells = map.nodes.iter().map(|node| node.cell).collect::<Set<_>>().len();
     assert!((7..=20).contains(&cells), "{cells} cells");
+}
+
+#[test]
+fn three_zones_get_five_voters_and_need_no_one_zone_while_they_grow() {
+    for founders in 5..14 {
+        let mut map = ShardMap::founding((1..=founders).map(|id| node(id, id, id % 3)).collect(), 4);
+        // The joiners make the zones unequal, and then bring a fourth.
+        for (zones, voters) in [(&[][..], 5), (&[0, 0, 0, 1], 5), (&[3, 3], 4)] {
+            for zone in zones {
+                let id = map.plan.last_node + 1;
+                join(&mut map, node(id, id, *zone)).unwrap();
+            }
+            direct(&mut map, 100, |_| 0);
+            assert!(map.shards.iter().all(|it| it.members.len() == voters && map.vital_zones(it).next().is_none()));
+        }
+    }
+    let mut map = ShardMap::founding((1..=8).map(|id| node(id, id % 4, id % 4 % 3)).collect(), 4);
+    assert_eq!(direct(&mut map, 10, |_| 0), 0, "four machines keep four voters");
 }
 
 /// The `rank`th node of a machine with one switch.

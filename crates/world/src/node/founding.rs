@@ -11,7 +11,7 @@
 //! | Any other | A ready node | None |
 
 use super::Node;
-use crate::{Founding, FoundingStage, Output, PeerMessage};
+use crate::{Founding, FoundingStage, Output, PeerMessage, directory};
 use lanternfall_log::{LateId, World, WorldId};
 use lanternfall_model::{Micros, NodeId, SECOND, Set};
 
@@ -83,7 +83,10 @@ impl Node {
     }
 
     pub(super) fn answer_roll_call(&mut self, caller: NodeId) {
-        let (late_id, is_ready) = (self.world().late_id, self.why_unready(&self.log.status()).is_none());
+        // Every world begins with four voters, and in three zones the command waits for the fifth.
+        let has_all_copies = directory::shards_bound_for(self.map(), self.cx.link.me).next().is_none();
+        let (late_id, is_ready) =
+            (self.world().late_id, has_all_copies && self.why_unready(&self.log.status()).is_none());
         self.cx.link.send(caller, PeerMessage::Present { late_id, is_ready });
     }
 

@@ -38,8 +38,9 @@ impl Random {
 #[derive(Clone, Debug)]
 pub struct Setup {
     pub nodes: NodeId,
-    /// Shard `s` starts on nodes `s` to `s + 3`, counted round the cluster.
     pub shards: ShardId,
+    /// Shard `s` starts on this many nodes from `s` on, counted round the cluster.
+    pub voters: NodeId,
     pub round_trip: Micros,
     /// A random extra delay, which reorders messages.
     pub jitter: Micros,
@@ -60,6 +61,7 @@ impl Default for Setup {
         Setup {
             nodes: 5,
             shards: 1,
+            voters: 4,
             round_trip: MS,
             jitter: 0,
             loss_percent: 0,
@@ -152,7 +154,7 @@ impl Sim {
         self.say(format_args!("start {id}"));
         let founding = (0..self.setup.shards).map(|shard| Founding {
             shard,
-            members: (0..4).map(|rank| (shard + rank) % self.setup.nodes).collect(),
+            members: (0..self.setup.voters).map(|rank| (shard + rank) % self.setup.nodes).collect(),
             machine: Chain::new(shard.into(), &self.setup),
         });
         let boot = self.random.below(u64::MAX);
@@ -243,7 +245,7 @@ impl Sim {
         (0..self.setup.shards).chain(self.histories.keys().copied()).chain(held).collect()
     }
 
-    /// Whether every shard has an owner and four full copies, and no other node thinks that it has a part in it.
+    /// Whether every shard has an owner and all its copies, and no other node thinks that it has a part in it.
     pub fn is_whole(&self) -> bool {
         let statuses: Vec<_> = (0..self.setup.nodes).map(|id| self.status(id)).collect();
         self.shards().into_iter().all(|shard| {
