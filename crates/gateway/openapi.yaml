@@ -648,6 +648,7 @@ paths:
                         nodes: { type: integer }
                         nodes_up: { type: integer }
                         delay_ms: { type: [number, "null"], description: That of its middle node. }
+                        sickness: { type: [string, "null"], description: That of its first sick node. }
                         owned: { type: integer, description: Shards. }
                         homed: { type: integer, description: How many it owns when it is up and keeps pace. }
                   shards: { type: integer }
@@ -909,6 +910,7 @@ components:
         why_unready: { type: [string, "null"] }
         owned: { type: integer, description: Shards. }
         delay_ms: { type: number, description: How long work has lately waited for a core. }
+        sickness: { type: [string, "null"], description: "How it is clearly slower than its partners, if it is." }
         objects: { type: integer, description: With the scripts that its shards keep }
         restoring: { type: boolean, description: A restore has not finished with one of its shards. }
         operators_share_percent: { type: integer, description: "What avatars and the operators' other objects have of their room, in its fullest shard." }

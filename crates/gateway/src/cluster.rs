@@ -29,6 +29,8 @@ pub struct NodeLoad {
     pub owned: usize,
     /// How long work has lately waited for a core.
     pub delay_ms: f64,
+    /// How it is clearly slower than its partners, if it is.
+    pub sickness: Option<String>,
     objects: u64,
     /// A restore has not finished with one of its shards.
     restoring: bool,
@@ -59,6 +61,7 @@ impl NodeLoad {
             why_unready: status.why_unready.clone(),
             owned: status.owned.len(),
             delay_ms: status.strain.delay as f64 / 1e3,
+            sickness: status.sickness.map(|sickness| sickness.to_string()),
             objects: status.owned.iter().map(|shard| shard.objects).sum(),
             restoring: status.gauges.restoring_shards > 0,
             operators_share_percent: status.gauges.operators_share_percent,

@@ -12,6 +12,8 @@ pub struct MachineLoad {
     pub nodes_up: usize,
     /// How long work waits on its middle node.
     pub delay_ms: Option<f64>,
+    /// That of its first sick node.
+    pub sickness: Option<String>,
     /// How many shards it owns, and how many it would if it were up and kept pace.
     pub owned: usize,
     pub homed: usize,
@@ -31,6 +33,7 @@ pub fn survey(map: &ShardMap, loads: &Map<NodeId, NodeLoad>) -> Vec<MachineLoad>
             nodes: nodes.len(),
             nodes_up: up.len(),
             delay_ms: up.get(up.len().saturating_sub(1) / 2).map(|load| load.delay_ms),
+            sickness: up.iter().find_map(|load| load.sickness.clone()),
             owned: up.iter().map(|load| load.owned).sum(),
             homed: nodes.iter().filter_map(|node| homed.get(node)).sum(),
         }

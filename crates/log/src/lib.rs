@@ -33,6 +33,7 @@ mod patience;
 mod returns;
 mod timing;
 mod transfer;
+mod vitals;
 mod world;
 
 pub use api::*;

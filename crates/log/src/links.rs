@@ -6,8 +6,9 @@
 
 use crate::{
     membership::DiskId,
-    message::{Health, Item, Message},
-    timing::PATIENCE_MAX,
+    message::{Condition, Health, Item, Message},
+    timing::{MEMBER_SILENT, PATIENCE_MAX, QUIET_LINK},
+    vitals::median,
 };
 use lanternfall_model::{Map, Micros, NodeId};
 use std::collections::VecDeque;
@@ -21,13 +22,27 @@ struct Link {
     heard_at: Option<Micros>,
     meetings: u32,
     their_challenge: u64,
-    health: Health,
-    patience: Micros,
+    condition: Condition,
+    /// The peer's clock in its last message, and when that came.
+    clock: Option<(Micros, Micros)>,
+    round_trip: Option<Micros>,
+    sent_at: Micros,
     /// A challenge from a boot that has not been accepted, which the next message answers.
     stranger: Option<u64>,
     items: Vec<Item>,
     bulk_items: Vec<Item>,
     is_queued: bool,
+}
+
+impl Link {
+    fn hear(&mut self, now: Micros, challenge: u64, message: &Message) {
+        (self.their_challenge, self.condition) = (challenge, message.condition);
+        // Pieces of snapshots give way to all else, so their times say nothing of a commit's.
+        if !message.is_bulk() {
+            self.clock = Some((message.clock, now));
+            self.round_trip = message.echo.map(|echo| now.saturating_sub(echo));
+        }
+    }
 }
 
 pub enum Verdict {
@@ -55,14 +70,12 @@ impl Links {
         let challenge = message.boot.wrapping_add(message.meetings.into());
         let answered = message.answer.wrapping_sub(self.boot);
         if link.boot == Some(message.boot) && answered <= link.meetings.into() {
-            link.their_challenge = challenge;
-            (link.health, link.patience) = (message.health, message.patience);
+            link.hear(now, challenge, message);
             Verdict::Current
         } else if answered == u64::from(link.meetings) {
             link.boot = Some(message.boot);
             link.meetings += 1;
-            link.their_challenge = challenge;
-            (link.health, link.patience) = (message.health, message.patience);
+            link.hear(now, challenge, message);
             link.items.clear();
             link.bulk_items.clear();
             self.queue(from);
@@ -90,9 +103,9 @@ impl Links {
         }
     }
 
-    /// Meets a peer ahead of need, so that an election does not wait for it.
-    pub fn greet(&mut self, to: NodeId) {
-        if self.links.get(&to).is_none_or(|link| link.boot.is_none()) {
+    /// Meets a peer ahead of need, so that an election does not wait for it, and keeps the round trip to it timed.
+    pub fn greet(&mut self, now: Micros, to: NodeId) {
+        if self.links.get(&to).is_none_or(|link| link.boot.is_none() || now >= link.sent_at + QUIET_LINK) {
             self.queue(to);
         }
     }
@@ -102,12 +115,24 @@ impl Links {
         self.links.get(&node)?.heard_at
     }
 
+    /// The median round trip to the peers that have been heard lately, and the median of their worst delays.
+    pub fn middle_peer(&self, now: Micros) -> (Option<Micros>, Option<Micros>) {
+        let heard = || self.links.values().filter(|link| link.clock.is_some_and(|(_, at)| now < at + MEMBER_SILENT));
+        let mut round_trips = Vec::from_iter(heard().filter_map(|link| link.round_trip));
+        let mut delays = Vec::from_iter(heard().map(|link| link.condition.worst_delay));
+        (median(&mut round_trips), median(&mut delays))
+    }
+
+    pub fn condition(&self, node: NodeId) -> Condition {
+        self.links.get(&node).map(|link| link.condition).unwrap_or_default()
+    }
+
     pub fn health(&self, node: NodeId) -> Health {
-        self.links.get(&node).map_or(Health::Unfit, |link| link.health)
+        self.condition(node).health
     }
 
     pub fn patience(&self, node: NodeId) -> Micros {
-        self.links.get(&node).map_or(0, |link| link.patience.min(PATIENCE_MAX))
+        self.condition(node).patience.min(PATIENCE_MAX)
     }
 
     pub fn has_unsealed(&self) -> bool {
@@ -115,25 +140,28 @@ impl Links {
     }
 
     /// Packs what was sent since the last call.
-    pub fn seal(&mut self, disk: DiskId, health: Health, patience: Micros) {
+    pub fn seal(&mut self, now: Micros, disk: DiskId, condition: Condition) {
         for to in self.queued.drain(..) {
             let link = self.links.get_mut(&to).expect("a queued link exists");
-            link.is_queued = false;
+            (link.is_queued, link.sent_at) = (false, now);
+            let echo = link.clock.map(|(theirs, at)| theirs.saturating_add(now - at));
             let (boot, meetings) = (self.boot, link.meetings);
-            let mut pack = |answer, items| {
-                self.sealed
-                    .push_back((to, Message { boot, meetings, answer, disk, health, patience, unix_ms: 0, items }))
+            let mut pack = |answer, echo, items| {
+                self.sealed.push_back((
+                    to,
+                    Message { boot, meetings, answer, disk, condition, clock: now, echo, unix_ms: 0, items },
+                ))
             };
             if let Some(challenge) = link.stranger.take() {
-                pack(challenge, Vec::new());
+                pack(challenge, None, Vec::new());
             } else if link.items.is_empty() && link.bulk_items.is_empty() {
                 // An answer that no challenge can equal by more than chance, even if boot ids are small numbers.
-                pack(if link.boot.is_some() { link.their_challenge } else { !boot }, Vec::new());
+                pack(if link.boot.is_some() { link.their_challenge } else { !boot }, echo, Vec::new());
             }
             for mut items in [std::mem::take(&mut link.items), std::mem::take(&mut link.bulk_items)] {
                 while !items.is_empty() {
                     let rest = items.split_off(fill(&items).unwrap_or(items.len()));
-                    pack(link.their_challenge, std::mem::replace(&mut items, rest));
+                    pack(link.their_challenge, echo, std::mem::replace(&mut items, rest));
                 }
             }
         }

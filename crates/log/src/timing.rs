@@ -7,6 +7,9 @@ pub const TICK: Micros = 75 * MS;
 /// A follower that has echoed a stamp this young needs no heartbeat.
 pub const FRESH_STAMP: Micros = 50 * MS;
 
+/// Members that have had nothing to say to each other for this long exchange greetings.
+pub const QUIET_LINK: Micros = 500 * MS;
+
 /// A lease lasts this long from a stamp that two followers have echoed.
 pub const LEASE: Micros = 250 * MS;
 /// A member neither votes nor campaigns for this long after it hears an owner, or after it starts.
@@ -79,8 +82,12 @@ pub const DISK_SLOW: Micros = 200 * MS;
 pub const DISK_STALLED: Micros = 450 * MS;
 /// After this long an owner steps down whatever the others' disks do, and a follower takes no more entries.
 pub const DISK_STUCK: Micros = 2 * SECOND;
-/// How long a disk must go without a slow write to count as steady.
-pub const DISK_CALM: Micros = 3 * SECOND;
+/// No node is sick whose writes and round trips usually take less than this, however quick its peers are. With longer
+/// round trips, a lease can lapse between two heartbeats.
+pub const SICK_DELAY: Micros = LEASE - TICK - FRESH_STAMP;
+/// How long a node must go without sickness or a slow write to count as steady, at first and after relapses.
+pub const CALM: Micros = 3 * SECOND;
+pub const CALM_MAX: Micros = 24 * SECOND;
 /// A node that runs steps on every tick. One that has not for this long was paused, and that says nothing of its disk.
 pub const PAUSE: Micros = 4 * TICK;
 pub const DISK_RETRY: Micros = 100 * MS;

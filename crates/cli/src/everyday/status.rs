@@ -180,6 +180,9 @@ fn show_machines(machines: &[MachineLoad], rows: usize) {
             "slowest machine: {address}, where work waits {slowest:.1} ms (usual: {usual:.1}); it owns {owned} shards of a share of {homed}"
         ));
     }
+    let sick = Vec::from_iter(machines.iter().filter_map(|it| Some((&it.address, it.sickness.as_ref()?))));
+    sick.iter().take(rows).for_each(|(address, sickness)| say(format_args!("machine {address} is sick: {sickness}")));
+    mention_the_rest(sick.len(), rows);
     let is_short = |machine: &&MachineLoad| machine.nodes_up < machine.nodes || 4 * machine.owned < 3 * machine.homed;
     let short = Vec::from_iter(machines.iter().rev().filter(is_short));
     for MachineLoad { address, nodes, nodes_up, owned, homed, .. } in short.iter().take(rows) {

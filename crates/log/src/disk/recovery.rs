@@ -20,7 +20,7 @@ use crate::{
     message::{Entry, EntryKind, Position},
 };
 use bytes::Bytes;
-use lanternfall_model::{Micros, NodeId, ShardId, wire};
+use lanternfall_model::{NodeId, ShardId, wire};
 use std::{collections::BTreeMap, io, ops::Range};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -151,7 +151,7 @@ impl From<io::Error> for Failure {
     }
 }
 
-pub fn recover<M: Machine>(config: &Config, disk: &mut dyn Disk, now: Micros) -> io::Result<Recovered> {
+pub fn recover<M: Machine>(config: &Config, disk: &mut dyn Disk) -> io::Result<Recovered> {
     let mut names = disk.list()?;
     names.sort();
     let mut replay = Replay { tail_bytes: tail_bytes(config.snapshot_after_bytes) as usize, ..Replay::default() };
@@ -229,7 +229,7 @@ pub fn recover<M: Machine>(config: &Config, disk: &mut dyn Disk, now: Micros) ->
         ));
     }
     let sequence = next_sequence.unwrap_or(1);
-    let wal = Wal::new(first_segment, oldest, sequence, config.snapshot_after_bytes, disk.block_bytes(), now);
+    let wal = Wal::new(first_segment, oldest, sequence, config.snapshot_after_bytes, disk.block_bytes());
     Ok(Recovered { wal, world, copies, orphans: logs, tombstones, notes })
 }
 

@@ -11,9 +11,9 @@ use super::{
 };
 use crate::{
     membership::{DiskId, Seat},
-    timing::{DISK_CALM, DISK_RETRY, DISK_SLOW, DISK_STALLED},
+    timing::DISK_RETRY,
 };
-use lanternfall_model::{Micros, SECOND, ShardId, wire};
+use lanternfall_model::{Micros, ShardId, wire};
 
 const SEGMENT_BYTES_MIN: u64 = 4 << 10;
 const SEGMENT_BLOCKS_MIN: u64 = 8;
@@ -21,7 +21,6 @@ const SEGMENT_BYTES_MAX: u64 = 8 << 20;
 /// Segments are freed many at a time. Removing them, only to zero new ones soon after, stalls the disk's commits.
 const SPARES_MAX: usize = 32;
 const BUFFER_BYTES_MAX: usize = 128 << 10;
-const CALM_MAX: Micros = 24 * SECOND;
 
 /// Where a record with a group's entries is.
 pub struct Placed {
@@ -58,21 +57,11 @@ pub struct Wal {
     has_written: bool,
     writing_since: Option<Micros>,
     retry: Option<(Micros, Write)>,
-    steady_from: Micros,
-    /// Grows with each stall, so that shards do not keep returning to a disk that keeps stalling.
-    calm: Micros,
 }
 
 impl Wal {
     /// `segment` is the first to write. An `oldest` before it means that the disk has been used before.
-    pub fn new(
-        id: SegmentId,
-        oldest: u64,
-        sequence: u64,
-        snapshot_after_bytes: u64,
-        block_bytes: usize,
-        now: Micros,
-    ) -> Wal {
+    pub fn new(id: SegmentId, oldest: u64, sequence: u64, snapshot_after_bytes: u64, block_bytes: usize) -> Wal {
         let segment_bytes_min = SEGMENT_BYTES_MIN.max(SEGMENT_BLOCKS_MIN * block_bytes as u64);
         Wal {
             disk: id.disk,
@@ -95,8 +84,6 @@ impl Wal {
             has_written: false,
             writing_since: None,
             retry: None,
-            steady_from: now,
-            calm: DISK_CALM,
         }
     }
 
@@ -141,10 +128,6 @@ impl Wal {
     /// Does not count this span against the write in flight.
     pub fn excuse(&mut self, span: Micros) {
         self.writing_since = self.writing_since.map(|since| since + span);
-    }
-
-    pub fn is_steady(&self, now: Micros) -> bool {
-        now >= self.steady_from
     }
 
     /// Gives the sequence number of the frame that will hold the record.
@@ -209,16 +192,7 @@ impl Wal {
     }
 
     /// Gives the files that are no longer needed.
-    pub fn written(&mut self, now: Micros, bytes: u64) -> Vec<String> {
-        let took = self.stalled_for(now);
-        if took >= DISK_SLOW {
-            if now > self.steady_from + CALM_MAX {
-                self.calm = DISK_CALM;
-            } else if took >= DISK_STALLED && self.is_steady(now) {
-                self.calm = (self.calm * 2).min(CALM_MAX);
-            }
-            self.steady_from = now + self.calm;
-        }
+    pub fn written(&mut self, bytes: u64) -> Vec<String> {
         self.writing_since = None;
         self.offset += bytes;
         self.durable += 1;

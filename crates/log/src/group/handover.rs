@@ -9,7 +9,7 @@ use crate::{
     context::Context,
     membership::Replica,
     message::{Body, Health},
-    timing::{DISK_STALLED, DISK_STUCK, HANDOVER, RETIRING, RETURN_AFTER},
+    timing::{DISK_STALLED, DISK_STUCK, HANDOVER, PREPARED, RETIRING, RETURN_AFTER},
 };
 use lanternfall_model::Micros;
 use raft::{
@@ -29,7 +29,7 @@ impl Group {
         let voters = self.membership.voters.iter().map(|member| member.replica);
         voters
             .filter(|&voter| self.is_keeping_up(cx, owner, voter) && cx.links.health(voter.node) >= health)
-            .min_by_key(|&voter| self.membership.preference(voter))
+            .min_by_key(|&voter| self.place_in_line(cx, voter))
     }
 
     pub fn consider_handover(&mut self, cx: &mut Context) {
@@ -47,15 +47,22 @@ impl Group {
                 None if cx.since(owner.since) > HANDOVER => self.abdicate(cx, cause),
                 None => {}
             }
-        } else if stall >= DISK_STALLED + cx.patience.for_load() {
-            // If the other disks have been slow too, they probably share the cause, and moving would not help.
-            let others_can_elect = owner
-                .peers
-                .iter()
-                .filter(|peer| self.membership.is_voter(peer.replica))
-                .all(|peer| peer.is_live(cx) && cx.links.health(peer.replica.node) > Health::Unfit);
-            if let Some(successor) = self.successor(cx, owner, Health::Steady).filter(|_| others_can_elect) {
-                self.hand_over(cx, successor, "this node's disk is slow");
+        } else if cx.is_sick(cx.node) || stall >= DISK_STALLED + cx.patience.for_load() {
+            // If the others have been slow too, they probably share the cause, and moving would not help.
+            let can_vote = |voter: Replica| {
+                owner.peer(voter).is_some_and(|peer| peer.is_live(cx)) && cx.links.health(voter.node) > Health::Unfit
+            };
+            let others_can_elect = self.membership.quorum_value(|voter| can_vote(voter).into()) == 1;
+            let Some(successor) = self.successor(cx, owner, Health::Steady).filter(|_| others_can_elect) else {
+                return;
+            };
+            let can_serve = self.holds_lease(cx.now) && stall < DISK_STALLED;
+            if !can_serve || self.prepare(cx, successor, PREPARED) {
+                let cause = cx
+                    .vitals
+                    .sickness
+                    .map_or("this node's disk is slow".into(), |it| format!("this node is sick: {it}"));
+                self.hand_over(cx, successor, &cause);
             }
         } else if let Some(preferred) = self.successor(cx, owner, Health::Steady)
             && preferred.node == self.membership.target[0]
@@ -126,7 +133,7 @@ impl Group {
     /// Steps down at once, and tells the member with the longest log not to wait.
     pub(super) fn abdicate(&mut self, cx: &mut Context, cause: &str) {
         let others = self.membership.voters.iter().map(|member| member.replica).filter(|&voter| voter != self.me);
-        let best = others.max_by_key(|&voter| (self.matched(voter), Reverse(self.membership.preference(voter))));
+        let best = others.max_by_key(|&voter| (self.matched(voter), Reverse(self.place_in_line(cx, voter))));
         self.leave_office(cx, cause);
         if let Some(successor) = best {
             self.send(cx, successor, Body::TakeOver { term: self.raft.term, last_index: self.last_index() });

@@ -153,7 +153,8 @@ fn an_idle_folder_stays_small() {
         sim.start(0);
         sim.settle();
     }
-    assert!(sim.node(0).disk.bytes() < 8 << 10 && sim.node(0).disk.names().len() < 12);
+    let (bytes, names) = (sim.node(0).disk.bytes(), sim.node(0).disk.names());
+    assert!(bytes < 8 << 10 && names.len() < 12, "{bytes} bytes in {names:?}");
 }
 
 #[test]

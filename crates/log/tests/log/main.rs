@@ -9,6 +9,7 @@ mod owners;
 mod patience;
 mod pieces;
 mod random;
+mod sick;
 mod sim;
 mod two_disks;
 mod worlds;

@@ -360,6 +360,7 @@ impl Sim {
                 println!("{:10.3}   {id}: {text:.400}", now as f64 / 1000.0);
             }
         };
+        let lateness = Vec::from_iter(self.nodes.iter().map(|to| self.nodes[id as usize].lateness[0] + to.lateness[1]));
         let node = &mut self.nodes[id as usize];
         let (clock, process) = (node.clock(now), node.process.as_mut().unwrap());
         node.steps += 1;
@@ -409,7 +410,8 @@ impl Sim {
                     burst += frame.len();
                     self.largest_burst = self.largest_burst.max(burst);
                     self.garble.inspect(|garble| garble(&mut self.random, &mut frame));
-                    let left_at = self.stalls.get(&(id, to)).map_or(now, |until| now.max(*until));
+                    let left_at =
+                        self.stalls.get(&(id, to)).map_or(now, |until| now.max(*until)) + lateness[to as usize];
                     self.network
                         .insert((left_at + self.setup.round_trip / 2 + extra, self.messages_sent), (id, to, frame));
                 }

@@ -88,6 +88,8 @@ pub struct Node {
     pub paused_until: Micros,
     pub disk_stuck_until: Micros,
     pub sync_time: Micros,
+    /// How late its messages leave, and how late others reach it.
+    pub lateness: [Micros; 2],
     pub load_delay: Micros,
     pub clock_offset: Micros,
     /// In thousandths of true time.
