@@ -1,7 +1,7 @@
 //! Compiles Luau in place of `mlua-sys`, which leaves its assertions on unless the environment says otherwise. Cargo
 //! reads no `.cargo/config.toml` when it installs from a git URL, so only a build script can always say so.
 //!
-//! Then it makes the VM's library again, with [`PATCHES`], and compiles the bridge to Luau's parser.
+//! Then it makes the VM's library again, with [`PATCHES`] and `src/vm`, and compiles the bridge to Luau's parser.
 
 mod patches;
 
@@ -14,66 +14,76 @@ use std::path::{Path, PathBuf};
 const FLAGS: &str = "-DNDEBUG -fwrapv -fomit-frame-pointer -fno-semantic-interposition";
 /// As `mlua` expects.
 const C_STACK_SLOTS: usize = 1_000_000;
+const ADDITIONS: &str = "src/vm";
 const STOCK_VM: &str = "luauvm";
 const PATCHED_VM: &str = "luauvmpatched";
 
-/// Each of the VM's sources, and its object. `luau0-src` does not say where they are, but the files that `-MMD` leaves do.
-fn vm_files(built: &Path) -> Vec<(PathBuf, PathBuf)> {
-    let files = fs::read_dir(built).expect("Luau has been built").map(|entry| entry.expect("it can be listed").path());
-    let compiled = files.filter(|file| file.extension().is_some_and(|it| it == "d")).map(|file| {
-        let rule = fs::read_to_string(&file).expect("the compiler wrote it").replace("\\\n", "").replace("\\ ", " ");
-        let (source, _) =
-            rule.split_once(".o: ").and_then(|(_, needs)| needs.split_once(".cpp")).expect("it is a rule");
-        (PathBuf::from(format!("{}.cpp", source.trim_start())), file.with_extension("o"))
-    });
-    let mut files =
-        Vec::from_iter(compiled.filter(|(source, _)| source.parent().is_some_and(|it| it.ends_with("VM/src"))));
+/// The folder of the VM's sources. `luau0-src` does not say where that is, but the files that `-MMD` leaves do.
+fn vm_folder(built: &Path) -> PathBuf {
+    let rule = files_in(built).into_iter().find(|file| file.to_string_lossy().ends_with("lvmexecute.d"));
+    let rule = read(&rule.expect("the VM has been built")).replace("\\\n", "").replace("\\ ", " ");
+    let (_, needs) = rule.split_once(".o: ").expect("it is a rule");
+    needs.split_once("lvmexecute.cpp").expect("it names its source").0.trim_start().into()
+}
+
+fn files_in(folder: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).expect("the folder exists");
+    let mut files = Vec::from_iter(entries.map(|entry| entry.expect("it can be listed").path()));
     files.sort();
     files
 }
 
-/// A patched copy of the source in `folder`, unless it has no patches.
-fn patched(source: &Path, folder: &Path) -> Option<PathBuf> {
-    let mut patches = PATCHES.iter().filter(|(name, ..)| source.ends_with(name)).peekable();
-    let copy = folder.join(patches.peek()?.0);
-    let text = patches.fold(fs::read_to_string(source).expect("it was just compiled"), |text, (name, old, new)| {
+fn read(file: &Path) -> String {
+    fs::read_to_string(file).expect("it was just listed")
+}
+
+fn patched(source: &Path) -> String {
+    let patches = PATCHES.into_iter().flatten().filter(|(name, ..)| source.ends_with(name));
+    let text = patches.fold(read(source), |text, (name, old, new)| {
         assert_eq!(text.matches(old).count(), 1, "{name} must have this once: {old}");
-        text.replace(old, new)
+        text.replace(old, &new.replace("$0", old))
     });
-    fs::write(&copy, text).expect("the build's folder can be written");
-    Some(copy)
+    // No one turns on Luau's experiments, and each test of one would load a line of the processor's cache.
+    let flags = text.split("LUAU_FASTFLAG").filter_map(|rest| Some(rest.split_once('(')?.1.split_once(')')?.0));
+    let mut flags = Vec::from_iter(flags.map(|flag| format!("FFlag::{flag}")));
+    flags.sort();
+    flags.iter().rev().fold(text.clone(), |text, flag| text.replace(flag, "false"))
 }
 
 fn build_patched_vm(built: &Path) {
-    let (files, mut vm) = (vm_files(built), cc::Build::new());
+    let (stock, folder, mut vm) = (vm_folder(built), built.join("patched"), cc::Build::new());
     // As `luau0-src` sets them.
-    vm.cpp(true).std("c++17").warnings(false).cargo_metadata(false).flags(FLAGS.split(' ')).out_dir(built);
-    vm.define("LUAI_MAXCSTACK", &*C_STACK_SLOTS.to_string()).define("LUA_API", "extern \"C\"");
+    vm.cpp(true).std("c++17").warnings(false).cargo_metadata(false).flags(FLAGS.split(' ')).out_dir(&folder);
+    vm.define("LUAI_MAXCSTACK", &*C_STACK_SLOTS.to_string()).define("LUA_API", "extern \"C\"").flag("-fno-math-errno");
     if cfg!(debug_assertions) {
         vm.define("LUAU_ENABLE_ASSERT", None);
     }
-    vm.includes(["", "../include", "../../Common/include"].map(|folder| files[0].0.with_file_name(folder)));
-    for (source, object) in files {
-        match patched(&source, built) {
-            Some(copy) => vm.file(copy),
-            None => vm.object(object),
-        };
+    vm.includes(["../include", "../../Common/include"].map(|headers| stock.join(headers)));
+    fs::create_dir_all(&folder).expect("the build's folder can be written");
+    let core = read(&Path::new(ADDITIONS).join("additions.cpp"));
+    for source in [files_in(ADDITIONS.as_ref()), files_in(&stock)].concat() {
+        let name = source.file_name().expect("it is a file").to_string_lossy();
+        fs::write(folder.join(&*name), patched(&source)).expect("the build's folder can be written");
+        if name.ends_with(".cpp") && !core.contains(&format!("#include \"{name}\"")) {
+            vm.file(folder.join(&*name));
+        }
     }
     vm.compile(PATCHED_VM);
+    println!("cargo:rustc-link-search=native={}", folder.display());
 }
 
 /// `src/syntax.cpp` needs the parser's headers, which lie beside the VM's sources.
 fn build_syntax(built: &Path) {
-    let vm_source = &vm_files(built)[0].0;
     let mut syntax = cc::Build::new();
     syntax.cpp(true).std("c++17").warnings(false).flags(FLAGS.split(' ')).file("src/syntax.cpp");
-    syntax.includes(["../../Ast/include", "../../Common/include"].map(|folder| vm_source.with_file_name(folder)));
+    syntax.includes(["../../Ast/include", "../../Common/include"].map(|folder| vm_folder(built).join(folder)));
     syntax.compile("luausyntax");
 }
 
 #[allow(unsafe_code)]
 fn main() {
     println!("cargo:rerun-if-changed=src/syntax.cpp");
+    println!("cargo:rerun-if-changed={ADDITIONS}");
     // SAFETY: there is no other thread yet.
     unsafe { std::env::set_var("LUAU_CXXFLAGS", format!("{FLAGS} -MMD")) };
     let built = luau0_src::Build::new().set_max_cstack_size(C_STACK_SLOTS).build();

@@ -1,18 +1,22 @@
-//! Changes to Luau's VM. The last five keep `bit32.extract`, `bit32.replace` and `table.find` from overflowing near 2^31.
-//! The others make `#` of a table with gaps the same in every run of a handler.
-//!
-//! `#` looks at a table's list part, and whole-number keys move there when the named part has no free node. In stock
-//! Luau that moment depends on two things which a replay cannot repeat:
-//!
-//! - When the collector ran, since it unlinks removed keys. Here it leaves those that are strings, as if it had not run.
-//! - Where keys such as tables and functions lie in memory, since that is their hash. Here a table that has had such a
-//!   key is marked. Its list part changes only when live keys fill the named part, and `#` caches nothing in it, since
-//!   the cache shares a field with the count of free nodes.
-//!
-//! The mark is a value of `safeenv`, which Luau reads only in tables of globals.
+//! Changes to Luau's VM.
 
-/// A file, some text that it has once, and what stands in its place.
-pub const PATCHES: [(&str, &str, &str); 11] = [
+/// A file, some text that it has once, and what stands in its place. There, `$0` stands for the old text.
+pub type Patch = (&'static str, &'static str, &'static str);
+
+pub const PATCHES: [&[Patch]; 5] = [LENGTHS, OVERFLOWS, NURSERY, STUBS, STRINGS];
+
+/// These make `#` of a table with gaps the same in every run of a handler.
+///
+/// `#` looks at a table's list part, and whole-number keys move there when the named part has no free node. In stock
+/// Luau that moment depends on two things which a replay cannot repeat:
+///
+/// - When the collector ran, since it unlinks removed keys. Here it leaves those that are strings, as if it had not run.
+/// - Where keys such as tables and functions lie in memory, since that is their hash. Here a table that has had such a
+///   key is marked. Its list part changes only when live keys fill the named part, and `#` caches nothing in it, since
+///   the cache shares a field with the count of free nodes.
+///
+/// The mark is a value of `safeenv`, which Luau reads only in tables of globals.
+const LENGTHS: &[Patch] = &[
     (
         "lgc.cpp",
         "        if (ttisnil(gval(n)))\n            removeentry(n); // remove empty entries",
@@ -61,6 +65,10 @@ pub const PATCHES: [(&str, &str, &str); 11] = [
     if (tt->sizearray)
 ",
     ),
+];
+
+/// These keep `bit32.extract`, `bit32.replace` and `table.find` from overflowing near 2^31.
+const OVERFLOWS: &[Patch] = &[
     ("lbitlib.cpp", "    if (f + w > NBITS)", "    if (f > NBITS - w)"),
     (
         "lbuiltins.cpp",
@@ -83,3 +91,75 @@ pub const PATCHES: [(&str, &str, &str); 11] = [
     ),
     ("ltablib.cpp", "    for (int i = init;; ++i)", "    for (int i = init; i > 0; ++i)"),
 ];
+
+/// See `src/vm/nursery.h`.
+const NURSERY: &[Patch] = &[
+    ("lstate.h", "typedef struct global_State\n", "#include \"nursery.h\"\n$0"),
+    ("lstate.h", "} global_State;", "Nursery nursery;\n$0"),
+    (
+        "lmem.cpp",
+        "        page = newclasspage<path, type, false>(L, freepages, allpages, sizeClass, false);",
+        "$0
+        if (type == 0)
+            g->nursery.list(page->freeNext >= 0 ? &page->data + page->freeNext : page->freeList, page);",
+    ),
+    (
+        "lmem.cpp",
+        "0, false>(L, &g->allgcopages, offsetof(lua_Page, data) + int(nsize), int(nsize), 1);",
+        "$0 g->nursery.list(&page->data, page);",
+    ),
+    ("lgc.h", "o->marked = luaC_white(L->global)", "$0 | L->global->nursery.markOf(o, tt_)"),
+    ("lgc.h", "if (iscollectable(v) && isblack(obj2gco(p))", "if (iscollectable(v)) noteStore(L, p, gcvalue(v)); $0"),
+    ("lgc.h", "if (iscollectable(v) && isblack(obj2gco(t))", "if (iscollectable(v)) noteStore(L, t, gcvalue(v)); $0"),
+    ("lgc.h", "if (isblack(obj2gco(p)) && iswhite(obj2gco(o)))", "noteStore(L, p, o); $0"),
+    ("lgc.h", "if (isblack(obj2gco(t)))", "L->global->nursery.noteChange(t); $0"),
+    (
+        "lgc.cpp",
+        "LUAU_ASSERT(!upisopen(uv)); // upvalue was closed",
+        "if (iscollectable(uv->v)) noteStore(L, uv, gcvalue(uv->v)); $0",
+    ),
+    // An anchor is no escape if it is released in time, unless its barrier has put the object on the collector's list.
+    (
+        "lapi.cpp",
+        "luaC_barriert(L, reg, p);",
+        "bool mustKeep = g->nursery.mustKeep;
+        $0
+        if (iscollectable(p) && isyoung(gcvalue(p)))
+        {
+            g->nursery.mustKeep = mustKeep || !iswhite(gcvalue(p));
+            g->nursery.anchors++;
+        }",
+    ),
+    (
+        "lapi.cpp",
+        "setnvalue(mutableSlot, g->registryfree);",
+        "g->nursery.anchors -= iscollectable(slot) && isyoung(gcvalue(slot)); $0",
+    ),
+];
+
+/// A stub is a table whose contents the engine has yet to decode. The VM gets at every table through `hvalue`, which here
+/// has a stub filled first. Only the collector goes round that, so only it ever sees one.
+const STUBS: &[Patch] = &[
+    ("lobject.h", "ttistable(o), &(o)->value.gc->h)", "ttistable(o), filled(&(o)->value.gc->h))"),
+    (
+        "lobject.h",
+        "} LuaTable;",
+        "$0
+        #define isstub(t) ((t)->safeenv == 3)
+        __attribute__((cold)) LuaTable* fillStub(LuaTable* stub);
+        LUAU_FORCEINLINE LuaTable* filled(LuaTable* t) { return LUAU_UNLIKELY(isstub(t)) ? fillStub(t) : t; }",
+    ),
+    (
+        "lgc.cpp",
+        "    if (h->metatable)\n        markobject(g, cast_to(LuaTable*, h->metatable));",
+        "if (isstub(h)) markobject(g, ((Udata*)h->array));\n$0",
+    ),
+    ("ltable.cpp", "    if (t->array)\n    {\n        if (hasmetacache(t))", "if (!isstub(t))\n$0"),
+];
+
+/// Ids are often of one length, so comparing hashes first saves most calls to `memcmp`.
+const STRINGS: &[Patch] = &[(
+    "lstring.cpp",
+    "L->global->strt.size)]; el != NULL; el = el->next)\n        {\n            if (",
+    "$0el->hash == h && ",
+)];

@@ -97,6 +97,19 @@ fn take_chunk<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     Some(chunk)
 }
 
+/// A chunk whose length has no needless byte.
+#[inline(always)]
+fn take_plain_chunk<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    if matches!(bytes, [0..0x80, ..] | [_, 1..0x80, ..]) { take_chunk(bytes) } else { None }
+}
+
+/// The numbers that are written as integers. Comparing bits makes -0 a float, which keeps its sign.
+#[inline]
+fn whole_of(number: f64) -> Option<i64> {
+    let whole = number as i64;
+    ((whole as f64).to_bits() == number.to_bits() && whole.unsigned_abs() <= limits::COUNT_END).then_some(whole)
+}
+
 impl<'a> Iterator for Elements<'a> {
     type Item = &'a [u8];
 
@@ -119,7 +132,7 @@ impl<'a> Iterator for Fields<'a> {
 }
 
 impl<'a> Value<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn read(bytes: &'a [u8]) -> Value<'a> {
         Self::try_read(bytes).unwrap_or(Value::Nil)
     }
@@ -129,7 +142,35 @@ impl<'a> Value<'a> {
         matches!(bytes, [LIST | MAP, ..])
     }
 
+    /// Whether a value has no nulls, is at most so many levels deep, and is spelled just as a `Writer` would spell it.
     #[inline]
+    pub fn is_plain(bytes: &[u8], levels: usize) -> bool {
+        match bytes {
+            [FALSE | TRUE] | [TEXT, ..] | [INTEGER, 0..0x80] | [LIST | MAP] => true,
+            [LIST | MAP, ..] => levels > 0 && Value::has_plain_entries(bytes, levels - 1),
+            _ => match Value::read(bytes) {
+                Value::Number(number) if whole_of(number).is_some() => {
+                    matches!(bytes, [INTEGER, .., 1..=0x7f] if bytes.len() <= 8)
+                }
+                Value::Number(_) => bytes[0] == FLOAT,
+                other => matches!(other, Value::Vector(_)),
+            },
+        }
+    }
+
+    fn has_plain_entries(table: &[u8], levels: usize) -> bool {
+        let (has_keys, mut rest) = (table[0] == MAP, &table[1..]);
+        while !rest.is_empty() {
+            let key = if has_keys { take_plain_chunk(&mut rest) } else { Some(&[][..]) };
+            let value = key.and_then(|_| take_plain_chunk(&mut rest));
+            if !value.is_some_and(|value| Value::is_plain(value, levels)) {
+                return false;
+            }
+        }
+        true
+    }
+
+    #[inline(always)]
     fn try_read(bytes: &'a [u8]) -> Option<Value<'a>> {
         let Some((&tag, mut body)) = bytes.split_first() else { return Some(Value::Nil) };
         Some(match tag {
@@ -203,9 +244,7 @@ impl Writer {
 
     #[inline]
     pub fn number(&mut self, value: f64) {
-        let whole = value as i64;
-        // Comparing bits makes -0 a float, which keeps its sign.
-        if (whole as f64).to_bits() == value.to_bits() && whole.unsigned_abs() <= limits::COUNT_END {
+        if let Some(whole) = whole_of(value) {
             self.0.push(INTEGER);
             put_varint(&mut self.0, ((whole << 1) ^ (whole >> 63)) as u64);
         } else {
@@ -240,6 +279,11 @@ impl Writer {
         self.0.push(MAP);
     }
 
+    #[inline]
+    pub fn encoded(&mut self, value: &[u8]) {
+        self.0.extend_from_slice(value);
+    }
+
     /// Adds a length-prefixed piece: a map's key, or an element or value that is already encoded.
     #[inline]
     pub fn chunk(&mut self, bytes: &[u8]) {
@@ -259,10 +303,15 @@ impl Writer {
         if length < 0x80 {
             self.0[at] = length as u8;
         } else {
-            let mut prefix = Vec::new();
-            put_varint(&mut prefix, length as u64);
-            self.0.splice(at..=at, prefix);
+            self.close_long(at, length);
         }
+    }
+
+    #[inline(never)]
+    fn close_long(&mut self, at: usize, length: usize) {
+        self.0[at] = length as u8 | 0x80;
+        put_varint(&mut self.0, length as u64 >> 7);
+        self.0[at + 1..].rotate_left(length);
     }
 
     pub fn bytes(&self) -> &[u8] {

@@ -88,7 +88,7 @@ impl Heap {
     #[inline]
     pub fn return_thread(&mut self, thread: Thread, is_plain: bool) {
         if self.spare_threads.len() == SPARE_THREADS {
-            return self.vm.drop_thread(thread);
+            self.vm.drop_thread(self.spare_threads.swap_remove(0));
         }
         if is_plain {
             self.vm.stack(&thread).set_top(0)
@@ -96,6 +96,13 @@ impl Heap {
             self.vm.reset_thread(&thread)
         }
         self.spare_threads.push(thread);
+    }
+
+    /// Frees what the slice has made, if that ran on one thread alone, which has just been returned.
+    #[inline]
+    pub fn close_nursery(&mut self, has_ended_alone: bool) {
+        self.vm.close_nursery(self.spare_threads.last().filter(|_| has_ended_alone));
+        self.pace();
     }
 
     /// Keeps the collector abreast of allocation.

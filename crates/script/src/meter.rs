@@ -113,6 +113,7 @@ pub struct Meter {
     last_reading_us: Cell<Option<u64>>,
     timed: Cell<u64>,
     stop: Cell<Option<Stop>>,
+    is_optional: Cell<bool>,
 }
 
 impl Meter {
@@ -151,9 +152,17 @@ impl Meter {
 
     /// For work that a handler can do without, and that only some of its runs do. If it is too much, only that ends.
     pub fn optionally<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.is_optional.set(true);
         let (stop, done) = (self.stop.get(), work());
+        self.is_optional.set(false);
         self.stop.set(stop);
         done
+    }
+
+    /// Checks the budgets, and says whether the handler must end.
+    #[inline]
+    pub fn stops_for_good(&self) -> bool {
+        self.counted_work(0).is_err() && !self.is_optional.get()
     }
 
     pub fn stopped(&self) -> Option<Stop> {

@@ -2,7 +2,7 @@
 
 use crate::luau::{Known, Stack, Table, Val};
 use crate::meter::Stop;
-use crate::{Invocation, records, value, world};
+use crate::{Invocation, value, world};
 use serde::{Deserialize, Serialize};
 
 /// A set of the fields of `event`, and whether `self` is used other than by fetching its fields.
@@ -48,7 +48,7 @@ pub fn own(stack: Stack<'_>, needs: Needs) -> Val<'_> {
 #[inline]
 pub fn event<'a>(stack: Stack<'a>, event: &Invocation, name: Val<'a>, needs: Needs) -> Result<Table<'a>, Stop> {
     let sees = |field| needs.0 & field != 0;
-    let table = records::map(stack, if sees(FROM) && event.from.is_some() { 8 } else { 4 });
+    let table = value::new_map(stack, if sees(FROM) && event.from.is_some() { 8 } else { 4 });
     if sees(NAME) {
         table.insert(stack, stack.known(Known::Name), name);
     }
@@ -59,9 +59,9 @@ pub fn event<'a>(stack: Stack<'a>, event: &Invocation, name: Val<'a>, needs: Nee
         table.insert(stack, stack.known(Known::Args), value::decode(stack, event.args.bytes())?);
     }
     if let Some(offer) = event.offer.as_ref().filter(|_| sees(OFFER)) {
-        let sides = records::map(stack, 2);
+        let sides = value::new_map(stack, 2);
         for (key, items) in [(Known::Give, &offer.give), (Known::Want, &offer.want)] {
-            sides.insert(stack, stack.known(key), value::decode_map(stack, items.0.fields())?.value());
+            sides.insert(stack, stack.known(key), value::decode_map(stack, &items.0)?);
         }
         table.insert(stack, stack.known(Known::Offer), sides.value());
     }

@@ -328,7 +328,7 @@ impl Engine {
         lanternfall_luau::mark_tables(run.notes.marks_tables);
         library.lend_methods(heap.vm.main(), true);
         let mut host = host.filter(|_| is_live);
-        host.iter().for_each(|host| heap.vm.records().begin_slice(&mut run.records, host.creator()));
+        heap.vm.open_nursery();
         let lent_host = host.as_deref_mut().map(|host| host as &mut dyn Host);
         let mut context = Context { run, host: lent_host, guards: Some(&mut module.guards) };
         let begun = event.map_or(Ok(()), |event| context.run.begin(heap, event, module.needs));
@@ -339,16 +339,15 @@ impl Engine {
         heap.vm.main().set_rules(Default::default());
         *unreported_cost += std::mem::take(&mut module.guards.unreported_cost);
         let (cost, stopped) = (meter.spent() + std::mem::take(unreported_cost), meter.stopped());
-        heap.vm.records().end_slice(&mut run.records);
         run.usage = meter.usage();
         if !is_live || matches!(end, Ok(SliceEnd::Suspended { .. } | SliceEnd::Paused { .. })) {
             run.usage.turn_cost = 0;
         }
         heap.vm.main().set_top(0);
         library.lend_methods(heap.vm.main(), false);
-        heap.pace();
 
         if let Ok(SliceEnd::Suspended { .. } | SliceEnd::Paused { .. } | SliceEnd::Preempted) = end {
+            heap.close_nursery(false);
             let creator = host.as_deref().map(Host::creator);
             let held = Usage { bytes: run.held_bytes(), ..run.usage };
             end = self.store.hold(*module_id, holding, held, creator).and(end);

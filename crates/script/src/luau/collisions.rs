@@ -13,20 +13,26 @@ const FREE_LINKS: usize = 16;
 /// Luau's step to the next string or node, and ours in counting it.
 const LINK_COST: usize = 8;
 
+unsafe extern "C-unwind" {
+    fn lanternfall_new_string(raw: *mut ffi::lua_State, text: *const u8, length: usize) -> *const RawString;
+}
+
 impl<'a> Stack<'a> {
     #[inline]
     pub fn push_text(self, text: impl AsRef<[u8]>) {
-        self.intern(text.as_ref());
+        self.push(self.new_text(text.as_ref()));
     }
 
-    fn intern(self, text: &[u8]) {
+    pub fn new_text(self, text: &[u8]) -> Val<'a> {
         let strings = unsafe { (*self.raw.cast::<RawThread>()).strings };
         let before = unsafe { (*strings).count };
-        unsafe { ffi::lua_pushlstring_(self.raw, text.as_ptr().cast(), text.len()) };
+        let string = unsafe { lanternfall_new_string(self.raw, text.as_ptr(), text.len()) };
         // Luau has passed the whole bucket for a new string, and stopped at an old one.
-        let (string, is_new) = (self.at(-1), unsafe { (*strings).count } != before);
-        let passed = self.bucket_of(string).take_while(|other| is_new || other.addr() != string.identity());
+        let (value, is_new) =
+            (Val::new(ffi::LUA_TSTRING, string.expose_provenance() as u64), unsafe { (*strings).count } != before);
+        let passed = self.bucket_of(value).take_while(|other| is_new || *other != string);
         self.charge_for_chain(passed.count(), text.len());
+        value
     }
 
     /// Takes Luau's own string for `__mode` out of the VM's table of strings. The collector knows that key by its address,

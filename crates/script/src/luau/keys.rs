@@ -1,6 +1,7 @@
 //! Remembers the Luau strings of short keys, because finding one in Luau's table costs over 100 instructions.
 
 use super::{Stack, Val};
+use mlua::ffi::LUA_TSTRING;
 use std::cell::Cell;
 
 const SLOTS: usize = 128;
@@ -9,8 +10,10 @@ const SLOTS: usize = 128;
 struct Entry {
     words: [u64; 2],
     /// 0 if it is empty.
-    length: usize,
-    string: Val<'static>,
+    length: u32,
+    /// Part of the hash of the last text that missed here.
+    missed: u32,
+    string: u64,
 }
 
 pub(super) struct Keys([Cell<Entry>; SLOTS]);
@@ -49,15 +52,22 @@ impl<'a> Stack<'a> {
         if !(1..=16).contains(&text.len()) {
             return self.new_text(text);
         }
-        let (words, length) = (ends(text), text.len());
+        let (words, length) = (ends(text), text.len() as u32);
         let hash = (words[0] ^ words[1].rotate_left(29)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let slot = &self.shared.keys.0[(hash >> (64 - SLOTS.ilog2())) as usize];
         let entry = slot.get();
         if entry.words[0] == words[0] && entry.words[1] == words[1] && entry.length == length {
-            return entry.string.rebound();
+            return Val::new(LUA_TSTRING, entry.string);
         }
         let string = self.new_text(text);
-        slot.set(Entry { words, length, string: string.rebound() });
+        // To remember a string keeps it from the nursery, which is a waste for a key that comes only once, such as an id.
+        let missed = (hash >> 24) as u32;
+        if unsafe { string.is_young() } && entry.missed != missed {
+            slot.set(Entry { missed, ..entry });
+        } else {
+            unsafe { string.make_old() };
+            slot.set(Entry { words, length, missed, string: string.identity() as u64 });
+        }
         string
     }
 }

@@ -27,6 +27,8 @@ pub enum Quirk {
     /// A store gave copies of its tables, passed for a table itself, and ignored extra arguments.
     LooseStores,
     UnsignedZero,
+    /// To decode a value and encode it again could change it, so no part may be skipped.
+    EagerDecoding,
     /// An offer with `want` still covered a trade after `math.random`.
     TradesAfterDraw,
 
@@ -68,7 +70,7 @@ impl Rules {
             RoundsLongNumbers | FirstGenerator | ExplainsEveryFrozenTable => self.format == Format::First,
             FirstLibrary => self.refusals == Format::First,
             ShortAdvice => self.refusals <= Format::Second,
-            LooseStores | UnsignedZero | TradesAfterDraw => self.format <= Format::Second,
+            LooseStores | UnsignedZero | EagerDecoding | TradesAfterDraw => self.format <= Format::Second,
             FewerLooks | FewerLimits | OwnDrawsOnly => self.format <= Format::Third,
             PausesCopyConstants | BareLostNotes | UnmarkedTables => self.format <= Format::Third,
             NoGate => self.format <= Format::Fourth,

@@ -1,0 +1,81 @@
+// What the engine needs of Luau beyond its C API. It is compiled in one unit with the core of the VM, which lets the
+// compiler inline across Luau's own files too.
+
+#include "lapi.cpp"
+#include "ldo.cpp"
+#include "lfunc.cpp"
+#include "lgc.cpp"
+#include "lmem.cpp"
+#include "lobject.cpp"
+#include "lstring.cpp"
+#include "ltable.cpp"
+#include "ltm.cpp"
+#include "ludata.cpp"
+#include "lvmutils.cpp"
+
+extern "C" void lanternfall_open_nursery(lua_State* L)
+{
+    Nursery& nursery = L->global->nursery;
+    LUAU_ASSERT(!nursery.isOpen && nursery.count == 0);
+    nursery.isOpen = true;
+    nursery.mustKeep = false;
+    nursery.anchors = 0;
+}
+
+// `ended` is the only thread that has run since the nursery opened, or null. Returns whether the objects were freed.
+extern "C" __attribute__((flatten)) bool lanternfall_close_nursery(lua_State* main, lua_State* ended)
+{
+    Nursery& nursery = main->global->nursery;
+    auto isEmpty = [](lua_State* L) { return L->ci == L->base_ci && L->top == L->base && !L->openupval; };
+    bool frees = ended && !nursery.mustKeep && nursery.anchors == 0 && isEmpty(ended) && isEmpty(main);
+    // A later function's registers begin with what lay there, and the collector would follow that.
+    if (frees && nursery.count > 0)
+        memset(ended->stack, 0, ended->stacksize * sizeof(TValue));
+    for (int at = nursery.count - 1; at >= 0; at--)
+    {
+        auto [object, page] = nursery.entries[at];
+        if (frees && isyoung(object))
+            freeobj(main, object, page);
+        else
+            object->gch.marked &= ~YOUNG;
+    }
+    nursery.isOpen = false;
+    nursery.count = 0;
+    nursery.newest = nullptr;
+    return frees;
+}
+
+// These three need no room on a stack.
+extern "C" __attribute__((flatten)) TString* lanternfall_new_string(lua_State* L, const char* text, size_t length)
+{
+    return luaS_newlstr(L, text, length);
+}
+
+extern "C" __attribute__((flatten)) LuaTable* lanternfall_new_table(lua_State* L, int elements, int fields)
+{
+    return luaH_new(L, elements, fields);
+}
+
+extern "C" Udata* lanternfall_new_userdata(lua_State* L, size_t bytes)
+{
+    return luaU_newudata(L, bytes, 0);
+}
+
+// Gives an empty table the room that `luaH_new` would have, and lets the caller fill it with no further barrier.
+extern "C" __attribute__((flatten)) void lanternfall_make_room(lua_State* L, LuaTable* table, int elements, int fields)
+{
+    luaC_barrierfast(L, table);
+    if (elements > 0)
+        setarrayvector(L, table, elements);
+    if (fields > 0)
+        setnodevector(L, table, fields);
+}
+
+// A stub's `array` points to a userdata, which begins with the function that fills it.
+LUAU_NOINLINE __attribute__((cold)) LuaTable* fillStub(LuaTable* stub)
+{
+    void (*fill)(LuaTable*);
+    memcpy(&fill, ((Udata*)stub->array)->data, sizeof(fill));
+    fill(stub);
+    return stub;
+}

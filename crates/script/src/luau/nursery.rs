@@ -1,0 +1,106 @@
+//! Frees a handler's objects as soon as it ends. `lanternfall_luau`'s `nursery.h` says when that is safe.
+
+use super::{Thread, Val, Vm};
+use mlua::ffi::lua_State;
+use std::ptr;
+
+const YOUNG: u8 = 0x10;
+
+unsafe extern "C" {
+    fn lanternfall_open_nursery(main: *mut lua_State);
+    fn lanternfall_close_nursery(main: *mut lua_State, ended: *mut lua_State) -> bool;
+}
+
+impl Vm {
+    /// Close it before the collector runs.
+    #[inline]
+    pub fn open_nursery(&mut self) {
+        unsafe { lanternfall_open_nursery(self.main) }
+    }
+
+    /// Give it the thread that has ended, if no other has held a value since the nursery opened. Returns whether the young
+    /// objects were freed.
+    #[inline]
+    pub fn close_nursery(&mut self, ended: Option<&Thread>) -> bool {
+        unsafe { lanternfall_close_nursery(self.main, ended.map_or(ptr::null_mut(), |thread| thread.raw)) }
+    }
+}
+
+impl Val<'_> {
+    /// Only for a string.
+    #[inline]
+    pub(super) unsafe fn is_young(self) -> bool {
+        unsafe { *self.pointer::<u8>().add(1) & YOUNG != 0 }
+    }
+
+    /// Leaves a string to the collector. No other object may grow old alone, since it could hold young ones.
+    #[inline]
+    pub(super) unsafe fn make_old(self) {
+        unsafe { *self.pointer::<u8>().add(1) &= !YOUNG }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::context::Context;
+    use crate::heap::Heap;
+    use crate::luau::{Resumed, Wake};
+    use crate::run::Run;
+
+    /// Runs code that is given an old table, and an old function that sets its upvalue. Neither is frozen.
+    fn is_freed_after(code: &str) -> bool {
+        let source = format!(
+            "local old, kept = {{ 1, field = 1 }}, nil
+            local function keep(value) kept = value end
+            return function() local young = {{ tostring(123456) }}; {code} end"
+        );
+        let (mut heap, mut run) = (Heap::new(None), Run::default());
+        let (thread, context) = (heap.take_thread(), &mut Context { run: &mut run, host: None, guards: None });
+        let stack = heap.vm.stack(&thread);
+        assert!(stack.load("test", false, &crate::compile::to_library_bytecode(&source), 0));
+        assert_eq!(heap.vm.resume(stack, Wake::With(0), context), Resumed::Returned);
+        heap.vm.open_nursery();
+        let stack = heap.vm.stack(&thread);
+        assert_eq!(heap.vm.resume(stack, Wake::With(0), context), Resumed::Returned, "{code}");
+        heap.vm.close_nursery(Some(&thread))
+    }
+
+    #[test]
+    fn nothing_is_freed_once_a_young_object_has_escaped() {
+        assert!(is_freed_after("old.field = #young; keep(old); young.old = old"));
+        for escape in [
+            "old.field = young",
+            "old.other = young[1]",
+            "old[1] = function() return young end",
+            "old[young] = true",
+            "old[young[1]] = true",
+            "rawset(old, 'field', young)",
+            "table.insert(old, young)",
+            "table.insert(old, 1, young)",
+            "table.move(young, 1, 1, 1, old)",
+            "setmetatable(old, young)",
+            "keep(young)",
+            "keep(buffer.create(8))",
+            "for at = 1, 2000 do young = { young } end; keep(young)",
+        ] {
+            assert!(!is_freed_after(escape), "{escape}");
+        }
+    }
+
+    #[test]
+    fn an_anchor_or_a_stack_keeps_young_objects() {
+        let mut heap = Heap::new(None);
+        let thread = heap.take_thread();
+        for (is_anchored, is_on_stack) in [(false, false), (true, false), (false, true)] {
+            heap.vm.open_nursery();
+            let stack = heap.vm.stack(&thread);
+            stack.push_table(0, 0);
+            let anchor = stack.keep(1);
+            stack.set_top(is_on_stack.into());
+            if !is_anchored {
+                stack.release(anchor);
+            }
+            assert_eq!(heap.vm.close_nursery(Some(&thread)), !is_anchored && !is_on_stack);
+        }
+    }
+}

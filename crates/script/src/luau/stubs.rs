@@ -1,0 +1,122 @@
+//! Tables that are decoded when something first looks into them.
+//!
+//! A *stub* is an empty table that points to its encoded bytes in a *source*, a userdata that the collector keeps for it.
+//! Luau fills a stub whenever it takes a table from a value, and so does `Val::table`. So no script can tell a stub from a
+//! table, and the parts of a value that a handler never reaches are neither decoded nor encoded again.
+
+use super::layout::RawTable;
+use super::{Stack, Table, Val, vm};
+use crate::value;
+use mlua::ffi::{self, lua_State};
+use std::ffi::c_int;
+use std::marker::PhantomData;
+use std::ops::Range;
+use std::{ptr, slice};
+
+/// A stub is filled with no chance to stop, so it must be small.
+pub const STUB_BYTES_END: usize = 1 << 10;
+/// A source is one block of a script's memory, and a place in it must fit in one `int`, with its length.
+pub const SOURCE_BYTES_MAX: usize = crate::budget::BLOCK_BYTES / 2;
+/// Sources come in few sizes, so that they reuse each other's memory.
+const SOURCE_STEP_BYTES: usize = 256;
+/// In a table's `trusted`.
+pub(super) const STUB: u8 = 3;
+
+unsafe extern "C-unwind" {
+    fn lanternfall_new_userdata(raw: *mut lua_State, bytes: usize) -> *mut RawSource;
+    fn lanternfall_make_room(raw: *mut lua_State, table: *mut RawTable, elements: c_int, fields: c_int);
+}
+
+/// Its bytes follow it.
+#[repr(C)]
+struct RawSource {
+    header: [u64; 2],
+    fill: unsafe extern "C-unwind" fn(*mut RawTable),
+    /// The running thread's stack must not move under Luau, so stubs are filled on another.
+    filler: *mut lua_State,
+}
+
+#[derive(Clone, Copy)]
+pub struct Source<'a>(*mut RawSource, PhantomData<&'a ()>);
+
+/// What a stub stands for: these bytes, which begin at `start` in the source.
+pub struct Stub<'a> {
+    pub source: Source<'a>,
+    pub start: usize,
+    pub bytes: &'a [u8],
+}
+
+impl<'a> Stack<'a> {
+    pub fn new_source(self, bytes: &[u8]) -> Source<'a> {
+        let size = (size_of::<RawSource>() + bytes.len()).next_multiple_of(SOURCE_STEP_BYTES);
+        unsafe {
+            let raw = lanternfall_new_userdata(self.raw, size - size_of::<[u64; 2]>());
+            ((*raw).fill, (*raw).filler) = (fill_for_luau, self.shared.filler.get());
+            raw.add(1).cast::<u8>().copy_from_nonoverlapping(bytes.as_ptr(), bytes.len());
+            Source(raw, PhantomData)
+        }
+    }
+
+    /// `place` must lie in the source, and hold a list or a map.
+    #[inline]
+    pub fn new_stub(self, source: Source<'a>, place: Range<usize>) -> Val<'a> {
+        debug_assert!(place.len() < STUB_BYTES_END && place.end <= SOURCE_BYTES_MAX);
+        let table = self.new_table(0, 0);
+        let raw = unsafe { &mut *table.raw };
+        (raw.trusted, raw.elements) = (STUB, source.0.cast());
+        raw.free_end = (place.start * STUB_BYTES_END + place.len()) as c_int;
+        table.value()
+    }
+
+    /// For a stub that is being filled.
+    #[inline]
+    pub fn make_room(self, table: Table<'a>, elements: usize, fields: usize) {
+        unsafe { lanternfall_make_room(self.raw, table.raw, elements as c_int, fields as c_int) }
+    }
+}
+
+impl<'a> Val<'a> {
+    /// The encoding of a table that nothing has looked into.
+    #[inline]
+    pub fn unfilled(self) -> Option<&'a [u8]> {
+        let table = self.pointer::<RawTable>();
+        unsafe { (self.tag() == ffi::LUA_TTABLE && (*table).trusted == STUB).then(|| stub_of(table).bytes) }
+    }
+}
+
+#[inline]
+unsafe fn stub_of<'a>(table: *mut RawTable) -> Stub<'a> {
+    unsafe {
+        let (source, place) = ((*table).elements.cast::<RawSource>(), (*table).free_end as usize);
+        let (start, length) = (place / STUB_BYTES_END, place % STUB_BYTES_END);
+        let bytes = slice::from_raw_parts(source.add(1).cast::<u8>().add(start), length);
+        Stub { source: Source(source, PhantomData), start, bytes }
+    }
+}
+
+/// Makes a stub an ordinary empty table.
+unsafe fn take_stub<'a>(table: *mut RawTable) -> (Stack<'a>, Stub<'a>) {
+    unsafe {
+        let stub = stub_of(table);
+        ((*table).trusted, (*table).elements, (*table).free_end) = (0, ptr::null_mut(), 0);
+        (vm::stack_of((*stub.source.0).filler), stub)
+    }
+}
+
+/// One builtin can look into any number of stubs. Once the meter has stopped its script for good, they stay empty.
+unsafe extern "C-unwind" fn fill_for_luau(table: *mut RawTable) {
+    unsafe {
+        let shared = vm::stack_of((*stub_of(table).source.0).filler).shared;
+        let is_running = !shared.context.get().is_null();
+        if is_running && shared.meter.stops_for_good() { _ = take_stub(table) } else { fill(table) }
+    }
+}
+
+#[inline(never)]
+pub(super) unsafe fn fill(raw: *mut RawTable) {
+    let (filler, stub) = unsafe { take_stub(raw) };
+    // Nothing would catch an exception on that thread, so the allocator must refuse nothing.
+    let running = filler.shared.context.replace(ptr::null_mut());
+    value::fill(Stack::open(filler.raw, filler.shared), Table { raw, vm: PhantomData }, stub);
+    filler.shared.context.set(running);
+}

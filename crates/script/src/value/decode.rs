@@ -1,0 +1,149 @@
+//! Turns encoded values into Luau's, one level at a time. The small tables inside a value begin as stubs.
+
+use super::{TABLE_COST, VALUE_COST, marks};
+use crate::luau::{Known, SOURCE_BYTES_MAX, STUB_BYTES_END, Source, Stack, Stub, Table, Val};
+use crate::meter::Stop;
+use crate::releases::Quirk;
+use lanternfall_model::packed::{Elements, Fields};
+use lanternfall_model::{Packed, Value};
+
+/// Longer text counts as memory even if the VM already holds it, because it can make a single step slow.
+const LONG_TEXT_BYTES: usize = 1 << 10;
+
+/// Makes a private copy of an encoded value.
+#[inline(always)]
+pub fn decode<'a>(stack: Stack<'a>, bytes: &[u8]) -> Result<Val<'a>, Stop> {
+    let mut decoder = Decoder { stack, whole: bytes, source: None, may_stop: true };
+    if Value::is_table(bytes) { decoder.table(bytes, None) } else { decoder.scalar(bytes) }
+}
+
+/// The same, with an empty table for anything but a map.
+pub fn decode_map<'a>(stack: Stack<'a>, map: &Packed) -> Result<Val<'a>, Stop> {
+    if map.has_fields() { decode(stack, map.bytes()) } else { Ok(new_map(stack, 0).value()) }
+}
+
+#[inline]
+pub fn fill<'a>(stack: Stack<'a>, table: Table<'a>, Stub { source, start, bytes }: Stub<'a>) {
+    let mut decoder = Decoder { stack, whole: bytes, source: Some((source, start)), may_stop: false };
+    decoder.table(bytes, Some(table)).expect("it may not stop");
+}
+
+/// `#` of a table with gaps depends on its room, so replays need these sizes to stay as they are.
+fn room_for(fields: usize) -> usize {
+    fields.max(4)
+}
+
+#[inline]
+pub fn new_map(stack: Stack<'_>, fields: usize) -> Table<'_> {
+    stack.new_table(0, room_for(fields))
+}
+
+/// An empty table that is encoded as a list even when it stays empty.
+#[inline]
+pub fn new_list(stack: Stack<'_>, elements: usize) -> Table<'_> {
+    let list = stack.new_table(elements, 0);
+    list.set_metatable(stack, stack.known_table(Known::ListMark));
+    list
+}
+
+struct Decoder<'a, 'b> {
+    stack: Stack<'a>,
+    whole: &'b [u8],
+    /// A copy for stubs to point to, once one needs it, and where `whole` begins there.
+    source: Option<(Source<'a>, usize)>,
+    may_stop: bool,
+}
+
+impl<'a, 'b> Decoder<'a, 'b> {
+    #[inline(always)]
+    fn work(&self, cost: usize) -> Result<(), Stop> {
+        self.stack.meter().charge(cost);
+        if self.may_stop { self.stack.meter().counted_work(0) } else { Ok(()) }
+    }
+
+    #[inline(always)]
+    fn scalar(&self, bytes: &[u8]) -> Result<Val<'a>, Stop> {
+        Ok(match Value::read(bytes) {
+            Value::Bool(value) => Val::of_bool(value),
+            Value::Number(value) => Val::of_number(value),
+            Value::Vector(parts) => {
+                self.stack.set_rules(self.stack.rules().after_vector());
+                Val::of_vector(parts)
+            }
+            Value::Text(text) => {
+                if text.len() > LONG_TEXT_BYTES {
+                    self.stack.meter().allocated(text.len(), true);
+                }
+                let text = self.stack.new_text(text);
+                // It may have collided with many others.
+                self.work(0)?;
+                text
+            }
+            _ => Val::NIL,
+        })
+    }
+
+    #[inline(always)]
+    fn nested(&mut self, bytes: &'b [u8]) -> Result<Val<'a>, Stop> {
+        if Value::is_table(bytes) { self.nested_table(bytes) } else { self.scalar(bytes) }
+    }
+
+    #[inline]
+    fn nested_table(&mut self, bytes: &'b [u8]) -> Result<Val<'a>, Stop> {
+        let is_small = bytes.len() < STUB_BYTES_END && self.whole.len() <= SOURCE_BYTES_MAX;
+        if !is_small || self.stack.rules().have(Quirk::EagerDecoding) {
+            return self.table(bytes, None);
+        }
+        let (source, start) = *self.source.get_or_insert_with(|| (self.stack.new_source(self.whole), 0));
+        let start = start + (bytes.as_ptr().addr() - self.whole.as_ptr().addr());
+        Ok(self.stack.new_stub(source, start..start + bytes.len()))
+    }
+
+    /// Makes a table, unless it is given an empty one.
+    fn table(&mut self, bytes: &'b [u8], empty: Option<Table<'a>>) -> Result<Val<'a>, Stop> {
+        match Value::read(bytes) {
+            Value::List(elements) => self.list(elements, empty),
+            Value::Map(fields) => self.map(fields, empty),
+            _ => unreachable!("the caller has seen a table"),
+        }
+    }
+
+    #[inline(always)]
+    fn with_room(&self, empty: Option<Table<'a>>, elements: usize, fields: usize) -> Table<'a> {
+        let Some(table) = empty else { return self.stack.new_table(elements, fields) };
+        self.stack.make_room(table, elements, fields);
+        table
+    }
+
+    #[inline(always)]
+    fn list(&mut self, elements: Elements<'b>, empty: Option<Table<'a>>) -> Result<Val<'a>, Stop> {
+        let (stack, count) = (self.stack, elements.count());
+        self.work(TABLE_COST + count * VALUE_COST)?;
+        let (list, mut has_nulls) = (self.with_room(empty, count, 0), false);
+        list.set_metatable(stack, stack.known_table(Known::ListMark));
+        for (at, element) in elements.enumerate() {
+            has_nulls |= element.is_empty();
+            list.set_element(stack, at, self.nested(element)?);
+        }
+        if has_nulls {
+            marks::keep_null_elements(stack, list, count);
+        }
+        Ok(list.value())
+    }
+
+    #[inline(always)]
+    fn map(&mut self, fields: Fields<'b>, empty: Option<Table<'a>>) -> Result<Val<'a>, Stop> {
+        let (stack, count) = (self.stack, fields.count());
+        self.work(TABLE_COST + count * 3 * VALUE_COST)?;
+        let (map, mut present) = (self.with_room(empty, 0, room_for(count)), 0);
+        for (key, value) in fields.filter(|(_, value)| !value.is_empty()) {
+            map.insert(stack, stack.key(key), self.nested(value)?);
+            self.work(0)?;
+            present += 1;
+        }
+        if present < count {
+            marks::keep_null_fields(stack, map, fields);
+        }
+        Ok(map.value())
+    }
+}
