@@ -3,7 +3,7 @@
 /// A file, some text that it has once, and what stands in its place. There, `$0` stands for the old text.
 pub type Patch = (&'static str, &'static str, &'static str);
 
-pub const PATCHES: [&[Patch]; 5] = [LENGTHS, OVERFLOWS, NURSERY, STUBS, STRINGS];
+pub const PATCHES: [&[Patch]; 5] = [LENGTHS, OVERFLOWS, NURSERY, STUBS, SHORTCUTS];
 
 /// These make `#` of a table with gaps the same in every run of a handler.
 ///
@@ -157,9 +157,57 @@ const STUBS: &[Patch] = &[
     ("ltable.cpp", "    if (t->array)\n    {\n        if (hasmetacache(t))", "if (!isstub(t))\n$0"),
 ];
 
-/// Ids are often of one length, so comparing hashes first saves most calls to `memcmp`.
-const STRINGS: &[Patch] = &[(
-    "lstring.cpp",
-    "L->global->strt.size)]; el != NULL; el = el->next)\n        {\n            if (",
-    "$0el->hash == h && ",
-)];
+/// These change no result.
+const SHORTCUTS: &[Patch] = &[
+    // Ids are often of one length, so comparing hashes first saves most calls to `memcmp`.
+    (
+        "lstring.cpp",
+        "L->global->strt.size)]; el != NULL; el = el->next)\n        {\n            if (",
+        "$0el->hash == h && ",
+    ),
+    // `self.state` is an empty table with native metamethods. Luau has a short way to call those, but only for userdata.
+    (
+        "lvmexecute.cpp",
+        "                    else if (!h->metatable)\n",
+        "else if (const TValue* fn = h->node == &luaH_dummynode ? fasttm(L, h->metatable, TM_INDEX) : nullptr; fn && iscfunction(fn))
+        {
+            StkId top = L->top;
+            setobj2s(L, top, fn); setobj2s(L, top + 1, rb); setobj2s(L, top + 2, kv);
+            L->top = top + 3;
+            VM_PROTECT(luaV_callTM(L, 2, LUAU_INSN_A(insn)));
+            VM_NEXT();
+        }
+        $0",
+    ),
+    (
+        "lvmexecute.cpp",
+        "else if (fastnotm(h->metatable, TM_NEWINDEX) && !h->readonly)",
+        "else if (const TValue* fn = h->node == &luaH_dummynode ? fasttm(L, h->metatable, TM_NEWINDEX) : nullptr; fn && iscfunction(fn))
+        {
+            StkId top = L->top;
+            setobj2s(L, top, fn); setobj2s(L, top + 1, rb); setobj2s(L, top + 2, kv); setobj2s(L, top + 3, ra);
+            L->top = top + 4;
+            VM_PROTECT(luaV_callTM(L, 3, -1));
+            VM_NEXT();
+        }
+        $0",
+    ),
+    // A loop over a list calls the engine's iterator only at a gap, or at the end.
+    ("lstate.h", "    GCStats gcstats;", "lua_CFunction listIterator;\n$0"),
+    (
+        "lvmexecute.cpp",
+        "setobj2s(L, ra + 3 + 2, ra + 2);",
+        "if (iscfunction(ra) && clvalue(ra)->c.f == L->global->listIterator && int(aux) <= 2 && ttistable(ra + 1))
+        {
+            LuaTable* list = hvalue(ra + 1);
+            double passed = ttisnumber(ra + 2) ? nvalue(ra + 2) : 0;
+            if (passed >= 0 && passed < list->sizearray && !ttisnil(&list->array[int(passed)]))
+            {
+                setnvalue(ra + 2, passed + 1); setnvalue(ra + 3, passed + 1); setobj2s(L, ra + 4, &list->array[int(passed)]);
+                pc += LUAU_INSN_D(insn);
+                VM_NEXT();
+            }
+        }
+        $0",
+    ),
+];

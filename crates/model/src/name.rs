@@ -8,7 +8,27 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use std::hash::{BuildHasher, Hash, Hasher};
 use std::{borrow::Borrow, borrow::Cow, cmp::Ordering, fmt, ops::Deref, sync::Arc};
 
-const INLINE_BYTES: usize = 22;
+pub(crate) const INLINE_BYTES: usize = 22;
+
+/// At most `INLINE_BYTES`, with zeros after them. It loads whole words, since a call to `memcpy` costs several times as
+/// much, and stalls the next read of the array.
+#[inline(always)]
+pub(crate) fn padded(bytes: &[u8]) -> [u8; INLINE_BYTES] {
+    let length = bytes.len();
+    let words = if let (Some(first), Some(last)) = (bytes.first_chunk(), bytes.last_chunk()) {
+        let (first, tail) = (u64::from_le_bytes(*first), u64::from_le_bytes(*last) >> 8 >> (56 - length % 8 * 8));
+        bytes[8..].first_chunk().map_or([first, tail, 0], |second| [first, u64::from_le_bytes(*second), tail])
+    } else if let (Some(first), Some(last)) = (bytes.first_chunk(), bytes.last_chunk()) {
+        [u64::from(u32::from_le_bytes(*first)) | u64::from(u32::from_le_bytes(*last)) << (8 * (length - 4)), 0, 0]
+    } else {
+        [bytes.iter().rev().fold(0, |word, byte| word << 8 | u64::from(*byte)), 0, 0]
+    };
+    let mut padded = [0; INLINE_BYTES];
+    padded[..8].copy_from_slice(&words[0].to_le_bytes());
+    padded[8..16].copy_from_slice(&words[1].to_le_bytes());
+    padded[16..].copy_from_slice(&words[2].to_le_bytes()[..INLINE_BYTES - 16]);
+    padded
+}
 
 /// An object id, the name of a handler, item, script or creator, or an error's message.
 #[derive(Clone, PartialEq, Eq)]
@@ -30,28 +50,28 @@ impl Name {
     #[inline]
     pub fn new(text: impl AsRef<str>) -> Name {
         let text = text.as_ref();
-        if text.len() <= INLINE_BYTES { Name::new_static(text) } else { Name(Storage::Shared(text.into())) }
+        if text.len() <= INLINE_BYTES { Name::inline(text.as_bytes()) } else { Name(Storage::Shared(text.into())) }
     }
 
     /// For constants, of 22 bytes at most.
     #[inline]
     pub const fn new_static(text: &str) -> Name {
-        Name::inline(text.as_bytes())
+        let mut bytes = [0; INLINE_BYTES];
+        bytes.split_at_mut(text.len()).0.copy_from_slice(text.as_bytes());
+        Name(Storage::Inline(text.len() as u8, bytes))
     }
 
     /// `text` must be UTF-8.
     #[inline]
-    const fn inline(text: &[u8]) -> Name {
-        let mut bytes = [0; INLINE_BYTES];
-        bytes.split_at_mut(text.len()).0.copy_from_slice(text);
-        Name(Storage::Inline(text.len() as u8, bytes))
+    fn inline(text: &[u8]) -> Name {
+        Name(Storage::Inline(text.len() as u8, padded(text)))
     }
 
     #[inline]
     #[allow(unsafe_code)]
     pub fn as_str(&self) -> &str {
         match &self.0 {
-            // SAFETY: only `inline` makes this variant, and its callers pass a `str` or bytes checked to be ASCII.
+            // SAFETY: this variant is made only from a `str`, or from bytes checked to be ASCII.
             Storage::Inline(length, bytes) => unsafe { str::from_utf8_unchecked(&bytes[..usize::from(*length)]) },
             Storage::Shared(text) => text,
         }
@@ -209,6 +229,14 @@ mod tests {
             for b in &texts {
                 assert_eq!((name == Name::new(b), name.cmp(&Name::new(b))), (a == b, a.cmp(b)));
             }
+        }
+    }
+
+    #[test]
+    fn padding_keeps_each_byte_in_its_place() {
+        for length in 0..=INLINE_BYTES {
+            let expected: [u8; INLINE_BYTES] = std::array::from_fn(|at| if at < length { 200 + at as u8 } else { 0 });
+            assert_eq!(padded(&expected[..length]), expected);
         }
     }
 

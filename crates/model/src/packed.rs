@@ -10,6 +10,7 @@
 //!
 //! Readers never panic on malformed bytes. Bytes from a client must still pass [`Packed::check`] before use.
 
+use crate::name::{INLINE_BYTES, padded};
 use crate::{Code, Error, limits, whole};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::{cmp::Ordering, fmt, sync::Arc};
@@ -25,7 +26,6 @@ const VECTOR: u8 = 8;
 /// The digits of a whole number that cannot be held. It reads as nil, and is never stored, since `check` refuses it.
 const TOO_LARGE: u8 = 0x7f;
 
-const INLINE_BYTES: usize = 22;
 /// The most that a restore takes.
 const SAVED_BYTES: usize = 16 * limits::VALUE_BYTES;
 const SAVED_DEPTH: usize = 2 * limits::VALUE_DEPTH;
@@ -108,6 +108,21 @@ fn take_plain_chunk<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
 fn whole_of(number: f64) -> Option<i64> {
     let whole = number as i64;
     ((whole as f64).to_bits() == number.to_bits() && whole.unsigned_abs() <= limits::COUNT_END).then_some(whole)
+}
+
+/// A number's encoding, and its length.
+#[inline]
+fn spell_number(number: f64) -> ([u8; 16], usize) {
+    let Some(whole) = whole_of(number) else {
+        return ((u128::from(number.to_bits()) << 8 | u128::from(FLOAT)).to_le_bytes(), 9);
+    };
+    // `COUNT_END` keeps it to eight bytes.
+    let (mut rest, mut varint, mut shift) = (((whole << 1) ^ (whole >> 63)) as u64, 0, 0);
+    while rest >= 0x80 {
+        varint |= (rest & 0x7f | 0x80) << shift;
+        (rest, shift) = (rest >> 7, shift + 8);
+    }
+    ((u128::from(varint | rest << shift) << 8 | u128::from(INTEGER)).to_le_bytes(), 2 + shift / 8)
 }
 
 impl<'a> Iterator for Elements<'a> {
@@ -244,13 +259,9 @@ impl Writer {
 
     #[inline]
     pub fn number(&mut self, value: f64) {
-        if let Some(whole) = whole_of(value) {
-            self.0.push(INTEGER);
-            put_varint(&mut self.0, ((whole << 1) ^ (whole >> 63)) as u64);
-        } else {
-            self.0.push(FLOAT);
-            self.0.extend_from_slice(&value.to_le_bytes());
-        }
+        let ((bytes, length), start) = (spell_number(value), self.0.len());
+        self.0.extend_from_slice(&bytes);
+        self.0.truncate(start + length);
     }
 
     pub fn vector(&mut self, value: [f32; 3]) {
@@ -340,9 +351,7 @@ impl Packed {
         if bytes.len() > INLINE_BYTES {
             return Packed(Storage::Shared(bytes.into()));
         }
-        let mut inline = [0; INLINE_BYTES];
-        inline[..bytes.len()].copy_from_slice(bytes);
-        Packed(Storage::Inline(bytes.len() as u8, inline))
+        Packed(Storage::Inline(bytes.len() as u8, padded(bytes)))
     }
 
     /// Builds a value in a reused buffer.
@@ -355,8 +364,14 @@ impl Packed {
         packed
     }
 
+    pub const fn bool(value: bool) -> Packed {
+        Packed(Storage::Inline(1, [if value { TRUE } else { FALSE }; INLINE_BYTES]))
+    }
+
+    #[inline]
     pub fn number(value: f64) -> Packed {
-        Packed::build(|writer| writer.number(value))
+        let (bytes, length) = spell_number(value);
+        Packed(Storage::Inline(length as u8, padded(&bytes)))
     }
 
     pub fn text(value: &str) -> Packed {

@@ -71,6 +71,11 @@ extern "C" __attribute__((flatten)) void lanternfall_make_room(lua_State* L, Lua
         setnodevector(L, table, fields);
 }
 
+extern "C" void lanternfall_set_list_iterator(lua_State* L, lua_CFunction function)
+{
+    L->global->listIterator = function;
+}
+
 // A stub's `array` points to a userdata, which begins with the function that fills it.
 LUAU_NOINLINE __attribute__((cold)) LuaTable* fillStub(LuaTable* stub)
 {

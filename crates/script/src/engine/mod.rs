@@ -297,7 +297,11 @@ impl Engine {
         creator: &Name,
         event: &Invocation,
     ) -> Result<Handler, FailedLoad> {
-        let (module, load_cost, _piece) = self.module_for(script, library, creator, &event.object)?;
+        // Its first slice checks that it is not refused, and says whose work it is.
+        let (module, load_cost) = match self.store.cached(script, library) {
+            Some(module) => (module, 0),
+            None => self.module_for(script, library, creator, &event.object).map(|(module, cost, _)| (module, cost))?,
+        };
         let mut handler = self.spare.pop().unwrap_or_else(|| Handler(Box::default()));
         let parts = &mut *handler.0;
         (parts.engine, parts.module, parts.library, parts.unreported_cost) = (self.id, module, library, load_cost);

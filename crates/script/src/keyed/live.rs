@@ -4,7 +4,7 @@
 //! counts, also after a wait, unless another has changed the key since. A table is frozen once a later turn has got
 //! its key again, so that each key has one table to edit.
 
-use super::Stores;
+use super::{Stores, in_order};
 use crate::context::Context;
 use crate::gaps::Part;
 use crate::luau::{Ref, Slot, Stack, Val};
@@ -20,14 +20,15 @@ pub struct Live {
     value: Packed,
 }
 
-impl Stores {
+impl Live {
     pub fn release(self, stack: Stack) {
-        let tables = self.notebooks.into_values().flat_map(|notebook| notebook.tables.into_values());
-        tables.for_each(|live| stack.release(live.table));
+        stack.release(self.table);
     }
+}
 
+impl Stores {
     pub fn table_of(&self, store: &Name, key: &Name) -> Option<&Ref> {
-        Some(&self.notebooks.get(store)?.tables.get(key)?.table)
+        Some(&self.notebooks().find(|(name, _)| *name == store)?.1.tables.get(key)?.table)
     }
 }
 
@@ -105,7 +106,7 @@ impl Context<'_> {
     }
 
     pub(super) fn save_tables(&mut self, stack: Stack, store: &Name) -> Result<(), Error> {
-        let keys: Vec<Name> = self.notebook(stack, store).tables.keys().cloned().collect();
+        let keys = in_order(self.notebook(stack, store).tables.keys());
         keys.iter().try_for_each(|key| self.save_table(stack, store, key))
     }
 }

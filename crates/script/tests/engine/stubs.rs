@@ -1,0 +1,109 @@
+//! No script can tell that a nested table is decoded late, or that its objects are freed early.
+
+use crate::rig::*;
+use lanternfall_model::{Code, Packed};
+use serde_json::{Value as Json, json};
+
+fn state() -> Json {
+    json!({"t": {
+        "list": [3, 1, 2], "twin": [3, 1, 2], "empty": [], "nulls": [1, null, {"a": null}],
+        "map": {"a": 1, "b": {"c": [true, "text", 0.5]}}, "meta": {"__index": {"a": 7}},
+    }})
+}
+
+#[test]
+fn every_operation_sees_a_table_that_nothing_has_looked_into() {
+    let look = "local function look(t) for _, it in t do if type(it) == 'table' then look(it) end end end";
+    let expressions = "#t.list|t.list[2]|t.map.b.c[2]|t.map[('A'):lower()]|rawget(t.map, 'a')|rawlen(t.list)|next(t.map)|\
+        next(t.empty)|t.list == t.twin|{ unpack(t.list) }|table.concat(t.list)|table.find(t.list, 2)|table.maxn(t.list)|\
+        table.clone(t.map)|table.remove(t.list)|table.insert(t.list, 4)|table.insert(t.empty, t.map.b.c[2])|table.sort(t.list)|\
+        table.move(t.list, 1, 3, 2, t.twin)|table.clear(t.map)|rawset(t.map, 'z', 1)|table.freeze(t.list)[1]|\
+        table.isfrozen(t.map)|getmetatable(t.list)|setmetatable({}, t.meta).a|setmetatable({}, { __index = t.map }).a|\
+        setmetatable(t.list, nil)|string.gsub('a', '.', t.map)|({ [t.list] = 1 })[t.list]|t.nulls|t.nulls[3]|t|\
+        select(2, pcall(error, t.map)).a|world.read_all(t.empty)|ipairs({})(t.list, 0)";
+    let statements = [
+        "t.list[4] = 9",
+        "t.map.a = nil",
+        "t.moved, t.map = t.map, nil",
+        "t.second = t.map",
+        "self.state.second = t.map",
+        "local n = 0; for _, it in t.list do n = 10 * n + it end; for _, it in ipairs(t.twin) do n += it end; return n",
+        "local keys = ''; for key in pairs(t.map) do keys ..= key end; return keys",
+        "world.sleep(1); return t.map.b.c",
+        "world.sleep(1); t.map.b.c[1] = false",
+        "error(t.map)",
+    ];
+    for code in expressions.split('|').map(|it| format!("return ({it})")).chain(statements.map(String::from)) {
+        let [late, early] = ["", "look(t);"].map(|first| {
+            let mut rig = Rig::new(&format!("{look}; local t = self.state.t; {first} {code}"), state());
+            (rig.run(), rig.host.state)
+        });
+        assert_eq!(late, early, "{code}");
+    }
+}
+
+#[test]
+fn an_untouched_table_is_stored_in_the_usual_spelling() {
+    // A list in a list: 5 as a float, 5 with a needless byte, and `true` with a needless byte in its length.
+    let float = [&[9, 4][..], &5f64.to_le_bytes()].concat();
+    for (element, expected) in [(&float[..], json!(5)), (&[3, 3, 0x8a, 0], json!(5)), (&[0x81, 0, 2], json!(true))] {
+        let mut rig = Rig::new("self.state.kept = event.args", json!({}));
+        rig.event.args = Packed::from_bytes(&[&[6, 1 + element.len() as u8, 6], element].concat());
+        rig.run().unwrap();
+        assert!(rig.host.state == packed(json!({"kept": [[expected]]})), "{element:?}");
+    }
+}
+
+#[test]
+fn an_untouched_table_counts_towards_the_depth() {
+    let deep = (0..25).fold(json!(1), |inner, _| json!([inner]));
+    let body = "local t = self.state.deep[1]; for _ = 1, 10 do t = { t } end; return t";
+    assert_error(Rig::new(body, json!({"deep": deep})).run(), Code::Limit, "nested deeper");
+}
+
+/// Waiting handlers share strings with those that come and go, and look into their tables many collections later.
+#[test]
+fn handlers_that_wait_keep_their_values_while_others_end() {
+    let body = "local args, log = event.args, {}
+        local text = `{args.word}!`
+        local function note() table.insert(log, { text }) end
+        for round = 1, args.waits do
+            world.sleep(1)
+            text = `{args.word}!{round}`
+            if args.notes then note() end
+        end
+        assert(not args.fails, 'as asked')
+        return { args.inner.list[1].word, text, #log }";
+    let (mut rig, mut random, mut waiting) = (Rig::new(body, json!({})), fastrand::Rng::with_seed(1), Vec::new());
+    for _ in 0..60_000 {
+        let (step, expected) = if waiting.len() > random.usize(..400) {
+            let at = random.usize(..waiting.len());
+            let (handler, expected) = waiting.remove(at);
+            (rig.resume(handler, at), expected)
+        } else {
+            let (word, waits) = (format!("w{}", random.u32(..500)), random.u32(..6).saturating_sub(3));
+            let (notes, fails) = (random.bool(), random.u8(..) < 20);
+            let inner = json!({"list": [{"word": word}]});
+            rig.event.args =
+                packed(json!({"word": word, "waits": waits, "notes": notes, "fails": fails, "inner": inner, &word: 1}));
+            let text = if waits == 0 { format!("{word}!") } else { format!("{word}!{waits}") };
+            (rig.start(), (!fails).then(|| json!([word, text, if notes { waits } else { 0 }])))
+        };
+        match step {
+            Step::Waits(handler) => waiting.push((handler, expected)),
+            ended => assert_eq!(ended.outcome().ok(), expected),
+        }
+    }
+}
+
+#[test]
+fn a_handler_that_ends_at_once_leaves_no_garbage() {
+    let mut rig =
+        Rig::new("return { `{event.args}!`, self.state.t.map.a, (function() return event end)().name }", state());
+    let sizes = [0, 1, 2, 3, 4].map(|number| {
+        rig.event.args = packed(json!(format!("guest {number}")));
+        rig.run().unwrap();
+        rig.engine.heap_bytes()
+    });
+    assert_eq!(sizes[3], sizes[4]);
+}
