@@ -400,3 +400,16 @@ do
         end
     end
 end
+
+for how, look in { reads = "peek()", calls = 'world.call("town:desk", "peek")' } do
+    test(`a start that {how} can catch a bound that is never met`, function()
+        local peek = 'local function peek() return world.read("sky:calendar", { max_age_ms = 5 }).version end'
+        sim.deploy("desk", `{peek} return \{ peek = peek }`)
+        sim.spawn("town:desk", { script = "desk" })
+        sim.spawn("sky:calendar", { state = { day = 7 } })
+        sim.slow("sky:calendar", 100)
+        pet(`{peek} local _, why = pcall(function() return {look} end) self.state.heard = why.code`)
+        sim.advance(5000)
+        expect({ sim.send("hill:pet", "ping"), sim.get("hill:pet").state.heard }, { "ready", "stale" })
+    end)
+end

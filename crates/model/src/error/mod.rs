@@ -91,6 +91,8 @@ pub enum Cause {
     Revoked,
     /// The node that answers cannot hear the others.
     CutOff,
+    /// A read's bound is tighter than the default, so even a healthy cluster may never meet it.
+    TightBound,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
