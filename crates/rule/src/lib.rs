@@ -20,8 +20,9 @@
 //! LANTERNFALL_RULE_SEEDS=0..50000 cargo test -p lanternfall-rule    # those seeds, and the largest cases too
 //! ```
 //!
-//! The model is not the code, and it leaves much out. Two fields stand for all fields and keys. The whitelist and the
-//! tracer are oracles. Requests are served in any order, so it says nothing of fairness. It has no listings, locks, emits,
+//! The model is not the code, and it leaves much out. Two fields stand for all fields and keys. The whitelist is an
+//! oracle, as is the tracer outside the cases of circles.
+//! Requests are served in any order, so it says nothing of fairness. It has no listings, locks, emits,
 //! spawns, starts or callees' gifts. `lanternfall-serial` and the simulator judge the real thing.
 
 pub mod cases;

@@ -133,6 +133,8 @@ pub struct Scenario {
     pub is_keyed: bool,
     /// The whitelist overlooks the last line of each program.
     pub is_misproved: bool,
+    /// Circles are found by a tracer, and not at a glance.
+    pub is_traced: bool,
     /// Nothing ever reaches this object.
     pub cut_off: Option<usize>,
 }

@@ -71,6 +71,19 @@ fn ordinary_circles_give_no_conflict() {
 }
 
 #[test]
+fn a_tracer_parts_circles_as_well_as_one_who_sees_all() {
+    let cases = cases::served_circles().into_iter().chain(cases::circles_that_conflict());
+    for Case { name, scenario, .. } in cases {
+        let at_a_glance = sound(name, &scenario, Rule::AsWritten);
+        if at_a_glance.states <= 5_000 || long_sweep().is_some() {
+            let traced = sound(name, &Scenario { is_traced: true, ..scenario }, Rule::AsWritten);
+            println!("{name}: {} states, and {} with a tracer", at_a_glance.states, traced.states);
+            assert_eq!(traced.can_conflict(), at_a_glance.can_conflict(), "{name}");
+        }
+    }
+}
+
+#[test]
 fn other_circles_end_in_conflict() {
     for Case { name, scenario, .. } in cases::circles_that_conflict() {
         assert!(sound(name, &scenario, Rule::AsWritten).can_conflict(), "{name}");

@@ -1,6 +1,6 @@
 //! Finds handlers that wait for each other in a circle, and parts them where that costs least.
 //!
-//! This stands for the tracer, but sees all owners at once.
+//! The search here sees all owners at once. `tracer` has the real one, which takes many times the states.
 
 use super::footprint::Footprint;
 use super::handler::{Handler, Reply, Wait};
@@ -10,8 +10,8 @@ use crate::ids::{self, Id};
 use crate::program::CONFLICT;
 
 /// What creators see of a parting, best first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Cost {
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Cost {
     Nothing,
     /// A letter goes with no knock. It may pass, or else close the circle again.
     Waiver,
@@ -41,7 +41,7 @@ impl World {
     }
 
     /// The handler or letter for which this one waits first.
-    fn awaited(&self, id: Id, setting: Setting) -> Option<Id> {
+    pub(super) fn awaited(&self, id: Id, setting: Setting) -> Option<Id> {
         let (mistake, letter) = (setting.mistake, self.letter(id));
         let home = self.owners.iter().position(|owner| owner.find(id).is_some());
         let object = home.or(letter.map(|letter| letter.target()))?;
@@ -74,7 +74,7 @@ impl World {
         }
     }
 
-    fn partings(&self, id: Id, setting: Setting) -> impl Iterator<Item = (Cost, World)> {
+    pub(super) fn partings(&self, id: Id, setting: Setting) -> impl Iterator<Item = (Cost, World)> {
         let let_go = self.let_go(id, setting).map(|world| (Cost::Nothing, world));
         let waiver = self.waive_knock(id).filter(|_| setting.mistake != Mistake::KnocksAreNeverWaived);
         [let_go, waiver.map(|world| (Cost::Waiver, world)), self.refuse(id, setting)].into_iter().flatten()

@@ -15,6 +15,7 @@ mod lanes;
 mod mistake;
 mod owner;
 mod requests;
+mod tracer;
 mod turn;
 mod waits;
 
@@ -43,6 +44,7 @@ pub struct World {
     timeouts_left: u8,
     /// The object whose owner may still fail.
     failover: Option<usize>,
+    tracer: Vec<tracer::Stop>,
 }
 
 impl World {
@@ -69,7 +71,9 @@ impl World {
             next.extend(self.save(object, setting.mistake));
         }
         next.extend(self.fire_watch(setting));
-        if setting.mistake != Mistake::CirclesAreNotParted {
+        if setting.scenario.is_traced {
+            self.trace(setting, &mut next);
+        } else if setting.mistake != Mistake::CirclesAreNotParted {
             self.part_circles(setting, &mut next);
         }
         // A failover is no way out of a hang.
