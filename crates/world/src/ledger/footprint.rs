@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 const NAMED_BYTES: usize = 32 << 10;
 const NAME_BYTES: usize = 32;
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Part {
     /// All that raises the object's version.
     Object,
@@ -62,7 +62,7 @@ impl Part {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Mode {
     ReadsSome,
     /// Also stands for a count, such as `+=`, since two counts do not clash with each other.
@@ -128,15 +128,16 @@ impl Footprint {
         small.0.iter().any(|(part, mode)| mode.rivals().iter().any(|rival| large.has(part, *rival)))
     }
 
-    /// Whether a handler that has kept this may do all of `used`. A count allows any use of its own part.
-    pub fn allows(&self, used: &Footprint) -> bool {
+    /// Whether a handler that has kept this and its `counts` may do all of `used`. A count allows any use of its own part.
+    pub fn allows(&self, counts: &Footprint, used: &Footprint) -> bool {
+        let has = |part: &Part, mode| self.has(part, mode) || counts.has(part, mode);
         let allows = |(part, mode): &(Part, Mode)| {
             let is_counted = matches!(part, Part::Field(_) | Part::Sends | Part::Emits | Part::Spawns)
-                && self.has(part, Mode::ChangesSome);
+                && has(part, Mode::ChangesSome);
             let mut around = std::iter::successors(Some(part.clone()), Part::container);
             // Only a send changes a target, and its other part stands for both.
             let is_target = matches!(part, Part::Target(_) | Part::Targets);
-            is_counted || is_target || around.any(|part| self.has(&part, Mode::Changes) || self.has(&part, *mode))
+            is_counted || is_target || around.any(|part| has(&part, Mode::Changes) || has(&part, *mode))
         };
         used.0.iter().filter(|(_, mode)| matches!(mode, Mode::Reads | Mode::Changes)).all(allows)
     }
@@ -182,16 +183,16 @@ mod tests {
     fn a_sharer_is_allowed_only_what_it_has_kept() {
         let field = |name: &str, mode| Footprint::of(Part::Field(name.into()), mode);
         let mut kept = field("price", Mode::Reads);
-        kept.join(&field("sold", Mode::ChangesSome));
+        let counts = field("sold", Mode::ChangesSome);
         kept.add(Part::Store("scores".into()), Mode::Changes);
         let key = |store: &str| Footprint::of(Part::Key(store.into(), "ann".into()), Mode::Changes);
         for used in [field("price", Mode::Reads), field("sold", Mode::Reads), field("sold", Mode::Changes)] {
-            assert!(kept.allows(&used), "{used:?}");
+            assert!(kept.allows(&counts, &used), "{used:?}");
         }
-        assert!(kept.allows(&key("scores")));
+        assert!(kept.allows(&counts, &key("scores")));
         let whole_state = Footprint::of(Part::State, Mode::Reads);
         for used in [field("price", Mode::Changes), field("stock", Mode::Reads), key("names"), whole_state] {
-            assert!(!kept.allows(&used), "{used:?}");
+            assert!(!kept.allows(&counts, &used), "{used:?}");
         }
     }
 }

@@ -276,14 +276,12 @@ impl Owner {
             return if uses_object { gone() } else { Ok(claim) };
         }
         let claim = handler.progress.claim.as_ref().expect("it is declared");
-        let mut kept = claim.footprint.clone();
-        kept.join(&claim.counts);
         let only_reads = || {
             let is_read = |on: &Awaited| matches!(on, Awaited::Read { .. });
             used.is_empty() && actions.calls.is_empty() && handler.progress.waits.iter().all(|wait| is_read(&wait.on))
         };
         match waits {
-            false if kept.allows(used) => Ok(None),
+            false if claim.footprint.allows(&claim.counts, used) => Ok(None),
             true if only_reads() => Ok(Some(Arc::new(Claim::new(claim.token, Role::Finishes, Footprint::default())))),
             _ => fails(beyond_proof()),
         }
