@@ -141,6 +141,16 @@ impl Owner {
         self.rename_in_lane(handler, id);
         (handler.id, handler.progress.offer_used, handler.patience_ends_ms) = (id, false, None);
     }
+
+    /// See `lifecycle::lingering`.
+    fn hold_for_new_code(&mut self, handler: &mut Handler, cx: &mut Context) -> Obstacle {
+        self.drop_calls(handler, cx);
+        self.step_aside(handler, cx);
+        self.keep_place(handler);
+        self.keep_open(handler, cx);
+        handler.patience_ends_ms = handler.held_until_ms().filter(|ms| *ms > self.books.now_ms);
+        Obstacle::Upgrade
+    }
 }
 
 impl Handler {
