@@ -9,40 +9,30 @@ use crate::owner::Owner;
 use crate::owner::callers::refusing::too_late;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::waits::RUN_AGAIN;
-use std::collections::BTreeSet;
+use crate::owner::schedule::alarms::Alarms;
 
 /// How often a handler is looked at that has outlived its deadline, in a long turn or for a resend under its key.
 const OVERDUE_CHECK_MS: u64 = 50;
 
-/// By time on the shard's clock, and handler.
-#[derive(Default)]
-pub struct Alarms(pub(super) BTreeSet<(u64, u64)>);
-
-impl Alarms {
-    pub fn next_ms(&self) -> Option<u64> {
-        self.0.first().map(|(due_ms, _)| *due_ms)
-    }
-
-    pub(super) fn set(&mut self, handler: &mut Handler, now_ms: u64) {
-        let dropped_at_ms = handler.dropped_at_ms().map(|ms| if ms > now_ms { ms } else { now_ms + OVERDUE_CHECK_MS });
-        let of_waits = handler.progress.waits.iter().filter(|wait| wait.is_timed).map(|wait| wait.due_ms);
-        let due_ms = of_waits.chain(dropped_at_ms).chain(handler.patience_ends_ms).min();
-        if let Some(due_ms) = due_ms.filter(|due_ms| handler.alarm_ms.is_none_or(|set_ms| *due_ms < set_ms)) {
-            self.clear(handler);
-            handler.alarm_ms = Some(due_ms);
-            self.0.insert((due_ms, handler.id));
+impl Handler {
+    pub(super) fn set_alarm(&mut self, alarms: &mut Alarms<u64>, now_ms: u64) {
+        let dropped_at_ms = self.dropped_at_ms().map(|ms| if ms > now_ms { ms } else { now_ms + OVERDUE_CHECK_MS });
+        let of_waits = self.progress.waits.iter().filter(|wait| wait.is_timed).map(|wait| wait.due_ms);
+        let due_ms = of_waits.chain(dropped_at_ms).chain(self.patience_ends_ms).min();
+        if let Some(due_ms) = due_ms.filter(|due_ms| self.alarm_ms.is_none_or(|set_ms| *due_ms < set_ms)) {
+            self.cancel_alarm(alarms);
+            self.alarm_ms = Some(due_ms);
+            alarms.set(due_ms, self.id);
         }
     }
 
     #[inline]
-    pub(super) fn clear(&mut self, handler: &mut Handler) {
-        if let Some(due_ms) = handler.alarm_ms.take() {
-            self.0.remove(&(due_ms, handler.id));
+    pub(super) fn cancel_alarm(&mut self, alarms: &mut Alarms<u64>) {
+        if let Some(due_ms) = self.alarm_ms.take() {
+            alarms.cancel(due_ms, self.id);
         }
     }
-}
 
-impl Handler {
     /// One that has had an effect must finish. A reader that starts again has had none after all.
     #[inline]
     pub fn dropped_at_ms(&self) -> Option<u64> {
@@ -54,12 +44,11 @@ impl Owner {
     pub(in crate::owner) fn expire_waits(&mut self, cx: &mut Context) {
         let now_ms = self.books.now_ms;
         for _ in 0..self.books.capacities.due_per_step {
-            let handlers = &mut self.running.handlers;
-            let Some(&(_, id)) = handlers.alarms.0.first().filter(|(due_ms, _)| *due_ms <= now_ms) else { return };
-            handlers.alarms.clear(handlers.by_id.get_mut(&id).expect("an alarm goes with its handler"));
+            let Some((_, id)) = self.running.handlers.alarms.pop_due(now_ms) else { return };
+            self.running.handlers.get_mut(id).alarm_ms = None;
             self.ring_alarm(id, cx);
             if let Some(handler) = self.running.handlers.by_id.get_mut(&id) {
-                self.running.handlers.alarms.set(handler, now_ms);
+                handler.set_alarm(&mut self.running.handlers.alarms, now_ms);
             }
         }
     }

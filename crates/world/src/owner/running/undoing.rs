@@ -135,7 +135,7 @@ impl Owner {
         self.set_claim(handler, None);
         self.release_all(handler, cx);
         self.forget_turns(handler, cx);
-        self.running.handlers.alarms.clear(handler);
+        handler.cancel_alarm(&mut self.running.handlers.alarms);
         self.running.handlers.scenes.leave(handler);
         let id = self.running.handlers.next_id();
         self.rename_in_lane(handler, id);

@@ -25,6 +25,18 @@ impl<K: Ord> Alarms<K> {
         self.all.insert((due, key));
     }
 
+    pub fn cancel(&mut self, due: u64, key: K) {
+        self.all.remove(&(due, key));
+        if self.next == Some(due) {
+            self.next = self.all.first().map(|(due, _)| *due);
+        }
+    }
+
+    /// So that many can be freed a slice at a time.
+    pub fn into_set(self) -> BTreeSet<(u64, K)> {
+        self.all
+    }
+
     /// Alarms of the same time ring in the order of their keys.
     pub fn pop_due(&mut self, now: u64) -> Option<(u64, K)> {
         if self.next? > now {

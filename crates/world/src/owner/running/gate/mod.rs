@@ -45,13 +45,13 @@ pub use want::Want;
 use crate::ledger::{Claim, Role, Start};
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
+use crate::owner::schedule::alarms::Alarms;
 use holders::Holders;
 use lanternfall_model::{Name, Seeded};
 use leaves::Leaves;
 use line::Line;
 use questions::Presences;
 use sharing::Sharing;
-use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
@@ -110,10 +110,10 @@ pub struct Gates {
     /// Those whose lines may be able to move.
     stirred: Vec<Key>,
     /// When to test a waiter again, by its place in the line.
-    alarms: BTreeSet<(u64, u64, Key)>,
+    alarms: Alarms<(u64, Key)>,
     leaves: Leaves,
     /// When objects send their next tracers, and the knocks whose answers have yet to leave.
-    tracings: BTreeSet<(u64, Key)>,
+    tracings: Alarms<Key>,
     answered: Vec<(lanternfall_model::NodeId, crate::Knock)>,
     presences: Presences,
 }
@@ -168,7 +168,7 @@ impl Gates {
         if !self.stirred.is_empty() || !self.answered.is_empty() {
             return Some(0);
         }
-        self.alarms.first().map(|(ms, ..)| *ms).into_iter().chain(self.tracings.first().map(|(ms, _)| *ms)).min()
+        self.alarms.next().into_iter().chain(self.tracings.next()).min()
     }
 
     /// Gives a handler the place that its claim says. `rank` orders its declared letter among the others.

@@ -91,14 +91,13 @@ impl Owner {
         let due_ms = now_ms.max(tracing.last_ms + PAUSE_MS_MIN);
         if tracing.next_ms.is_none_or(|next_ms| due_ms < next_ms) {
             tracing.next_ms = Some(due_ms);
-            self.gates_mut().tracings.insert((due_ms, key));
+            self.gates_mut().tracings.set(due_ms, key);
         }
     }
 
     pub(super) fn send_due_tracers(&mut self, cx: &mut Context) {
         let now_ms = self.books.now_ms;
-        while self.gates().tracings.first().is_some_and(|(due_ms, _)| *due_ms <= now_ms) {
-            let (due_ms, key) = self.gates_mut().tracings.pop_first().expect("just seen");
+        while let Some((due_ms, key)) = self.gates_mut().tracings.pop_due(now_ms) {
             if self.gates().by_object.get(&key).is_some_and(|gate| gate.tracing.next_ms == Some(due_ms)) {
                 self.send_tracers(key, cx);
             }
@@ -126,7 +125,9 @@ impl Owner {
         let tracing = &mut self.gates_mut().open(key.clone()).tracing;
         let next_ms = (!letters.is_empty() || !keepers.is_empty()).then_some(now_ms + tracing.pause_ms);
         *tracing = Tracing { next_ms, last_ms: now_ms, pause_ms: PAUSE_MS_MAX.min(2 * tracing.pause_ms) };
-        self.gates_mut().tracings.extend(next_ms.map(|ms| (ms, key.clone())));
+        if let Some(next_ms) = next_ms {
+            self.gates_mut().tracings.set(next_ms, key.clone());
+        }
         // A letter may be able to pass by now, since a holder that has looked can be passed once it has ended a turn.
         letters.into_iter().for_each(|(place, _)| self.test_again(key.clone(), place));
         for keeper in keepers {

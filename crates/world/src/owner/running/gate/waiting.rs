@@ -149,8 +149,7 @@ impl Owner {
     }
 
     fn move_stirred_lines(&mut self, cx: &mut Context) {
-        while self.gates().alarms.first().is_some_and(|(ms, ..)| *ms <= self.books.now_ms) {
-            let (_, place, key) = self.gates_mut().alarms.pop_first().expect("just seen");
+        while let Some((_, (place, key))) = self.running.handlers.gates.alarms.pop_due(self.books.now_ms) {
             self.test_again(key, place);
         }
         self.send_due_tracers(cx);
@@ -246,9 +245,11 @@ impl Owner {
         let gates = self.gates_mut();
         let Some(waiter) = gates.by_object.get_mut(key).and_then(|gate| gate.line.get_mut(place)) else { return };
         if let Some(old_ms) = std::mem::replace(&mut waiter.alarm_ms, alarm_ms) {
-            gates.alarms.remove(&(old_ms, place, key.clone()));
+            gates.alarms.cancel(old_ms, (place, key.clone()));
         }
-        gates.alarms.extend(alarm_ms.map(|ms| (ms, place, key.clone())));
+        if let Some(alarm_ms) = alarm_ms {
+            gates.alarms.set(alarm_ms, (place, key.clone()));
+        }
     }
 
     pub(super) fn take_from_line(&mut self, key: &Key, place: u64) -> Option<Waiter> {
