@@ -1,7 +1,7 @@
 //! What the model must show.
 
 use lanternfall_rule::cases::{self, Case};
-use lanternfall_rule::{A, B, CONFLICT, Mistake, Rule, Scenario, TIMEOUT, Verdict, X, Y};
+use lanternfall_rule::{A, Ask, B, CONFLICT, Mistake, Op, Rule, Scenario, TIMEOUT, Verdict, X, Y};
 use lanternfall_rule::{generate, is_served_beside_a_failure, judge};
 use std::ops::Range;
 use std::sync::Mutex;
@@ -88,6 +88,14 @@ fn other_circles_end_in_conflict() {
     for Case { name, scenario, .. } in cases::circles_that_conflict() {
         assert!(sound(name, &scenario, Rule::AsWritten).can_conflict(), "{name}");
     }
+}
+
+#[test]
+fn a_former_leaf_is_refused_before_it_can_save_a_turn() {
+    let programs = vec![vec![Op::Call(B, 1)], vec![Op::Put(X), Op::Sleep, Op::Write(A, X, 1)]];
+    let scenario =
+        Scenario { programs, clients: vec![vec![Ask::Run(A, 0)]], is_redeployed: true, ..Scenario::default() };
+    assert!(sound("a former leaf", &scenario, Rule::AsWritten).can_conflict());
 }
 
 #[test]

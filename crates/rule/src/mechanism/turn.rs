@@ -154,7 +154,7 @@ impl Turn<'_> {
             return Some(Stop::CannotPass);
         }
         let is_enforced = !matches!(self.mistake, Mistake::LeafIsNotEnforced | Mistake::AnyCalleeIsALeaf);
-        if self.handler.is_leaf && op.is_some_and(|op| !op.suits_a_leaf()) && is_enforced {
+        if self.handler.is_leaf && !self.scenario.is_leaf(self.handler.program) && is_enforced {
             return Some(Stop::IsRefused);
         }
         let has_only_views_left =
