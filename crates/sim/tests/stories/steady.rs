@@ -156,3 +156,18 @@ fn a_lane_whose_events_end_in_order_refuses_none_however_little_time_they_have()
     let sent = Vec::from_iter((0..500).map(send));
     assert_eq!(shop.outcomes(sent).into_iter().find_map(Result::err), None);
 }
+
+#[test]
+fn a_buyer_who_browses_and_buys_is_served_after_a_failover_whenever_the_load_began() {
+    let unserved = |phase: u64| {
+        let (mut shop, events) = (Shop::new(40 * MS), ["browse", "buy"]);
+        shop.cluster.run_for(phase * 7 * MS);
+        shop.load(&events, 25, SECOND);
+        shop.cluster.crash(3, Crash::PowerLoss);
+        shop.load(&events, 25, 8 * SECOND);
+        let last = shop.load(&events, 25, 3 * SECOND);
+        shop.load(&events, 25, 2 * SECOND);
+        shop.outcomes(last).iter().filter(|outcome| outcome.is_err()).count()
+    };
+    assert_eq!(Vec::from_iter((0..8).map(unserved)), [0; 8]);
+}
