@@ -3,6 +3,7 @@
 use crate::strangers::{code, event, made_by};
 use crate::world::{World, world_of};
 use lanternfall_client::Call;
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Key, Op, Outcome, Transfer, Write};
 use lanternfall_model::{Code, Items, MS, Name, Packed, Principal, Role, SECOND, format_name, script_object_id};
@@ -399,6 +400,9 @@ fn one_holders_small_outcomes_leave_room_for_others_keys_when_the_operators_obje
     (0..50).for_each(|number| assert_eq!(yard.grow(&stock, "stores", number), None));
     yard.cluster.run_for(SECOND);
     assert_eq!(code(yard.keyed(game, &bob, event("glance", json!(null)), "glance")), None);
+    let is_served =
+        (0..1_000).all(|number| yard.keyed(game, &bob, event("glance", json!(null)), &format!("{number}")).is_ok());
+    known_bug(342, "it was locked out", || assert!(is_served, "it was locked out"));
 }
 
 #[test]

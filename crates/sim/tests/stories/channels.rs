@@ -3,6 +3,7 @@
 use crate::restore::{back_up, restore, restored};
 use crate::world::{World, world_of};
 use fastrand::Rng;
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::deliveries::FailedOp;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Create, Op, Reply};
@@ -393,4 +394,23 @@ fn sends_that_pass_a_flood_keep_their_order_when_batches_are_lost() {
         it.cluster.run_for(60 * SECOND);
         assert_eq!([&it.lamp, &slow].map(|id| it.cluster.field(id, "trail")), [trail(last), trail(400)], "seed {seed}");
     }
+}
+
+#[test]
+fn a_flood_that_is_spread_over_many_slow_objects_holds_up_no_other_send() {
+    let (mut it, slow) = flooded(0);
+    let ids = Vec::from_iter((0..60).map(|number| format!("{slow}{number}")));
+    for id in &ids {
+        let create = Create { script: Some("slow".into()), creator: Some("mallory".into()), ..Create::default() };
+        it.cluster.call(id, Op::Create(Box::new(create))).unwrap();
+    }
+    for id in &ids {
+        let _ = it.cluster.begin_event(&it.teller, "tell", json!({ "to": id, "first": 1, "last": 8 }));
+    }
+    it.cluster.event(&it.asker, "tell", json!({ "to": it.lamp, "first": 1, "last": 1 })).unwrap();
+    it.cluster.run_for(SECOND);
+    let early = it.cluster.field(&it.lamp, "trail");
+    it.cluster.run_for(60 * SECOND);
+    assert!(ids.iter().all(|id| it.cluster.field(id, "trail") == trail(8)));
+    known_bug(141, "it waited behind them", || assert_eq!(early, trail(1), "it waited behind them"));
 }
