@@ -101,8 +101,7 @@ impl Owner {
         self.forget_old_scripts(cx);
         self.running.waiting.forget_old_code();
         self.expire_settling(cx);
-        self.drop_overdue_parked(cx);
-        self.log_stuck_sends(cx);
+        self.sweep_lines(cx);
         self.advance_upgrades(cx);
         self.tidy_lanes();
         self.forget_old_orphans();

@@ -46,12 +46,9 @@ impl Owner {
             .count(cx.link.now, "refusals", || format!("first in shard {}: {}", self.books.shard, error.message));
     }
 
-    /// A resend that has joined a request by its key may wait for longer than the first caller.
     #[inline]
     pub(in crate::owner) fn is_overdue(&self, due_ms: Option<u64>, origin: &Origin) -> bool {
-        due_ms.is_some_and(|due_ms| {
-            due_ms <= self.books.now_ms && self.callers.keys.awaited_until(origin) <= self.books.now_ms
-        })
+        self.callers.keys.is_overdue(due_ms, origin, self.books.now_ms)
     }
 
     /// Gives the request back, unless it has been dropped.

@@ -54,8 +54,8 @@ impl Job {
 impl Owner {
     /// Whether an earlier event of its lane waits for the object to start. It must wait there too, or that one could
     /// later join the lane behind it.
-    pub(super) fn follows_parked_event(&mut self, job: &Job) -> bool {
-        let Some(parked) = self.schedule.queues.parked.get(&job.object) else { return false };
+    pub(in crate::owner) fn follows_parked_event(&mut self, job: &Job) -> bool {
+        let parked = self.schedule.queues.parked(&job.object);
         let is_earlier = |work: &Work| matches!(work, Work::Request(earlier) if job.shares_lane_with(earlier));
         let (follows, looks) = (parked.iter().any(is_earlier), parked.len());
         self.schedule.queues.charge(8 * looks);
@@ -72,7 +72,7 @@ impl Owner {
         let has_begun =
             has_code && self.books.start_timer(&job.object).is_none_or(|timer| timer.due_ms > self.books.timer_ms());
         let mut is_behind = false;
-        for work in self.schedule.queues.parked[&job.object].iter().filter(|_| job.source().is_some()) {
+        for work in self.schedule.queues.parked(&job.object).iter().filter(|_| job.source().is_some()) {
             match work {
                 Work::Request(it) if it.sent_by() != job.sent_by() => {}
                 // A later one is only there if this one has been let pass. Parking it again would put it behind that.
@@ -86,27 +86,16 @@ impl Owner {
 
     /// The object's start has to wait, so the plain requests that stood behind its events go on.
     pub(in crate::owner) fn let_plain_requests_go(&mut self, id: &Name) {
-        let (Some(parked), Some(object)) = (self.schedule.queues.parked.get_mut(id), self.books.objects.get(id)) else {
-            return;
-        };
-        let mut held = Set::default();
-        let passes = |work: &mut Work| {
-            let Work::Request(job) = work else { return false };
+        let Some(object) = self.books.objects.get(id) else { return };
+        let (queues, mut held) = (&mut self.schedule.queues, Set::default());
+        let plain = queues.take_parked(&id.into(), .., |job| {
             if !job.is_plain() && !job.is_event() {
                 held.insert(job.origin.session);
             }
             job.is_plain() && !held.contains(&job.origin.session)
-        };
-        let (plain, creator): (Vec<_>, _) =
-            (parked.extract_if(.., passes).collect(), self.books.kind_of(object).creator.clone());
-        if !plain.is_empty() {
-            for work in &plain {
-                let Work::Request(job) = work else { unreachable!("only requests pass") };
-                self.schedule.queues.uncount_parked(id, job);
-            }
-            let queue = self.schedule.queues.of_creator(&creator);
-            self.schedule.queues.put_back(queue, plain, self.schedule.queues.rounds.now);
-        }
+        });
+        let queue = queues.of_creator(&self.books.kind_of(object).creator);
+        queues.put_back(queue, plain.into_iter().map(Work::Request).collect(), queues.rounds.now);
     }
 
     pub(super) fn note_orphans(&mut self, id: &Name, queue: usize, now: Micros) {

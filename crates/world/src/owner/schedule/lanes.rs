@@ -14,20 +14,19 @@
 //! votes as they asked for them. `running::precedence` undoes one that would end early. A request that cannot be a draft,
 //! or that would only be outdated, does not start at all. It is parked until the lane has no *bar*.
 
-use crate::context::Context;
 use crate::owner::Owner;
 use crate::owner::schedule::alarms::Alarms;
 use crate::owner::schedule::pace::Pace;
 use crate::owner::schedule::queue::{Caller, Job, Work};
 use lanternfall_model::deliveries::{Kind, Stage};
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{MS, Map, Micros, Name, Seeded, format_name};
+use lanternfall_model::{MS, Map, Micros, Name, Seeded};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::hash::BuildHasher;
 
 /// A secret hash of the object and the sender, so that no one can aim at another's lane.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LaneId(u64);
 
 #[derive(Clone, Copy)]
@@ -59,7 +58,7 @@ pub struct Lanes {
     /// The lanes whose parked letters wait for sends in the ledger, each with its object and that one's creator.
     behind_logged_sends: Map<LaneId, (Name, Name)>,
     /// When those behind a client's burn or delete will have waited long enough, with its session and object.
-    impatient: Alarms<(u64, Name)>,
+    pub impatient: Alarms<(u64, Name)>,
 }
 
 /// A lane's handlers, oldest first. Most lanes have only a first, and so allocate nothing.
@@ -89,13 +88,6 @@ struct Barred {
     pace: Pace,
     /// It lasts while requests are parked, so that they do not wait anew for each burn among them.
     patient_until: Option<Micros>,
-}
-
-impl LaneId {
-    /// Its requests are parked under this. No id has a space.
-    pub fn name(self) -> Name {
-        format_name!(" {:x}", self.0)
-    }
 }
 
 impl Drafts {
@@ -147,6 +139,17 @@ impl Lanes {
         self.impatient.next()
     }
 
+    /// A session and an object, whose lane has waited long enough behind a burn or delete.
+    pub fn pop_impatient(&mut self, now: Micros) -> Option<(u64, Name)> {
+        loop {
+            let (due, (session, object)) = self.impatient.pop_due(now)?;
+            let barred = self.barred.get(&self.id(&object, Source::Client(session)));
+            if barred.and_then(|barred| barred.patient_until).is_some_and(|until| until <= due) {
+                return Some((session, object));
+            }
+        }
+    }
+
     pub fn has_bar(&self, lane: LaneId, bar: Bar) -> bool {
         self.barred.get(&lane).is_some_and(|barred| barred.has(bar))
     }
@@ -165,10 +168,10 @@ impl Lanes {
 impl Owner {
     /// The lane in which a request must wait, if any.
     #[inline]
-    pub(in crate::owner) fn lane_ahead_of(&mut self, job: &Job) -> Option<LaneId> {
+    pub(in crate::owner) fn lane_ahead_of(&mut self, job: &Job, is_call_back: bool) -> Option<LaneId> {
         let lanes = &self.schedule.lanes;
         match (job.source()?, &job.op) {
-            (Source::Object(sender), _) => self.lane_ahead_of_letter(job, sender),
+            (Source::Object(sender), _) => self.lane_ahead_of_letter(job, sender, is_call_back),
             _ if lanes.barred.is_empty() => None,
             (client, Op::Event { avatar, .. }) => {
                 let of_avatar = avatar.as_ref().map(|it| lanes.id(&job.object, Source::Avatar(job.origin.session, it)));
@@ -179,16 +182,15 @@ impl Owner {
         }
     }
 
-    fn lane_ahead_of_letter(&mut self, job: &Job, sender: &Name) -> Option<LaneId> {
+    fn lane_ahead_of_letter(&mut self, job: &Job, sender: &Name, is_call_back: bool) -> Option<LaneId> {
         let (lanes, queues) = (&self.schedule.lanes, &self.schedule.queues);
         if lanes.barred.is_empty() && lanes.drafts.is_empty() && self.books.undelivered.is_empty() {
             return None;
         }
         let lane = lanes.id(&job.object, Source::Object(sender));
-        let parked = (!queues.parked.is_empty()).then(|| queues.parked.get(&lane.name())).flatten();
-        let (drafts, parked) = (lanes.drafts.get(&lane), parked.map_or(&[][..], Vec::as_slice));
+        let (drafts, parked) = (lanes.drafts.get(&lane), queues.parked(lane));
         let has_logged_send = self.has_untried_send(&job.object, sender);
-        if (has_logged_send || lanes.has_bar(lane, Bar::Send)) && self.is_call_back(&job.object, job.callers()) {
+        if (has_logged_send || lanes.has_bar(lane, Bar::Send)) && is_call_back {
             let leads = |work: &Work| matches!(work, Work::Request(it) if it.is_declared_call() || !it.is_event());
             let has_call = drafts.is_some_and(|it| it.has_followers() || !lanes.has_bar(lane, Bar::Send));
             return (has_call || lanes.has_bar(lane, Bar::Plain) || parked.iter().any(leads)).then_some(lane);
@@ -233,29 +235,25 @@ impl Owner {
             return None;
         }
         let passed = passes.map_or(0, |bar| barred.bars[bar as usize]);
-        (barred.bars.iter().sum::<usize>() > passed || self.schedule.queues.is_parked(&lane.name())).then_some(lane)
+        (barred.bars.iter().sum::<usize>() > passed || self.schedule.queues.is_parked(lane)).then_some(lane)
     }
 
-    /// Parks a request, or refuses it if it would not reach the front in time.
-    pub(in crate::owner) fn park_in_lane(&mut self, lane: LaneId, job: Job, cx: &mut Context) {
-        if self.follows_parked_event(&job) {
-            return self.park_at_object(job, cx);
+    pub(in crate::owner) fn is_lane_too_slow(&self, lane: LaneId, job: &Job) -> bool {
+        let Some(barred) = self.schedule.lanes.barred.get(&lane) else { return false };
+        // The one that has set the bar comes first, and this one needs a turn of its own.
+        let ahead = self.schedule.queues.parked(lane).len() as u64 + 2;
+        // With no margin, a lane that is always full would serve each just as its client gives up.
+        let wait_ms = barred.pace.turn_time() * ahead * 9 / 8 / MS;
+        job.due_ms.is_some_and(|due_ms| due_ms < self.books.now_ms + wait_ms)
+    }
+
+    /// A client's request waits only so long behind its burn or delete.
+    pub(in crate::owner) fn begin_patience(&mut self, lane: LaneId, job: &Job, now: Micros) {
+        let lanes = &mut self.schedule.lanes;
+        if let Some(barred) = lanes.barred.get_mut(&lane).filter(|barred| job.is_ordered && barred.has(Bar::Plain)) {
+            let until = *barred.patient_until.get_or_insert(now + self.books.capacities.line_patience);
+            lanes.impatient.set(until, (job.origin.session, job.object.clone()));
         }
-        let (name, lanes) = (lane.name(), &mut self.schedule.lanes);
-        if let Some(barred) = lanes.barred.get_mut(&lane) {
-            // The one that has set the bar comes first, and this one needs a turn of its own.
-            let ahead = self.schedule.queues.parked.get(&name).map_or(0, Vec::len) as u64 + 2;
-            // With no margin, a lane that is always full would serve each just as its client gives up.
-            let wait_ms = barred.pace.turn_time() * ahead * 9 / 8 / MS;
-            if job.due_ms.is_some_and(|due_ms| due_ms < self.books.now_ms + wait_ms) {
-                return self.refuse_for_load(job, "too many of this client's requests are waiting for this object", cx);
-            }
-            if job.is_ordered && barred.has(Bar::Plain) {
-                let until = *barred.patient_until.get_or_insert(cx.link.now + self.books.capacities.line_patience);
-                lanes.impatient.set(until, (job.origin.session, job.object.clone()));
-            }
-        }
-        self.park_request(&name, job, cx);
     }
 
     pub(in crate::owner) fn set_bar(&mut self, lane: LaneId, bar: Bar, kind: u32) {
@@ -269,14 +267,14 @@ impl Owner {
 
     /// With the last bar of a kind, all that are parked go back to the queue. Those that are still barred park again.
     pub(in crate::owner) fn lift_bar(&mut self, lane: LaneId, bar: Bar, object: &Name) {
-        let (name, now) = (lane.name(), self.schedule.queues.rounds.now);
+        let now = self.schedule.queues.rounds.now;
         let Entry::Occupied(mut entry) = self.schedule.lanes.barred.entry(lane) else { unreachable!("it was set") };
         let barred = entry.get_mut();
         barred.bars[bar as usize] -= 1;
         if barred.has(bar) {
             return;
         }
-        if !self.schedule.queues.is_parked(&name) {
+        if !self.schedule.queues.is_parked(lane) {
             if barred.is_clear() {
                 entry.remove();
             }
@@ -292,11 +290,11 @@ impl Owner {
     }
 
     pub(in crate::owner) fn unpark_lane(&mut self, lane: LaneId, object: &Name, creator: &Name) {
-        let (name, now) = (lane.name(), self.schedule.queues.rounds.now);
-        let Some(parked) = self.schedule.queues.parked.get_mut(&name) else { return };
+        let now = self.schedule.queues.rounds.now;
+        let Some(parked) = self.schedule.queues.lines.get_mut(&lane.into()) else { return };
         // A request may have come from another lane after later ones. A logged send is older than all of them.
-        parked.sort_by_key(|work| if let Work::Request(job) = work { job.origin.seq } else { 0 });
-        let queue = self.requeue(&name, creator, now);
+        parked.works.sort_by_key(|work| if let Work::Request(job) = work { job.origin.seq } else { 0 });
+        let queue = self.requeue(lane, creator, now);
         self.note_orphans(object, queue, now);
     }
 
@@ -314,22 +312,6 @@ impl Owner {
         let lane = job.source().filter(|_| job.bars_its_lane()).map(|source| lanes.id(&job.object, source));
         if let Some(lane) = lane.filter(|lane| lanes.has_bar(*lane, Bar::Plain)) {
             self.lift_bar(lane, Bar::Plain, &job.object);
-        }
-    }
-
-    /// A verdict may need a failed server, and the requests behind a burn or delete do not.
-    pub(in crate::owner) fn hurry_lanes(&mut self, cx: &mut Context) {
-        while let Some((due, (session, object))) = self.schedule.lanes.impatient.pop_due(cx.link.now) {
-            let lanes = &self.schedule.lanes;
-            let barred = lanes.barred.get(&lanes.id(&object, Source::Client(session)));
-            if barred.and_then(|barred| barred.patient_until).is_none_or(|until| until > due) {
-                continue;
-            }
-            if self.is_mid_turn(&object) {
-                self.schedule.lanes.impatient.set(cx.link.now + MS, (session, object));
-            } else {
-                self.stop_settling(&object, session, cx);
-            }
         }
     }
 }

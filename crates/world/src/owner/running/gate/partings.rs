@@ -13,7 +13,7 @@ use crate::ledger::{Awaited, Footprint};
 use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::Handler;
-use crate::owner::schedule::queue::{Caller, Job, Work};
+use crate::owner::schedule::queue::{Caller, Job};
 use crate::{Parting, TracedLetter};
 use lanternfall_model::backup::Callers;
 use lanternfall_model::protocol::Reply;
@@ -152,8 +152,9 @@ impl Owner {
 
     fn refuse_job(&mut self, object: &Name, party: &Party, cx: &mut Context) {
         let job = match party {
-            Party::Parked(name, at) if let Work::Request(job) = self.schedule.queues.park(name).remove(*at) => {
-                self.schedule.queues.uncount_parked(name, &job);
+            Party::Parked(line, at)
+                if let Some(job) = self.schedule.queues.take_parked(line, *at..=*at, |_| true).pop() =>
+            {
                 job
             }
             Party::Write(place)

@@ -17,6 +17,7 @@ use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::Handler;
 use crate::owner::schedule::lanes::Source;
+use crate::owner::schedule::lines::Line;
 use crate::owner::schedule::queue::{Caller, Job, Work};
 use crate::{Aim, Parting, PeerMessage, Stop, TracedLetter, Tracer};
 use lanternfall_model::backup::Callers;
@@ -48,7 +49,7 @@ pub enum Party {
     /// A write, by its place in the line.
     Write(u64),
     /// A request, by the name under which it is parked and its position there.
-    Parked(Name, usize),
+    Parked(Line, usize),
 }
 
 /// What a party waits for first.
@@ -221,7 +222,9 @@ impl Owner {
     pub(super) fn job_of(&self, object: &Name, party: &Party) -> Option<&Job> {
         match party {
             Party::Write(place) if let Who::Write(job) = &self.gate_at(object)?.1.line.get(*place)?.who => Some(job),
-            Party::Parked(name, at) if let Work::Request(job) = self.schedule.queues.parked.get(name)?.get(*at)? => {
+            Party::Parked(line, at)
+                if let Work::Request(job) = self.schedule.queues.parked(line.clone()).get(*at)? =>
+            {
                 Some(job)
             }
             _ => None,
@@ -246,11 +249,11 @@ impl Owner {
         let mut looks = 0;
         let mut handlers = self.handlers_of(object).inspect(|_| looks += 1);
         let handler = handlers.find(|it| letter.is(it.start.origin.as_ref(), it.progress.callers.as_deref()));
-        let lane = self.schedule.lanes.id(object, Source::Object(&letter.sender)).name();
-        let parked = [&lane, object].into_iter().flat_map(|name| {
-            let works = self.schedule.queues.parked.get(name).into_iter().flatten().enumerate();
-            works.filter_map(|(at, work)| {
-                if let Work::Request(job) = work { Some((Party::Parked(name.clone(), at), job)) } else { None }
+        let lane = self.schedule.lanes.id(object, Source::Object(&letter.sender));
+        let parked = [Line::Lane(lane), object.into()].into_iter().flat_map(|line| {
+            let works = self.schedule.queues.parked(line.clone()).iter().enumerate();
+            works.filter_map(move |(at, work)| {
+                if let Work::Request(job) = work { Some((Party::Parked(line.clone(), at), job)) } else { None }
             })
         });
         let found = handler.map(|handler| Party::Handler(handler.id));
@@ -270,7 +273,7 @@ impl Owner {
         let job = self.job_of(object, party)?;
         match (party, job.caller.sender()) {
             (Party::Write(_), _) => self.keeper_of(object, &job.op, job.callers()).map(Next::Keeper),
-            (Party::Parked(name, _), _) if name == object => self.unfinished_start(object).map(Next::Start),
+            (Party::Parked(Line::Object(_), _), _) => self.unfinished_start(object).map(Next::Start),
             (_, sender) => {
                 let first = self.schedule.lanes.first_of_letters(object, sender?).map(Party::Handler);
                 let write =

@@ -1,0 +1,203 @@
+//! Whether there is room for a request. Every check of load that comes before the queue is made here, widest first:
+//!
+//! | Refuses | When |
+//! |---|---|
+//! | Every client | The `throttle` has no rate left |
+//! | Every long queue | The log or the held outputs are full |
+//! | One creator, or one of its guests | Its queue's `pressure` says so, or the guest's line is full |
+//! | Heavy creators, and then all | Their round's `pressure` says so |
+//! | One creator's large requests | They hold their share of memory |
+
+use super::{Caller, Job, LONG_QUEUE, Queue, Queues};
+use crate::owner::Owner;
+use crate::owner::schedule::pressure::PATIENCE;
+use crate::owner::schedule::throttle::Backlog;
+use lanternfall_model::limits::Capacities;
+use lanternfall_model::protocol::Op;
+use lanternfall_model::{Code, Error, Micros, Name};
+
+/// One creator's large changes can keep the log full, so each queue may have this many works waiting for it.
+const WORKS_BEHIND_LOG: usize = 64;
+/// How many cures a full queue takes at a time.
+const CURES: usize = 256;
+
+/// Where a request joins its queue.
+pub enum Entrance {
+    Back,
+    Front,
+}
+
+/// What a letter finds at its receiver.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Room {
+    Free,
+    /// It is taken, but its creator should begin no more such work.
+    Crowded,
+    /// It stays in its outbox.
+    Full,
+}
+
+impl Queue {
+    /// `rivals` is how many queues share the core with it, itself included.
+    #[inline]
+    fn has_room(&mut self, rivals: usize, most: usize, now: Micros) -> bool {
+        let Some((oldest, _)) = self.works.front() else { return true };
+        let length = self.works.len();
+        let is_long = length >= LONG_QUEUE || self.account.would_take_long(length * rivals);
+        length < most && self.pressure.has_room(*oldest, length, is_long, now)
+    }
+}
+
+impl Queues {
+    /// A guest's work runs in its host's turns, so a guest rests by being given no room.
+    fn has_room_for_guest(&self, host: usize, guest: &Name, most: &Capacities) -> bool {
+        let rest = self.position_of(guest).and_then(|own| self.all[own].account.rests_until(self.rounds.now));
+        rest.is_none() && self.all[host].guests.has_room(guest, most.guest_line)
+    }
+
+    /// `asker` is the creator who asks, if any.
+    #[inline]
+    fn check_room(
+        &mut self,
+        position: usize,
+        asker: Option<&Name>,
+        most: &Capacities,
+        now: Micros,
+    ) -> Result<(), Error> {
+        let has_room = self.all[position].guest(asker).map(|guest| self.has_room_for_guest(position, guest, most));
+        let (queue, rivals) = (&mut self.all[position], self.rounds.len(false).max(1));
+        if !has_room.unwrap_or_else(|| queue.has_room(rivals, most.queue_length, now)) {
+            return self.refuse(const { Name::new_static("creator queue is full") }, now);
+        }
+        let is_light = queue.account.is_light;
+        self.check_round(is_light, now)
+    }
+
+    #[inline]
+    fn check_round(&mut self, is_light: bool, now: Micros) -> Result<(), Error> {
+        if self.rounds.has_room(is_light) {
+            return Ok(());
+        }
+        self.refuse(const { Name::new_static("the shard is too busy") }, now)
+    }
+
+    #[inline]
+    fn refuse(&mut self, why: Name, now: Micros) -> Result<(), Error> {
+        self.refusing_until = now + PATIENCE;
+        Err(Code::Overloaded.because(why))
+    }
+
+    #[inline]
+    pub fn is_refusing(&self) -> bool {
+        self.rounds.now < self.refusing_until
+    }
+
+    /// One creator's long queue counts only if there is no other creator whom it could wrong.
+    pub fn backlog(&self) -> Backlog {
+        let oldest = if let [only] = &self.all[..] { only.oldest() } else { self.rounds.oldest_of_all() };
+        Backlog { wait: oldest.map_or(0, |oldest| self.rounds.now - oldest), is_refusing: self.is_refusing() }
+    }
+}
+
+impl Owner {
+    /// Charges a request for its room in the queue at `position`, or refuses it.
+    #[inline]
+    pub(in crate::owner) fn find_entrance(
+        &mut self,
+        job: &mut Job,
+        position: Option<usize>,
+        now: Micros,
+    ) -> Result<Entrance, Error> {
+        let load = if let Caller::Client(..) = job.caller { job.op.load() } else { 0 };
+        let entrance = match self.take_room(job, position, load, now) {
+            Ok(()) => Entrance::Back,
+            // A freeze can itself fill the log's room, and must still be ended.
+            Err(_) if matches!(&job.op, Op::Backup(request) if request.is_urgent()) => Entrance::Front,
+            Err(_) if self.may_cure(job, position) => Entrance::Front,
+            Err(error) => return Err(error),
+        };
+        self.schedule.throttle.count_taken(load, now);
+        Ok(entrance)
+    }
+
+    #[inline]
+    fn take_room(&mut self, job: &mut Job, position: Option<usize>, load: u32, now: Micros) -> Result<(), Error> {
+        if load > 0 {
+            self.schedule.throttle.check_room(now)?;
+        }
+        // A script's request is work already taken, and has waited for room before it came here.
+        if let Caller::Client(holder, _) = &job.caller {
+            self.check_room(position, holder.as_creator(), now)?;
+        }
+        let payer = job.caller.creator().filter(|_| !job.caller.is_exempt());
+        job.bulk = self.charge_bulk(payer, &job.object, &job.op)?;
+        Ok(())
+    }
+
+    /// Says whether the queue at `position` can take a request. `asker` is its creator, if any.
+    #[inline]
+    fn check_room(&mut self, position: Option<usize>, asker: Option<&Name>, now: Micros) -> Result<(), Error> {
+        if self.is_log_behind(position) {
+            return Err(Code::Overloaded.because("the shard's log is behind"));
+        }
+        let Some(position) = position else { return Ok(()) };
+        let queue = &self.schedule.queues.all[position];
+        if self.books.is_catching_up(now)
+            && queue.guest(asker).is_none()
+            && queue.works.len() < self.books.capacities.backlog_length
+        {
+            return Ok(());
+        }
+        self.schedule.queues.check_room(position, asker, &self.books.capacities, now)
+    }
+
+    #[inline]
+    fn is_log_behind(&self, position: Option<usize>) -> bool {
+        let is_short = |queue: &Queue| queue.works.len() + queue.guests.len() < WORKS_BEHIND_LOG;
+        (self.books.is_log_full() && !position.is_some_and(|position| is_short(&self.schedule.queues.all[position])))
+            || self.books.outputs().len() > self.books.capacities.queue_length
+    }
+
+    /// For a script's write or call, when its queue takes no new work. It may still use all of its creator's share: the
+    /// creator's own queue, or its line as a guest.
+    pub(in crate::owner) fn room_in_share(&self, id: &Name, creator: &Name, now: Micros) -> Room {
+        let (position, most) = (self.queue_of(id), &self.books.capacities);
+        if self.is_log_behind(position) {
+            return Room::Full;
+        }
+        let Some(queue) = position.map(|position| &self.schedule.queues.all[position]) else { return Room::Free };
+        match queue.guest(Some(creator)) {
+            Some(guest) if queue.guests.has_room(guest, most.guest_line) => Room::Free,
+            Some(_) => Room::Full,
+            None if queue.works.len() >= most.queue_length => Room::Full,
+            // Clients alone keep a long queue near `PATIENCE`, so a wait of twice that is the letters' doing.
+            None if queue.oldest().is_some_and(|oldest| now - oldest >= 2 * PATIENCE) => Room::Crowded,
+            None => Room::Free,
+        }
+    }
+
+    /// Whether the request may go to the head of a queue that has no room: it is the operator's or the creator's own
+    /// way out, and it would pass no request of its client's to the same object.
+    fn may_cure(&mut self, job: &Job, position: Option<usize>) -> bool {
+        let Caller::Client(holder, _) = &job.caller else { return false };
+        let has_place = |queue: &Queue| holder.controls(&queue.creator) && queue.cures.len() < CURES;
+        job.op.is_cure()
+            && position.is_none_or(|position| has_place(&self.schedule.queues.all[position]))
+            && !(job.is_ordered && self.callers.sessions.has_unanswered_before(&job.origin, &job.object))
+    }
+
+    /// As `check_room`, for the queue of the object's creator.
+    #[inline]
+    pub(in crate::owner) fn check_room_for(
+        &mut self,
+        id: &Name,
+        asker: Option<&Name>,
+        now: Micros,
+    ) -> Result<(), Error> {
+        // Among thousands of creators, finding the queue is most of what a refusal would cost.
+        if !self.books.is_catching_up(now) {
+            self.schedule.queues.check_round(true, now)?;
+        }
+        self.check_room(self.queue_of(id), asker, now)
+    }
+}
