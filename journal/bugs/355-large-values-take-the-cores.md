@@ -26,8 +26,19 @@ Each creator's account in a shard now counts its traffic as well as its time (`o
 A client's request brings 1 KiB with it, since the throttle already holds those back.
 
 The node's gauge of lateness sets one *share* for all creators (`intake.rs`). There is none while frames are on time. Once they are 15 ms late it halves every 50 ms, from 64 MiB to 64 KiB a second,
-and it doubles in each calm second. So no rate has to be guessed for the hardware, and the heaviest creators meet it first. A queue that is half a second ahead of the share leaves the rounds until it is not.
+and it doubles in each calm second. So no rate has to be guessed for the hardware, and the heaviest creators meet it first. A queue that is a second ahead of the share leaves the rounds until it is not.
 A guest pays for the turns that it starts at another creator's objects, and gets no room there while it is ahead.
+
+That much passed the test, but by luck: with the flood begun at eight other moments, four timed out. A count of bytes by kind of message showed why.
+
+| Leak | Cure |
+|---|---|
+| Letters that found no room went again every 50 ms, uncounted, and were up to two thirds of all bytes | A creator's channel goes again only as fast as the share allows |
+| Twenty least shares were still more than the machines could carry | A rest is longer for each other creator who rests on the node |
+| A window in which too few peers were heard counted as calm, so the share rose just when the node starved | Such a window changes nothing, and one very late window is enough for a cut |
+
+The test then passed at 24 moments of 24. The modest creator's writes have 50 KB each, so it meets the share too: most took 30 to 600 ms, and the slowest of each run 1.5 to 5.6 s.
+Letting the share grow back more slowly while many rest made all of them take seconds, and was dropped.
 
 | Another way | Why not |
 |---|---|

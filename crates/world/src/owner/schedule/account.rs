@@ -13,7 +13,7 @@ pub const MESSAGE_BYTES: i64 = 64;
 /// The throttle counts clients' requests, so each comes with this much traffic paid for.
 pub const PREPAID_BYTES: i64 = 1 << 10;
 /// How far ahead of its share a creator may get before it rests.
-const CREDIT: Micros = 500 * MS;
+const CREDIT: Micros = SECOND;
 /// Further debt is forgiven, so that one large turn does not time a creator's clients out.
 const LONGEST_REST: Micros = 1_500 * MS;
 
@@ -49,9 +49,14 @@ impl Account {
     }
 
     /// `share` is in bytes a second. Work that causes less than was prepaid has negative `bytes`.
-    pub fn charge_traffic(&mut self, bytes: i64, share: f64, now: Micros) {
+    ///
+    /// Enough greedy creators would fill any machine with their shares. So a rest is longer for each of the `others` that are
+    /// resting already, and a crowd of them gets only a few shares in all.
+    pub fn charge_traffic(&mut self, bytes: i64, share: f64, others: usize, now: Micros) {
         let span = (bytes as f64 * SECOND as f64 / share) as i64;
-        self.paid_at = self.paid_at.max(now).saturating_add_signed(span).min(now + CREDIT + LONGEST_REST);
+        let paid_at = self.paid_at.max(now).saturating_add_signed(span);
+        let (new_debt, others) = (paid_at.saturating_sub(self.paid_at.max(now + CREDIT)), others as u64);
+        self.paid_at = (paid_at + others * new_debt).min(now + CREDIT + (1 + others) * LONGEST_REST);
     }
 
     #[inline]
@@ -69,7 +74,7 @@ mod tests {
         let (mut account, mut total) = (Account::default(), 0);
         for now in (0..60 * SECOND).step_by(MS as usize) {
             if account.rests_until(now).is_none() {
-                account.charge_traffic(bytes, share, now);
+                account.charge_traffic(bytes, share, 0, now);
                 total += bytes;
             }
         }
