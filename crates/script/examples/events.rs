@@ -181,6 +181,27 @@ fn time_events((name, source, handler): (&str, &str, &str), once: bool, host: &m
     println!("{name:12} median {:5} ns, batches {best} to {worst}; counted {cost}", times_ns[12]);
 }
 
+/// Runs the scripts of `town` in random order, as a node would: purchases wait, and other work empties the nearer caches.
+fn time_mix() {
+    let scripts = TOWN.map(|(script, _)| compile(script, &town_bundle(script)).unwrap());
+    let (mut engine, mut random, host) = (Engine::new(Some(now_us)), fastrand::Rng::with_seed(1), &mut town_host());
+    let (mut other_work, mut waiting) = (vec![0u8; 2 << 20], Vec::new());
+    let mut times = Vec::from_iter((0..3_000).map(|_| {
+        let events =
+            [0; 100].map(|_| random.usize(..TOWN.len())).map(|at| (at, event(TOWN[at].1, random.usize(..BATCH))));
+        other_work.iter_mut().step_by(64).for_each(|byte| *byte = std::hint::black_box(byte.wrapping_add(1)));
+        let start = Instant::now();
+        for turn in waiting.drain(..) {
+            finish(&mut engine, turn, host);
+        }
+        let turns = events.iter().map(|(at, event)| engine.start(&scripts[*at], event, host));
+        waiting.extend(turns.filter(|turn| !matches!(turn.end, TurnEnd::Finished { .. })));
+        start.elapsed() / events.len() as u32
+    }));
+    times.sort_unstable();
+    println!("mix          median {:?}, best tenth {:?}", times[times.len() / 2], times[times.len() / 10]);
+}
+
 /// Keeps 100,000 purchases suspended, and times each step of ending one and starting another.
 fn time_crowd(script_count: usize, host: &mut Idle) {
     let mut compiler = Compiler::new(|| {
@@ -223,6 +244,7 @@ fn main() {
     let once = std::env::args().nth(2).is_some_and(|mode| mode == "once");
     match std::env::args().nth(1).as_deref() {
         Some("compiler") => serve_compiles().unwrap(),
+        Some("mix") => time_mix(),
         Some("crowd") => [1, 20_000].into_iter().for_each(|scripts| time_crowd(scripts, host)),
         wanted => {
             let cases = CASES.into_iter().filter(|(name, ..)| wanted.is_none_or(|wanted| wanted == *name));
