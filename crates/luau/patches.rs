@@ -159,12 +159,6 @@ const STUBS: &[Patch] = &[
 
 /// These change no result.
 const SHORTCUTS: &[Patch] = &[
-    // Ids are often of one length, so comparing hashes first saves most calls to `memcmp`.
-    (
-        "lstring.cpp",
-        "L->global->strt.size)]; el != NULL; el = el->next)\n        {\n            if (",
-        "$0el->hash == h && ",
-    ),
     // `self.state` is an empty table with native metamethods. Luau has a short way to call those, but only for userdata.
     (
         "lvmexecute.cpp",

@@ -7,11 +7,21 @@
 #include "lgc.cpp"
 #include "lmem.cpp"
 #include "lobject.cpp"
-#include "lstring.cpp"
 #include "ltable.cpp"
 #include "ltm.cpp"
 #include "ludata.cpp"
 #include "lvmutils.cpp"
+
+#define luaS_resize stockResize
+#define luaS_newlstr unusedNewString
+#define luaS_buffinish unusedFinishBuffer
+#define luaS_free unusedFreeString
+#include "lstring.cpp"
+#undef luaS_resize
+#undef luaS_newlstr
+#undef luaS_buffinish
+#undef luaS_free
+#include "strings.h"
 
 extern "C" void lanternfall_open_nursery(lua_State* L)
 {
@@ -37,7 +47,7 @@ extern "C" __attribute__((flatten)) bool lanternfall_close_nursery(lua_State* ma
         if (frees && isyoung(object))
             freeobj(main, object, page);
         else
-            object->gch.marked &= ~YOUNG;
+            makeOld(main, object);
     }
     nursery.isOpen = false;
     nursery.count = 0;
@@ -45,10 +55,25 @@ extern "C" __attribute__((flatten)) bool lanternfall_close_nursery(lua_State* ma
     return frees;
 }
 
-// These three need no room on a stack.
-extern "C" __attribute__((flatten)) TString* lanternfall_new_string(lua_State* L, const char* text, size_t length)
+// No other kind of object may grow old alone, since it could hold young ones.
+extern "C" void lanternfall_keep_string(lua_State* L, TString* string)
 {
-    return luaS_newlstr(L, text, length);
+    makeOld(L, obj2gco(string));
+}
+
+// For one that is never collected. No later string will be the same one.
+extern "C" void lanternfall_hide_string(lua_State* L, TString* string)
+{
+    L->global->strt.nuse -= unlinkstr(L, string);
+    string->next = nullptr;
+}
+
+// These three need no room on a stack.
+extern "C" TString* lanternfall_new_string(lua_State* L, const char* text, size_t length, size_t* passed)
+{
+    TString* string = luaS_newlstr(L, text, length);
+    *passed = L->global->nursery.stringsPassed;
+    return string;
 }
 
 extern "C" __attribute__((flatten)) LuaTable* lanternfall_new_table(lua_State* L, int elements, int fields)

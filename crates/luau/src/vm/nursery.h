@@ -19,6 +19,10 @@ struct Nursery
     int anchors;
     // The block that is about to be initialised, if it has been listed.
     void* newest;
+    // See `strings.h`. The first counts the steps of the last search.
+    size_t stringsPassed;
+    TString* strings[128];
+    uint8_t oldBits[16384];
     struct Entry
     {
         GCObject* object;

@@ -4,7 +4,6 @@
 //! the others, both in the VM's table of strings and in a table that has them as keys. One value can hold enough to
 //! stall a node, so every string and key that the engine makes pays for the chain that it met.
 
-use super::layout::{RawString, RawThread};
 use super::{Stack, Val};
 use mlua::ffi;
 
@@ -14,7 +13,8 @@ const FREE_LINKS: usize = 16;
 const LINK_COST: usize = 8;
 
 unsafe extern "C-unwind" {
-    fn lanternfall_new_string(raw: *mut ffi::lua_State, text: *const u8, length: usize) -> *const RawString;
+    fn lanternfall_new_string(raw: *mut ffi::lua_State, text: *const u8, length: usize, passed: *mut usize) -> *mut u8;
+    fn lanternfall_hide_string(raw: *mut ffi::lua_State, string: *mut u8);
 }
 
 impl<'a> Stack<'a> {
@@ -23,44 +23,19 @@ impl<'a> Stack<'a> {
         self.push(self.new_text(text.as_ref()));
     }
 
+    #[inline]
     pub fn new_text(self, text: &[u8]) -> Val<'a> {
-        let strings = unsafe { (*self.raw.cast::<RawThread>()).strings };
-        let before = unsafe { (*strings).count };
-        let string = unsafe { lanternfall_new_string(self.raw, text.as_ptr(), text.len()) };
-        // Luau has passed the whole bucket for a new string, and stopped at an old one.
-        let (value, is_new) =
-            (Val::new(ffi::LUA_TSTRING, string.expose_provenance() as u64), unsafe { (*strings).count } != before);
-        let passed = self.bucket_of(value).take_while(|other| is_new || *other != string);
-        self.charge_for_chain(passed.count(), text.len());
-        value
+        let mut passed = 0;
+        let string = unsafe { lanternfall_new_string(self.raw, text.as_ptr(), text.len(), &mut passed) };
+        self.charge_for_chain(passed, text.len());
+        Val::new(ffi::LUA_TSTRING, string.expose_provenance() as u64)
     }
 
     /// Takes Luau's own string for `__mode` out of the VM's table of strings. The collector knows that key by its address,
     /// so no key that a script makes is that one, and no table is ever weak. Luau never collects the string, and allows
     /// for one that is in no bucket when it closes.
     pub(super) fn forbid_weak_tables(self) {
-        let mode = self.new_text(b"__mode");
-        let (own, before) =
-            (mode.pointer::<RawString>(), self.bucket_of(mode).take_while(|it| it.addr() != mode.identity()).last());
-        unsafe {
-            let strings = (*self.raw.cast::<RawThread>()).strings.cast_mut();
-            let bucket =
-                (*strings).buckets.cast_mut().add((*own).hash as usize & ((*strings).bucket_count as usize - 1));
-            let link = before.map_or(bucket, |before| &raw mut (*before.cast_mut()).next_in_bucket);
-            *link = std::mem::take(&mut (*own).next_in_bucket);
-            (*strings).count -= 1;
-        }
-    }
-
-    /// The strings that share a bucket with this one, in Luau's order.
-    #[inline]
-    pub(super) fn bucket_of(self, string: Val<'a>) -> impl Iterator<Item = *const RawString> {
-        let present = |string: *const RawString| (!string.is_null()).then_some(string);
-        let first = unsafe {
-            let strings = &*(*self.raw.cast::<RawThread>()).strings;
-            *strings.buckets.add((*string.pointer::<RawString>()).hash as usize & (strings.bucket_count as usize - 1))
-        };
-        std::iter::successors(present(first), move |string| present(unsafe { (**string).next_in_bucket }))
+        unsafe { lanternfall_hide_string(self.raw, self.new_text(b"__mode").pointer()) }
     }
 
     /// `bytes` is how much may have been compared at each link.

@@ -65,7 +65,7 @@ impl<'a> Stack<'a> {
         if unsafe { string.is_young() } && entry.missed != missed {
             slot.set(Entry { missed, ..entry });
         } else {
-            unsafe { string.make_old() };
+            unsafe { self.make_old(string) };
             slot.set(Entry { words, length, missed, string: string.identity() as u64 });
         }
         string

@@ -1,12 +1,13 @@
 //! Frees a handler's objects as soon as it ends. `lanternfall_luau`'s `nursery.h` says when that is safe.
 
-use super::{Thread, Val, Vm};
+use super::{Stack, Thread, Val, Vm};
 use mlua::ffi::lua_State;
 use std::ptr;
 
 const YOUNG: u8 = 0x10;
 
-unsafe extern "C" {
+unsafe extern "C-unwind" {
+    fn lanternfall_keep_string(raw: *mut lua_State, string: *mut u8);
     fn lanternfall_open_nursery(main: *mut lua_State);
     fn lanternfall_close_nursery(main: *mut lua_State, ended: *mut lua_State) -> bool;
 }
@@ -32,11 +33,12 @@ impl Val<'_> {
     pub(super) unsafe fn is_young(self) -> bool {
         unsafe { *self.pointer::<u8>().add(1) & YOUNG != 0 }
     }
+}
 
-    /// Leaves a string to the collector. No other object may grow old alone, since it could hold young ones.
-    #[inline]
-    pub(super) unsafe fn make_old(self) {
-        unsafe { *self.pointer::<u8>().add(1) &= !YOUNG }
+impl Stack<'_> {
+    /// Leaves a string to the collector.
+    pub(super) unsafe fn make_old(self, string: Val) {
+        unsafe { lanternfall_keep_string(self.raw, string.pointer()) }
     }
 }
 
