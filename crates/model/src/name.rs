@@ -4,42 +4,14 @@
 //! cost, mostly in checking UTF-8 and in hashing bytes of unknown length. Here a short name is a fixed, zero-padded
 //! array, and ASCII needs no further check.
 
+use crate::small_bytes::SmallBytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use std::hash::{BuildHasher, Hash, Hasher};
-use std::{borrow::Borrow, borrow::Cow, cmp::Ordering, fmt, ops::Deref, sync::Arc};
-
-pub(crate) const INLINE_BYTES: usize = 22;
-
-/// At most `INLINE_BYTES`, with zeros after them. It loads whole words, since a call to `memcpy` costs several times as
-/// much, and stalls the next read of the array.
-#[inline(always)]
-pub(crate) fn padded(bytes: &[u8]) -> [u8; INLINE_BYTES] {
-    let length = bytes.len();
-    let words = if let (Some(first), Some(last)) = (bytes.first_chunk(), bytes.last_chunk()) {
-        let (first, tail) = (u64::from_le_bytes(*first), u64::from_le_bytes(*last) >> 8 >> (56 - length % 8 * 8));
-        bytes[8..].first_chunk().map_or([first, tail, 0], |second| [first, u64::from_le_bytes(*second), tail])
-    } else if let (Some(first), Some(last)) = (bytes.first_chunk(), bytes.last_chunk()) {
-        [u64::from(u32::from_le_bytes(*first)) | u64::from(u32::from_le_bytes(*last)) << (8 * (length - 4)), 0, 0]
-    } else {
-        [bytes.iter().rev().fold(0, |word, byte| word << 8 | u64::from(*byte)), 0, 0]
-    };
-    let mut padded = [0; INLINE_BYTES];
-    padded[..8].copy_from_slice(&words[0].to_le_bytes());
-    padded[8..16].copy_from_slice(&words[1].to_le_bytes());
-    padded[16..].copy_from_slice(&words[2].to_le_bytes()[..INLINE_BYTES - 16]);
-    padded
-}
+use std::{borrow::Borrow, borrow::Cow, cmp::Ordering, fmt, ops::Deref};
 
 /// An object id, the name of a handler, item, script or creator, or an error's message.
 #[derive(Clone, PartialEq, Eq)]
-pub struct Name(Storage);
-
-/// Text that fits inline is always inline, so equal names have equal storage.
-#[derive(Clone, PartialEq, Eq)]
-enum Storage {
-    Inline(u8, [u8; INLINE_BYTES]),
-    Shared(Arc<str>),
-}
+pub struct Name(SmallBytes);
 
 #[macro_export]
 macro_rules! format_name {
@@ -49,43 +21,37 @@ macro_rules! format_name {
 impl Name {
     #[inline]
     pub fn new(text: impl AsRef<str>) -> Name {
-        let text = text.as_ref();
-        if text.len() <= INLINE_BYTES { Name::inline(text.as_bytes()) } else { Name(Storage::Shared(text.into())) }
+        Name(SmallBytes::new(text.as_ref().as_bytes()))
     }
 
     /// For constants, of 22 bytes at most.
     #[inline]
     pub const fn new_static(text: &str) -> Name {
-        let mut bytes = [0; INLINE_BYTES];
-        bytes.split_at_mut(text.len()).0.copy_from_slice(text.as_bytes());
-        Name(Storage::Inline(text.len() as u8, bytes))
-    }
-
-    /// `text` must be UTF-8.
-    #[inline]
-    fn inline(text: &[u8]) -> Name {
-        Name(Storage::Inline(text.len() as u8, padded(text)))
+        Name(SmallBytes::constant(text.as_bytes()))
     }
 
     #[inline]
     #[allow(unsafe_code)]
     pub fn as_str(&self) -> &str {
-        match &self.0 {
-            // SAFETY: this variant is made only from a `str`, or from bytes checked to be ASCII.
-            Storage::Inline(length, bytes) => unsafe { str::from_utf8_unchecked(&bytes[..usize::from(*length)]) },
-            Storage::Shared(text) => text,
+        // SAFETY: a name is made only from a `str`, or from bytes checked to be UTF-8.
+        unsafe { str::from_utf8_unchecked(self.0.get()) }
+    }
+
+    #[inline]
+    fn from_utf8(bytes: &[u8]) -> Result<Name, std::str::Utf8Error> {
+        let bytes = SmallBytes::new(bytes);
+        if bytes.words().is_none_or(|[first, second, third]| (first | second | third) & 0x8080_8080_8080_8080 != 0) {
+            str::from_utf8(bytes.get())?;
         }
+        Ok(Name(bytes))
     }
 
     /// A hash for tables whose keys are all names. It differs from `Hash`, which must agree with `str`'s.
     #[inline]
     pub fn quick_hash(&self, hasher: &impl BuildHasher) -> u64 {
-        match &self.0 {
-            Storage::Inline(_, bytes) => {
-                let (head, tail) = (bytes.first_chunk().expect("16 of 22"), bytes.last_chunk().expect("8 of 22"));
-                hasher.hash_one((u128::from_le_bytes(*head), u64::from_le_bytes(*tail)))
-            }
-            Storage::Shared(text) => hasher.hash_one(text),
+        match self.0.words() {
+            Some([first, second, third]) => hasher.hash_one((u128::from(first) | u128::from(second) << 64, third)),
+            None => hasher.hash_one(self.as_str()),
         }
     }
 }
@@ -207,11 +173,7 @@ impl<'de> Deserialize<'de> for Name {
         if deserializer.is_human_readable() {
             return String::deserialize(deserializer).map(Name::new);
         }
-        let name = |bytes: &[u8]| match bytes.len() <= INLINE_BYTES && bytes.is_ascii() {
-            true => Ok(Name::inline(bytes)),
-            false => str::from_utf8(bytes).map(Name::new),
-        };
-        crate::reader::from_bytes(deserializer, name)?.map_err(de::Error::custom)
+        crate::reader::from_bytes(deserializer, Name::from_utf8)?.map_err(de::Error::custom)
     }
 }
 
@@ -229,14 +191,6 @@ mod tests {
             for b in &texts {
                 assert_eq!((name == Name::new(b), name.cmp(&Name::new(b))), (a == b, a.cmp(b)));
             }
-        }
-    }
-
-    #[test]
-    fn padding_keeps_each_byte_in_its_place() {
-        for length in 0..=INLINE_BYTES {
-            let expected: [u8; INLINE_BYTES] = std::array::from_fn(|at| if at < length { 200 + at as u8 } else { 0 });
-            assert_eq!(padded(&expected[..length]), expected);
         }
     }
 

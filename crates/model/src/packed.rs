@@ -10,10 +10,10 @@
 //!
 //! Readers never panic on malformed bytes. Bytes from a client must still pass [`Packed::check`] before use.
 
-use crate::name::{INLINE_BYTES, padded};
+use crate::small_bytes::SmallBytes;
 use crate::{Code, Error, limits, whole};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use std::{cmp::Ordering, fmt, sync::Arc};
+use std::{cmp::Ordering, fmt};
 
 const FALSE: u8 = 1;
 const TRUE: u8 = 2;
@@ -31,14 +31,8 @@ const SAVED_BYTES: usize = 16 * limits::VALUE_BYTES;
 const SAVED_DEPTH: usize = 2 * limits::VALUE_DEPTH;
 
 /// An encoded value that is cheap to clone. The default is nil.
-#[derive(Clone)]
-pub struct Packed(Storage);
-
-#[derive(Clone)]
-enum Storage {
-    Inline(u8, [u8; INLINE_BYTES]),
-    Shared(Arc<[u8]>),
-}
+#[derive(Clone, PartialEq, Eq)]
+pub struct Packed(SmallBytes);
 
 /// One level of a value, decoded. Text and keys are UTF-8 in any value that passed `check`.
 #[derive(Clone, Copy, Debug)]
@@ -110,11 +104,11 @@ fn whole_of(number: f64) -> Option<i64> {
     ((whole as f64).to_bits() == number.to_bits() && whole.unsigned_abs() <= limits::COUNT_END).then_some(whole)
 }
 
-/// A number's encoding, and its length.
+/// A number's encoding, first byte lowest, and its length.
 #[inline]
-fn spell_number(number: f64) -> ([u8; 16], usize) {
+fn spell_number(number: f64) -> (u128, usize) {
     let Some(whole) = whole_of(number) else {
-        return ((u128::from(number.to_bits()) << 8 | u128::from(FLOAT)).to_le_bytes(), 9);
+        return (u128::from(number.to_bits()) << 8 | u128::from(FLOAT), 9);
     };
     // `COUNT_END` keeps it to eight bytes.
     let (mut rest, mut varint, mut shift) = (((whole << 1) ^ (whole >> 63)) as u64, 0, 0);
@@ -122,7 +116,7 @@ fn spell_number(number: f64) -> ([u8; 16], usize) {
         varint |= (rest & 0x7f | 0x80) << shift;
         (rest, shift) = (rest >> 7, shift + 8);
     }
-    ((u128::from(varint | rest << shift) << 8 | u128::from(INTEGER)).to_le_bytes(), 2 + shift / 8)
+    (u128::from(varint | rest << shift) << 8 | u128::from(INTEGER), 2 + shift / 8)
 }
 
 impl<'a> Iterator for Elements<'a> {
@@ -260,7 +254,7 @@ impl Writer {
     #[inline]
     pub fn number(&mut self, value: f64) {
         let ((bytes, length), start) = (spell_number(value), self.0.len());
-        self.0.extend_from_slice(&bytes);
+        self.0.extend_from_slice(&bytes.to_le_bytes());
         self.0.truncate(start + length);
     }
 
@@ -343,15 +337,12 @@ thread_local! {
 }
 
 impl Packed {
-    pub const NIL: Packed = Packed(Storage::Inline(0, [0; INLINE_BYTES]));
-    pub const EMPTY_MAP: Packed = Packed(Storage::Inline(1, [MAP; INLINE_BYTES]));
+    pub const NIL: Packed = Packed(SmallBytes::constant(&[]));
+    pub const EMPTY_MAP: Packed = Packed(SmallBytes::constant(&[MAP]));
 
     #[inline]
     pub fn from_bytes(bytes: &[u8]) -> Packed {
-        if bytes.len() > INLINE_BYTES {
-            return Packed(Storage::Shared(bytes.into()));
-        }
-        Packed(Storage::Inline(bytes.len() as u8, padded(bytes)))
+        Packed(SmallBytes::new(bytes))
     }
 
     /// Builds a value in a reused buffer.
@@ -364,14 +355,15 @@ impl Packed {
         packed
     }
 
+    #[inline]
     pub const fn bool(value: bool) -> Packed {
-        Packed(Storage::Inline(1, [if value { TRUE } else { FALSE }; INLINE_BYTES]))
+        Packed(SmallBytes::constant(&[if value { TRUE } else { FALSE }]))
     }
 
     #[inline]
     pub fn number(value: f64) -> Packed {
         let (bytes, length) = spell_number(value);
-        Packed(Storage::Inline(length as u8, padded(&bytes)))
+        Packed(SmallBytes::of_words([bytes as u64, (bytes >> 64) as u64, 0], length))
     }
 
     pub fn text(value: &str) -> Packed {
@@ -393,10 +385,7 @@ impl Packed {
 
     #[inline]
     pub fn bytes(&self) -> &[u8] {
-        match &self.0 {
-            Storage::Inline(length, bytes) => &bytes[..*length as usize],
-            Storage::Shared(bytes) => bytes,
-        }
+        self.0.get()
     }
 
     #[inline]
@@ -407,8 +396,8 @@ impl Packed {
     /// Starts loading its bytes into the processor's cache, if they lie elsewhere.
     #[inline]
     pub fn prefetch(&self) {
-        if let Storage::Shared(bytes) = &self.0 {
-            crate::prefetch(&**bytes);
+        if self.0.words().is_none() {
+            crate::prefetch(self.bytes());
         }
     }
 
@@ -446,11 +435,7 @@ impl Packed {
         if zigzag == 0 || zigzag.ilog2() as usize / 7 + 1 != length {
             return false;
         }
-        let bytes = match &mut self.0 {
-            Storage::Inline(_, bytes) => &mut bytes[..],
-            Storage::Shared(bytes) => Arc::make_mut(bytes),
-        };
-        for byte in &mut bytes[at..at + length] {
+        for byte in &mut self.0.make_mut()[at..at + length] {
             *byte = zigzag as u8 & 0x7f | u8::from(zigzag >= 0x80) << 7;
             zigzag >>= 7;
         }
@@ -559,14 +544,6 @@ impl Default for Packed {
         Packed::NIL
     }
 }
-
-impl PartialEq for Packed {
-    fn eq(&self, other: &Packed) -> bool {
-        self.bytes() == other.bytes()
-    }
-}
-
-impl Eq for Packed {}
 
 impl fmt::Debug for Packed {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
