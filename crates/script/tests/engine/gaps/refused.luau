@@ -264,7 +264,7 @@ function script.tests_an_old_value(self)
 end
 
 function script.sells_twice_after_one_test(self)
-    assert(self.state.stock >= 2)
+    assert(self.state.stock >= 2, "sold out")
     self.state.stock -= 1
     world.sleep(100)
     self.state.stock -= 1 -- refused
