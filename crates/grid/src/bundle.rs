@@ -17,6 +17,8 @@ pub struct PacketHead {
     pub echo_age: Micros,
     /// The period of the sender's beat, or 0.
     pub period: Micros,
+    /// The sender, or one of its clients, has callers that wait for each answer.
+    pub is_hurried: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,7 +50,7 @@ pub struct Target {
 }
 
 impl Target {
-    /// Without it, the bundle only acknowledges, and takes no number.
+    /// Without it, the bundle takes no number. It only acknowledges, or carries beacons.
     pub const NUMBERED: u8 = 1;
     /// The sender has been waiting for an acknowledgement, so the usual paths back may be broken.
     pub const RESENT: u8 = 2;

@@ -27,6 +27,8 @@ pub(crate) enum Command<'a> {
         stamp: Micros,
         to: Cow<'a, [NodeId]>,
         class: Class,
+        /// If it is a beacon, the path whose turn it is.
+        beacon_path: Option<u8>,
         #[serde(with = "serde_bytes")]
         frame: &'a [u8],
     },
@@ -46,6 +48,7 @@ pub(crate) enum Command<'a> {
     World(u32),
     /// The node has said all that it will in this beat.
     Answer(Beat),
+    Hurry,
 }
 
 /// A node's output, until its switch has room for it. Each class waits in its own line, and so do frames for clients.
@@ -69,6 +72,11 @@ impl Commands {
         (self.is_held, self.answer) = (false, Some(beat));
     }
 
+    /// Has the machine keep its beats short, or do without, for a moment.
+    pub fn hurry(&mut self) {
+        self.put(Command::Hurry);
+    }
+
     /// Receivers learn that the frames which follow were sent no earlier than this.
     pub fn set_stamp(&mut self, now: Micros) {
         self.stamp = now;
@@ -88,7 +96,13 @@ impl Commands {
     }
 
     pub fn multicast(&mut self, to: &[NodeId], class: Class, frame: &[u8]) {
-        self.put(Command::Multicast { stamp: self.stamp, to: to.into(), class, frame });
+        self.put(Command::Multicast { stamp: self.stamp, to: to.into(), class, beacon_path: None, frame });
+    }
+
+    /// `number` rises by one from each of a series of beacons to the next.
+    pub fn beacon(&mut self, to: &[NodeId], number: u64, frame: &[u8]) {
+        let (class, beacon_path) = (Class::Streams, Some(number as u8 % 2));
+        self.put(Command::Multicast { stamp: self.stamp, to: to.into(), class, beacon_path, frame });
     }
 
     pub fn send_to_client(&mut self, client: StationId, frame: &[u8]) {

@@ -85,11 +85,18 @@ impl Topology {
         self.positions.get(&id).map(|position| &self.machines[*position])
     }
 
-    /// How many rows or columns there are, whichever is more, if the grid has two dimensions.
-    pub fn side(&self) -> Option<usize> {
-        let [rows] = &self.planes[..] else { return None };
-        let columns = rows.iter().map(Vec::len).max()?;
-        (rows.len().min(columns) > 1).then_some(rows.len().max(columns))
+    /// Also the most hops between two machines.
+    pub fn dimensions(&self) -> usize {
+        match &self.planes[..] {
+            [] => 1,
+            [rows] => rows.len().min(2),
+            _ => 3,
+        }
+    }
+
+    /// How many columns, rows of a plane or planes there are, whichever is most.
+    pub fn side(&self) -> usize {
+        self.machines.iter().flat_map(|machine| machine.place).max().map_or(0, |last| last + 1)
     }
 
     fn at(&self, [x, y, z]: Place) -> &Machine {

@@ -4,7 +4,7 @@ use crate::{Code, Error};
 use serde::{Deserialize, Serialize};
 
 /// Exchanged when a connection opens. Raise it with any change to a message's encoding.
-pub const VERSION: u16 = 4;
+pub const VERSION: u16 = 5;
 
 /// Appends one message to a frame.
 #[inline]

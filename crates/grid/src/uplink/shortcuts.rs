@@ -1,7 +1,8 @@
-//! A busy client's further ways in: with its two usual ones, a machine in every row and every column of the grid.
+//! A busy client's further ways in: with its two usual ones, a machine in every column and every row of the grid, or
+//! in every column and every plane if it has planes. In a single row, that is every machine.
 //!
-//! Any machine is then linked to two of the client's ways, so both paths are a hop shorter. The client's traffic is also
-//! spread over many switches, where two would each carry all of it. That costs packets, which only a busy client fills.
+//! Both paths to any machine are then a hop shorter. The client's traffic is also spread over many switches, where two
+//! would each carry all of it. That costs packets, which only a busy client fills.
 
 use crate::StationId;
 use crate::topology::{Machine, Topology};
@@ -10,11 +11,13 @@ use lanternfall_model::{Micros, SECOND, Set};
 const LOOK_INTERVAL: Micros = SECOND;
 /// It keeps them until its rate falls to this share of the one at which it takes them.
 const KEPT_PERCENT: u64 = 60;
+/// A frame counts once more for each request that its size suggests.
+const REQUEST_BYTES: usize = 100;
 
 pub struct Shortcuts {
     pub machines: Vec<StationId>,
     frames_per_s: u64,
-    is_busy: bool,
+    pub is_busy: bool,
     frames: u64,
     looked_at: Micros,
 }
@@ -24,8 +27,8 @@ impl Shortcuts {
         Shortcuts { machines: Vec::new(), frames_per_s, is_busy: false, frames: 0, looked_at: 0 }
     }
 
-    pub fn note_frame(&mut self) {
-        self.frames += 1;
+    pub fn note_frame(&mut self, frame: &[u8]) {
+        self.frames += 1 + (frame.len() / REQUEST_BYTES) as u64;
     }
 
     /// Says whether the client has become busy enough for shortcuts, or has ceased to be.
@@ -35,7 +38,7 @@ impl Shortcuts {
         }
         let rate = std::mem::take(&mut self.frames) * SECOND / (now - std::mem::replace(&mut self.looked_at, now));
         let least = self.frames_per_s * if self.is_busy { KEPT_PERCENT } else { 100 };
-        let is_busy = topology.side().is_some_and(|side| 100 * rate >= least * side as u64);
+        let is_busy = 100 * rate >= least * topology.side() as u64;
         std::mem::replace(&mut self.is_busy, is_busy) != is_busy
     }
 
@@ -48,7 +51,7 @@ impl Shortcuts {
         random: &mut fastrand::Rng,
     ) {
         let before = std::mem::take(&mut self.machines);
-        let lines = |machine: &Machine| [0, 1].map(|dimension| (dimension, machine.place[dimension]));
+        let lines = |machine: &Machine| [0, outermost(topology)].map(|dimension| (dimension, machine.place[dimension]));
         let mut covered: Set<_> = ways.iter().filter_map(|way| topology.machine(*way)).flat_map(lines).collect();
         while self.is_busy {
             let gain = |machine: &Machine| lines(machine).iter().filter(|line| !covered.contains(line)).count();
@@ -60,17 +63,19 @@ impl Shortcuts {
     }
 }
 
-/// The way for each path to a machine: one of the `open` in its row, and one in its column. Any that is open will
-/// stand in for those, and last the `usual`.
-pub fn ways_to(to: &Machine, usual: [StationId; 2], open: &[&Machine]) -> [StationId; 2] {
-    let in_line = |dimension: usize, taken: Option<StationId>| {
-        open.iter().find(|way| way.place[dimension] == to.place[dimension] && Some(way.id) != taken).map(|way| way.id)
-    };
-    let any = |taken: Option<StationId>| {
-        open.iter().map(|way| way.id).chain(usual).find(|way| Some(*way) != taken).unwrap_or(usual[1])
-    };
-    let in_row = in_line(1, None);
-    let in_column = in_line(0, in_row);
-    let first = in_row.unwrap_or_else(|| any(in_column));
-    [first, in_column.unwrap_or_else(|| any(Some(first)))]
+/// The dimension that the first path changes last.
+fn outermost(topology: &Topology) -> usize {
+    topology.dimensions().max(2) - 1
+}
+
+/// The way for each path to a machine: one of the `open` in its row or plane, and one in its column. Any that is open
+/// will stand in for those, and last the `usual`.
+pub fn ways_to(topology: &Topology, to: &Machine, usual: [StationId; 2], open: &[&Machine]) -> [StationId; 2] {
+    let is_in_line = |way: &Machine, dimension: usize| way.place[dimension] == to.place[dimension];
+    let first = open.iter().min_by_key(|way| (!is_in_line(way, outermost(topology)), is_in_line(way, 0)));
+    let first = first.map_or(usual[0], |way| way.id);
+    let others = open.iter().filter(|way| way.id != first);
+    let second = others.min_by_key(|way| (way.id != to.id, !topology.are_apart(first, way.id), !is_in_line(way, 0)));
+    let other_usual = if usual[1] == first { usual[0] } else { usual[1] };
+    [first, second.map_or(other_usual, |way| way.id)]
 }

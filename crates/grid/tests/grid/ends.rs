@@ -10,6 +10,9 @@ pub enum End {
     Client(usize),
 }
 
+/// No frame begins with this byte.
+pub const BEACON: u8 = 0xff;
+
 /// The sender, the receiver and the class.
 type Flow = (End, End, Class);
 
@@ -31,6 +34,7 @@ pub struct Ends {
     pub sent_at: Vec<Micros>,
     pub delays: Vec<Micros>,
     pub resets: usize,
+    pub beacons: usize,
 }
 
 impl Ends {
@@ -58,6 +62,17 @@ impl Ends {
         let (is_new, sent_at) = (record.got.insert(serial), self.sent_at[serial as usize]);
         self.delays.extend(is_new.then_some(now - sent_at));
         sent_at
+    }
+
+    /// It names the last frame before it.
+    pub fn beacon(&mut self, from: End, to: End) -> Vec<u8> {
+        wire::encode(&(BEACON, self.flow((from, to, Class::Streams)).sent.last()))
+    }
+
+    pub fn receive_beacon(&mut self, from: End, to: End, rest: &[u8]) {
+        let (follows, record) = (wire::decode::<Option<u64>>(rest).unwrap(), self.flow((from, to, Class::Streams)));
+        assert!(follows.is_none_or(|serial| record.got.contains(&serial)), "a beacon has passed a frame");
+        self.beacons += 1;
     }
 
     pub fn reset(&mut self, told: End, other: End, class: Class) {

@@ -1,6 +1,6 @@
 //! Stations joined by pipes that delay, stall and break, each on a clock of its own.
 
-use crate::ends::{End, Ends};
+use crate::ends::{BEACON, End, Ends};
 use fastrand::Rng;
 use lanternfall_grid::*;
 use lanternfall_model::{MS, Micros, NodeId, NodeInfo, SECOND, ShardMap};
@@ -104,6 +104,11 @@ pub struct Net {
     links: BTreeMap<LinkId, (usize, usize)>,
     last_link: LinkId,
     dials: Vec<(Micros, usize, usize)>,
+}
+
+/// For tests that time a frame's way, which a long beat would hide.
+pub fn short_beats() -> Settings {
+    Settings { crowd_frames_per_s: u64::MAX, longest_period: 2 * MS, ..Settings::default() }
 }
 
 fn address(machine: usize) -> String {
@@ -290,6 +295,14 @@ impl Net {
         switch.handle_commands(now, from, &batch).unwrap();
     }
 
+    pub fn beacon(&mut self, from: NodeId, to: NodeId, number: u64) {
+        let (mut commands, mut batch) = (Commands::default(), Vec::new());
+        commands.beacon(&[to], number, &self.ends.beacon(End::Node(from), End::Node(to)));
+        commands.take_batch(&mut batch);
+        let (now, switch) = self.switch(machine_of(from));
+        switch.handle_commands(now, from, &batch).unwrap();
+    }
+
     pub fn run(&mut self, span: Micros, mut each_tick: impl FnMut(&mut Net)) {
         for _ in 0..span / TICK {
             self.now += TICK;
@@ -401,6 +414,9 @@ impl Net {
     fn deliver(&mut self, node: NodeId, delivery: Delivery) {
         let me = End::Node(node);
         match delivery {
+            Delivery::Frame { from, frame: [BEACON, rest @ ..], .. } => {
+                self.ends.receive_beacon(End::Node(from), me, rest)
+            }
             Delivery::Frame { from, sent_after, frame } => {
                 let sent_at = self.ends.receive(self.now, End::Node(from), me, frame);
                 assert!(sent_after <= self.clock_at(machine_of(node), sent_at), "a frame seems younger than it is");

@@ -113,3 +113,26 @@ fn a_lone_shortcut_reaches_every_machine_at_once() {
     net.run(20 * MS, |_| {});
     assert_eq!(net.ends.delays.len(), nodes.len());
 }
+
+/// How often a frame to or from a busy client is passed on, counting both copies.
+fn forwardings(machines: usize, row_length: usize, shortcut_frames_per_s: u64) -> f64 {
+    let mut net = Net::new(5, machines, row_length, 1, Settings { shortcut_frames_per_s, ..Settings::default() });
+    let total = |net: &mut Net| (0..machines).map(|it| net.switch(it).1.counters().bytes_sent).sum::<u64>();
+    let call_all = |net: &mut Net, bytes| {
+        net.nodes().for_each(|node| net.send(Client(machines), &[Node(node)], Class::Requests, bytes));
+        net.run(500 * MS, |_| {});
+    };
+    (0..10).for_each(|_| call_all(&mut net, 20));
+    let before = total(&mut net);
+    call_all(&mut net, 10_000);
+    net.ends.assert_settled();
+    (total(&mut net) - before) as f64 / 10_000.0 / net.nodes().count() as f64
+}
+
+#[test]
+fn shortcuts_save_every_hop_in_a_single_row_and_one_in_planes() {
+    assert!(forwardings(4, 4, 1_000_000) > 0.9 && forwardings(4, 4, 0) < 0.1);
+    // Seven planes of seven rows of four.
+    let [usual, short] = [1_000_000, 0].map(|threshold| forwardings(196, 4, threshold));
+    assert!(short < usual - 1.2, "{short} against {usual}");
+}

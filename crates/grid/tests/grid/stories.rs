@@ -1,5 +1,5 @@
 use crate::ends::End::{self, Client, Node};
-use crate::net::{Net, machine_of, map_of};
+use crate::net::{Net, machine_of, map_of, short_beats};
 use lanternfall_grid::{Class, Settings};
 use lanternfall_model::{MS, Micros, SECOND};
 
@@ -100,7 +100,7 @@ fn frames_arrive_in_order_or_both_ends_are_reset_whatever_fails() {
 
 #[test]
 fn a_paused_machine_delays_no_one_who_only_passes_through_it() {
-    let mut net = Net::new(1, 9, 3, 1, Settings::default());
+    let mut net = Net::new(1, 9, 3, 1, short_beats());
     let way_in = net.uplink(9).1.ways()[0];
     let paused = net.host_with_id(way_in);
     longest_delay(&mut net, 3 * SECOND, Some(paused));
@@ -123,7 +123,7 @@ fn with_both_paths_broken_a_frame_finds_a_third() {
 
 #[test]
 fn a_lone_frame_never_waits_and_a_flood_keeps_to_the_budget_of_packets() {
-    let mut net = Net::new(3, 16, 16, 0, Settings::default());
+    let mut net = Net::new(3, 16, 16, 0, short_beats());
     for _ in 0..20 {
         net.send(Node(1), &[Node(32)], Class::Requests, 100);
         net.run(MS, |_| {});
@@ -257,6 +257,47 @@ fn large_bundles_of_streams_take_one_path_and_the_other_soon_after_that_stalls()
     assert!(matches!(late[..], [delay] if *delay < 75 * MS), "{late:?}");
     assert_eq!((passed_on(&mut net), net.ends.delays.len(), net.ends.resets), ([10, 31], 30, 0));
     assert_eq!(net.switch(0).1.counters().timeouts, 0);
+}
+
+#[test]
+fn beacons_take_the_two_paths_in_turn_unacknowledged_and_pass_no_frame() {
+    // Machines 1 and 3 are between 0 and 4.
+    let mut net = Net::new(12, 9, 3, 0, Settings::default());
+    let beacons = |net: &mut Net| {
+        let before = net.ends.beacons;
+        for number in 0..10 {
+            net.beacon(1, 9, number);
+            net.run(2 * MS, |_| {});
+        }
+        net.ends.beacons - before
+    };
+    let bundles = |net: &mut Net| [0, 4].map(|machine| net.switch(machine).1.counters().bundles_sent);
+    net.send(Node(1), &[Node(9)], Class::Streams, 100);
+    net.run(100 * MS, |_| {});
+    let [sent, acknowledgements] = bundles(&mut net);
+    assert_eq!(beacons(&mut net), 10);
+    net.run(100 * MS, |_| {});
+    assert_eq!(bundles(&mut net), [sent + 10, acknowledgements]);
+
+    net.hosts[1].is_paused = true;
+    assert_eq!(beacons(&mut net), 5);
+    // This frame takes only the paused path at first.
+    net.send(Node(1), &[Node(9)], Class::Streams, 5_000);
+    net.run(41 * MS, |_| {});
+    assert!(beacons(&mut net) < 5);
+}
+
+#[test]
+fn a_machine_that_is_sent_only_beacons_is_given_up_once_it_is_dead() {
+    let mut net = Net::new(13, 9, 3, 0, Settings::default());
+    net.send(Node(1), &[Node(9)], Class::Streams, 100);
+    net.run(100 * MS, |_| {});
+    net.hosts[4].is_paused = true;
+    for number in 0..50 {
+        net.beacon(1, 9, number);
+        net.run(80 * MS, |_| {});
+    }
+    assert!(net.ends.resets > 0);
 }
 
 #[test]

@@ -40,11 +40,13 @@ impl Nodes {
         }
     }
 
-    /// For `net::sleep`.
-    pub fn files(&self) -> impl Iterator<Item = PollFd<'_>> {
-        self.pool.iter().map(|(_, member)| {
-            let room = if member.stream.has_output() { PollFlags::OUT } else { PollFlags::empty() };
-            PollFd::new(member.stream.socket(), PollFlags::IN | room)
+    /// For `net::sleep`. While one node is `awaited`, the others' answers can wait for it, which saves a wake-up for each.
+    pub fn files(&self, awaited: Option<NodeId>) -> impl Iterator<Item = PollFd<'_>> {
+        self.pool.iter().filter_map(move |(_, member)| {
+            let mut flags = PollFlags::empty();
+            flags.set(PollFlags::IN, awaited.is_none_or(|node| node == member.tag));
+            flags.set(PollFlags::OUT, member.stream.has_output());
+            (!flags.is_empty()).then(|| PollFd::new(member.stream.socket(), flags))
         })
     }
 

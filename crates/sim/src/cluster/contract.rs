@@ -18,20 +18,25 @@ pub(super) struct Tag {
     stamped_at: Micros,
     /// A delivery does not say.
     pub class: Class,
+    is_beacon: bool,
 }
 
 impl Tag {
     pub const BYTES: usize = 17;
 
+    pub fn of_beacon(self, is_beacon: bool) -> Tag {
+        Tag { is_beacon, ..self }
+    }
+
     pub fn put(self, frame: &mut Vec<u8>) {
         frame.extend([self.serial, self.stamped_at].map(u64::to_le_bytes).as_flattened());
-        frame.push(self.class as u8);
+        frame.push((self.class as u8) << 1 | u8::from(self.is_beacon));
     }
 
     pub fn split(frame: &[u8]) -> (&[u8], Tag) {
         let (frame, tag) = frame.split_at(frame.len() - Tag::BYTES);
         let [serial, stamped_at] = [0, 1].map(|at| u64::from_le_bytes(tag.as_chunks().0[at]));
-        (frame, Tag { serial, stamped_at, class: Class::ALL[usize::from(tag[16])] })
+        (frame, Tag { serial, stamped_at, class: Class::ALL[usize::from(tag[16] >> 1)], is_beacon: tag[16] & 1 == 1 })
     }
 }
 
@@ -64,13 +69,13 @@ impl Contract {
     }
 
     pub fn tag(&mut self, stamped_at: Micros, class: Class) -> Tag {
-        Tag { serial: self.next(), stamped_at, class }
+        Tag { serial: self.next(), stamped_at, class, is_beacon: false }
     }
 
     pub fn note_sent(&mut self, flow: Flow, tag: Tag) {
         // A node that has been told that a client is closed is owed no more.
         let is_open = || self.flows.get(&flow.back()).is_some_and(|it| it.opened_at > self.reset_at(flow.back()));
-        if !matches!(flow.to, Address::Client(_)) || is_open() {
+        if !tag.is_beacon && (!matches!(flow.to, Address::Client(_)) || is_open()) {
             self.flows.entry(flow).or_default().on_the_way.push_back(tag.serial);
         }
     }
@@ -110,6 +115,12 @@ impl Contract {
         (!has_gap || self.reset_at(flow) > arrived_at).then_some(has_gap).ok_or("followed a gap with no reset")
     }
 
+    /// A beacon may be lost, late or doubled, but like any frame it may follow a gap only behind a reset.
+    fn judge_beacon(&self, flow: Flow, serial: u64) -> Result<bool, &'static str> {
+        let gap = self.flows.get(&flow).filter(|it| it.on_the_way.front().is_some_and(|earliest| *earliest < serial));
+        gap.is_none_or(|it| self.reset_at(flow) > it.arrived_at).then_some(false).ok_or("passed a frame with no reset")
+    }
+
     /// An end that has yet to be told of the loss of a frame up to `serial`.
     fn untold(&self, flow: Flow, serial: u64) -> Option<Address> {
         let record = &self.flows[&flow];
@@ -125,7 +136,10 @@ impl Contract {
 impl Cluster {
     /// `sent_after` is by the receiver's clock.
     pub(super) fn judge_arrival(&mut self, flow: Flow, tag: Tag, sent_after: Micros) {
-        let mut verdict = self.contract.judge_arrival(flow, tag.serial);
+        let mut verdict = match tag.is_beacon {
+            true => self.contract.judge_beacon(flow, tag.serial),
+            false => self.contract.judge_arrival(flow, tag.serial),
+        };
         self.mishaps.gaps += u64::from(verdict == Ok(true));
         for freeze in self.freezes.iter_mut().filter(|freeze| freeze.until <= self.now) {
             if matches!(flow.to, Address::Node(node) if freeze.nodes.contains(&node)) {

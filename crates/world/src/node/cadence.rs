@@ -96,7 +96,7 @@ impl Cadence {
 
     /// A node that has had no input gets no beat, and then takes a turn by itself.
     fn rests_until(&self) -> Micros {
-        self.beat.map_or(0, |beat| beat.next() + beat.period * 3 / 2)
+        self.beat.map_or(0, |beat| beat.closes() + beat.period)
     }
 
     /// `due` is when the node would take its next step with no beat.

@@ -41,7 +41,7 @@ fn sent_to(node: NodeId, link: &mut Link) -> Vec<PeerMessage> {
     link.close_frames();
     let frames = link.outputs.drain(..).filter_map(|output| match output {
         Output::Peer { to, frame, .. } => (to == node).then_some(frame),
-        Output::Peers { to, frame, .. } => to.contains(&node).then_some(frame),
+        Output::Peers { to, frame, .. } | Output::Beacon { to, frame, .. } => to.contains(&node).then_some(frame),
         _ => None,
     });
     let stream: Vec<u8> = frames.flatten().collect();

@@ -207,16 +207,18 @@ impl Cluster {
     }
 
     fn tag(&mut self, node: NodeId, output: &mut Output) {
+        let is_beacon = matches!(output, Output::Beacon { .. });
         let (to, class, frame): (Vec<Address>, _, _) = match output {
             Output::Peer { to, class, frame } => (vec![(*to).into()], *class, frame),
             Output::Peers { to, class, frame } => (to.iter().map(|to| (*to).into()).collect(), *class, frame),
+            Output::Beacon { to, frame, .. } => (to.iter().map(|to| (*to).into()).collect(), Class::Streams, frame),
             Output::Client { to, frame } => (vec![Address::Client(client::index_of(*to))], Class::Requests, frame),
             _ => return,
         };
         let frames = &mut self.host_mut(node).frames;
         frames.sent += 1;
         frames.bytes_sent += frame.len() as u64;
-        self.contract.tag(self.now, class).put(frame);
+        self.contract.tag(self.now, class).of_beacon(is_beacon).put(frame);
         self.note_sent(node.into(), &to, frame);
     }
 
@@ -265,7 +267,7 @@ impl Cluster {
     fn carry_out(&mut self, node: NodeId, output: Output) {
         match output {
             Output::Peer { .. } | Output::Peers { .. } | Output::Client { .. } | Output::CloseClient(_) => {}
-            Output::Hold | Output::Answer(_) | Output::World(_) => {}
+            Output::Beacon { .. } | Output::Hold | Output::Hurry | Output::Answer(_) | Output::World(_) => {}
             Output::Stop(reason) => self.tell(format!("node {node} stops: {reason}")),
             Output::Disk(job) => {
                 let lane = job.lane();
