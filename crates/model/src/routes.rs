@@ -21,6 +21,7 @@ pub struct Route {
     pub reign: Reign,
     pub members: Vec<NodeId>,
     pub last_slot: Slot,
+    is_presumed: bool,
     next_probe: Micros,
     /// When a probe that the budget has refused falls due.
     slow_probe: Option<Micros>,
@@ -86,11 +87,20 @@ impl Routes {
 
     /// Notes that `node` owns `shard` in `reign`, and says whether that is news.
     pub fn learn(&mut self, shard: ShardId, node: NodeId, reign: Reign) -> bool {
-        let Some(route) = self.by_shard.get_mut(shard as usize).filter(|route| reign > route.reign) else {
-            return false;
+        let is_news = |route: &&mut Route| match route.is_presumed {
+            true => reign >= route.reign && (node, reign) != (route.node, route.reign),
+            false => reign > route.reign,
         };
-        (route.node, route.reign) = (node, reign);
+        let Some(route) = self.by_shard.get_mut(shard as usize).filter(is_news) else { return false };
+        (route.node, route.reign, route.is_presumed) = (node, reign, false);
         true
+    }
+
+    /// The same before any word of it. Another node's claim to that reign will be news.
+    pub fn presume(&mut self, shard: ShardId, node: NodeId, reign: Reign) {
+        if self.learn(shard, node, reign) {
+            self.by_shard[shard as usize].is_presumed = true;
+        }
     }
 
     /// Keeps the shard from being probed again before `until`.

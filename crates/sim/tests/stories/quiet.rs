@@ -122,3 +122,19 @@ fn fresh_reads_of_a_slow_owners_object_wait_for_one_anothers_fetches() {
     reads.into_iter().for_each(|read| assert_eq!(cluster.wait_for_result(read), Ok(json!(1))));
     assert!(fetches.get() <= 12, "{} fetches", fetches.get());
 }
+
+#[test]
+fn a_founding_announces_only_its_director() {
+    let mut cluster = Cluster::new(Setup::new(12, 2));
+    let announced = std::rc::Rc::new(std::cell::Cell::new(0));
+    let counted = announced.clone();
+    cluster.observe(move |packet| {
+        if packet.is_between_nodes() {
+            let news = packet.messages().into_iter().filter(|it| matches!(it, PeerMessage::TookOver { .. })).count();
+            counted.update(|count| count + news);
+        }
+    });
+    cluster.found(10 * SECOND).unwrap();
+    assert!(cluster.poll_until(10 * SECOND, Cluster::is_ready));
+    assert_eq!(announced.get(), 11);
+}

@@ -13,10 +13,12 @@
 use super::Node;
 use crate::{Founding, FoundingStage, Output, PeerMessage, directory};
 use lanternfall_log::{LateId, World, WorldId};
-use lanternfall_model::{Micros, NodeId, SECOND, Set};
+use lanternfall_model::{Micros, NodeId, Reign, SECOND, Set};
 
 /// Over twice as long as a running node and its switch take to reach a machine that has come back.
 pub const FOUNDING_WAIT: Micros = SECOND;
+/// That of the first term to have an election, before any split.
+const FIRST_REIGN: Reign = 2 << 6;
 /// A roll that no command has called for this long is begun afresh.
 const ROLL_LIFE: Micros = 10 * SECOND;
 /// A blank node in a running world has met that world by then. Each later reminder waits four times as long.
@@ -110,6 +112,15 @@ impl Node {
 
     pub(super) fn begin_world(&mut self, id: WorldId) {
         self.enter_world(World::with_id(id));
+    }
+
+    /// Every founder takes each shard's first reign to be its first member's, so none need write to all the others. Any other
+    /// owner announces itself. So does the director, whose news brings the first reports.
+    pub(super) fn presume_first_owners(&mut self) {
+        let directory = self.first_map.shard_of(&directory::MAP_ID).id;
+        for shard in self.first_map.shards.iter().filter(|shard| self.first_map.version == 1 && shard.id != directory) {
+            self.cx.link.routes.presume(shard.id, shard.members[0], FIRST_REIGN);
+        }
     }
 
     pub(super) fn remind_of_founding(&mut self) {

@@ -100,7 +100,10 @@ impl Node {
     pub(super) fn tend_identity(&mut self) {
         let world = self.world_for_switch();
         if world != self.identity.announced {
-            self.identity.has_listened |= self.is_being_founded();
+            if self.is_being_founded() {
+                self.identity.has_listened = true;
+                self.presume_first_owners();
+            }
             self.identity.announced = world;
             let [_, map] = self.directory().bulletins();
             self.cx.link.outputs.extend([Output::World(world), Output::Bulletin(map)]);
