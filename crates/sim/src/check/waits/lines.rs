@@ -17,8 +17,6 @@ use lanternfall_serial::Route;
 const TURNS_KEPT: usize = 16;
 /// An avatar's line begins to refuse only where so many stand between its first and the event.
 const LONG_LINE: usize = 8;
-/// The rule promises no order to those who wait for the gate, only that none starves.
-const OVERTAKERS_MAX: usize = 2;
 /// A request whose client has given up may stay in line for this long.
 const SWEEP: Micros = 2 * SECOND;
 
@@ -83,7 +81,7 @@ fn covers(history: &History, spans: impl Iterator<Item = Span>, (from, until): S
     joined(spans, gap).iter().any(|span| span.0 <= from + gap && until <= span.1 + gap)
 }
 
-/// A handler that came after the event's last run was undone and took the gate before it, if more than a few have. A line ends with its reign.
+/// A handler that came after the event's last run was undone and took the gate before it. A line ends with its reign.
 pub fn overtaker(course: &Course, event: &Attempt, since: Micros) -> Option<Tag> {
     let undone_at = course.undone_before(event.tag, event.ended).filter(|at| *at + SCRIPT_TICK >= event.began)?;
     // It may have been outdated, and then have paused once more before it joined the line.
@@ -102,14 +100,23 @@ pub fn overtaker(course: &Course, event: &Attempt, since: Micros) -> Option<Tag>
     if course.steps_of(event.tag).any(|step| matches!(plan.action(step), Action::Write { .. } | Action::Call { .. })) {
         return None;
     }
-    // A call is let in first if that parts a circle.
-    let is_uncalled = |other: &Tag| course.causes(*other).next().is_none();
+    let keeps_to_line = |other: &Tag| match plan.steps[*other].parent.map(|cause| plan.action(cause)) {
+        // A letter is let in first if that parts a circle.
+        Some(Action::Call { .. } | Action::Send { .. }) => false,
+        Some(_) => true,
+        None => !has_waited_in_lane(course, *other),
+    };
     let mut overtakers =
-        course.handlers_of(&course.history.plan.steps[event.tag].host).filter(is_uncalled).filter(|&other| {
+        course.handlers_of(&course.history.plan.steps[event.tag].host).filter(keeps_to_line).filter(|&other| {
             course.asked_at(other).is_some_and(|at| at > in_line_at)
                 && course.served_at(other).is_some_and(|at| at < too_late && course.reign_at(other, at) == reign)
         });
-    overtakers.nth(OVERTAKERS_MAX)
+    overtakers.next()
+}
+
+/// An event that becomes the first of its avatar's lane runs at once, before the line moves.
+fn has_waited_in_lane(course: &Course, event: Tag) -> bool {
+    course.history.attempts[event].iter().any(|copy| avatars_line(course, copy, copy.began).ahead > 0)
 }
 
 /// Whether a client's request was refused by a line that was too long for the time that it had left.
