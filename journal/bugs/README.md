@@ -128,7 +128,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [303](303-views-lift-the-guard.md) | A view of `self` hid a lost update | Fixed |
 | [304](304-empty-queue-refuses-its-worker.md) | A worker that had seen an empty queue could not take its head | [Refused at deploy](../check-of-sleeps.md) |
 | [305](305-waiting-call-back-is-refused.md) | A call back that had to wait was refused, though an order fitted | Fixed |
-| [310](310-small-trades-wait-behind-a-large-one.md) | Small trades wait behind a large one that needs a failed server | **Open** |
+| [310](310-small-trades-wait-behind-a-large-one.md) | Small trades wait behind a large one that needs a failed server | Fixed |
 | [311](311-upgrade-holds-events-for-a-failed-server.md) | An object that drains for an upgrade holds events for a failed server | A rule |
 | [312](312-held-events-outlast-a-closed-object.md) | Events that were held for an upgrade hung when a deploy closed their object | Fixed |
 | [320](320-hidden-pause-looks-like-strain.md) | After a pause that its clock hid, a node seemed strained for minutes | Fixed |
@@ -274,6 +274,6 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [630](630-a-new-reign-releases-an-old-peek.md) | After a hidden pause, a new reign's check released a peek with too small an age | Fixed |
 | [640](640-leaves-that-read-their-callers-conflict.md) | Leaves that read their callers by a stored id meet in a circle | Fixed |
 | [641](641-buyers-refuse-a-holders-destroy.md) | Buyers' trades refuse a holder's destroy | Fixed |
-| [700](700-waiting-drafts-keep-scarce-items.md) | Drafts that wait keep scarce items from other trades | **Open** |
+| [700](700-waiting-drafts-keep-scarce-items.md) | Drafts that wait keep scarce items from other trades | Fixed |
 | [701](701-a-call-gets-another-calls-timeout.md) | After a wait in the line, a call got another call's timeout | Fixed |
 | [702](702-a-success-is-listed.md) | An event that succeeded is on its object's list of failures | Fixed |

@@ -184,7 +184,7 @@ impl Default for Capacities {
             queued_message_bytes: 32 << 20,
             letter_window: 4_096,
             undelivered_bytes: 32 << 20,
-            holds_per_object: 1_024,
+            holds_per_object: 8_192,
             suspended_handlers: 100_000,
             settling_requests: 100_000,
             line_patience: 25 * crate::MS,

@@ -146,8 +146,8 @@ pub struct Position {
 pub struct Captured {
     pub first_slot: Slot,
     pub last_slot: Slot,
-    /// The holds that are committed: each participant, and its hold's number.
-    pub verdicts: Vec<(Name, u64)>,
+    /// The holds that are committed: each participant's slot, and its hold's number.
+    pub verdicts: Vec<(Slot, u64)>,
     /// The letters that have been taken here. A send that was refused goes again, so that its sender learns of that.
     pub received: Vec<LetterId>,
     pub objects: u64,
@@ -395,7 +395,7 @@ pub struct Source {
 /// What all the captures together say of the trades and sends that were under way.
 #[derive(Default)]
 pub struct Settlement {
-    verdicts: Set<(Name, u64)>,
+    verdicts: Set<(Slot, u64)>,
     received: Set<LetterId>,
 }
 
@@ -410,7 +410,7 @@ impl Settlement {
     }
 
     pub fn is_committed(&self, id: &Name, hold: &Hold) -> bool {
-        self.verdicts.contains(&(id.clone(), hold.number))
+        self.verdicts.contains(&(slot_of(id), hold.number))
     }
 
     /// Applies the committed holds and drops the rest, and drops the sends that have arrived.

@@ -5,7 +5,6 @@ use crate::strangers::{code, event};
 use crate::world::{World, buy, world};
 use fastrand::Rng;
 use lanternfall_client::Call;
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::protocol::{Key, Op, Supply, Transfer, Write};
 use lanternfall_model::{Code, Items, MS, Name, NodeId, Offer, Packed, Principal, SECOND};
 use lanternfall_sim::Cluster;
@@ -508,6 +507,5 @@ fn rivals_for_the_last_pearl_hear_that_it_is_gone_though_a_holder_comes_between(
         codes
     };
     assert_eq!(failures(false), [Code::Insufficient; 11]);
-    let codes = failures(true);
-    known_bug(700, "Timeout", || assert_eq!(codes, [Code::Insufficient; 11]));
+    assert_eq!(failures(true), [Code::Insufficient; 11]);
 }

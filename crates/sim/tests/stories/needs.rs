@@ -3,7 +3,6 @@
 use crate::strangers::{code, event};
 use crate::world::{World, world_of};
 use lanternfall_client::Call;
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::protocol::{Op, Supply, Transfer};
 use lanternfall_model::{Code, Items, MS, Micros, Name, NodeId, Offer, SECOND, limits};
 use lanternfall_sim::cluster::{Crash, RequestId, event_op};
@@ -250,6 +249,5 @@ fn a_small_trade_does_not_wait_behind_a_large_one_that_needs_a_lost_shard() {
     cluster.run_for(50 * MS);
     let (began, request) = (cluster.now(), cluster.begin(&small, take(1)));
     let (outcome, wait) = (cluster.wait(request), cluster.now() - began);
-    assert!(wait < DEADLINE + 3 * PROMPT, "{} ms", wait / MS);
-    known_bug(310, "it was kept back", || assert!(wait < PROMPT && outcome.is_ok(), "it was kept back"));
+    assert!(wait < PROMPT && outcome.is_ok(), "{outcome:?} after {} ms", wait / MS);
 }

@@ -13,7 +13,7 @@ pub const TRIM_SLICES: usize = 2 * PARTS;
 impl Ledger {
     /// Gives the slots from `first_slot` up to a new shard. Both halves must then be trimmed.
     ///
-    /// They keep the revision, the clock, the scripts and every session, so versions go on rising, timers keep
+    /// They keep the revision, the clock, the scripts, the committed holds and every session, so versions go on rising, timers keep
     /// their times, and a resend finds its outcome on either side.
     pub(super) fn split_off(&mut self, shard: ShardId, first_slot: Slot) -> Option<Ledger> {
         (self.splits, self.is_untrimmed) = (self.splits.checked_add(1)?, true);

@@ -50,7 +50,7 @@ const CHORES: &[Chore] = &[
     punctual(|it| it.code.scripts.deadline(), |it, cx| it.check_scripts(cx)),
     punctual(|it| Some(it.code.copies.next_check), |it, cx| it.send_copies(cx)),
     punctual(|it| it.backups.deadline(), |it, cx| it.check_backups(cx)),
-    punctual(|it| it.trades.deadline(), |it, cx| it.retry_trades(cx)),
+    punctual(|it| it.next_trade_work(), |it, cx| it.retry_trades(cx)),
     punctual(|it| at_once(it.readers.may_wake()), |it, cx| it.wake_settled(cx)),
     punctual(|it| it.on_shard_clock(it.running.handlers.gates.next_ms()), |it, cx| it.move_lines(cx)),
     punctual(|it| it.schedule.queues.resting.next(), |it, _| it.schedule.queues.end_rests()),

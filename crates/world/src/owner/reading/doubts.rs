@@ -41,7 +41,10 @@ impl Doubts {
     pub fn note(&mut self, effect: &Effect, revision: u64) {
         let (id, began) = match effect {
             _ if self.0.is_empty() => return,
-            Effect::State { id, .. } | Effect::Items { id, .. } | Effect::Commit { id, .. } => (id, revision),
+            Effect::State { id, .. }
+            | Effect::Items { id, .. }
+            | Effect::Commit { id, .. }
+            | Effect::Trade { id, .. } => (id, revision),
             Effect::Release { id, hold, committed: true } => (id, *hold),
             _ => return,
         };

@@ -1,0 +1,150 @@
+//! A participant's holds, and a coordinator's verdicts on other shards' holds.
+
+use super::{Hold, Ledger};
+use crate::{Slots, TradeId};
+use lanternfall_model::{Map, Slot, slot_of};
+use serde::{Deserialize, Serialize, Serializer};
+
+/// An object's holds, oldest first. They mostly leave in that order, so a removal moves the older ones and leaves a gap in front.
+#[derive(Clone, Deserialize)]
+#[serde(from = "Vec<Hold>")]
+pub struct Holds {
+    rows: Vec<Hold>,
+    gap: usize,
+}
+
+impl Holds {
+    pub(super) fn push(&mut self, hold: Hold) {
+        if self.gap > self.len() {
+            self.rows.drain(..std::mem::take(&mut self.gap));
+        }
+        self.rows.push(hold);
+    }
+
+    pub(super) fn remove(&mut self, number: u64) -> Option<Hold> {
+        let at = self.binary_search_by_key(&number, |hold| hold.number).ok()?;
+        if at >= self.len() / 2 {
+            return Some(self.rows.remove(self.gap + at));
+        }
+        let hold = self[at].clone();
+        self.rows[self.gap..=self.gap + at].rotate_right(1);
+        self.gap += 1;
+        Some(hold)
+    }
+}
+
+impl From<Vec<Hold>> for Holds {
+    fn from(rows: Vec<Hold>) -> Holds {
+        Holds { rows, gap: 0 }
+    }
+}
+
+impl std::ops::Deref for Holds {
+    type Target = [Hold];
+
+    #[inline]
+    fn deref(&self) -> &[Hold] {
+        &self.rows[self.gap..]
+    }
+}
+
+impl Serialize for Holds {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self[..].serialize(serializer)
+    }
+}
+
+/// No object in these slots has a hold for this shard whose number is `below` this one, or will ever have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Settlement {
+    pub slots: Slots,
+    pub below: u64,
+}
+
+/// The holds that this shard's handlers have committed, until they are settled, each with the time on the shard's clock.
+/// A slot is in one shard at a time, so its participant's slot and its number name a hold.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Committed(Map<(Slot, u64), u64>);
+
+impl Committed {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn holds(&self) -> impl Iterator<Item = (Slot, u64)> {
+        self.0.keys().copied()
+    }
+
+    pub fn slots_before(&self, clock_ms: u64) -> impl Iterator<Item = Slot> {
+        self.0.iter().filter(move |(_, since_ms)| **since_ms < clock_ms).map(|((slot, _), _)| *slot)
+    }
+
+    pub(super) fn add(&mut self, participant: &str, hold: u64, clock_ms: u64) {
+        self.0.insert((slot_of(participant), hold), clock_ms);
+    }
+
+    /// Slots overlap only across a split. A hold that the search then misses is left for a later settlement.
+    pub(super) fn settle(&mut self, mut settlements: Vec<Settlement>) {
+        settlements.sort_unstable();
+        self.0.shrink_to(2 * self.0.len());
+        self.0.retain(|&(slot, hold), _| {
+            let earlier = &settlements[..settlements.partition_point(|it| it.slots.0 <= slot)];
+            earlier.last().is_none_or(|it| slot > it.slots.1 || hold >= it.below)
+        });
+    }
+}
+
+impl Ledger {
+    pub(crate) fn slots(&self) -> Slots {
+        (self.first_slot, self.last_slot)
+    }
+
+    /// Those of handlers and of transfers.
+    pub(crate) fn committed_holds(&self) -> impl Iterator<Item = (Slot, u64)> {
+        let of_transfers = self.verdicts.iter().map(|(_, verdict)| (slot_of(&verdict.participant), verdict.hold));
+        self.committed.holds().chain(of_transfers)
+    }
+
+    /// Of a hold that is still open.
+    pub(crate) fn has_committed(&self, trade: TradeId, participant: &str, hold: u64) -> bool {
+        self.committed.0.contains_key(&(slot_of(participant), hold))
+            || self.verdicts.get(&trade).is_some_and(|verdict| verdict.hold == hold)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lanternfall_model::{Items, wire};
+
+    #[test]
+    fn holds_read_and_encode_as_a_plain_list_does() {
+        let (mut random, mut holds, mut plain) = (fastrand::Rng::with_seed(1), Holds::from(Vec::new()), Vec::new());
+        for number in 0..5_000 {
+            if random.usize(..40) >= plain.len() {
+                let trade = TradeId { shard: 0, reign: 0, number };
+                let hold = Hold { trade, number, coordinator: "a".into(), debit: Items::NONE, credit: Items::NONE };
+                plain.push(hold.clone());
+                holds.push(hold);
+            } else {
+                let gone = plain.remove(random.usize(..plain.len())).number;
+                assert_eq!([(); 2].map(|()| holds.remove(gone).map(|hold| hold.number)), [Some(gone), None]);
+            }
+            assert_eq!(wire::encode(&holds), wire::encode(&plain));
+        }
+        assert!(holds.rows.len() < 120);
+    }
+
+    #[test]
+    fn a_settlement_covers_only_its_own_slots_and_the_numbers_below_its_own() {
+        let all = [9, 10, 19, 20, 30].into_iter().flat_map(|slot| [(slot, 4), (slot, 5)]);
+        let mut committed = Committed(all.map(|hold| (hold, 0)).collect());
+        committed.settle(vec![Settlement { slots: (30, 39), below: 6 }, Settlement { slots: (10, 19), below: 5 }]);
+        let left = std::collections::BTreeSet::from_iter(committed.holds());
+        assert_eq!(left, [(9, 4), (9, 5), (10, 5), (19, 5), (20, 4), (20, 5)].into());
+    }
+}

@@ -1,0 +1,76 @@
+//! What each object's own live trades may take from it and bring to it. None of this is logged.
+
+use crate::Prepare;
+use lanternfall_model::{Items, Map, Micros, Name};
+use std::collections::VecDeque;
+
+pub struct Reservation {
+    /// Counts the shard's reservations.
+    number: u64,
+    trade: u64,
+    priority: u64,
+    pub since: Micros,
+}
+
+pub struct Reserved {
+    pub debit: Items,
+    pub credit: Items,
+    /// Oldest first, and never empty.
+    pub all: VecDeque<Reservation>,
+    contested_up_to: u64,
+}
+
+impl Reserved {
+    pub fn has_older_trade(&self, priority: u64) -> bool {
+        self.all.iter().any(|reservation| reservation.priority <= priority)
+    }
+}
+
+#[derive(Default)]
+pub struct Reservations {
+    by_object: Map<Name, Reserved>,
+    last_number: u64,
+}
+
+impl Reservations {
+    #[inline]
+    pub fn get(&self, id: &Name) -> Option<&Reserved> {
+        self.by_object.get(id)
+    }
+
+    /// Reserves the coordinator's side of a trade, and returns the number by which to release it.
+    pub fn reserve(&mut self, trade: u64, prepare: &Prepare, now: Micros) -> u64 {
+        self.last_number += 1;
+        let add = |reserved: &mut Reserved| {
+            reserved.debit.add(&prepare.credit);
+            reserved.credit.add(&prepare.debit);
+        };
+        let first = || Reserved {
+            debit: prepare.credit.clone(),
+            credit: prepare.debit.clone(),
+            all: VecDeque::new(),
+            contested_up_to: 0,
+        };
+        let reserved = self.by_object.entry(prepare.coordinator.clone()).and_modify(add).or_insert_with(first);
+        reserved.all.push_back(Reservation { number: self.last_number, trade, priority: prepare.priority, since: now });
+        self.last_number
+    }
+
+    /// The object's trades that have reserved since the last call.
+    pub fn contest(&mut self, id: &Name) -> Vec<u64> {
+        let Some(reserved) = self.by_object.get_mut(id) else { return Vec::new() };
+        let last = std::mem::replace(&mut reserved.contested_up_to, self.last_number);
+        reserved.all.iter().rev().take_while(|it| it.number > last).map(|it| it.trade).collect()
+    }
+
+    pub fn release(&mut self, number: u64, prepare: &Prepare) {
+        let reserved = self.by_object.get_mut(&prepare.coordinator).expect("the trade reserved it");
+        if reserved.all.len() == 1 {
+            self.by_object.remove(&prepare.coordinator);
+        } else {
+            reserved.all.remove(reserved.all.partition_point(|reservation| reservation.number < number));
+            reserved.debit.remove(&prepare.credit);
+            reserved.credit.remove(&prepare.debit);
+        }
+    }
+}
