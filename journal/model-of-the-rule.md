@@ -17,7 +17,7 @@ each outcome of the first must be one of the second. The design study wrote the 
 | How is it known not to be blind? | Each clause can be switched off, and a named case must then fail | Trusting a clean sweep |
 | What runs by default? | The cases, and 1,000 seeds of at most 5,000 states, in 6 s | All cases. The six largest payments take over half a minute, so they go with a long sweep |
 
-Seeds 0 to 30,000 gave 33.7 million states and no counter-example. 857 of them were too large to finish. That was before the last four changes below, each of which had 1,500 to 8,000 seeds.
+Seeds 0 to 30,000 gave 33.7 million states and no counter-example. 857 of them were too large to finish. That was before the last five changes below, each of which had 1,500 to 8,000 seeds.
 
 ## Changes to the rule that went through it
 
@@ -29,6 +29,15 @@ Seeds 0 to 30,000 gave 33.7 million states and no counter-example. 857 of them w
 | A client's plain request passes its event that waits at a held gate | The specification had to allow it. Otherwise one stuck event stalled a game server's reads of that object for up to 17 s |
 | A holder that has ended no turn lets go while its view or vote is overdue | Safe |
 | A holder's letter keeps out a passer's send | See below |
+| A caller with changes takes a reading handler for a leaf only if its script has no letters | It ends [bug 640](bugs/640-leaves-that-read-their-callers-conflict.md), and a ring of three with the same cause |
+
+## The tracer
+
+At first the model saw each circle at a glance. The cases of circles now run with a tracer too, which moves one wait at a time and parts a circle on what it has seen, however old. That takes up to 18 times the states.
+No case hangs, breaks the rule or gains a `conflict`. Only one tracer is under way at a time, and drawn scenarios have none.
+
+Seed 42464 then broke the rule. The model refused a former leaf only at its first letter, after a sleep had saved a turn, where the code refuses it before it starts. With that mended, seeds 40,000 to 46,000 gave 7.3 million states and no counter-example.
+The model still has no reader's guess, no question to an overdue shard, no retry before a refusal and no lending of causes.
 
 ## What it missed
 

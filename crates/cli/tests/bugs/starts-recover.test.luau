@@ -413,3 +413,16 @@ for how, look in { reads = "peek()", calls = 'world.call("town:desk", "peek")' }
         expect({ sim.send("hill:pet", "ping"), sim.get("hill:pet").state.heard }, { "ready", "stale" })
     end)
 end
+
+for who, ask in { start = "ask()", ["start's callee"] = 'world.call("town:desk", "ask")' } do
+    test(`a {who} hears a refusal that always comes after its call has timed out`, function()
+        local code = 'local function ask() local _, why = pcall(world.call, "sky:judge", "weigh") return why.code end'
+        sim.deploy("judge", 'return { weigh = function() world.sleep(3000); error("no") end }')
+        sim.deploy("desk", `{code} return \{ ask = ask }`)
+        sim.spawn("sky:judge", { script = "judge" })
+        sim.spawn("town:desk", { script = "desk" })
+        pet(`{code} self.state.heard = {ask}`)
+        sim.advance(30000)
+        expect(sim.get("hill:pet").state.heard, "script_error")
+    end)
+end

@@ -46,10 +46,14 @@ impl Wait {
         has_failed && self.receipt.is_none() && self.letter.is_some_and(|letter| letter != SPENT)
     }
 
-    fn has_done_nothing(&self) -> bool {
-        // An earlier release kept no `SPENT`.
-        let has_failed = matches!(&self.on, Awaited::Turn(Err(error)) if error.code != Code::Partial);
-        has_failed && (self.letter.is_none() || self.receipt.is_some_and(Receipt::has_done_nothing))
+    /// A late receipt's error is news to the script, and may be the call's last word. Only an outage is kept from it.
+    fn is_to_be_made_again(&self) -> bool {
+        let Awaited::Turn(Err(error)) = &self.on else { return false };
+        match self.letter {
+            // An earlier release kept no `SPENT`.
+            None => error.code != Code::Partial,
+            Some(_) => self.receipt.is_some_and(Receipt::has_done_nothing) && is_outage(error),
+        }
     }
 }
 
@@ -256,7 +260,7 @@ impl Owner {
             if handler.wait(ticket).is_some_and(|wait| wait.may_yet_apply()) {
                 self.await_same_letter(handler, ticket, cx);
             }
-            if !handler.wait(ticket).is_some_and(|wait| wait.has_done_nothing()) {
+            if !handler.wait(ticket).is_some_and(|wait| wait.is_to_be_made_again()) {
                 continue;
             }
             let wait = handler.take_wait(ticket);
