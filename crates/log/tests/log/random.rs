@@ -94,6 +94,7 @@ impl Storm {
                 sim.owner(shard).inspect(|&owner| sim.process(owner).propose(shard, split));
             }
             19 => sim.node(id).process.iter_mut().for_each(|process| process.log.retire()),
+            20 if sim.setup.voters == 5 => sim.node(id).lateness[any as usize % 2] = span.min(270 * MS),
             _ => heal(sim),
         }
         if fault == 19 {
@@ -107,6 +108,7 @@ fn heal(sim: &mut Sim) {
     sim.cuts.clear();
     for node in &mut sim.nodes {
         (node.paused_until, node.disk_stuck_until, node.sync_time, node.disk.is_full) = (0, 0, MS, false);
+        node.lateness = [0; 2];
     }
     sim.start_all();
 }
@@ -163,7 +165,7 @@ fn random_faults_with_two_bad_disks_lose_nothing_and_heal() {
     run_seeds("0..40", 4, 2);
 }
 
-/// Their groups also shrink to four and grow again.
+/// Their groups also shrink to four and grow again, and their links are late.
 #[test]
 fn random_faults_among_five_lose_nothing_and_heal() {
     run_seeds("0..80", 5, 1);
