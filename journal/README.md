@@ -43,6 +43,9 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Takeovers and bystanders](takeover-stall.md), and [what waits after one](takeover-backlog.md)
 - [Founding a world on command](founding.md)
 - [Waiting for an absent member, and declaring a disk lost](lost-disks.md)
+- [Five voters in three zones](five-voters.md)
+- [Sick machines](sick-machines.md)
+- [The log's part of a turn](cost-of-the-log.md), and what did not shrink it
 - [Avatars in the memory budgets](avatars-in-budgets.md)
 - [The directory](directory.md), and [maps as changes](map-changes.md)
 - [Slow machines](slow-machines.md), and [those that return](returning-machine.md)
