@@ -7,6 +7,7 @@ One page for each design decision: the problem, the options with their numbers, 
 
 - [Which family of design](design-family.md): one owner for each object, and replicas whose age is vouched for
 - [Exactly once](exactly-once.md), and [which refusals a key keeps](kept-refusals.md)
+- [Errors' causes](causes-of-errors.md)
 - [Trades](trade-protocol.md): two-phase commit with reserved quantities
 - [A replica's age](replica-ages.md), [seeing one's own changes](own-changes.md), and [which clock leases read](clocks.md)
 - [One live copy](one-live-copy.md), which replaced [two whole ledgers](running-ahead.md)
@@ -61,6 +62,7 @@ One page for each design decision: the problem, the options with their numbers, 
 
 - [What an event costs, and its floor](cost-and-floor.md)
 - [The core](core-speed.md), [the engine](engine-speed.md), [the event loop](event-loop.md), [HTTP](http-speed.md) and [loading memory ahead](loading-ahead.md)
+- [A request's path through its owner](frame-to-answer.md)
 - [Fair shares](fair-shares.md), [refusing work](overload.md), [letters that wait](waiting-letters.md), and why [load is not failure](load-is-not-failure.md)
 - [Every bound](bounds.md) of release 7cc21189
 
