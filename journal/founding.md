@@ -45,7 +45,7 @@ The study of failures proposed to serve no world that lacks an id. That would ha
 ## Wrong guesses
 
 - `up` first left its founding thread to end by itself. A test emptied the folders within 100 ms of the start, and the thread founded them again. It now ends when the nodes are ready.
-- The study advised announcing no owner that the map names. A route with no reign counts as a guess and is probed after 100 ms, so that would trade one multicast for each shard against probes under load. It was not built.
+- The study advised announcing no owner that the map names. A route with no reign counts as a guess and is probed after 100 ms, so that would trade one multicast for each shard against probes under load. It was not built, and founders [now presume those reigns](beacons.md#founding).
   Dials between switches still repeat every 100 ms, since recovery times rest on that and a machine dials only about 3∛M others.
 
 ## Cost
