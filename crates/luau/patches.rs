@@ -186,6 +186,25 @@ const SHORTCUTS: &[Patch] = &[
         }
         $0",
     ),
+    // `error` and `assert` let the engine raise their value, which it can do with no C++ exception.
+    ("lstate.h", "    uint32_t lastprotoid;", "lua_CFunction raise;\n$0"),
+    (
+        "lbaselib.cpp",
+        "        lua_concat(L, 2);\n    }\n",
+        "$0 if (L->global->raise) return L->global->raise(L);\n",
+    ),
+    (
+        "lbaselib.cpp",
+        "luaL_error(L, \"%s\", luaL_optstring(L, 2, \"assertion failed!\"));",
+        "{
+            const char* message = luaL_optstring(L, 2, \"assertion failed!\");
+            luaL_where(L, 1);
+            lua_pushfstring(L, \"%s\", message);
+            lua_concat(L, 2);
+            if (L->global->raise) return L->global->raise(L);
+            lua_error(L);
+        }",
+    ),
     // A loop over a list calls the engine's iterator only at a gap, or at the end.
     ("lstate.h", "    GCStats gcstats;", "lua_CFunction listIterator;\n$0"),
     (

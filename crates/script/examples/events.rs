@@ -19,13 +19,14 @@ const STALL: &str = include_str!("../../../workloads/world/apple-stall.luau");
 const SMALL: &str = r#"
 local m = {}
 function m.nothing() end
+function m.caught() return (pcall(function() error({ code = "refused" }) end)) end
 function m.loop_list() local t, n = table.create(100, 1), 0; for _, v in t do n += v end end
 function m.loop_ipairs() local t, n = table.create(100, 1), 0; for _, v in ipairs(t) do n += v end end
 function m.loop_map() local n = 0; for _, v in { a = 1, b = 1, c = 1, d = 1, e = 1, f = 1, g = 1, h = 1 } do n += v end end
 return m"#;
 
 /// A name, a source and its handler.
-const CASES: [(&str, &str, &str); 10] = [
+const CASES: [(&str, &str, &str); 11] = [
     ("nothing", SMALL, "nothing"),
     ("key_check", include_str!("../../../workloads/key-check/key-gate.luau"), "touch"),
     ("read", include_str!("../../../workloads/world/sensor.luau"), "scan"),
@@ -33,6 +34,7 @@ const CASES: [(&str, &str, &str); 10] = [
     ("ten_reads", include_str!("../../../workloads/world/scoreboard.luau"), "rank"),
     ("own_state", include_str!("../../../workloads/world/lamp.luau"), "switch"),
     ("purchase", STALL, "buy"),
+    ("caught", SMALL, "caught"),
     ("loop_list", SMALL, "loop_list"),
     ("loop_ipairs", SMALL, "loop_ipairs"),
     ("loop_map", SMALL, "loop_map"),

@@ -88,6 +88,10 @@ pub fn clipped(text: &[u8]) -> String {
     line
 }
 
+pub fn is_of_frozen_table(message: &[u8]) -> bool {
+    message.ends_with(READONLY)
+}
+
 /// Luau does not say which frozen table was written, so the message covers the likely ones.
 fn explain_readonly(text: &[u8], run: &Run) -> Option<Error> {
     let place = clipped(text.strip_suffix(READONLY)?);

@@ -102,6 +102,8 @@ impl Heap {
     #[inline]
     pub fn close_nursery(&mut self, has_ended_alone: bool) {
         self.vm.close_nursery(self.spare_threads.last().filter(|_| has_ended_alone));
+        // Otherwise a VM whose handlers have stopped waiting would keep their dead strings, and search them, for ever.
+        self.expect_garbage(1);
         self.pace();
     }
 

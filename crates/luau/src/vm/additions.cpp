@@ -101,6 +101,11 @@ extern "C" void lanternfall_set_list_iterator(lua_State* L, lua_CFunction functi
     L->global->listIterator = function;
 }
 
+extern "C" void lanternfall_set_raise(lua_State* L, lua_CFunction function)
+{
+    L->global->raise = function;
+}
+
 // A stub's `array` points to a userdata, which begins with the function that fills it.
 LUAU_NOINLINE __attribute__((cold)) LuaTable* fillStub(LuaTable* stub)
 {

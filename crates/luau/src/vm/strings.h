@@ -2,12 +2,13 @@
 //
 // Most strings that a handler gets are new, such as its avatar's id. To learn that from Luau's table took two cache
 // misses, one for the bucket and one for a string in it. So young strings have a small table of their own, and each
-// bucket of old strings has a byte, with one bit set for each string. A new string seldom touches more than that byte.
+// bucket of old strings has a byte, with two bits set for each string. A new string seldom touches more than that byte.
 #pragma once
 
-static uint8_t bitOf(unsigned hash)
+static uint8_t maskOf(unsigned hash)
 {
-    return 1 << (hash * 0x9e3779b9u >> 29);
+    unsigned mixed = hash * 0x9e3779b9u;
+    return 1 << (mixed >> 29) | 1 << (mixed >> 26 & 7);
 }
 
 // A table that has outgrown the bytes is searched without them.
@@ -24,7 +25,7 @@ static void recountBits(global_State* g, unsigned hash)
         // Colliding strings must not make each one that is freed walk past all the others again.
         int count = 0;
         for (TString* string = g->strt.hash[lmod(hash, g->strt.size)]; string && *bits != 0xff; string = string->next)
-            *bits |= ++count < 8 ? bitOf(string->hash) : 0xff;
+            *bits |= ++count < 8 ? maskOf(string->hash) : 0xff;
     }
 }
 
@@ -44,7 +45,7 @@ static TString* findString(global_State* g, const char* text, size_t length, uns
         return string;
     };
     uint8_t* bits = bitsOf(g, hash);
-    TString* old = !bits || *bits & bitOf(hash) ? search(g->strt.hash[lmod(hash, g->strt.size)]) : nullptr;
+    TString* old = !bits || (maskOf(hash) & ~*bits) == 0 ? search(g->strt.hash[lmod(hash, g->strt.size)]) : nullptr;
     if (old && isdead(g, obj2gco(old)))
         changewhite(obj2gco(old));
     return old ? old : search(*youngBucket(g, hash));
@@ -66,7 +67,7 @@ static void linkString(lua_State* L, TString* string)
     if (isyoung(string))
         return;
     if (uint8_t* bits = bitsOf(g, string->hash))
-        *bits |= bitOf(string->hash);
+        *bits |= maskOf(string->hash);
     if (++g->strt.nuse > uint32_t(g->strt.size) && g->strt.size <= INT_MAX / 2)
         luaS_resize(L, g->strt.size * 2);
 }

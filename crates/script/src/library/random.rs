@@ -38,7 +38,7 @@ fn step_as_at_first(state: &mut u64) -> u64 {
 /// For a draw. The host gives the seed at first use.
 fn state<'c>(stack: Stack, context: &'c mut Context) -> Result<&'c mut u64, Error> {
     if context.run.random.is_none() {
-        let seed = context.input(stack, Tag::Seed, |host| Ok(host.random_seed()))?;
+        let seed = context.number(stack, Tag::Seed, |host| host.random_seed())?;
         context.run.random =
             Some(if context.run.notes.rules.have(Quirk::FirstGenerator) { seed } else { seeded(seed) });
     }

@@ -89,6 +89,25 @@ mod tests {
         }
     }
 
+    /// Luau needs no barrier there, but the collector may be about to look at the upvalue.
+    #[test]
+    fn an_old_upvalue_that_closes_on_a_young_value_is_an_escape() {
+        for (last_value, is_freed) in [("1", true), ("{}", false)] {
+            let source = format!(
+                "local it = 0; local kept = {{ function() return it end }}; for _ = 1, 60000 do end; it = {last_value}"
+            );
+            let (mut heap, mut run) = (Heap::new(None), Run::default());
+            let (thread, context) = (heap.take_thread(), &mut Context { run: &mut run, host: None, guards: None });
+            let stack = heap.vm.stack(&thread);
+            assert!(stack.load("test", false, &crate::compile::to_library_bytecode(&source), 0));
+            assert!(matches!(heap.vm.resume(stack, Wake::With(0), context), Resumed::Interrupted { .. }));
+            heap.vm.open_nursery();
+            heap.vm.meter().begin_slice(Default::default(), 0, Default::default());
+            assert_eq!(heap.vm.resume(heap.vm.stack(&thread), Wake::With(0), context), Resumed::Returned);
+            assert_eq!(heap.vm.close_nursery(Some(&thread)), is_freed);
+        }
+    }
+
     #[test]
     fn an_anchor_or_a_stack_keeps_young_objects() {
         let mut heap = Heap::new(None);

@@ -96,3 +96,18 @@ fn fields_and_indexes_near_two_to_the_31_do_not_wrap_round() {
             bit32.extract(2^31, 31, 1), bit32.extract(2^32 - 1, 0, 32), bit32.replace(0, 3, 30, 2) }";
     assert_eq!(result_of(body), json!([2147483647, false, 1, 4294967295_u32, 3221225472_u32]));
 }
+
+/// In a comparator an error is a C++ exception, and elsewhere the engine raises it.
+#[test]
+fn an_error_is_the_same_whether_or_not_its_thread_can_yield() {
+    let raises =
+        ["error('no')", "error('no', 0)", "error(7)", "error()", "error({ 1 })", "assert(nil)", "assert(false, 'no')"];
+    for raise in raises {
+        let both = result_of(&format!(
+            "local function try() return {{ xpcall(function() {raise} end, function(it) return {{ it }} end) }} end
+            local inside; table.sort({{ 1, 2 }}, function() inside = try(); return false end)
+            return {{ try(), inside }}"
+        ));
+        assert!(both[0] == both[1] && both[0][0] == false, "{raise}: {both}");
+    }
+}
