@@ -201,6 +201,12 @@ impl<'h> Course<'h> {
         })
     }
 
+    /// The part of each knock after the run that sent it was undone. The next run made the letter, so it was no livelock.
+    pub fn answered_knocks(&self, handler: Tag) -> impl Iterator<Item = Span> {
+        let since_undone = move |(from, made): Span| Some((self.undone_before(handler, made)?.max(from), made));
+        self.knocks(handler).filter_map(since_undone)
+    }
+
     /// When the handler first took the gate, if it had to stand in line for that. A call back does not.
     pub fn served_at(&self, handler: Tag) -> Option<Micros> {
         let plan = self.history.plan;
