@@ -57,3 +57,8 @@ The first event has only read, and starts again if a circle refuses its write. I
 To let that one go, the first must either give up starting again, and get `conflict` in a circle, or risk landing after its avatar's later event. Neither was built.
 
 [Bug 380](bugs/380-question-delays-its-client.md) is the same choice between order and promptness, and stays open.
+
+## A timeout that the checker could not explain
+
+Seeds 200089, 200265 and 1299 of 55f7dd3a each had an event that stood in a busy line until its client's time was nearly up, took the gate, knocked, and was still running when the client gave up.
+The checker counted its rivals' knocks as work, but not its own. It now counts the time from a request's last undoing to the letter that followed. The three pass, with the same digests.
