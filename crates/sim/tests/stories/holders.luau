@@ -80,6 +80,11 @@ function shop.award(self: any)
     self.state.chair = "winner"
 end
 
+function shop.auction(self: any, event: any)
+    world.trade({ with = event.avatar, take = { coins = 10 } })
+    self.state.chair = "winner"
+end
+
 function shop.look(self: any)
     return self.state.chair or "empty"
 end

@@ -509,3 +509,23 @@ fn rivals_for_the_last_pearl_hear_that_it_is_gone_though_a_holder_comes_between(
     assert_eq!(failures(false), [Code::Insufficient; 11]);
     assert_eq!(failures(true), [Code::Insufficient; 11]);
 }
+
+#[test]
+fn a_bid_that_waits_for_a_holder_gives_its_bidders_coins_up_to_another_trade() {
+    let mut shop = Shop::new(&[]);
+    let (bidder, coins) = (shop.buyer(0), Items::of([("coins", 10)]));
+    let offer = Offer { give: coins.clone(), want: Items::NONE };
+    shop.cluster.hold(|it| matches!(it, PeerMessage::Vote { .. }));
+    let bid = shop.begin(event_op("auction", json!(null), Some(&bidder), Some(offer)));
+    shop.cluster.await_held();
+    let vote = shop.cluster.take_held().remove(0);
+    shop.begin_holder(event("seat", json!("ada")));
+    shop.cluster.deliver(vote);
+    let began = shop.cluster.now();
+    let gift = Transfer { to: shop.far.clone(), give: coins, take: Items::NONE };
+    shop.cluster.call(&bidder, Op::Transfer(gift.into())).unwrap();
+    let wait = shop.cluster.now() - began;
+    assert!(wait < 150 * MS, "{} ms", wait / MS);
+    shop.cluster.let_go();
+    assert_eq!(code(shop.cluster.wait(bid)), Some(Code::Insufficient));
+}
