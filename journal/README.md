@@ -9,6 +9,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Exactly once](exactly-once.md), and [which refusals a key keeps](kept-refusals.md)
 - [Errors' causes](causes-of-errors.md)
 - [Trades](trade-protocol.md): two-phase commit with reserved quantities
+- [Settlements](settlements.md): one number for each pair of shards settles their verdicts.
 - [A replica's age](replica-ages.md), [seeing one's own changes](own-changes.md), and [which clock leases read](clocks.md)
 - [One live copy](one-live-copy.md), which replaced [two whole ledgers](running-ahead.md)
 - [Early answers](early-answers.md) and [fewer legs](fewer-legs.md)

@@ -14,6 +14,8 @@ turn can do anything that the client was not told of.
 | The wait could time out, and a `pcall` could then give a refund | The wait was under any builtin, or inside `world.all` |
 | That timeout could become the request's outcome | The request has a key, or comes from a script. Either may ask again. |
 
+Since [bug 702](bugs/702-a-success-is-listed.md), the handler must also have let go of its object, and have no effect but that letter.
+
 What remains is a `timeout` in the creator's log for an event that succeeded, after a failover that outlasts the call's
 deadline. `crates/sim/tests/stories/early.rs` forces that history. The seeds rarely reach it, since their main script
 catches every error.

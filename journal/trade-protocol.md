@@ -4,7 +4,7 @@
 allow 25 sales a second, and the goal is 50,000.
 
 **Choice.** Two-phase commit with reserved quantities. The script's shard coordinates and logs nothing until the verdict.
-The buyer's shard logs a hold. A purchase is four log effects for the trade (hold, commit, release, confirmed), of which
+The buyer's shard logs a hold. A purchase is three log effects for the trade (hold, commit and release; [a fourth](settlements.md) is now shared), of which
 the client waits for two.
 
 The alternatives below were rejected by reasoning about histories, not built. The histories are tests in

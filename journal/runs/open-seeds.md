@@ -151,7 +151,7 @@ Seeds 100000 to 105999 ran on 96bcbde0, and eight failed. None lost or doubled a
 
 | Seeds | Checker | Cause |
 |---|---|---|
-| 100169, 101051, 101143 | `service`, `isolation` | A trade times out with no failed node, which fits bug 700 |
+| 100169, 101051, 101143 | `service`, `isolation` | A trade times out with no failed node, which fits bug 700. They pass since its fix, though other changes have shifted their schedules too. |
 | 103532, 104236 | `serial` | The checker cut a stretch at a free lock after a destroy. It is mended. |
 | 100908 | `progress` | A move that was called off kept its target, as in 7cc21189. It is mended. |
 | 100891 | `serial` | Its search was too long, and proves nothing |
@@ -168,3 +168,5 @@ Of seeds 200000 to 205999 on ca7d8a89, these failed. None has been traced to its
 | 201662 | `serial` | A call back's callee views the shop between two of that call back's turns. The values fit, and the checker seems to take the call back as one piece. |
 | 202381, 205131, 204925 | `service` | A read's time runs out before it is made, or a trade is refused, with no fault |
 | 204145 | `isolation` | A handler takes 918 ms |
+
+`isolation` fails seed 6000167, also on 55f7dd3a. A shop's visit by a transfer takes 268 ms. That fits its four commits and six legs at 38 ms, so the checker's allowance is the suspect.
