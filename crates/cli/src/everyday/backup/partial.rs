@@ -6,7 +6,7 @@ use lanternfall_model::backup::Restore;
 use lanternfall_model::backup::file::SetAside;
 use rustix::fs::{AtFlags, CWD, linkat};
 use std::fs::{File, Permissions};
-use std::io::{self, Seek};
+use std::io::{self, Seek, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -15,6 +15,27 @@ use tempfile::TempPath;
 /// It has no name until it is whole, so a backup that is killed leaves nothing. Only its owner can read it, which private
 /// fields need.
 pub struct Partial(File);
+
+/// Syncs as it writes. One sync of the whole file would stall the log of any node that shares the disk.
+pub struct Output {
+    file: File,
+    unsynced_bytes: usize,
+}
+
+impl Write for Output {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        const UNSYNCED_BYTES_MAX: usize = 4 << 20;
+        if self.unsynced_bytes >= UNSYNCED_BYTES_MAX {
+            self.flush()?;
+        }
+        self.file.write(bytes).inspect(|written| self.unsynced_bytes += written)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.unsynced_bytes = 0;
+        self.file.sync_data()
+    }
+}
 
 pub fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
@@ -38,8 +59,8 @@ impl Partial {
         file.map(Partial).with_context(|| format!("cannot write {}", path.display()))
     }
 
-    pub fn file(&self) -> &File {
-        &self.0
+    pub fn output(&self) -> io::Result<Output> {
+        Ok(Output { file: self.0.try_clone()?, unsynced_bytes: 0 })
     }
 
     /// Only a rename can replace a file at one stroke, and that takes a name.
@@ -58,11 +79,8 @@ impl Partial {
 
     /// Syncs the file, and returns the records that a restore could not take.
     pub fn read_back(&self) -> anyhow::Result<Vec<SetAside>> {
-        std::thread::scope(|scope| {
-            let (syncing, read) = (scope.spawn(|| self.0.sync_all()), Restore::read(&self.0));
-            syncing.join().expect("a sync does not panic").context("cannot write the new file")?;
-            Ok(read.context("the new file does not read back")?.set_aside)
-        })
+        self.0.sync_all().context("cannot write the new file")?;
+        Ok(Restore::read(&self.0).context("the new file does not read back")?.set_aside)
     }
 
     /// If a restore could not take every record, an earlier file is spared, and this one is kept beside it.
@@ -91,7 +109,7 @@ mod tests {
         let object = Object { creator, script: None, state, items, version: 1, state_version: None, life: None };
         let rows = vec![Row { id: "ada".into(), object, plans: None, holds: Vec::new() }];
         let partial = Partial::beside(path)?;
-        let mut writer = Writer::begin(partial.file(), Header::default())?;
+        let mut writer = Writer::begin(partial.output()?, Header::default())?;
         writer.write_page(Page { rows, ..Page::default() })?;
         writer.finish()?;
         let set_aside = partial.read_back()?;

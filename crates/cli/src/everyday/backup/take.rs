@@ -38,6 +38,8 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         let partial = Partial::beside(&path)?;
         let (cut, frozen_for) = cut_the_world(&client, &mut cutter, timeout_ms).await?;
         shards.clone_from(&cut.shards);
+        // No one waits for the rest, so nodes on this machine go first. The threads that start from now on inherit this.
+        _ = rustix::process::nice(10);
         let saving = save(&client, &cut, header, frozen_for, partial, &path);
         tokio::select! { saved = saving => saved, never = keep_alive(&client, &cut) => never }
     };
@@ -91,7 +93,7 @@ async fn save(
     let (unix_ms, tokens) = (jiff::Timestamp::now().as_millisecond(), register::read(client).await?);
     let header = Header { unix_ms, revoked_tokens: revoked.into(), tokens, ..header };
     let unwritable = || format!("cannot write {}", path.display());
-    let mut writer = Writer::begin(partial.file().try_clone()?, header).with_context(unwritable)?;
+    let mut writer = Writer::begin(partial.output()?, header).with_context(unwritable)?;
     writer.summary.trades_paused_ms = frozen_for.as_millis() as u64;
 
     let (parts, mut read_parts) = mpsc::unbounded_channel();
