@@ -13,7 +13,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [A replica's age](replica-ages.md), [seeing one's own changes](own-changes.md), and [which clock leases read](clocks.md)
 - [One live copy](one-live-copy.md), which replaced [two whole ledgers](running-ahead.md)
 - [Early answers](early-answers.md) and [fewer legs](fewer-legs.md)
-- [Backups](backup.md)
+- [Backups](backup.md), and [at the world's size](logged-cut.md)
 
 ## Handlers
 

@@ -64,7 +64,7 @@ because the shard had the handler's code but not yet the script's; the simulator
 with 10,000 sends waiting refused, as overload, the very request that would have started it.
 
 **Not solved.** One change of owner while the clones are being read starts the whole backup again. That is rare with a
-few nodes, and would be usual with 2,000. Logging the capture, so that every member keeps the clone, would mend it.
+few nodes, and would be usual with 2,000. Logging the capture, so that every member keeps the clone, would mend it. That [has since been built](logged-cut.md).
 
 ## Leaving nothing out
 

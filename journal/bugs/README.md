@@ -99,7 +99,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [90](90-burn-line-spreads-pause.md) | A client's events waited behind its burn | Fixed |
 | [91](91-offer-holds-coins-for-failed-stall.md) | A purchase that was sent after its stall had failed held the buyer's coins | Fixed |
 | [92](92-first-use-waits-for-script-home.md) | A script's first use waited for the node that keeps it | **Partly fixed** |
-| [93](93-backup-spreads-pause.md) | A backup spread one node's pause to all trades and calls | **Partly fixed** |
+| [93](93-backup-spreads-pause.md) | A backup spread one node's pause to all trades and calls | Fixed |
 | [94](94-waits-forced-by-order.md) | A promised order makes some requests wait for a failed server | A rule |
 | [110](110-backup-crosses-order.md) | A backup could hold a later change and lack an earlier one | Fixed |
 | [111](111-refused-send-of-destroyed-sender.md) | A refused send was kept nowhere if its sender had been destroyed | Fixed |
