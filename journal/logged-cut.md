@@ -35,3 +35,17 @@ The earlier figures are the study's, and were not measured again.
 | Backup | 25 s | 6.8 s | 27 s | 12 s |
 | Restore | 102 s | 18.0 s | 45 s | 67 s |
 
+Backups of two million objects then ran back to back under 60,000 requests a second, with no error or wrong answer. The table has the worst stream's p99 in each second, as a mean and a range, in milliseconds.
+The file and the logs shared one disk. Other changes to the nodes lie between the two rows.
+
+| | No backup | The command on three other cores | On the nodes' cores |
+|---|---|---|---|
+| One sync at the end | 33 (29 to 39) | 86 (47 to 177) | 115 (64 to 186) |
+| A sync every 4 MiB, and a lower priority | 39 (39 to 40) | 45 (37 to 50) | 58 (50 to 79) |
+
+So the goal of adding at most half is met on other cores. On the nodes' cores the mean only just meets it, and single seconds do not.
+
+Five nodes with two million objects and 200 checked requests a second went through a rolling restart, two kills, and two joins that split 20 shards into 28. All twelve backups succeeded, with the same totals of items.
+The study's own input passes unchanged.
+
+**Left.** An owner frees a cut's private rows in one step, which was not timed for large shards. The command is one process, so at this rate 400 million objects would take five minutes, and their restore twelve.
