@@ -58,6 +58,7 @@ The second stayed dead for 40 s, past the rebuilding of its copies. None of 30,1
 | The first zone | 549 | 151 | 402 | 92 |
 | The second | 301 | 74 | 295 | 136 |
 
+A second run, beside other tests on the same cores, had no failure in 29,374 requests, and a longest wait of 759 ms.
 A world of 20,000 objects that 7cc21189 had founded in three zones changed over within 5 s of its upgrade. It then lost a zone with no error, and a longest wait of 300 ms.
 
 ## The cost

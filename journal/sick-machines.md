@@ -24,20 +24,23 @@ Round trips ride in each message's header. Members that have nothing else to say
 - The limit began at 100 ms, and a story with one node 100 ms away then failed. It is now 125 ms, the round trip past which a lease can lapse between heartbeats.
 - The calm before shards return doubled only if the node had been steady. One slow write always came first, so it never doubled, and a disk that was slow every ten seconds moved its shard each time.
 - An unrelated test showed that an owner which is restarted at once stands at the same moment as its heir, and won 6 of 30 such races. A member that has just started now stands one place later.
+- In a story that overloads every machine, one node's syncs seemed to take 150 ms because its core was late to notice their ends. It handed its shard to a node that was as full, and requests timed out.
+  A node that is behind with its work now tells its peers a worst delay to match, so that it takes more to be sick beside it. Of ten phases of that story four had failed, and now none does.
 
 ## Results
 
-Five real nodes took 80 requests a second, on three busy cores. No request failed, and `status` named the machine and the cause. The study's two inputs pass too. These runs had the limit of 100 ms.
+Five real nodes took 80 requests a second, on three busy cores. No request failed, and `status` named the machine and the cause. The study's two inputs pass too. Each cell has a run with the first limit, and one with the final rule.
 
 | Longest wait of requests that began in each half second, ms | First | Second | Third |
 |---|---|---|---|
-| Packets leave 270 ms late | 1,030 | 628 | 86 |
-| Syncs take 350 ms | 791 | 205 | 55 |
+| Packets leave 270 ms late | 1,030; 1,192 | 628; 702 | 86; 175 |
+| Syncs take 350 ms | 791; 643 | 205; 176 | 55; 18 |
 
 ## Limits
 
 - A zone that is over 125 ms from two others, which are near each other, counts as sick for good and owns nothing.
 - A disk that writes for under half of each second shows no sickness.
+- Beside overloaded peers, a node can be slower than a lease and still not count as sick.
 - With two sick members of four, every quorum has one, and no move helps.
 
 The tests are `sick.rs` in the log's tests and in the stories.

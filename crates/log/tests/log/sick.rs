@@ -83,3 +83,20 @@ fn a_sickness_that_comes_and_goes_moves_a_shard_only_a_few_times() {
         assert!(reigns(&sim) <= before + 5, "{ailment:?} of {delay}");
     }
 }
+
+#[test]
+fn the_slowest_node_of_an_overloaded_cluster_keeps_its_shard() {
+    for is_full in [false, true] {
+        let mut sim = Sim::settled(1, Setup { shards: 5, ..Setup::default() });
+        let before = reigns(&sim);
+        sim.node(0).sync_time = 150 * MS;
+        for _ in 0..100 {
+            for id in 0..5 {
+                sim.process(id).log.set_busy(is_full);
+                sim.process(id).log.note_lateness(if is_full { 0 } else { 50 * MS });
+            }
+            sim.run_for(100 * MS);
+        }
+        assert_eq!(reigns(&sim), before, "{is_full}");
+    }
+}
