@@ -64,9 +64,8 @@ impl Ledger {
     }
 
     pub(super) fn count_store_sizes(&mut self, part: usize) -> Option<()> {
-        let stores = self.stores.clone();
-        stores
-            .iter_part(part)
-            .try_for_each(|(id, stores)| self.resize_stores(self.objects.get(id)?.kind, 0, bytes(stores)))
+        let size_of = |(id, stores)| Some((self.objects.get(id)?.kind, bytes(stores)));
+        let sizes: Vec<_> = self.stores.iter_part(part).map(size_of).collect::<Option<_>>()?;
+        sizes.into_iter().try_for_each(|(kind, bytes)| self.resize_stores(kind, 0, bytes))
     }
 }

@@ -3,14 +3,15 @@
 use super::Timer;
 use lanternfall_model::{Name, is_unnamed_timer_of, unnamed_timer};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 use std::collections::BTreeMap;
 
 const FEW: usize = 8;
 
-/// Most objects have one timer, and a tree would take ten times its memory. A list of thousands would be slow to change.
+/// Most objects have one timer, which lies in the table's row. A list of thousands would be slow to change.
 #[derive(Clone)]
 pub enum TimerSet {
-    Few(Vec<Timer>),
+    Few(SmallVec<[Timer; 1]>),
     Many(Box<Many>),
 }
 
@@ -27,7 +28,7 @@ fn args_bytes(timer: &Timer) -> usize {
 
 impl Default for TimerSet {
     fn default() -> TimerSet {
-        TimerSet::Few(Vec::new())
+        TimerSet::Few(SmallVec::new())
     }
 }
 

@@ -166,9 +166,12 @@ impl Ledger {
     }
 
     pub(super) fn count_undelivered_sizes(&mut self, part: usize) -> Option<()> {
-        let all = self.undelivered.clone();
-        all.iter_part(part)
-            .try_for_each(|(id, kept)| kept.all().try_for_each(|it| self.count_delivery(id, it, usize::checked_add)))
+        let all = std::mem::take(&mut self.undelivered);
+        let counted = all
+            .iter_part(part)
+            .try_for_each(|(id, kept)| kept.all().try_for_each(|it| self.count_delivery(id, it, usize::checked_add)));
+        self.undelivered = all;
+        counted
     }
 }
 

@@ -4,7 +4,7 @@
 //! over many pieces they overlap.
 
 use crate::context::Context;
-use crate::ledger::{Object, Plans};
+use crate::ledger::Object;
 use crate::owner::Owner;
 use crate::owner::schedule::queue::{Job, Work};
 use lanternfall_model::protocol::Op;
@@ -44,7 +44,7 @@ impl Owner {
         cx.replicas.warm(works.clone().filter_map(Work::likely_read));
         self.books.objects.warm(works.clone().map(Work::object), Object::touch);
         self.books.holds.warm(works.clone().map(Work::object), |_| ());
-        self.books.plans.warm(works.filter(|work| work.runs_script()).map(Work::object), Plans::touch);
+        self.books.plans.warm(works.filter(|work| work.runs_script()).map(Work::object), |_| ());
         count
     }
 

@@ -1,0 +1,89 @@
+//! What unsaved changes have displaced, so that others can still be shown the saved objects.
+//!
+//! Nearly all of it is never read, so keeping it must be cheap, and finding it need not be. An object's first change in an
+//! entry appends its old row to a queue, and saving the entry takes the front off. The row shares its values with views that
+//! are under way, and nothing is hashed. An object's revision names its last change, which leads back to its saved row.
+
+use crate::ledger::{Hold, Ledger, Object, Row};
+use lanternfall_model::{Map, Name};
+use std::collections::VecDeque;
+
+/// Counts the rows that have been displaced in this reign.
+type Number = usize;
+
+struct OldRow {
+    id: Name,
+    object: Option<Object>,
+    holds: Box<[Hold]>,
+    /// The object's row before an earlier entry.
+    earlier: Option<Number>,
+}
+
+#[derive(Default)]
+pub struct Displaced {
+    rows: VecDeque<OldRow>,
+    first: Number,
+    /// The first that the open entry has displaced.
+    first_of_entry: Number,
+    /// For each unsaved change of an object: its revision, and the object's row before that entry.
+    changes: VecDeque<(u64, Number)>,
+    /// The same for deleted objects, which have no revision.
+    deleted: Map<Name, Number>,
+}
+
+impl Displaced {
+    /// The object's row before the last entry that has changed it, unless that entry is saved.
+    #[inline]
+    fn last_of(&self, id: &Name, object: Option<&Object>) -> Option<Number> {
+        let Some(object) = object else { return self.deleted.get(id).copied() };
+        self.changes.front().filter(|(oldest, _)| *oldest <= object.revision)?;
+        Some(self.changes[self.changes.partition_point(|(revision, _)| *revision < object.revision)].1)
+    }
+
+    /// The ledger's next effect changes this object.
+    #[inline]
+    pub fn note_change(&mut self, id: &Name, is_deletion: bool, ledger: &Ledger) {
+        let object = ledger.objects.get(id);
+        let number = match self.last_of(id, object) {
+            Some(last) if last >= self.first_of_entry => last,
+            earlier => {
+                let holds = ledger.holds_on(id).into();
+                self.rows.push_back(OldRow { id: id.clone(), object: object.cloned(), holds, earlier });
+                self.first + self.rows.len() - 1
+            }
+        };
+        self.changes.push_back((ledger.revision + 1, number));
+        if is_deletion {
+            self.deleted.insert(id.clone(), number);
+        }
+    }
+
+    /// Returns how many rows the entry has displaced.
+    pub fn close_entry(&mut self) -> usize {
+        let end = self.first + self.rows.len();
+        end - std::mem::replace(&mut self.first_of_entry, end)
+    }
+
+    /// The oldest entry, which ended at `revision`, is saved. Adds the objects that it has changed.
+    pub fn forget_entry(&mut self, revision: u64, rows: usize, changed: &mut Vec<Name>) {
+        self.changes.drain(..self.changes.partition_point(|(changed_at, _)| *changed_at <= revision));
+        for OldRow { id, .. } in self.rows.drain(..rows) {
+            if self.deleted.get(&id) == Some(&self.first) {
+                self.deleted.remove(&id);
+            }
+            self.first += 1;
+            changed.push(id);
+        }
+    }
+
+    /// `newest` is the object's row in the ledger.
+    #[inline]
+    pub fn saved_row<'a>(&'a self, id: &Name, newest: Row<'a>, saved_revision: u64) -> Row<'a> {
+        let (mut row, mut next) = (Row { as_of: saved_revision, ..newest }, self.last_of(id, newest.object));
+        while let Some(at) = next.and_then(|number| number.checked_sub(self.first)) {
+            let OldRow { object, holds, earlier, .. } = &self.rows[at];
+            (row.object, row.holds, next) = (object.as_ref(), holds, *earlier);
+        }
+        row
+    }
+}
