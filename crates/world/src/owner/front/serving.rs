@@ -41,7 +41,7 @@ impl Owner {
     /// One queue's turn. Returns its cost, and whether it ended before the work did.
     fn serve(&mut self, position: usize, engine: &mut Engine, cx: &mut Context) -> (u64, bool) {
         let (mut spent, mut pieces, is_late) = (0, 0_u32, cx.time_limit(QUANTUM_TIME));
-        let (mut warm_works, mut warm_resumes, share) = (0, 0, cx.intake.creators_share());
+        let (mut warm_works, mut warm_resumes, mut warm_watches, share) = (0, 0, 0, cx.intake.creators_share());
         while spent < QUANTUM && (pieces % 8 != 7 || !is_late()) {
             pieces += 1;
             let queue = &mut self.schedule.queues.all[position];
@@ -55,6 +55,8 @@ impl Owner {
                 Next::Work => warm_works -= 1,
                 Next::Resume if warm_resumes == 0 => warm_resumes = self.warm_handlers(position) - 1,
                 Next::Resume => warm_resumes -= 1,
+                Next::Watch if warm_watches == 0 => warm_watches = self.warm_watchers(position) - 1,
+                Next::Watch => warm_watches -= 1,
                 _ => {}
             }
             let (logged, traffic) = (self.books.unsaved_bytes(), share.map_or(0, |_| self.traffic(cx)));

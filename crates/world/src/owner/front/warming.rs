@@ -48,6 +48,14 @@ impl Owner {
         count
     }
 
+    /// The same for its watches.
+    #[inline(never)]
+    pub(super) fn warm_watchers(&self, position: usize) -> usize {
+        let watchers = self.schedule.queues.all[position].watches.iter().take(AHEAD).map(|(watcher, _)| watcher);
+        self.books.objects.warm(watchers.clone(), Object::touch);
+        watchers.len()
+    }
+
     /// The same for its resumes.
     #[inline(never)]
     pub(super) fn warm_handlers(&self, position: usize) -> usize {

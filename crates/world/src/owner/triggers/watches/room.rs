@@ -3,7 +3,7 @@
 
 use crate::context::Context;
 use crate::owner::Owner;
-use crate::owner::triggers::watches::{Group, Watches};
+use crate::owner::triggers::watches::Group;
 use crate::{Pace, View};
 use lanternfall_model::{MS, Map, Micros, Name, OPERATOR};
 
@@ -24,13 +24,6 @@ fn fair_part(wants: impl Iterator<Item = usize>, mut size: usize) -> usize {
         size -= want;
     }
     usize::MAX
-}
-
-impl Watches {
-    pub(super) fn is_crowded_out(&self, id: &Name, target: &Name) -> bool {
-        let mut groups = self.by_target.get(target).into_iter().flatten();
-        groups.any(|group| group.crowded_out.is_some() && group.watchers.contains_key(id))
-    }
 }
 
 impl Owner {
