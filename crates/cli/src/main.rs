@@ -69,6 +69,7 @@ fn run(command: Command) -> ExitCode {
         Command::Up(args) => operator::up::run(args),
         Command::Node(args) => {
             memory::return_freed_memory_soon();
+            memory::keep_freed_blocks();
             operator::node::run(args)
         }
         Command::Switch(args) => operator::switch::run(args),

@@ -1,9 +1,14 @@
 //! The program's allocator.
 
+mod recent_first;
+
+pub use recent_first::keep_freed_blocks;
+
+use recent_first::RecentFirst;
 use std::ffi::{c_int, c_long};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: RecentFirst = RecentFirst;
 
 /// `mi_option_purge_delay` in `mimalloc.h`, which the crate does not name.
 const PURGE_DELAY: c_int = 15;
