@@ -38,6 +38,7 @@ mod world;
 
 pub use api::*;
 pub use disk::{DiskDone, DiskJob};
+pub use group::{Allegiance, Electorate};
 pub use membership::DiskId;
 pub use message::Message;
 pub use node::Log;

@@ -110,6 +110,14 @@ impl Links {
         }
     }
 
+    pub fn own_boot(&self) -> u64 {
+        self.boot
+    }
+
+    pub fn boot_of(&self, node: NodeId) -> Option<u64> {
+        self.links.get(&node)?.boot
+    }
+
     /// When any boot of the node last sent something.
     pub fn heard_at(&self, node: NodeId) -> Option<Micros> {
         self.links.get(&node)?.heard_at

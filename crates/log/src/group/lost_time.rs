@@ -33,6 +33,11 @@ impl Difference {
         self.vouches_from > confirmed_at
     }
 
+    /// Unlike a follower that is merely not unsure, it has echoed since it last started.
+    pub fn is_sure(&self, confirmed_at: Micros) -> bool {
+        self.least.is_some() && !self.is_unsure(confirmed_at)
+    }
+
     fn note(&mut self, now: Micros, stamp: Micros, theirs: Micros, was_away: bool, is_reigning: bool) {
         let ahead = |ours: Micros| i128::from(ours) - i128::from(theirs);
         let by_now = |(least, at): (i128, Micros)| least - i128::from(now.saturating_sub(at) / DRIFT);

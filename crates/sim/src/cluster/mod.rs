@@ -59,7 +59,7 @@ pub struct Setup {
     pub founding_wait: Micros,
     pub snapshot_after_bytes: u64,
     pub capacities: Capacities,
-    /// See the core's `Config`. Seeds turn it on, since a world that has such objects is the harder case.
+    /// See the core's `Config`.
     pub makes_bare_names: bool,
     // Exercises the slices that a server ends by time. Off so that a story's slices end at the same places whatever the
     // seed. A third of the seeds turn it on, as should a story about those slices. journal/simulator-blind-spots.md

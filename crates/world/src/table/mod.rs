@@ -296,6 +296,11 @@ mod tests {
     }
 
     #[test]
+    fn an_objects_row_has_96_bytes() {
+        assert_eq!(size_of::<Row<lanternfall_model::Name, crate::ledger::Object>>(), 96);
+    }
+
+    #[test]
     fn a_write_after_a_clone_copies_only_its_page() {
         let (mut table, value) = (Table::default(), Rc::new(()));
         (0..100_000_u64).for_each(|key| table.insert(key, (value.clone(), [0_u64; 10])));

@@ -1,0 +1,128 @@
+//! Cold reads take one round trip, since owners and clocks are confirmed beside them. No hidden pause may slip through for that.
+
+use crate::world::{World, world_of};
+use lanternfall_model::{MS, Micros, Name, NodeId, SECOND};
+use lanternfall_sim::cluster::{Address, Fate, RequestId};
+use lanternfall_sim::{Cluster, Setup};
+use lanternfall_world::PeerMessage;
+use serde_json::json;
+
+const READER: &str = "return {
+    loop = function(_, event)
+        local seen = {}
+        for at, id in event.args.ids do seen[at] = world.read(id).state.n end
+        return seen
+    end,
+    together = function(_, event)
+        local seen = {}
+        for at, view in world.read_all(event.args.ids) do seen[at] = view.state.n end
+        return seen
+    end,
+}";
+const WAYS: [&str; 2] = ["loop", "together"];
+
+/// The reader is on node 1, whose followers are nodes 2 to 4.
+fn with_reader(seed: u64) -> (Cluster, Name) {
+    // The check of stamps would end a run with a hidden pause before the wrong answer does.
+    let mut cluster = world_of(Setup { seed, checks_contract: false, ..Setup::new(9, 1) });
+    cluster.deploy("reader", READER).unwrap();
+    let reader = cluster.id_on(1, "reader");
+    cluster.create(&reader, Some("reader"), json!({ "n": 0 }), &[]).unwrap();
+    cluster.event(&reader, "loop", json!({ "ids": [] })).unwrap();
+    (cluster, reader)
+}
+
+fn read(cluster: &mut Cluster, reader: &Name, way: &str, ids: &[Name]) -> RequestId {
+    cluster.begin_event(reader, way, json!({ "ids": ids }))
+}
+
+/// Returns when the pause ends. The node then hears nothing of its followers.
+fn freeze(cluster: &mut Cluster, node: NodeId, span: Micros, meanwhile: impl FnOnce(&mut Cluster)) {
+    let until = cluster.now() + span;
+    cluster.set_drift(node, -999_999);
+    cluster.pause_machine(node, span);
+    (node + 1..=node + 3)
+        .for_each(|follower| cluster.network.cut_one_way(Address::Node(follower), Address::Node(node)));
+    meanwhile(cluster);
+    assert!(cluster.now() < until);
+    cluster.run_to(until);
+    cluster.set_drift(node, 0);
+}
+
+fn time_ten_reads(way: &str, are_polls_lost: bool) -> Micros {
+    let (mut cluster, reader) = with_reader(1);
+    let ids = Vec::from_iter((0..10).map(|at| cluster.object_on(2 + at % 8, &format!("far{at}"), &[])));
+    (cluster.network.delay, cluster.network.client_delay, cluster.network.jitter) = (20 * MS, 0, 0);
+    cluster.run_for(20 * SECOND);
+    if are_polls_lost {
+        cluster.hold(|message| matches!(message, PeerMessage::Polled { .. }));
+    }
+    let mut time = |ids: &[Name]| {
+        let (began, request) = (cluster.now(), read(&mut cluster, &reader, way, ids));
+        assert_eq!(cluster.wait_for_result(request), Ok(json!(vec![0; ids.len()])));
+        cluster.now() - began
+    };
+    // Reading itself takes the client's way and one round trip, for the confirmation.
+    let clients_way = time(std::slice::from_ref(&reader)) - 40 * MS;
+    time(if are_polls_lost { &ids[4..5] } else { &ids }) - clients_way
+}
+
+#[test]
+fn ten_cold_reads_take_one_round_trip() {
+    let times = WAYS.map(|way| time_ten_reads(way, false));
+    assert!(times.iter().all(|time| (35 * MS..50 * MS).contains(time)), "{times:?}");
+}
+
+#[test]
+fn a_reader_that_hears_no_follower_waits_for_the_owner_to_hear_them() {
+    let time = time_ten_reads("loop", true);
+    assert!((75 * MS..90 * MS).contains(&time), "{time}");
+}
+
+#[test]
+fn a_deposed_owners_provisional_answer_is_not_believed() {
+    for seed in 0..5 {
+        let (cluster, reader) = &mut with_reader(seed);
+        let far = cluster.object_on(5, "far", &[]);
+        cluster.run_for(10 * SECOND);
+        cluster.intercept(|packet| match packet.peer_message() {
+            Some(PeerMessage::TookOver { .. } | PeerMessage::Owner { .. }) if packet.to == 1.into() => Fate::Drop,
+            Some(PeerMessage::Fetched { electorate: Some(_), .. }) => Fate::PassAndHold,
+            _ => Fate::Pass,
+        });
+        freeze(cluster, 5, 900 * MS, |cluster| {
+            cluster.run_for(450 * MS);
+            cluster.set_n(&far, 1);
+        });
+        let request = read(cluster, reader, "loop", &[far]);
+        cluster.run_for(100 * MS);
+        assert!(!cluster.held().is_empty(), "the deposed owner was to answer");
+        cluster.stop_intercepting();
+        assert_ne!(cluster.wait_for_result(request), Ok(json!([0])), "seed {seed}");
+    }
+}
+
+#[test]
+fn no_answer_shows_one_object_from_after_its_readers_hidden_pause_and_another_from_before() {
+    for (seed, way) in (0..6).zip(WAYS.into_iter().cycle()) {
+        let (cluster, reader) = &mut with_reader(seed);
+        let ids = [cluster.object_on(6, "late", &[]), cluster.object_on(5, "early", &[])];
+        cluster.steer(|message| match message {
+            PeerMessage::Fetch(fetch) if fetch.id.contains("late") => Fate::Hold,
+            // A tie would show the pause by itself.
+            PeerMessage::WantReading { .. } => Fate::Drop,
+            _ => Fate::Pass,
+        });
+        let request = read(cluster, reader, way, &ids);
+        cluster.run_for(20 * MS);
+        let fetches = cluster.take_held();
+        cluster.stop_intercepting();
+        freeze(cluster, 1, 280 * MS, |cluster| {
+            cluster.set_n(&ids[1], 1);
+            cluster.run_for(260 * MS);
+            cluster.set_n(&ids[0], 1);
+        });
+        fetches.into_iter().for_each(|fetch| cluster.deliver(fetch));
+        assert_ne!(cluster.wait_for_result(request), Ok(json!([1, 0])), "seed {seed}, {way}");
+    }
+}
