@@ -35,7 +35,13 @@ fn in_parallel(count: usize, each: impl Fn(usize) + Sync) {
 #[test]
 fn one_creators_large_results_fill_no_quota_but_their_own() {
     let (_cluster, game) = start();
-    in_parallel(2_300, |number| drop(game.keyed(&format!("read-{number}")).send(READ, "")));
+    in_parallel(2_300, |number| {
+        // A read that is turned away for load fills nothing.
+        wait_for("a result, or a full quota", || {
+            let answer = game.keyed(&format!("read-{number}")).send(READ, "");
+            (answer.status == 200 || answer.body.to_string().contains("no room for a result")).then_some(())
+        })
+    });
     assert_eq!(game.keyed("one more").send(READ, "").failure(), (429, "overloaded"));
     game.keyed("touch").send(TOUCH, json!({ "avatar": "ann" })).ok();
     let brief = game.get("/v1/objects/town:book/key");
