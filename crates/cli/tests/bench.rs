@@ -60,6 +60,7 @@ fn every_workload_is_answered_rightly_on_one_cluster_and_again() {
     for name in [
         "world",
         "town",
+        "arena",
         "market",
         "hot-stall",
         "limited-stall",
