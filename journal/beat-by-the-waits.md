@@ -4,7 +4,8 @@
 a busy cluster left without some node's answer. A cluster at 1,000 events a second had no beat, and took 1.5 cores.
 
 **Outcome (`531e936b`).** A turn costs about what it did, so **that goal is missed.** There are a quarter fewer turns in `market` and `town`, and about a tenth fewer in the
-standard mix. A light load takes half the CPU, where the goal was a third, and waits ten times as long.
+standard mix. **That saving is paid for in waits:** on a quiet host, main's medians rose from 13 to 15 ms in the mix, 26 to 33 in `market` and 12 to 15 in `town`,
+and the last two have a p99 just under 50. A light load takes half the CPU, where the goal was a third, and waits ten times as long.
 
 Runs are of 5 s on eight cores of a busy host, without link-time optimisation. "8/4" is 8 nodes on 4 machines. The host drifts by 10%. No answer was wrong.
 
@@ -49,6 +50,9 @@ Neither the old rule nor the new kept the mix's slowest stream under 50 ms at p9
 
 A beat now waits up to 3 ms past its period for a node that is usually in time. Of the mix's beats, 2 to 5% are cut short, where 33 to 59% were. With wires of 10 ms or more the period stays at 3 ms or less.
 No separate machines have run this, so the fall to 1 ms is shown only by a unit test.
+
+**A fault that this brought:** a node that began late had only an eighth of a period for scripts. Once the beat waited for it, it could be late every time, and an overload story refused
+requests at 70% of its peak. A beat's first turn now has its whole share. That was not timed.
 
 ## Light loads
 

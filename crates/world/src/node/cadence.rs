@@ -16,6 +16,8 @@ pub struct Cadence {
     /// Whether input has come since the last turn, and whether a beat was part of it.
     has_input: bool,
     is_turn_owed: bool,
+    /// Whether this step is the beat's first turn.
+    is_first_turn: bool,
     is_answer_owed: bool,
     write: Write,
     late_writes: u8,
@@ -56,17 +58,20 @@ impl Cadence {
     }
 
     /// Scripts must leave time to answer this beat. Those that are left over run after that, until the next is due.
+    /// The beat waits for a late node, so one that is always late must not lose its share by that.
     pub fn time_for_scripts(&self, now: Micros) -> Option<Micros> {
+        let from = |beat: Beat| if self.is_first_turn { beat.began } else { now };
         let until = |beat: Beat| match self.is_answer_owed {
             true => beat.answer_by(),
             false => beat.next(),
         };
-        self.beat.map(|beat| until(beat).saturating_sub(now).max(beat.period / 8))
+        self.beat.map(|beat| until(beat).saturating_sub(from(beat)).max(beat.period / 8))
     }
 
     /// Whether this step is a turn. The beat has stopped if input comes without one, or if none comes for too long.
     pub fn takes_turn(&mut self, now: Micros, has_work: bool) -> bool {
         let (has_input, is_owed) = (std::mem::take(&mut self.has_input), std::mem::take(&mut self.is_turn_owed));
+        self.is_first_turn = is_owed;
         if !is_owed && !self.is_answer_owed && (has_input || now >= self.rests_until()) {
             self.beat = None;
         }
@@ -130,6 +135,13 @@ mod tests {
         assert_eq!(cadence.answer(beat.answer_by()), Some(beat));
         assert!(cadence.takes_turn(beat.answer_by(), true));
         assert_eq!(cadence.time_for_scripts(beat.answer_by()), Some(beat.next() - beat.answer_by()));
+    }
+
+    #[test]
+    fn a_node_that_begins_late_keeps_its_time_for_scripts() {
+        let cadence = &mut Cadence::default();
+        let beat = begin(cadence, 1, false);
+        assert_eq!(cadence.time_for_scripts(beat.next()), Some(beat.answer_by() - beat.began));
     }
 
     #[test]
