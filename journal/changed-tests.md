@@ -245,3 +245,37 @@ So the seeds would miss writes that wrongly queue behind such events, though not
 
 `serial` ended a stretch at any lock that a rival might have had, and then required the shop to exist. A destroy ends those rivals, so the lock is free and the handler rightly goes on (seeds 103532 and 104236).
 That one stretch is now judged whole, and a sleep there is still refused. This verdict is its author's own.
+
+## Since 55f7dd3a
+
+One reader, who wrote none of these changes, judged them by their diffs. No fault was planted. Tests that only lost a mark, gained cases or followed a rename are left out.
+
+### Too wide
+
+| Change | What it lets through | What would be as strict |
+|---|---|---|
+| `errors` counts a request's own knock (7fecf9b4) | Up to 2 s before each letter with both objects idle, as after a lost knock. It looks neither at the target nor at why the run was undone | Only the time in which the target had a holder |
+| Five fault tests of the grid and the beat, and `a_read_does_not_chase…`, set the former beat (531e936b) | Whatever those faults cost on the only beat that servers use. They were changed because they failed there | A run on the default beat too, bounded by the same load with no fault |
+| `read_pages` asks up to 20 times (1ba4698b) | Refusals in every story that reads a backup, for one failure that was not traced | That failure's cause, or a retry in its story alone |
+| `a_load_of_unequal_events…` needs three seeds for its premise | The load that had failed can leave the check. A new story has that load's failover, but not its slow event | The old form |
+| `upkeep` counts machines against the group's own voters | Three voters on three machines | Also four voters at least |
+
+### Accepted
+
+| Change | Verdict | Why |
+|---|---|---|
+| `serial` reads a self-call's views in place (b339762e) | As strict | Each view is still checked, and now at one place among its callee's writes |
+| `line` names its overtakers (b339762e) | As [asked for](#two-allowances-of-the-simulators-checkers) | It allows no other. Sends and the next of a lane have no bound, so it would miss starvation by those |
+| The checkers and stories of bare names (b67f0c56) | As strict, under a changed rule | Every use must be refused. Only stories have such objects now, and none has a key's outcome that a release kept for one |
+| `contract` lets a watermark be lost | As strict, under a changed rule | It still may not pass a frame, and ages are judged as before |
+| `followers_that_restart_during_a_hidden_pause…` brings node 3 back | As strict | The manual has that shard wait. The owner has 2 s to give an old answer, and another story needs an answer with one restarted |
+| The story of a stalled node's backup; the simulator's taker and restore | As strict | The pause is 150 ms where it was 200, but comes in every try, and 15 ms bounds every write. A seed may still lose a cut after 3 s, so only stories show that it lasts |
+| Zones in a third of the seeds, and five voters in the log's storms | As strict | Faults also strike whole zones. Seeds that do not reshape first wait for their fifth voters |
+| `endless_loops_do_not_delay_a_neighbour` (05f08388) | Less strict, and stands | Scripts' copies take a follower's step as the log's heartbeats do, once in 2 s for each stream. Both bounds are the same |
+| The other tests of the beat | As strict, under a changed rule | They count beats and packets for a given period |
+| `accepted.luau`, `guard.rs`, and `hold = false` on two `world.all`s | As strict | The old shapes must now be refused, and still run when stored. The option only lifts the check of branches |
+| The cases of leaves, in `plain.rs` | Stricter | They also name the leaf's kind |
+| `budget.rs`; the fill in HTTP's `keys.rs` | As strict | The first had asserted bug 63. The second only makes sure of its premise |
+| The tests of errors, in Python and `model` | As strict, but for one line | They use causes in place of words. No unit test now shows that `had_effect` outlasts `kept` |
+| `a_table_is_lent_again_only_to_the_same_creator` | Gone | It went with `records.rs` |
+| `world` and `crowd.luau` | The same load | Code moved, and the draws are the same |

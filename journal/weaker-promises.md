@@ -56,3 +56,20 @@ Each has its row and its marked test.
 | `#` is Luau's | A table with gaps and with tables as keys may give another border | [130](bugs/130-length-of-table-with-gaps.md) | Replays differed |
 
 A write or call may now pass an earlier send to the same object ([bug 141](bugs/141-slow-creator-blocks-a-channel.md)). The release kept that order, but did not promise it.
+
+## Weaker than at 55f7dd3a
+
+The five promises keep their words.
+
+| 55f7dd3a | Now | Page |
+|---|---|---|
+| A script may use its creator's object that has a bare name | It gets `denied`. The changelog has the step | [Bare names](bare-names.md) |
+| Only a busy machine has a beat | One begins at about 70 requests a second, and adds 10 to 30 ms to a light load's waits | [The beat](beat-by-the-waits.md) |
+| A shard serves while three members are up | It also waits if three are absent or have restarted without catching up. The page on operations said so, but an owner that had stayed up went on | [Five voters](five-voters.md) |
+| Two bad disks are mended once two other members are up | With five members, all three others must be up | [Five voters](five-voters.md) |
+| A leaf may read other objects | For a caller that has made changes, only if its script has no write, call or trade. Otherwise such callers go one at a time | [640](bugs/640-leaves-that-read-their-callers-conflict.md) |
+| A deploy takes an update in place, or a letter, after a sleep | Not if it rests on an old read. Some right code is refused too | [The check of sleeps](check-of-sleeps.md) |
+| An event that fails after an effect is listed | Not one that has let go for its only effect and times out, though that may never land | [702](bugs/702-a-success-is-listed.md) |
+| A refused write or call sets `had_effect` | It does not, so that handler is not listed | [Half-done handlers](half-done-handlers.md) |
+| A creator's bytes have no rate | While messages are late it can be held to 64 KiB a second in a shard | [355](bugs/355-large-values-take-the-cores.md) |
+| A backup can double an owner's memory | Its snapshots too, and for a minute after the command is killed | [The logged cut](logged-cut.md) |
