@@ -64,7 +64,6 @@ The five promises keep their words.
 | 55f7dd3a | Now | Page |
 |---|---|---|
 | A script may use its creator's object that has a bare name | It gets `denied`. The changelog has the step | [Bare names](bare-names.md) |
-| Only a busy machine has a beat | One begins at about 70 requests a second, and adds 10 to 30 ms to a light load's waits | [The beat](beat-by-the-waits.md) |
 | A shard serves while three members are up | It also waits if three are absent or have restarted without catching up. The page on operations said so, but an owner that had stayed up went on | [Five voters](five-voters.md) |
 | Two bad disks are mended once two other members are up | With five members, all three others must be up | [Five voters](five-voters.md) |
 | A leaf may read other objects | For a caller that has made changes, only if its script has no write, call or trade. Otherwise such callers go one at a time | [640](bugs/640-leaves-that-read-their-callers-conflict.md) |

@@ -17,8 +17,6 @@ pub struct PacketHead {
     pub echo_age: Micros,
     /// The period of the sender's beat, or 0.
     pub period: Micros,
-    /// The sender, or one of its clients, has callers that wait for each answer.
-    pub is_hurried: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -115,7 +115,7 @@ impl Link {
         has_bundles: bool,
         lost_at: &mut Micros,
     ) -> Conversion {
-        let PacketHead { sent, echo, echo_age, period, .. } = head;
+        let PacketHead { sent, echo, echo_age, period } = head;
         self.peer_period = period;
         (self.last_heard, self.unanswered_since) = (Some((sent, now)), None);
         if has_bundles {
@@ -154,9 +154,9 @@ impl Link {
     }
 
     /// Returns how many bytes left the queues.
-    pub fn write_packet(&mut self, now: Micros, period: Micros, is_hurried: bool, packet: &mut Vec<u8>) -> usize {
+    pub fn write_packet(&mut self, now: Micros, period: Micros, packet: &mut Vec<u8>) -> usize {
         let (echo, heard_at) = self.last_heard.unwrap_or((0, now));
-        wire::put(packet, &PacketHead { sent: now, echo, echo_age: now - heard_at, period, is_hurried });
+        wire::put(packet, &PacketHead { sent: now, echo, echo_age: now - heard_at, period });
         let taken = self.queues.iter_mut().zip(PACKET_BYTES).map(|(queue, most)| queue.take(packet, most)).sum();
         (self.answer_at, self.blocked_bytes, self.last_packet_bytes) = (Micros::MAX, 0, packet.len());
         if taken > 0 {

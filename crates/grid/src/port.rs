@@ -48,7 +48,6 @@ pub(crate) enum Command<'a> {
     World(u32),
     /// The node has said all that it will in this beat.
     Answer(Beat),
-    Hurry,
 }
 
 /// A node's output, until its switch has room for it. Each class waits in its own line, and so do frames for clients.
@@ -70,11 +69,6 @@ impl Commands {
 
     pub fn answer(&mut self, beat: Beat) {
         (self.is_held, self.answer) = (false, Some(beat));
-    }
-
-    /// Has the machine keep its beats short, or do without, for a moment.
-    pub fn hurry(&mut self) {
-        self.put(Command::Hurry);
     }
 
     /// Receivers learn that the frames which follow were sent no earlier than this.

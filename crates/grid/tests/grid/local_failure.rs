@@ -1,7 +1,7 @@
 //! What one machine's or client's trouble costs the others.
 
 use crate::ends::End::{Client, Node};
-use crate::net::{Net, machine_of, short_beats};
+use crate::net::{Net, machine_of};
 use lanternfall_grid::{Class, Settings};
 use lanternfall_model::{MS, SECOND};
 
@@ -44,7 +44,7 @@ fn a_backlog_takes_the_path_that_works() {
 
 #[test]
 fn a_busy_channel_keeps_the_detour_that_works() {
-    let mut net = Net::new(8, 8, 8, 0, short_beats());
+    let mut net = Net::new(8, 8, 8, 0, Settings::default());
     net.cuts.extend([(0, 7), (1, 7)]);
     let stream = |net: &mut Net| net.send(Node(1), &[Node(15)], Class::Log, 5_000);
     net.run(400 * MS, stream);
@@ -97,7 +97,7 @@ fn a_machine_that_wakes_does_not_forward_what_others_have_long_had() {
 fn a_client_with_one_way_in_still_has_two_paths() {
     // Machines 1 and 3 are between 0 and 4.
     for paused in [1, 3] {
-        let mut net = Net::new(5, 9, 3, 1, short_beats());
+        let mut net = Net::new(5, 9, 3, 1, Settings::default());
         net.pin(9, 0);
         net.run(100 * MS, |_| {});
         net.send(Client(9), &[Node(9)], Class::Requests, 100);

@@ -106,11 +106,6 @@ pub struct Net {
     dials: Vec<(Micros, usize, usize)>,
 }
 
-/// For tests that time a frame's way, which a long beat would hide.
-pub fn short_beats() -> Settings {
-    Settings { crowd_frames_per_s: u64::MAX, longest_period: 2 * MS, ..Settings::default() }
-}
-
 fn address(machine: usize) -> String {
     format!("m{machine}:1")
 }

@@ -1,5 +1,5 @@
 use crate::ends::End::{self, Client, Node};
-use crate::net::{Net, machine_of, map_of, short_beats};
+use crate::net::{Net, machine_of, map_of};
 use lanternfall_grid::{Class, Settings};
 use lanternfall_model::{MS, Micros, SECOND};
 
@@ -100,7 +100,7 @@ fn frames_arrive_in_order_or_both_ends_are_reset_whatever_fails() {
 
 #[test]
 fn a_paused_machine_delays_no_one_who_only_passes_through_it() {
-    let mut net = Net::new(1, 9, 3, 1, short_beats());
+    let mut net = Net::new(1, 9, 3, 1, Settings::default());
     let way_in = net.uplink(9).1.ways()[0];
     let paused = net.host_with_id(way_in);
     longest_delay(&mut net, 3 * SECOND, Some(paused));
@@ -123,7 +123,7 @@ fn with_both_paths_broken_a_frame_finds_a_third() {
 
 #[test]
 fn a_lone_frame_never_waits_and_a_flood_keeps_to_the_budget_of_packets() {
-    let mut net = Net::new(3, 16, 16, 0, short_beats());
+    let mut net = Net::new(3, 16, 16, 0, Settings::default());
     for _ in 0..20 {
         net.send(Node(1), &[Node(32)], Class::Requests, 100);
         net.run(MS, |_| {});

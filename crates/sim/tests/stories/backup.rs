@@ -32,10 +32,7 @@ pub fn read_pages(cluster: &mut Cluster, shard: &Name, take: u64) -> Vec<Page> {
     let mut pages = Vec::<Page>::new();
     while pages.last().is_none_or(|page| page.next.is_some()) {
         let after = pages.last().and_then(|page| page.next);
-        // As the command does, it asks again while the shard's log is behind.
-        let mut tries = (0..20).map(|_| ask(cluster, shard, Backup::Page { take, after }));
-        let outcome = tries.find(|it| !it.as_ref().is_err_and(|error| error.code.is_turned_away()));
-        let Some(Ok(Reply::Page(page))) = outcome else { panic!("{outcome:?}") };
+        let Reply::Page(page) = ask(cluster, shard, Backup::Page { take, after }).unwrap() else { panic!() };
         pages.retain(|_| !page.is_first);
         pages.push(*page);
     }

@@ -1,9 +1,9 @@
 //! A busy machine's beat: what it bounds, and that no node can hold it.
 
 use crate::world::{World, world_of};
-use lanternfall_grid::{Cores, Settings};
+use lanternfall_grid::Cores;
 use lanternfall_model::protocol::{Op, ToNode};
-use lanternfall_model::{MS, Micros, Name, SECOND};
+use lanternfall_model::{MS, Micros, Name, NodeId, SECOND};
 use lanternfall_sim::cluster::Address;
 use lanternfall_sim::{Cluster, Setup};
 use serde_json::json;
@@ -11,8 +11,7 @@ use std::{cell::Cell, rc::Rc};
 
 /// Nodes 1 and 6 share machine 1.
 fn busy_world(cores: Cores) -> (Cluster, Vec<Name>) {
-    let grid = Settings { longest_period: 3 * MS, ..Settings::default() };
-    let mut cluster = world_of(Setup { cores, grid, snapshot_after_bytes: 8 << 20, ..Setup::on_machines(10, 5, 1) });
+    let mut cluster = world_of(Setup { cores, snapshot_after_bytes: 8 << 20, ..Setup::on_machines(10, 5, 1) });
     let desks = (1..=10).map(|node| cluster.object_on(node, "desk", &[])).collect();
     (cluster, desks)
 }
@@ -46,11 +45,10 @@ fn beats_and_packets(cluster: &mut Cluster, desks: &[Name], count: usize) -> [u6
 }
 
 fn assert_lone_change_meets_no_beat(cluster: &mut Cluster, desk: &str) {
-    let beats = |cluster: &Cluster| (1..=5).map(|it| cluster.machine(it).traffic().unwrap().0.beats).sum::<u64>();
     cluster.run_for(200 * MS);
-    let (asked, before) = (cluster.now(), beats(cluster));
+    let (asked, before) = (cluster.now(), beats(cluster, 5));
     cluster.event(desk, "add", json!(null)).unwrap();
-    assert_eq!(beats(cluster), before);
+    assert_eq!(beats(cluster, 5), before);
     assert!(cluster.now() - asked < 3 * MS, "{} µs", cluster.now() - asked);
 }
 
@@ -66,37 +64,32 @@ fn a_busy_machine_sends_one_packet_a_link_in_each_beat_and_an_idle_one_does_not_
     assert_lone_change_meets_no_beat(&mut cluster, &desks[0]);
 }
 
+fn beats(cluster: &Cluster, machines: NodeId) -> u64 {
+    (1..=machines).map(|it| cluster.machine(it).traffic().unwrap().0.beats).sum()
+}
+
 #[test]
-fn a_light_crowd_shares_packets_within_the_limit_on_waits() {
-    let packets = |grid| {
-        let mut cluster = world_of(Setup { grid, ..Setup::on_machines(8, 4, 1) });
-        let desks = Vec::from_iter((1..=8).map(|node| cluster.object_on(node, "desk", &[("coins", 1_000)])));
-        let sent = |it: &Cluster| (1..=4).map(|at| it.machine(at).traffic().unwrap().0.packets_sent).sum::<u64>();
-        let (before, mut random) = (sent(&cluster), fastrand::Rng::with_seed(1));
-        let gifts = Vec::from_iter((0..3_000).map(|at| {
-            cluster.run_for(random.u64(..2 * MS));
-            cluster.begin_event(&desks[at % 8], "give", json!({ "to": desks[(at + 1) % 8], "items": { "coins": 1 } }))
-        }));
-        cluster.run_for(50 * MS);
-        let mut waits =
-            Vec::from_iter(gifts.iter().map(|it| &cluster.requests[*it]).map(|it| it.answered_at - it.sent_at));
-        waits.sort_unstable();
-        assert!(waits[2_970] < 50 * MS, "a median of {} µs, and then {:?}", waits[1_500], &waits[2_970..]);
-        sent(&cluster) - before
-    };
-    let prompt = Settings { crowd_frames_per_s: u64::MAX, longest_period: MS, ..Settings::default() };
-    let [gathered, prompt] = [Settings::default(), prompt].map(packets);
-    assert!(2 * gathered < prompt, "{gathered} packets against {prompt}");
+fn a_light_crowd_seldom_meets_a_beat() {
+    let mut cluster = world_of(Setup::on_machines(8, 4, 1));
+    let desks = Vec::from_iter((1..=8).map(|node| cluster.object_on(node, "desk", &[])));
+    cluster.run_for(200 * MS);
+    let (before, mut random) = (beats(&cluster, 4), fastrand::Rng::with_seed(1));
+    for desk in desks.iter().cycle().take(3_000) {
+        cluster.run_for(random.u64(..2 * MS));
+        cluster.begin_event(desk, "add", json!(null));
+    }
+    // A chance burst may begin a few. Machines that beat throughout would have 4,000.
+    let beats = beats(&cluster, 4) - before;
+    assert!(beats < 40, "{beats} beats");
 }
 
 #[test]
 fn a_caller_that_waits_for_each_answer_meets_no_beat() {
     let (mut cluster, desks) = busy_world(Cores::default());
-    let beats = |cluster: &Cluster| (1..=5).map(|it| cluster.machine(it).traffic().unwrap().0.beats).sum::<u64>();
     cluster.run_for(200 * MS);
-    let before = beats(&cluster);
+    let before = beats(&cluster, 5);
     (0..1_000).for_each(|_| drop(cluster.event(&desks[0], "add", json!(null)).unwrap()));
-    assert_eq!(beats(&cluster), before);
+    assert_eq!(beats(&cluster, 5), before);
 }
 
 #[test]

@@ -154,8 +154,7 @@ fn first_views_leave_as_their_subscriber_reads_them_and_a_slow_one_holds_up_no_o
 
 #[test]
 fn a_client_leaves_a_machine_that_is_short_of_cpu() {
-    let grid = lanternfall_grid::Settings { crowd_frames_per_s: u64::MAX, ..Default::default() };
-    let mut cluster = world_of(Setup { grid, ..Setup::new(8, 1) });
+    let mut cluster = world_of(Setup::new(8, 1));
     let slow = cluster.ways_of(0)[0];
     let elsewhere = (1..=8).find(|node| !cluster.ways_of(0).contains(node)).unwrap();
     let ids = [cluster.object_on(elsewhere, "desk", &[])];

@@ -250,9 +250,7 @@ fn a_read_does_not_chase_the_changes_that_its_neighbours_keep_making() {
 
 #[test]
 fn a_read_does_not_chase_the_changes_of_its_own_objects_other_handlers() {
-    let grid =
-        lanternfall_grid::Settings { crowd_frames_per_s: u64::MAX, longest_period: 3 * MS, ..Default::default() };
-    let mut cluster = world_of(Setup { grid, step_gap: 4 * MS, ..Setup::new(5, 1) });
+    let mut cluster = world_of(Setup { step_gap: 4 * MS, ..Setup::new(5, 1) });
     cluster.network.delay = 20 * MS;
     let (target, reader) = (cluster.object_on(1, "target", &[]), cluster.object_on(2, "reader", &[]));
     cluster.warm(&reader, &target);

@@ -20,8 +20,7 @@ fn ping_times(plaza: &mut Plaza, door: &str) -> Vec<u64> {
     times.collect()
 }
 
-/// A ping takes two steps of 4 ms. It takes a third if its followers spend one on their own shards' heartbeats, of the log
-/// or of their scripts' copies.
+/// A ping takes two steps of 4 ms. It takes a third if its followers spend one on their own shards' heartbeats.
 #[test]
 fn endless_loops_do_not_delay_a_neighbour() {
     for phase in 0..6 {
@@ -30,9 +29,7 @@ fn endless_loops_do_not_delay_a_neighbour() {
         let (owner, have_others_beaten) = (plaza.cluster.owner_of(&door).unwrap().into(), Rc::new(Cell::new(false)));
         let noted = have_others_beaten.clone();
         plaza.cluster.observe(move |packet| {
-            if packet.from != owner
-                && packet.to != owner
-                && matches!(packet.peer_message(), Some(PeerMessage::Log(_) | PeerMessage::ScriptCopies(_)))
+            if packet.from != owner && packet.to != owner && matches!(packet.peer_message(), Some(PeerMessage::Log(_)))
             {
                 noted.set(true);
             }

@@ -267,7 +267,7 @@ impl Cluster {
     fn carry_out(&mut self, node: NodeId, output: Output) {
         match output {
             Output::Peer { .. } | Output::Peers { .. } | Output::Client { .. } | Output::CloseClient(_) => {}
-            Output::Beacon { .. } | Output::Hold | Output::Hurry | Output::Answer(_) | Output::World(_) => {}
+            Output::Beacon { .. } | Output::Hold | Output::Answer(_) | Output::World(_) => {}
             Output::Stop(reason) => self.tell(format!("node {node} stops: {reason}")),
             Output::Disk(job) => {
                 let lane = job.lane();

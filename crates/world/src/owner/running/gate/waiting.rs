@@ -113,7 +113,6 @@ impl Owner {
         line.join(place, Who::Handler(handler.id), want.need, client);
         line.file(place, Some(Shelf::Ready));
         line.set_bars(place, true);
-        cx.link.note_serial_wait(line.wait_time());
         self.gates_mut().stir(key);
         Ok(Obstacle::Gate)
     }
