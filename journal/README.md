@@ -56,7 +56,7 @@ One page for each design decision: the problem, the options with their numbers, 
 ## The network
 
 - [The grid](grid.md), which replaced [direct links](peer-links.md): its [paths](grid-paths.md), [waits](grid-pacing.md), [bytes](bytes-and-bundles.md) and [simulation](grid-in-the-simulator.md)
-- [The switch](switch.md), [a node's credit there](lines-and-credit.md), and [the beat](beat.md), whose [period follows the waits](beat-by-the-waits.md)
+- [The switch](switch.md), [a node's credit there](lines-and-credit.md), [the beat](beat.md), and [why a longer one lost](beat-by-the-waits.md)
 - [Beacons, and other costs that grew with the fleet](beacons.md)
 - [One rule for sending again](resends.md)
 - [The client on the grid](client-on-the-grid.md), and [when it resends](client-resends.md)

@@ -3,7 +3,10 @@
 **Problem.** A node's turn cost 750 µs against a floor of 170, and the period was fixed at 2 or 3 ms whatever time requests had to spare. Half the beats of
 a busy cluster left without some node's answer. A cluster at 1,000 events a second had no beat, and took 1.5 cores.
 
-**Outcome (`531e936b`).** A turn costs about what it did, so **that goal is missed.** There are a quarter fewer turns in `market` and `town`, and about a tenth fewer in the
+**Outcome.** Longer beats, and beats for light loads, were built in `531e936b` and then [taken out](#why-the-longer-beat-lost). What stays of that commit is a period that shortens towards 1 ms,
+the wait for late nodes, beacons and shortcuts. All sections but the last describe `531e936b`.
+
+**What `531e936b` did.** A turn costs about what it did, so **that goal is missed.** There are a quarter fewer turns in `market` and `town`, and about a tenth fewer in the
 standard mix. **That saving is paid for in waits:** on a quiet host, main's medians rose from 13 to 15 ms in the mix, 26 to 33 in `market` and 12 to 15 in `town`,
 and the last two have a p99 just under 50. A light load takes half the CPU, where the goal was a third, and waits ten times as long.
 
@@ -85,3 +88,23 @@ With the other changes of that time, up to `26474e7c`:
 | The mix at 200,000/s | 19.3 | 15.2, with a p99 of 225 ms. Two earlier runs refused 3 and 9% |
 
 So one node for each machine is cheapest, until it takes about half a core.
+
+## Why the longer beat lost
+
+It bought its CPU with users' waits, and left a purchase no slack under the limit. Six tests of faults and waits also failed with it. They were at first pinned to settings that no server used, which hid that.
+They now run on the defaults with their old limits, and the two settings are gone, so that no test can choose its own beat.
+
+A machine with spare cores is back to 3 ms at most, or 2 ms past eight machines, and begins to beat at the same load as before. The signals from waiting callers and long lines served only to
+escape the new rules, so they went too. Gateways have their earlier leeway again.
+
+| 8/4, alternating runs on a busy host | Before (`55f7dd3a`) | Now |
+|---|---|---|
+| 1,000 events a second: median in ms; cores | 2.6; 1.34 | 2.7; 1.43 |
+| `market` at 80,000/s: median; worst second's p99; cores | 27; 121; 3.8 | 28; 238; 3.4 |
+| The same again | 27; 61; 3.7 | 21; 44; 2.6 |
+
+"Now" includes all other changes since then, so the saving in `market` is not the beat's own. In one more pair both builds failed over a fifth of the purchases, while the driver itself lagged by half a second or more.
+The goal of a cheaper light load is given up.
+
+Two other stories had been loosened, and pass as they first were. One reads a backup's pages without retries; why it was refused under the longer beat was not traced. The other times pings beside endless loops.
+It had failed when a renewal of scripts' copies took a follower's step, which needs no beat, so another change of timing could bring that back.
