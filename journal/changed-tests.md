@@ -255,8 +255,8 @@ One reader, who wrote none of these changes, judged them by their diffs. No faul
 | Change | What it lets through | What would be as strict |
 |---|---|---|
 | `errors` counts a request's own knock (7fecf9b4) | Up to 2 s before each letter with both objects idle, as after a lost knock. It looks neither at the target nor at why the run was undone | Only the time in which the target had a holder |
-| Five fault tests of the grid and the beat, and `a_read_does_not_chase…`, set the former beat (531e936b) | Whatever those faults cost on the only beat that servers use. They were changed because they failed there | A run on the default beat too, bounded by the same load with no fault |
-| `read_pages` asks up to 20 times (1ba4698b) | Refusals in every story that reads a backup, for one failure that was not traced | That failure's cause, or a retry in its story alone |
+| Five fault tests of the grid and the beat, and `a_read_does_not_chase…`, set the former beat (531e936b) | Whatever those faults cost on the only beat that servers use. They were changed because they failed there | Mended: ae196f7c shortens the beat, and they use the default again |
+| `read_pages` asks up to 20 times (1ba4698b) | Refusals in every story that reads a backup, for one failure that was not traced | Mended: ae196f7c removes the retry |
 | `a_load_of_unequal_events…` needs three seeds for its premise | The load that had failed can leave the check. A new story has that load's failover, but not its slow event | The old form |
 | `upkeep` counts machines against the group's own voters | Three voters on three machines | Also four voters at least |
 
@@ -271,8 +271,8 @@ One reader, who wrote none of these changes, judged them by their diffs. No faul
 | `followers_that_restart_during_a_hidden_pause…` brings node 3 back | As strict | The manual has that shard wait. The owner has 2 s to give an old answer, and another story needs an answer with one restarted |
 | The story of a stalled node's backup; the simulator's taker and restore | As strict | The pause is 150 ms where it was 200, but comes in every try, and 15 ms bounds every write. A seed may still lose a cut after 3 s, so only stories show that it lasts |
 | Zones in a third of the seeds, and five voters in the log's storms | As strict | Faults also strike whole zones. Seeds that do not reshape first wait for their fifth voters |
-| `endless_loops_do_not_delay_a_neighbour` (05f08388) | Less strict, and stands | Scripts' copies take a follower's step as the log's heartbeats do, once in 2 s for each stream. Both bounds are the same |
-| The other tests of the beat | As strict, under a changed rule | They count beats and packets for a given period |
+| `endless_loops_do_not_delay_a_neighbour` (05f08388) | Less strict, and taken back by ae196f7c | Scripts' copies take a follower's step as the log's heartbeats do, once in 2 s for each stream. Both bounds are the same |
+| The other tests of the beat | As strict, under a changed rule | They count beats and packets. The story of a light crowd went with the gathering that it tested |
 | `accepted.luau`, `guard.rs`, and `hold = false` on two `world.all`s | As strict | The old shapes must now be refused, and still run when stored. The option only lifts the check of branches |
 | The cases of leaves, in `plain.rs` | Stricter | They also name the leaf's kind |
 | `budget.rs`; the fill in HTTP's `keys.rs` | As strict | The first had asserted bug 63. The second only makes sure of its premise |
