@@ -277,3 +277,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [700](700-waiting-drafts-keep-scarce-items.md) | Drafts that wait keep scarce items from other trades | Fixed |
 | [701](701-a-call-gets-another-calls-timeout.md) | After a wait in the line, a call got another call's timeout | Fixed |
 | [702](702-a-success-is-listed.md) | An event that succeeded is on its object's list of failures | Fixed |
+| [800](800-an-answered-caller-passes-the-line.md) | A caller whose question was answered passed its client's earlier events | Fixed |

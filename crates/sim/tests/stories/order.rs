@@ -145,3 +145,49 @@ fn a_write_that_has_passed_a_start_does_not_fall_behind_its_clients_later_reques
     assert_eq!(sent.map(|request| code(cluster.wait(request))), [None; 3]);
     assert_eq!(code(cluster.wait(poke)), None);
 }
+
+#[test]
+fn a_caller_whose_question_is_answered_as_the_holder_ends_stays_behind_its_clients_waiters() {
+    const SOURCE: &str = r#"
+        local it = {}
+        function it.write(self, event)
+            self.state.trail ..= event.args.n
+            return world.write(event.args.to, { add = { n = 1 } })
+        end
+        function it.call(self, event)
+            self.state.trail ..= event.args.n
+            return world.call(event.args.to, event.args.callee)
+        end
+        function it.leaf() end
+        function it.branch(_, event) if event.args then world.call(event.from, "leaf") end end
+        return it"#;
+    for is_answer_first in [false, true] {
+        let mut cluster = world_of(Setup { step_gap: 10 * MS, ..Setup::new(5, 1) });
+        cluster.deploy("relay", SOURCE).unwrap();
+        let [relay, to] = [1, 3].map(|node| cluster.id_on(node, "relay"));
+        for id in [&relay, &to] {
+            cluster.create(id, Some("relay"), json!({ "trail": "" }), &[]).unwrap();
+        }
+        let send = |cluster: &mut Cluster, n: u64, event: &str, callee: &str| {
+            cluster.begin_event(&relay, event, json!({ "n": n, "to": to, "callee": callee }));
+        };
+
+        // The first holds the relay, three wait for it, and the last asks about its callee.
+        cluster.hold(|message| matches!(message, PeerMessage::Receipts { .. }));
+        send(&mut cluster, 1, "call", "branch");
+        cluster.await_held();
+        cluster.hold(|message| matches!(message, PeerMessage::Receipts { .. } | PeerMessage::Answer { .. }));
+        (2..=4).for_each(|n| send(&mut cluster, n, "write", ""));
+        send(&mut cluster, 5, "call", "leaf");
+        cluster.run_for(60 * MS);
+
+        let mut held = cluster.take_held();
+        if is_answer_first {
+            held.reverse();
+        }
+        cluster.stop_intercepting();
+        held.into_iter().for_each(|packet| cluster.deliver(packet));
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.field(&relay, "trail"), "12345", "answer first: {is_answer_first}");
+    }
+}

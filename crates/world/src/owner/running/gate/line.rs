@@ -155,10 +155,26 @@ impl Line {
     }
 
     /// The oldest that may be able to go.
-    pub fn next_to_test(&self, is_held: bool) -> Option<u64> {
+    fn oldest_untested(&self, is_held: bool) -> Option<u64> {
         let at_gate = self.on(Shelf::Gate).next().filter(|_| !is_held);
+        self.on(Shelf::Ready).next().into_iter().chain(at_gate).min()
+    }
+
+    pub fn next_to_test(&self, is_held: bool) -> Option<u64> {
         let favoured = self.favoured.filter(|place| self.shelves.contains(&(Shelf::Ready, *place)));
-        favoured.or(self.on(Shelf::Ready).next().into_iter().chain(at_gate).min()).filter(|_| self.woken.is_none())
+        favoured.or(self.oldest_untested(is_held)).filter(|_| self.woken.is_none())
+    }
+
+    /// An earlier waiter whose way may be free, given that there is no holder. The line wakes one at a time, so a handler
+    /// that an answer has woken could run between them. A turn that keeps nothing may pass waiters at any time.
+    pub fn moving_before(&self, place: u64, need: &Need) -> Option<u64> {
+        match need {
+            _ if self.favoured == Some(place) => None,
+            Need::Turn { keeps: Keeps::Letter | Keeps::Share { .. } | Keeps::Gate | Keeps::GateAndCalls, .. } => {
+                self.woken.into_iter().chain(self.oldest_untested(false)).find(|earlier| *earlier < place)
+            }
+            _ => None,
+        }
     }
 
     pub fn set_bars(&mut self, place: u64, bars: bool) {

@@ -150,7 +150,8 @@ impl Owner {
     pub(super) fn blocker(&self, gate: &Gate, place: u64, asker: &Asker, need: &Need) -> Option<Blocker> {
         let client = asker.client.filter(|_| matches!(need, Need::Turn { .. } | Need::Write(_)));
         let bar = client.and_then(|client| gate.line.last_of_client(client, place));
-        let bar = bar.or_else(|| gate.holders.is_empty().then(|| gate.line.bar_before(place, need)).flatten());
+        let earlier = || gate.line.bar_before(place, need).or_else(|| client.and(gate.line.moving_before(place, need)));
+        let bar = bar.or_else(|| gate.holders.is_empty().then(earlier).flatten());
         bar.map(Blocker::Waiter).or_else(|| self.obstacle(gate, asker, need))
     }
 
