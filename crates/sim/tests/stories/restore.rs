@@ -290,3 +290,53 @@ fn a_new_owner_refuses_the_rest_of_a_request_in_pieces() {
     let pages = back_up(&mut cluster, &mut Rng::with_seed(1));
     assert_eq!(pages.iter().map(|page| page.transfers.len()).sum::<usize>(), 20_000);
 }
+
+const COURIER: &str = r#"
+local courier = {}
+function courier._init(self) if self.state.starts_slowly then world.sleep(8000) end end
+function courier.shut(self) world.sleep(8000, { hold = true }) end
+function courier.deliver(self, event)
+    world.send(event.args, "parcel")
+    world.write(event.args, { set = { is_written = true } }, { timeout_ms = 30000 })
+end
+function courier.parcel(self)
+    self.state.met_write = self.state.is_written == true
+    self.state.came_at = world.now()
+end
+return courier
+"#;
+
+/// A send waits at its target, and its sender has then written there.
+fn write_behind_a_waiting_send(seed: u64, starts_slowly: bool) -> Cluster {
+    let mut cluster = Cluster::ready(Setup { seed, ..Setup::new(5, 1) });
+    cluster.deploy("courier", COURIER).unwrap();
+    cluster.create("van", Some("courier"), json!({}), &[]).unwrap();
+    cluster.create("depot", Some("courier"), json!({ "starts_slowly": starts_slowly }), &[]).unwrap();
+    if !starts_slowly {
+        cluster.begin_event("depot", "shut", json!(null));
+    }
+    cluster.run_for(100 * MS);
+    cluster.begin_event("van", "deliver", json!("depot"));
+    cluster.run_for(4 * SECOND);
+    cluster
+}
+
+#[track_caller]
+fn assert_write_follows_send(mut cluster: Cluster) {
+    cluster.run_for(15 * SECOND);
+    assert_eq!([cluster.field("depot", "met_write"), cluster.field("depot", "is_written")], [false, true]);
+}
+
+#[test]
+fn a_write_stays_behind_a_waiting_send_across_a_restore() {
+    assert_write_follows_send(write_behind_a_waiting_send(1, false));
+    for seed in 0..12 {
+        let random = &mut Rng::with_seed(seed);
+        assert_write_follows_send(restore(&back_up(&mut write_behind_a_waiting_send(seed, false), random), random));
+    }
+}
+
+#[test]
+fn a_write_stays_behind_a_waiting_send_while_its_target_starts() {
+    assert_write_follows_send(write_behind_a_waiting_send(1, true));
+}

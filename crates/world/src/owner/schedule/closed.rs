@@ -37,8 +37,10 @@ impl Job {
         matches!(self.op, Op::Event { .. })
     }
 
+    /// A script's write is not, since it follows its object's sends.
     fn is_plain(&self) -> bool {
-        self.op.is_read() || matches!(self.op, Op::Write(_) | Op::Supply(_) | Op::Transfer(_))
+        matches!(self.caller, Caller::Client(..))
+            && (self.op.is_read() || matches!(self.op, Op::Write(_) | Op::Supply(_) | Op::Transfer(_)))
     }
 
     /// Whether both are one client's events for one avatar, or one object's sends and calls.

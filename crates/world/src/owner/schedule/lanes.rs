@@ -189,7 +189,8 @@ impl Owner {
         }
         let lane = lanes.id(&job.object, Source::Object(sender));
         let (drafts, parked) = (lanes.drafts.get(&lane), queues.parked(lane));
-        let has_logged_send = self.has_untried_send(&job.object, sender);
+        let is_ruled_by_start = queues.is_parked(&job.object) && (job.is_event() || is_call_back);
+        let has_logged_send = !is_ruled_by_start && self.has_untried_send(&job.object, sender);
         if (has_logged_send || lanes.has_bar(lane, Bar::Send)) && is_call_back {
             let leads = |work: &Work| matches!(work, Work::Request(it) if it.is_declared_call() || !it.is_event());
             let has_call = drafts.is_some_and(|it| it.has_followers() || !lanes.has_bar(lane, Bar::Send));
@@ -208,7 +209,7 @@ impl Owner {
     /// Whether the sender's next send has waited so long that it was logged. One that has failed holds up only sends.
     fn has_untried_send(&self, object: &Name, sender: &Name) -> bool {
         let first = self.books.undelivered_of(object).and_then(|kept| kept.first_in(&(Kind::Send, sender.clone())));
-        first.is_some_and(|first| first.stage == Stage::Queued) && !self.schedule.queues.is_parked(object)
+        first.is_some_and(|first| first.stage == Stage::Queued)
     }
 
     /// One of the sender's logged sends has started.
