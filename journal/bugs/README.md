@@ -278,3 +278,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [701](701-a-call-gets-another-calls-timeout.md) | After a wait in the line, a call got another call's timeout | Fixed |
 | [702](702-a-success-is-listed.md) | An event that succeeded is on its object's list of failures | Fixed |
 | [800](800-an-answered-caller-passes-the-line.md) | A caller whose question was answered passed its client's earlier events | Fixed |
+| [802](802-a-write-passes-a-send-at-a-closed-object.md) | A script's write passed its earlier send at an object that was starting or being restored | Fixed |
