@@ -57,7 +57,7 @@ One tree with and without the five steps, in turn, under `perf`. Other work kept
 | `many-scripts`, 30,000, 5 nodes | 16.2 → 16.8 | 8.9 → 9.8 | 54.7 → 58.5 |
 
 By shares, that is a tenth of a key check, and 1 to 5% of a mix, apart from what step 4 saves outside the engine. The goals of 2 and 1.8 times are missed, and an engine that cost nothing would give 1.3.
-Both totals of `world` are worse. That is within the noise, but a cost of step 4 elsewhere has not been ruled out on a quiet machine.
+Both totals of `world` are worse. That was noise: [a quiet machine](three-mixes.md#the-engines-changes-by-themselves) shows no loss.
 
 ## Wrong guesses, and costs
 
