@@ -191,20 +191,20 @@ impl<'h> Course<'h> {
     }
 
     /// Before a turn that ends in a letter counts, its handler may hold the gate and wait for the target's, for a call's time.
-    fn knocks(&self, handler: Tag) -> impl Iterator<Item = Span> {
+    fn knocks(&self, handler: Tag) -> impl Iterator<Item = (Tag, Span)> {
         let letters = self
             .steps_of(handler)
             .filter(|step| matches!(self.history.plan.action(*step), Action::Write { .. } | Action::Call { .. }));
         letters.filter_map(|step| {
             let made = self.began_at(step)?;
-            Some((self.history.first_asked_at(step, made).max(made.saturating_sub(LONGEST_CALL)), made))
+            Some((step, (self.history.first_asked_at(step, made).max(made.saturating_sub(LONGEST_CALL)), made)))
         })
     }
 
     /// The part of each knock after the run that sent it was undone. The next run made the letter, so it was no livelock.
-    pub fn answered_knocks(&self, handler: Tag) -> impl Iterator<Item = Span> {
+    pub fn answered_knocks(&self, handler: Tag) -> impl Iterator<Item = (Tag, Span)> {
         let since_undone = move |(from, made): Span| Some((self.undone_before(handler, made)?.max(from), made));
-        self.knocks(handler).filter_map(since_undone)
+        self.knocks(handler).filter_map(move |(letter, knock)| Some((letter, since_undone(knock)?)))
     }
 
     /// When the handler first took the gate, if it had to stand in line for that. A call back does not.
@@ -229,6 +229,7 @@ impl<'h> Course<'h> {
     /// When the handler ran, paused or held its object.
     pub fn activity(&self, handler: Tag) -> impl Iterator<Item = Span> {
         let turns = self.turns(handler).chain(self.undoings(handler)).map(|at| (at, at + SCRIPT_TICK));
-        turns.chain(self.pauses(handler)).chain(self.knocks(handler)).chain(self.holds(handler).map(|(_, span)| span))
+        let knocks = self.knocks(handler).map(|(_, span)| span);
+        turns.chain(self.pauses(handler)).chain(knocks).chain(self.holds(handler).map(|(_, span)| span))
     }
 }

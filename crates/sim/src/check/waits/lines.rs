@@ -37,7 +37,7 @@ pub fn explain_timeout(history: &History, request: &Attempt) -> bool {
     spans.extend(obstacles::of(&course, request));
     if matches!(action, Action::Handler(_) | Action::Visit(_)) {
         spans.extend(course.steps_of(request.tag).skip(1).filter_map(|step| course.waited(step)));
-        spans.extend(course.answered_knocks(request.tag));
+        spans.extend(obstacles::at_knocks(&course, request.tag));
         let trails = shops::trails(history, host);
         let (own, others): (Vec<_>, Vec<_>) = trails.iter().partition(|it| it.began_at(request.tag).is_some());
         let rivals = course.handlers_of(host).filter(|it| *it != request.tag).flat_map(|rival| course.activity(rival));

@@ -42,6 +42,21 @@ pub fn of(course: &Course, attempt: &Attempt) -> Vec<Span> {
     spans
 }
 
+/// A handler's knock takes a round trip, and longer only while a rival is in its letter's way at the target.
+pub fn at_knocks(course: &Course, handler: Tag) -> Vec<Span> {
+    let (history, lag) = (course.history, course.history.scenario.unhindered());
+    let mut spans = Vec::new();
+    for (letter, (knocked, made)) in course.answered_knocks(handler) {
+        let rivals = match *history.plan.action(letter) {
+            Action::Call { handler: callee } => holders(course, target_of(history, letter), callee),
+            _ => holders_against(course, letter),
+        };
+        let within = |(from, until): Span| (from.max(knocked), until.saturating_add(lag).min(made));
+        spans.extend(rivals.into_iter().chain([(knocked, knocked)]).map(within).filter(|(from, until)| from < until));
+    }
+    spans
+}
+
 /// A handler waits while any rival holds the gate, or has its turn in the line.
 fn holders(course: &Course, object: &Name, handler: Tag) -> Vec<Span> {
     let rivals = course.handlers_of(object).filter(|rival| *rival != handler && !course.waits_for(*rival, handler));
