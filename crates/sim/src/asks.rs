@@ -1,7 +1,7 @@
 //! When a read, trade, write or call was first asked for. The run that reports it may have taken it over from one that was undone.
 
 use crate::cluster::{Cluster, true_time_of};
-use crate::history::{History, number_in};
+use crate::history::{History, SCRIPT_TICK, number_in};
 use crate::workload::{Action, Bound, Part, Plan, Tag};
 use lanternfall_model::{Map, Micros, NodeId};
 use lanternfall_script::{Call, Query};
@@ -58,21 +58,37 @@ fn first_undone_ask(
     (0..asks.len()).filter(is_undone).filter_map(|at| asked_at(asks[at])).find(|at| earlier.contains(at))
 }
 
+/// What a run takes over from an undone one.
+#[derive(Clone, Copy, PartialEq)]
+enum Carried {
+    Answer,
+    Time,
+}
+
 impl History<'_> {
     /// `began`, unless an undone run of the same turn, on the same node, is on record as having asked earlier.
     pub fn first_asked_at(&self, tag: Tag, began: Micros) -> Micros {
+        self.first_ask(tag, began, Carried::Answer)
+    }
+
+    /// When the step's timeout began to run, which may have been in an undone run that stopped at it.
+    pub fn timed_from(&self, tag: Tag, began: Micros) -> Micros {
+        self.first_ask(tag, began, Carried::Time)
+    }
+
+    fn first_ask(&self, tag: Tag, began: Micros, carried: Carried) -> Micros {
         let Some(handler) = self.plan.steps[tag].parent.and_then(|parent| self.plan.handler_of(parent)) else {
             return began;
         };
         let asked_at = |ask: &WitnessedCall| {
             is_made_by(ask.call.as_ref()?, tag, self.plan.action(tag)).then(|| true_time_of(ask.unix_ms))
         };
-        let earlier = self.reusable_since(handler, tag, began)..began;
+        let earlier = self.reusable_since(handler, tag, began, carried)..began;
         self.asks.get(&handler).and_then(|nodes| first_undone_ask(nodes, earlier, asked_at)).unwrap_or(began)
     }
 
     /// Nothing that was asked before a sleep or a lock will do after it, and no read will once there has been an effect.
-    fn reusable_since(&self, handler: Tag, tag: Tag, began: Micros) -> Micros {
+    fn reusable_since(&self, handler: Tag, tag: Tag, began: Micros, carried: Carried) -> Micros {
         let plan = self.plan;
         // A letter names its step, so only its own earlier tries could be taken for it.
         if matches!(plan.action(tag), Action::Write { .. } | Action::Call { .. }) {
@@ -84,6 +100,10 @@ impl History<'_> {
         let own = (handler..outermost).filter(|it| plan.handler_of(*it) == Some(handler));
         let earlier = own.flat_map(|it| &self.attempts[it]).filter(|it| it.ended <= began);
         let limits = earlier.filter_map(|it| match plan.action(it.tag) {
+            // A letter ends its turn, so whatever was asked later was asked by a run that had heard its answer.
+            Action::Write { .. } | Action::Call { .. } if it.error.is_none() && is_read && carried == Carried::Time => {
+                Some(it.began + SCRIPT_TICK)
+            }
             Action::Write { .. } | Action::Call { .. } | Action::Trade { .. } if it.error.is_none() => {
                 Some(if is_read { began } else { it.began })
             }

@@ -289,8 +289,7 @@ impl<'a> History<'a> {
         };
         let allowed = u64::from(step.timeout_ms.unwrap_or(usual_ms)) * MS;
         let is_late = matches!(attempt.code(), Some(Code::Timeout | Code::Refused));
-        is_late
-            && attempt.ended - self.first_asked_at(attempt.tag, attempt.began) + 2 * SCRIPT_TICK >= allowed * 98 / 100
+        is_late && attempt.ended - self.timed_from(attempt.tag, attempt.began) + 2 * SCRIPT_TICK >= allowed * 98 / 100
     }
 
     /// A step in words, for a violation's message.
