@@ -73,6 +73,10 @@ impl Group {
             return Some(Micros::MAX);
         }
         let Member { replica: Replica { node, seat }, .. } = *member;
+        // No node tells itself that it has replaced its earlier disk. With no time counted, this starts no rescue.
+        if node == self.me.node && seat < self.me.seat && member.disk != cx.wal.disk() {
+            return self.has_seated(self.me, cx.wal.disk()).then_some(0);
+        }
         let Said { standing, since, .. } = self.losses.0.get(&node).filter(|it| cx.since(it.at) < STANDING_LIFE)?;
         let Standing { disk, held, dropped, moved_on, .. } = *standing;
         let is_seated = || self.has_seated(Replica { node, seat: held }, disk);

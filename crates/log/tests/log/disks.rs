@@ -36,6 +36,25 @@ fn an_empty_disk_rejoins_in_a_new_seat() {
     assert_eq!(files(&mut sim, 0, ".snapshot"), ["shard-0-5.snapshot"]);
 }
 
+/// Only the newcomer can win, since its log is the longest. Its old seat may still be among the outgoing voters.
+#[test]
+fn a_new_disk_does_not_wait_for_its_nodes_old_one_after_a_power_cut() {
+    for moment in 0..24 {
+        let mut sim = Sim::settled(moment, Setup { proposal_gap: MS, ..Setup::default() });
+        sim.replace_disk(1, MemoryDisk::default());
+        sim.wait(10 * SECOND, MS / 4, |sim| sim.owner_status(0).is_some_and(|group| !group.learners.is_empty()));
+        sim.wait(10 * SECOND, MS / 4, |sim| sim.owner_status(0).is_some_and(|group| group.learners.is_empty()));
+        sim.run_for(moment * MS / 8);
+        for other in [0, 2, 3] {
+            sim.node(other).disk_stuck_until = sim.now + 100 * MS;
+        }
+        sim.run_for(30 * MS);
+        (0..4).for_each(|id| sim.cut_power(id));
+        sim.start_all();
+        sim.settle();
+    }
+}
+
 #[test]
 fn an_empty_disk_does_not_make_up_a_quorum() {
     let mut sim = busy();
