@@ -159,14 +159,37 @@ Seeds 100000 to 105999 ran on 96bcbde0, and eight failed. None lost or doubled a
 
 `line` fails some seeds in which sends are let in to part a circle, such as 50068 on 61c46843. It excuses only calls.
 
-Of seeds 200000 to 205999 on ca7d8a89, these failed. None has been traced to its end.
+Seeds 200000 to 205999 ran on ca7d8a89. Their failures are below, with those of smaller sweeps on later builds.
 
-| Seeds | Checker | First reading |
+| Seeds | Checker | Cause |
 |---|---|---|
-| 200089, 200265, and 1299 | `errors` | A client's event times out after 30 s. In 1299 its object is busy throughout. |
-| 200378 | `progress` | A deploy times out |
-| 201662 | `serial` | A call back's callee views the shop between two of that call back's turns. The values fit, and the checker seems to take the call back as one piece. |
-| 202381, 205131, 204925 | `service` | A read's time runs out before it is made, or a trade is refused, with no fault |
-| 204145 | `isolation` | A handler takes 918 ms |
+| 200089, 200265, 1299 | `errors` | The checker took a request's own knock for idleness. 7fecf9b4 mended that too widely, and `at_knocks` now excuses only a round trip and the time for which the target was held. |
+| 201662 | `serial` | The checker misplaced the views of a call to oneself. Mended in b339762e, with `line`. |
+| 202381, 205131, 811084 | `service` | The checker timed a read that follows a call from its last run, though an undone run had already waited at it. `timed_from` mends that. The first guess, that `charge_wait` charged another call's wait, was wrong. |
+| 810065 | `serial` | A run whose only effect was a call had noted nothing, so the checker missed the read behind its `conflict`. Mended. |
+| 134, 143 | `isolation` | They pass since the fix of bug 700, which also shifted their schedules |
+| 32748281, 914049 | `service` | A read's time runs out before it is made. The first still fails with `timed_from`, and the second was not replayed. Open. |
+| 204925 | `service` | Not traced |
+| 200378 | `progress` | A deploy times out. Not traced. |
+| 811238 | `errors` | A timeout after healing. Not traced. |
+| 204145, 32748389, 30832061 | `isolation` | Two handlers are slow, and a bounded read gets `stale`. Not traced. |
+| 913124 | `serial` | Its search was too long, and proves nothing |
+| 186, 32748225 | `phase` | Open. In 186 the new owner is 273 times as slow. Old readings of the wall clocks may leave its leap short by more than `BEAT_MS_MAX`. |
+
+With the mended checkers on 55f7dd3a, the seeds of the first, third and fourth rows pass with unchanged digests.
 
 `isolation` fails seed 6000167, also on 55f7dd3a. A shop's visit by a transfer takes 268 ms. That fits its four commits and six legs at 38 ms, so the checker's allowance is the suspect.
+
+Of the 2,444 seeds from 40000000 to 40002443 on 6b466905, eleven failed. None showed a wrong answer or a loss. The sweep was stopped later with no further failure, and those seeds were not counted.
+
+| Seeds | Checker | Cause |
+|---|---|---|
+| 40001915 | `progress` | A shard never elected an owner. Fixed: see below. |
+| 40000437, 40000834, 40001725, 40002044 | `line` | A later handler takes the gate first. In the first two, different clients sent the pair about a millisecond apart at most. Not traced. |
+| 40001603 | `phase` | Ticks stay 1 s late. A node took the shard just after its clock had stood still for 554 ms, and was killed 71 ms later. The shard then had no owner for 6 s. Not traced further. |
+| 40000070 | `errors` | An event times out at an object with a full line. Not traced. |
+| 40000369, 40000386, 40002443 | `isolation` | A bounded read gets `stale`, a visit takes 213 ms, and a write 40 ms. Not traced. |
+| 40001798 | `serial` | Its search was too long, and proves nothing |
+
+In 40001915 a node had a new disk, and the nodes restarted while its old seat was still among the outgoing voters. Restarted members need the vote of every seat that is not known to be lost.
+The newcomer had the longest log, so only it could win. It told the others that its old seat was lost, but nothing told the newcomer itself. `lost_for` now knows that without a message. It has the same gap in 7cc21189.
