@@ -73,8 +73,8 @@ fn replace_every_disk(cluster: &mut Cluster, rng: &mut Rng) -> Verdict {
         restart_empty(cluster, unit, if at == 0 || rng.u8(..6) == 0 { LONG } else { 0 })?;
         let statuses = nodes.iter().filter_map(|node| cluster.host(*node).status());
         for group in statuses.flat_map(|it| it.groups.into_iter().filter(move |group| group.leader == Some(it.node))) {
-            let is_apart = machines_of(cluster, &group.voters) == group.voters.len();
-            require!(is_apart || !is_spread, "nodes {unit:?} are ready while two copies share a machine: {group:?}");
+            let is_apart = machines_of(cluster, &group.voters) == group.voters.len() && group.voters.len() >= VOTERS;
+            require!(is_apart || !is_spread, "nodes {unit:?} are ready with copies too few or together: {group:?}");
         }
     }
     Ok(())

@@ -1,11 +1,11 @@
 //! A steady load that goes on through a fault, and must be served again once that is over.
 
-use crate::world::{World, world_of};
+use crate::world::{World, world};
 use lanternfall_client::Call;
 use lanternfall_model::protocol::Outcome;
 use lanternfall_model::{Code, Items, MS, Micros, Name, Offer, SECOND};
 use lanternfall_sim::Cluster;
-use lanternfall_sim::cluster::{Crash, RequestId, Setup, event_op};
+use lanternfall_sim::cluster::{Crash, RequestId, event_op};
 use serde_json::json;
 
 const STALL: &str = "
@@ -31,11 +31,7 @@ struct Shop {
 
 impl Shop {
     fn new(round_trip: Micros) -> Shop {
-        Shop::of_seed(0, round_trip)
-    }
-
-    fn of_seed(seed: u64, round_trip: Micros) -> Shop {
-        let mut cluster = world_of(Setup { seed, ..Setup::new(5, 1) });
+        let mut cluster = world();
         cluster.deploy("stall", STALL).unwrap();
         let (stall, ada) = (cluster.id_on(1, "stall"), cluster.object_on(3, "ada", &[("coins", STOCK)]));
         cluster.create(&stall, Some("stall"), json!({}), &[("apple", STOCK)]).unwrap();
@@ -92,8 +88,8 @@ fn a_load_of_unequal_events_that_was_served_in_full_is_so_again_after_a_fault() 
     let mut served_before = 0;
     for events in [&["browse", "buy"][..], &["count"], &["count", "buy"], &["stare", "buy", "wave"]] {
         for hz in [6, 10, 16, 25] {
-            let unserved = |seed, fault: fn(&mut Shop)| {
-                let mut shop = Shop::of_seed(seed, 40 * MS);
+            let unserved = |fault: fn(&mut Shop)| {
+                let mut shop = Shop::new(40 * MS);
                 shop.load(events, hz, SECOND);
                 fault(&mut shop);
                 shop.load(events, hz, 8 * SECOND);
@@ -101,8 +97,6 @@ fn a_load_of_unequal_events_that_was_served_in_full_is_so_again_after_a_fault() 
                 shop.load(events, hz, 2 * SECOND);
                 shop.outcomes(last).iter().filter(|outcome| outcome.is_err()).count()
             };
-            // A load at the very edge of what the stall can serve gets through a single run by chance.
-            let unserved = |fault| (0..3).map(|seed| unserved(seed, fault)).sum::<usize>();
             if unserved(|_| {}) == 0 {
                 served_before += 1;
                 let after =
