@@ -65,6 +65,8 @@ Both totals of `world` are worse. That was noise: [a quiet machine](three-mixes.
   Step 3 avoids the search, and since step 5 each slice brings the next collection a little nearer.
 - A table from Luau's allocator takes more instructions than one from the pool did. So flat views, as in ten reads, gained nothing.
 - `many-scripts` gained nothing, and may have lost a tenth. Its handlers sleep, so they keep their objects. `events crowd` with 20,000 scripts has a heap of 308 MB, from 292.
+- Filling a stub first counted against a builtin's 6 ms, so a sort of 1,000 wide views failed where 4,000 had passed. Now it counts only against the turn, with its share of what the clock adds.
+  The price is that a builtin which fills stubs can hold its core for a turn's 50 ms.
 - Pooled tables had not counted as CPU. A key check is now counted as 478 units, from 360, and a read as 1,621, from 998.
 
 ## What is left

@@ -109,6 +109,11 @@ pub struct Meter {
     step_after_view: Cell<u64>,
     /// `spent` at the last safepoint that was passed although the slice was over.
     overrun: Cell<u64>,
+    /// What has gone since then on decoding stubs.
+    decoding: Cell<u64>,
+    /// The same since the clock was last read, and `spent` at that reading.
+    untimed_decoding: Cell<u64>,
+    spent_at_reading: Cell<u64>,
     next_reading: Cell<u64>,
     last_reading_us: Cell<Option<u64>>,
     timed: Cell<u64>,
@@ -128,6 +133,9 @@ impl Meter {
         self.spent.set(0);
         self.step_after_view.set(0);
         self.overrun.set(0);
+        self.decoding.set(0);
+        self.untimed_decoding.set(0);
+        self.spent_at_reading.set(0);
         self.bytes.set(before.bytes);
         self.strings.set(before.strings);
         self.longest_string.set(before.longest_string);
@@ -157,6 +165,16 @@ impl Meter {
         self.is_optional.set(false);
         self.stop.set(stop);
         done
+    }
+
+    /// A builtin is not to blame for being first to look into a stub, so that work counts against all but the stretch.
+    #[inline]
+    pub fn decode_late(&self, decode: impl FnOnce()) {
+        let before = self.spent.get();
+        decode();
+        let cost = self.spent.get() - before;
+        self.decoding.set(self.decoding.get() + cost);
+        self.untimed_decoding.set(self.untimed_decoding.get() + cost);
     }
 
     /// Checks the budgets, and says whether the handler must end.
@@ -190,7 +208,12 @@ impl Meter {
     /// Decides whether the slice ends at the safepoint that was just counted.
     pub fn gives_way(&self) -> bool {
         let follows_view = self.steps.get() == self.step_after_view.get();
-        self.slice_is_over() && !(follows_view && self.overrun.replace(self.spent.get()) < RUN_OF_READS_COST)
+        if !follows_view || !self.slice_is_over() {
+            return self.slice_is_over();
+        }
+        self.decoding.set(0);
+        let last_overrun = self.overrun.replace(self.spent.get());
+        last_overrun >= RUN_OF_READS_COST
     }
 
     #[inline]
@@ -265,7 +288,7 @@ impl Meter {
     }
 
     fn is_stretched(&self) -> bool {
-        self.spent.get() - self.overrun.get() > STRETCH_COST * self.factor()
+        self.spent.get() - self.overrun.get() - self.decoding.get() > STRETCH_COST * self.factor()
     }
 
     fn reading_gap(&self) -> u64 {
@@ -282,8 +305,17 @@ impl Meter {
         };
         self.timed.set(timed);
         if self.mode.get() != Mode::Reload {
-            self.spent.set(self.spent.get().max(timed));
+            self.catch_up(timed);
         }
+    }
+
+    /// Adds the time that the count has missed, of which decoding takes its share.
+    fn catch_up(&self, timed: u64) {
+        let spent = self.spent.get();
+        let (missed, counted) = (timed.saturating_sub(spent), spent - self.spent_at_reading.get());
+        self.decoding.set(self.decoding.get() + missed * self.untimed_decoding.take() / counted.max(1));
+        self.spent.set(spent + missed);
+        self.spent_at_reading.set(spent + missed);
     }
 
     #[cold]

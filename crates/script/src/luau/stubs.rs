@@ -117,6 +117,7 @@ pub(super) unsafe fn fill(raw: *mut RawTable) {
     let (filler, stub) = unsafe { take_stub(raw) };
     // Nothing would catch an exception on that thread, so the allocator must refuse nothing.
     let running = filler.shared.context.replace(ptr::null_mut());
-    value::fill(Stack::open(filler.raw, filler.shared), Table { raw, vm: PhantomData }, stub);
+    let (stack, table) = (Stack::open(filler.raw, filler.shared), Table { raw, vm: PhantomData });
+    stack.meter().decode_late(|| value::fill(stack, table, stub));
     filler.shared.context.set(running);
 }

@@ -2,7 +2,9 @@
 
 use crate::rig::*;
 use lanternfall_model::{Code, Packed};
+use lanternfall_script::{Engine, budget};
 use serde_json::{Value as Json, json};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 fn state() -> Json {
     json!({"t": {
@@ -106,4 +108,42 @@ fn a_handler_that_ends_at_once_leaves_no_garbage() {
         rig.engine.heap_bytes()
     });
     assert_eq!(sizes[3], sizes[4]);
+}
+
+/// `rows` is a list of wide tables that nothing has looked into.
+fn with_rows(count: usize, code: &str) -> Rig {
+    let body = format!("local rows = table.move(event.args, 1, {count}, 1, {{}}); {code}");
+    let row = |score| Json::from_iter([json!(score)].into_iter().chain(vec![json!(true); 200]));
+    let mut rig = Rig::new(&body, json!({}));
+    rig.event.args = packed((1..=count).map(row).collect());
+    rig
+}
+
+#[test]
+fn late_decoding_counts_against_the_turn_and_not_against_a_builtin() {
+    for code in [
+        "table.sort(rows, function(a, b) return a[1] > b[1] end); return rows[1][1]",
+        "return table.find(rows, rows[#rows])",
+        "local n = 0; string.gsub(('x'):rep(#rows), '.', function() n = rows[n + 1][1] end); return n",
+        "return #setmetatable({}, { __len = function() local n; for _, it in rows do n = it[1] end; return n end })",
+    ] {
+        let mut rig = with_rows(1_280, code);
+        assert_eq!(rig.run(), Ok(json!(1_280)), "{code}");
+        assert!(rig.slice_costs.iter().sum::<u64>() > budget::STRETCH_COST, "{code}: {:?}", rig.slice_costs);
+    }
+    let after_most_of_a_turn = "for _ = 1, 4500000 do end; return table.find(rows, rows[#rows])";
+    assert_error(with_rows(1_280, after_most_of_a_turn).run(), Code::Limit, "a turn may use");
+}
+
+#[test]
+fn late_decoding_takes_its_share_of_what_the_clock_adds() {
+    static NOW_US: AtomicU64 = AtomicU64::new(0);
+    let run = |then: &str| {
+        let sum = format!("local n = 0; for at = 1, #rows do n += rows[at][1] end; {then} return n");
+        let mut rig = with_rows(1_280, &format!("return #setmetatable({{}}, {{ __len = function() {sum} end }})"));
+        rig.engine = Engine::new(Some(|| NOW_US.fetch_add(20, Ordering::Relaxed)));
+        rig.run()
+    };
+    assert_eq!(run(""), Ok(json!(819_840)));
+    assert_error(run("for _ = 1, 5000 do end"), Code::Limit, "at a stretch");
 }
