@@ -2,6 +2,7 @@
 
 A fix may not weaken the test that it has to pass. So independent reviews, which wrote none of the fixes, have read every change to a test or checker since release 62b93f0.
 They judged by reading, except where [a fault was planted](#planted-faults).
+Each verdict speaks of the bugs as they were then. Many have since been fixed, and [their list](bugs/README.md) says which.
 
 ## Since release 7cc21189
 
@@ -29,7 +30,7 @@ Each verdict is by a reader who wrote neither the change nor its code. Tests tha
 | `watches-through-failovers`, `replicas.rs`, `lines.luau` | Reads and watches beside their object's slow call to the same target | Those wait now, or a reward is given twice. The calls say `hold = false`, and the assertions are the same |
 | `room.rs`, `starts-recover` | Marks of 357, and two of 60 | They assert `had_effect` and one entry on the list, so the failure is visible but remains |
 | `shares.rs` | 10 ms for a ping while other nodes beat. It allows 14 | The old test passed by its phase, and there are six phases now. Any log message between other nodes grants the 14, and how often that happens was not counted. A neighbour that waited for even two more steps would still fail |
-| The simulator's `claims` became `line` | That no later handler takes the gate first. It allows two | Rejected in part, [below](#two-allowances-of-the-simulators-checkers) |
+| The simulator's `claims` became `line` | That no later handler takes the gate first. It allows two | Rejected in part, [below](#two-allowances-of-the-simulators-checkers), and mended by b339762e |
 | The simulator's `WallJump` | Three nodes on two machines that are wrong in one direction | The promises now assume that of a shard's members, where 7cc21189 assumed nothing of wall clocks. The fault is skipped for any three nodes, which is a little more than that |
 | The simulator's `phase` | A timer's beat after a wrong wall clock in the opening stop | Any other jump of a wall clock already had that exemption |
 | `folders.rs`, for bug 366 | That a world of a release which has no id yet gives out a map | `found` gives it one, and the upgrade says to run that |
@@ -227,7 +228,7 @@ These are by a later reader, who wrote none of the changes. They were judged fro
 
 ## Two allowances of the simulator's checkers
 
-These were judged by a reader who wrote neither them nor the gate, by running seeds without them. Neither was changed.
+These were judged by a reader who wrote neither them nor the gate, by running seeds without them. The first has since been mended, by b339762e.
 
 **`line` allows two overtakers: rejected in part.** The manual promises no order at the gate, so the allowance hides no broken promise. But a count is the wrong test, and errs both ways. Overtakers had two causes:
 
@@ -250,15 +251,15 @@ That one stretch is now judged whole, and a sleep there is still refused. This v
 
 One reader, who wrote none of these changes, judged them by their diffs. No fault was planted. Tests that only lost a mark, gained cases or followed a rename are left out.
 
-### Too wide
+### Too wide, and since mended
 
-| Change | What it lets through | What would be as strict |
+| Change | What it let through | Now |
 |---|---|---|
-| `errors` counts a request's own knock (7fecf9b4) | Up to 2 s before each letter with both objects idle, as after a lost knock. It looks neither at the target nor at why the run was undone | Only the time in which the target had a holder |
+| `errors` counts a request's own knock (7fecf9b4) | Up to 2 s before each letter with both objects idle, as after a lost knock. It looks neither at the target nor at why the run was undone | Mended: 1772f2c9 requires a rival at the target |
 | Five fault tests of the grid and the beat, and `a_read_does_not_chase…`, set the former beat (531e936b) | Whatever those faults cost on the only beat that servers use. They were changed because they failed there | Mended: ae196f7c shortens the beat, and they use the default again |
 | `read_pages` asks up to 20 times (1ba4698b) | Refusals in every story that reads a backup, for one failure that was not traced | Mended: ae196f7c removes the retry |
-| `a_load_of_unequal_events…` needs three seeds for its premise | The load that had failed can leave the check. A new story has that load's failover, but not its slow event | The old form |
-| `upkeep` counts machines against the group's own voters | Three voters on three machines | Also four voters at least |
+| `a_load_of_unequal_events…` needs three seeds for its premise | The load that had failed can leave the check. A new story has that load's failover, but not its slow event | Mended: c8e2eabb brings back the old form |
+| `upkeep` counts machines against the group's own voters | Three voters on three machines | Mended: c8e2eabb also requires four voters at least |
 
 ### Accepted
 
@@ -279,3 +280,25 @@ One reader, who wrote none of these changes, judged them by their diffs. No faul
 | The tests of errors, in Python and `model` | As strict, but for one line | They use causes in place of words. No unit test now shows that `had_effect` outlasts `kept` |
 | `a_table_is_lent_again_only_to_the_same_creator` | Gone | It went with `records.rs` |
 | `world` and `crowd.luau` | The same load | Code moved, and the draws are the same |
+
+### The mends, and later changes
+
+A second reader, who wrote none of these, judged them by reading. Nothing was run.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `errors` excuses a knock by `at_knocks` (1772f2c9) | Stricter, as asked for | An idle target now excuses only one unhindered step, where it excused 2 s. Its rivals count as they do for the letter itself |
+| `service` times a read by `timed_from` (b9e32539) | Less strict, and stands | The old start left out a wait that `charge_wait` counts. The witness must show an undone ask of the same query on that node, after the last letter. The timeout still needs a cause, and ages keep their old start. Two equal reads in one turn can be taken for each other |
+| `serial` takes a run's lines for its empty trail (5ab3ddd5) | Less strict, and stands | The old check could accept no such `conflict`, however right. It still needs a use, a sleep or call, a store, and a rival's standing change to that part. It cannot tell whether the run reached those lines, and takes `had_effect` on trust. Runs with a trail are judged as before |
+| `upkeep` and `a_load_of_unequal_events…` (c8e2eabb) | As strict as at 55f7dd3a | The story is the old one. `upkeep` allows a fifth voter, on a machine of its own |
+| The pinned fault tests, `read_pages` and the ping (ae196f7c) | Stricter | They have the default settings, the single try and the old allowance again |
+| The beat's unit tests (ae196f7c) | As strict, under a changed rule | Periods are still exact. Row and plane are compared with slower nodes, since both now reach the cap of 3 ms otherwise. The cases of hurry went with their code |
+| `a_light_crowd_seldom_meets_a_beat` (ae196f7c) | Stands under a changed rule, but lost a check | It allows 1% of the possible beats. The story that it replaces also held a light crowd's gifts to a p99 of 50 ms. This one looks at no answer, so it would pass if all were refused |
+
+### An election's change
+
+04b70b4d lets a new disk count its own node's old seat as lost. The same reader found no way for that to elect an owner that lacks an acknowledged entry.
+It ends a wait and adds no vote: the loss has no age, so the seat is never given up, and raft-rs still needs a quorum of each set of voters. Every other seat that is not lost must agree too.
+Two of those had each entry that the old seat helped to commit, so a loss takes three bad disks. Other candidates already counted that seat as lost, on this node's word.
+
+A stall may remain, which was reasoned and not tried. If a second of four disks is lost at that moment, the outgoing voters need a rescue. The newcomer never gives up its old seat, so it cannot win, and it refuses shorter logs.

@@ -3,35 +3,28 @@
 An independent review read the changed lines of `docs/promises.md` and of the pages on scripts, HTTP, clients, commands, limits, operations, disks, security and the architecture.
 The five promises keep their words, as does "Limits on a client's order". The rules for watches, backups, two bad disks and hidden pauses are stronger.
 
-## Weaker, and among the README's known issues with a marked test
+## Weaker, as a rule or a known issue
 
 | 62b93f0 | Now | Bug | Can the old promise be kept? |
 |---|---|---|---|
-| A shard serves while three members are up (P25) | Three that have restarted wait 30 s for the fourth, or without limit if a disk is seen to be old | [11](bugs/11-two-old-disks.md) | Yes, but two old disks then lose changes. The README's row is about that loss, and the wait is among the assumptions |
-| Events never wait for the directory (P73) | After a blackout, every request waits 30 s for an absent member of its shard | [362](bugs/362-blackout-waits-for-the-directory.md) | **Perhaps.** The page names a fix that has not been tried |
+| A shard serves while three members are up (P25) | Three that have restarted wait for the fourth, or for an operator's word | [11](bugs/11-two-old-disks.md) | Yes, but two old disks then lose changes. See [lost disks](lost-disks.md) |
 | Only a clashing claim makes a handler wait (P22) | The gate does too, with no field in common | [174](bugs/174-bystander-waits.md) | Not together with P28 |
-| "Count, call, return" delays no one | Its client's later requests to that object wait for a failed callee's failover | [380](bugs/380-question-delays-its-client.md) | Not together with P9 and P28, even for events that share no field with it |
-| A call back runs inside its cause (P29) | It may raise `conflict` in a circle | [173](bugs/173-conflict-after-letting-go.md) | Not together with P21 and P28 |
-| Only plain writes and transfers land between turns (P28) | So may a callee's gift, in a circle | [140](bugs/140-callees-gift-escapes-its-caller.md) | Only by refusing a gift that was paid for. The release broke this more widely |
+| "Count, call, return" delays no one | Its client's later events for no avatar wait for a failed callee's failover | [380](bugs/380-question-delays-its-client.md) | Not together with P9 and P28, even for events that share no field with it |
 | A handler that has had an effect runs to its end, within its creator's quotas (P32) | It also ends if a shard's budget has no room and it cannot wait: the waiters hold much memory, it has kept others waiting for ten minutes, the share is another creator's, or its write or call might land after a later one of its object's | [357](bugs/357-handlers-outgrow-the-reserve.md) | Exempting such handlers made nodes abort. They now wait for room |
-| The same | A caller ends with `conflict` if its call back has timed out at a lock, and it then needs what that lock's holder has used | [422](bugs/422-lock-and-gate-wait-for-each-other.md) | Not together with P28, if the clash is with what the caller itself has used. **Perhaps** if it is with the call back: the page names a fix that was not built |
-| A handler that has slept runs to its end | One that has had no effect is lost if its owner changes after its caller has given up | [567](bugs/567-sleeper-is-lost-in-a-handover.md) | **Perhaps.** The page weighs two fixes, and neither was built. The release did not keep it either |
 | Handlers that check, trade and record run side by side | Some that hold a view of a busy object go one at a time, and a crowd gets `overloaded` | [525](bugs/525-a-busy-view-starves-a-stall.md), [536](bugs/536-a-door-serves-one-at-a-time.md), [544](bugs/544-own-writes-starve-a-stall.md) | The release could act on an older view. Only shapes that the code shows to be safe run side by side again |
-| A write after a second look is served | It gets `conflict` if the look was at a copy, by a key that the search cannot match with the write's | [533](bugs/533-loops-and-computed-keys.md) | Only for more shapes. The release took any copy for a look, and lost updates |
-| A fresh read waits only for the other object | It first waits until its handler's changes are saved, so some timers and crowds go at the pace of the log | [572](bugs/572-fresh-reads-take-a-commit-each.md) | **Perhaps,** by the way that is left to try for [bug 551](bugs/551-two-fresh-reads-miss-each-other.md). The release could miss a change |
-| A handler that waits for a destroyed object's lock gets `not_found` | Only once the holder ends, so its caller may get `timeout` | [581](bugs/581-lock-waiter-outlives-its-object.md) | **Perhaps.** The page names a fix that has not been tried |
-| Small trades do not wait for a large one | They do, and so for a failed server that it needs | [310](bugs/310-small-trades-wait-behind-a-large-one.md) | Only by starving the large one |
+| A write after a second look is served | Some such code is [refused at deploy](check-of-sleeps.md) | [533](bugs/533-loops-and-computed-keys.md) | Only for more shapes. The release took any copy for a look, and lost updates |
 | After a minute the old code serves an object that waits for `_upgrade` | Handlers that would wait are then held for up to five minutes | [311](bugs/311-upgrade-holds-events-for-a-failed-server.md) | Only if the upgrade may never come |
-| A backup holds up trades and scripts' messages | It holds up every change, though at first more briefly | [93](bugs/93-backup-spreads-pause.md) | Not if a backup is one moment of the world |
 
 The waits of bugs 86, 89, 92 and 355, the lines of bug 17, and the rests of bugs 26, 32, 60, 61, 381, 462, 501, 523, 528, 545, 551, 552, 555, 560, 561, 565 and 571 are admissions about what the release's manual left out or promised wrongly.
-Each has its row and its marked test.
+Of those, only 17, 89 and 92 are still known issues, as is 380 above. [The list of bugs](bugs/README.md) has each one's state.
+
+This table also had rows for bugs 93, 140, 173, 310, 362, 422, 567, 572 and 581, which are fixed. A circle of later calls still raises `conflict`, as does a call back whose lock is taken, but [at once](circles.md).
 
 ## Weaker, and recorded only as a fix's cost
 
 | 62b93f0 | Now | Bug | What the journal shows |
 |---|---|---|---|
-| A handler that has had an effect runs to its end (P32) | One whose script is condemned ends half-way, even if the crash was not its script's fault | [132](bugs/132-poison-spreads.md) | Why its code cannot be run again. `docs/promises.md` names the exception. **No marked test has it** |
+| A handler that has had an effect runs to its end (P32) | One whose script is condemned ends half-way, even if the crash was not its script's fault | [132](bugs/132-poison-spreads.md) | Why its code cannot be run again. `docs/promises.md` names the exception. `condemned.rs` has its marked test |
 | The same | Deleting an object ends its sleeping handlers with `not_found` | [58](bugs/58-deleted-sleepers.md) | They blocked their creator for up to 30 days |
 | A resend gets the first answer, which is the handler's (P4) | It still gets the first answer, but that is `partial` in place of a large result if the shard is full | [353](bugs/353-a-key-forgets-its-outcome.md) | Why room cannot be set aside |
 | A burn or delete waits for a trade's verdict | With a request behind it, it gets `conflict` after 25 ms, also with no fault | [90](bugs/90-burn-line-spreads-pause.md) | The wait broke promise 5. The changelog has the step |
