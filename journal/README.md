@@ -11,7 +11,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Trades](trade-protocol.md): two-phase commit with reserved quantities
 - [Settlements](settlements.md): one number for each pair of shards settles their verdicts.
 - [A replica's age](replica-ages.md), [seeing one's own changes](own-changes.md), and [which clock leases read](clocks.md)
-- [Confirming beside the work](confirming-beside.md), so that cold reads take one round trip
+- [Confirming beside the work](confirming-beside.md), so that cold reads take two round trips, and why one was unsound
 - [One live copy](one-live-copy.md), which replaced [two whole ledgers](running-ahead.md)
 - [Early answers](early-answers.md) and [fewer legs](fewer-legs.md)
 - [Backups](backup.md), and [at the world's size](logged-cut.md)

@@ -23,7 +23,9 @@ A short message in place of the second answer was rejected, since receipts could
 A cold fetch costs six small messages more for each shard and step, and a second copy of a small view. Large views, and shards whose members are changing, get only the confirmed answer.
 A tie that is under four seconds old spares all of it.
 
-## The third: an answer waits only for the step that it tells of
+## The third: a shortcut that failed
+
+c63cfba6 also let an answer wait only for the step that it tells of. That has been removed. Its reasoning was as follows.
 
 A hidden pause does harm only if the handler then learns something from after it. Otherwise its answer is merely late. So the node confirms the step that asks, while the fetches are on their way.
 
@@ -33,13 +35,31 @@ must be confirmed, as before. The same holds for a view that a stream brings, fo
 
 That span begins at the grid's estimate, which errs early, so here it errs on the safe side: a busy shard, reached over a link that has been silent for seconds, costs two round trips. It rests on one other clock, where a confirmation rests on two. If the owner's machine stood still too, it has saved nothing since, unless its reign began afterwards.
 
+### Why it failed
+
+The grid's estimate errs early only while the reader's clock runs, since a frame's age is counted on that clock. A fetch that is lost before a hidden pause, and sent again after it, is dated late by the length of the pause.
+So a view from after the pause passed as prompt, and the answer left unconfirmed.
+
+After a hidden pause of 280 ms in the simulator, an answer showed one object from after the pause and another 260 ms stale. That happened in 11 of 16 runs in which the grid resent the fetch, and the reader had no tie and heard no follower.
+It happened in none of 48 with ties. The story is `a_fetch_that_is_sent_again_after_a_hidden_pause_does_not_mix_old_and_new`. The earlier story held its fetch back and delivered it itself, so it missed the grid's resend.
+
+Naming the case as an exception in the promises was rejected, since a right answer comes before speed. An answer again waits until the step that made it is confirmed, as at 55f7dd3a. The polls stay, since they need no clock.
+
+### Ideas for one round trip
+
+Neither is built or tested.
+
+- Let the owner report how long the view had been unchanged when it answered. This is unsound too: a longer hidden pause can contain any such span.
+- Confirm the answer on its way: send it to the client both directly and through two followers, which check the node's clock as they pass it on. The check is the one made today, of the same step.
+  A client that is as far from the node as from its followers saves half a round trip. A client beside the node saves nothing, so no sound way to one round trip is known.
+
 ## Result
 
 Five nodes on one host, with `--rtt-ms 40`. Loops and `read_all` took turns, after rests of 0.3 or 9 s.
 
-| Way | 55f7dd3a | Now |
+| Way | 55f7dd3a | c63cfba6, with the shortcut |
 |---|---|---|
 | HTTP on the owner's machine, eight requests | 87, and seven of 124 to 129 ms | 44 to 48 ms |
 | The library, by `plain-loop --rate 5`, whose own way takes another 40 ms: p50, p99 | 126, 182 | 83, 87 |
 
-The two halves were not timed alone on real processes. In `crates/sim/tests/stories/cold_reads.rs`, a reader whose polls are lost takes two round trips, so each half saves one.
+The polls alone were not timed on real processes. In `crates/sim/tests/stories/cold_reads.rs`, ten cold reads now take two round trips, or 80 ms. A reader whose polls are lost takes three, as at 55f7dd3a.

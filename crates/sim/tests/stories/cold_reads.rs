@@ -1,4 +1,4 @@
-//! Cold reads take one round trip, since owners and clocks are confirmed beside them. No hidden pause may slip through for that.
+//! Cold reads take two round trips, since their owners are confirmed beside them. No hidden pause may slip through for that.
 
 use crate::world::{World, world_of};
 use lanternfall_model::{MS, Micros, Name, NodeId, SECOND};
@@ -68,15 +68,15 @@ fn time_ten_reads(way: &str, are_polls_lost: bool) -> Micros {
 }
 
 #[test]
-fn ten_cold_reads_take_one_round_trip() {
+fn ten_cold_reads_take_two_round_trips() {
     let times = WAYS.map(|way| time_ten_reads(way, false));
-    assert!(times.iter().all(|time| (35 * MS..50 * MS).contains(time)), "{times:?}");
+    assert!(times.iter().all(|time| (75 * MS..90 * MS).contains(time)), "{times:?}");
 }
 
 #[test]
 fn a_reader_that_hears_no_follower_waits_for_the_owner_to_hear_them() {
     let time = time_ten_reads("loop", true);
-    assert!((75 * MS..90 * MS).contains(&time), "{time}");
+    assert!((115 * MS..130 * MS).contains(&time), "{time}");
 }
 
 #[test]
@@ -124,5 +124,31 @@ fn no_answer_shows_one_object_from_after_its_readers_hidden_pause_and_another_fr
         });
         fetches.into_iter().for_each(|fetch| cluster.deliver(fetch));
         assert_ne!(cluster.wait_for_result(request), Ok(json!([1, 0])), "seed {seed}, {way}");
+    }
+}
+
+/// The grid dates a frame that it sends again by what it knows of the clocks by then, which is after the pause.
+#[test]
+fn a_fetch_that_is_sent_again_after_a_hidden_pause_does_not_mix_old_and_new() {
+    for seed in 24..28 {
+        let (way, late) = (WAYS[seed as usize % 2], [6, 7][seed as usize / 2 % 2]);
+        let (cluster, reader) = &mut with_reader(seed);
+        let ids = [cluster.object_on(late, "late", &[]), cluster.object_on(5, "early", &[])];
+        let (other, near) = (cluster.id_on(late, "other"), cluster.object_on(1, "near", &[]));
+        cluster.create(&other, Some("reader"), json!({}), &[]).unwrap();
+        cluster.event(&other, "loop", json!({ "ids": [] })).unwrap();
+        cluster.network.cut_one_way(Address::Machine(1), Address::Machine(late));
+        // A tie would show the pause by itself.
+        cluster.steer(|it| if matches!(it, PeerMessage::WantReading { .. }) { Fate::Drop } else { Fate::Pass });
+        let request = read(cluster, reader, way, &ids);
+        cluster.run_for(20 * MS);
+        freeze(cluster, 1, 280 * MS, |cluster| {
+            cluster.set_n(&ids[1], 1);
+            cluster.run_for(255 * MS);
+            cluster.set_n(&ids[0], 1);
+            // Ordinary traffic gives the reader's machine a stamp from the end of the pause to echo.
+            read(cluster, &other, "loop", &[near]);
+        });
+        assert_eq!(cluster.wait_for_result(request), Ok(json!([1, 1])), "seed {seed}, {way}");
     }
 }

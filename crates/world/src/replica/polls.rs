@@ -19,7 +19,6 @@ pub struct Fetched {
     pub fetch: Fetch,
     pub view: View,
     pub leased: Reading,
-    pub newer_by: Micros,
     pub sent_after: Micros,
 }
 

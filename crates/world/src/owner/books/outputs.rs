@@ -2,8 +2,7 @@
 //!
 //! The lease is checked after the output's last input was read. So an owner that was paused and replaced cannot
 //! answer from its old state. A pause may not show on its clock, though. So an output that tells how things are now, and logs
-//! nothing, also waits until two followers have *confirmed* the step that it tells of. That is its own, or for a
-//! handler that has waited only for fetches, the one that asked for them.
+//! nothing, also waits until two followers have *confirmed* a step no earlier than its own.
 
 use crate::pool::Charge;
 use crate::{Letters, PeerMessage};
@@ -68,13 +67,8 @@ impl<T> Held<T> {
     }
 
     #[inline]
-    pub fn until_confirmed(&mut self, as_of: Micros, unsaved_revision: Option<u64>, output: T) {
-        let [saved, unsaved] = &mut self.reads;
-        match unsaved_revision {
-            Some(revision) => unsaved.push_back((as_of, revision, output)),
-            None if saved.back().is_none_or(|(last, ..)| *last <= as_of) => saved.push_back((as_of, 0, output)),
-            None => saved.insert(saved.partition_point(|(at, ..)| *at <= as_of), (as_of, 0, output)),
-        }
+    pub fn until_confirmed(&mut self, now: Micros, unsaved_revision: Option<u64>, output: T) {
+        self.reads[usize::from(unsaved_revision.is_some())].push_back((now, unsaved_revision.unwrap_or(0), output));
     }
 
     #[inline]

@@ -17,8 +17,6 @@ pub const FETCH_LIFE: Micros = 2 * crate::resends::SILENCE;
 
 pub struct Asker {
     pub node: NodeId,
-    /// The fetch left no earlier, on this node's clock.
-    pub sent_after: Micros,
     pub arrived: Micros,
     /// The lease lasts until the fetch's `sent_by`.
     pub is_leased: bool,
@@ -82,8 +80,7 @@ impl Fetches {
                 large_bytes += view.bytes();
             }
             let leased = Reading { shard: books.shard, reign: books.reign, clock: link.now };
-            let newer_by = books.views_changed_by.saturating_sub(asker.sent_after);
-            link.send(asker.node, PeerMessage::Fetched { fetch: fetch.clone(), view, leased, newer_by, electorate });
+            link.send(asker.node, PeerMessage::Fetched { fetch: fetch.clone(), view, leased, electorate });
             !is_confirmed
         });
         has_more
