@@ -294,6 +294,7 @@ A second reader, who wrote none of these, judged them by reading. Nothing was ru
 | The pinned fault tests, `read_pages` and the ping (ae196f7c) | Stricter | They have the default settings, the single try and the old allowance again |
 | The beat's unit tests (ae196f7c) | As strict, under a changed rule | Periods are still exact. Row and plane are compared with slower nodes, since both now reach the cap of 3 ms otherwise. The cases of hurry went with their code |
 | `a_light_crowd_seldom_meets_a_beat` (ae196f7c) | Stands under a changed rule, but lost a check | It allows 1% of the possible beats. The story that it replaces also held a light crowd's gifts to a p99 of 50 ms. This one looks at no answer, so it would pass if all were refused |
+| The two stories that time cold reads (abff7d85) | Less strict, and stand | Each takes one more round trip, since the old times needed [a shortcut that gave a wrong answer](confirming-beside.md#why-it-failed). No release had it. Their loads, seeds and windows of 15 ms are the same, so a round trip more or less fails. The stories of hidden pauses are unchanged, and there is one more |
 
 ### An election's change
 

@@ -19,6 +19,7 @@ The waits of bugs 86, 89, 92 and 355, the lines of bug 17, and the rests of bugs
 Of those, only 17, 89 and 92 are still known issues, as is 380 above. [The list of bugs](bugs/README.md) has each one's state.
 
 This table also had rows for bugs 93, 140, 173, 310, 362, 422, 567, 572 and 581, which are fixed. A circle of later calls still raises `conflict`, as does a call back whose lock is taken, but [at once](circles.md).
+A backup still holds up every change, for [one short freeze](logged-cut.md).
 
 ## Weaker, and recorded only as a fix's cost
 
