@@ -1,6 +1,6 @@
 # Bug 174: a handler waits for the gate, though it shares nothing with the holder
 
-**Open.** The failing seed was the checker's mistake. The wait that it showed is real, and can spread a server's failure.
+**Now a rule** of [the gate](../gate.md). The failing seed was the checker's mistake. The wait that it showed is real, and can spread a server's failure.
 
 **How it showed.** In seed 9226427 a visit took 3.2 s while a node was paused, and `isolation` found no claim that led from it to that node.
 

@@ -17,7 +17,7 @@ Two results of one call had one spelling, so `local a, b = f(); self.state[a] = 
 A second fix served three more kinds. Builtins are known by their names, so `string.format` and its like make one key twice. A helper's parameter leads back to its caller's key.
 And inside `if who == "ada"`, the loop's key is that name.
 
-**Open.** A key that the script's own function makes twice is never taken for the write's, since the function may count or draw. Nor are those that [bug 545](545-keys-from-branches-pass-for-each-other.md)'s fix tells apart,
+**Now [refused at deploy](../check-of-sleeps.md).** A key that the script's own function makes twice is never taken for the write's, since the function may count or draw. Nor are those that [bug 545](545-keys-from-branches-pass-for-each-other.md)'s fix tells apart,
 or a loop's key that is tested in another way. Proving a function pure needs a search of the whole script, which was not built: a mistake there would lose updates, where this only raises `conflict`.
 
 A loop over the table itself still passes after a check that names the entry in another way than the write does. That is the second shape of [bug 26](26-lost-updates.md).

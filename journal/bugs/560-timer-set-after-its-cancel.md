@@ -1,6 +1,6 @@
 # Bug 560: a handler lets its rivals in while it has a timer to set
 
-**Open.** Found by an independent tester. Release 62b93f0 has it too.
+**Fixed** by [the gate](../gate.md). Found by an independent tester. Release 62b93f0 has it too.
 
 **How it showed.** `reserve` set `holder`, made a call, and then set the timer `_expire`. During the call, `confirm` read `holder`, took the coins and cancelled `_expire`. The timer was set after that and cleared `holder`, so the buyer paid for no seat.
 Sends do the same. Two handlers that each set a price, call and send the price to a sign can leave the sign with the older one.

@@ -1,6 +1,6 @@
 # Bug 561: a timer that a waiting handler has set is in no claim
 
-**Open.** Found by an independent tester. Release 62b93f0 has it too.
+**Fixed** by [the gate](../gate.md). Found by an independent tester. Release 62b93f0 has it too.
 
 **How it showed.** `open` set the timer `_close`, made a call, and then recorded `open = true`. During the call a rival cancelled the timer, or the timer fired. The door then stayed open for good.
 In "check, spawn, call, record", a rival passes the check and raises `exists`. A rival that cancels a timer whose run is waiting can also miss what that run then changes.

@@ -74,10 +74,19 @@ fn a_light_crowd_seldom_meets_a_beat() {
     let desks = Vec::from_iter((1..=8).map(|node| cluster.object_on(node, "desk", &[])));
     cluster.run_for(200 * MS);
     let (before, mut random) = (beats(&cluster, 4), fastrand::Rng::with_seed(1));
+    let mut open = std::collections::VecDeque::new();
+    let collect = |cluster: &mut Cluster, (asked, request): (u64, _)| {
+        cluster.wait(request).unwrap();
+        assert!(cluster.now() - asked < 50 * MS, "{} µs", cluster.now() - asked);
+    };
     for desk in desks.iter().cycle().take(3_000) {
         cluster.run_for(random.u64(..2 * MS));
-        cluster.begin_event(desk, "add", json!(null));
+        open.push_back((cluster.now(), cluster.begin_event(desk, "add", json!(null))));
+        while let Some(oldest) = open.pop_front_if(|(asked, _)| cluster.now() - *asked > 40 * MS) {
+            collect(&mut cluster, oldest);
+        }
     }
+    open.into_iter().for_each(|it| collect(&mut cluster, it));
     // A chance burst may begin a few. Machines that beat throughout would have 4,000.
     let beats = beats(&cluster, 4) - before;
     assert!(beats < 40, "{beats} beats");
