@@ -28,3 +28,19 @@ The cells are answers a second for each core, on eight nodes and four machines.
 | `key-check`, 400,000 | 184,842 / 205,479 / 183,453 | 229,271 / 178,590 / 213,560 | 1.16 |
 
 There is no loss, and every pair of ranges overlaps. For a mix, the new C++ and unsafe code has so far bought nothing that three runs can show.
+
+## Against the release
+
+462d7ae7 took turns with 7cc21189 on an idle 32-core machine. [The manual](../docs/performance.md#one-machine) has its runs and the command.
+
+| Load | 7cc21189, answers for each core | Its worst p99, ms | 462d7ae7 over it, in each pair | Goal |
+|---|---|---|---|---|
+| `world` | 52,312 / 53,690 / 47,252 | 36 / 36 / 38 | 0.99 / 1.13 / 1.32 | 2 |
+| `market` | 24,642 / 23,284 / 21,345 | 46 / 45 / 47 | 0.99 / 1.09 / 1.21 | 2 |
+| `arena` | 19,435 / 18,891 / 20,545 | 48 / **53** / 44 | 1.09 / 1.20 / 1.20 | 1.8 |
+| `key-check` | 127,711 / 154,439 / 161,657 | 17 / 17 / 17 | 1.42 / 1.23 / 1.10 | 2 |
+
+**The held-out mix found a regression.** Its stream `hit` now has a p99 of 182 to 510 ms, so no run of `arena` counts. That handler reads two avatars, calls one, and may then change a list through a module.
+It probably goes one at a time under the gate, at a busy referee. That was not traced.
+
+b339762e, with [a beat of up to 5 ms](beat-by-the-waits.md), had ratios of medians of 1.13 for `world`, 1.10 for `market` and 1.18 for `town`. But a purchase's median was 33 ms against 26, and that beat was given up.

@@ -193,3 +193,17 @@ Of the 2,444 seeds from 40000000 to 40002443 on 6b466905, eleven failed. None sh
 
 In 40001915 a node had a new disk, and the nodes restarted while its old seat was still among the outgoing voters. Restarted members need the vote of every seat that is not known to be lost.
 The newcomer had the longest log, so only it could win. It told the others that its old seat was lost, but nothing told the newcomer itself. `lost_for` now knows that without a message. It has the same gap in 7cc21189.
+
+## On 462d7ae7
+
+Ten of the 8,000 seeds from 41000000 failed. Only the first has been traced.
+
+| Seeds | Checker | What it said |
+|---|---|---|
+| 41001056 | `serial` | No order fits. By hand one does: `split_off_late` wants a field unchanged that the handler's own call back has set. `plain_letter` should accept only calls to leaves. That is not mended. |
+| 41000038, 41004139, 41005697 | `serial` | Its search was too long, and proves nothing |
+| 41000437 | `line` | A later handler took the gate first |
+| 41000812, 41002815 | `service`, `errors` | A timeout with no known cause |
+| 41007614, 41007638, 41007771 | `isolation` | A fresh read ended past its deadline; bystanders took 264 and 3,554 ms |
+
+On abff7d85, seed 3 of `fuzz::random_scripts_on_objects_that_come_and_go` never came to rest. It passes on the next commit, probably only because its timing moved.

@@ -496,3 +496,17 @@ An independent run of nine parts, with seeds 9401 to 9409, made 1,256,121 reques
 | `scenes`, `rivals-near`, `rivals-lone`, `rivals-far` | Held |
 | `near`, `far`, `cuts`, `grid` | **41 of 77,701 bystanders were slow, and 5 were retried.** Of the slow ones, 25 fit bug 380, 14 fit a contested "read state, then count fresh", and two are not traced. |
 | `rivals-cuts` | **One false entry on a list:** [bug 702](../bugs/702-a-success-is-listed.md) |
+
+## Zones, the logged cut and the engine's nursery
+
+On 6b466905, three parts ran on a saturated host, with seeds 20802 to 20804. `rivals-cuts` held. `near` had one break of a client's order, which fits bug 800, and slow or retried bystanders. `rivals-far` found bug 802. [Both bugs are fixed.](../bugs/README.md)
+A tester's 13 runs with zones, old disks, upgrades and 88 restores had no wrong answer in 262,286 requests.
+
+On 462d7ae7, nine parts with seeds 20901 to 20909 made 1,285,408 requests through 245 faults. Nothing was lost, doubled or out of order. No part has zones.
+The fault harness held too, though its `carries-on` judged nothing.
+
+| Parts | Result |
+|---|---|
+| `near`, `scenes`, `rivals-near`, `rivals-far`, `rivals-cuts`, `rivals-lone` | Held. One of the 30 backups of `rivals-near` failed, which was not traced. |
+| `cuts`, `grid` | **7 of 59,156 bystanders were slow.** Those that the report shows look like bug 380. |
+| `far` | **11 of 11,198 were slow, and four pushes were tried again,** two of them after healing. The pushes look like the contested `compare` above. None was traced. |
