@@ -63,6 +63,7 @@ fn every_workload_is_answered_rightly_on_one_cluster_and_again() {
         "arena",
         "market",
         "hot-stall",
+        "smith",
         "limited-stall",
         "edition",
         "cold",

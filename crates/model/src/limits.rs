@@ -18,6 +18,7 @@ pub const ITEM_KINDS: usize = 6_000;
 pub const ITEM_KINDS_BY_GIFT: usize = 5_120;
 /// On one side of an offer, or of a script's trade.
 pub const ITEM_KINDS_PER_TRADE: usize = 512;
+pub const LEGS_PER_TRADE: usize = 8;
 pub const TIMERS_PER_OBJECT: usize = 10_000;
 /// A backup carries all of an object's timers in one answer.
 pub const TIMER_ARGS_BYTES_PER_OBJECT: usize = 4 << 20;

@@ -2,9 +2,10 @@
 
 use crate::context::Context;
 use crate::luau::{Kind, Known, Slot, Stack, Val};
+use crate::releases::Quirk;
 use crate::value;
-use lanternfall_model::limits::{COUNT_END, DEFAULT_TIMEOUT_MS, ID_BYTES, KEY_BYTES, TIMEOUT_MS};
-use lanternfall_model::{Code, Error, Items, Name, Offer, Packed, Value, check_id, check_name, timer_name};
+use lanternfall_model::limits::{COUNT_END, DEFAULT_TIMEOUT_MS, ID_BYTES, KEY_BYTES, LEGS_PER_TRADE, TIMEOUT_MS};
+use lanternfall_model::{Code, Error, Items, Leg, Legs, Name, Offer, Packed, Value, check_id, check_name, timer_name};
 use std::fmt::Display;
 
 #[derive(Clone, Copy)]
@@ -157,6 +158,31 @@ impl<'a> Arguments<'a> {
         let Some(key) = unknown else { return Ok(slots) };
         let (key, names) = (value::excerpt(key), names.join(", "));
         Err(self.refuse(Code::Invalid, format_args!("{what} has no field \"{key}\"; it takes {names}")))
+    }
+
+    /// One leg of a trade, or a list of them.
+    pub fn legs(self, context: &mut Context, slot: Slot) -> Result<Legs, Error> {
+        let stack = self.stack;
+        let is_list = stack.kind(slot) == Kind::Table && stack.length(slot) > 0 && !stack.rules().have(Quirk::OneLeg);
+        if !is_list {
+            return self.leg(context, slot, "the trade").map(Legs::from);
+        }
+        let (count, top) = (self.list(slot, "a trade of several legs", LEGS_PER_TRADE)?, stack.top());
+        let mut legs = Vec::with_capacity(count);
+        for index in 1..=count {
+            stack.get_element(slot, index);
+            let in_place = |error: Error| error.reworded(format!("{}, in leg {index}", error.message));
+            legs.push(self.leg(context, top + 1, "a leg").map_err(in_place)?);
+            stack.set_top(top);
+        }
+        Legs::new(legs).map_err(|error| self.own(error))
+    }
+
+    fn leg(self, context: &mut Context, slot: Slot, what: &str) -> Result<Leg, Error> {
+        let [with, give, take] = self.fields(slot, what, ["with", "give", "take"])?;
+        let with = with.ok_or_else(|| self.refuse(Code::Invalid, "with must be an object id, got nil"))?;
+        let mut side = |slot: Option<Slot>, what| slot.map_or(Ok(Items::NONE), |slot| self.items(context, slot, what));
+        Ok(Leg { with: self.id(with, "with")?, give: side(give, "give")?, take: side(take, "take")? })
     }
 
     fn offer(self, context: &mut Context, slot: Slot) -> Result<Offer, Error> {

@@ -4,7 +4,7 @@
 
 use crate::luau::ends;
 use crate::{Call, Query};
-use lanternfall_model::{Name, Offer, protocol::Write};
+use lanternfall_model::{Leg, Name, Offer, protocol::Write};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 #[derive(Clone, Copy)]
@@ -62,8 +62,9 @@ pub fn of_call(call: &Call) -> [u8; 4] {
             let call = kind(6).name(id).name(handler).bytes(args.bytes()).option(offer.as_deref(), sides);
             call.option(key.as_ref(), name).word(*timeout_ms)
         }
-        Call::Trade { with, give, take, timeout_ms } => {
-            kind(7).name(with).bytes(give.0.bytes()).bytes(take.0.bytes()).word(*timeout_ms)
+        Call::Trade { legs, timeout_ms } => {
+            let add = |so_far, leg: &Leg| name(so_far, &leg.with).bytes(leg.give.0.bytes()).bytes(leg.take.0.bytes());
+            legs.iter().fold(kind(7), add).word(*timeout_ms)
         }
         Call::Lock { name, .. } => kind(8).name(name),
         Call::Sleep { ms, .. } => kind(9).word(*ms),

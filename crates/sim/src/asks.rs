@@ -37,8 +37,8 @@ pub fn is_made_by(call: &Call, tag: Tag, step: &Action) -> bool {
             };
             *query == wanted && max_age_ms.is_none() == (*bound == Bound::Fresh)
         }
-        (Call::Trade { with, give, take, .. }, Action::Trade { with: other, give: given, take: taken }) => {
-            (with, give, take) == (other, given, taken)
+        (Call::Trade { legs, .. }, Action::Trade { with, give, take }) => {
+            legs.iter().map(|leg| (&leg.with, &leg.give, &leg.take)).eq([(with, give, take)])
         }
         _ => false,
     }

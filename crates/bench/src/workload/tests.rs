@@ -37,9 +37,18 @@ fn draw(workload: &Workload, t_ms: f64) -> (Name, Name) {
 
 #[test]
 fn every_request_goes_to_an_object_that_the_workload_made() {
-    for name in
-        ["world", "market", "hot-stall", "limited-stall", "concert", "cold", "key-check", "plain-loop", "hostile"]
-    {
+    for name in [
+        "world",
+        "market",
+        "hot-stall",
+        "smith",
+        "limited-stall",
+        "concert",
+        "cold",
+        "key-check",
+        "plain-loop",
+        "hostile",
+    ] {
         let (workload, _) = load(name, 2_000, 1_000.0);
         let ids: Set<Name> = (1..=2_000).map(|number| workload.object(number).unwrap().0).collect();
         assert_eq!(ids.len(), 2_000, "{name}");
@@ -58,7 +67,7 @@ fn every_request_goes_to_an_object_that_the_workload_made() {
 
 #[test]
 fn avatars_are_never_on_their_objects_node() {
-    for name in ["world", "market", "hot-stall", "limited-stall", "cold", "key-check", "hostile"] {
+    for name in ["world", "market", "hot-stall", "smith", "limited-stall", "cold", "key-check", "hostile"] {
         let (workload, map) = load(name, 5_000, 1_000.0);
         for _ in 0..2_000 {
             let (to, avatar) = draw(&workload, 0.0);

@@ -13,6 +13,9 @@ export type WorldError = { code: ErrorCode, message: string, had_effect: boolean
 --- Consent to one trade that takes at most `give` and hands over at least `want`.
 export type Offer = { give: Items?, want: Items? }
 
+--- What a trade gives to one party, and takes from it.
+export type Leg = { with: string, give: Items?, take: Items? }
+
 --- Another object, as it was at most `age_ms` ago.
 export type View = { id: string, creator: string, state: State, version: number, age_ms: number }
 
@@ -67,7 +70,7 @@ declare world: {
         opts: { timeout_ms: number?, key: string?, offer: Offer?, hold: boolean? }?
     ) -> any,
     send: (id: string, name: string, args: any?) -> (),
-    trade: (trade: { with: string, give: Items?, take: Items? }, opts: { timeout_ms: number? }?) -> (),
+    trade: (trade: Leg | { Leg }, opts: { timeout_ms: number? }?) -> (),
     watch: (id: string, name: string, opts: { max_age_ms: number?, max_hz: number? }?) -> (),
     unwatch: (id: string) -> (),
     after: (ms: number, name: string, args: any?, opts: TimerOptions?) -> (),

@@ -7,14 +7,15 @@
 use super::op::{self, Instruction};
 use super::{Chunk, Constant, Function, Reader, scan};
 use crate::{Call, Invocation};
-use lanternfall_model::limits::{DEFAULT_TIMEOUT_MS, ID_BYTES, TIMEOUT_MS};
-use lanternfall_model::{Items, Name, Packed, Value, check_id};
+use lanternfall_model::limits::{DEFAULT_TIMEOUT_MS, ID_BYTES, LEGS_PER_TRADE, TIMEOUT_MS};
+use lanternfall_model::{Items, Leg, Legs, Name, Packed, Value, check_id};
+use smallvec::SmallVec;
 
 /// A prelude uses no more than these, so that following one is cheap.
 const WORDS: usize = 128;
 const CONSTANTS: usize = 64;
 const REGISTERS: usize = 16;
-const ENTRIES: usize = 12;
+const ENTRIES: usize = 32;
 
 pub struct Prelude {
     parameters: u8,
@@ -48,6 +49,8 @@ enum Held<'a> {
     Builtin(Builtin),
     /// One that the prelude has made, named by the position of that instruction.
     Table(u8),
+    /// A list of so many of those, which may be a trade's legs.
+    Tables([u8; LEGS_PER_TRADE], u8),
 }
 
 const NIL: Held = Held::Value(Value::Nil);
@@ -93,8 +96,8 @@ impl Prelude {
 
     /// The trade that a run on this state would begin with. Also returns how many bytes it has searched.
     pub fn trade(&self, event: &Invocation, state: &Packed) -> (Option<Call>, usize) {
-        let (registers, entries) = ([Held::Unknown; REGISTERS], [(0, &[][..], NIL); ENTRIES]);
-        let mut walk = Walk { prelude: self, event, state, registers, entries, entry_count: 0, searched: 0 };
+        let (registers, entries) = ([Held::Unknown; REGISTERS], SmallVec::new());
+        let mut walk = Walk { prelude: self, event, state, registers, entries, searched: 0 };
         let parameters = [Held::Own, Held::Event].into_iter().take(self.parameters.into());
         walk.registers.iter_mut().zip(parameters).for_each(|(register, held)| *register = held);
         (walk.follow(), walk.searched)
@@ -108,8 +111,7 @@ struct Walk<'a> {
     state: &'a Packed,
     registers: [Held<'a>; REGISTERS],
     /// Of all its tables: the table, the key and the value.
-    entries: [(u8, &'a [u8], Held<'a>); ENTRIES],
-    entry_count: usize,
+    entries: SmallVec<[(u8, &'a [u8], Held<'a>); ENTRIES]>,
     searched: usize,
 }
 
@@ -156,17 +158,16 @@ impl<'a> Walk<'a> {
     }
 
     fn entries_of(&self, table: u8) -> impl Iterator<Item = (&'a [u8], Held<'a>)> {
-        self.entries[..self.entry_count].iter().filter(move |it| it.0 == table).map(|it| (it.1, it.2))
+        self.entries.iter().filter(move |it| it.0 == table).map(|it| (it.1, it.2))
     }
 
     fn set(&mut self, table: Held, key: Held<'a>, value: Held<'a>) -> Option<()> {
         let (Held::Table(table), key) = (table, key.text()?) else { return None };
-        if self.entries_of(table).any(|(other, _)| other == key) {
+        if self.entries.len() == ENTRIES || self.entries_of(table).any(|(other, _)| other == key) {
             return None;
         }
         if !matches!(value, Held::Value(Value::Nil)) {
-            *self.entries.get_mut(self.entry_count)? = (table, key, value);
-            self.entry_count += 1;
+            self.entries.push((table, key, value));
         }
         Some(())
     }
@@ -196,6 +197,16 @@ impl<'a> Walk<'a> {
         let at = (index as usize).checked_sub(1).filter(|_| index.fract() == 0.0)?;
         let found = elements.inspect(|_| self.searched += 4).nth(at);
         Some(found.map_or(NIL, |element| Held::Value(Value::read(element))))
+    }
+
+    /// The table that a constructor has filled from these registers. Nothing else can refer to it yet.
+    fn list(&self, table: Held<'a>, first: u8, count: u8) -> Option<Held<'a>> {
+        let (Held::Table(table), mut tables) = (table, [0; LEGS_PER_TRADE]) else { return None };
+        for at in 0..usize::from(count) {
+            let Held::Table(element) = self.get(usize::from(first) + at)? else { return None };
+            *tables.get_mut(at)? = element;
+        }
+        self.entries_of(table).next().is_none().then_some(Held::Tables(tables, count))
     }
 
     /// Whether a conditional jump is taken.
@@ -249,6 +260,9 @@ impl<'a> Walk<'a> {
                     let (one, other) = (self.get(b)?.number()?, other.number()?);
                     number([one + other, one - other, one * other][usize::from((sum - op::ADD) % (op::ADDK - op::ADD))])
                 }
+                op::IDIV => number((self.get(b)?.number()? / self.get(c)?.number()?).floor()),
+                op::IDIVK => number((self.get(b)?.number()? / self.constant(c.into())?.number()?).floor()),
+                op::SETLIST if operand == 1 => self.list(self.get(a)?, b, c.checked_sub(1)?)?,
                 op::NEWTABLE => Held::Table(position as u8),
                 op::DUPTABLE => {
                     let (table, template) = (Held::Table(position as u8), instruction.d() as usize);
@@ -314,11 +328,10 @@ impl<'a> Walk<'a> {
                 return Some(if offered.0.has_fields() { offered.clone() } else { Items::NONE });
             }
         }
-        let (mut counts, mut kinds) = ([(&[][..], 0.0); ENTRIES], 0);
+        let mut counts = SmallVec::<[_; ENTRIES]>::new();
         let mut add = |(item, count): (&'a [u8], Held)| {
-            *counts.get_mut(kinds)? = (item, count.number()?);
-            kinds += 1;
-            Some(())
+            counts.push((item, count.number()?));
+            (counts.len() < ENTRIES).then_some(())
         };
         match side {
             Held::Value(Value::Nil) => {}
@@ -328,10 +341,10 @@ impl<'a> Walk<'a> {
             }
             _ => return None,
         }
-        counts[..kinds].sort_unstable_by_key(|(item, _)| *item);
+        counts.sort_unstable_by_key(|(item, _)| *item);
         let items = Items(Packed::build(|writer| {
             writer.map();
-            for (item, count) in &counts[..kinds] {
+            for (item, count) in &counts {
                 writer.chunk(item);
                 let value = writer.open();
                 writer.number(*count);
@@ -341,19 +354,30 @@ impl<'a> Walk<'a> {
         items.check("items").is_ok().then_some(items)
     }
 
-    fn trade(&mut self, terms: Held<'a>, options: Held<'a>) -> Option<Call> {
+    fn leg(&mut self, terms: Held<'a>) -> Option<Leg> {
         let [with, give, take] = self.only(terms, ["with", "give", "take"])?;
         let with = match (with.text()?, &self.event.avatar) {
             (with, Some(avatar)) if with == avatar.as_bytes() => avatar.clone(),
             (with, _) => Name::new(str::from_utf8(with).ok().filter(|with| check_id(with).is_ok())?),
+        };
+        let offer = self.event.offer.as_ref();
+        let (give, take) = (self.items(give, offer.map(|it| &it.want))?, self.items(take, offer.map(|it| &it.give))?);
+        Some(Leg { with, give, take })
+    }
+
+    fn trade(&mut self, terms: Held<'a>, options: Held<'a>) -> Option<Call> {
+        let legs = match terms {
+            Held::Tables(tables, count) => {
+                let legs = tables[..count.into()].iter().map(|table| self.leg(Held::Table(*table)));
+                Legs::new(legs.collect::<Option<_>>()?).ok()?
+            }
+            leg => self.leg(leg)?.into(),
         };
         let [timeout] = if let Held::Value(Value::Nil) = options { [NIL] } else { self.only(options, ["timeout_ms"])? };
         let timeout_ms = match timeout {
             Held::Value(Value::Nil) => DEFAULT_TIMEOUT_MS,
             ms => ms.number().filter(|ms| *ms > 0.0 && *ms <= TIMEOUT_MS.into())?.ceil() as u32,
         };
-        let offer = self.event.offer.as_ref();
-        let (give, take) = (self.items(give, offer.map(|it| &it.want))?, self.items(take, offer.map(|it| &it.give))?);
-        Some(Call::Trade { with, give, take, timeout_ms })
+        Some(Call::Trade { legs, timeout_ms })
     }
 }

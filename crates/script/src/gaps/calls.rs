@@ -360,9 +360,12 @@ impl<'t> Walk<'t> {
     }
 
     fn judge_letter(&mut self, call: &str, arguments: &Values<'t>) {
-        let mut field = |at, name| self.index(arguments.get(at), &Value::data(Key::text(name)));
         let (target, contents) = match call {
-            "trade" => (field(0, "with"), vec![field(0, "give"), field(0, "take")]),
+            "trade" => {
+                let legs = self.legs_in(arguments.get(0));
+                let mut field = |name| self.index(&legs, &Value::data(Key::text(name)));
+                (field("with"), vec![field("give"), field("take")])
+            }
             "write" if arguments.get(0).referents.contains(&Referent::OwnId) => return,
             "write" | "call" | "send" => (arguments.get(0).clone(), arguments.skip(1).all().cloned().collect()),
             _ => return,
@@ -372,6 +375,12 @@ impl<'t> Walk<'t> {
         for value in contents.iter().chain(&target) {
             self.judge_sent(value);
         }
+    }
+
+    /// Stands for any leg of a trade, whose terms are one leg or a list of them.
+    fn legs_in(&self, terms: &Value<'t>) -> Value<'t> {
+        let listed = terms.tables().filter_map(|table| self.tables[table].others.clone());
+        Value::any_of(Vec::from_iter(listed.chain([terms.clone()]))).expect("the terms are among them")
     }
 
     /// Its `set` assigns fields, unless `if_version` stops it once they have changed.

@@ -47,6 +47,8 @@ pub enum Quirk {
 
     /// Sleeps and locks took no options, plain writes landed during any wait, and a trace judged each write.
     NoGate,
+    /// A list of legs was no trade.
+    OneLeg,
 }
 
 /// Words of a `conflict`, and what they were under a quirk, newest first. A handler may keep a message, so its replay must
@@ -73,7 +75,7 @@ impl Rules {
             LooseStores | UnsignedZero | EagerDecoding | TradesAfterDraw => self.format <= Format::Second,
             FewerLooks | FewerLimits | OwnDrawsOnly => self.format <= Format::Third,
             PausesCopyConstants | BareLostNotes | UnmarkedTables => self.format <= Format::Third,
-            NoGate => self.format <= Format::Fourth,
+            NoGate | OneLeg => self.format <= Format::Fourth,
         }
     }
 

@@ -39,6 +39,12 @@ fn plain_sales_are_foreseen() {
         "local began = world.now()
          pcall(world.trade, { with = 'bank', give = event.args.list[1], take = self.state.none }, event.args.opts)",
         "world.trade({ with = event.avatar, give = { zebra = 2, ant = 0 }, take = {} }, { timeout_ms = 50 })",
+        "local price = self.state.price
+         world.trade({ { with = event.avatar, take = { coins = price } }, { with = 'bo', give = { coins = price // 3 } } })",
+        "local fee = { with = 'bo', give = { coins = 7 // self.state.left } }
+         local legs = { fee, fee }
+         fee.take = { gems = 1 }
+         world.trade(legs)",
         &format!("if self.state.left == 0 or not self.state.open then return 'no' end {SALE}"),
     ];
     bodies.iter().for_each(|body| assert!(is_foreseen(stall(body)), "{body}"));
@@ -66,6 +72,10 @@ fn nothing_is_foreseen_past_an_effect_another_call_or_an_error() {
         "{ with = event.avatar, take = { coins = 1 }, tip = 1 }",
         "{ with = 'no id', take = { coins = 1 } }",
         "{ take = { coins = 1 } }",
+        "{ { with = 'bo' }, { take = { coins = 1 } } }",
+        "{ { with = 'bo' }, with = 'cy' }",
+        "{ with = 'cy', { with = 'bo' } }",
+        "{ { with = 'bo' }, nil, { with = 'cy' } }",
         "{ with = event.avatar, take = { coins = 1 } }, { timeout_ms = 0 }",
         "{ with = event.avatar, take = { coins = 1 } }, { key = 'k' }",
     ];

@@ -2,8 +2,12 @@
 
 use super::{Hold, Ledger};
 use crate::{Slots, TradeId};
-use lanternfall_model::{Map, Slot, slot_of};
+use lanternfall_model::{Leg, Map, Slot, slot_of};
 use serde::{Deserialize, Serialize, Serializer};
+use smallvec::SmallVec;
+
+/// A trade's legs, each with the number of its party's hold.
+pub type HeldLegs = SmallVec<[(Leg, u64); 1]>;
 
 /// An object's holds, oldest first. They mostly leave in that order, so a removal moves the older ones and leaves a gap in front.
 #[derive(Clone, Deserialize)]

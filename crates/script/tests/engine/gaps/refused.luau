@@ -301,6 +301,8 @@ function script.pays_an_old_debt(self, event)
     world.sleep(100)
     world.trade({ with = event.avatar, give = { coins = debt } }) -- refused
     world.trade({ with = heir, give = { crown = 1 } }) -- refused
+    world.trade({ { with = "bank" }, { with = event.avatar, give = { coins = debt } } }) -- refused
+    world.trade({ { with = heir, give = { crown = 1 } }, { with = "bank" } }) -- refused
     world.call(event.avatar, "credit", { coins = debt }) -- refused
     world.send(event.avatar, "credit", debt) -- refused
     world.write(event.avatar, { add = { coins = debt } }) -- refused

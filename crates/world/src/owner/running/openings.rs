@@ -155,7 +155,7 @@ impl Owner {
         cx: &mut Context,
     ) -> Option<(Answer, Wait)> {
         match taken.1.lacking.as_deref() {
-            Some(trade @ Awaited::Trade { give, .. }) if !self.lacks(&handler.start, give) => {
+            Some(trade @ Awaited::Trade { legs, .. }) if !self.lacks(&handler.start, legs) => {
                 self.wait_again(handler, Wait { on: trade.clone(), ..taken.1 }, true, cx);
                 None
             }
@@ -167,7 +167,7 @@ impl Owner {
     #[inline]
     fn note_items_seen(&self, handler: &Handler, wait: &Wait, actions: &mut Actions) {
         match wait.lacking.as_deref().unwrap_or(&wait.on) {
-            Awaited::Trade { give, .. } if wait.lacking.is_some() => actions.lacked.push(give.clone()),
+            Awaited::Trade { legs, .. } if wait.lacking.is_some() => actions.lacked.push(legs.needs()),
             Awaited::Read { query: Query::Count(id, _) | Query::Items(id), .. }
                 if *id == handler.start.event.object =>
             {

@@ -1,8 +1,16 @@
 //! What each object's own live trades may take from it and bring to it. None of this is logged.
 
-use crate::Prepare;
 use lanternfall_model::{Items, Map, Micros, Name};
 use std::collections::VecDeque;
+
+/// The coordinator's own side of a trade.
+pub struct OwnSide {
+    pub id: Name,
+    pub debit: Items,
+    pub credit: Items,
+    /// Lower is older.
+    pub priority: u64,
+}
 
 pub struct Reservation {
     /// Counts the shard's reservations.
@@ -39,20 +47,20 @@ impl Reservations {
     }
 
     /// Reserves the coordinator's side of a trade, and returns the number by which to release it.
-    pub fn reserve(&mut self, trade: u64, prepare: &Prepare, now: Micros) -> u64 {
+    pub fn reserve(&mut self, trade: u64, own: &OwnSide, now: Micros) -> u64 {
         self.last_number += 1;
         let add = |reserved: &mut Reserved| {
-            reserved.debit.add(&prepare.credit);
-            reserved.credit.add(&prepare.debit);
+            reserved.debit.add(&own.debit);
+            reserved.credit.add(&own.credit);
         };
         let first = || Reserved {
-            debit: prepare.credit.clone(),
-            credit: prepare.debit.clone(),
+            debit: own.debit.clone(),
+            credit: own.credit.clone(),
             all: VecDeque::new(),
             contested_up_to: 0,
         };
-        let reserved = self.by_object.entry(prepare.coordinator.clone()).and_modify(add).or_insert_with(first);
-        reserved.all.push_back(Reservation { number: self.last_number, trade, priority: prepare.priority, since: now });
+        let reserved = self.by_object.entry(own.id.clone()).and_modify(add).or_insert_with(first);
+        reserved.all.push_back(Reservation { number: self.last_number, trade, priority: own.priority, since: now });
         self.last_number
     }
 
@@ -63,14 +71,14 @@ impl Reservations {
         reserved.all.iter().rev().take_while(|it| it.number > last).map(|it| it.trade).collect()
     }
 
-    pub fn release(&mut self, number: u64, prepare: &Prepare) {
-        let reserved = self.by_object.get_mut(&prepare.coordinator).expect("the trade reserved it");
+    pub fn release(&mut self, number: u64, own: &OwnSide) {
+        let reserved = self.by_object.get_mut(&own.id).expect("the trade reserved it");
         if reserved.all.len() == 1 {
-            self.by_object.remove(&prepare.coordinator);
+            self.by_object.remove(&own.id);
         } else {
             reserved.all.remove(reserved.all.partition_point(|reservation| reservation.number < number));
-            reserved.debit.remove(&prepare.credit);
-            reserved.credit.remove(&prepare.debit);
+            reserved.debit.remove(&own.debit);
+            reserved.credit.remove(&own.credit);
         }
     }
 }

@@ -170,7 +170,7 @@ impl Owner {
     /// Items that a callee gives join the footprint of the holder that waits for it.
     pub(in crate::owner) fn note_gift(&mut self, callers: &Callers, id: &Name, credit: &Items, cx: &Context) {
         let mut gift = Footprint::default();
-        uses::add_trade(&mut gift, &Items::NONE, credit);
+        uses::add_items(&mut gift, credit);
         self.add_to_caller(callers, id, &gift, cx);
     }
 

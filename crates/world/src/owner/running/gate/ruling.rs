@@ -109,9 +109,9 @@ impl TurnHost<'_> {
     /// Stops the turn at a read or a trade that must wait for the gate. The turn is then undone.
     #[inline]
     pub fn must_wait(&mut self, ticket: Ticket, call: &Call) -> bool {
-        let (ids, timeout_ms) = match call {
+        let (viewed, timeout_ms) = match call {
             Call::Read { query, timeout_ms, .. } => (query.ids(), *timeout_ms),
-            Call::Trade { with, timeout_ms, .. } => (std::slice::from_ref(with), *timeout_ms),
+            Call::Trade { timeout_ms, .. } => (&[][..], *timeout_ms),
             _ => return false,
         };
         let (gates, own) = (&self.owner.running.handlers.gates, &self.start.event.object);
@@ -121,8 +121,8 @@ impl TurnHost<'_> {
             let (topic, asking) = (Topic::View(callers.clone()), self.seat.and_then(|seat| seat.asking.as_ref()));
             asking.is_none_or(|asking| asking.word_on(id, &topic).is_none()).then(|| (id.clone(), Some(topic)))
         };
-        let stop = ids.iter().find(has_letter).map(|id| (id.clone(), None));
-        let stop = stop.or_else(|| ids.iter().filter(|_| matches!(call, Call::Read { .. })).find_map(view_of_caller));
+        let stop = call.targets().find(has_letter).map(|id| (id.clone(), None));
+        let stop = stop.or_else(|| viewed.iter().find_map(view_of_caller));
         let Some((target, topic)) = stop else { return false };
         self.actions.stop.get_or_insert_with(|| Box::new(Stop { target, topic, call: (ticket, timeout_ms) }));
         true

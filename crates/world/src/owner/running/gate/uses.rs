@@ -5,7 +5,7 @@ use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::Actions;
 use crate::owner::trading::trades::Trades;
 use crate::owner::triggers::timers::timer_of;
-use lanternfall_model::{Items, Name, Packed, handler_of, is_unnamed_timer_of};
+use lanternfall_model::{Items, Legs, Name, Packed, handler_of, is_unnamed_timer_of};
 use lanternfall_script::{self as script, Access, Call, Looks, Reach};
 
 pub fn name(bytes: &[u8]) -> Name {
@@ -22,8 +22,12 @@ fn timer(name: &Name) -> Part {
     Part::Timer(if is_unnamed_timer_of(name, handler) { handler.into() } else { name.clone() })
 }
 
-pub fn add_trade(used: &mut Footprint, give: &Items, take: &Items) {
-    give.iter().chain(take.iter()).for_each(|(item, _)| used.add(Part::Item(name(item)), Mode::Changes));
+pub fn add_items(used: &mut Footprint, moved: &Items) {
+    moved.iter().for_each(|(item, _)| used.add(Part::Item(name(item)), Mode::Changes));
+}
+
+fn add_trade(used: &mut Footprint, legs: &Legs) {
+    legs.iter().flat_map(|leg| [&leg.give, &leg.take]).for_each(|side| add_items(used, side));
 }
 
 /// All that a turn has used. One that has paused has no `patch`, and one that has failed keeps none of its actions.
@@ -41,8 +45,8 @@ pub fn of_turn(
     }
     let voted = handler.recall.trade.map(|number| trades.awaited(number));
     for on in voted.iter().chain(handler.progress.waits.iter().map(|wait| &wait.on)) {
-        if let Awaited::Trade { give, take, .. } = on {
-            add_trade(&mut used, give, take);
+        if let Awaited::Trade { legs, .. } = on {
+            add_trade(&mut used, legs);
         }
     }
     // A timer's or a watch's run uses up what set it off.
@@ -77,7 +81,7 @@ fn add_action(used: &mut Footprint, call: &Call, own: &Name) {
         _ => {}
     }
     let part = match call {
-        Call::Trade { give, take, .. } => return add_trade(used, give, take),
+        Call::Trade { legs, .. } => return add_trade(used, legs),
         Call::Set { store, key, .. } => Part::Key(store.clone(), key.clone()),
         Call::Destroy => Part::Object,
         // The other side may give anything in return.

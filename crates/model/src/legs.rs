@@ -1,0 +1,201 @@
+//! The terms of a trade, as the object that makes it sees them.
+
+use crate::{Code, Error, Items, Name, check_id, limits};
+use serde::de::{self, SeqAccess};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::sync::Arc;
+
+/// What the trading object gives to one party, and takes from it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Leg {
+    pub with: Name,
+    pub give: Items,
+    pub take: Items,
+}
+
+/// One leg for each party, and at least one. They apply together or not at all.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Legs(List);
+
+/// A handler's trade is copied several times, which must not allocate.
+#[derive(Clone, Debug, PartialEq)]
+enum List {
+    One(Leg),
+    Several(Arc<[Leg]>),
+}
+
+impl Legs {
+    /// Legs with the same party are added up. Each side of each must have been checked.
+    pub fn new(mut legs: Vec<Leg>) -> Result<Legs, Error> {
+        for at in (1..legs.len()).rev() {
+            if let Some(first) = legs[..at].iter().position(|leg| leg.with == legs[at].with) {
+                let Leg { give, take, .. } = legs.remove(at);
+                legs[first].give.add(&give);
+                legs[first].take.add(&take);
+            }
+        }
+        let legs = match legs.len() {
+            0 => return Err(Code::Invalid.because("a trade needs a leg")),
+            1 => Legs::from(legs.remove(0)),
+            _ => Legs(List::Several(legs.into())),
+        };
+        legs.gives().check("the legs' give")?;
+        legs.takes().check("the legs' take")?;
+        Ok(legs)
+    }
+
+    #[inline]
+    fn total(&self, side: impl Fn(&Leg) -> &Items) -> Items {
+        let mut sides = self.iter().map(side).filter(|side| side.0.has_fields());
+        let mut total = sides.next().cloned().unwrap_or_default();
+        sides.for_each(|side| total.add(side));
+        total
+    }
+
+    #[inline]
+    pub fn gives(&self) -> Items {
+        self.total(|leg| &leg.give)
+    }
+
+    #[inline]
+    pub fn takes(&self) -> Items {
+        self.total(|leg| &leg.take)
+    }
+
+    /// What the object must have beforehand. It may pass on whatever the same trade brings it.
+    #[inline]
+    pub fn needs(&self) -> Items {
+        let mut needs = self.gives();
+        for Leg { take, .. } in self.iter() {
+            let mut needed = needs.counter();
+            if take.iter().any(|(item, _)| needed.count(item) > 0) {
+                needs = needs.minus(take);
+            }
+        }
+        needs
+    }
+
+    #[inline]
+    pub fn parties(&self) -> impl Iterator<Item = &Name> + Clone {
+        self.iter().map(|leg| &leg.with)
+    }
+
+    #[inline]
+    pub fn takes_from(&self, party: &Name) -> bool {
+        self.iter().any(|leg| leg.with == *party && !leg.take.is_empty())
+    }
+
+    /// The memory that they take, beyond a fixed part.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        let sides = self.iter().map(|leg| leg.give.0.bytes().len() + leg.take.0.bytes().len());
+        sides.sum::<usize>() + size_of_val(&self[1..])
+    }
+
+    /// For those of a handler in a backup.
+    pub fn check_saved(&self) -> Result<(), Error> {
+        for (at, Leg { with, give, take }) in self.iter().enumerate() {
+            check_id(with).and(give.check_saved("give")).and(take.check_saved("take"))?;
+            if self[..at].iter().any(|earlier| earlier.with == *with) {
+                return Err(Code::Invalid.because(format!("a trade has two legs with {with}")));
+            }
+        }
+        self.gives().check_saved("give").and(self.takes().check_saved("take"))
+    }
+}
+
+impl From<Leg> for Legs {
+    #[inline]
+    fn from(leg: Leg) -> Legs {
+        Legs(List::One(leg))
+    }
+}
+
+impl std::ops::Deref for Legs {
+    type Target = [Leg];
+
+    #[inline]
+    fn deref(&self) -> &[Leg] {
+        match &self.0 {
+            List::One(leg) => std::slice::from_ref(leg),
+            List::Several(legs) => legs,
+        }
+    }
+}
+
+/// Releases stored a handler's trade as one bare leg. No party's id is empty, so an empty one announces a list.
+impl Serialize for Legs {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match &self.0 {
+            List::One(leg) => leg.serialize(serializer),
+            List::Several(legs) => ("", &legs[..]).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Legs {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Legs, D::Error> {
+        deserializer.deserialize_tuple(3, SavedLegs)
+    }
+}
+
+struct SavedLegs;
+
+impl<'de> de::Visitor<'de> for SavedLegs {
+    type Value = Legs;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("the legs of a trade")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Legs, A::Error> {
+        fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(parts: &mut A) -> Result<T, A::Error> {
+            parts.next_element()?.ok_or_else(|| de::Error::custom("a trade is cut short"))
+        }
+        let with: Name = next(&mut parts)?;
+        if !with.is_empty() {
+            return Ok(Leg { with, give: next(&mut parts)?, take: next(&mut parts)? }.into());
+        }
+        let legs: Vec<Leg> = next(&mut parts)?;
+        if !(2..=limits::LEGS_PER_TRADE).contains(&legs.len()) {
+            return Err(de::Error::invalid_length(legs.len(), &self));
+        }
+        Ok(Legs(List::Several(legs.into())))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire;
+
+    fn leg(with: &str, give: &[(&str, u64)], take: &[(&str, u64)]) -> Leg {
+        Leg { with: with.into(), give: Items::of(give.iter().copied()), take: Items::of(take.iter().copied()) }
+    }
+
+    #[test]
+    fn an_object_needs_only_what_it_gives_beyond_what_it_takes() {
+        let sale = [leg("ada", &[("sword", 1)], &[("coins", 10)]), leg("bo", &[("coins", 7)], &[])];
+        assert_eq!(Legs::new(sale.to_vec()).unwrap().needs(), Items::of([("sword", 1)]));
+        let dearer = Legs::new([&sale[..], &sale[1..]].concat()).unwrap();
+        assert_eq!(dearer.needs(), Items::of([("coins", 4), ("sword", 1)]));
+        assert_eq!(dearer[1..], [leg("bo", &[("coins", 14)], &[])]);
+    }
+
+    #[test]
+    fn legs_whose_sum_a_count_cannot_hold_are_refused() {
+        let half = [("coins", limits::COUNT_END / 2)];
+        assert!(Legs::new(vec![leg("ada", &half, &[]), leg("bo", &half, &[])]).is_err());
+        assert!(Legs::new(vec![leg("ada", &[], &half), leg("ada", &[], &half)]).is_err());
+    }
+
+    #[test]
+    fn one_leg_is_stored_as_releases_stored_it_and_several_read_back() {
+        let (one, other) = (leg("ada", &[("apple", 1)], &[("coins", 2)]), leg("bo", &[("coins", 1)], &[]));
+        let released = wire::encode(&(&one.with, &one.give, &one.take, 7_u64));
+        assert_eq!(wire::decode::<(Legs, u64)>(&released).unwrap(), (one.clone().into(), 7));
+        for legs in [one.clone().into(), Legs::new(vec![one, other]).unwrap()] {
+            assert_eq!(wire::decode::<(Legs, u64)>(&wire::encode(&(&legs, 7_u64))).unwrap(), (legs, 7));
+        }
+    }
+}
