@@ -426,3 +426,20 @@ for who, ask in { start = "ask()", ["start's callee"] = 'world.call("town:desk",
         expect(sim.get("hill:pet").state.heard, "script_error")
     end)
 end
+
+test("a start's callee whose timeout cannot be met does not keep its object", function()
+    sim.deploy("clerk", [[return {
+        _init = function(self) if self.state.office then world.call(self.state.office, "enrol") end end,
+        enrol = function(self)
+            world.write("near:book", { add = { entries = 1 } })
+            world.read("near:book", { fresh = true, timeout_ms = 1 })
+            self.state.enrolled = true
+        end }]])
+    sim.spawn("near:book", { state = { entries = 0 } })
+    sim.spawn("far:office", { script = "clerk" })
+    sim.slow("near:book", 20)
+    sim.spawn("near:clerk", { script = "clerk", state = { office = "far:office" } })
+    sim.advance(5000)
+    expect(sim.get("far:office").state.enrolled, true)
+    expect(sim.get("near:book").state.entries, 1)
+end)

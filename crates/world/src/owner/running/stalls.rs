@@ -27,7 +27,8 @@ use crate::owner::lifecycle::init::timer_for;
 use crate::owner::running::backoff::is_outage;
 use crate::owner::running::handlers::{Frame, Handler};
 use crate::owner::running::turn::{Actions, Waiting};
-use lanternfall_model::{Code, Error, Name};
+use crate::owner::running::waits::timeout_of;
+use lanternfall_model::{Code, Error, Name, limits};
 use lanternfall_script::{self as script, Answer, Engine, Host, Ticket};
 
 const NOT_AGAIN: &str = "that call has had effects, and is not made again: deploy code that catches its error, or \
@@ -256,7 +257,7 @@ impl Owner {
         }
         let Frame::Suspended(frame) = &mut handler.frame else { unreachable!("it has been replayed") };
         let mut actions = Actions::new(Waiting::AlwaysEnds, handler.progress.locks.len());
-        for (ticket, call) in frame.take_replayed_calls() {
+        for (ticket, mut call) in frame.take_replayed_calls() {
             if handler.wait(ticket).is_some_and(|wait| wait.may_yet_apply()) {
                 self.await_same_letter(handler, ticket, cx);
             }
@@ -265,6 +266,10 @@ impl Owner {
             }
             let wait = handler.take_wait(ticket);
             self.drop_wait(wait, cx);
+            // No deploy mends a callee, so a `timeout_ms` that cannot be met would keep its object held.
+            if let Some(timeout_ms) = timeout_of(&mut call).filter(|_| !handler.start.is_init) {
+                *timeout_ms = limits::DEFAULT_TIMEOUT_MS.max(*timeout_ms);
+            }
             if let Some(answer) = self.host(handler, &mut actions, cx).0.call(ticket, call) {
                 self.add_wait(&mut handler.progress, ticket, 0, Awaited::Turn(answer));
             }

@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::Handler;
-use crate::owner::running::waits::RUN_AGAIN;
+use crate::owner::running::waits::{RUN_AGAIN, timeout_of};
 use crate::owner::schedule::lanes::Bar;
 use crate::owner::schedule::pace::Pace;
 use lanternfall_model::{Code, Error, MS, Micros, Name};
@@ -60,11 +60,7 @@ impl Seat {
     #[inline]
     pub fn charge_wait(&self, ticket: Ticket, call: &mut Call) -> Result<(), Error> {
         let Some(timed) = self.calls.iter().find(|timed| timed.ticket == ticket) else { return Ok(()) };
-        if let Call::Read { timeout_ms, .. }
-        | Call::Write { timeout_ms, .. }
-        | Call::Call { timeout_ms, .. }
-        | Call::Trade { timeout_ms, .. } = call
-        {
+        if let Some(timeout_ms) = timeout_of(call) {
             if timed.spent_ms >= u64::from(*timeout_ms) {
                 return Err(Code::Timeout.because("its time ran out before it could be made; it has done nothing"));
             }
