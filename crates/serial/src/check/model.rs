@@ -102,6 +102,16 @@ impl Use {
         }
     }
 
+    pub fn may_see(&self, path: &Name, value: i64) -> bool {
+        match self {
+            Use::Read(read, seen) => (read, *seen) == (path, value),
+            Use::Count(table, _) | Use::Total(table, _) => path.starts_with(table),
+            Use::Undone(uses) => uses.iter().any(|it| it.may_see(path, value)),
+            Use::AnyOrder(parts) => parts.iter().flatten().any(|it| it.may_see(path, value)),
+            _ => false,
+        }
+    }
+
     /// The uses that it stands for, in no sure order.
     pub fn unfolded(&self) -> Vec<&Use> {
         if let Use::AnyOrder(parts) = self {

@@ -1,14 +1,34 @@
 //! Tells early that no order of the stretches that are left can fit. It may miss that, but never says so wrongly.
 
 use super::model::{State, Use, place_of};
+use super::stretches::Stretch;
 use crate::lines::PEARLS;
 use lanternfall_model::Name;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Whether these uses might lead from `state` to `last`.
 pub fn is_possible<'a>(state: &State, last: &State, uses: impl Iterator<Item = &'a Use>) -> bool {
     let uses = Vec::from_iter(uses.flat_map(Use::unfolded));
     may_see_all(state, &uses) && may_move_goods(state, last, &uses) && (last.is_gone || may_end(state, last, &uses))
+}
+
+/// A stretch that finds a value and leaves another has used it up, so no two of those can find the same writing of it.
+pub fn has_enough_values(state: &State, sure: &[&Stretch], unsure: &[&Stretch]) -> bool {
+    let mut lacking = BTreeMap::<_, i64>::new();
+    for pair in sure.iter().flat_map(|stretch| stretch.uses.windows(2)) {
+        if let [Use::Read(path, found), Use::Write(same, left)] = pair
+            && path == same
+            && found != left
+        {
+            *lacking.entry((path, *found)).or_default() += 1;
+        }
+    }
+    for it in sure.iter().chain(unsure).flat_map(|stretch| &stretch.uses).flat_map(Use::unfolded) {
+        if let Use::Write(path, value) = if let Use::Maybe(it) = it { it } else { it } {
+            lacking.entry((path, *value)).and_modify(|count| *count -= 1);
+        }
+    }
+    lacking.into_iter().all(|((path, value), count)| count <= i64::from(state.number(path) == value))
 }
 
 fn written<'a>(uses: &[&'a Use]) -> BTreeSet<(&'a Name, i64)> {

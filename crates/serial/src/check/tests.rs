@@ -280,6 +280,36 @@ fn a_call_back_whose_caller_gave_up_does_not_come_between_two_later_reads() {
 }
 
 #[test]
+fn no_count_lands_late_behind_a_callee_that_is_no_leaf() {
+    let history = |callee: &[Act], trail: &str| {
+        let toll = [Now, Invoke { handler: 2, way: Way::Across, local: 0 }, Tally("sold")];
+        let visit = |run: usize, now: i64, sold: i64| {
+            let answer = report(&format!("{run}/1"), trail);
+            format!("0={now};1?0;1>{}:{answer}2={sold};", answer.len())
+        };
+        History::of(&[&toll, &toll, callee]).visit(&visit(0, 7, 2)).visit(&visit(1, 8, 1)).ends("sold", 2)
+    };
+    let told = history(&[TELL], "0?0;0=2;").note(1, "0/1", "0?0;0=2;").note(1, "1/1", "0?0;0=2;");
+    only_the_first_is_right(history(&[Now], "0=9;"), told, "no order");
+}
+
+#[test]
+fn an_order_is_found_behind_many_writes_in_doubt() {
+    let (written, mut handlers) = (value_written_by(0), vec![&[][..]; 24]);
+    let (first, second) = ([Load(0, "stock"), Tally("sold")], [Load(0, "stock"), Tally("sold")]);
+    handlers.extend([&first[..], &second[..]]);
+    let history = |seen: i64| {
+        let writes = (0..24).fold(History::of(&handlers), |it, _| it.ask(Route::Write, Err(Code::Timeout)));
+        writes
+            .visit(&format!("0={written};1=1;"))
+            .visit(&format!("0={seen};1=2;"))
+            .ends("sold", 2)
+            .ends("stock", written)
+    };
+    only_the_first_is_right(history(written), history(6), "no order");
+}
+
+#[test]
 fn a_conflict_needs_a_circle() {
     let history = |code| History::of(&[&[TELL]]).ask(Route::Event, Err(code));
     only_the_first_is_right(history(Code::Refused), history(Code::Conflict), "no cause");

@@ -78,7 +78,9 @@ fn time_alone(run: &Run, step: Micros) -> Micros {
         Act::Invoke { .. } => 2 * step,
         ref act => Micros::from(act.is_wait()) * step,
     };
-    step + 2 * run.lines.iter().map(time).sum::<Micros>()
+    // A transfer has a commit and a round trip more than any step.
+    let steps = if matches!(run.origin, Origin::Visit(Route::Transfer, _)) { step * 3 / 2 } else { step };
+    steps + 2 * run.lines.iter().map(time).sum::<Micros>()
 }
 
 fn are_rivals(one: &Run, other: &Run) -> bool {
