@@ -121,8 +121,14 @@ mod tests {
 
     /// Takes the times at which each node's runs made the same call, and when the reported step began.
     fn excuse(nodes: [&[Micros]; 2], began: Micros) -> Option<Micros> {
-        let ask =
-            |at: &Micros| WitnessedCall { object: "a".into(), args: Packed::NIL, ticket: 0, unix_ms: *at, call: None };
+        let ask = |at: &Micros| WitnessedCall {
+            object: "a".into(),
+            args: Packed::NIL,
+            ticket: 0,
+            unix_ms: *at,
+            call: None,
+            knocks: false,
+        };
         let asks = nodes.map(|times| times.iter().map(ask).collect::<Vec<_>>());
         let nodes = (1..).zip(&asks).map(|(node, asks)| (node, asks.iter().collect())).collect();
         first_undone_ask(&nodes, 0..began, |ask| Some(ask.unix_ms))

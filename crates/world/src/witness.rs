@@ -15,6 +15,8 @@ pub struct WitnessedCall {
     pub unix_ms: u64,
     /// `None` stands for the moment at which the run was undone.
     pub call: Option<Call>,
+    /// The run was undone to knock, so its handler holds the gate until its next run.
+    pub knocks: bool,
 }
 
 pub struct WitnessedMove {
@@ -35,18 +37,18 @@ pub struct Witness(Option<(Vec<WitnessedCall>, Vec<WitnessedMove>)>);
 impl Witness {
     #[inline]
     pub fn note(&mut self, event: &Invocation, ticket: Ticket, call: &Call, unix_ms: u64) {
-        self.keep(event, ticket, Some(call), unix_ms);
+        self.keep(event, ticket, Some(call), false, unix_ms);
     }
 
     #[inline]
-    fn keep(&mut self, event: &Invocation, ticket: Ticket, call: Option<&Call>, unix_ms: u64) {
+    fn keep(&mut self, event: &Invocation, ticket: Ticket, call: Option<&Call>, knocks: bool, unix_ms: u64) {
         let Some((calls, _)) = &mut self.0 else { return };
         let (object, args) = (event.object.clone(), event.args.clone());
-        calls.push(WitnessedCall { object, args, ticket, unix_ms, call: call.cloned() });
+        calls.push(WitnessedCall { object, args, ticket, unix_ms, call: call.cloned(), knocks });
     }
 
-    pub fn note_undone(&mut self, handler: ((ShardId, Reign), u64), start: &Start, unix_ms: u64) {
-        self.keep(&start.event, Ticket::MAX, None, unix_ms);
+    pub fn note_undone(&mut self, handler: ((ShardId, Reign), u64), start: &Start, knocks: bool, unix_ms: u64) {
+        self.keep(&start.event, Ticket::MAX, None, knocks, unix_ms);
         let (Start { event, life, .. }, (reign, handler)) = (start, handler);
         let Some((_, moves)) = &mut self.0 else { return };
         let (object, args, event) = (event.object.clone(), event.args.clone(), event.name.clone());

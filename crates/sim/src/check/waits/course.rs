@@ -201,10 +201,18 @@ impl<'h> Course<'h> {
         })
     }
 
-    /// The part of each knock after the run that sent it was undone. The next run made the letter, so it was no livelock.
-    pub fn answered_knocks(&self, handler: Tag) -> impl Iterator<Item = (Tag, Span)> {
-        let since_undone = move |(from, made): Span| Some((self.undone_before(handler, made)?.max(from), made));
-        self.knocks(handler).filter_map(move |(letter, knock)| Some((letter, since_undone(knock)?)))
+    /// Each knock's letter, from the knock until the next run. The handler may give way or be dropped meanwhile.
+    pub fn witnessed_knocks(&self, handler: Tag) -> Vec<(Tag, Span)> {
+        let (calls, plan) = (Vec::from_iter(self.witnessed(handler)), self.history.plan);
+        let knock = |index: usize| {
+            let is_letter = |call: &&Call| matches!(call, Call::Write { .. } | Call::Call { .. });
+            let call = calls[..index].iter().filter_map(|it| it.call.as_ref()).rfind(is_letter)?;
+            let letter = self.steps_of(handler).find(|step| is_made_by(call, *step, plan.action(*step)))?;
+            let at = true_time_of(calls[index].unix_ms);
+            let later = calls[index + 1..].iter().map(|it| true_time_of(it.unix_ms)).filter(|next| *next >= at);
+            Some((letter, (at, later.fold(at + LONGEST_CALL, Micros::min))))
+        };
+        (0..calls.len()).filter(|index| calls[*index].knocks).filter_map(knock).collect()
     }
 
     /// When the handler first took the gate, if it had to stand in line for that. A call back does not.
@@ -229,7 +237,7 @@ impl<'h> Course<'h> {
     /// When the handler ran, paused or held its object.
     pub fn activity(&self, handler: Tag) -> impl Iterator<Item = Span> {
         let turns = self.turns(handler).chain(self.undoings(handler)).map(|at| (at, at + SCRIPT_TICK));
-        let knocks = self.knocks(handler).map(|(_, span)| span);
+        let knocks = self.knocks(handler).chain(self.witnessed_knocks(handler)).map(|(_, span)| span);
         turns.chain(self.pauses(handler)).chain(knocks).chain(self.holds(handler).map(|(_, span)| span))
     }
 }

@@ -1,9 +1,10 @@
 //! How long a whole event may take, if neither it nor anything that it can wait for needs a failed node.
 //!
-//! An actor's code is opaque, so it may wait for any handler of its object that is under way, and each for its callees.
-//! The event takes no longer than all of those would, one after the other.
+//! An actor's code is opaque, so it may wait for any handler of its object that is under way, and each for its callees
+//! and for the holders that its writes clash with. The event takes no longer than all of those would, one after the other.
 
-use super::course::{Course, LONGEST_CALL};
+use super::course::{Course, LONGEST_CALL, Span};
+use super::obstacles;
 use crate::history::{Attempt, History};
 use crate::workload::{Action, Step, Tag};
 use lanternfall_model::{MS, Micros};
@@ -27,7 +28,11 @@ impl<'h> Events<'h> {
         for at in 0.. {
             let Some(&member) = group.get(at) else { break };
             let callee = |step| if let Action::Call { handler } = plan.action(step) { Some(*handler) } else { None };
-            let rivals = course.handlers_of(&plan.steps[member].host).filter(overlaps);
+            let writes = course.steps_of(member).filter(|step| matches!(plan.action(*step), Action::Write { .. }));
+            let is_slow = |(from, until): Span| until - from > course.history.scenario.unhindered();
+            let slow_writes = writes.filter(|write| course.waited(*write).is_some_and(is_slow));
+            let at_targets = slow_writes.flat_map(|write| obstacles::rivals_of_write(course, write));
+            let rivals = course.handlers_of(&plan.steps[member].host).chain(at_targets).filter(overlaps);
             for other in rivals.chain(course.steps_of(member).filter_map(callee)) {
                 if !group.contains(&other) {
                     group.push(other);

@@ -15,7 +15,7 @@ use lanternfall_serial::Route;
 
 /// A line goes by this many of its last turns at most, and by two at least.
 const TURNS_KEPT: usize = 16;
-/// An avatar's line begins to refuse only where so many stand between its first and the event.
+/// An avatar's line begins to refuse only where so many stand behind its first.
 const LONG_LINE: usize = 8;
 /// A request whose client has given up may stay in line for this long.
 const SWEEP: Micros = 2 * SECOND;
@@ -38,6 +38,7 @@ pub fn explain_timeout(history: &History, request: &Attempt) -> bool {
     if matches!(action, Action::Handler(_) | Action::Visit(_)) {
         spans.extend(course.steps_of(request.tag).skip(1).filter_map(|step| course.waited(step)));
         spans.extend(obstacles::at_knocks(&course, request.tag));
+        spans.extend(obstacles::of_rivals(&course, request.tag));
         let trails = shops::trails(history, host);
         let (own, others): (Vec<_>, Vec<_>) = trails.iter().partition(|it| it.began_at(request.tag).is_some());
         let rivals = course.handlers_of(host).filter(|it| *it != request.tag).flat_map(|rival| course.activity(rival));
@@ -65,12 +66,13 @@ fn wait_for_room(history: &History, request: &Attempt) -> Option<Span> {
 }
 
 /// Whether the turn that heard of a step waited from `due` until it counted: for its calls back, or, if it was undone, for
-/// rivals or its later reads and trades.
+/// rivals, its later reads and trades, or the receipts that its other calls need.
 pub fn explain_lateness(history: &History, step: &Attempt, due: Micros) -> bool {
     let (course, own) = (Course::of(history), history.plan.handler_of(step.tag));
     let rivals = course.handlers_of(&history.plan.steps[step.tag].host).filter(|it| Some(*it) != own);
     // Those waits are judged in their turn.
     let own_waits = course.pauses_beside(step.tag).into_iter().filter(|span| span.0 >= step.began);
+    let own_waits = own_waits.chain(obstacles::of_other_branches(&course, step));
     let was_undone = own.is_some_and(|own| course.was_undone_during(own, (due, step.ended)));
     let rivals = rivals.flat_map(|rival| course.activity(rival)).chain(own_waits).filter(|_| was_undone);
     let spans = Vec::from_iter(rivals.chain(obstacles::calls_back(&course, step.tag)));
@@ -89,16 +91,21 @@ pub fn overtaker(course: &Course, event: &Attempt, since: Micros) -> Option<Tag>
     let paused_until = course.pauses(event.tag).into_iter().map(|(_, until)| until).max();
     // Or it let its avatar's earlier events go first, in the session of whichever copy the others have joined.
     let (plan, avatar) = (course.history.plan, course.history.plan.avatar_of(event.tag));
+    // An event for no avatar also follows any of its client's events that may have had to ask about a letter's target.
+    let has_letter = |handler: Tag| {
+        course.steps_of(handler).any(|step| matches!(plan.action(step), Action::Write { .. } | Action::Call { .. }))
+    };
     let earlier = (course.history.attempts[event.tag].iter().filter(|copy| copy.began <= event.ended))
         .flat_map(|copy| companions(course.history, copy, copy.began))
         .filter(|it| it.tag != event.tag)
-        .filter(|it| plan.handler(it.tag).is_some() && plan.avatar_of(it.tag) == avatar);
+        .filter(|it| plan.handler(it.tag).is_some())
+        .filter(|it| plan.avatar_of(it.tag) == avatar || (avatar.is_none() && has_letter(it.tag)));
     let cleared_at = earlier.map(|it| course.began_at(it.tag).unwrap_or(last_seen(it)));
     let in_line_at = cleared_at.chain(paused_until).fold(since.max(undone_at), Micros::max);
     let too_late = event.ended - course.history.scenario.unhindered();
     let reign = course.reign_at(event.tag, undone_at);
     // One that waits for its letter's target lets others by.
-    if course.steps_of(event.tag).any(|step| matches!(plan.action(step), Action::Write { .. } | Action::Call { .. })) {
+    if has_letter(event.tag) {
         return None;
     }
     let keeps_to_line = |other: &Tag| match plan.steps[*other].parent.map(|cause| plan.action(cause)) {
@@ -109,7 +116,8 @@ pub fn overtaker(course: &Course, event: &Attempt, since: Micros) -> Option<Tag>
     };
     let mut overtakers =
         course.handlers_of(&course.history.plan.steps[event.tag].host).filter(keeps_to_line).filter(|&other| {
-            course.asked_at(other).is_some_and(|at| at > in_line_at)
+            // A run's time is known only to the tick.
+            course.asked_at(other).is_some_and(|at| at >= in_line_at + SCRIPT_TICK)
                 && course.served_at(other).is_some_and(|at| at < too_late && course.reign_at(other, at) == reign)
         });
     overtakers.next()
@@ -163,11 +171,10 @@ fn is_refused_by_avatars_line(event: &Attempt) -> bool {
 /// An avatar's line that is long begins to refuse. Those that it goes on to refuse count, while they stand in it.
 fn is_too_far_back(course: &Course, event: &Attempt, now: Micros) -> bool {
     let earliest = now.saturating_sub(course.history.scenario.unhindered());
-    let is_ahead =
-        |it: &&Attempt| it.began <= event.began && course.began_at(it.tag).unwrap_or(last_seen(it)) >= earliest;
-    let mut ahead = Vec::from_iter(of_same_avatar(course.history, event, now).filter(is_ahead).map(|it| it.tag));
-    ahead.dedup();
-    ahead.len() > LONG_LINE && lacks_time(course, event, now)
+    let is_there = |it: &&Attempt| course.began_at(it.tag).unwrap_or(last_seen(it)) >= earliest;
+    let mut others = Vec::from_iter(of_same_avatar(course.history, event, now).filter(is_there).map(|it| it.tag));
+    others.dedup();
+    others.len() >= LONG_LINE && lacks_time(course, event, now)
 }
 
 /// Whether the event would spend over a quarter of its time in its avatar's line.

@@ -10,7 +10,7 @@ pub mod lines;
 pub mod obstacles;
 mod shops;
 
-use crate::history::{Attempt, History, SCRIPT_TICK};
+use crate::history::{Attempt, History, Party, SCRIPT_TICK};
 use crate::workload::{Action, Step, Tag};
 use course::{Course, Span};
 use lanternfall_model::{MS, Name};
@@ -51,10 +51,19 @@ pub fn is_lock_taken_for_call_back(history: &History, attempt: &Attempt) -> bool
     course.causes(attempt.tag).filter(is_call).any(|call| plan.steps[call].host == *host) && plan.tags().any(is_rival)
 }
 
-/// Whether the rule let the step wait for someone else at some moment.
+/// Whether the rule let the step wait for someone else at some moment. A call also waits for whatever holds up
+/// its callee.
 pub fn holds_up(history: &History, attempt: &Attempt) -> bool {
-    let span = (history.first_asked_at(attempt.tag, attempt.began), attempt.ended);
-    obstacles::of(&Course::of(history), attempt).into_iter().any(|it| meet(it, span))
+    let (course, span) = (Course::of(history), (history.first_asked_at(attempt.tag, attempt.began), attempt.ended));
+    let callee = if let Action::Call { handler } = history.plan.action(attempt.tag) { Some(*handler) } else { None };
+    let inside = callee.into_iter().flat_map(|callee| course.steps_of(callee).skip(1));
+    let mut waits = inside.filter_map(|step| Some((step, course.waited(step)?)));
+    let is_held_up = |(tag, (began, ended)): (Tag, Span)| {
+        let by = Party::Object(history.plan.steps[tag].host.clone());
+        let is_long = ended.min(span.1) > began.max(span.0) + history.scenario.unhindered();
+        is_long && holds_up(history, &Attempt { tag, by, began, ended, ..attempt.clone() })
+    };
+    obstacles::of(&course, attempt).into_iter().any(|it| meet(it, span)) || waits.any(is_held_up)
 }
 
 /// What else was under way at the step's own object and its target, for a reader who must find out why it waited.

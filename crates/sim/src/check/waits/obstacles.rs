@@ -9,6 +9,7 @@ use lanternfall_model::{MS, Micros, Name, SECOND};
 /// A write that has timed out may stay in its target's line for this long.
 const LINGERS: Micros = 2 * SECOND;
 const VOTE_KEPT: Micros = 250 * MS;
+const OVERDUE: Micros = 250 * MS;
 
 /// How long the attempt took since `since`, apart from those spans and a round trip after each.
 pub fn time_unexplained(history: &History, attempt: &Attempt, since: Micros) -> Micros {
@@ -46,13 +47,15 @@ pub fn of(course: &Course, attempt: &Attempt) -> Vec<Span> {
 pub fn at_knocks(course: &Course, handler: Tag) -> Vec<Span> {
     let (history, lag) = (course.history, course.history.scenario.unhindered());
     let mut spans = Vec::new();
-    for (letter, (knocked, made)) in course.answered_knocks(handler) {
+    for (letter, (knocked, made)) in course.witnessed_knocks(handler) {
         let rivals = match *history.plan.action(letter) {
             Action::Call { handler: callee } => holders(course, target_of(history, letter), callee),
             _ => holders_against(course, letter),
         };
         let within = |(from, until): Span| (from.max(knocked), until.saturating_add(lag).min(made));
-        spans.extend(rivals.into_iter().chain([(knocked, knocked)]).map(within).filter(|(from, until)| from < until));
+        // Only the knock that led to the letter gets its round trip, or a livelock would excuse itself.
+        let round_trip = (course.began_at(letter) == Some(made)).then_some((knocked, knocked));
+        spans.extend(rivals.into_iter().chain(round_trip).map(within).filter(|(from, until)| from < until));
     }
     spans
 }
@@ -63,8 +66,12 @@ fn holders(course: &Course, object: &Name, handler: Tag) -> Vec<Span> {
     rivals.flat_map(|rival| course.activity(rival)).chain(course.drains(object)).collect()
 }
 
-/// A plain write waits only for a holder that it clashes with. Each write has a field of its own, besides the total.
 fn holders_against(course: &Course, write: Tag) -> Vec<Span> {
+    rivals_of_write(course, write).into_iter().flat_map(|rival| course.activity(rival)).collect()
+}
+
+/// A plain write waits only for a holder that it clashes with. Each write has a field of its own, besides the total.
+pub fn rivals_of_write(course: &Course, write: Tag) -> Vec<Tag> {
     let (plan, object) = (course.history.plan, target_of(course.history, write));
     let (bumps, needs_all) = match *plan.action(write) {
         Action::Write { bumps, guarded, coins, .. } => (bumps, guarded || coins != 0),
@@ -84,7 +91,7 @@ fn holders_against(course: &Course, write: Tag) -> Vec<Span> {
     let is_in_the_way = |rival: &Tag| {
         !course.waits_for(*rival, write) && (needs_all || plan.inside(*rival).filter(|it| *it != write).any(clashes))
     };
-    course.handlers_of(object).filter(is_in_the_way).flat_map(|rival| course.activity(rival)).collect()
+    course.handlers_of(object).filter(is_in_the_way).collect()
 }
 
 /// A count waits for the verdicts of trades. One whose turn was undone to wait at its gate keeps its vote for a while.
@@ -189,6 +196,28 @@ fn last_writes(course: &Course, host: &Name, action: &Action) -> Vec<Span> {
         .flat_map(|event| &history.attempts[event])
         .map(|it| (it.began, it.ended + LINGERS * u64::from(it.is_in_doubt())))
         .collect()
+}
+
+/// A rival that is undone to wait for a receipt keeps its place, until that letter is overdue.
+pub fn of_rivals(course: &Course, handler: Tag) -> Vec<Span> {
+    let (plan, mut spans) = (course.history.plan, Vec::new());
+    let host = &plan.steps[handler].host;
+    for rival in course.handlers_of(host).filter(|rival| *rival != handler) {
+        let letters =
+            Vec::from_iter(course.steps_of(rival).flat_map(|step| last_writes(course, host, plan.action(step))));
+        let undoings = course.undoings(rival).filter(|at| letters.iter().any(|letter| meet(*letter, (*at, *at))));
+        spans.extend(undoings.map(|at| (at, at + OVERDUE)));
+    }
+    spans
+}
+
+/// The turn that hears of a step waits whole, if another of its steps must wait for a receipt.
+pub fn of_other_branches(course: &Course, step: &Attempt) -> Vec<Span> {
+    let plan = course.history.plan;
+    let others = plan.handler_of(step.tag).into_iter().flat_map(|own| course.steps_of(own));
+    let in_same_turn =
+        others.filter(|other| course.began_at(*other).is_some_and(|at| meet((at, at), (step.ended, step.ended))));
+    in_same_turn.flat_map(|other| last_writes(course, &plan.steps[other].host, plan.action(other))).collect()
 }
 
 /// Only the innermost holder runs, so a handler hears of its step once its calls back have ended.

@@ -60,7 +60,7 @@ impl Handler {
         self.draft.as_mut()?.seat.knocking.as_deref_mut()
     }
 
-    pub(super) fn open_knock(&self) -> Option<&Knock> {
+    pub fn open_knock(&self) -> Option<&Knock> {
         self.knocking().filter(|it| matches!(it.stage, Stage::Asked(_))).map(|it| &it.knock)
     }
 
