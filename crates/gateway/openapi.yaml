@@ -444,6 +444,19 @@ paths:
                 required: [from_version, to_version]
                 properties: { from_version: { type: integer }, to_version: { type: integer } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/regions/{region}/watch:
+    get:
+      operationId: watchRegion
+      summary: Follow all of a region's objects on one stream.
+      parameters: [$ref: "#/components/parameters/region", $ref: "#/components/parameters/timeout"]
+      responses:
+        "200":
+          description: >
+            Server-sent events. `spawn` is an Object that is new to the stream, and `view` a newer version of one.
+            `delete` is `{id}`, and `emit` is `{id, name, data}`. After `synced`, which is `{region}`, every object has
+            been shown and every emit will be, until a `missed` for that region.
+          content: { text/event-stream: { schema: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/regions/{region}/objects:
     get:
       operationId: listRegion

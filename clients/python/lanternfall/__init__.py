@@ -1,10 +1,25 @@
 """A client for Lanternfall's HTTP API, with safe resends."""
 
 from .client import Client
-from .values import Delivery, Emit, Items, LanternfallError, Missed, Object, Offer, Reply, Transfer, View
+from .values import (
+    Delete,
+    Delivery,
+    Emit,
+    Items,
+    LanternfallError,
+    Missed,
+    Object,
+    Offer,
+    Reply,
+    Spawn,
+    Synced,
+    Transfer,
+    View,
+)
 
 __all__ = [
     "Client",
+    "Delete",
     "Delivery",
     "Emit",
     "Items",
@@ -13,6 +28,8 @@ __all__ = [
     "Object",
     "Offer",
     "Reply",
+    "Spawn",
+    "Synced",
     "Transfer",
     "View",
 ]

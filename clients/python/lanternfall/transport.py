@@ -180,7 +180,10 @@ class Transport:
             pause_s = min(pause_s * 2, PAUSE_S_MAX)
 
     def events(self, path: str, body: bytes | None, timeout_s: float) -> Iterator[tuple[str, Any]]:
-        """Server-sent events without end, from whichever node has them. Gives up after `timeout_s` with no node."""
+        """Server-sent events without end, from whichever node has them. Gives up after `timeout_s` with no node.
+
+        Each connection after the first begins with an event named `reconnected`.
+        """
         failing_since, headers = None, self._headers
         for node in itertools.count(self._preferred):
             connection = self._connect(node % len(self._nodes), FIRST_ATTEMPT_S)
@@ -192,6 +195,8 @@ class Transport:
                 if response.status != 200:
                     raise _read_error(response)
                 socket.settimeout(STREAM_SILENCE_S)
+                if headers is not self._headers:
+                    yield "reconnected", None
                 for event in _parse_events(response):
                     # With this, the next node says what may have been missed.
                     failing_since, headers = None, {**self._headers, "Last-Event-ID": "1"}

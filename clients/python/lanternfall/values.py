@@ -103,8 +103,26 @@ class Emit(_Answer):
 
     name: str
     data: Any
+    to: str | None = None
 
 
 @dataclass(frozen=True)
 class Missed:
     """Some of a watched object's emits may have been lost here. Its views catch up by themselves."""
+
+
+@dataclass(frozen=True)
+class Spawn:
+    """An object that is new to a region's stream."""
+
+    object: Object
+
+
+@dataclass(frozen=True)
+class Delete:
+    """An object is gone from a region, or its avatar has left."""
+
+
+@dataclass(frozen=True)
+class Synced:
+    """All of a region's objects have been shown, and each emit will be until the next `Missed`."""

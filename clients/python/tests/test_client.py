@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.process import BaseProcess
 from typing import ClassVar
 
-from lanternfall import Client, Emit, LanternfallError, Missed, Offer, View
+from lanternfall import Client, Delete, Emit, LanternfallError, Missed, Offer, Spawn, Synced, View
 
 from .cluster import PROGRAM, REPOSITORY, Cluster, answer_losing_proxy, running_cluster
 
@@ -96,6 +96,21 @@ class HealthyCluster(unittest.TestCase):
 
         self.assertEqual(exit_code(forked(listen)), 0)
         self.assertEqual([next(updates) for _ in range(5)], [Emit("bong", n) for n in range(5)])
+
+    def test_a_regions_stream_gives_only_the_differences_after_it_reconnects(self) -> None:
+        self.client.load({"id": f"yard:{name}"} for name in ("cart", "pump", "well"))
+        updates = ((id, type(update)) for id, update in self.client.watch_region("yard"))
+        self.assertEqual([next(updates)[1] for _ in range(4)], [Spawn, Spawn, Spawn, Synced])
+
+        # A forked child has a connection of its own.
+        def go_on() -> None:
+            self.client.delete("yard:cart")
+            self.client.create("yard:gate")
+            self.client.write("yard:well", set={"depth": 9})
+            expected = [("yard", Missed), ("yard:gate", Spawn), ("yard:well", View), ("yard:cart", Delete)]
+            assert [next(updates) for _ in range(5)] == [*expected, ("yard", Synced)]
+
+        self.assertEqual(exit_code(forked(go_on)), 0)
 
     def test_a_load_names_its_bad_object_and_goes_on_under_its_key(self) -> None:
         crates = [{"id": f"dock{n % 7}:crate{n}", "items": {"nails": n}} for n in range(1, 10_101)]

@@ -216,7 +216,7 @@ pub async fn transfers(caller: Caller, Path(id): Path<Id>, Query(page): Query<Pa
     }
 }
 
-fn checked_region(region: &Id) -> Result<&str, Error> {
+pub fn checked_region(region: &Id) -> Result<&str, Error> {
     if region.0.contains(':') {
         check_name("region", &region.0)?;
     }

@@ -43,6 +43,7 @@ fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/watch", get(watch::many).post(watch::many_in_body))
         .route("/v1/transfers", post(objects::transfer))
         .route("/v1/regions/{region}/objects", get(objects::list))
+        .route("/v1/regions/{region}/watch", get(watch::region))
         .route("/v1/regions/{region}/announce", post(objects::announce))
         .route("/v1/logs", get(logs::recent))
         .route("/v1/logs/watch", get(logs::follow))

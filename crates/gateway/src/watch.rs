@@ -2,7 +2,7 @@
 
 use crate::caller::Caller;
 use crate::failure::Answer;
-use crate::objects::{Id, Ids, check_ids, read_fresh};
+use crate::objects::{Id, Ids, check_ids, checked_region, read_fresh};
 use crate::streams::{Place, Streams, event, respond};
 use crate::views::{Views, update_of};
 use axum::body::{Body, Bytes};
@@ -15,6 +15,9 @@ use lanternfall_model::{Code, Error, Name, Principal};
 use serde::Deserialize;
 use serde_json::json;
 use std::sync::Arc;
+
+/// A region's stream takes as much of a node's room as this many watched objects.
+const REGION_OBJECTS: usize = 100;
 
 fn to_event(update: Result<Update, Error>, holder: &Principal, streams: &Streams) -> Bytes {
     match update {
@@ -76,4 +79,29 @@ pub async fn many_in_body(caller: Caller, headers: HeaderMap, body: Body) -> Ans
     let Ids { ids } = caller.json(body).await?;
     let caller = Arc::new(caller.without_body());
     Ok(respond_with_views(&caller, start(&caller, &ids, &headers)?))
+}
+
+/// Each caller has a stream of its own from the owner, which leaves out what that caller may not see.
+pub async fn region(caller: Caller, Path(region): Path<Id>) -> Answer {
+    let region = checked_region(&region)?;
+    caller.gateway.reach.check()?;
+    let place = caller.gateway.streams.enter(&caller.holder, REGION_OBJECTS)?;
+    let mut updates = caller.client().follow_region_for(region, Some(caller.holder.clone()));
+    // A refusal is the first news, and should be the answer's status.
+    let first = tokio::time::timeout(caller.timeout(), updates.next()).await;
+    let first = first.map_err(|_| Code::Refused.because(format!("the owner of {region} could not be reached")))??;
+    let rest = stream::unfold(Some(updates), async |updates| {
+        let mut updates = updates?;
+        let update = updates.next().await;
+        let goes_on = update.is_ok();
+        Some((update, goes_on.then_some(updates)))
+    });
+    let events = stream::iter([Ok(first)]).chain(rest).map(|update| match update {
+        Ok(update) => {
+            let (name, data) = update.to_json();
+            event(name, &data)
+        }
+        Err(error) => event("error", &json!({ "error": error })),
+    });
+    Ok(respond(&caller, place, events))
 }

@@ -60,6 +60,10 @@ pub const SCRIPT_NAMES_PER_CREATOR: usize = 1_000;
 pub const WATCHED_PER_CREATOR: usize = 10_000;
 pub const FOLLOWS_PER_CONNECTION: usize = 100_000;
 pub const FOLLOWS_PER_CREATOR_CONNECTION: usize = 1_000;
+/// Regions' streams in one shard: in all, of one region, and of one creator. Each avatar in a stream counts as one.
+pub const STREAMS: usize = 200_000;
+pub const STREAMS_PER_REGION: usize = 256;
+pub const STREAMS_PER_CREATOR: usize = 8;
 /// Live tokens in a cluster.
 pub const TOKENS: usize = 100_000;
 pub const LIST_PAGE: usize = 1_000;

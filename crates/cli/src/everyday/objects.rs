@@ -4,7 +4,7 @@ use super::Common;
 use super::doubt::Once;
 use crate::terminal::{self, say, say_json, say_table};
 use console::style;
-use lanternfall_client::{Peek, Update};
+use lanternfall_client::{Peek, RegionUpdate, Update};
 use lanternfall_model::protocol::{self, Create, ObjectView, Op, Reply, Supply};
 use lanternfall_model::{Items, Name, Offer, Packed, check_id, limits, whole};
 use serde_json::{Value as Json, json};
@@ -259,17 +259,49 @@ fn describe(object: &ObjectView) -> String {
 }
 
 #[derive(clap::Args)]
-#[command(after_help = "Examples:\n  lanternfall watch left-rig:light\n  lanternfall watch ada market:stall --json")]
+#[command(
+    after_help = "Examples:\n  lanternfall watch left-rig:light\n  lanternfall watch ada market:stall --json\n  lanternfall watch --region market"
+)]
 pub struct Watch {
     /// The objects
-    #[arg(required = true)]
+    #[arg(required_unless_present = "region")]
     ids: Vec<String>,
+    /// Follow all of this region's objects, with their spawns and deletes
+    #[arg(long, conflicts_with = "ids")]
+    region: Option<String>,
     /// Stop after this many lines
     #[arg(long, value_name = "N")]
     count: Option<u64>,
 }
 
+async fn watch_region(region: &str, count: u64, common: &Common) -> anyhow::Result<()> {
+    let mut updates = common.client().await?.follow_region(region);
+    for _ in (0..count).take_while(|_| !terminal::is_output_lost()) {
+        let update = updates.next().await?;
+        let text = match &update {
+            RegionUpdate::Spawn(it) | RegionUpdate::View(it) => {
+                format!("{} v{} {} holding {}", it.id, it.version, terminal::json(&it.state), show_items(&it.items))
+            }
+            RegionUpdate::Emit(emit) => {
+                let to = emit.to.as_ref().map(|avatar| format!(" to {avatar}")).unwrap_or_default();
+                format!("{} {} {}{to}", emit.id, emit.name, terminal::json(&emit.data))
+            }
+            RegionUpdate::Delete { id: name }
+            | RegionUpdate::Synced { region: name }
+            | RegionUpdate::Missed { region: name } => name.to_string(),
+        };
+        let (event, data) = update.to_json();
+        let mut line = json!(data);
+        line["event"] = event.into();
+        common.answer(line, format!("{} {text}", style(event).dim()));
+    }
+    Ok(())
+}
+
 pub async fn watch(args: Watch, common: &Common) -> anyhow::Result<()> {
+    if let Some(region) = &args.region {
+        return watch_region(region, args.count.unwrap_or(u64::MAX), common).await;
+    }
     let mut following = common.client().await?.follow(&args.ids[0]);
     args.ids[1..].iter().for_each(|id| following.add(id));
     for _ in 0..args.count.unwrap_or(u64::MAX) {

@@ -22,6 +22,7 @@ mod metrics;
 mod objects;
 mod openapi;
 mod privacy;
+mod regions;
 mod restores;
 mod revoked;
 mod role_sweep;

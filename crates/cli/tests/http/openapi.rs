@@ -63,6 +63,7 @@ fn every_documented_operation_answers_as_documented() {
         ("get", "/v1/objects/{id}/watch", "/v1/objects/ann/watch", ""),
         ("get", "/v1/watch", "/v1/watch?ids=ann,r:b", ""),
         ("post", "/v1/watch", "", r#"{"ids": ["ann"]}"#),
+        ("get", "/v1/regions/{region}/watch", "/v1/regions/r/watch", ""),
         ("get", "/v1/regions/{region}/objects", "/v1/regions/r/objects", ""),
         ("post", "/v1/regions/{region}/announce", "/v1/regions/r/announce", r#"{"ids": ["ann"]}"#),
         ("get", "/v1/logs", "", ""),

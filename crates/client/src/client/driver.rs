@@ -3,11 +3,12 @@
 use super::following::{Audiences, Feed, Update};
 use super::link::{Links, Opened};
 use super::pipeline::Outcomes;
-use crate::session::Event;
+use super::regions::Inbox;
+use crate::session::{Event, RegionUpdate};
 use crate::{Call, Endpoint, Peek};
 use lanternfall_grid::{LinkId, StationId};
 use lanternfall_model::protocol::{Key, Outcome};
-use lanternfall_model::{Code, Error, MS, Map, Micros, Name, NodeId, ShardMap};
+use lanternfall_model::{Code, Error, MS, Map, Micros, Name, NodeId, Principal, ShardMap};
 use slab::Slab;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{pin::pin, time::Duration};
@@ -86,6 +87,9 @@ pub enum Command {
     Peek(Peek, Waiter),
     Follow(Name, Arc<Feed>),
     Unfollow(Name, Arc<Feed>),
+    FollowRegion(u64, Name, Option<Principal>, Arc<Inbox>),
+    ResumeRegion(u64),
+    UnfollowRegion(u64),
     Announce(Name, Vec<Name>),
     OwnerOf(Name, oneshot::Sender<NodeId>),
     Inquire(u64, NodeId, String, oneshot::Sender<Result<String, Error>>),
@@ -110,6 +114,7 @@ impl Command {
                 }
             }
             Command::Follow(_, feed) => feed.push(Err(error)),
+            Command::FollowRegion(.., inbox) => inbox.end(error),
             _ => {}
         }
     }
@@ -126,6 +131,7 @@ pub struct Driver {
     key_waiters: Map<u64, oneshot::Sender<Key>>,
     inquirers: Map<u64, oneshot::Sender<Result<String, Error>>>,
     audiences: Audiences,
+    regions: Map<u64, Arc<Inbox>>,
     /// Why machines are turning this client away, if they are.
     rejection: Option<Error>,
     is_finishing: bool,
@@ -148,6 +154,7 @@ impl Driver {
             key_waiters: Map::default(),
             inquirers: Map::default(),
             audiences: Audiences::default(),
+            regions: Map::default(),
             rejection: None,
             is_finishing: false,
         }
@@ -233,6 +240,16 @@ impl Driver {
                 self.audiences.join(now, &mut self.endpoint.session, id, feed);
             }
             Command::Unfollow(id, feed) => self.audiences.leave(session, id, &feed),
+            Command::FollowRegion(.., inbox) if let Some(rejection) = &self.rejection => inbox.end(rejection.clone()),
+            Command::FollowRegion(tag, region, holder, inbox) => {
+                self.regions.insert(tag, inbox);
+                session.follow_region(now, tag, region, holder);
+            }
+            Command::ResumeRegion(tag) => session.suspend_region(tag, false),
+            Command::UnfollowRegion(tag) => {
+                self.regions.remove(&tag);
+                session.unfollow_region(tag);
+            }
             Command::Announce(region, ids) => session.announce(&region, ids),
             Command::OwnerOf(id, asker) => _ = asker.send(session.owner_of(&id)),
             Command::Inquire(number, node, question, inquirer) => {
@@ -252,6 +269,7 @@ impl Driver {
                 // With a link still open, it may be only a stranger that has taken over one machine's address.
                 if error.code == Code::Denied && self.rejection.is_none() && !self.endpoint.is_linked() {
                     self.audiences.fail(&error);
+                    self.regions.drain().for_each(|(_, inbox)| inbox.end(error.clone()));
                     self.rejection = Some(error);
                 }
             }
@@ -306,12 +324,22 @@ impl Driver {
                     self.audiences.tell(Update::View { id, version, object: object.map(Arc::from) });
                 }
                 Event::Emit { id, name, data } => self.audiences.tell(Update::Emit { id, name, data }),
+                Event::Region { tag, update } => self.deliver_to_region(tag, update),
                 Event::Told { number, answer } => _ = self.inquirers.remove(&number).map(|it| it.send(answer)),
                 Event::Interrupted { id } => self.audiences.tell(Update::Missed { id }),
             }
         }
         if self.map.borrow().version != self.endpoint.session.map().version {
             self.map.send_replace(self.endpoint.session.map().clone());
+        }
+    }
+
+    fn deliver_to_region(&mut self, tag: u64, update: Result<RegionUpdate, Error>) {
+        let Some(inbox) = self.regions.get(&tag) else { return };
+        match update.map(|update| inbox.push(update)) {
+            Ok(must_suspend) if must_suspend => self.endpoint.session.suspend_region(tag, true),
+            Ok(_) => {}
+            Err(error) => inbox.end(error),
         }
     }
 

@@ -2,6 +2,7 @@
 
 use super::Event;
 use super::outbox::{IDS_PER_MESSAGE, Outbox};
+use super::streams::Parts;
 use lanternfall_model::protocol::{ObjectView, ToNode};
 use lanternfall_model::{Name, Route, ShardId, limits, wire};
 use std::collections::{BTreeMap, VecDeque};
@@ -56,6 +57,7 @@ impl Followed {
 
 #[derive(Default)]
 pub struct Follows {
+    pub parts: Parts,
     objects: BTreeMap<Name, Followed>,
     /// Those that the owner has yet to be asked for.
     added: VecDeque<Name>,
@@ -77,7 +79,7 @@ impl Follows {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.objects.is_empty()
+        self.objects.is_empty() && self.parts.is_empty()
     }
 
     pub fn get_mut(&mut self, id: &str) -> Option<&mut Followed> {
@@ -130,6 +132,7 @@ impl Follows {
 
     /// The owner has forgotten these follows, because its reign ended or there was a reset.
     pub fn interrupt(&mut self, events: &mut VecDeque<Event>) {
+        self.parts.interrupt(events);
         self.objects.iter_mut().for_each(|(id, followed)| followed.interrupt(id, events));
         if !self.awaited.is_empty() {
             self.least_bytes = (4 * self.least_bytes).clamp(1 << 10, limits::VALUE_BYTES);
@@ -141,18 +144,21 @@ impl Follows {
         (self.awaited, self.awaited_bytes) = (BTreeMap::new(), 0);
     }
 
-    pub fn warn(&self, events: &mut VecDeque<Event>) {
+    pub fn warn(&mut self, events: &mut VecDeque<Event>) {
+        self.parts.warn(events);
         events.extend(self.objects.keys().map(|id| Event::Interrupted { id: id.clone() }));
     }
 
     /// The owner may have missed or refused the question for the objects that are not live.
     pub fn ask_again(&mut self) {
+        self.parts.ask_again();
         self.added = self.objects.iter().filter(|(_, followed)| !followed.is_live).map(|(id, _)| id.clone()).collect();
         self.forget_awaited();
     }
 
     /// Asks for as many as this shard's part of `AWAITED_BYTES` has room for. The session follows `in_all` objects.
     pub fn send(&mut self, shard: ShardId, route: &Route, in_all: usize, outbox: &mut Outbox) {
+        self.parts.send(shard, route, outbox);
         if self.added.is_empty() && self.awaited.is_empty() {
             self.least_bytes = 0;
             return;

@@ -91,6 +91,7 @@ impl Session {
                     self.events.push_back(Event::Emit { id, name, data });
                 }
             }
+            ToClient::Stream(round, news) => self.handle_stream(now, from, round, news),
             ToClient::Told { number, answer } => self.events.push_back(Event::Told { number, answer }),
             ToClient::Peeked { number, outcome } => {
                 if let Some(asked) = self.peeks.answer(now, number, from, outcome.is_ok()) {
@@ -200,6 +201,10 @@ impl Session {
                 // A question that named it was refused whole.
                 self.touch(shard).restart();
                 self.touch(self.routes.shard_of(&id)).follows.insert(id, followed);
+            }
+            let parts = &mut self.lanes[shard as usize].follows.parts;
+            for (region, number, part) in parts.take_moved(|id| self.routes.shard_of(id) != shard, &mut self.events) {
+                self.touch(self.routes.shard_of(&region)).follows.parts.insert(number, part);
             }
         }
         requests.sort_by_key(|(_, pending)| pending.request.seq);

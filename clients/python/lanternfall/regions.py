@@ -1,0 +1,50 @@
+"""Makes one stream of a region out of those of several connections, each of which begins with all of its objects."""
+
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+from .values import Delete, Emit, LanternfallError, Missed, Object, Spawn, Synced, View
+
+RegionUpdate = Spawn | View | Delete | Emit | Synced | Missed
+
+
+def _region_of(id: str) -> str:
+    return id.partition(":")[0]
+
+
+def updates(region: str, events: Iterable[tuple[str, Any]]) -> Iterator[tuple[str, RegionUpdate]]:
+    versions: dict[str, int] = {}
+    # The objects that only an earlier connection has shown.
+    unconfirmed: dict[str, int] = {}
+    for kind, data in events:
+        if kind == "reconnected":
+            yield region, Missed()
+            for id, version in versions.items():
+                if _region_of(id) == region:
+                    unconfirmed[id] = version
+                else:
+                    yield id, Delete()
+            versions = {}
+        elif kind in ("spawn", "view"):
+            shown = Object.from_json(data)
+            earlier, versions[shown.id] = unconfirmed.pop(shown.id, None), shown.version
+            if kind == "spawn" and earlier is None:
+                yield shown.id, Spawn(shown)
+            elif earlier is None or shown.version > earlier:
+                yield shown.id, View(shown.version, shown)
+            elif shown.version < earlier:
+                raise LanternfallError("denied", f"{shown.id} has gone back in time, as after a restore; watch it anew")
+        elif kind == "delete":
+            del versions[data["id"]]
+            yield data["id"], Delete()
+        elif kind == "emit":
+            yield data["id"], Emit.from_json(data)
+        elif kind == "synced":
+            if data["region"] == region:
+                yield from ((id, Delete()) for id in unconfirmed)
+                unconfirmed = {}
+            yield data["region"], Synced()
+        elif kind == "missed":
+            yield data["region"], Missed()
+        elif kind == "error":
+            raise LanternfallError(data["error"]["code"], data["error"]["message"])

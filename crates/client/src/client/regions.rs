@@ -1,0 +1,144 @@
+//! A region's stream, as a program reads it. One whose reader falls behind is suspended until that has read it all.
+
+use super::Client;
+use super::driver::Command;
+use crate::session::RegionUpdate;
+use lanternfall_model::{Error, Principal};
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+use tokio::sync::Notify;
+
+/// The memory that one stream's unread updates may take.
+const UNREAD_BYTES: usize = 8 << 20;
+
+static LAST_TAG: AtomicU64 = AtomicU64::new(0);
+
+#[derive(Default)]
+struct Unread {
+    updates: VecDeque<RegionUpdate>,
+    bytes: usize,
+    is_suspended: bool,
+    end: Option<Error>,
+}
+
+#[derive(Default)]
+pub struct Inbox {
+    unread: Mutex<Unread>,
+    arrived: Notify,
+}
+
+fn weight(update: &RegionUpdate) -> usize {
+    256 + match update {
+        RegionUpdate::Spawn(view) | RegionUpdate::View(view) => view.state.bytes().len() + view.items.0.bytes().len(),
+        RegionUpdate::Emit(emit) => emit.data.bytes().len(),
+        _ => 0,
+    }
+}
+
+impl Inbox {
+    fn unread(&self) -> MutexGuard<'_, Unread> {
+        self.unread.lock().expect("no holder of the lock panics")
+    }
+
+    /// Says whether the stream must now be suspended.
+    pub(super) fn push(&self, update: RegionUpdate) -> bool {
+        let mut unread = self.unread();
+        unread.bytes += weight(&update);
+        unread.updates.push_back(update);
+        self.arrived.notify_one();
+        let must_suspend = unread.bytes > UNREAD_BYTES && !unread.is_suspended;
+        unread.is_suspended |= must_suspend;
+        must_suspend
+    }
+
+    pub(super) fn end(&self, error: Error) {
+        self.unread().end = Some(error);
+        self.arrived.notify_one();
+    }
+}
+
+/// All that happens in one region. Dropping it ends the stream.
+pub struct RegionStream {
+    client: Client,
+    tag: u64,
+    inbox: Arc<Inbox>,
+}
+
+impl RegionStream {
+    /// An error means that the stream has ended. Safe to cancel.
+    pub async fn next(&mut self) -> Result<RegionUpdate, Error> {
+        loop {
+            if let Some(update) = self.try_next() {
+                return update;
+            }
+            self.inbox.arrived.notified().await;
+        }
+    }
+
+    /// Like `next`, without waiting.
+    pub fn try_next(&mut self) -> Option<Result<RegionUpdate, Error>> {
+        let mut unread = self.inbox.unread();
+        let Some(update) = unread.updates.pop_front() else { return unread.end.clone().map(Err) };
+        unread.bytes -= weight(&update);
+        if unread.is_suspended && unread.updates.is_empty() {
+            unread.is_suspended = false;
+            self.client.shared.post(Command::ResumeRegion(self.tag));
+        }
+        Some(Ok(update))
+    }
+}
+
+impl Drop for RegionStream {
+    fn drop(&mut self) {
+        self.client.shared.post(Command::UnfollowRegion(self.tag));
+    }
+}
+
+impl Client {
+    /// The region's objects, and then their changes, emits, spawns and deletes.
+    pub fn follow_region(&self, region: &str) -> RegionStream {
+        self.follow_region_for(region, None)
+    }
+
+    /// The same, with only what `holder` may see. It has no effect unless this is an operator's client.
+    pub fn follow_region_for(&self, region: &str, holder: Option<Principal>) -> RegionStream {
+        let (tag, inbox) = (LAST_TAG.fetch_add(1, Relaxed), Arc::<Inbox>::default());
+        self.shared.post(Command::FollowRegion(tag, region.into(), holder, inbox.clone()));
+        RegionStream { client: self.clone(), tag, inbox }
+    }
+}
+
+impl RegionUpdate {
+    /// Its name and data as a server-sent event.
+    pub fn to_json(&self) -> (&'static str, impl serde::Serialize) {
+        #[derive(serde::Serialize)]
+        #[serde(untagged)]
+        enum Data<'a, V, P> {
+            View(&'a V),
+            Gone {
+                id: &'a str,
+            },
+            Emit {
+                id: &'a str,
+                name: &'a str,
+                data: &'a P,
+                #[serde(skip_serializing_if = "Option::is_none")]
+                to: Option<&'a str>,
+            },
+            Of {
+                region: &'a str,
+            },
+        }
+        match self {
+            RegionUpdate::Spawn(view) => ("spawn", Data::View(view)),
+            RegionUpdate::View(view) => ("view", Data::View(view)),
+            RegionUpdate::Delete { id } => ("delete", Data::Gone { id }),
+            RegionUpdate::Emit(it) => {
+                ("emit", Data::Emit { id: &it.id, name: &it.name, data: &it.data, to: it.to.as_deref() })
+            }
+            RegionUpdate::Synced { region } => ("synced", Data::Of { region }),
+            RegionUpdate::Missed { region } => ("missed", Data::Of { region }),
+        }
+    }
+}

@@ -1,0 +1,286 @@
+//! The client's end of regions' streams. `lanternfall_model::streams` has the protocol.
+//!
+//! An owner only shows objects. Each part remembers what it has been shown, and works out from that which are new and
+//! which have gone. So a round after a failover gives just the differences.
+
+use super::outbox::Outbox;
+use super::{Event, Session};
+use lanternfall_model::protocol::{ObjectView, ToNode};
+use lanternfall_model::streams::{self, Ask, Emit, News, Round, check_region};
+use lanternfall_model::{Error, Map, Micros, Name, NodeId, Principal, Route, ShardId};
+use std::collections::{BTreeMap, VecDeque};
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum RegionUpdate {
+    /// The object is new to this stream, which begins with one of these for every object.
+    Spawn(Box<ObjectView>),
+    /// A newer version. Some may be skipped.
+    View(Box<ObjectView>),
+    /// The object is gone, or its avatar has left the region.
+    Delete {
+        id: Name,
+    },
+    Emit(Box<Emit>),
+    /// All of the region's objects have been shown, and each of their emits will be until the next `Missed`. An avatar
+    /// and its attachments count as a region of that avatar's name.
+    Synced {
+        region: Name,
+    },
+    /// Emits may have been lost. The stream catches up by itself, and repeats this while no owner answers.
+    Missed {
+        region: Name,
+    },
+}
+
+pub struct Stream {
+    region: Name,
+    acting_for: Option<Principal>,
+    /// The numbers of its parts, by their regions.
+    parts: BTreeMap<Name, u64>,
+}
+
+#[derive(Default)]
+pub struct Streams {
+    by_tag: Map<u64, Stream>,
+    last_part: u64,
+    pub part_count: usize,
+}
+
+struct Shown {
+    life: u32,
+    version: u64,
+    /// The last in which the owner showed it.
+    round: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Unasked,
+    Asked,
+    Answered,
+    /// Its reader is too far behind.
+    Suspended,
+}
+
+pub struct Part {
+    tag: u64,
+    wanted: streams::Part,
+    round: u64,
+    stage: Stage,
+    objects: BTreeMap<Name, Shown>,
+}
+
+/// Those in one shard, by number.
+#[derive(Default)]
+pub struct Parts {
+    all: BTreeMap<u64, Part>,
+    has_unasked: bool,
+}
+
+impl Part {
+    fn event(&self, update: RegionUpdate) -> Event {
+        Event::Region { tag: self.tag, update: Ok(update) }
+    }
+
+    fn missed(&self) -> Event {
+        self.event(RegionUpdate::Missed { region: self.wanted.region.clone() })
+    }
+
+    /// Ends the round, whose news may have a gap.
+    fn interrupt(&mut self, events: &mut VecDeque<Event>) {
+        events.extend((self.stage == Stage::Answered).then(|| self.missed()));
+        if self.stage != Stage::Suspended {
+            self.stage = Stage::Unasked;
+        }
+    }
+
+    fn show(&mut self, life: u32, view: Box<ObjectView>, events: &mut VecDeque<Event>) {
+        let (id, version) = (view.id.clone(), view.version);
+        match self.objects.insert(id.clone(), Shown { life, version, round: self.round }) {
+            Some(old) if old.version == version => {}
+            Some(old) if old.life == life => events.push_back(self.event(RegionUpdate::View(view))),
+            old => {
+                events.extend(old.map(|_| self.event(RegionUpdate::Delete { id })));
+                events.push_back(self.event(RegionUpdate::Spawn(view)));
+            }
+        }
+    }
+
+    fn delete_if(&mut self, is_gone: impl Fn(&Shown) -> bool, events: &mut VecDeque<Event>) {
+        let gone = Vec::from_iter(self.objects.extract_if(.., |_, shown| is_gone(shown)));
+        events.extend(gone.into_iter().map(|(id, _)| self.event(RegionUpdate::Delete { id })));
+    }
+
+    fn hear(&mut self, news: News, events: &mut VecDeque<Event>) {
+        match news {
+            News::Object { life, view } => self.show(life, view, events),
+            News::Absent(id) => {
+                let shown = self.objects.remove(&id);
+                events.extend(shown.map(|_| self.event(RegionUpdate::Delete { id })));
+            }
+            News::Emit(emit) => events.push_back(self.event(RegionUpdate::Emit(emit))),
+            News::Synced => {
+                let round = self.round;
+                self.delete_if(|shown| shown.round != round, events);
+                events.push_back(self.event(RegionUpdate::Synced { region: self.wanted.region.clone() }));
+            }
+            News::Away => self.delete_if(|_| true, events),
+            News::Paused | News::Avatars(_) | News::Refused(_) => unreachable!("these are for the session"),
+        }
+    }
+}
+
+impl Parts {
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    pub fn insert(&mut self, number: u64, part: Part) {
+        self.all.insert(number, part);
+        self.has_unasked = true;
+    }
+
+    /// Removes those whose regions have moved, and gives each with its region.
+    pub fn take_moved(
+        &mut self,
+        has_moved: impl Fn(&str) -> bool,
+        events: &mut VecDeque<Event>,
+    ) -> Vec<(Name, u64, Part)> {
+        let moved = self.all.extract_if(.., |_, part| has_moved(&part.wanted.region)).map(|(number, mut part)| {
+            part.interrupt(events);
+            (part.wanted.region.clone(), number, part)
+        });
+        moved.collect()
+    }
+
+    pub fn interrupt(&mut self, events: &mut VecDeque<Event>) {
+        self.all.values_mut().for_each(|part| part.interrupt(events));
+        self.has_unasked = true;
+    }
+
+    /// No owner answers. Each `Missed` is followed by a `Synced`, so the rounds end even if the same owner comes back.
+    pub fn warn(&mut self, events: &mut VecDeque<Event>) {
+        for part in self.all.values_mut().filter(|part| part.stage != Stage::Suspended) {
+            (part.stage, self.has_unasked) = (Stage::Unasked, true);
+            events.push_back(part.missed());
+        }
+    }
+
+    /// The owner may have missed or refused the questions that it has not answered.
+    pub fn ask_again(&mut self) {
+        for part in self.all.values_mut().filter(|part| part.stage == Stage::Asked) {
+            (part.stage, self.has_unasked) = (Stage::Unasked, true);
+        }
+    }
+
+    pub fn send(&mut self, shard: ShardId, route: &Route, outbox: &mut Outbox) {
+        if !self.has_unasked {
+            return;
+        }
+        self.has_unasked = false;
+        for (number, part) in self.all.iter_mut().filter(|(_, part)| part.stage == Stage::Unasked) {
+            (part.round, part.stage) = (part.round + 1, Stage::Asked);
+            let round = Round { shard, part: *number, number: part.round };
+            outbox.put(route.node, &ToNode::Stream(round, Ask::Begin(route.reign, Box::new(part.wanted.clone()))));
+        }
+    }
+}
+
+impl Session {
+    /// Starts `Region` events under `tag`, which no other stream of the session may have.
+    pub fn follow_region(&mut self, now: Micros, tag: u64, region: Name, acting_for: Option<Principal>) {
+        if let Err(error) = check_region(&region) {
+            return self.events.push_back(Event::Region { tag, update: Err(error) });
+        }
+        self.streams.by_tag.insert(tag, Stream { region: region.clone(), acting_for, parts: BTreeMap::new() });
+        self.add_part(now, tag, region);
+    }
+
+    pub fn unfollow_region(&mut self, tag: u64) {
+        for (region, number) in self.streams.by_tag.remove(&tag).into_iter().flat_map(|stream| stream.parts) {
+            self.remove_part(&region, number);
+            self.streams.part_count -= 1;
+        }
+    }
+
+    /// Stops a stream whose reader is behind, with a `Missed` for each part, or lets it catch up.
+    pub fn suspend_region(&mut self, tag: u64, is_suspended: bool) {
+        for (region, number) in self.streams.by_tag.get(&tag).map(|stream| stream.parts.clone()).unwrap_or_default() {
+            let mut part = self.remove_part(&region, number);
+            part.interrupt(&mut self.events);
+            part.stage = if is_suspended { Stage::Suspended } else { Stage::Unasked };
+            self.touch(self.routes.shard_of(&region)).follows.parts.insert(number, part);
+        }
+    }
+
+    fn add_part(&mut self, now: Micros, tag: u64, region: Name) {
+        self.streams.last_part += 1;
+        self.streams.part_count += 1;
+        let (number, shard) = (self.streams.last_part, self.routes.shard_of(&region));
+        let stream = self.streams.by_tag.get_mut(&tag).expect("only a stream has parts");
+        stream.parts.insert(region.clone(), number);
+        let (within, acting_for) =
+            (Some(stream.region.clone()).filter(|own| *own != region), stream.acting_for.clone());
+        let wanted = streams::Part { region, within, acting_for };
+        let lane = self.touch(shard);
+        if !lane.is_waiting() {
+            lane.wake(now);
+        }
+        lane.follows
+            .parts
+            .insert(number, Part { tag, wanted, round: 0, stage: Stage::Unasked, objects: BTreeMap::new() });
+    }
+
+    fn remove_part(&mut self, region: &str, number: u64) -> Part {
+        let shard = self.routes.shard_of(region);
+        let part = self.touch(shard).follows.parts.all.remove(&number).expect("a part is in its region's lane");
+        let round = Round { shard, part: number, number: part.round };
+        self.outbox.put(self.routes.route(shard).node, &ToNode::Stream(round, Ask::End));
+        part
+    }
+
+    pub(super) fn handle_stream(&mut self, now: Micros, from: NodeId, round: Round, news: News) {
+        let is_current =
+            |part: &&mut Part| part.round == round.number && matches!(part.stage, Stage::Asked | Stage::Answered);
+        let lane = self.lanes.get_mut(round.shard as usize);
+        let Some(part) = lane.and_then(|lane| lane.follows.parts.all.get_mut(&round.part)).filter(is_current) else {
+            return self.outbox.put(from, &ToNode::Stream(round, Ask::End));
+        };
+        part.stage = Stage::Answered;
+        match &news {
+            News::Object { view, .. } => {
+                self.marks.note(now, &view.id, view.version);
+                // A view that was cut down for another holder cannot stand in for this session's own.
+                if part.wanted.acting_for.is_none() {
+                    self.overlaps.show(&view.id, view.version, Some(view));
+                }
+            }
+            News::Absent(id) => self.marks.note_unknown(now, id),
+            _ => {}
+        }
+        let tag = part.tag;
+        match news {
+            News::Paused => self.outbox.put(from, &ToNode::Stream(round, Ask::GoOn)),
+            News::Avatars(avatars) => self.set_avatars(now, tag, avatars),
+            News::Refused(error) => self.refuse_region(tag, error),
+            news => part.hear(news, &mut self.events),
+        }
+        self.lanes[round.shard as usize].hear(now);
+    }
+
+    fn refuse_region(&mut self, tag: u64, error: Error) {
+        self.unfollow_region(tag);
+        self.events.push_back(Event::Region { tag, update: Err(error) });
+    }
+
+    fn set_avatars(&mut self, now: Micros, tag: u64, mut avatars: Vec<Name>) {
+        let Stream { region, parts, .. } = self.streams.by_tag.get_mut(&tag).expect("only a stream has parts");
+        let left = Vec::from_iter(parts.extract_if(.., |own, _| own != region && avatars.binary_search(own).is_err()));
+        avatars.retain(|avatar| !parts.contains_key(avatar));
+        self.streams.part_count -= left.len();
+        for (avatar, number) in left {
+            self.remove_part(&avatar, number).hear(News::Away, &mut self.events);
+        }
+        avatars.into_iter().for_each(|avatar| self.add_part(now, tag, avatar));
+    }
+}

@@ -1,0 +1,68 @@
+//! What a client and an owner say to each other about a region's stream.
+//!
+//! A stream has *parts*: one for the region, and one for each avatar in it, since an avatar and its attachments are a
+//! region of their own, in another shard. The client asks each part's owner, and asks again after a reset or a new reign.
+//! Each asking is a *round*, in which the owner shows every object, says `Synced`, and goes on with the changes.
+
+use crate::protocol::ObjectView;
+use crate::{Error, Name, Packed, Principal, Reign, ShardId, check_id, check_name, region_of};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Round {
+    pub shard: ShardId,
+    /// No other part of the session has had this number.
+    pub part: u64,
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    pub region: Name,
+    /// If `region` is an avatar's own, the region in which that avatar must be.
+    pub within: Option<Name>,
+    /// As in a request's `Extra`.
+    pub acting_for: Option<Principal>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Ask {
+    Begin(Reign, Box<Part>),
+    /// Answers `Paused`.
+    GoOn,
+    End,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum News {
+    /// `life` tells the object from an earlier one with its id.
+    Object {
+        life: u32,
+        view: Box<ObjectView>,
+    },
+    Absent(Name),
+    Emit(Box<Emit>),
+    /// The owner shows no more first views until the client has read this far.
+    Paused,
+    /// The round has shown every object, and no emit is dropped from here on.
+    Synced,
+    /// The avatars that the region's newest frame lists, in order.
+    Avatars(Vec<Name>),
+    /// The part's avatar is not in the region. If it comes, the round begins again.
+    Away,
+    Refused(Error),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Emit {
+    /// The object whose script emitted it.
+    pub id: Name,
+    pub name: Name,
+    pub data: Packed,
+    /// The avatar that it is meant for, if only one is.
+    pub to: Option<Name>,
+}
+
+pub fn check_region(region: &str) -> Result<(), Error> {
+    if region_of(region) == region { check_id(region) } else { check_name("region", region) }
+}

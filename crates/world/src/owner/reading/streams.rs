@@ -1,0 +1,317 @@
+//! The owner's end of regions' streams. `lanternfall_model::streams` has the protocol.
+//!
+//! A change only marks its object in each stream of its region. The saved view is read when it is sent, so a stream that
+//! falls behind skips versions. Emits leave with the other held outputs, and marked views after those, so that an object's
+//! last emit comes before word that it is gone.
+//!
+//! A shard has no index of ids, since every object would pay for one. It builds one when it is first asked for a stream,
+//! and keeps it for the rest of the reign.
+
+use crate::ClientId;
+use crate::context::{Context, Link};
+use crate::owner::books::Books;
+use crate::table::PARTS;
+use indexmap::IndexSet;
+use lanternfall_model::protocol::ToClient;
+use lanternfall_model::streams::{Ask, Emit, News, Part, Round};
+use lanternfall_model::{Code, Error, Map, Micros, Name, Principal, Role, Seeded, Set, format_name, limits, region_of};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound::Excluded;
+
+/// A connection, and its number for the part.
+type Key = (ClientId, u64);
+
+enum Stage {
+    /// It was asked for at this time. It waits for the index, and for the followers to confirm that this is still the owner.
+    Asked(Micros),
+    /// It has shown the ids up to `after`, of which the client has yet to read `unread_bytes`.
+    Listing {
+        after: Option<Name>,
+        unread_bytes: usize,
+    },
+    /// The listing has left out what was deleted up to this revision, so that must be saved.
+    Listed(u64),
+    Live,
+}
+
+struct Stream {
+    client: ClientId,
+    round: Round,
+    holder: Principal,
+    region: Name,
+    /// Emits of earlier spells may have a gap after them.
+    spell: u64,
+    stage: Stage,
+    marked: Set<Name>,
+    marked_in_order: VecDeque<Name>,
+}
+
+#[derive(Default)]
+struct Index {
+    /// Those with a colon, in so many parts of the table.
+    ids: BTreeSet<Name>,
+    parts: usize,
+}
+
+#[derive(Default)]
+pub struct Streams {
+    all: BTreeMap<Key, Stream>,
+    by_region: Map<Name, Vec<Key>>,
+    by_creator: Map<Name, usize>,
+    /// Those that may have something to send.
+    due: IndexSet<Key, Seeded>,
+    index: Index,
+}
+
+impl Index {
+    /// Does one step's share of the scan, and says whether it has ended.
+    fn build(&mut self, books: &Books, cx: &mut Context) -> bool {
+        let mut rows = 0;
+        while self.parts < PARTS && rows < books.capacities.due_per_step {
+            let ids = books.objects.iter_part(self.parts).map(|(id, _)| id).inspect(|_| rows += 1);
+            self.ids.extend(ids.filter(|id| id.contains(':')).cloned());
+            self.parts += 1;
+        }
+        cx.rows_walked += rows as u64;
+        self.parts == PARTS
+    }
+
+    /// The region's own name comes first, as it is an avatar's id.
+    fn next(&self, region: &Name, after: Option<&Name>) -> Option<Name> {
+        let Some(after) = after else { return Some(region.clone()) };
+        let after = if after == region { format_name!("{region}:") } else { after.clone() };
+        let next = self.ids.range((Excluded(after), std::ops::Bound::Unbounded)).next();
+        next.filter(|id| region_of(id) == &**region).cloned()
+    }
+}
+
+impl Stream {
+    fn tell(&self, news: News, link: &mut Link) {
+        link.send_to_client(self.client, &ToClient::Stream(self.round, news));
+    }
+
+    /// Says whether there is such an object.
+    fn show(&self, id: &Name, books: &Books, link: &mut Link) -> bool {
+        let row = books.saved_row(id);
+        let (Some(object), Some(view)) = (row.object, books.view_of(id, row).for_client(&self.holder, 0)) else {
+            return false;
+        };
+        self.tell(News::Object { life: object.life, view }, link);
+        true
+    }
+
+    /// Shows first views until the node has sent its clients `end` bytes. Says whether only that has stopped it.
+    fn list(&mut self, index: &Index, end: usize, books: &Books, link: &mut Link) -> bool {
+        while let Stage::Listing { after, unread_bytes } = &self.stage {
+            if *unread_bytes >= link.capacities.step_bytes {
+                return false;
+            }
+            if link.client_bytes >= end {
+                return true;
+            }
+            let Some(id) = index.next(&self.region, after.as_ref()) else {
+                self.stage = Stage::Listed(books.revision);
+                return false;
+            };
+            let before = link.client_bytes;
+            self.show(&id, books, link);
+            let unread_bytes = unread_bytes + link.client_bytes - before;
+            if unread_bytes >= link.capacities.step_bytes {
+                self.tell(News::Paused, link);
+            }
+            self.stage = Stage::Listing { after: Some(id), unread_bytes };
+        }
+        false
+    }
+
+    /// The same for the objects that have changed.
+    fn show_marked(&mut self, end: usize, books: &Books, link: &mut Link) -> bool {
+        while let Some(id) = self.marked_in_order.pop_front_if(|_| link.client_bytes < end) {
+            // An emit may have shown it already.
+            let is_owed = self.marked.remove(&id);
+            let exists = !is_owed || self.show(&id, books, link);
+            if !exists {
+                self.tell(News::Absent(id), link);
+            }
+        }
+        !self.marked.is_empty()
+    }
+}
+
+impl Streams {
+    #[inline]
+    pub fn count_of(&self, id: &str) -> usize {
+        if self.by_region.is_empty() { 0 } else { self.by_region.get(region_of(id)).map_or(0, Vec::len) }
+    }
+
+    /// `spell` is later than that of any emit so far.
+    pub fn handle_ask(
+        &mut self,
+        (client, holder): (ClientId, &Principal),
+        (round, ask): (Round, Ask),
+        spell: u64,
+        books: &mut Books,
+        link: &mut Link,
+    ) {
+        let key = (client, round.part);
+        let known = self.all.get_mut(&key).filter(|stream| stream.round.number >= round.number);
+        match (ask, known) {
+            (Ask::Begin(_, part), None) => {
+                self.end(key);
+                let holder = part.acting_for.as_ref().filter(|_| holder.role == Role::Operator).unwrap_or(holder);
+                if let Err(error) = self.check_begin(holder, &part) {
+                    return link.send_to_client(client, &ToClient::Stream(round, News::Refused(error)));
+                }
+                let (holder, region, stage) = (holder.clone(), part.region, Stage::Asked(link.now));
+                let (marked, marked_in_order) = Default::default();
+                self.begin(Stream { client, round, holder, region, spell, stage, marked, marked_in_order });
+                *books.wants_confirmation() = true;
+            }
+            (Ask::GoOn, Some(Stream { round: own, stage: Stage::Listing { unread_bytes, .. }, .. }))
+                if *own == round =>
+            {
+                *unread_bytes = 0;
+                self.due.insert(key);
+            }
+            (Ask::End, known) if known.as_ref().is_none_or(|stream| stream.round == round) => self.end(key),
+            // It is from before a reset.
+            _ => {}
+        }
+    }
+
+    fn check_begin(&self, holder: &Principal, part: &Part) -> Result<(), Error> {
+        let own = holder.as_creator().and_then(|creator| self.by_creator.get(creator));
+        let (most, most_of_region) = (limits::STREAMS_PER_CREATOR, limits::STREAMS_PER_REGION);
+        if own.is_some_and(|own| *own >= most) {
+            return Err(Code::Limit.because(format!("a creator may have {most} streams of one shard's regions")));
+        }
+        // Creators leave room for game servers.
+        let share = if holder.role == Role::Creator { 2 } else { 1 };
+        if self.count_of(&part.region) >= most_of_region / share || self.all.len() >= limits::STREAMS / share {
+            return Err(Code::Overloaded.because(format!("{} or its shard has too many streams", part.region)));
+        }
+        Ok(())
+    }
+
+    fn begin(&mut self, stream: Stream) {
+        let key = (stream.client, stream.round.part);
+        if let Some(creator) = stream.holder.as_creator() {
+            *self.by_creator.entry(creator.clone()).or_default() += 1;
+        }
+        self.by_region.entry(stream.region.clone()).or_default().push(key);
+        self.all.insert(key, stream);
+        self.due.insert(key);
+    }
+
+    fn end(&mut self, key: Key) {
+        let Some(stream) = self.all.remove(&key) else { return };
+        if let Some(creator) = stream.holder.as_creator() {
+            *self.by_creator.get_mut(creator).expect("counted when it began") -= 1;
+        }
+        let keys = self.by_region.get_mut(&stream.region).expect("listed when it began");
+        keys.retain(|other| *other != key);
+        if keys.is_empty() {
+            self.by_region.remove(&stream.region);
+        }
+    }
+
+    pub fn handle_client_closed(&mut self, client: ClientId) {
+        let keys = Vec::from_iter(self.all.range((client, 0)..=(client, u64::MAX)).map(|(key, _)| *key));
+        keys.into_iter().for_each(|key| self.end(key));
+    }
+
+    /// Call it before the books' `changed_ids` are taken.
+    #[inline]
+    pub fn index_changed_ids(&mut self, books: &Books) {
+        if self.index.parts == 0 {
+            return;
+        }
+        for id in books.changed_ids.iter().filter(|id| id.contains(':')) {
+            match books.objects.get(id) {
+                Some(_) => self.index.ids.insert(id.clone()),
+                None => self.index.ids.remove(id),
+            };
+        }
+    }
+
+    fn for_each_of(&mut self, region: &str, mut visit: impl FnMut(&mut Stream)) {
+        for key in self.by_region.get(region).into_iter().flatten() {
+            visit(self.all.get_mut(key).expect("a region lists only streams that have not ended"));
+            self.due.insert(*key);
+        }
+    }
+
+    /// The object's saved view has changed.
+    #[inline]
+    pub fn mark(&mut self, id: &Name) {
+        if self.by_region.is_empty() {
+            return;
+        }
+        self.for_each_of(region_of(id), |stream| {
+            let is_new = stream.marked.insert(id.clone());
+            if is_new {
+                stream.marked_in_order.push_back(id.clone());
+            }
+        });
+    }
+
+    pub fn send_emit(&mut self, region: &str, spell: u64, emit: &Emit, books: &Books, link: &mut Link) {
+        self.for_each_of(region, |stream| {
+            if spell < stream.spell || matches!(stream.stage, Stage::Asked(_)) {
+                return;
+            }
+            // The client should have the object, and the change that the emit speaks of.
+            let may_lack_view = stream.marked.contains(&emit.id) || matches!(stream.stage, Stage::Listing { .. });
+            if may_lack_view && region_of(&emit.id) == region {
+                let exists = stream.show(&emit.id, books, link);
+                if exists {
+                    stream.marked.remove(&emit.id);
+                }
+            }
+            stream.tell(News::Emit(Box::new(emit.clone())), link);
+        });
+    }
+
+    /// Needs the lease. Says whether it has left some work for the next step.
+    #[inline]
+    pub fn serve(&mut self, books: &Books, confirmed_at: Micros, cx: &mut Context) -> bool {
+        !self.due.is_empty() && self.serve_due(books, confirmed_at, cx)
+    }
+
+    fn serve_due(&mut self, books: &Books, confirmed_at: Micros, cx: &mut Context) -> bool {
+        self.index_changed_ids(books);
+        let is_indexed = self.index.build(books, cx);
+        if !is_indexed {
+            return true;
+        }
+        let link = &mut cx.link;
+        let listing_end = link.client_bytes + link.capacities.step_bytes;
+        let end = link.client_bytes + link.capacities.burst_bytes();
+        let (mut has_more, mut served) = (false, Vec::new());
+        for key in std::mem::take(&mut self.due) {
+            let Some(stream) = self.all.get_mut(&key) else { continue };
+            match stream.stage {
+                Stage::Asked(at) if at > confirmed_at => {
+                    self.due.insert(key);
+                    continue;
+                }
+                Stage::Asked(_) => stream.stage = Stage::Listing { after: None, unread_bytes: 0 },
+                _ => {}
+            }
+            let before = link.client_bytes;
+            let is_listing = stream.list(&self.index, listing_end, books, link);
+            let is_behind = stream.show_marked(end, books, link);
+            if matches!(stream.stage, Stage::Listed(revision) if revision <= books.saved_revision()) && !is_behind {
+                stream.stage = Stage::Live;
+                stream.tell(News::Synced, link);
+            }
+            has_more |= is_listing || is_behind;
+            if is_listing || is_behind || matches!(stream.stage, Stage::Listed(_)) {
+                // Those that have found no room go first in the next step.
+                if link.client_bytes == before { _ = self.due.insert(key) } else { served.push(key) }
+            }
+        }
+        self.due.extend(served);
+        has_more
+    }
+}
