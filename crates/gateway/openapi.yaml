@@ -153,6 +153,7 @@ paths:
                 set: { type: object, description: A null removes its field. }
                 add: { type: object, additionalProperties: { type: number } }
                 if_version: { type: integer }
+                stay: { $ref: "#/components/schemas/StayNumber" }
                 mint: { $ref: "#/components/schemas/Items" }
                 burn: { $ref: "#/components/schemas/Items" }
       responses:
@@ -188,6 +189,7 @@ paths:
               additionalProperties: false
               properties:
                 avatar: { type: string }
+                stay: { $ref: "#/components/schemas/StayNumber" }
                 args: {}
                 offer:
                   type: object
@@ -475,6 +477,33 @@ paths:
                 type: object
                 required: [ids, next]
                 properties: { ids: { type: array, items: { type: string } }, next: { type: [string, "null"] } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/avatars/{id}/region:
+    parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/timeout"]
+    get:
+      operationId: getStay
+      summary: Where an avatar is. Not for creators.
+      responses:
+        "200": { $ref: "#/components/responses/Stay" }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: placeAvatar
+      summary: Log an avatar in, hand it over or log it out. Its earlier stay ends.
+      parameters: [$ref: "#/components/parameters/key"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [region]
+              properties:
+                region: { type: [string, "null"], description: Null logs it out. }
+                from: { type: [string, "null"], description: It is a `conflict` if the avatar is elsewhere. Null means logged out. }
+                stay: { $ref: "#/components/schemas/StayNumber" }
+      responses:
+        "200": { $ref: "#/components/responses/Stay" }
         default: { $ref: "#/components/responses/Error" }
   /v1/regions/{region}/announce:
     post:
@@ -812,6 +841,11 @@ components:
       content:
         application/json:
           schema: { type: object, required: [token, id], properties: { token: { type: string }, id: { type: string } } }
+    Stay:
+      description: Where the avatar is. Both are null while it is logged out.
+      content:
+        application/json:
+          schema: { type: object, required: [region, stay], properties: { region: { type: [string, "null"] }, stay: { type: [integer, "null"] } } }
     Deployed:
       description: Saved.
       content:
@@ -870,7 +904,19 @@ components:
     Holder:
       type: object
       required: [role, name]
-      properties: { role: { enum: [operator, game, creator, metrics] }, name: { type: string } }
+      properties:
+        role: { enum: [operator, game, creator, metrics, login] }
+        name: { type: string }
+        regions:
+          type: array
+          minItems: 1
+          items: { type: string }
+          description: A game token then reaches only these regions, their avatars and those avatars' attachments. Each is a name, or a prefix and `*`.
+    StayNumber:
+      type: integer
+      description: >
+        The stay in which the caller has the avatar. A token with regions must give it with each write of an avatar,
+        event at an avatar or attachment, offer and handover. With an offer it is that of the avatar who offers.
     NewObject:
       type: object
       additionalProperties: false

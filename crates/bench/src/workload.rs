@@ -226,7 +226,7 @@ impl Workload {
             self.request.call((stream + 1, slot + 1, t_ms))?;
         let op = match optional_name(event)? {
             Some(name) => {
-                let offer = (!first.is_nil()).then(|| Ok(Offer { give: items(&first)?, want: items(&second)? }));
+                let offer = (!first.is_nil()).then(|| Ok(Offer::new(items(&first)?, items(&second)?)));
                 let offer: mlua::Result<_> = offer.transpose();
                 Op::Event { name, args: pack(&args)?, avatar: optional_name(avatar)?, offer: offer? }
             }

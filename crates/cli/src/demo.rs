@@ -117,7 +117,7 @@ async fn show_stall(client: &Client) -> Result<()> {
     let (coins, apple) = (Items::of([("coins", price)]), Items::of([("apple", 1)]));
     let (buyer, stall) = (restock(client, BUYER, &coins).await?, restock(client, STALL, &apple).await?);
 
-    let offer = Offer { give: coins.clone(), want: apple.clone() };
+    let offer = Offer::new(coins.clone(), apple.clone());
     let started = Instant::now();
     let event = Event { avatar: Some(BUYER.into()), offer: Some(offer), ..Event::default() };
     let answer = client.event(STALL, "buy", event).await?.result;

@@ -1,7 +1,7 @@
 //! What a caller asks for.
 
 use lanternfall_model::protocol::{Extra, Key, Op};
-use lanternfall_model::{Name, limits};
+use lanternfall_model::{Name, limits, wire};
 
 /// One request to an object's owner.
 #[derive(Clone, Debug)]
@@ -33,13 +33,22 @@ impl Call {
         self
     }
 
+    /// Makes the call apply only during this stay of its avatar: the one who offers, or else the one that it goes to.
+    pub fn stay(mut self, stay: Option<u64>) -> Call {
+        if stay.is_some() {
+            self.extra.get_or_insert_default().stay = stay;
+        }
+        self
+    }
+
     /// About how many bytes the request takes in a frame, and never fewer.
     pub(crate) fn weight(&self) -> usize {
         const FIXED: usize = 96;
         const BEARER: usize = 24;
+        const STAY: usize = 11;
         let extra = self.extra.as_ref().map_or(0, |extra| {
             let key = if let Some(Key::Caller(text)) = &extra.key { text.len() } else { 0 };
-            key + extra.acting_for.as_ref().map_or(0, |holder| holder.name.len()) + extra.bearer.map_or(0, |_| BEARER)
+            STAY + key + extra.acting_for.as_ref().map_or(0, wire::size) + extra.bearer.map_or(0, |_| BEARER)
         });
         FIXED + self.object.len() + self.op.payload_bytes() + extra
     }

@@ -30,6 +30,7 @@ pub struct Caller {
     pub token_id: TokenId,
     pub asker: Option<TokenId>,
     pub key: Option<Key>,
+    stay: Option<u64>,
     /// No request has carried that key, and none will if this one is answered.
     is_first_try: bool,
     timeout_ms: Option<u32>,
@@ -109,6 +110,7 @@ impl Caller {
             holder: grant.holder,
             token_id: grant.id,
             key,
+            stay: None,
             is_first_try: terms.first_try,
             timeout_ms,
             upload: OnceLock::new(),
@@ -156,13 +158,18 @@ impl Caller {
         Caller { upload: OnceLock::new(), ..self }
     }
 
+    pub fn in_stay(self, stay: Option<u64>) -> Caller {
+        Caller { stay, ..self }
+    }
+
     pub fn call(&self, object: &str, op: Op) -> Call {
         // A transfer gives up on its other side a little early, so that the verdict arrives in time.
         let timeout_ms = self.timeout_ms.map(|ms| ms - ms / 10);
         // The register checks its asker itself, after the key. So a token that has ended itself still hears the outcome.
         let is_checked = matches!(&op, Op::Admin(admin) if matches!(&**admin, Admin::Tokens(it) if it.has_asker()));
         let bearer = self.gateway.config.tokens.bearer(self.token_id).filter(|_| !is_checked);
-        let extra = Extra { acting_for: Some(self.holder.clone()), bearer, timeout_ms, ..Extra::default() };
+        let acting_for = Some(self.holder.clone());
+        let extra = Extra { acting_for, bearer, timeout_ms, stay: self.stay, ..Extra::default() };
         Call { object: object.into(), op, extra: Some(Box::new(extra)), timeout_ms: self.timeout_ms() }
     }
 

@@ -3,6 +3,7 @@
 //! The gateway is an ordinary client of the cluster. It runs beside a node's core, connects as an operator, and tells
 //! owners whose request each one is, so the core alone decides who may do what to an object.
 
+mod avatars;
 mod bulk;
 mod caller;
 mod cluster;

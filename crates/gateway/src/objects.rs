@@ -8,7 +8,9 @@ use axum::body::Body;
 use axum::extract::{Path, Query};
 use lanternfall_client::Peek;
 use lanternfall_model::protocol::{Create, ObjectView, Op, Reply, Supply, Transfer, Write};
-use lanternfall_model::{Code, Error, Items, Name, Offer, Packed, Principal, Role, check_id, check_name, limits};
+use lanternfall_model::{
+    Cause, Code, Error, Items, Name, Offer, Packed, Principal, Role, check_id, check_name, limits,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -49,7 +51,7 @@ pub struct Bound {
 pub async fn get(caller: Caller, Path(id): Path<Id>, Query(bound): Query<Bound>) -> Answer<Json<ObjectView>> {
     let id = id.checked()?;
     let view = match (bound.max_age_ms, bound.min_version) {
-        (Some(max_age_ms @ 1..), Some(min_version)) => {
+        (Some(max_age_ms @ 1..), Some(min_version)) if caller.holder.check_follow(id).is_ok() => {
             let peek = Peek::new(id, max_age_ms.try_into().unwrap_or(u32::MAX));
             caller.client().peek(Peek { min_version, timeout_ms: caller.timeout_ms(), ..peek }).await?
         }
@@ -100,10 +102,12 @@ struct Patch {
     if_version: Option<u64>,
     mint: Option<Items>,
     burn: Option<Items>,
+    stay: Option<u64>,
 }
 
 pub async fn write(caller: Caller, Path(id): Path<Id>, body: Body) -> Answer {
-    let (id, Patch { set, add, if_version, mint, burn }) = (id.checked()?, caller.json(body).await?);
+    let (id, Patch { set, add, if_version, mint, burn, stay }) = (id.checked()?, caller.json(body).await?);
+    let caller = caller.in_stay(stay);
     let write = Write { set, add, if_version };
     let op = match (mint, burn) {
         (None, None) => Op::Write(write),
@@ -137,6 +141,7 @@ struct EventBody {
     avatar: Option<Name>,
     args: Packed,
     offer: Option<Offer>,
+    stay: Option<u64>,
 }
 
 #[derive(Serialize)]
@@ -146,7 +151,8 @@ struct Handled {
 }
 
 pub async fn event(caller: Caller, Path((id, name)): Path<(Id, Name)>, body: Body) -> Answer {
-    let (id, EventBody { avatar, args, offer }) = (id.checked()?, caller.json(body).await?);
+    let (id, EventBody { avatar, args, offer, stay }) = (id.checked()?, caller.json(body).await?);
+    let caller = caller.in_stay(stay);
     let show = |reply| match reply {
         Reply::Result { result, version } | Reply::Unchanged { result, version } => Some(Handled { result, version }),
         _ => None,
@@ -178,8 +184,11 @@ pub async fn transfer(caller: Caller, body: Body) -> Answer {
 /// A key for a later change. The read is only the way to learn the time on the object's shard.
 pub async fn key(caller: Caller, Path(id): Path<Id>) -> Answer<Json<Value>> {
     let read = caller.call(id.checked()?, Op::Get { items: false });
+    // A token with regions may not read the id that is its region's name, and needs a key there for frames.
+    let is_answer =
+        |error: &Error| matches!(error.code, Code::NotFound | Code::Denied) && *error.cause() != Cause::Revoked;
     match caller.gateway.sessions.ask(caller.holder.role, read, true).await {
-        (Err(error), _) if error.code != Code::NotFound => Err(error.into()),
+        (Err(error), _) if !is_answer(&error) => Err(error.into()),
         (_, key) => Ok(Json(json!({ "key": keys::format(&key.ok_or_else(unexpected)?) }))),
     }
 }
@@ -246,6 +255,7 @@ pub fn check_ids(ids: &[Name]) -> Result<(), Error> {
 
 pub async fn announce(caller: Caller, Path(region): Path<Id>, body: Body) -> Answer<Json<Value>> {
     caller.require(Role::Game, "announce avatars")?;
+    caller.holder.check_region(&region.0)?;
     let Ids { ids } = caller.json(body).await?;
     check_ids(&ids)?;
     caller.client().announce(checked_region(&region)?, ids);

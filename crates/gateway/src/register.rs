@@ -6,6 +6,7 @@ use crate::tokens::Tokens;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query};
+use lanternfall_model::presence::Regions;
 use lanternfall_model::protocol::{Admin, Op, Reply};
 use lanternfall_model::tokens::{TokenHolder, TokenId, TokenRecord, TokenReply, TokenRequest};
 use lanternfall_model::tokens::{TokenRole, UNLISTED_TOKENS};
@@ -21,6 +22,9 @@ fn checked(holder: TokenHolder) -> Result<TokenHolder, Error> {
     check_name("token holder", &holder.name)?;
     if holder.role == TokenRole::Creator && holder.name == OPERATOR {
         return Err(Code::Invalid.because(format!("the creator name {OPERATOR:?} belongs to the operators")));
+    }
+    if holder.role != TokenRole::Game && !holder.regions.is_unscoped() {
+        return Err(Code::Invalid.because("only a game token has regions"));
     }
     Ok(holder)
 }
@@ -52,6 +56,8 @@ pub async fn make(caller: Caller, body: Body) -> Answer {
 struct UnlistedHolder {
     role: Option<TokenRole>,
     name: Option<Name>,
+    #[serde(default)]
+    regions: Regions,
 }
 
 pub async fn rotate(caller: Caller, Path(id): Path<String>, body: Body) -> Answer {
@@ -61,7 +67,9 @@ pub async fn rotate(caller: Caller, Path(id): Path<String>, body: Body) -> Answe
     let holder = match caller.json(body).await? {
         _ if number == UNLISTED_TOKENS => Err(Code::Invalid.because("rotate unlisted tokens one at a time"))?,
         _ if number == signer => Some(Tokens::root_holder()),
-        UnlistedHolder { role: Some(role), name: Some(name) } => Some(checked(TokenHolder { role, name })?),
+        UnlistedHolder { role: Some(role), name: Some(name), regions } => {
+            Some(checked(TokenHolder { role, name, regions })?)
+        }
         _ => None,
     };
     amend(&caller, TokenRequest::Rotate { number, holder, asker: caller.asker, signer }).await
@@ -87,7 +95,8 @@ pub async fn list(caller: Caller, Query(After { after }): Query<After>) -> Answe
     let next = records.get(limits::LIST_PAGE - 1).map(|last| tokens.format_id(last.number));
     let row = |number, holder: TokenHolder, made_by: Option<TokenId>, unix_ms: Option<u64>| {
         let (id, made_by) = (tokens.format_id(number), made_by.map(|maker| tokens.format_id(maker.number)));
-        json!({ "id": id, "role": holder.role, "name": holder.name, "made_by": made_by, "unix_ms": unix_ms })
+        let row = json!({ "id": id, "role": holder.role, "name": holder.name, "made_by": made_by, "unix_ms": unix_ms });
+        with_regions(row, &holder.regions)
     };
     let has_root = after.is_none() && !tokens.is_revoked(TokenId::listed(tokens.signer()));
     let root = has_root.then(|| row(tokens.signer(), Tokens::root_holder(), None, None));
@@ -100,5 +109,13 @@ pub async fn list(caller: Caller, Query(After { after }): Query<After>) -> Answe
 
 pub async fn whoami(caller: Caller) -> Json<Value> {
     let id = caller.gateway.config.tokens.format_id(caller.token_id.number);
-    Json(json!({ "role": caller.holder.role, "name": caller.holder.name, "id": id }))
+    let holder = &caller.holder;
+    Json(with_regions(json!({ "role": holder.role, "name": holder.name, "id": id }), &holder.regions))
+}
+
+fn with_regions(mut token: Value, regions: &Regions) -> Value {
+    if !regions.is_unscoped() {
+        token["regions"] = json!(regions);
+    }
+    token
 }

@@ -4,7 +4,8 @@ use crate::caller::{Caller, identify_by_old_list};
 use crate::failure::Failure;
 use crate::objects::Id;
 use crate::{
-    Gateway, bulk, cluster, failed, founding, keys, logs, lost, metrics, objects, register, scripts, stores, watch,
+    Gateway, avatars, bulk, cluster, failed, founding, keys, logs, lost, metrics, objects, register, scripts, stores,
+    watch,
 };
 use axum::Router;
 use axum::body::Body;
@@ -41,6 +42,7 @@ fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/objects/{id}/transfers", get(objects::transfers))
         .route("/v1/objects/{id}/watch", get(watch::one))
         .route("/v1/watch", get(watch::many).post(watch::many_in_body))
+        .route("/v1/avatars/{id}/region", get(avatars::stay).put(avatars::place))
         .route("/v1/transfers", post(objects::transfer))
         .route("/v1/regions/{region}/objects", get(objects::list))
         .route("/v1/regions/{region}/watch", get(watch::region))

@@ -37,7 +37,7 @@ fn script_id(caller: &mut Caller, name: &str, whose: Whose) -> Result<Name, Erro
     if let Some(other) = whose.creator.filter(|named| Some(named.as_str()) != caller.holder.creator()) {
         caller.require(Role::Operator, "work on another creator's scripts")?;
         check_name("creator", &other)?;
-        caller.holder = Principal { role: Role::Creator, name: other };
+        caller.holder = Principal::new(Role::Creator, other);
     }
     Ok(script_object_id(caller.holder.creator().unwrap_or_default(), name))
 }

@@ -149,7 +149,7 @@ mod tests {
     use lanternfall_model::{Items, Packed};
 
     fn holder(role: Role, name: &str) -> Principal {
-        Principal { role, name: name.into() }
+        Principal::new(role, name.into())
     }
 
     #[test]

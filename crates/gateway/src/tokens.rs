@@ -1,6 +1,9 @@
 //! Bearer tokens: `role.name.id.signature`, signed with the cluster's secret so that any node can check one alone.
+//!
+//! A token's regions follow its name and a `~`. They are in base64, since a shell would expand a `*`.
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use lanternfall_model::presence::Regions;
 use lanternfall_model::tokens::{
     Bearer, ERAS, RETIRED, TokenHolder, TokenId, TokenRole, UNLISTED_TOKENS, revoked_error,
 };
@@ -26,9 +29,9 @@ pub struct Grant {
 }
 
 impl Grant {
-    pub(crate) fn new(TokenHolder { role, name }: TokenHolder, id: TokenId) -> Result<Grant, Error> {
+    pub(crate) fn new(TokenHolder { role, name, regions }: TokenHolder, id: TokenId) -> Result<Grant, Error> {
         let role = role.in_world().ok_or_else(|| Code::Denied.because("a metrics token can only read /metrics"))?;
-        Ok(Grant { holder: Principal { role, name }, id })
+        Ok(Grant { holder: Principal { role, name, regions }, id })
     }
 
     /// The token as the register knows it. What the nodes' own token makes has no maker.
@@ -104,7 +107,7 @@ impl Tokens {
     }
 
     pub fn root_holder() -> TokenHolder {
-        TokenHolder { role: TokenRole::Operator, name: OPERATOR.into() }
+        TokenHolder::new(TokenRole::Operator, OPERATOR.into())
     }
 
     /// The token that nodes show each other. No client can get it, not even an operator.
@@ -121,7 +124,9 @@ impl Tokens {
 
     /// The token for one of the register's records.
     pub(crate) fn token_of(&self, holder: &TokenHolder, number: u64) -> String {
-        self.sign(LISTED, format!("{}.{}.{number:016x}", holder.role.as_str(), holder.name))
+        let regions = holder.regions.joined().map(|text| format!("~{}", BASE64_URL_SAFE_NO_PAD.encode(text)));
+        let regions = regions.unwrap_or_default();
+        self.sign(LISTED, format!("{}.{}{regions}.{number:016x}", holder.role.as_str(), holder.name))
     }
 
     pub fn check(&self, token: &str) -> Result<Grant, Error> {
@@ -229,7 +234,15 @@ fn parse(claims: &str) -> Option<(TokenHolder, u64)> {
     let (role, rest) = claims.split_once('.')?;
     let (name, id) = rest.rsplit_once('.')?;
     let role = TokenRole::ALL.into_iter().find(|known| known.as_str() == role)?;
-    Some((TokenHolder { role, name: name.into() }, u64::from_str_radix(id, 16).ok()?))
+    let (name, regions) = match name.split_once('~') {
+        Some((name, encoded)) => (name, parse_regions(encoded)?),
+        None => (name, Regions::UNSCOPED),
+    };
+    Some((TokenHolder { role, name: name.into(), regions }, u64::from_str_radix(id, 16).ok()?))
+}
+
+fn parse_regions(encoded: &str) -> Option<Regions> {
+    Regions::of(String::from_utf8(BASE64_URL_SAFE_NO_PAD.decode(encoded).ok()?).ok()?.split(',')).ok()
 }
 
 #[cfg(test)]
@@ -240,8 +253,8 @@ mod tests {
     #[test]
     fn a_token_works_until_it_is_changed_or_revoked() {
         let tokens = Tokens::new(b"secret");
-        let token = tokens.token_of(&TokenHolder { role: TokenRole::Creator, name: "ann.b".into() }, 77);
-        let holder = Principal { role: Role::Creator, name: "ann.b".into() };
+        let token = tokens.token_of(&TokenHolder::new(TokenRole::Creator, "ann.b".into()), 77);
+        let holder = Principal::new(Role::Creator, "ann.b".into());
         assert_eq!(tokens.check(&token), Ok(Grant { holder, id: TokenId::listed(77) }));
         assert!(tokens.check(&token.replace("creator", "operator")).is_err());
         assert!(tokens.check(&format!("{LISTED}{token}")).is_err());

@@ -216,7 +216,7 @@ mod tests {
     fn a_full_node_takes_room_from_those_who_have_most_and_gets_it_all_back() {
         let uploads = Uploads::default();
         let fill = |number: usize| {
-            let holder = Principal { role: Role::Creator, name: format!("c{number}").into() };
+            let holder = Principal::new(Role::Creator, format!("c{number}").into());
             Vec::from_iter(std::iter::from_fn(|| uploads.reserve(&holder, BODY_BYTES).ok()))
         };
         let held: Vec<_> = (0..40).map(fill).collect();
@@ -232,7 +232,7 @@ mod tests {
     fn many_holders_bodies_for_one_shard_take_half_of_the_node() {
         let uploads = Uploads::default();
         let send = |number: usize, shard| {
-            let holder = Principal { role: Role::Creator, name: format!("c{number}").into() };
+            let holder = Principal::new(Role::Creator, format!("c{number}").into());
             let upload = uploads.reserve(&holder, BODY_BYTES)?.finish();
             upload.wait_for(shard).map(|()| upload)
         };

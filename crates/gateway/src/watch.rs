@@ -33,6 +33,7 @@ fn to_event(update: Result<Update, Error>, holder: &Principal, streams: &Streams
 
 fn start(caller: &Arc<Caller>, ids: &[Name], headers: &HeaderMap) -> Result<(Place, Views), Error> {
     check_ids(ids)?;
+    ids.iter().try_for_each(|id| caller.holder.check_follow(id))?;
     if ids.is_empty() {
         return Err(Code::Invalid.because("a watch needs at least one id"));
     }

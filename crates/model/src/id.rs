@@ -2,6 +2,7 @@
 //!
 //! Ids that start with `$` belong to the runtime. No client can make one, because `check_id` refuses the sign.
 
+use crate::presence::Regions;
 use crate::{Code, Error, Name, format_name, limits};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +19,12 @@ pub const OPERATOR: &str = "operator";
 #[inline]
 pub fn region_of(id: &str) -> &str {
     id.bytes().position(|byte| byte == b':').map_or(id, |colon| &id[..colon])
+}
+
+/// Whether the id has no colon, as an avatar's.
+#[inline]
+pub fn is_bare(id: &str) -> bool {
+    region_of(id).len() == id.len()
 }
 
 #[inline]
@@ -117,6 +124,8 @@ pub enum Role {
     Operator,
     Game,
     Creator,
+    /// Makes avatars and places them.
+    Login,
 }
 
 /// The holder of a token.
@@ -124,11 +133,16 @@ pub enum Role {
 pub struct Principal {
     pub role: Role,
     pub name: Name,
+    pub regions: Regions,
 }
 
 impl Principal {
+    pub fn new(role: Role, name: Name) -> Principal {
+        Principal { role, name, regions: Regions::UNSCOPED }
+    }
+
     pub fn operator() -> Principal {
-        Principal { role: Role::Operator, name: Name::new_static(OPERATOR) }
+        Principal::new(Role::Operator, Name::new_static(OPERATOR))
     }
 
     /// The holder's name, if it has a creator's role and so a creator's limits.
@@ -142,7 +156,25 @@ impl Principal {
         match self.role {
             Role::Operator => Some(OPERATOR),
             Role::Creator => Some(&self.name),
-            Role::Game => None,
+            Role::Game | Role::Login => None,
+        }
+    }
+
+    /// For what only a region's game server does.
+    pub fn check_region(&self, region: &str) -> Result<(), Error> {
+        if matches!(self.role, Role::Operator | Role::Game) && self.regions.covers(region) {
+            return Ok(());
+        }
+        Err(Code::Denied.because(format!("this token is not that of a game server for the region {region}")))
+    }
+
+    /// For a follow, or a read through a replica. Neither knows where an avatar is, so only the id can give the right.
+    pub fn check_follow(&self, id: &str) -> Result<(), Error> {
+        let is_in_reach = self.regions.is_unscoped() || (!is_bare(id) && self.regions.covers(region_of(id)));
+        match self.role {
+            Role::Login => Err(Code::Denied.because("a login token cannot watch")),
+            _ if is_in_reach => Ok(()),
+            _ => Err(Code::Denied.because(format!("this token watches only its regions' objects by id, and not {id}"))),
         }
     }
 

@@ -148,14 +148,6 @@ impl Default for Items {
     }
 }
 
-/// Consent to one trade that takes at most `give` and hands over at least `want`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Offer {
-    pub give: Items,
-    pub want: Items,
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

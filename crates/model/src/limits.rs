@@ -66,6 +66,8 @@ pub const STREAMS_PER_REGION: usize = 256;
 pub const STREAMS_PER_CREATOR: usize = 8;
 /// Live tokens in a cluster.
 pub const TOKENS: usize = 100_000;
+/// The patterns of one token's regions, with a comma for each.
+pub const TOKEN_REGIONS_BYTES: usize = 1 << 10;
 pub const LIST_PAGE: usize = 1_000;
 pub const CLIENT_FRAME_BYTES: usize = 1 << 20;
 /// Messages, requests and ids together.

@@ -4,8 +4,9 @@
 //! every node already has: one of [`ERAS`], with which each later token's number begins, and then [`RETIRED`].
 
 use crate::directory::Revocations;
-use crate::{Cause, Code, Error, Name, Role};
-use serde::{Deserialize, Serialize};
+use crate::presence::Regions;
+use crate::{Cause, Code, Error, Name, Role, format_name};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 /// The object that holds the register. It shares the map's region, so one log entry can change both.
 pub const TOKENS_OBJECT: &str = "$map:tokens";
@@ -72,25 +73,61 @@ pub enum TokenRole {
     Creator,
     /// Reads `/metrics`, and never reaches an owner.
     Metrics,
+    Login,
 }
 
 impl TokenRole {
-    pub const ALL: [TokenRole; 4] = [TokenRole::Operator, TokenRole::Game, TokenRole::Creator, TokenRole::Metrics];
+    pub const ALL: [TokenRole; 5] =
+        [TokenRole::Operator, TokenRole::Game, TokenRole::Creator, TokenRole::Metrics, TokenRole::Login];
 
     pub fn as_str(self) -> &'static str {
-        ["operator", "game", "creator", "metrics"][self as usize]
+        ["operator", "game", "creator", "metrics", "login"][self as usize]
     }
 
     pub fn in_world(self) -> Option<Role> {
-        [Some(Role::Operator), Some(Role::Game), Some(Role::Creator), None][self as usize]
+        [Some(Role::Operator), Some(Role::Game), Some(Role::Creator), None, Some(Role::Login)][self as usize]
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct TokenHolder {
     pub role: TokenRole,
     pub name: Name,
+    #[serde(default, skip_serializing_if = "Regions::is_unscoped")]
+    pub regions: Regions,
+}
+
+impl TokenHolder {
+    pub fn new(role: TokenRole, name: Name) -> TokenHolder {
+        TokenHolder { role, name, regions: Regions::UNSCOPED }
+    }
+}
+
+/// The released records have only a role and a name, so in binary the regions follow the name and a space.
+impl Serialize for TokenHolder {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.regions.joined() {
+            _ if serializer.is_human_readable() => TokenHolder::serialize(self, serializer),
+            Some(regions) => (self.role, format_name!("{} {regions}", self.name)).serialize(serializer),
+            None => (self.role, &self.name).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for TokenHolder {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<TokenHolder, D::Error> {
+        if deserializer.is_human_readable() {
+            return TokenHolder::deserialize(deserializer);
+        }
+        let (role, name) = <(TokenRole, Name)>::deserialize(deserializer)?;
+        let Some((name, regions)) = name.split_once(' ') else { return Ok(TokenHolder::new(role, name)) };
+        Ok(TokenHolder {
+            role,
+            name: name.into(),
+            regions: Regions::of(regions.split(',')).map_err(de::Error::custom)?,
+        })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -188,7 +188,7 @@ impl<'a> Arguments<'a> {
     fn offer(self, context: &mut Context, slot: Slot) -> Result<Offer, Error> {
         let [give, want] = self.fields(slot, "opts.offer", ["give", "want"])?;
         let mut side = |slot: Option<Slot>, what| slot.map_or(Ok(Items::NONE), |slot| self.items(context, slot, what));
-        Ok(Offer { give: side(give, "opts.offer.give")?, want: side(want, "opts.offer.want")? })
+        Ok(Offer::new(side(give, "opts.offer.give")?, side(want, "opts.offer.want")?))
     }
 
     #[inline(always)]

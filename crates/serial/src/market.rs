@@ -112,7 +112,7 @@ pub fn opening_state() -> Json {
 }
 
 fn event(name: &str, args: Json, offerer: Option<&Name>) -> Op {
-    let offer = Offer { give: Items::of([(COINS, HIGHEST_PRICE as u64), (APPLES, 1)]), want: Items::NONE };
+    let offer = Offer::new(Items::of([(COINS, HIGHEST_PRICE as u64), (APPLES, 1)]), Items::NONE);
     Op::Event {
         name: name.into(),
         args: Packed::from_json(&args),

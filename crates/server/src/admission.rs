@@ -101,7 +101,7 @@ mod tests {
     fn a_creators_oldest_client_makes_room_and_no_one_elses() {
         let tokens = Arc::new(Tokens::new(b"secret"));
         let operator = tokens.check(&tokens.root()).unwrap();
-        let of = |name: &str| Grant { holder: Principal { role: Role::Creator, name: name.into() }, ..operator };
+        let of = |name: &str| Grant { holder: Principal::new(Role::Creator, name.into()), ..operator };
         let mut admission = Admission::new(tokens);
         assert!((0..100).all(|client| admission.admit(client, operator.clone()).is_none()));
         assert_eq!(admission.admit(100, of("bo")), None);

@@ -34,7 +34,7 @@ return place
 "#;
 
 fn calls(work: &str, count: usize, avatars: usize) -> Vec<Call> {
-    let offer = Offer { give: Items::of([("coins", 10)]), want: Items::of([("apple", 1)]) };
+    let offer = Offer::new(Items::of([("coins", 10)]), Items::of([("apple", 1)]));
     let call = |index: usize| {
         let avatar = index * 7_919 % avatars;
         let (place, avatar): (Name, Name) =

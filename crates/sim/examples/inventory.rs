@@ -24,7 +24,7 @@ fn purchase_us(kinds: usize, name_bytes: usize) -> f64 {
         cluster.create(&format!("a{buyer}"), None, json!({}), &items).unwrap();
         cluster.create(&format!("r{buyer}:stall"), Some("stall"), json!({}), &[("pear", 1_000_000)]).unwrap();
     }
-    let offer = Offer { give: Items::of([("coins", 10)]), want: Items::of([("pear", 1)]) };
+    let offer = Offer::new(Items::of([("coins", 10)]), Items::of([("pear", 1)]));
     let round = |_| {
         let started = Instant::now();
         let buy = |buyer| event_op("buy", json!(null), Some(&format!("a{buyer}")), Some(offer.clone()));

@@ -102,7 +102,7 @@ impl Errands<'_> {
         self.ask(buyer, event_op("run", json!({ "tag": 0 }), None, None))?;
         self.cluster.run_for(SECOND / 3);
         steps.as_array_mut().into_iter().flatten().enumerate().for_each(|(tag, step)| step["tag"] = tag.into());
-        let offer = Offer { give: coins(3), want: Items::NONE };
+        let offer = Offer::new(coins(3), Items::NONE);
         let event = event_op("run", json!({ "tag": 0, "steps": steps }), Some(buyer), Some(offer));
         let Reply::Result { result, .. } = self.ask(stall, event)? else { return Err("an event got no result".into()) };
         let notes: Vec<Json> = serde_json::from_value(result.to_json()).map_err(|error| error.to_string())?;

@@ -3,6 +3,7 @@
 //! Whatever concerns an object goes through the client library, which already finds owners and resends safely. Only
 //! what a node's gateway gathers (logs, status and tokens) is asked over HTTP.
 
+mod avatars;
 mod backup;
 mod deploy;
 mod doubt;
@@ -53,6 +54,8 @@ pub enum Command {
     Write(With<objects::Write>),
     /// Move items between two objects, all or nothing
     Transfer(With<objects::Transfer>),
+    /// Print where an avatar is, or log it in, hand it over or log it out
+    Avatar(With<avatars::Args>),
     /// Remove an object
     Delete(With<objects::Delete>),
     /// Print the ids of a region's objects
@@ -206,6 +209,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::Watch(with) => with.run(objects::watch),
         Command::Write(with) => with.change(|it| &it.target.once, objects::write),
         Command::Transfer(with) => with.change(|it| &it.target.once, objects::transfer),
+        Command::Avatar(with) => with.change(|it| &it.once, avatars::run),
         Command::Delete(with) => with.change(|it| &it.target.once, objects::delete),
         Command::List(with) => with.run(objects::list),
         Command::Transfers(with) => with.run(objects::transfers),

@@ -48,9 +48,13 @@ pub(super) struct Target {
 
 impl Target {
     async fn change(self, op: Op, common: &Common) -> anyhow::Result<()> {
+        self.change_in_stay(op, None, common).await
+    }
+
+    async fn change_in_stay(self, op: Op, stay: Option<u64>, common: &Common) -> anyhow::Result<()> {
         // An owner would take a script's own id, and answer as to a deploy.
         check_id(&self.id)?;
-        let call = common.call(&self.id, op);
+        let call = common.call(&self.id, op).stay(stay);
         let (id, verb) = (self.id, if matches!(call.op, Op::Delete) { "was deleted" } else { "is" });
         match self.once.request(&common.client().await?, call).await? {
             Reply::Result { result, version } => {
@@ -112,6 +116,9 @@ pub struct Send {
     /// The avatar who acts (game servers and operators only)
     #[arg(long, value_name = "ID")]
     avatar: Option<Name>,
+    /// Apply only during this stay of the avatar; a token with regions must give it
+    #[arg(long, value_name = "N")]
+    stay: Option<u64>,
     /// Offer the handler at most this much of the avatar's; may be repeated
     #[arg(long, value_name = "ITEM=N", value_parser = parse_count, requires = "avatar")]
     give: Vec<Count>,
@@ -121,9 +128,9 @@ pub struct Send {
 }
 
 pub async fn send(args: Send, common: &Common) -> anyhow::Result<()> {
-    let Send { target, event, args, avatar, give, want } = args;
-    let offer = (!give.is_empty()).then(|| Offer { give: items(&give), want: items(&want) });
-    target.change(Op::Event { name: event, args: args.unwrap_or_default(), avatar, offer }, common).await
+    let Send { target, event, args, avatar, stay, give, want } = args;
+    let offer = (!give.is_empty()).then(|| Offer::new(items(&give), items(&want)));
+    target.change_in_stay(Op::Event { name: event, args: args.unwrap_or_default(), avatar, offer }, stay, common).await
 }
 
 #[derive(clap::Args)]
@@ -144,6 +151,9 @@ pub struct Write {
     /// Fail with `conflict` unless the object is at this version
     #[arg(long, value_name = "VERSION")]
     if_version: Option<u64>,
+    /// Apply only during this stay of the avatar; a token with regions must give it
+    #[arg(long, value_name = "N")]
+    stay: Option<u64>,
     /// Items to make (operators only); may be repeated
     #[arg(long, value_name = "ITEM=N", value_parser = parse_count)]
     mint: Vec<Count>,
@@ -159,9 +169,9 @@ pub fn write_op(supply: Supply) -> Op {
 }
 
 pub async fn write(args: Write, common: &Common) -> anyhow::Result<()> {
-    let Write { target, set, add, if_version, mint, burn } = args;
+    let Write { target, set, add, if_version, stay, mint, burn } = args;
     let write = protocol::Write { set: set.unwrap_or_default(), add: add.unwrap_or_default(), if_version };
-    target.change(write_op(Supply { write, mint: items(&mint), burn: items(&burn) }), common).await
+    target.change_in_stay(write_op(Supply { write, mint: items(&mint), burn: items(&burn) }), stay, common).await
 }
 
 #[derive(clap::Args)]

@@ -7,8 +7,9 @@ use crate::terminal::{is_output_lost, note_only_reads, say_json, say_table, time
 use anyhow::Context;
 use lanternfall_client::{ClusterFile, ClusterNode};
 use lanternfall_gateway::claims_of;
+use lanternfall_model::presence::Regions;
 use lanternfall_model::protocol::Key;
-use lanternfall_model::tokens::TokenRole;
+use lanternfall_model::tokens::{TokenHolder, TokenRole};
 use lanternfall_model::{Code, Error};
 use lanternfall_server::credentials::Credentials;
 use lanternfall_server::files::write_private;
@@ -19,7 +20,7 @@ use std::path::{Path, PathBuf};
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   export LANTERNFALL_TOKEN=$(lanternfall token creator mia)
-  lanternfall token game north --client-file north.json
+  lanternfall token game north --regions 'north-*' --client-file north.json
   lanternfall token rotate 0000000000000000")]
 pub struct Args {
     #[command(subcommand)]
@@ -33,7 +34,15 @@ enum Action {
     /// Make a token for a creator, who has their own scripts, objects and logs
     Creator(New),
     /// Make a token for a game server, which speaks for avatars
-    Game(New),
+    Game {
+        #[command(flatten)]
+        new: New,
+        /// Reach only these regions and the avatars in them, like 'north-*,plaza' [default: every object and avatar]
+        #[arg(long, value_name = "PATTERNS", value_delimiter = ',')]
+        regions: Option<Vec<String>>,
+    },
+    /// Make a token for a login service, which makes avatars and places them in regions
+    Login(New),
     /// Make a token that may do anything
     Operator(New),
     /// Make a token that can only read /metrics
@@ -82,9 +91,14 @@ pub struct Made {
 
 pub async fn run(Args { action, once }: Args, common: &Common) -> anyhow::Result<()> {
     let key = &once.lasting();
+    let regions = match &action {
+        Action::Game { regions: Some(patterns), .. } => Regions::of(patterns)?,
+        _ => Regions::UNSCOPED,
+    };
     let (role, New { name, delivery }) = match action {
         Action::Creator(new) => (TokenRole::Creator, new),
-        Action::Game(new) => (TokenRole::Game, new),
+        Action::Game { new, .. } => (TokenRole::Game, new),
+        Action::Login(new) => (TokenRole::Login, new),
         Action::Operator(new) => (TokenRole::Operator, new),
         Action::Metrics(new) => (TokenRole::Metrics, new),
         Action::List => return list(common),
@@ -94,7 +108,7 @@ pub async fn run(Args { action, once }: Args, common: &Common) -> anyhow::Result
     };
     let made: Made = common
         .http()?
-        .post("/v1/tokens", &json!({ "role": role, "name": name }), key)
+        .post("/v1/tokens", &json!(TokenHolder { role, name: name.into(), regions }), key)
         .map_err(|failure| doubt::naming_in(key, failure))?;
     common.answer(&made, &made.token);
     delivery.write(&made, common)
@@ -153,6 +167,8 @@ fn list(common: &Common) -> anyhow::Result<()> {
     let row = |token: &Json| {
         let [id, role, name, maker] =
             ["id", "role", "name", "made_by"].map(|it| token[it].as_str().unwrap_or("-").into());
+        let regions = Regions::deserialize(&token["regions"]).ok().and_then(|regions| regions.joined());
+        let name = if let Some(regions) = regions { format!("{name} ({regions})") } else { name };
         [id, role, name, maker, token["unix_ms"].as_u64().map_or("-".into(), time)]
     };
     say_table(["ID", "ROLE", "NAME", "MADE BY", "MADE AT"], tokens.iter().map(row));

@@ -21,6 +21,7 @@ mod library;
 mod metrics;
 mod objects;
 mod openapi;
+mod presence;
 mod privacy;
 mod regions;
 mod restores;

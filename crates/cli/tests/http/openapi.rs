@@ -66,6 +66,8 @@ fn every_documented_operation_answers_as_documented() {
         ("get", "/v1/regions/{region}/watch", "/v1/regions/r/watch", ""),
         ("get", "/v1/regions/{region}/objects", "/v1/regions/r/objects", ""),
         ("post", "/v1/regions/{region}/announce", "/v1/regions/r/announce", r#"{"ids": ["ann"]}"#),
+        ("put", "/v1/avatars/{id}/region", "/v1/avatars/ann/region", r#"{"region": "r", "from": null}"#),
+        ("get", "/v1/avatars/{id}/region", "/v1/avatars/ann/region", ""),
         ("get", "/v1/logs", "", ""),
         ("get", "/v1/logs/watch", "", ""),
         ("get", "/v1/usage", "", ""),

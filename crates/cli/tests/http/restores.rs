@@ -17,8 +17,16 @@ const PURSES: usize = 30_000;
 
 fn row(id: &str, creator: &str, deposit: u64) -> Row {
     let (creator, state) = (creator.into(), Packed::from_json(&json!({ "deposit": deposit })));
-    let object =
-        Object { creator, script: None, state, items: Items::NONE, version: 1, state_version: None, life: None };
+    let object = Object {
+        creator,
+        script: None,
+        state,
+        items: Items::NONE,
+        version: 1,
+        state_version: None,
+        life: None,
+        stay: None,
+    };
     Row { id: id.into(), object, plans: None, holds: Vec::new() }
 }
 

@@ -46,7 +46,7 @@ fn price() -> Items {
 }
 
 fn visit(name: &str, buyer: Name, args: Json) -> Op {
-    let offer = (args["cheat"] != "no_offer").then(|| Offer { give: price(), want: apple() });
+    let offer = (args["cheat"] != "no_offer").then(|| Offer::new(price(), apple()));
     Op::Event { name: name.into(), args: Packed::from_json(&args), avatar: Some(buyer), offer }
 }
 

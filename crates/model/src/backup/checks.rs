@@ -77,6 +77,7 @@ impl Object {
         self.script.iter().try_for_each(|script| check_name("script", script))?;
         require(matches!(self.state.value(), Value::Map(_) | Value::Nil), "state must be a table of named fields")?;
         self.state.check_saved("state").and(self.items.check_saved("items"))?;
+        self.stay.iter().try_for_each(|stay| crate::presence::check_bare("region", &stay.region))?;
         require(self.version < NUMBER_END, "the version is too large")
     }
 }

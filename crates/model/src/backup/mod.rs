@@ -222,6 +222,8 @@ pub struct Object {
     /// The low bits of the version that it was made at. Without them, none of the transfers counts as its own.
     #[serde(default)]
     pub life: Option<u32>,
+    #[serde(default)]
+    pub stay: Option<Box<crate::presence::Stay>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ const PAY: &str = "world.trade({ with = 'ada', take = { coins = 10 }, give = { d
 
 fn rig(body: &str, want: Items) -> Rig {
     let mut rig = Rig::new(&body.replace("PAY", PAY), json!({}));
-    rig.event.offer = Some(Offer { give: Items::of([("coins", 10)]), want });
+    rig.event.offer = Some(Offer::new(Items::of([("coins", 10)]), want));
     rig
 }
 

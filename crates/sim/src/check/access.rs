@@ -13,7 +13,7 @@ pub fn is_forbidden(plan: &Plan, tag: Tag) -> bool {
         return matches!(&step.action, Action::Write { id, .. } if plan.creator_of(id) != plan.creator_of(&step.host));
     }
     let sending = plan.sendings.iter().find(|sending| sending.tag == tag).expect("a client sends it");
-    let Principal { role, name } = &plan.holders[sending.client];
+    let Principal { role, name, .. } = &plan.holders[sending.client];
     let is_own = || *role == Role::Creator && plan.creator_of(&step.host) == name;
     let is_avatar = || !step.host.contains(':') && plan.creator_of(&step.host) == OPERATOR;
     let is_allowed = match (role, &step.action) {
@@ -40,7 +40,7 @@ pub fn check(history: &History) -> Verdict {
         let (Some(shown), creator) = (sight.shows_secret, plan.creator_of(&sight.object)) else { continue };
         let is_right = match &sight.by {
             Party::Client(client) => {
-                let Principal { role, name } = history.cluster.holder(*client);
+                let Principal { role, name, .. } = history.cluster.holder(*client);
                 shown == (*role == Role::Operator || (*role == Role::Creator && name == creator))
             }
             Party::Object(reader) => plan.ghosts.contains(reader) || shown == (plan.creator_of(reader) == creator),

@@ -144,7 +144,7 @@ impl Driver {
             85..95 => event("switch", json!(badge), None),
             95..98 => event("ring", json!(badge), None),
             98 => event("read", json!(true), None),
-            _ => event("buy", json!(badge), Some(Offer { give: Items::of([("coins", 1)]), want: Items::NONE })),
+            _ => event("buy", json!(badge), Some(Offer::new(Items::of([("coins", 1)]), Items::NONE))),
         };
         let game_server = 1 + at as usize % (cluster.clients().len() - 1);
         (cluster.submit(game_server, call), badge)

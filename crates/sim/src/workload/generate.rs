@@ -465,7 +465,7 @@ impl Generator<'_> {
         let count = self.rng.usize(..5).saturating_sub(3);
         let mut steps = self.steps(stall, tag, NESTING, count);
         let (price, wanted) = (self.price(), if self.chance(0.3) { self.price() } else { Items::NONE });
-        let mut offer = Offer { give: price.clone(), want: wanted.clone() };
+        let mut offer = Offer::new(price.clone(), wanted.clone());
         let tries = if self.chance(0.15) { 2 } else { 1 };
         let together = (tries > 1 && self.rng.bool()).then(|| self.plan.add(stall, Some(tag), Action::Mark));
         let mut trades = Vec::new();

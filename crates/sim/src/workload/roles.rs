@@ -16,7 +16,7 @@ impl Plan {
             actor.creator = [OPERATOR, CREATORS[0], CREATORS[0], CREATORS[1]][rng.usize(..4)].into();
         }
         let others = [(Role::Game, "game"), (Role::Creator, CREATORS[0]), (Role::Creator, CREATORS[1])]
-            .map(|(role, name)| Principal { role, name: name.into() });
+            .map(|(role, name)| Principal::new(role, name.into()));
         // Two sessions each, since a key belongs to its holder.
         self.holders.extend(others.iter().chain(&others).cloned());
         let mut clients = Vec::new();
@@ -54,7 +54,7 @@ impl Plan {
 
     pub fn clients_of_creator(&self, creator: &str) -> Vec<ClientIndex> {
         let role = if creator == OPERATOR { Role::Operator } else { Role::Creator };
-        self.clients_of(&Principal { role, name: creator.into() })
+        self.clients_of(&Principal::new(role, creator.into()))
     }
 
     /// For an actor, or an object that one has spawned.

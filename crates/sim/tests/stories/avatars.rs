@@ -69,7 +69,7 @@ const BOOTHS: [&str; 2] = ["fair:booth", "mascot:booth"];
 /// As a release could make it.
 fn fair() -> Cluster {
     let mut cluster = Cluster::ready(Setup { makes_bare_names: true, ..Setup::new(5, 1) });
-    let mia = cluster.add_client(Principal { role: Role::Creator, name: "mia".into() }, false);
+    let mia = cluster.add_client(Principal::new(Role::Creator, "mia".into()), false);
     let deploy = cluster.submit(mia, Call::new(script_object_id("mia", "booth"), Op::Deploy { source: BOOTH.into() }));
     cluster.wait(deploy).unwrap();
     cluster.deploy("booth", BOOTH).unwrap();
@@ -82,7 +82,7 @@ fn fair() -> Cluster {
 }
 
 fn begin(cluster: &mut Cluster, booth: &str, handler: &str, avatar: &str) -> RequestId {
-    let game = cluster.add_client(Principal { role: Role::Game, name: "north".into() }, false);
+    let game = cluster.add_client(Principal::new(Role::Game, "north".into()), false);
     cluster.submit(game, Call::new(booth, event_op(handler, json!(null), Some(avatar), None)))
 }
 

@@ -60,7 +60,7 @@ impl Yard {
     }
 
     fn game(&mut self) -> ClientIndex {
-        self.cluster.add_client(Principal { role: Role::Game, name: "north".into() }, false)
+        self.cluster.add_client(Principal::new(Role::Game, "north".into()), false)
     }
 
     fn keyed(&mut self, client: ClientIndex, id: &str, op: Op, key: &str) -> Outcome {

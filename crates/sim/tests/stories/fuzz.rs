@@ -92,7 +92,7 @@ impl Chaos {
                 Op::Write(Write { add, if_version, ..Write::default() })
             }
             14..18 => {
-                let (avatar, offer) = (Some(self.id(rng)), Some(Offer { give: coins, want: Items::NONE }));
+                let (avatar, offer) = (Some(self.id(rng)), Some(Offer::new(coins, Items::NONE)));
                 Op::Event { name: "go".into(), args: Packed::NIL, avatar, offer }
             }
             _ => event("go", json!([1, { "two": "2" }])),
@@ -131,6 +131,7 @@ impl Chaos {
                     later_ms: timeout_ms / 2,
                     is_first_try: timeout_ms % 2 == 0,
                     relay: [Relay::None, Relay::First(1), Relay::Second(1)][timeout_ms as usize % 3],
+                    stay: None,
                 };
                 let [seq, heard] = [0, 20].map(|behind| (head.after + rng.u64(..4)).saturating_sub(behind));
                 let (seq, born_ms, extra) = (number(rng, seq), number(rng, clock_ms), Some(Box::new(extra)));
@@ -198,7 +199,7 @@ fn no_client_frame_stops_a_node_makes_coins_or_shows_a_private_field() {
         let (mut head, clock_ms) = chaos.plaza.batch();
         let holders = [(Role::Creator, "mallory"), (Role::Game, "alice")];
         let clients =
-            holders.map(|(role, name)| chaos.plaza.cluster.add_client(Principal { role, name: name.into() }, true));
+            holders.map(|(role, name)| chaos.plaza.cluster.add_client(Principal::new(role, name.into()), true));
         chaos.plaza.cluster.intercept(move |packet| {
             if !clients.iter().any(|client| packet.to == Address::Client(*client)) {
                 return Fate::Pass;

@@ -173,7 +173,7 @@ fn a_stream_of_readers_does_not_starve_a_writer() {
 #[test]
 fn goods_in_escrow_are_neither_counted_nor_spent_by_others() {
     let mut shop = Shop::new(&[]);
-    let (buyer, offer) = (shop.buyer(0), Offer { give: Items::of([("coins", 10)]), want: Items::NONE });
+    let (buyer, offer) = (shop.buyer(0), Offer::new(Items::of([("coins", 10)]), Items::NONE));
     let holder = shop.begin_holder(event_op("escrow", json!(null), Some(&buyer), Some(offer)));
     let (till, tip) = (shop.begin(event("till", json!(null))), shop.begin(event("tip", json!(null))));
     shop.assert_waits(tip);
@@ -186,7 +186,7 @@ fn goods_in_escrow_are_neither_counted_nor_spent_by_others() {
 fn two_trades_under_way_do_not_both_count_on_the_goods_beside_an_escrow() {
     for rivals in [["treat_and_tip", "treat_and_tip"], ["treat_and_tip", "tip"], ["tip", "treat_and_tip"]] {
         let mut shop = Shop::new(&[("coins", 10), ("pearl", 9)]);
-        let (buyer, offer) = (shop.buyer(0), Offer { give: Items::of([("coins", 10)]), want: Items::NONE });
+        let (buyer, offer) = (shop.buyer(0), Offer::new(Items::of([("coins", 10)]), Items::NONE));
         let holder = shop.begin_holder(event_op("escrow", json!(null), Some(&buyer), Some(offer)));
         let sent = rivals.map(|name| shop.begin(event(name, json!(null))));
         shop.cluster.run_for(500 * MS);
@@ -220,7 +220,7 @@ fn a_rival_for_the_last_goods_runs_wholly_after_the_handler_that_has_them() {
 #[test]
 fn a_restock_runs_wholly_after_a_handler_that_found_no_goods() {
     let mut shop = Shop::new(&[]);
-    let (buyer, offer) = (shop.buyer(0), Offer { give: Items::of([("coins", 10)]), want: Items::NONE });
+    let (buyer, offer) = (shop.buyer(0), Offer::new(Items::of([("coins", 10)]), Items::NONE));
     let payer = shop.begin_holder(event("apologise", json!(null)));
     let rival = shop.begin(event_op("collect", json!(null), Some(&buyer), Some(offer)));
     shop.assert_waits(rival);
@@ -514,7 +514,7 @@ fn rivals_for_the_last_pearl_hear_that_it_is_gone_though_a_holder_comes_between(
 fn a_bid_that_waits_for_a_holder_gives_its_bidders_coins_up_to_another_trade() {
     let mut shop = Shop::new(&[]);
     let (bidder, coins) = (shop.buyer(0), Items::of([("coins", 10)]));
-    let offer = Offer { give: coins.clone(), want: Items::NONE };
+    let offer = Offer::new(coins.clone(), Items::NONE);
     shop.cluster.hold(|it| matches!(it, PeerMessage::Vote { .. }));
     let bid = shop.begin(event_op("auction", json!(null), Some(&bidder), Some(offer)));
     shop.cluster.await_held();

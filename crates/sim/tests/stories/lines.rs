@@ -31,7 +31,7 @@ fn touch(avatar: Option<&str>, read: &str, note: &str) -> Op {
 }
 
 fn buy(handler: &str, buyer: &str, lock: Option<&str>) -> Op {
-    event_op(handler, json!(lock), Some(buyer), Some(Offer { give: Items::of([("coins", 1)]), want: Items::NONE }))
+    event_op(handler, json!(lock), Some(buyer), Some(Offer::new(Items::of([("coins", 1)]), Items::NONE)))
 }
 
 impl Hall {

@@ -42,7 +42,7 @@ impl Fair {
         let (avatar, lost) = (booth(1, "avatar", &[("coins", 2)]), booth(7, "lost", &[]));
         let gates = [1, 2].map(|node| booth(node, "gate", &[("ticket", 9)]));
         cluster.hold(|message| matches!(message, PeerMessage::Vote { .. }));
-        let offer = Offer { give: Items::of([("coins", 1)]), want: Items::NONE };
+        let offer = Offer::new(Items::of([("coins", 1)]), Items::NONE);
         cluster.begin(&lost, event_op("sell", json!(null), Some(&avatar), Some(offer)));
         cluster.await_held();
         [7, 8].into_iter().for_each(|node| cluster.crash(node, Crash::PowerLoss));

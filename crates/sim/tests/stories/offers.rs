@@ -51,7 +51,7 @@ fn an_offer_pays_once_though_missing_goods_come_while_another_branch_trades() {
         cluster.create(&stall, Some("stall"), json!({}), &[("pear", 1)]).unwrap();
         let buyer = cluster.object_on(3, "buyer", &[("coins", 100)]);
         let depot = cluster.object_on(4, "depot", &[("apple", 1)]);
-        let offer = Offer { give: Items::of([("coins", 10)]), want: Items::NONE };
+        let offer = Offer::new(Items::of([("coins", 10)]), Items::NONE);
         let purchase = cluster.begin(&stall, event_op("buy", json!(null), Some(&buyer), Some(offer)));
         cluster.run_for(delay * MS);
         cluster.event(&depot, "give", json!({ "to": stall, "items": { "apple": 1 } })).unwrap();

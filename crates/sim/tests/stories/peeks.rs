@@ -73,7 +73,7 @@ fn the_first_peek_after_its_home_has_paused_does_not_wait_for_it() {
 /// If it `is_doomed`, its ways into the grid are machines 7 and 8. Otherwise one at least is another.
 fn creator_at_node_2(cluster: &mut Cluster, options: Options, is_doomed: bool) -> ClientIndex {
     loop {
-        let holder = Principal { role: Role::Creator, name: "mara".into() };
+        let holder = Principal::new(Role::Creator, "mara".into());
         let client = cluster.add_client_with(holder, false, Options { home: Some(2), ..options.clone() });
         cluster.run_for(10 * MS);
         if cluster.ways_of(client).iter().all(|way| [7, 8].contains(way)) == is_doomed {
@@ -118,7 +118,7 @@ fn peeks_of_several_lost_shards_leave_room_for_others_at_every_node_that_is_aske
     let mut cluster = world_of(Setup::new(9, 1));
     let sign = cluster.object_on(1, "sign", &[]);
     let lost = [5, 6, 7].map(|node| cluster.object_on(node, "lost", &[]));
-    let creator = Principal { role: Role::Creator, name: "mara".into() };
+    let creator = Principal::new(Role::Creator, "mara".into());
     let client = cluster.add_client_with(creator, false, Options::default());
     [7, 8].into_iter().for_each(|node| cluster.crash(node, Crash::PowerLoss));
     cluster.run_for(SECOND);

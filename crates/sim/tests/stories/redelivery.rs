@@ -416,7 +416,7 @@ fn the_sends_of_a_destroyed_object_are_its_creators_whoever_has_its_id() {
     post_notes(&mut cluster, &["r:note".into()]);
     let number = failures(&mut cluster, "r:note").failed[0].number;
     let ask = |cluster: &mut Cluster, name: &str, op| {
-        let client = cluster.add_client(Principal { role: Role::Creator, name: name.into() }, false);
+        let client = cluster.add_client(Principal::new(Role::Creator, name.into()), false);
         let request = cluster.submit(client, Call::new("r:note", Op::Failed(op)));
         cluster.wait(request)
     };
@@ -466,7 +466,7 @@ fn a_creator_or_an_operator_can_find_and_clear_all_that_destroyed_objects_have_l
         ship(&mut cluster, "r:desk", "no:one", "take", json!(["from one that is still there"]));
         cluster.fail_over("r:desk");
         let mut ask = |(role, name): (Role, &str), id: &str, op| {
-            let client = cluster.add_client(Principal { role, name: name.into() }, false);
+            let client = cluster.add_client(Principal::new(role, name.into()), false);
             let request = cluster.submit(client, Call::new(id, Op::Failed(op)));
             cluster.wait(request).unwrap()
         };

@@ -8,7 +8,7 @@ use lanternfall_model::{Code, OPERATOR, Principal, Role, script_object_id};
 #[test]
 fn a_deploy_that_a_release_took_is_known_when_it_is_resent() {
     let mut cluster = world();
-    let client = cluster.add_client(Principal { role: Role::Operator, name: OPERATOR.into() }, false);
+    let client = cluster.add_client(Principal::new(Role::Operator, OPERATOR.into()), false);
     let mut send = |op| {
         let call = Call::new(script_object_id(OPERATOR, "quest"), op).key(Key::Caller("first".into()));
         let request = cluster.submit(client, call);

@@ -267,6 +267,7 @@ fn a_world_that_is_half_restored_cannot_be_backed_up() {
         version: 1,
         state_version: None,
         life: None,
+        stay: None,
     };
     ask(&mut cluster, &"half".into(), Backup::Small(backup::Small::Object { object, is_dormant: true })).unwrap();
     for request in [Backup::Freeze { take: 1, ms: FREEZE_MS }, Backup::Capture { take: 1 }] {

@@ -150,7 +150,7 @@ fn a_creator_gets_the_operators_script_only_if_they_have_none() {
     for has_own in [false, true] {
         let mut cluster = world();
         let name = kept_on(&cluster, 3, "cleo", 1).remove(0);
-        let cleo = cluster.add_client(Principal { role: Role::Creator, name: "cleo".into() }, false);
+        let cleo = cluster.add_client(Principal::new(Role::Creator, "cleo".into()), false);
         let as_cleo = |cluster: &mut Cluster, id: &str, op| {
             let request = cluster.submit(cleo, Call::new(id, op));
             cluster.wait(request).unwrap();

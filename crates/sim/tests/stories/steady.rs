@@ -40,7 +40,7 @@ impl Shop {
     }
 
     fn send(&mut self, event: &str) -> RequestId {
-        let offer = Offer { give: Items::of([("coins", 1)]), want: Items::of([("apple", 1)]) };
+        let offer = Offer::new(Items::of([("coins", 1)]), Items::of([("apple", 1)]));
         let op = event_op(event, json!(null), Some(&self.ada), Some(offer));
         self.cluster.submit(0, Call::new(self.stall.clone(), op).timeout_ms(2_000))
     }
@@ -143,7 +143,7 @@ fn a_lane_whose_events_end_in_order_refuses_none_however_little_time_they_have()
     let mut shop = Shop::new(40 * MS);
     let send = |_| {
         shop.cluster.run_for(2 * MS);
-        let offer = Offer { give: Items::of([("coins", 1)]), want: Items::of([("apple", 1)]) };
+        let offer = Offer::new(Items::of([("coins", 1)]), Items::of([("apple", 1)]));
         let op = event_op("buy", json!(null), Some(&shop.ada), Some(offer));
         shop.cluster.submit(0, Call::new(shop.stall.clone(), op).timeout_ms(250))
     };

@@ -135,7 +135,7 @@ fn rivals_that_check_trade_and_record_in_a_store_need_no_lock() {
     let id = cluster.id_on(1, "office");
     cluster.create(&id, Some("vault"), json!({}), &[("apple", 100)]).unwrap();
     let buyers: Vec<_> = (0..12).map(|n| cluster.object_on(3, &format!("buyer{n}-"), &[("coins", 10)])).collect();
-    let offer = Offer { give: Items::of([("coins", 10)]), want: Items::NONE };
+    let offer = Offer::new(Items::of([("coins", 10)]), Items::NONE);
     let claim = |buyer: &Name| cluster.begin(&id, event_op("claim", json!(null), Some(buyer), Some(offer.clone())));
     let claims: Vec<_> = buyers.iter().map(claim).collect();
     let won = claims.into_iter().filter(|claim| cluster.wait_for_result(*claim).unwrap() == true).count();

@@ -41,7 +41,7 @@ impl Plaza {
         cluster.deploy("rogue", include_str!("rogue.luau")).unwrap();
         // A new owner takes shorter steps, and is more patient with a long queue.
         cluster.run_for(1_500 * MS);
-        let mallory = cluster.add_client(Principal { role: Role::Creator, name: "mallory".into() }, false);
+        let mallory = cluster.add_client(Principal::new(Role::Creator, "mallory".into()), false);
         Plaza { region: cluster.id_on(1, "plaza"), cluster, mallory }
     }
 

@@ -140,7 +140,7 @@ fn a_refused_destroy_counts_its_own_trade_as_done() {
         let pickup = shop.cluster.id_on(1, "pickup");
         shop.cluster.create(&pickup, Some("shop"), json!({}), &[("apple", apples)]).unwrap();
         shop.cluster.hold(|message| matches!(message, PeerMessage::Prepare(it) if !it.debit.is_empty()));
-        let offer = Offer { give: Items::of([("coins", 10)]), want: Items::NONE };
+        let offer = Offer::new(Items::of([("coins", 10)]), Items::NONE);
         shop.cluster.begin(&pickup, event_op("collect", json!(null), Some(&payer), Some(offer)));
         shop.cluster.await_held();
         let error = shop.cluster.call(&pickup, event_op("buy_last", json!(null), Some(&buyer), None)).unwrap_err();

@@ -226,7 +226,7 @@ fn a_call_is_answered_after_a_restore_though_its_senders_quota_of_keys_is_full()
 #[test]
 fn a_script_is_restored_past_the_limits_of_a_deploy_and_only_by_an_operator() {
     let mut cluster = Cluster::ready(Setup::new(4, 1));
-    let cleo = cluster.add_client(Principal { role: Role::Creator, name: "cleo".into() }, false);
+    let cleo = cluster.add_client(Principal::new(Role::Creator, "cleo".into()), false);
     let id = script_object_id("cleo", "land");
     let as_cleo = |cluster: &mut Cluster, op: Op| {
         let request = cluster.submit(cleo, Call::new(id.clone(), op));

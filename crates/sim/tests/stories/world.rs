@@ -20,7 +20,7 @@ pub fn world_of(setup: Setup) -> Cluster {
 }
 
 pub fn buy(buyer: &str, args: Json) -> Op {
-    let offer = Offer { give: Items::of([("coins", 10)]), want: Items::of([("apple", 1)]) };
+    let offer = Offer::new(Items::of([("coins", 10)]), Items::of([("apple", 1)]));
     event_op("buy", args, Some(buyer), Some(offer))
 }
 

@@ -6,6 +6,7 @@ pub mod answers;
 pub mod keys;
 pub mod refusing;
 pub mod sessions;
+pub mod stays;
 pub mod unheard;
 
 #[derive(Default)]
