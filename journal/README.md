@@ -95,5 +95,5 @@ One page for each design decision: the problem, the options with their numbers, 
 
 - Speed: [the baseline](runs/baseline.md), [figures up to 62b93f0](runs/figures-to-62b93f0.md), [the cost of the fixes since](runs/cost-of-fixes.md), [each feature](runs/feature-timing.md), [small pages](runs/cost-of-small-pages.md), [memory over an hour](runs/node-memory.md)
 - [The cost of the gate](runs/cost-of-the-gate.md), against 7cc21189
-- Scale: [from 32 to 2,000 nodes](runs/scale-runs.md), and [packets in the simulator](runs/simulated-scale.md)
+- Scale: [from 32 to 2,000 nodes](runs/scale-runs.md), [separate machines since 7cc21189](runs/separate-machines.md), and [packets in the simulator](runs/simulated-scale.md)
 - Promises: [the harness](runs/harness-runs.md), [the check of 62b93f0](runs/final-check.md), [later checks](runs/promise-checks.md), [open seeds](runs/open-seeds.md), [upgrades](runs/upgrade-check.md), [roles](runs/roles-pass.md), [tries of the fixes](runs/tries-of-the-fixes.md)

@@ -1,0 +1,42 @@
+# Runs on separate machines, since 7cc21189
+
+Each question was written down before its machines were borrowed. The machines are virtual, their network runs in tunnels on their own cores, and their processors differ by up to a factor of two.
+
+## Questions for ffeeafc5
+
+One host cannot answer these, since its packets are nearly free, its wires take no time, and it cannot lose power.
+
+1. Have beacons, the waiting beat and the quiet founding changed what a one-core machine serves, or its packets at a light load? 64 machines are the fewest with the study's rows and columns.
+2. Does the beat shorten on 16 eight-core machines at 80,000 events a second each, and does the p99 fall with it?
+3. Does a world in three zones, 2 ms apart, fail no request when one zone is cut off and loses power?
+4. Does a rolling restart of 16 machines at 70% of their peak fail no request?
+
+### Answers
+
+One run of each, with the standard mix, TLS and one-core servers. They cost 7 core-hours. ffeeafc5 was built without link-time optimisation and 7cc21189 with it, which is worth about a tenth.
+No answer was wrong. Question 2 was put off until the turn had been rebuilt.
+
+**1. No.** On 64 machines with two nodes each, ffeeafc5 and then 7cc21189:
+
+| Events a second for each machine | Errors, % | µs an event | Packets a second for each machine | Worst p50; p99, ms | Takeovers |
+|---|---|---|---|---|---|
+| 100 | 0, 0 | 1,919, 1,707 | 2,307, 2,671 | 58, 58; 124, 113 | 4, 2 |
+| 5,000 | 0.25, 0.02 | 69, 66 | 1,955, 2,039 | 111, 101; 326, 216 | 35, 9 |
+| 10,000 | 6.2, 2.6 | 45, 40 | 1,571, 1,733 | 186, 157 | 92, 62 |
+| 15,000 | 17, 11 | 33, 32 | 1,617, 1,551 | 246, 246 | 0, 73 |
+
+Sixteen machines with one node each served 10,000 a second each with no error, at 31 µs. At 15,000, 20,000 and 26,000 they refused 0.3, 1.3 and 4.2%, at 24, 19 and 15.5 µs.
+So refusals begin far below the peak, and come with takeovers that no fault has caused.
+
+**3. Two times of three.** Fifteen machines took 75,000 events a second, and the least round trip was 2 ms.
+
+| Fault | Longest wait at the failover | Errors |
+|---|---|---|
+| A zone is cut off, loses power, and is back after 11 s | 580 ms | None |
+| 18 s later another loses power for 8 s | 727 ms | From its fifth second to its end, exactly half of all requests. The driver has two clients. Then 11,000 refusals as the zone caught up. |
+| The third loses power for 16 s | 647 ms | None |
+
+The harness ran beside the first two, and its checks of 180,310 requests held. Its closing backup did not run, since the kit lacked the program in the place where it looks.
+
+**4. No.** At 160,000 a second, which is 40% of the most that was answered, 37,181 of 11.8 million requests got `overloaded`. They followed two waits of 0.9 and 1.2 s, and the clients refused nine in ten of them themselves.
+Machines restarted 4 s apart, and some took 6 s to be ready.
