@@ -26,3 +26,16 @@ as it loads a chunk, from the thread's globals and not the chunk's, so every cal
 
 `deploy` runs the whole of `check`. The cluster does not, because a restore deploys too, and must accept whatever an earlier
 version accepted. A deploy over HTTP therefore gets only the tokenizer's refusals and the compiler's.
+
+## Folders
+
+Public Luau libraries keep their files in folders, end some in `.lua`, and begin at an `init` file. None of them could be used as it came.
+
+| Option | Why not |
+|---|---|
+| The deployer rewrites each path to a flat name | The stored source would no longer be what the creator wrote, and the console edits that source. |
+| The bundle lists what each file's paths mean | It is a new stored format, for what can be worked out. |
+| A module's name is its path from the script's folder, and each file's `require` knows its own name | Chosen. Released bundles, whose modules all lie beside the script, mean what they meant. |
+
+Luau lets `lib/init.luau` stand for `lib` itself, so its `./x` lies beside the folder and its `@self/x` inside. That made the choice cheap: a name need not say which of four files held it.
+One function resolves a path for the bundler, the engine, the check of sleeps and creators' tests. The check takes a path as meaning whatever it could from any file, since a file can hand its `require` on.

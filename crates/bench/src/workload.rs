@@ -3,7 +3,7 @@
 use crate::convert::{items, name, optional_name, pack, unpack};
 use anyhow::{Context, Result, bail, ensure};
 use lanternfall_model::protocol::{Create, ObjectView, Op, Outcome, Reply, Write};
-use lanternfall_model::source::{Bundler, modules};
+use lanternfall_model::source::{Bundler, module_file, modules};
 use lanternfall_model::{Name, Offer, Packed, ShardMap};
 use mlua::{Function, Lua, LuaString, Table, Value};
 use rand::{SeedableRng, rngs::SmallRng};
@@ -98,7 +98,7 @@ pub fn scripts(folder: &Path, objects: u64) -> Result<BTreeMap<String, String>> 
 fn with_modules(folder: &Path, name: &str, source: &str) -> Result<String> {
     let mut bundler = Bundler::new(name, source)?;
     while let Some(module) = bundler.wanted() {
-        bundler.add(Ok(&read_source(&folder.join(format!("{module}.luau")))?))?;
+        bundler.add(Ok(&read_source(&module_file(folder, &module))?))?;
     }
     Ok(bundler.finish())
 }

@@ -73,7 +73,11 @@ pub async fn deploy(
 async fn gather(caller: &Caller, script: &Name, mut bundler: Bundler) -> Result<String, Error> {
     while let Some(module) = bundler.wanted() {
         let id = script_object_id(caller.holder.creator().unwrap_or_default(), &module);
-        let text = match describe(caller, &id).await {
+        let deployed = match module.contains('/') {
+            true => Err(Code::NotFound.because("it lies in another folder, so deploy once with the command line")),
+            false => describe(caller, &id).await,
+        };
+        let text = match deployed {
             Err(absent) if absent.code == Code::NotFound => match describe(caller, script).await {
                 Ok(own) => {
                     modules(&own.source).find(|(name, _)| *name == module).map(|(_, text)| text.into()).ok_or(absent)

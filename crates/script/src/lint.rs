@@ -66,7 +66,7 @@ pub fn notes(source: &str) -> Vec<Finding> {
 
 fn unknown_globals(stack: Stack, unit: &Unit) -> Vec<Finding> {
     let uses = Chunk::read(&unit.bytecode).map(|chunk| scan::global_uses(&chunk)).unwrap_or_default();
-    let requires = source::requires(&source::tokens(unit.text));
+    let requires = source::requires(unit.module, &source::tokens(unit.text));
     let is_own = |name| uses.iter().any(|global| global.is_set && global.path[0] == name);
     let problem = |global: &scan::GlobalUse| match global.path[0] {
         "require" if requires.iter().any(|(line, _)| *line == global.line) => None,

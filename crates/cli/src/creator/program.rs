@@ -24,12 +24,12 @@ pub struct Problem<'a> {
 }
 
 impl Program {
-    /// Its modules are beside `source.path`.
+    /// Its modules' paths start from the folder of `source.path`.
     pub fn new(name: &str, source: Source) -> Program {
         let mut files = vec![(name.to_owned(), source)];
         let bundle = Bundler::new(name, &files[0].1.text).and_then(|mut bundler| {
             while let Some(module) = bundler.wanted() {
-                match Source::read(&files[0].1.path.with_file_name(format!("{module}.luau"))) {
+                match files[0].1.read_module(&module) {
                     Ok(file) => bundler.add(Ok(&files.push_mut((module.into(), file)).1.text))?,
                     Err(cause) => bundler.add(Err(Code::NotFound.because(format!("{cause:#}"))))?,
                 }

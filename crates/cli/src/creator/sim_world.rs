@@ -236,7 +236,7 @@ impl SimWorld {
 
     fn deploy(&mut self, name: Name, source: Option<String>) -> Result<(), Error> {
         check_name("script", &name)?;
-        let path = self.folder.join(format!("{name}.luau"));
+        let path = lanternfall_model::source::module_file(&self.folder, &name);
         let source = match source {
             Some(text) => Source { path, text },
             None => Source::read(&path).map_err(|cause| Code::NotFound.because(format!("{cause:#}")))?,

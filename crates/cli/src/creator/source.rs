@@ -3,7 +3,7 @@
 use crate::terminal::escaped;
 use anyhow::Context;
 use console::style;
-use lanternfall_model::source::tidy;
+use lanternfall_model::source::{module_file, tidy};
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
 
@@ -45,6 +45,10 @@ impl Source {
     pub fn read(path: &Path) -> anyhow::Result<Source> {
         let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
         Ok(Source { path: path.to_owned(), text: tidy(&text) })
+    }
+
+    pub fn read_module(&self, module: &str) -> anyhow::Result<Source> {
+        Source::read(&module_file(&self.path.with_file_name(""), module))
     }
 
     /// Splits Luau's `chunk:line: text` into the line and the text.

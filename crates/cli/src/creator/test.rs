@@ -148,14 +148,16 @@ impl Loaded {
                 Err(error) => Ok((mlua::Value::Nil, values::from_json(lua, &serde_json::json!(error))?)),
             }
         })?;
-        let beside = source.path.clone();
-        let load = lua.create_function(move |lua, name: String| {
-            let module = Source::read(&beside.with_file_name(format!("{name}.luau")));
-            let module = module.map_err(|cause| mlua::Error::runtime(format!("{cause:#}")))?;
-            lua.load(module.text).set_name(format!("={name}")).into_function()
+        let resolve = lua.create_function(|_, (asker, path): (Option<String>, String)| {
+            Ok(lanternfall_model::source::resolve(asker.as_deref(), &path))
+        })?;
+        let test = source.clone();
+        let load = lua.create_function(move |lua, (name, globals): (String, Table)| {
+            let module = test.read_module(&name).map_err(|cause| mlua::Error::runtime(format!("{cause:#}")))?;
+            lua.load(module.text).set_name(format!("={name}")).set_environment(globals).into_function()
         })?;
         let (tests, run): (Table, Function) =
-            lua.load(include_str!("test_prelude.luau")).set_name("=sim").call((step, load))?;
+            lua.load(include_str!("test_prelude.luau")).set_name("=sim").call((step, resolve, load))?;
         let file = source.path.display();
         lua.load(&source.text)
             .set_name(format!("={CHUNK}"))

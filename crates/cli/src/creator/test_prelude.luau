@@ -1,7 +1,9 @@
 -- The globals of a test file. `step` does one thing in the simulated world, and returns `value, error`.
--- `load_module` compiles a file beside the test.
+-- `resolve` gives the name of the module that a path means, and `load_module` compiles its file.
 --# selene: allow(global_usage)
-local step: (call: { [string]: any }) -> (any, any), load_module: (name: string) -> () -> any = ...
+type Resolve = (asker: string?, path: string) -> string?
+type Load = (name: string, globals: any) -> () -> any
+local step: (call: { [string]: any }) -> (any, any), resolve: Resolve, load_module: Load = ...
 
 local tests: { { name: string, body: () -> ...any } } = {}
 
@@ -93,14 +95,16 @@ function _G.print(...: any)
 end
 
 local modules: { [string]: any } = {}
-function _G.require(path: string): any
-    assert(string.sub(path, 1, 2) == "./", 'write require("./name")')
-    local name = string.sub(path, 3)
-    if modules[name] == nil then
-        modules[name] = load_module(name)()
+local function require_in(asker: string?): (path: string) -> any
+    return function(path: string): any
+        local name = assert(resolve(asker, path), 'write require("./name")')
+        if modules[name] == nil then
+            modules[name] = load_module(name, setmetatable({ require = require_in(name) }, { __index = _G, __newindex = _G }))()
+        end
+        return modules[name]
     end
-    return modules[name]
 end
+_G.require = require_in(nil)
 
 local sim: { [string]: (...any) -> any } = {}
 _G.sim = sim

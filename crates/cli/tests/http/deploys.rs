@@ -51,3 +51,35 @@ fn a_resent_deploy_gets_its_first_answer_whatever_has_become_of_its_module() {
     assert_eq!(operator.keyed("second").send("PUT /v1/scripts/quest", QUEST).failure().1, "limit");
     assert_eq!(operator.get("/v1/scripts/quest")["versions"], json!([first["hash"]]));
 }
+
+#[test]
+fn modules_in_folders_are_tested_deployed_and_kept_for_a_deploy_over_http() {
+    let (cluster, folder) = (world::start(), tempfile::tempdir().unwrap());
+    let shop = "local lib, words = require('./lib'), require('../shared/words')
+        return { quote = function() return `{lib.apple} {words.money}` end }";
+    let test = "test('quote', function()
+        sim.spawn('fair:shop', { script = 'shop' })
+        expect(sim.send('fair:shop', 'quote'), `{require('./lib').apple} coins`) end)";
+    for (file, text) in [
+        ("game/shop.lua", shop),
+        ("game/shop.test.luau", test),
+        ("game/lib/init.luau", "return require('@self/prices')"),
+        ("game/lib/prices.lua", "return { apple = #require('../../shared/words').money }"),
+        ("shared/words/init.lua", "return { money = 'coins' }"),
+    ] {
+        let file = folder.path().join(file);
+        std::fs::create_dir_all(file.parent().unwrap()).unwrap();
+        std::fs::write(file, text).unwrap();
+    }
+    let game = folder.path().join("game");
+    assert!(lanternfall().current_dir(&game).args(["test", "shop.test.luau"]).status().unwrap().success());
+    let deployed =
+        lanternfall().current_dir(&game).args(["deploy", "shop.lua", "--cluster"]).arg(cluster.path()).status();
+    assert!(deployed.unwrap().success());
+    let operator = Visitor::operator(&cluster, 1);
+    assert_eq!(operator.get("/v1/scripts/shop")["hash"], operator.send("PUT /v1/scripts/shop", shop).ok()["hash"]);
+    cluster.ok(1, "PUT", "/v1/objects/fair:shop", json!({ "script": "shop" }));
+    assert_eq!(cluster.ok(1, "POST", "/v1/objects/fair:shop/events/quote", "")["result"], "5 coins");
+    let other = operator.send("PUT /v1/scripts/other", "return require('./lib/prices')");
+    assert!(other.message().contains("deploy once with the command line"));
+}

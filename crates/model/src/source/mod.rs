@@ -4,15 +4,15 @@
 //! backs up and compiles only that text, so a module's code is fixed at deploy and running it needs no other server.
 //! Each module follows a line that starts with NUL, which no Luau source may hold, and comes after those that it requires.
 
+mod paths;
 mod tokens;
 
+pub use paths::{PATH_BYTES, check_module_name, module_file, resolve};
 pub use tokens::{Token, tokens};
 
-use crate::{Code, Error, Name, check_name, limits, whole};
+use crate::{Code, Error, Name, limits, whole};
 
 const MODULE_MARK: &str = "\0module ";
-/// What a module's name follows in a call of `require`.
-pub const MODULE_PREFIX: &str = "./";
 /// Deleting a script deploys this in its place.
 pub const DELETED_SOURCE: &str = "-- This script has been deleted.\nreturn {}\n";
 
@@ -31,8 +31,8 @@ pub fn modules(bundle: &str) -> impl Iterator<Item = (&str, &str)> {
     bundle.split(MODULE_MARK).skip(1).map(|module| module.split_once('\n').unwrap_or((module, "")))
 }
 
-/// The modules that a text names in calls like `require("./name")`, each with its line.
-pub fn requires<'a>(tokens: &[(u32, Token<'a>)]) -> Vec<(u32, &'a str)> {
+/// The modules that the module `asker`, or else the script, names in calls like `require("./name")`, each with its line.
+pub fn requires(asker: Option<&str>, tokens: &[(u32, Token)]) -> Vec<(u32, String)> {
     let required = |at: usize| match &tokens[at..] {
         _ if at > 0 && matches!(tokens[at - 1].1, Token::Sign(b'.' | b':')) => None,
         [
@@ -42,9 +42,7 @@ pub fn requires<'a>(tokens: &[(u32, Token<'a>)]) -> Vec<(u32, &'a str)> {
             (_, Token::Sign(b')')),
             ..,
         ]
-        | [(line, Token::Word("require")), (_, Token::Text(path)), ..] => {
-            Some((*line, path.strip_prefix(MODULE_PREFIX)?))
-        }
+        | [(line, Token::Word("require")), (_, Token::Text(path)), ..] => Some((*line, resolve(asker, path)?)),
         _ => None,
     };
     (0..tokens.len()).filter_map(required).collect()
@@ -101,8 +99,9 @@ impl Bundler {
             }
         }
         let mut wanted = Vec::new();
-        for (line, module) in requires(&tokens) {
-            check_name("module", module).map_err(|error| fault(error.code, &name, line, error.message))?;
+        let is_module = !self.open.is_empty();
+        for (line, module) in requires(is_module.then_some(&name), &tokens) {
+            check_module_name(&module).map_err(|error| fault(error.code, &name, line, error.message))?;
             wanted.push((line, Name::new(module)));
         }
         wanted.reverse();

@@ -5,7 +5,8 @@ use super::expressions::builtin;
 use super::flow::{Flow, Gap, GapKind, Use};
 use super::values::{Closure, Key, Place, Referent, TableId, Trend, Value, Values, symbol_of};
 use super::walk::{Exits, Waits, Walk};
-use lanternfall_model::source::MODULE_PREFIX;
+use lanternfall_model::source;
+use std::collections::BTreeSet;
 use std::{mem, ptr};
 
 /// A function that calls itself is followed this deep, so that one level can meet what the last has left.
@@ -180,9 +181,12 @@ impl<'t> Walk<'t> {
                 arguments.clone()
             }
             "require" => {
-                let module = first.key.text.and_then(|path| self.modules.get(path.strip_prefix(MODULE_PREFIX)?));
+                // One file can hand its `require` to another, so the path may start from any.
+                let askers = self.modules.keys().map(|module| Some(*module)).chain([self.loading, None]);
+                let meant: BTreeSet<_> = askers.filter_map(|asker| source::resolve(asker, first.key.text?)).collect();
+                let module = Value::any_of(meant.iter().filter_map(|name| self.modules.get(name.as_str()).cloned()));
                 let any_module = || Value::any_of(self.modules.values().cloned()).unwrap_or_default();
-                Values::of([module.cloned().unwrap_or_else(any_module)])
+                Values::of([module.unwrap_or_else(any_module)])
             }
             "setmetatable" => {
                 for table in first.tables().filter(|table| *table >= self.constant_tables) {

@@ -71,6 +71,7 @@ impl<'t> Walk<'t> {
     fn load(files: &'t [File]) -> Walk<'t> {
         let mut walk = Walk::default();
         for (file, File { module, code, .. }) in files.iter().enumerate() {
+            walk.loading = *module;
             let closure = Closure { function: code, scope: Scope(None), file };
             walk.handlers = walk.inline(closure, &Values::default()).get(0).clone();
             walk.modules.extend(module.map(|module| (module, walk.handlers.clone())));

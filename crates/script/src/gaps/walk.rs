@@ -71,6 +71,8 @@ pub struct Walk<'t> {
     /// The two outcomes that follow from a true `and`, or from a false `or`.
     pub conjunctions: BTreeMap<Outcome, [Outcome; 2]>,
     pub modules: BTreeMap<&'t str, Value<'t>>,
+    /// The module whose top-level code is being followed.
+    pub loading: Option<&'t str>,
     pub handlers: Value<'t>,
 
     pub faults: Vec<Fault<'t>>,

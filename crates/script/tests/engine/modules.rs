@@ -32,6 +32,35 @@ fn a_module_is_loaded_once_and_has_its_own_globals() {
 }
 
 #[test]
+fn a_path_starts_from_the_folder_of_the_file_that_holds_it() {
+    let modules = [
+        ("util", "return { at = 'top' }"),
+        ("lib", "return { own = require('@self/util'), beside = require('./util') }"),
+        ("lib/util", "return { at = 'lib' }"),
+        ("lib/late", "return function() return require('./util').at, require('../util').at end"),
+        ("../shared/words", "return require('./more')"),
+        ("../shared/more", "return 'up'"),
+    ];
+    let source = handler(
+        "local lib = require('./lib')
+        return { lib.own == require('./lib/util'), lib.beside.at, require('../shared/words'), require('./lib/late')() }",
+    );
+    assert_eq!(rig(&source, &modules).run().unwrap(), json!([true, "top", "up", "lib", "top"]));
+}
+
+#[test]
+fn a_sleep_is_found_in_a_folder_whose_module_has_a_namesake() {
+    let modules = [
+        ("nap", "return function() end"),
+        ("lib/nap", "return function() world.sleep(1) end"),
+        ("lib/all", "return require('./nap')"),
+    ];
+    let source = handler("require('./nap')(); local n = self.state.n; require('./lib/all')(); self.state.n = n + 1");
+    let findings = lint("s", &bundle(&source, &modules).unwrap());
+    assert!(findings.len() == 1 && findings[0].message.contains("of lib/nap"), "{findings:?}");
+}
+
+#[test]
 fn handlers_can_come_from_a_module() {
     let module = "return { go = function(self, event)
         self.state.n = 1; world.sleep(1); local keys = ''
@@ -59,7 +88,9 @@ fn a_fault_in_a_module_is_refused_with_its_place() {
         ("while true do end", "m:1: a script's top-level code may use"),
         ("\nreturn require('./gone')", "m:2: cannot require ./gone: it is missing"),
         ("return require('./m')", "m:1: cannot require ./m: modules may not require each other in a circle"),
-        ("return require('./../up')", "m:1: module name"),
+        ("return require('./a b')", "m:1: module name"),
+        ("return require('.//etc/up')", "m:1: module name"),
+        ("return require('./lib/../m')", "in a circle"),
         ("return 0x0110_0001_0000_0001", "m:1: 0x0110_0001_0000_0001 is beyond 2^53"),
         ("\nreturn 76561198000000001", "m:2: 76561198000000001 is beyond 2^53"),
     ] {
