@@ -10,7 +10,7 @@ use crate::{
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Path, Request};
-use axum::http::{HeaderValue, Method, StatusCode, header};
+use axum::http::{HeaderName, HeaderValue, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post, put};
 use hyper::{body::Incoming, service::Service};
@@ -20,6 +20,15 @@ use std::{sync::Arc, time::Instant};
 
 const OPENAPI: &str = include_str!("../openapi.yaml");
 const REJECTION_BYTES: usize = 64 << 10;
+/// A page of any origin may call the API. Only a token gives rights, and no browser sends one by itself.
+const ANY: HeaderValue = HeaderValue::from_static("*");
+const FOR_PAGES: [(HeaderName, HeaderValue); 2] =
+    [(header::ACCESS_CONTROL_ALLOW_ORIGIN, ANY), (header::ACCESS_CONTROL_EXPOSE_HEADERS, ANY)];
+const PREFLIGHT: [(HeaderName, &str); 3] = [
+    (header::ACCESS_CONTROL_ALLOW_METHODS, "GET, PUT, POST, PATCH, DELETE"),
+    (header::ACCESS_CONTROL_ALLOW_HEADERS, "Authorization, Content-Type, Idempotency-Key, Last-Event-ID"),
+    (header::ACCESS_CONTROL_MAX_AGE, "7200"),
+];
 
 fn router(gateway: Arc<Gateway>) -> Router {
     Router::new()
@@ -94,6 +103,7 @@ impl Api {
     pub async fn answer(&self, request: Request<Incoming>) -> Response {
         let (started, method, uri) = (Instant::now(), request.method().clone(), request.uri().clone());
         let (path, key) = (uri.path(), request.headers().get(keys::HEADER).cloned());
+        let is_from_page = request.headers().contains_key(header::ORIGIN) && path.starts_with("/v1/");
         // Events are most of the traffic, and the router and its extractors cost as much as running one.
         let mut response = match plain_event(&method, path) {
             Some((id, name)) => match Caller::of(&uri, request.headers(), &self.gateway).await {
@@ -103,11 +113,15 @@ impl Api {
                 }
                 Err(failure) => failure.into_response(),
             },
+            None if is_from_page && method == Method::OPTIONS => (StatusCode::NO_CONTENT, PREFLIGHT).into_response(),
             None => Box::pin(self.route(request, &method, path)).await,
         };
         response.extensions().get().into_iter().for_each(|code| self.gateway.errors.note(*code));
         if matches!(response.status(), StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
             response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        if is_from_page {
+            response.headers_mut().extend(FOR_PAGES);
         }
         if let Some(key) = key {
             response.headers_mut().insert(keys::HEADER, key);

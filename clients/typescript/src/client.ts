@@ -1,0 +1,290 @@
+// One method for each route of the HTTP API.
+
+import { LanternfallError } from "./errors.js";
+import { byFetch, type Exchange } from "./exchange.js";
+import { BriefKeys, isBrief, lastingKey } from "./keys.js";
+import { objectUpdates } from "./streams.js";
+import { FIRST_ATTEMPT_MS, type Query, type Request, Transport } from "./transport.js";
+import type {
+  Abortable,
+  Delivery,
+  Fields,
+  Items,
+  Keyed,
+  NewObject,
+  Reply,
+  Transfer,
+  Update,
+  Value,
+  WorldEvent,
+  WorldObject,
+  Write,
+} from "./values.js";
+
+const IDS_PER_REQUEST = 1000;
+const LOAD_LINES = 5000;
+const LOAD_CHARACTERS = 1 << 20;
+
+export interface ClientOptions {
+  /** How long a call goes on trying. The default is 10,000. */
+  timeout_ms?: number;
+  /** How a request is made. The default is `fetch`. */
+  exchange?: Exchange;
+}
+
+/** A template tag that keeps each name inside its own part of the path. */
+function route(parts: TemplateStringsArray, ...names: (string | number)[]): string {
+  // A URL's parser would fold these away, and so reach another route.
+  const lost = names.find((name) => /^\.{0,2}$/.test(String(name)));
+  if (lost !== undefined) throw new LanternfallError({ code: "invalid", message: `"${lost}" cannot be part of a URL` });
+  return `/v1${String.raw(parts, ...names.map((name) => encodeURIComponent(name).replace("%3A", ":")))}`;
+}
+
+/** JSON would turn NaN into null, which removes a field, and a Map into an empty table. */
+function encode(body: object): string {
+  return JSON.stringify(body, (name, value: unknown) => {
+    const isLost =
+      typeof value === "number"
+        ? !Number.isFinite(value)
+        : value instanceof Map || value instanceof Set || ArrayBuffer.isView(value);
+    if (isLost) throw new LanternfallError({ code: "invalid", message: `${name} has no JSON form` });
+    return value;
+  });
+}
+
+function failedPath(id: string, number?: number): string {
+  return number === undefined ? route`/objects/${id}/failed` : route`/objects/${id}/failed/${number}`;
+}
+
+async function* batches(objects: Iterable<object> | AsyncIterable<object>): AsyncGenerator<string[]> {
+  let [lines, characters]: [string[], number] = [[], 0];
+  for await (const object of objects) {
+    const line = encode(object);
+    lines.push(line);
+    characters += line.length;
+    if (lines.length < LOAD_LINES && characters < LOAD_CHARACTERS) continue;
+    yield lines;
+    [lines, characters] = [[], 0];
+  }
+  if (lines.length > 0) yield lines;
+}
+
+/**
+ * Talks to a cluster through any of `nodes`, which are base URLs. A change is sent again under one key until it is
+ * answered or its time is up, so it applies at most once. Calls that overlap may apply in any order.
+ */
+export class Client {
+  private readonly transport: Transport;
+  private readonly timeoutMs: number;
+  private readonly keys = new BriefKeys(async (id) => {
+    const request = { method: "GET", path: route`/objects/${id}/key` };
+    return (await this.transport.request<{ key: string }>(request, Math.min(FIRST_ATTEMPT_MS, this.timeoutMs / 4))).key;
+  });
+
+  constructor(
+    nodes: readonly string[],
+    token: string,
+    { timeout_ms = 10_000, exchange = byFetch }: ClientOptions = {},
+  ) {
+    this.transport = new Transport(nodes, token, exchange);
+    this.timeoutMs = timeout_ms;
+  }
+
+  /** Runs one of the object's handlers. */
+  async send<Result = Value>(
+    id: string,
+    name: string,
+    { key, ...event }: WorldEvent & Keyed = {},
+  ): Promise<Reply<Result>> {
+    // If the event changes nothing, a key that only this call knows need not be saved.
+    const query = { first_try: key === undefined || undefined };
+    return this.change(
+      { method: "POST", path: route`/objects/${id}/events/${name}`, query, body: encode(event), key },
+      id,
+    );
+  }
+
+  /** Reads the object afresh, or from a replica if given `max_age_ms` and the last version seen, or 0. */
+  async get<State = Fields>(
+    id: string,
+    bounds: { max_age_ms?: number; min_version?: number } = {},
+  ): Promise<WorldObject<State>> {
+    return this.read(route`/objects/${id}`, bounds);
+  }
+
+  /** Makes an object, and returns its version. */
+  async create(id: string, { key, ...object }: NewObject & Keyed = {}): Promise<number> {
+    return this.versionAfter({ method: "PUT", path: route`/objects/${id}`, body: encode(object), key }, id);
+  }
+
+  /** Changes fields, and returns the new version. */
+  async write(id: string, { key, ...write }: Write & Keyed): Promise<number> {
+    return this.versionAfter({ method: "PATCH", path: route`/objects/${id}`, body: encode(write), key }, id);
+  }
+
+  async delete(id: string, { key }: Keyed = {}): Promise<void> {
+    await this.change({ method: "DELETE", path: route`/objects/${id}`, key }, id);
+  }
+
+  /** Makes many objects, and returns how many. After a timeout, load the same ones with the error's `key`. */
+  async load(
+    objects: Iterable<NewObject & { id: string }> | AsyncIterable<NewObject & { id: string }>,
+    { key = lastingKey() }: Keyed = {},
+  ): Promise<number> {
+    let made = 0;
+    for await (const lines of batches(objects)) {
+      const request = {
+        method: "POST",
+        path: route`/objects`,
+        query: { loaded_before: made },
+        body: lines.join("\n"),
+        key,
+      };
+      await this.change(request).catch((error: Error) => {
+        error.message += ` (line 1 is object ${made + 1}, and none after object ${made + lines.length} was tried)`;
+        throw error;
+      });
+      made += lines.length;
+    }
+    return made;
+  }
+
+  /** Moves items, all or nothing, and returns both objects' new versions. */
+  async transfer(
+    from: string,
+    to: string,
+    give: Items,
+    { key, ...rest }: { take?: Items } & Keyed = {},
+  ): Promise<[number, number]> {
+    const request = { method: "POST", path: route`/transfers`, body: encode({ from, to, give, ...rest }), key };
+    const answer = await this.change<{ from_version: number; to_version: number }>(request, from);
+    return [answer.from_version, answer.to_version];
+  }
+
+  /** The object's recent transfers, newest first. */
+  async transfers(id: string, query: { limit?: number } = {}): Promise<Transfer[]> {
+    return (await this.read<{ transfers: Transfer[] }>(route`/objects/${id}/transfers`, query)).transfers;
+  }
+
+  /** What has failed for good at the object, and then what is still being retried. */
+  async failed(id: string): Promise<Delivery[]> {
+    const { failed, retrying } = await this.read<Record<"failed" | "retrying", Delivery[]>>(failedPath(id));
+    return [...failed, ...retrying];
+  }
+
+  /** Runs one again, or all that had no effect, and returns how many. */
+  async retryFailed(id: string, { number, key }: { number?: number } & Keyed = {}): Promise<number> {
+    return (await this.change<{ count: number }>({ method: "POST", path: `${failedPath(id, number)}/retry`, key }, id))
+      .count;
+  }
+
+  /** Forgets one, or all that have failed for good, and returns how many. */
+  async clearFailed(id: string, { number, key }: { number?: number } & Keyed = {}): Promise<number> {
+    return (await this.change<{ count: number }>({ method: "DELETE", path: failedPath(id, number), key }, id)).count;
+  }
+
+  /** The ids of all the region's objects, in order. */
+  async *listRegion(region: string): AsyncGenerator<string> {
+    let page: { ids: string[]; next?: string | null } = { ids: [] };
+    while (page.next !== null) {
+      page = await this.read(route`/regions/${region}/objects`, { after: page.next });
+      yield* page.ids;
+    }
+  }
+
+  /** Says that the region's scripts will soon read these objects, so that its owner fetches them ahead. */
+  async announce(region: string, ids: readonly string[]): Promise<void> {
+    for (let at = 0; at < ids.length; at += IDS_PER_REQUEST) {
+      const body = encode({ ids: ids.slice(at, at + IDS_PER_REQUEST) });
+      await this.transport.request({ method: "POST", path: route`/regions/${region}/announce`, body }, this.timeoutMs);
+    }
+  }
+
+  /** The id of the node that owns the object now. */
+  async owner(id: string): Promise<number> {
+    return (await this.read<{ node: number }>(route`/objects/${id}/owner`)).node;
+  }
+
+  /** The current view, and then newer views and emits. It moves to another node by itself. */
+  watch(id: string, { signal }: Abortable = {}): AsyncGenerator<Update> {
+    return objectUpdates(
+      this.transport.events({ method: "GET", path: route`/objects/${id}/watch` }, this.timeoutMs, signal),
+    );
+  }
+
+  /** Like `watch`, for up to 1,000 objects on one connection. It waits for those that do not exist yet. */
+  watchAll(ids: readonly string[], { signal }: Abortable = {}): AsyncGenerator<Update> {
+    const request = { method: "POST", path: route`/watch`, body: encode({ ids }) };
+    return objectUpdates(this.transport.events(request, this.timeoutMs, signal));
+  }
+
+  /** Makes `source` the script's code, and returns its hash. With `replaces`, that hash must be the current one. */
+  async deploy(name: string, source: string, { key, ...query }: { replaces?: string } & Keyed = {}): Promise<string> {
+    return (
+      await this.change<{ hash: string }>({ method: "PUT", path: route`/scripts/${name}`, query, body: source, key })
+    ).hash;
+  }
+
+  /** Goes back to the version `to`, or else to the one that was current before. Returns its hash. */
+  async rollback(name: string, { key, ...query }: { to?: string; replaces?: string } & Keyed = {}): Promise<string> {
+    return (await this.change<{ hash: string }>({ method: "POST", path: route`/scripts/${name}/rollback`, query, key }))
+      .hash;
+  }
+
+  /** The script's current hash, and those of all the versions that it keeps, last deployed first. */
+  async versions(name: string): Promise<[string, string[]]> {
+    const { hash, versions } = await this.read<{ hash: string; versions: string[] }>(route`/scripts/${name}`);
+    return [hash, versions];
+  }
+
+  /** The creator and name of each script that the token may work on. */
+  async *scripts(): AsyncGenerator<[string, string]> {
+    type Page = { scripts: { creator: string; name: string }[]; complete: boolean; next: string | null };
+    for (let after: string | null = ""; after !== null;) {
+      const page: Page = await this.read(route`/scripts`, { after });
+      if (!page.complete) throw new LanternfallError({ code: "refused", message: "some shards did not answer" });
+      for (const { creator, name } of page.scripts) yield [creator, name];
+      after = page.next;
+    }
+  }
+
+  async deleteScript(name: string, { key }: Keyed = {}): Promise<void> {
+    await this.change({ method: "DELETE", path: route`/scripts/${name}`, key });
+  }
+
+  // `init` starts an object afresh under its new script. It is off because `_init` can wipe state (journal/upgrades.md).
+  // Turn it on if the script needs its `_init`, or to give up a failed start.
+  /** Gives an object another script, and returns its new version. */
+  async setScript(id: string, script: string, { key, ...rest }: { init?: boolean } & Keyed = {}): Promise<number> {
+    return this.versionAfter(
+      { method: "PUT", path: route`/objects/${id}/script`, body: encode({ script, ...rest }), key },
+      id,
+    );
+  }
+
+  /** For operators. */
+  async makeToken(
+    role: "operator" | "game" | "creator" | "metrics",
+    name: string,
+    { key, ...rest }: Keyed = {},
+  ): Promise<string> {
+    const request = { method: "POST", path: route`/tokens`, body: encode({ role, name, ...rest }), key };
+    return (await this.change<{ token: string }>(request)).token;
+  }
+
+  private read<Answer>(path: string, query?: Query): Promise<Answer> {
+    return this.transport.request({ method: "GET", path, query }, this.timeoutMs);
+  }
+
+  /** With no key of its own, the change gets a brief one for the shard of `id`. */
+  private async change<Answer>(request: Request, id?: string): Promise<Answer> {
+    // A caller gets a brief key from an error, maybe in another process.
+    if (request.key !== undefined && isBrief(request.key)) this.transport.doubt(request.key);
+    const key = request.key ?? (id === undefined ? lastingKey() : await this.keys.make(id));
+    return this.transport.request({ ...request, key }, this.timeoutMs);
+  }
+
+  private async versionAfter(request: Request, id: string): Promise<number> {
+    return (await this.change<{ version: number }>(request, id)).version;
+  }
+}

@@ -1,0 +1,50 @@
+export type Code =
+  | "invalid"
+  | "denied"
+  | "not_found"
+  | "expired"
+  | "exists"
+  | "insufficient"
+  | "conflict"
+  | "limit"
+  | "script_error"
+  | "partial"
+  | "overloaded"
+  | "refused"
+  | "stale"
+  | "timeout";
+
+/** An error as a node sends it. */
+export interface Failure {
+  code: Code;
+  message: string;
+  had_effect?: boolean;
+  cause?: unknown;
+}
+
+/** A request failed. After `timeout` a change may still apply, once: send it again soon with `key` to learn. */
+export class LanternfallError extends Error {
+  override readonly name = "LanternfallError";
+  readonly code: Code;
+  /** A handler failed after an effect. That effect stands, so a new request would repeat it. */
+  readonly had_effect: boolean;
+
+  constructor(
+    { code, message, had_effect = false, cause }: Failure,
+    readonly key?: string,
+  ) {
+    super(`${code}: ${message}`, { cause });
+    this.code = code;
+    this.had_effect = had_effect;
+  }
+}
+
+/** Whether the same request, under the same key, could still end otherwise. */
+export function mayPass({ code, had_effect, cause }: Failure): boolean {
+  return ["overloaded", "refused", "stale", "timeout"].includes(code) && !had_effect && cause !== "kept";
+}
+
+export function inDoubt(key: string | undefined, cause: unknown): LanternfallError {
+  const message = "no answer came in time; the request may have applied, or may yet, once";
+  return new LanternfallError({ code: "timeout", message, cause }, key);
+}

@@ -1,0 +1,3 @@
+export { Client, type ClientOptions } from "./client.js";
+export { type Code, LanternfallError } from "./errors.js";
+export type * from "./values.js";

@@ -1,0 +1,52 @@
+// Idempotency keys.
+//
+// A cluster remembers an ordinary key for 24 hours, which no steady stream of changes can afford. A brief key says when
+// it was made, by the clock of its object's shard, so the shard can soon forget it and still refuse a late copy.
+
+/** A shard's clock stands still while it has no owner, so an estimate of it must not get old. */
+const READING_LIFE_MS = 60_000;
+const KEY_BYTES = 256;
+
+export const isBrief = (key: string): boolean => key.startsWith("lf1-");
+
+export function lastingKey(): string {
+  const words = Array.from(crypto.getRandomValues(new Uint32Array(4)));
+  return words.map((word) => word.toString(16).padStart(8, "0")).join("");
+}
+
+/** The key's UTF-8, a character for each byte. One that a header would not keep whole goes by its digest. */
+export async function keyHeader(key: string): Promise<string> {
+  const bytes = new TextEncoder().encode(key);
+  if (bytes.length <= KEY_BYTES && !/[^\t -~\x80-\uffff]|^[ \t]|[ \t]$/.test(key)) return String.fromCharCode(...bytes);
+  const digest = String.fromCharCode(...new Uint8Array(await crypto.subtle.digest("SHA-256", bytes)));
+  return `sha256:${btoa(digest).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "")}`;
+}
+
+export class BriefKeys {
+  /** By region, how far its clock is ahead of ours. Calls that come together share one reading. */
+  private readonly leadsMs = new Map<string, Promise<number>>();
+  private forgetAt = 0;
+
+  constructor(private readonly fetchKey: (id: string) => Promise<string>) {}
+
+  async make(id: string): Promise<string> {
+    if (performance.now() >= this.forgetAt) {
+      this.leadsMs.clear();
+      this.forgetAt = performance.now() + READING_LIFE_MS;
+    }
+    const [region] = id.split(":");
+    const reading = this.leadsMs.get(region) ?? this.read(id);
+    this.leadsMs.set(region, reading);
+    try {
+      return `lf1-${Math.round((await reading) + performance.now()).toString(16)}-${lastingKey()}`;
+    } catch {
+      // The change itself will meet the same trouble, or outlast it.
+      this.leadsMs.delete(region);
+      return lastingKey();
+    }
+  }
+
+  private async read(id: string): Promise<number> {
+    return parseInt((await this.fetchKey(id)).split("-")[1], 16) - performance.now();
+  }
+}

@@ -1,0 +1,202 @@
+// Sends one request until some node answers it.
+//
+// Every node answers for every object, and a change under a key applies once however often it is sent. So an attempt
+// with no verdict is simply made again, at the next node.
+
+import { type Failure, inDoubt, LanternfallError, mayPass } from "./errors.js";
+import { type Exchange, type Incoming, NotSent } from "./exchange.js";
+import { keyHeader } from "./keys.js";
+
+/** A node that is silent for this long has probably stopped. Later attempts wait longer, for slow handlers. */
+export const FIRST_ATTEMPT_MS = 2000;
+const ATTEMPT_MS_MAX = 60_000;
+/** How much longer than the node's own deadline an attempt waits, so that the node's error arrives. */
+const GRACE_MS = 250;
+const PAUSE_MS_MIN = 20;
+const PAUSE_MS_MAX = 500;
+/** Nodes send a comment each second on a quiet stream. */
+const STREAM_SILENCE_MS = 3000;
+/** A read's `stale` may never pass, so resends end when one error has come back quickly this often, and from each node. */
+const SAME_ERROR_MAX = 3;
+const DOUBTS_MAX = 100_000;
+
+export type Query = Record<string, string | number | boolean | undefined>;
+
+export interface Request {
+  method: string;
+  path: string;
+  query?: Query;
+  body?: string;
+  key?: string;
+}
+
+/** `opened` is not the node's: it marks each new connection. */
+export interface StreamEvent {
+  kind: string;
+  data?: unknown;
+}
+
+/** `isTokenRefused` marks a 401, which speaks only for its own attempt. */
+type Verdict<Answer> = { answer: Answer } | { failure: Failure; isTokenRefused?: boolean };
+
+const sleep = (ms: number): Promise<void> => new Promise((resolve) => setTimeout(resolve, ms));
+
+function target(path: string, query: Query = {}): string {
+  const present = Object.entries(query).filter(([, value]) => value !== undefined);
+  return `${path}?${new URLSearchParams(present.map(([name, value]) => [name, String(value)]))}`;
+}
+
+async function verdictOf<Answer>({ status, text }: Incoming): Promise<Verdict<Answer>> {
+  let whole = "";
+  for await (const chunk of text) whole += chunk;
+  const answer = JSON.parse(whole);
+  if (status < 300) return { answer };
+  // A proxy's answer says nothing of what the node did.
+  if (typeof answer?.error?.code !== "string") throw new Error(`HTTP ${status} from something that is not a node`);
+  return { failure: answer.error, isTokenRefused: status === 401 };
+}
+
+function silenceOf(node: string, cause: unknown): Failure {
+  return { code: cause instanceof NotSent ? "refused" : "timeout", message: `no answer from ${node}: ${cause}`, cause };
+}
+
+export class Transport {
+  private readonly nodes: string[];
+  private readonly headers: Record<string, string>;
+  /** The keys of changes that may have applied, or may yet. The oldest is forgotten first. */
+  private readonly doubts = new Set<string>();
+  private preferred: number;
+
+  constructor(
+    nodes: readonly string[],
+    token: string,
+    private readonly exchange: Exchange,
+  ) {
+    if (nodes.length === 0 || !nodes.every((node) => /^https?:\/\/./.test(node))) {
+      throw new TypeError("nodes must be one or more base URLs, such as http://127.0.0.1:7400");
+    }
+    if (!/^[!-~]+$/.test(token.trim())) throw new TypeError("that is not a token");
+    this.nodes = nodes.map((node) => node.replace(/\/$/, ""));
+    this.headers = { Authorization: `Bearer ${token.trim()}` };
+    this.preferred = Math.floor(Math.random() * nodes.length);
+  }
+
+  doubt(key: string): void {
+    this.doubts.add(key);
+    if (this.doubts.size > DOUBTS_MAX) this.doubts.delete(this.doubts.values().next().value ?? key);
+  }
+
+  async request<Answer>(request: Request, timeoutMs: number): Promise<Answer> {
+    const { method, path, body, key } = request;
+    const deadline = performance.now() + timeoutMs;
+    const headers = key === undefined ? this.headers : { ...this.headers, "Idempotency-Key": await keyHeader(key) };
+    const quickErrors = new Map<string, number>();
+    let [query, attemptMs, pauseMs] = [request.query, FIRST_ATTEMPT_MS, PAUSE_MS_MIN];
+    for (let node = this.preferred; ; node = this.moveOnFrom(node)) {
+      const sentAt = performance.now();
+      const waitMs = Math.max(1, Math.round(Math.min(attemptMs, deadline - sentAt, ATTEMPT_MS_MAX)));
+      const stop = new AbortController();
+      const timer = setTimeout(() => stop.abort(), waitMs + GRACE_MS);
+      const url = this.nodes[node] + target(path, { ...query, timeout_ms: waitMs });
+      const verdict: Verdict<Answer> = await this.exchange(url, { method, headers, body, signal: stop.signal })
+        .then(verdictOf<Answer>)
+        .catch((cause) => ({ failure: silenceOf(this.nodes[node], cause) }));
+      clearTimeout(timer);
+      if ("answer" in verdict) {
+        if (key !== undefined) this.doubts.delete(key);
+        return verdict.answer;
+      }
+
+      const { failure, isTokenRefused } = verdict;
+      const error = new LanternfallError(failure, key);
+      const isOutcome = !mayPass(failure) && !isTokenRefused && failure.code !== "expired";
+      if (isOutcome) throw error;
+      if (failure.code === "timeout") {
+        if (key !== undefined) this.doubt(key);
+        attemptMs *= 1.5;
+      }
+      const isQuick = failure.code !== "overloaded" && performance.now() - sentAt < waitMs / 2;
+      if (isQuick) quickErrors.set(error.message, (quickErrors.get(error.message) ?? 0) + 1);
+      const isSettled = quickErrors.get(error.message) === Math.max(SAME_ERROR_MAX, this.nodes.length);
+      if (!mayPass(failure) || isSettled || performance.now() + pauseMs >= deadline) {
+        // A refusal promises that nothing was done, which an earlier attempt or call may have made untrue.
+        throw key !== undefined && this.doubts.has(key) ? inDoubt(key, error) : error;
+      }
+      await sleep((pauseMs * (1 + Math.random())) / 2);
+      [query, pauseMs] = [{ ...query, first_try: undefined }, Math.min(pauseMs * 2, PAUSE_MS_MAX)];
+    }
+  }
+
+  /** Server-sent events from whichever node has them, until `signal` aborts or no node has served for `timeoutMs`. */
+  async *events(request: Request, timeoutMs: number, signal?: AbortSignal): AsyncGenerator<StreamEvent> {
+    let [headers, heardAt] = [this.headers, performance.now()];
+    for (let node = this.preferred; !signal?.aborted; node = (node + 1) % this.nodes.length) {
+      let problem: unknown = "the stream ended";
+      try {
+        for await (const event of this.eventsFrom(this.nodes[node], request, headers, signal)) {
+          if (signal?.aborted) return;
+          yield event;
+          if (event.kind === "opened") continue;
+          // With this header, the next node says what may have been missed.
+          [headers, heardAt] = [{ ...this.headers, "Last-Event-ID": "1" }, performance.now()];
+        }
+      } catch (error) {
+        if (error instanceof LanternfallError && !mayPass(error)) throw error;
+        problem = error;
+      }
+      if (signal?.aborted) return;
+      if (performance.now() - heardAt > timeoutMs) {
+        throw new LanternfallError({ code: "timeout", message: `no node serves the stream: ${problem}` });
+      }
+      await sleep(PAUSE_MS_MIN * 5);
+    }
+  }
+
+  private async *eventsFrom(
+    node: string,
+    { method, path, query, body }: Request,
+    headers: Record<string, string>,
+    signal?: AbortSignal,
+  ): AsyncGenerator<StreamEvent> {
+    const stop = new AbortController();
+    const abort = (): void => stop.abort();
+    signal?.addEventListener("abort", abort);
+    let silence = setTimeout(abort, STREAM_SILENCE_MS);
+    try {
+      const response = await this.exchange(node + target(path, query), { method, headers, body, signal: stop.signal });
+      if (response.status !== 200) {
+        const verdict = await verdictOf(response);
+        throw "failure" in verdict ? new LanternfallError(verdict.failure) : new Error(`HTTP ${response.status}`);
+      }
+      yield { kind: "opened" };
+      let [rest, kind] = ["", ""];
+      for await (const chunk of response.text) {
+        // The time that the reader takes is not the node's silence.
+        clearTimeout(silence);
+        const lines = chunk.split("\n");
+        lines[0] = rest + lines[0];
+        rest = lines.pop() ?? "";
+        for (const line of lines) {
+          if (line.startsWith(":")) yield { kind: "comment" };
+          if (line.startsWith("event:")) kind = line.slice("event:".length).trim();
+          if (!line.startsWith("data:")) continue;
+          const data = JSON.parse(line.slice("data:".length));
+          if (kind === "error") throw new LanternfallError(data.error);
+          yield { kind, data };
+        }
+        silence = setTimeout(abort, STREAM_SILENCE_MS);
+      }
+    } finally {
+      clearTimeout(silence);
+      signal?.removeEventListener("abort", abort);
+      abort();
+    }
+  }
+
+  /** Many calls can fail at one node together, and must not skip the next. */
+  private moveOnFrom(node: number): number {
+    const next = (node + 1) % this.nodes.length;
+    if (this.preferred === node) this.preferred = next;
+    return next;
+  }
+}

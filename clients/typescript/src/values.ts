@@ -1,0 +1,91 @@
+// What the client takes and returns. Fields have the names that the HTTP API gives them.
+
+import type { Failure } from "./errors.js";
+
+/** A script's value. A vector is `{ $vector: [x, y, z] }`. */
+export type Value = null | boolean | number | string | readonly Value[] | Fields;
+export type Fields = { readonly [name: string]: Value | undefined };
+export type Items = Readonly<Record<string, number>>;
+
+/** Consent to one trade that takes at most `give` and hands over at least `want`. */
+export interface Offer {
+  give?: Items;
+  want?: Items;
+}
+
+export interface Keyed {
+  /** Makes the change apply once across calls and restarts, for 24 hours. An order number is a good one. */
+  key?: string;
+}
+
+export interface NewObject {
+  script?: string;
+  state?: Fields;
+  items?: Items;
+  creator?: string;
+}
+
+export interface Write {
+  /** Null removes a field. */
+  set?: Fields;
+  add?: Readonly<Record<string, number>>;
+  if_version?: number;
+  mint?: Items;
+  burn?: Items;
+}
+
+export interface WorldEvent {
+  args?: Value;
+  avatar?: string;
+  offer?: Offer;
+}
+
+export interface WorldObject<State = Fields> {
+  id: string;
+  script: string | null;
+  creator: string;
+  state: State;
+  items: Items;
+  version: number;
+  age_ms: number;
+}
+
+/** What a handler returned, and its object's version afterwards. */
+export interface Reply<Result = Value> {
+  result: Result;
+  version: number;
+}
+
+/** One finished transfer, from one side. */
+export interface Transfer {
+  with: string;
+  gave: Items;
+  got: Items;
+  version: number;
+  unix_ms: number;
+}
+
+/** A failed send, timer or watch, or an event or call that failed after an effect. */
+export interface Delivery {
+  number: number;
+  stage: "failed" | "retrying";
+  kind: string;
+  source: string;
+  handler: string;
+  args: Value;
+  tries: number;
+  error: Failure;
+  unix_ms: number;
+  had_effect: boolean;
+}
+
+/** `object` is null once it is deleted. At `missed`, some of that object's emits may have been lost. */
+export type Update =
+  | { kind: "view"; id: string; version: number; object: WorldObject | null }
+  | { kind: "emit"; id: string; name: string; data: Value }
+  | { kind: "missed"; id: string };
+
+export interface Abortable {
+  /** Ends the stream, even while it is quiet. */
+  signal?: AbortSignal;
+}

@@ -1,0 +1,122 @@
+// One list of cases, which the TypeScript, Python and Rust clients must all pass. Each has a cluster of its own.
+
+import assert from "node:assert/strict";
+import { after, before, describe, test } from "node:test";
+import { startCluster } from "./cluster.js";
+import { PERFORMERS } from "./performers.js";
+
+const SHOP = `return {
+  echo = function(_, event) return event.args end,
+  buy = function(self, event)
+    world.trade({ with = event.avatar, give = { apple = 1 }, take = { coins = 10 } })
+    world.emit("sold", { to = event.avatar })
+  end,
+  spill = function(self) self.state.spills = 1; world.sleep(1); error({ code = "timeout" }) end,
+}`;
+const OFFER = { give: { coins: 10 }, want: { apple: 1 } };
+
+async function nextOf(ask, kind) {
+  for (;;) {
+    const update = await ask("next");
+    if (update.kind === kind) return update;
+  }
+}
+
+const CASES = {
+  async "an object is made, changed, read and deleted"({ ask }) {
+    const version = await ask("create", ["a:box"], { state: { n: 1, old: true } });
+    await assert.rejects(ask("create", ["a:box"]), { code: "exists" });
+    const written = await ask("write", ["a:box"], { set: { old: null }, add: { n: 2 }, if_version: version });
+    await assert.rejects(ask("write", ["a:box"], { add: { n: 1 }, if_version: version }), { code: "conflict" });
+    const box = await ask("get", ["a:box"]);
+    assert.deepEqual([box.state, box.version], [{ n: 3 }, written]);
+    await ask("delete", ["a:box"]);
+    await assert.rejects(ask("get", ["a:box"]), { code: "not_found" });
+  },
+
+  async "values come back as they went"({ ask }) {
+    const args = { text: 'é "🏮"\n\0', list: [1.5, -(2 ** 53 - 1), false], at: { $vector: [1, 2, 3] } };
+    await ask("create", ["b:shop"], { script: "shop" });
+    assert.deepEqual((await ask("send", ["b:shop", "echo"], { args })).result, args);
+  },
+
+  async "a change under a key applies once, whichever client repeats it"({ ask, world }) {
+    await ask("create", ["c:box"], { state: { n: 0 } });
+    for (const key of ["order-1", "größe 🏮", "long".repeat(100)]) {
+      await ask("write", ["c:box"], { add: { n: 1 }, key });
+      await ask("write", ["c:box"], { add: { n: 1 }, key });
+      await world.write("c:box", { add: { n: 1 }, key });
+    }
+    assert.equal((await ask("get", ["c:box"])).state.n, 3);
+  },
+
+  async "a game server buys within an offer, and cannot transfer"({ ask, as, world }) {
+    await ask("create", ["d:shop"], { script: "shop", items: { apple: 5 } });
+    await ask("create", ["dee"], { items: { coins: 15 } });
+    const game = await as(await world.makeToken("game", "north"));
+    await assert.rejects(game("send", ["d:shop", "buy"], { avatar: "dee" }), { code: "denied" });
+    await game("send", ["d:shop", "buy"], { avatar: "dee", offer: OFFER });
+    await assert.rejects(game("send", ["d:shop", "buy"], { avatar: "dee", offer: OFFER }), { code: "insufficient" });
+    await assert.rejects(game("transfer", ["dee", "d:shop", { coins: 1 }]), { code: "denied" });
+    await ask("transfer", ["dee", "d:shop", { coins: 1 }]);
+    assert.deepEqual((await ask("get", ["dee"])).items, { apple: 1, coins: 4 });
+    assert.deepEqual(
+      (await ask("transfers", ["dee"], { limit: 2 })).map(({ gave }) => gave),
+      [{ coins: 1 }, { coins: 10 }],
+    );
+  },
+
+  async "an error after an effect says so"({ ask }) {
+    await ask("create", ["e:shop"], { script: "shop" });
+    await assert.rejects(ask("send", ["e:shop", "spill"]), { code: "timeout", had_effect: true });
+  },
+
+  async "a watch gives views and emits"({ ask }) {
+    await ask("create", ["f:shop"], { script: "shop", items: { apple: 1 } });
+    await ask("create", ["fay"], { items: { coins: 10 } });
+    await ask("watch", ["f:shop"]);
+    assert.deepEqual((await ask("next")).object.items, { apple: 1 });
+    await ask("send", ["f:shop", "buy"], { avatar: "fay", offer: OFFER });
+    const updates = [await ask("next"), await ask("next")];
+    assert.deepEqual(updates.find(({ kind }) => kind === "emit").data, { to: "fay" });
+    assert.deepEqual(updates.find(({ kind }) => kind === "view").object.items, { coins: 10 });
+  },
+
+  async "a rollback names the version before"({ ask }) {
+    const first = await ask("deploy", ["sign", "return {}"]);
+    assert.notEqual(await ask("deploy", ["sign", "return {} -- second"]), first);
+    await assert.rejects(ask("deploy", ["sign", "return +"]), { code: "invalid" });
+    assert.equal(await ask("rollback", ["sign"]), first);
+  },
+
+  // This one comes last, since it leaves the cluster short of a node.
+  async "purchases and a watch come through the owner's death"({ ask, world, signal }) {
+    await ask("create", ["z:shop"], { script: "shop", items: { apple: 20 } });
+    await ask("create", ["zed"], { items: { coins: 200 } });
+    await ask("watch", ["z:shop"]);
+    await ask("next");
+    for (let bought = 0; bought < 10; bought += 1) {
+      if (bought === 5) signal(await world.owner("z:shop"), "SIGKILL");
+      await ask("send", ["z:shop", "buy"], { avatar: "zed", offer: OFFER });
+    }
+    assert.deepEqual((await ask("get", ["zed"])).items, { apple: 10, coins: 100 });
+    await nextOf(ask, "missed");
+  },
+};
+
+for (const [language, performer] of Object.entries(PERFORMERS)) {
+  describe(language, () => {
+    let cluster, stop;
+    before(async () => {
+      cluster = await startCluster({ after: (end) => (stop = end) });
+      await cluster.world.deploy("shop", SHOP);
+    });
+    after(() => stop());
+    for (const [name, run] of Object.entries(CASES)) {
+      test(name, { timeout: 60_000 }, async (scope) => {
+        const as = (token) => performer(scope, cluster.file, token);
+        await run({ ...cluster, as, ask: await as(cluster.token) });
+      });
+    }
+  });
+}

@@ -1,0 +1,127 @@
+// What a caller is told when answers, nodes and tokens are lost.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client } from "lanternfall";
+import { losingProxy, serve, startCluster } from "./cluster.js";
+
+const { world, nodes, token } = await startCluster({ after });
+const failureOf = (call) =>
+  call.then(
+    () => assert.fail("it did not fail"),
+    (error) => error,
+  );
+const refuse = (response, status, error) =>
+  response.writeHead(status).end(JSON.stringify({ error: { message: "no", ...error } }));
+
+test("a change whose answers are all lost applies once, and its key settles it", async (scope) => {
+  let lost = 0;
+  const unlucky = new Client([await losingProxy(scope, nodes[0], () => ++lost)], token);
+  await world.create("r:box", { state: { n: 0 } });
+  const { code, key } = await failureOf(unlucky.write("r:box", { add: { n: 1 } }));
+  assert.ok(code === "timeout" && key.startsWith("lf1-") && lost > 1);
+  const version = await world.write("r:box", { add: { n: 1 }, key });
+  const box = await world.get("r:box");
+  assert.deepEqual([box.state, box.version], [{ n: 1 }, version]);
+});
+
+test("a load goes on under its key, and names its bad object", async (scope) => {
+  const objects = Array.from({ length: 5003 }, (_, at) => ({ id: `field:o${at}` }));
+  const { key } = await failureOf(new Client([await losingProxy(scope, nodes[0], () => true)], token).load(objects));
+  assert.equal(await world.load(objects, { key }), 5003);
+  const listed = new Set();
+  for await (const id of world.listRegion("field")) listed.add(id);
+  assert.equal(listed.size, 5003);
+  await assert.rejects(world.load([{ id: "yard:a" }, { id: "no good" }]), { code: "invalid", message: /line 2/ });
+});
+
+for (const [status, code] of [
+  [401, "denied"],
+  [410, "expired"],
+  [503, "refused"],
+]) {
+  test(`a change stays in doubt when its resends get ${code}, in later calls too`, async (scope) => {
+    let tries = 0;
+    const node = await serve(scope, (_, response) =>
+      tries++ ? refuse(response, status, { code }) : response.destroy(),
+    );
+    const client = new Client([node], "token");
+    await assert.rejects(client.delete("r:a", { key: "k" }), { code: "timeout", key: "k" });
+    await assert.rejects(client.delete("r:a", { key: "k" }), { code: "timeout" });
+    await assert.rejects(client.delete("r:a", { key: "lf1-1-2" }), { code: "timeout" });
+    await assert.rejects(client.delete("r:a", { key: "new" }), { code });
+  });
+}
+
+test("a refusal that the key keeps is the outcome, and a proxy's is not", async (scope) => {
+  let tries = 0;
+  const node = await serve(scope, (_, response) =>
+    tries++ ? refuse(response, 503, { code: "stale", cause: "kept" }) : response.writeHead(403).end('{"error": "no"}'),
+  );
+  await assert.rejects(new Client([node], "token").delete("r:a", { key: "k" }), { code: "stale" });
+  assert.equal(tries, 2);
+});
+
+test("only an event's first try says that its key is new", async (scope) => {
+  const tries = [];
+  const node = await serve(scope, ({ url }, response) => {
+    if (url.includes("/key")) return response.end('{"key": "lf1-ff-00"}');
+    return tries.push(url.includes("first_try")) === 1 ? response.destroy() : response.end("{}");
+  });
+  await new Client([node], "token").send("r:a", "go");
+  assert.deepEqual(tries, [true, false]);
+});
+
+test("a silent node is left for the next, by calls and by streams", async (scope) => {
+  const silent = await serve(scope, () => {});
+  scope.mock.method(Math, "random", () => 0);
+  const client = () => new Client([silent, nodes[0].http], token);
+  await world.create("r:lamp");
+  const stream = client().watch("r:lamp");
+  const [lamp, update] = await Promise.all([client().get("r:lamp"), stream.next()]);
+  assert.equal(update.value.version, lamp.version);
+  await stream.return();
+});
+
+test("a slow reader misses nothing, and a signal ends a quiet stream", async () => {
+  await world.create("r:clock");
+  const stop = new AbortController();
+  const stream = world.watchAll(["r:clock"], { signal: stop.signal });
+  await stream.next();
+  await sleep(3500);
+  await world.delete("r:clock");
+  assert.equal((await stream.next()).value.object, null);
+  const last = stream.next();
+  stop.abort();
+  assert.ok((await last).done);
+});
+
+test("a watch whose object goes back in time ends", async (scope) => {
+  let version = 9;
+  const node = await serve(scope, (_, response) =>
+    response.end(`event: view\ndata: {"id": "r:a", "state": {}, "version": ${version--}}\n\n`),
+  );
+  const stream = new Client([node], "token").watch("r:a");
+  await stream.next();
+  await assert.rejects(stream.next(), { code: "denied" });
+});
+
+test("what JSON or a URL would change is refused, and moves nothing", async () => {
+  await world.create("r:safe", { state: { n: 1 } });
+  for (const n of [NaN, Infinity, new Map([[1, 2]]), new Float32Array(3)]) {
+    await assert.rejects(world.write("r:safe", { set: { n } }), { code: "invalid" });
+  }
+  await assert.rejects(world.clearFailed("r:safe", { number: ".." }), { code: "invalid" });
+  await assert.rejects(world.delete("r:safe?x"), { code: "invalid" });
+  await assert.rejects(world.write("r:safe", { sett: { n: 2 } }), { code: "invalid" });
+  assert.deepEqual((await world.get("r:safe")).state, { n: 1 });
+});
+
+test("a cluster file sets up TLS", async (scope) => {
+  const secure = await startCluster(scope, "--tls", "--nodes", "4");
+  const hash = await secure.world.deploy("sign", "return {}");
+  assert.deepEqual(await secure.world.versions("sign"), [hash, [hash]]);
+  assert.equal((await secure.world.scripts().next()).value[1], "sign");
+  await assert.rejects(new Client([secure.nodes[0].http], secure.token).versions("sign"));
+});
