@@ -97,7 +97,8 @@ end
 local modules: { [string]: any } = {}
 local function require_in(asker: string?): (path: string) -> any
     return function(path: string): any
-        local name = assert(resolve(asker, path), 'write require("./name")')
+        local name = resolve(asker, path)
+        assert(name, 'write require("./name")')
         if modules[name] == nil then
             modules[name] = load_module(name, setmetatable({ require = require_in(name) }, { __index = _G, __newindex = _G }))()
         end
