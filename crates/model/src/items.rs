@@ -1,6 +1,19 @@
+//! Inventories, and the sides of trades and offers.
+//!
+//! A *unique* item has its properties in place of its count, which is 1. So they go wherever the item is added, and
+//! neither a hold, a log entry nor a backup needs to know of them. Scripts and clients name such an item with a plain 1,
+//! and the one who has it *describes* it before it moves. Its name settles its properties for ever, so any copy will do.
+
+mod names;
+
+pub use names::{Serials, check_item, creator_of, is_goods, is_unique, kind_of, name_for};
+
 use crate::packed::{Fields, count_in};
-use crate::{Code, Error, Packed, Value, check_name, limits};
+use crate::{Code, Error, Packed, Value, limits};
 use serde::{Deserialize, Serialize};
+
+/// The other side of a mint or a burn, in an object's history.
+pub const SUPPLY: &str = "$supply";
 
 /// Item names with whole counts: an inventory, or one side of a trade. The default is empty.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +61,120 @@ impl Items {
     pub fn covers(&self, other: &Items) -> bool {
         let mut own = self.counter();
         self == other || other.iter().all(|(item, count)| own.count(item) >= count)
+    }
+
+    /// Like `count`, but `wren/sword` also counts every `wren/sword#SERIAL`.
+    #[inline]
+    pub fn count_matching(&self, item: &[u8]) -> u64 {
+        let mut fields = self.0.fields();
+        let count = count_in(fields.seek(item).1);
+        // `#` sorts before every letter of a name, so they come next.
+        let is_of_kind = |(name, _): &(&[u8], &[u8])| name.get(item.len()) == Some(&b'#') && name.starts_with(item);
+        fields.take_while(is_of_kind).fold(count, |sum, (_, count)| sum.saturating_add(count_in(count)))
+    }
+
+    /// Like `covers`, for an offer's `want`, in which a kind stands for any of its unique items that is not named too.
+    #[inline]
+    pub fn satisfies(&self, want: &Items) -> bool {
+        self.covers(want) || want.iter().all(|(item, _)| self.count_matching(item) >= want.count_matching(item))
+    }
+
+    pub fn unique(item: &str, properties: Packed) -> Items {
+        Items(Packed::map([(item, properties)]))
+    }
+
+    /// The encoded properties of a unique item that is here.
+    pub fn properties_of(&self, item: &[u8]) -> Option<&[u8]> {
+        Some(self.0.fields().seek(item).1).filter(|value| Value::is_table(value))
+    }
+
+    /// Each unique item's properties, by its name.
+    pub fn properties(&self) -> Packed {
+        self.keeping(|_, value| Value::is_table(value)).0
+    }
+
+    /// Most trades have none, which this shows without a look at each name.
+    #[inline]
+    fn may_have_unique(&self) -> bool {
+        self.0.bytes().contains(&b'#')
+    }
+
+    /// The same with no properties.
+    #[inline]
+    pub fn counts(&self) -> Items {
+        if !self.may_have_unique() {
+            return self.clone();
+        }
+        Items(Packed::EMPTY_MAP.merge(&self.0, |_, _, value, writer| match Value::read(value) {
+            Value::Map(_) => writer.number(1.0),
+            _ => writer.encoded(value),
+        }))
+    }
+
+    #[inline]
+    pub fn lacks_properties(&self) -> bool {
+        let is_bare = |(item, value)| is_unique(item) && count_in(value) > 0 && !Value::is_table(value);
+        self.may_have_unique() && self.0.fields().any(is_bare)
+    }
+
+    /// Takes the properties of its unique items from `source`, as far as that has them.
+    #[inline]
+    pub fn describe(&mut self, source: &Items) {
+        if !self.lacks_properties() {
+            return;
+        }
+        let mut known = source.0.fields();
+        self.0 = Packed::EMPTY_MAP.merge(&self.0, |item, _, count, writer| {
+            let properties = known.seek(item).1;
+            writer.encoded(if count_in(count) == 1 && Value::is_table(properties) { properties } else { count });
+        });
+    }
+
+    fn keeping(&self, mut is_kept: impl FnMut(&[u8], &[u8]) -> bool) -> Items {
+        Items(Packed::EMPTY_MAP.merge(&self.0, |item, _, value, writer| {
+            if is_kept(item, value) {
+                writer.encoded(value);
+            }
+        }))
+    }
+
+    /// The items that are not as in `earlier`, with 0 for each that has gone.
+    pub fn changes_since(&self, earlier: &Items) -> Items {
+        if self == earlier {
+            return Items::NONE;
+        }
+        let (mut old, zero) = (earlier.0.fields().peekable(), Packed::number(0.0));
+        Items(Packed::build(|writer| {
+            writer.map();
+            let mut put = |item, value| {
+                writer.chunk(item);
+                writer.chunk(value);
+            };
+            for field @ (item, value) in self.0.fields() {
+                if old.next_if_eq(&field).is_some() {
+                    continue;
+                }
+                while let Some((gone, _)) = old.next_if(|(name, _)| *name < item) {
+                    put(gone, zero.bytes());
+                }
+                if old.next_if(|(name, _)| *name == item) != Some(field) {
+                    put(item, value);
+                }
+            }
+            old.for_each(|(gone, _)| put(gone, zero.bytes()));
+        }))
+    }
+
+    /// Applies what `changes_since` has found.
+    pub fn with_changes(&self, changes: &Items) -> Items {
+        if !changes.0.has_fields() {
+            return self.clone();
+        }
+        Items(self.0.merge(&changes.0, |_, _, new, writer| {
+            if count_in(new) > 0 {
+                writer.encoded(new);
+            }
+        }))
     }
 
     pub fn plus(&self, other: &Items) -> Items {
@@ -105,6 +232,8 @@ impl Items {
         }
         Items(self.0.merge(&other.0, |_, old, new, writer| match operation(count_in(old), count_in(new)) {
             0 => {}
+            1 if Value::is_table(old) => writer.encoded(old),
+            1 if Value::is_table(new) => writer.encoded(new),
             count => writer.number(count as f64),
         }))
     }
@@ -121,7 +250,20 @@ impl Items {
 
     /// Like `check`, for what a ledger has held.
     pub fn check_saved(&self, what: &str) -> Result<(), Error> {
-        self.0.check_saved(what).and_then(|()| self.check_kinds(what, usize::MAX))
+        self.0.check_saved(what)?;
+        if self.properties().fields().any(|(item, _)| !is_unique(item)) {
+            return Err(Code::Invalid.because(format!("{what} has properties for an item that is not unique")));
+        }
+        self.counts().check_kinds(what, usize::MAX)
+    }
+
+    /// Like `check_inventory`, for what an operator makes. A serial of its choosing could repeat.
+    pub fn check_mint(&self, what: &str) -> Result<(), Error> {
+        self.check_inventory(what)?;
+        if self.iter().any(|(item, _)| is_unique(item)) {
+            return Err(Code::Invalid.because(format!("{what} names a unique item, which only `world.mint` can make")));
+        }
+        Ok(())
     }
 
     fn check_kinds(&self, what: &str, most: usize) -> Result<(), Error> {
@@ -132,10 +274,13 @@ impl Items {
                 return Err(Code::Limit.because(format!("{what} has more than {most} kinds of item")));
             }
             let item = str::from_utf8(item).unwrap_or_default();
-            check_name("item", item)?;
+            check_item(item)?;
             let range = 0.0..limits::COUNT_END as f64;
             if !matches!(Value::read(count), Value::Number(count) if count.fract() == 0.0 && range.contains(&count)) {
                 return Err(Code::Invalid.because(format!("{what}.{item} must be a whole number from 0 to 2^53 - 1")));
+            }
+            if count_in(count) > 1 && is_unique(item.as_bytes()) {
+                return Err(Code::Invalid.because(format!("{what}.{item} is unique, so its count must be 0 or 1")));
             }
         }
         Ok(())
@@ -152,6 +297,73 @@ impl Default for Items {
 mod tests {
     use super::*;
     use std::collections::BTreeMap;
+
+    fn sword(serial: usize) -> Items {
+        Items::unique(&format!("wren/sword#{serial}"), Packed::map([("edge", Packed::number(serial as f64))]))
+    }
+
+    fn swords(count: usize) -> Items {
+        (0..count).fold(Items::NONE, |all, serial| all.plus(&sword(serial)))
+    }
+
+    #[test]
+    fn properties_go_with_an_item_that_has_been_described() {
+        let mut smith = swords(3).plus(&Items::of([("coins", 35)]));
+        let mut give = Items::of([("wren/sword#1", 1)]);
+        assert!(give.lacks_properties() && !smith.lacks_properties() && smith.covers(&give));
+        give.describe(&smith);
+        assert_eq!(give, sword(1));
+        let mut buyer = Items::of([("coins", 1)]);
+        smith.remove(&give);
+        buyer.add(&give);
+        assert_eq!((smith.count(b"wren/sword#1"), buyer.properties()), (0, sword(1).0));
+        assert_eq!(serde_json::to_string(&buyer.counts()).unwrap(), r#"{"coins":1,"wren/sword#1":1}"#);
+        assert_eq!(buyer.check_saved("items"), Ok(()));
+    }
+
+    #[test]
+    fn no_one_outside_can_describe_a_unique_item_or_name_two_of_it() {
+        assert!(sword(1).check("give").is_err() && sword(1).counts().check("give").is_ok());
+        assert!(sword(1).counts().check_mint("mint").is_err());
+        assert!(Items::of([("wren/sword#1", 2)]).check("give").is_err());
+        assert!(Items::unique("coins", Packed::EMPTY_MAP).check_saved("items").is_err());
+    }
+
+    #[test]
+    fn a_kind_matches_its_unique_items_and_no_others() {
+        let give = swords(2).plus(&Items::of([("wren/sword", 1), ("wren/sword-2#1", 1), ("wren/swords", 9)]));
+        assert_eq!([&b"wren/sword"[..], b"wren/sword#1", b"wren/swor"].map(|it| give.count_matching(it)), [3, 1, 0]);
+        assert!(give.satisfies(&Items::of([("wren/sword", 2), ("wren/sword#1", 1)])));
+        assert!(!give.satisfies(&Items::of([("wren/sword", 3), ("wren/sword#1", 1)])));
+        assert!(!give.satisfies(&Items::of([("wren/sword#2", 1)])));
+    }
+
+    #[test]
+    fn an_offer_welcomes_what_it_wants_and_a_few_surprises_in_the_trade_that_uses_it() {
+        let coin = Items::of([("coins", 1)]);
+        let offer = |item, count| crate::Offer::new(coin.clone(), Items::of([(item, count)]));
+        assert!(offer("apple", 1).welcomes(&Items::of([("pear", 1)]), &Items::NONE));
+        assert!(!offer("wren/sword", 1).welcomes(&swords(1), &Items::NONE));
+        assert!(offer("wren/sword", 40).welcomes(&swords(56), &coin));
+        assert!(!offer("wren/sword", 40).welcomes(&swords(57), &coin));
+        assert!(!offer("wren/dust", 999).welcomes(&swords(57).plus(&Items::of([("wren/dust", 999)])), &coin));
+    }
+
+    #[test]
+    fn changes_name_only_what_differs_and_lead_from_one_inventory_to_the_next() {
+        let mut random = fastrand::Rng::with_seed(2);
+        let mut draw = || {
+            let mut one = |at| if at < 6 { sword(at) } else { Items::of([(&*format!("k{at}"), random.u64(1..3))]) };
+            let all = Vec::from_iter((0..12).map(&mut one));
+            all.iter().filter(|_| random.bool()).fold(Items::NONE, |all, one| all.plus(one))
+        };
+        for _ in 0..2_000 {
+            let (old, new) = (draw(), draw());
+            let changes = new.changes_since(&old);
+            assert_eq!(old.with_changes(&changes), new);
+            assert!(changes.0.fields().all(|(item, _)| old.count(item) != new.count(item)));
+        }
+    }
 
     #[test]
     fn counting_and_combining_agree_with_a_plain_map() {

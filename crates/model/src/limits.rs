@@ -16,6 +16,14 @@ pub const COUNT_END: u64 = 1 << 53;
 pub const ITEM_KINDS: usize = 6_000;
 /// Gifts stop at fewer kinds than purchases do, so that no one can fill another's inventory.
 pub const ITEM_KINDS_BY_GIFT: usize = 5_120;
+/// An inventory with its properties. It and a whole state fit one request.
+pub const INVENTORY_BYTES: usize = 768 << 10;
+pub const INVENTORY_BYTES_BY_GIFT: usize = 512 << 10;
+/// An object that holds this many kinds of another creator's goods takes no new kind of them as a gift.
+pub const CREATORS_KINDS_BY_GIFT: usize = 100;
+/// The kinds of goods that a purchase may bring beyond those that its offer wants, as a box of surprises does.
+pub const SURPRISES_PER_TRADE: usize = 16;
+pub const PROPERTIES_BYTES: usize = 1 << 10;
 /// On one side of an offer, or of a script's trade.
 pub const ITEM_KINDS_PER_TRADE: usize = 512;
 pub const LEGS_PER_TRADE: usize = 8;

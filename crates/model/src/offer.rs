@@ -3,6 +3,7 @@
 //! Releases up to 7cc21189 stored only `give` and `want`, and their idempotency keys hash those bytes. So an offer with
 //! nothing more is still written that way. Any other begins with a mark that no items can look like.
 
+use crate::items::is_goods;
 use crate::presence::Warrant;
 use crate::{Items, Packed};
 use serde::de::{self, SeqAccess, Visitor};
@@ -26,6 +27,22 @@ pub struct Offer {
 }
 
 impl Offer {
+    /// Whether its maker has asked for what a trade gives it. If not, that is a gift, and has tighter limits.
+    ///
+    /// Goods cost their creator nothing, and an offer covers any number of trades that take nothing. So goods are asked for
+    /// only in the trade that uses the offer up.
+    #[inline]
+    pub fn welcomes(&self, give: &Items, take: &Items) -> bool {
+        if !give.0.bytes().contains(&b'/') {
+            return true;
+        }
+        let goods = give.iter().filter(|(item, _)| is_goods(item)).count() as u64;
+        let wanted = self.want.iter().filter(|(item, _)| is_goods(item));
+        // Any number of one counted item is one kind.
+        let kinds = |(item, count): (&[u8], u64)| count.min(1 + give.count_matching(item) - give.count(item));
+        goods == 0 || (!take.is_empty() && goods <= wanted.map(kinds).sum::<u64>() + limits::SURPRISES_PER_TRADE as u64)
+    }
+
     pub fn new(give: Items, want: Items) -> Offer {
         Offer { give, want, lasts_ms: None, warrant: None }
     }

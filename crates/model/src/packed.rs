@@ -225,11 +225,13 @@ impl<'a> Fields<'a> {
     }
 }
 
-/// A whole number's value, without a trip through floating point. Any other value counts as 0.
+/// A whole number's value, without a trip through floating point. A table is a unique item's properties, and counts as 1.
+/// Any other value counts as 0.
 #[inline]
 pub(crate) fn count_in(bytes: &[u8]) -> u64 {
     match bytes {
         [INTEGER, zigzag @ ..] => take_varint(&mut &*zigzag).filter(|it| it & 1 == 0).map_or(0, |it| it >> 1),
+        [MAP, ..] => 1,
         _ => match Value::read(bytes) {
             Value::Number(count) => count as u64,
             _ => 0,
