@@ -218,8 +218,15 @@ pub fn page_size(limit: Option<u32>, default: u32) -> Result<u32, Error> {
     }
 }
 
-pub async fn transfers(caller: Caller, Path(id): Path<Id>, Query(page): Query<Page>) -> Answer<Json<Value>> {
-    match caller.read(id.checked()?, Op::Transfers { limit: page_size(page.limit, 100)? }).await? {
+#[derive(Deserialize)]
+pub struct Rows {
+    limit: Option<u32>,
+    #[serde(default)]
+    supply: bool,
+}
+
+pub async fn transfers(caller: Caller, Path(id): Path<Id>, Query(rows): Query<Rows>) -> Answer<Json<Value>> {
+    match caller.read(id.checked()?, Op::Transfers { limit: page_size(rows.limit, 100)?, supply: rows.supply }).await? {
         Reply::Transfers(transfers) => Ok(Json(json!({ "transfers": transfers }))),
         _ => Err(unexpected().into()),
     }

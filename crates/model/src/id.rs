@@ -128,6 +128,16 @@ pub enum Role {
     Login,
 }
 
+impl Role {
+    pub fn name(self) -> &'static str {
+        match self {
+            Role::Operator => "operator",
+            Role::Game => "game",
+            Role::Creator => "creator",
+        }
+    }
+}
+
 /// The holder of a token.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Principal {

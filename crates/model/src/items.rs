@@ -219,6 +219,7 @@ impl Items {
     fn update(&mut self, other: &Items, mut operation: impl FnMut(u64, u64) -> u64) {
         let mut fields = other.0.fields();
         if let (Some((item, count)), None) = (fields.next(), fields.next())
+            && !Value::is_table(count)
             && self.0.recount(item, |old| operation(old, count_in(count)))
         {
             return;
@@ -264,6 +265,39 @@ impl Items {
             return Err(Code::Invalid.because(format!("{what} names a unique item, which only `world.mint` can make")));
         }
         Ok(())
+    }
+
+    /// Checks that `id` may hold all these. Gifts stop early, so that they cannot block purchases.
+    #[inline]
+    pub fn check_room(&self, id: &str, is_wanted: bool) -> Result<(), Error> {
+        let (kinds, bytes, how) = match is_wanted {
+            true => (limits::ITEM_KINDS, limits::INVENTORY_BYTES, ""),
+            false => {
+                (limits::ITEM_KINDS_BY_GIFT, limits::INVENTORY_BYTES_BY_GIFT, " and still take gifts of new kinds")
+            }
+        };
+        if self.0.bytes().len() > bytes {
+            return Err(Code::Limit.because(format!("{id} may hold {} KiB of items and properties{how}", bytes >> 10)));
+        }
+        // A kind takes at least five bytes, so most inventories need no counting.
+        if self.0.bytes().len() > 5 * kinds && self.iter().count() > kinds {
+            return Err(Code::Limit.because(format!("{id} may hold {kinds} kinds of item{how}")));
+        }
+        Ok(())
+    }
+
+    /// The creators of those goods among these that `held` has none of.
+    pub fn makers_of_new_goods(&self, held: &Items) -> Vec<&str> {
+        let mut held = held.counter();
+        let new = self.iter().filter(|(item, _)| is_goods(item) && held.count(item) == 0);
+        let mut makers = Vec::from_iter(new.map(|(item, _)| creator_of(str::from_utf8(item).unwrap_or_default())));
+        makers.dedup();
+        makers
+    }
+
+    /// Each unique item counts as a kind.
+    pub fn kinds_by(&self, creator: &str) -> usize {
+        self.iter().filter(|(item, _)| matches!(item.strip_prefix(creator.as_bytes()), Some([b'/', ..]))).count()
     }
 
     fn check_kinds(&self, what: &str, most: usize) -> Result<(), Error> {
@@ -319,6 +353,15 @@ mod tests {
         assert_eq!((smith.count(b"wren/sword#1"), buyer.properties()), (0, sword(1).0));
         assert_eq!(serde_json::to_string(&buyer.counts()).unwrap(), r#"{"coins":1,"wren/sword#1":1}"#);
         assert_eq!(buyer.check_saved("items"), Ok(()));
+    }
+
+    /// An item can come back to an object before that has heard the verdict by which it left.
+    #[test]
+    fn properties_outlast_verdicts_that_apply_out_of_order() {
+        let mut items = swords(2);
+        items.add(&sword(1));
+        items.remove(&sword(1));
+        assert_eq!(items, swords(2));
     }
 
     #[test]

@@ -15,7 +15,11 @@ pub struct Leg {
 
 /// One leg for each party, and at least one. They apply together or not at all.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Legs(List);
+pub struct Legs {
+    list: List,
+    /// Those of the given items that come into being with the verdict. A trade that has any is never saved.
+    pub minted: Option<Arc<Items>>,
+}
 
 /// A handler's trade is copied several times, which must not allocate.
 #[derive(Clone, Debug, PartialEq)]
@@ -37,7 +41,7 @@ impl Legs {
         let legs = match legs.len() {
             0 => return Err(Code::Invalid.because("a trade needs a leg")),
             1 => Legs::from(legs.remove(0)),
-            _ => Legs(List::Several(legs.into())),
+            _ => Legs { list: List::Several(legs.into()), minted: None },
         };
         legs.gives().check("the legs' give")?;
         legs.takes().check("the legs' take")?;
@@ -65,7 +69,7 @@ impl Legs {
     /// What the object must have beforehand. It may pass on whatever the same trade brings it.
     #[inline]
     pub fn needs(&self) -> Items {
-        let mut needs = self.gives();
+        let mut needs = self.minted.as_ref().map_or_else(|| self.gives(), |minted| self.gives().minus(minted));
         for Leg { take, .. } in self.iter() {
             let mut needed = needs.counter();
             if take.iter().any(|(item, _)| needed.count(item) > 0) {
@@ -107,7 +111,7 @@ impl Legs {
 impl From<Leg> for Legs {
     #[inline]
     fn from(leg: Leg) -> Legs {
-        Legs(List::One(leg))
+        Legs { list: List::One(leg), minted: None }
     }
 }
 
@@ -116,7 +120,7 @@ impl std::ops::Deref for Legs {
 
     #[inline]
     fn deref(&self) -> &[Leg] {
-        match &self.0 {
+        match &self.list {
             List::One(leg) => std::slice::from_ref(leg),
             List::Several(legs) => legs,
         }
@@ -126,7 +130,7 @@ impl std::ops::Deref for Legs {
 /// Releases stored a handler's trade as one bare leg. No party's id is empty, so an empty one announces a list.
 impl Serialize for Legs {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match &self.0 {
+        match &self.list {
             List::One(leg) => leg.serialize(serializer),
             List::Several(legs) => ("", &legs[..]).serialize(serializer),
         }
@@ -160,7 +164,7 @@ impl<'de> de::Visitor<'de> for SavedLegs {
         if !(2..=limits::LEGS_PER_TRADE).contains(&legs.len()) {
             return Err(de::Error::invalid_length(legs.len(), &self));
         }
-        Ok(Legs(List::Several(legs.into())))
+        Ok(Legs { list: List::Several(legs.into()), minted: None })
     }
 }
 

@@ -5,7 +5,7 @@
 
 use crate::items::is_goods;
 use crate::presence::Warrant;
-use crate::{Items, Packed};
+use crate::{Items, Packed, limits};
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::{fmt, sync::Arc};

@@ -4,6 +4,7 @@ use crate::context::Context;
 use crate::luau::{Kind, Known, Slot, Stack, Val};
 use crate::releases::Quirk;
 use crate::value;
+use lanternfall_model::items::check_item;
 use lanternfall_model::limits::{COUNT_END, DEFAULT_TIMEOUT_MS, ID_BYTES, KEY_BYTES, LEGS_PER_TRADE, TIMEOUT_MS};
 use lanternfall_model::{Code, Error, Items, Leg, Legs, Name, Offer, Packed, Value, check_id, check_name, timer_name};
 use std::fmt::Display;
@@ -75,6 +76,16 @@ impl<'a> Arguments<'a> {
         Ok(Name::new(name))
     }
 
+    #[inline(always)]
+    pub fn item(self, slot: Slot) -> Result<Name, Error> {
+        if self.stack.rules().have(Quirk::NoGoods) {
+            return self.name(slot, "item");
+        }
+        let item = self.text(slot, "item")?;
+        check_item(item).map_err(|error| self.own(error))?;
+        Ok(Name::new(item))
+    }
+
     /// The name of a handler's timer, for the id in `slot`. A whole number stands for its digits.
     pub fn timer(self, handler: &str, slot: Slot, what: &str) -> Result<Name, Error> {
         let is_whole = |number: &f64| number.fract() == 0.0 && number.abs() <= COUNT_END as f64;
@@ -111,6 +122,10 @@ impl<'a> Arguments<'a> {
 
     pub fn items(self, context: &mut Context, slot: Slot, what: &str) -> Result<Items, Error> {
         let items = Items(self.map(context, slot, what)?);
+        if self.stack.rules().have(Quirk::NoGoods) {
+            let mut names = items.0.fields().map(|(item, _)| String::from_utf8_lossy(item));
+            names.try_for_each(|item| check_name("item", &item)).map_err(|error| self.own(error))?;
+        }
         items.check(what).map_err(|error| self.own(error))?;
         Ok(items)
     }

@@ -49,6 +49,7 @@ pub fn of_call(call: &Call) -> [u8; 4] {
             Query::States(ids) => ids.iter().fold(kind(2), name),
             Query::Count(id, item) => kind(3).name(id).name(item),
             Query::Items(id) => kind(4).name(id),
+            Query::Item(id, item) => kind(60).name(id).name(item),
         }
         .word(max_age_ms.map_or(u64::MAX, u64::from))
         .word(*timeout_ms),
@@ -79,6 +80,10 @@ pub fn of_call(call: &Call) -> [u8; 4] {
         Call::Spawn { name: object, script, state } => {
             kind(16).name(object).option(script.as_ref(), name).bytes(state.bytes())
         }
+        Call::Mint { kind: item, count, properties } => {
+            kind(61).name(item).word(*count).option(properties.as_ref().map(|it| it.bytes()), Fingerprint::bytes)
+        }
+        Call::Supply { minted, burned } => kind(62).bytes(minted.0.bytes()).bytes(burned.0.bytes()),
         Call::Destroy => kind(17).word(false),
         Call::Set { store, key, value } => kind(30).name(store).name(key).bytes(value.bytes()),
     };

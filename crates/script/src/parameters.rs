@@ -16,6 +16,7 @@ const OFFER: u8 = 8;
 const FROM: u8 = 16;
 const VIEW: u8 = 32;
 const SELF: u8 = 64;
+const CLIENT: u8 = 128;
 
 impl Needs {
     pub const NOTHING: Needs = Needs(0);
@@ -31,8 +32,14 @@ impl Needs {
             "offer" => OFFER,
             "from" | "from_creator" => FROM,
             "view" => VIEW,
+            "client" => CLIENT,
             _ => 0,
         })
+    }
+
+    #[inline]
+    pub fn client(self) -> bool {
+        self.0 & CLIENT != 0
     }
 
     pub fn with(self, other: Needs) -> Needs {
@@ -48,7 +55,8 @@ pub fn own(stack: Stack<'_>, needs: Needs) -> Val<'_> {
 #[inline]
 pub fn event<'a>(stack: Stack<'a>, event: &Invocation, name: Val<'a>, needs: Needs) -> Result<Table<'a>, Stop> {
     let sees = |field| needs.0 & field != 0;
-    let table = value::new_map(stack, if sees(FROM) && event.from.is_some() { 8 } else { 4 });
+    let table =
+        value::new_map(stack, if (sees(FROM) && event.from.is_some()) || event.client.is_some() { 8 } else { 4 });
     if sees(NAME) {
         table.insert(stack, stack.known(Known::Name), name);
     }
@@ -69,6 +77,12 @@ pub fn event<'a>(stack: Stack<'a>, event: &Invocation, name: Val<'a>, needs: Nee
         for (key, name) in [("from", &from.0), ("from_creator", &from.1)] {
             table.insert(stack, stack.key(key.as_bytes()), stack.new_text(name.as_bytes()));
         }
+    }
+    if let Some((role, name)) = event.client.as_deref().filter(|_| sees(CLIENT)) {
+        let client = value::new_map(stack, 2);
+        client.insert(stack, stack.key(b"role"), stack.key(role.name().as_bytes()));
+        client.insert(stack, stack.known(Known::Name), stack.key(name.as_bytes()));
+        table.insert(stack, stack.key(b"client"), client.value());
     }
     if let Some(view) = event.view.as_ref().filter(|_| sees(VIEW)) {
         stack.meter().allow_next_step();

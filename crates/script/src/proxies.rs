@@ -4,6 +4,7 @@
 
 use crate::context::Context;
 use crate::luau::{Flow, Known, Stack};
+use crate::releases::Quirk;
 use crate::value;
 use lanternfall_model::{Code, Error};
 
@@ -30,6 +31,10 @@ fn index_self(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
         stack.push_ref(&context.run.handlers);
         stack.push_copy(2);
         stack.get(-2);
+        // A script may have had a member of this name since before there was `self.creator`.
+        if stack.at(-1).is_nil() && stack.is(2, Known::Creator) && !stack.rules().have(Quirk::NoGoods) {
+            stack.push_text(context.run.creator.as_str());
+        }
     }
     Ok(Flow::Return(1))
 }

@@ -51,7 +51,7 @@ pub fn run(cluster: &mut Cluster, client: ClientIndex, rng: &mut Rng) -> Verdict
         supply(coins(2), Items::NONE),
         Op::Transfer(Box::new(Transfer { to: stall.clone(), give: coins(4), take: Items::NONE })),
         Op::Transfer(Box::new(Transfer { to: stall.clone(), give: Items::NONE, take: coins(1) })),
-        Op::Transfers { limit: 10 },
+        Op::Transfers { limit: 10, supply: true },
         Op::List { after: Name::default(), limit: 10 },
         supply(Items::NONE, coins(7)),
         Op::Delete,

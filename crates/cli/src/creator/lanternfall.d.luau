@@ -19,8 +19,11 @@ export type Leg = { with: string, give: Items?, take: Items? }
 --- Another object, as it was at most `age_ms` ago.
 export type View = { id: string, creator: string, state: State, version: number, age_ms: number }
 
+--- Who made an item, and what it was minted with. A counted item's `properties` are empty.
+export type Item = { creator: string, properties: State }
+
 --- A handler's first argument.
-export type Self = { id: string, version: number, state: State }
+export type Self = { id: string, creator: string, version: number, state: State }
 
 --- A handler's second argument.
 export type Event = {
@@ -30,6 +33,7 @@ export type Event = {
     avatar: string?,
     from: string?,
     from_creator: string?,
+    client: { role: string, name: string }?,
     view: View?,
 }
 
@@ -61,6 +65,9 @@ declare world: {
     read_all: (ids: { string }, opts: ReadOptions?) -> { View },
     count: (id: string, item: string, opts: ReadOptions?) -> (number, number, number),
     items: (id: string, opts: ReadOptions?) -> (Items, number, number),
+    item: (id: string, item: string, opts: ReadOptions?) -> (Item?, number, number),
+    mint: (name: string, opts: { count: number?, properties: State? }?) -> string,
+    burn: (item: string, count: number?) -> (),
     all: (branches: { () -> ...any }, opts: HoldOptions?) -> { any },
     write: (id: string, change: Change, opts: { timeout_ms: number?, key: string?, hold: boolean? }?) -> number,
     call: (
@@ -87,7 +94,15 @@ declare world: {
 
 -- The rest exists only in files that `lanternfall test` runs.
 
-export type SimObject = { id: string, script: string?, creator: string, state: State, items: Items, version: number }
+export type SimObject = {
+    id: string,
+    script: string?,
+    creator: string,
+    state: State,
+    items: Items,
+    properties: { [string]: State }?,
+    version: number,
+}
 export type SimEvent = { avatar: string?, args: any?, offer: Offer? }
 export type SimPending = { ticket: number }
 

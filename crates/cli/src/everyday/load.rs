@@ -171,7 +171,7 @@ fn parse_line(line: &str) -> Result<(Name, Create), Error> {
         .iter()
         .try_for_each(|creator| check_name("creator", creator).and_then(|()| check_new_id(&id, creator)))?;
     create.state.check_map("state")?;
-    create.items.check_inventory("items")?;
+    create.items.check_mint("items")?;
     Ok((id.into(), create))
 }
 

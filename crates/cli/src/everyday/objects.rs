@@ -4,7 +4,7 @@ use super::Common;
 use super::doubt::Once;
 use crate::terminal::{self, say, say_json, say_table};
 use console::style;
-use lanternfall_client::{Peek, RegionUpdate, Update};
+use lanternfall_client::{Client, Peek, RegionUpdate, Update};
 use lanternfall_model::protocol::{self, Create, ObjectView, Op, Reply, Supply};
 use lanternfall_model::{Items, Name, Offer, Packed, check_id, limits, whole};
 use serde_json::{Value as Json, json};
@@ -34,7 +34,15 @@ fn items(counts: &[Count]) -> Items {
 }
 
 pub fn show_items(items: &Items) -> String {
-    let counts = items.iter().map(|(item, count)| format!("{count} {}", String::from_utf8_lossy(item)));
+    let properties = items.properties();
+    let mut properties = properties.fields().peekable();
+    let counts = items.iter().map(|(item, count)| {
+        let name = String::from_utf8_lossy(item);
+        match properties.next_if(|(unique, _)| *unique == item) {
+            Some((_, its)) => format!("{name} {}", terminal::json(&Packed::from_bytes(its))),
+            None => format!("{count} {name}"),
+        }
+    });
     if items.is_empty() { "nothing".into() } else { counts.collect::<Vec<_>>().join(", ") }
 }
 
@@ -157,7 +165,7 @@ pub struct Write {
     /// Items to make (operators only); may be repeated
     #[arg(long, value_name = "ITEM=N", value_parser = parse_count)]
     mint: Vec<Count>,
-    /// Items to destroy (operators only); may be repeated
+    /// Items to destroy (operators, or a game server for an avatar's goods); may be repeated
     #[arg(long, value_name = "ITEM=N", value_parser = parse_count)]
     burn: Vec<Count>,
 }
@@ -366,10 +374,14 @@ pub struct Transfers {
     /// The most to print
     #[arg(long, value_name = "N", default_value_t = 20)]
     limit: u32,
+    /// Also print mints and burns
+    #[arg(long)]
+    supply: bool,
 }
 
 pub async fn transfers(args: Transfers, common: &Common) -> anyhow::Result<()> {
-    let records = common.client().await?.transfers(&args.id, args.limit).await?;
+    let list = if args.supply { Client::history } else { Client::transfers };
+    let records = list(&common.client().await?, &args.id, args.limit).await?;
     if common.json {
         say_json(&json!({ "transfers": records }));
     } else if records.is_empty() {

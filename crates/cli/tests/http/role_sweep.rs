@@ -73,7 +73,7 @@ fn requests((role, name): (&str, &str), (id, creator): (&str, &str)) -> Vec<Requ
             add(is_allowed, &format!("GET @/stores/{store}{rest}"), none(), Op::Store(Box::new((store.into(), query))));
         }
     }
-    add(controls, "GET @/transfers", none(), Op::Transfers { limit: 9 });
+    add(controls, "GET @/transfers", none(), Op::Transfers { limit: 9, supply: false });
     for (line, op) in [
         ("GET @/failed", FailedOp::List),
         ("POST @/failed/retry", FailedOp::Retry(None)),

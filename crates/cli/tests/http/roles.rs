@@ -55,7 +55,7 @@ fn operations(fresh: &str) -> Vec<Operation> {
     row("ogcd", "GET /v1/objects/r:door/stores/visits", json!({}), count("visits"));
     row("oc", "GET /v1/objects/r:door/stores/_codes", json!({}), count("_codes"));
     row("oc", "GET /v1/objects/r:door/stores/_codes/ann", json!({}), None);
-    row("oc", "GET /v1/objects/r:door/transfers", json!({}), on("r:door", Op::Transfers { limit: 9 }));
+    row("oc", "GET /v1/objects/r:door/transfers", json!({}), on("r:door", Op::Transfers { limit: 9, supply: false }));
 
     let say = "POST /v1/objects/r:door/events/say";
     row("ogc", say, json!({}), event("say", None, None));

@@ -115,7 +115,7 @@ impl Letter {
 impl Transfer {
     pub(super) fn check(&self) -> Result<(), Error> {
         let Transfer { id, record } = self;
-        check_id(id).and(check_id(&record.with))?;
+        check_id(id).and(if record.with == crate::items::SUPPLY { Ok(()) } else { check_id(&record.with) })?;
         record.gave.check_saved("gave").and(record.got.check_saved("got"))?;
         require(record.version < NUMBER_END, "the version is too large")
     }

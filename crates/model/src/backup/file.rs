@@ -166,7 +166,7 @@ pub struct Summary {
     pub failed_and_retried: u64,
     pub suspended_handlers: u64,
     pub transfers: u64,
-    /// Each item's total.
+    /// Each kind's total.
     pub items: BTreeMap<String, u128>,
     /// From the first freeze to the last capture.
     pub trades_paused_ms: u64,
@@ -211,7 +211,7 @@ impl Summary {
             Line::Object { contents, .. } => {
                 self.objects += 1;
                 for (item, count) in contents.items.iter() {
-                    self.count_item(&String::from_utf8_lossy(item), count.into());
+                    self.count_item(&String::from_utf8_lossy(crate::items::kind_of(item)), count.into());
                 }
             }
             Line::LanternfallBackup(_)

@@ -351,7 +351,7 @@ impl<'t> Walk<'t> {
         if name == "write" && arguments.get(0).referents.contains(&Referent::OwnId) {
             self.write_to_itself(arguments.get(1));
         }
-        if matches!(name, "read" | "read_all" | "count" | "items" | "write" | "call" | "trade") {
+        if matches!(name, "read" | "read_all" | "count" | "items" | "item" | "write" | "call" | "trade") {
             self.hold();
         }
         let mut result = Value::data(self.unknown());
@@ -371,7 +371,9 @@ impl<'t> Walk<'t> {
                 (field("with"), vec![field("give"), field("take")])
             }
             "write" if arguments.get(0).referents.contains(&Referent::OwnId) => return,
-            "write" | "call" | "send" => (arguments.get(0).clone(), arguments.skip(1).all().cloned().collect()),
+            "write" | "call" | "send" | "mint" | "burn" => {
+                (arguments.get(0).clone(), arguments.skip(1).all().cloned().collect())
+            }
             _ => return,
         };
         // A loop may go through the members that it found at its start.

@@ -43,7 +43,7 @@ const KNOWN: [(Builtin, &str, &str); 27] = [
     (Builtin::Pcall, "", "pcall"),
     (Builtin::Indirect, "", "xpcall"),
     (Builtin::Indirect, "world", "all"),
-    (Builtin::Read, "world", "read count items"),
+    (Builtin::Read, "world", "read count items item"),
     (Builtin::ReadAll, "world", "read_all"),
     (Builtin::Write, "world", "write"),
     (Builtin::Call, "world", "call"),

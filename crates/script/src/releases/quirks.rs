@@ -49,6 +49,8 @@ pub enum Quirk {
     NoGate,
     /// A list of legs was no trade.
     OneLeg,
+    /// No item's name had a creator or a serial, and `self.creator` was nil.
+    NoGoods,
 }
 
 /// Words of a `conflict`, and what they were under a quirk, newest first. A handler may keep a message, so its replay must
@@ -75,7 +77,7 @@ impl Rules {
             LooseStores | UnsignedZero | EagerDecoding | TradesAfterDraw => self.format <= Format::Second,
             FewerLooks | FewerLimits | OwnDrawsOnly => self.format <= Format::Third,
             PausesCopyConstants | BareLostNotes | UnmarkedTables => self.format <= Format::Third,
-            NoGate | OneLeg => self.format <= Format::Fourth,
+            NoGate | OneLeg | NoGoods => self.format <= Format::Fourth,
         }
     }
 

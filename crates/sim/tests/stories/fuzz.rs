@@ -85,7 +85,7 @@ impl Chaos {
             8 => return (self.ids[3].clone(), create_op(rng.choice([None, Some("missing")]).unwrap(), json!({}), &[])),
             9 => Op::Get { items: rng.bool() },
             10 => Op::List { after: self.id(rng), limit: extreme(rng) as u32 },
-            11 => Op::Transfers { limit: extreme(rng) as u32 },
+            11 => Op::Transfers { limit: extreme(rng) as u32, supply: true },
             12 => Op::Transfer(Box::new(Transfer { to: self.id(rng), give: coins, take: Items::NONE })),
             13 => {
                 let (add, if_version) = (Packed::from_json(&json!({ "n": 1e308 })), rng.bool().then(|| extreme(rng)));

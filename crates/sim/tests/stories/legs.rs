@@ -70,7 +70,9 @@ fn a_crowd_is_served_side_by_side_and_each_leg_leaves_a_row() {
     }
     assert!(sale.cluster.now() - began < 200 * MS);
     assert_eq!((sale.sold(), sale.cluster.total(|it| it.trades_foreseen)), (100, 100));
-    let Ok(Reply::Transfers(rows)) = sale.cluster.call(&sale.stall, Op::Transfers { limit: 2 }) else { panic!() };
+    let Ok(Reply::Transfers(rows)) = sale.cluster.call(&sale.stall, Op::Transfers { limit: 2, supply: false }) else {
+        panic!()
+    };
     assert_eq!([&rows[0].with, &rows[1].with], [&sale.agent, &sale.buyer]);
     assert_eq!(rows[0].version, rows[1].version);
 }

@@ -241,13 +241,15 @@ fn both_sides_of_every_transfer_keep_their_history_across_a_restore() {
         assert!(old.run_until(SECOND, |old| old.answered.len() == old.requests.len()));
         let pages = back_up(&mut old, &mut random);
         // Every loan has been answered, so a list waits only for a verdict that is saved and has not arrived.
-        let lists = ids.map(|id| old.begin(id, Op::Transfers { limit: 100 }));
+        let lists = ids.map(|id| old.begin(id, Op::Transfers { limit: 100, supply: false }));
         old.run_for(200 * MS);
         settled += lists.into_iter().filter(|list| old.outcome(*list).is_none()).count();
         let mut new = restore(&pages, &mut random);
         new.run_for(3 * SECOND);
         for id in ids {
-            let Ok(Reply::Transfers(rows)) = new.call(id, Op::Transfers { limit: 100 }) else { panic!() };
+            let Ok(Reply::Transfers(rows)) = new.call(id, Op::Transfers { limit: 100, supply: false }) else {
+                panic!()
+            };
             let given = rows.iter().filter(|row| !row.gave.is_empty()).count();
             assert_eq!((rows.len(), given), (24, 12), "seed {seed}, object {id}");
             assert!(rows.is_sorted_by(|newer, older| newer.version >= older.version));

@@ -79,7 +79,7 @@ fn if_version_matches_once_the_trade_is_given_up() {
 #[test]
 fn the_list_of_transfers_has_an_answered_purchase() {
     let (mut cluster, buyer, _) = with_a_late_verdict();
-    let list = cluster.begin(&buyer, Op::Transfers { limit: 10 });
+    let list = cluster.begin(&buyer, Op::Transfers { limit: 10, supply: false });
     cluster.run_for(100 * MS);
     cluster.let_go();
     assert!(matches!(cluster.wait(list), Ok(Reply::Transfers(rows)) if rows.len() == 1));

@@ -1,4 +1,4 @@
-//! A shard's latest transfers, for support questions.
+//! A shard's latest transfers, mints and burns, for support questions.
 //!
 //! They are appended to one ring for the whole shard, and found by scanning it. A list for each object would cost
 //! every purchase a cache miss on each of eight copies.
@@ -29,7 +29,7 @@ fn rows_in(mut chunk: &[u8]) -> impl Iterator<Item = Row<'_>> {
 }
 
 fn record_of((_, with, gave, got, version, unix_ms): Row) -> TransferRecord {
-    let (gave, got) = (Items(Packed::from_bytes(gave)), Items(Packed::from_bytes(got)));
+    let (gave, got) = (Items(Packed::from_bytes(gave)).counts(), Items(Packed::from_bytes(got)).counts());
     TransferRecord { with: with.into(), gave, got, version, unix_ms }
 }
 
@@ -74,9 +74,9 @@ impl History {
     }
 
     /// The rows past version `after`, newest first.
-    pub fn of(&self, id: &str, limit: usize, after: u64) -> Vec<TransferRecord> {
-        let own_in = |chunk| rows_in(chunk).filter(|row| row.0 == id.as_bytes()).collect::<Vec<_>>();
-        let rows = self.chunks().rev().flat_map(|chunk| own_in(chunk).into_iter().rev());
-        rows.map(record_of).filter(|record| record.version > after).take(limit).collect()
+    pub fn of(&self, id: &str, after: u64) -> impl Iterator<Item = TransferRecord> {
+        let own_in = move |chunk| rows_in(chunk).filter(|row| row.0 == id.as_bytes()).collect::<Vec<_>>();
+        let rows = self.chunks().rev().flat_map(move |chunk| own_in(chunk).into_iter().rev());
+        rows.map(record_of).filter(move |record| record.version > after)
     }
 }

@@ -42,7 +42,7 @@ impl Doubts {
         let (id, began) = match effect {
             _ if self.0.is_empty() => return,
             Effect::State { id, .. }
-            | Effect::Items { id, .. }
+            | Effect::Supply { id, .. }
             | Effect::Commit { id, .. }
             | Effect::Trade { id, .. } => (id, revision),
             Effect::Release { id, hold, committed: true } => (id, *hold),

@@ -9,7 +9,7 @@ use crate::owner::running::turn::{Actions, Waiting};
 use crate::owner::running::undoing::Reason;
 use crate::owner::running::waits::{RUN_AGAIN, START_AGAIN};
 use crate::owner::{Owner, no_such_object};
-use lanternfall_script::{self as script, Answer, Engine, Query, Ticket};
+use lanternfall_script::{self as script, Answer, Engine, Ticket};
 
 impl Owner {
     /// Runs a handler's first turn, and returns the cost.
@@ -97,7 +97,7 @@ impl Owner {
         if handler.may_stall() && paused.is_none() {
             taken = taken.and_then(|taken| self.unless_stalling(handler, &frame, taken, engine, cx));
         }
-        let Some((answer, wait)) = taken.and_then(|taken| self.unless_restocked(handler, taken, cx)) else {
+        let Some((mut answer, wait)) = taken.and_then(|taken| self.unless_restocked(handler, taken, cx)) else {
             handler.frame = Frame::Suspended(frame);
             match paused {
                 // An earlier run's vote may hold the items that this read waits for.
@@ -126,6 +126,7 @@ impl Owner {
         let is_refused = self.may_call_again(handler, &wait) && !engine.catches(&frame, ticket);
         actions.was_short_of_room |= is_refused;
         self.note_items_seen(handler, &wait, &mut actions);
+        self.show_supply(&handler.start.event.object, &actions, &wait.on, &mut answer);
         if is_opening {
             let offer_used = if handler.recall.trade.is_some() { offer_used } else { handler.progress.offer_used };
             let on = wait.lacking.map_or(wait.on, |trade| *trade);
@@ -168,9 +169,7 @@ impl Owner {
     fn note_items_seen(&self, handler: &Handler, wait: &Wait, actions: &mut Actions) {
         match wait.lacking.as_deref().unwrap_or(&wait.on) {
             Awaited::Trade { legs, .. } if wait.lacking.is_some() => actions.lacked.push(legs.needs()),
-            Awaited::Read { query: Query::Count(id, _) | Query::Items(id), .. }
-                if *id == handler.start.event.object =>
-            {
+            Awaited::Read { query, .. } if query.counted().is_some_and(|(id, _)| *id == handler.start.event.object) => {
                 actions.items = self.object_of(handler).map(|object| object.items.clone());
             }
             _ => {}

@@ -7,6 +7,7 @@
 
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
+use lanternfall_model::items::kind_of;
 use lanternfall_model::{Items, Map, Name, Packed};
 use lanternfall_script::{Looks, Ticket};
 use std::collections::VecDeque;
@@ -202,7 +203,7 @@ impl Owner {
     pub(in crate::owner) fn note_trade(&mut self, own: &Name, other: &Name, sides: [&Items; 2]) {
         let revision = self.books.revision + 1;
         if let Some(scene) = self.scene_with_drafts(own).filter(|scene| scene.has_counts) {
-            let items = sides.into_iter().flat_map(Items::iter).map(|(item, _)| Some(item)).chain([None]);
+            let items = sides.into_iter().flat_map(Items::iter).map(|(item, _)| Some(kind_of(item))).chain([None]);
             scene.note_changes(items.map(|item| Input::Goods(other, item)), revision);
         }
     }

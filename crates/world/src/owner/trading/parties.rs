@@ -13,7 +13,7 @@
 use crate::context::Link;
 use crate::resends::Sent;
 use crate::{PeerMessage, Prepare, TradeId};
-use lanternfall_model::{Name, ShardId};
+use lanternfall_model::{Items, Name, ShardId};
 use smallvec::SmallVec;
 
 /// Each new question to a party adds this to the trade's number. A copy of an old `Prepare` may yet make a hold, which must
@@ -98,6 +98,14 @@ impl Parties {
     #[inline]
     pub fn have_all_voted(&self) -> bool {
         self.0.iter().all(|party| party.hold().is_some())
+    }
+
+    /// Gives every leg the properties of these unique items.
+    pub fn describe(&mut self, items: &Items) {
+        for Party { prepare, .. } in &mut self.0 {
+            prepare.debit.describe(items);
+            prepare.credit.describe(items);
+        }
     }
 
     /// Asks those that were busy again.

@@ -82,6 +82,7 @@ fn add_action(used: &mut Footprint, call: &Call, own: &Name) {
     }
     let part = match call {
         Call::Trade { legs, .. } => return add_trade(used, legs),
+        Call::Supply { minted, burned } => return add_items(used, &minted.plus(burned)),
         Call::Set { store, key, .. } => Part::Key(store.clone(), key.clone()),
         Call::Destroy => Part::Object,
         // The other side may give anything in return.
