@@ -134,6 +134,7 @@ impl Role {
             Role::Operator => "operator",
             Role::Game => "game",
             Role::Creator => "creator",
+            Role::Login => "login",
         }
     }
 }

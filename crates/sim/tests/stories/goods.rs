@@ -273,7 +273,7 @@ fn a_game_server_discards_only_an_avatars_goods_and_the_history_shows_each_mint_
     let (sword, ada, forge) = (smithy.sell(), smithy.ada.clone(), smithy.forge.clone());
     smithy.run(json!([["mint", "ore"]]));
     let cluster = &mut smithy.cluster;
-    let game = cluster.add_client(Principal { role: Role::Game, name: "north".into() }, false);
+    let game = cluster.add_client(Principal::new(Role::Game, "north".into()), false);
     let mut discard = |id: &Name, item: &str| {
         let op = Op::Supply(Box::new(Supply { burn: Items::of([(item, 1)]), ..Supply::default() }));
         let request = cluster.submit(game, Call::new(id.clone(), op));
@@ -309,7 +309,7 @@ fn no_serial_repeats_after_a_failover_or_in_two_restores_of_one_backup() {
 #[test]
 fn a_handler_knows_its_creator_and_its_client_also_after_a_failover() {
     let Smithy { mut cluster, forge, .. } = Smithy::new();
-    let game = cluster.add_client(Principal { role: Role::Game, name: "north".into() }, false);
+    let game = cluster.add_client(Principal::new(Role::Game, "north".into()), false);
     let asked =
         cluster.submit(game, Call::new(forge.clone(), event_op("who", json!(500), None, None)).timeout_ms(9_000));
     cluster.run_for(100 * MS);
