@@ -455,7 +455,7 @@ paths:
         "200":
           description: >
             Server-sent events. `spawn` is an Object that is new to the stream, and `view` a newer version of one.
-            `delete` is `{id}`, and `emit` is `{id, name, data}`. After `synced`, which is `{region}`, every object has
+            `delete` is `{id}`, and `emit` is `{id, name, data, to?}`. After `synced`, which is `{region}`, every object has
             been shown and every emit will be, until a `missed` for that region.
           content: { text/event-stream: { schema: { type: string } } }
         default: { $ref: "#/components/responses/Error" }
@@ -517,6 +517,35 @@ paths:
             schema: { type: object, required: [ids], properties: { ids: { type: array, maxItems: 1000, items: { type: string } } } }
       responses:
         "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/feed:
+    get:
+      operationId: readFeed
+      summary: A creator's kept emits, oldest first.
+      parameters:
+        - name: after
+          in: query
+          description: The last number that was read. It is `expired` if later entries have been dropped, and `conflict` past the end.
+          schema: { type: integer, minimum: 0 }
+        - { name: creator, in: query, description: For operators., schema: { type: string } }
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: One page. `last` is the number of the feed's newest entry.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries, last]
+                properties:
+                  last: { type: integer }
+                  entries:
+                    type: array
+                    items:
+                      type: object
+                      required: [number, id, name, data, unix_ms]
+                      properties: { number: { type: integer }, id: { type: string }, name: { type: string }, unix_ms: { type: integer } }
         default: { $ref: "#/components/responses/Error" }
   /v1/logs:
     get:

@@ -126,3 +126,14 @@ class Delete:
 @dataclass(frozen=True)
 class Synced:
     """All of a region's objects have been shown, and each emit will be until the next `Missed`."""
+
+
+@dataclass(frozen=True)
+class FeedEntry(_Answer):
+    """An emit that a script has kept. `id` is its object's."""
+
+    number: int
+    id: str
+    name: str
+    data: Any
+    unix_ms: int

@@ -112,6 +112,17 @@ class HealthyCluster(unittest.TestCase):
 
         self.assertEqual(exit_code(forked(go_on)), 0)
 
+    def test_a_feed_is_read_across_its_pages(self) -> None:
+        ring = "function() for n = 1, 600 do world.emit('rang', n, { keep = true }) end end"
+        self.client.deploy("till", f"return {{ ring = {ring} }}")
+        self.client.create("inn:till", script="till", creator="host")
+        for _ in range(2):
+            self.client.send("inn:till", "ring")
+        while len(entries := list(self.client.feed(creator="host"))) < 1_200:
+            pass
+        self.assertEqual([(entry.number, entry.data) for entry in entries[599:601]], [(600, 600), (601, 1)])
+        self.assertEqual(list(self.client.feed(1_199, creator="host")), entries[-1:])
+
     def test_a_load_names_its_bad_object_and_goes_on_under_its_key(self) -> None:
         crates = [{"id": f"dock{n % 7}:crate{n}", "items": {"nails": n}} for n in range(1, 10_101)]
         self.client.create("dock3:crate5001")

@@ -4,6 +4,7 @@ import { get, holder, repeat } from "./api.js";
 import { IN_USE, card, count, fill, form, h, input, note, problem, scriptLink } from "./dom.js";
 import { drafted } from "./drafts.js";
 import { editor } from "./editor.js";
+import { feedCard } from "./feed.js";
 import { logCard } from "./logs.js";
 
 /** @typedef {{ creator: string, script: string, handlers: number, suspensions: number, errors: number, cpu_ns: number }} Usage */
@@ -88,5 +89,5 @@ export function scriptsPage(signal, route) {
         logCard(signal, { script: name, creator }),
       ]
     : [card("Editor", null, note("Choose a script, or type a new name.")), logCard(signal, {})];
-  return h("div", { class: "columns wide-right" }, finder, h("div", { class: "stack" }, ...content));
+  return h("div", { class: "columns wide-right" }, finder, h("div", { class: "stack" }, ...content, feedCard(signal)));
 }

@@ -9,6 +9,7 @@ mod caller;
 mod cluster;
 mod failed;
 mod failure;
+mod feed;
 mod founding;
 mod gather;
 mod keys;

@@ -56,6 +56,7 @@ fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/regions/{region}/objects", get(objects::list))
         .route("/v1/regions/{region}/watch", get(watch::region))
         .route("/v1/regions/{region}/announce", post(objects::announce))
+        .route("/v1/feed", get(crate::feed::page))
         .route("/v1/logs", get(logs::recent))
         .route("/v1/logs/watch", get(logs::follow))
         .route("/v1/usage", get(logs::usage))

@@ -66,7 +66,7 @@ pub fn is_unnamed_timer_of(timer: &str, handler: &str) -> bool {
 
 #[inline]
 pub fn handler_of(timer: &str) -> &str {
-    timer.bytes().position(|byte| matches!(byte, b'/' | b'#')).map_or(timer, |end| &timer[..end])
+    timer.bytes().position(|byte| matches!(byte, b'/' | b'#' | b'@')).map_or(timer, |end| &timer[..end])
 }
 
 /// What follows the name that `text` starts with.

@@ -32,6 +32,14 @@ pub const TIMERS_PER_OBJECT: usize = 10_000;
 pub const TIMER_ARGS_BYTES_PER_OBJECT: usize = 4 << 20;
 pub const TIMER_PERIOD_MS_MIN: u64 = 10;
 pub const WATCHES_PER_OBJECT: usize = 64;
+/// What listeners hear of one object's emits of one name. Any more are a gap.
+pub const HEARD_PER_SECOND: u32 = 100;
+pub const HEARD_BYTES: usize = 1 << 10;
+/// How long a send waits for its reply.
+pub const REPLY_MS: u64 = 60_000;
+/// One creator's emits for one avatar.
+pub const ADDRESSED_PER_SECOND: u32 = 10;
+pub const FEED_PAGE_BYTES: usize = 512 << 10;
 pub const LOCKS_PER_HANDLER: usize = 64;
 pub const LOCK_WAIT_MS: u64 = 30_000;
 pub const READ_ALL_IDS: usize = 1_000;
@@ -101,6 +109,8 @@ pub struct Capacities {
     /// One creator's quotas in a shard, for its objects and for their stores.
     pub creator_bytes: usize,
     pub creator_store_bytes: usize,
+    /// A creator's feed drops its oldest entries past this.
+    pub feed_bytes: usize,
     /// The arguments, notes, locks and code that one creator's sleeping handlers keep in a shard.
     pub resting_bytes: usize,
     /// Past this much that is not yet saved, an owner takes no more work.
@@ -184,6 +194,7 @@ impl Default for Capacities {
             shard_bytes: 2 << 30,
             creator_bytes: CREATOR_BYTES,
             creator_store_bytes: CREATOR_STORE_BYTES,
+            feed_bytes: 64 << 20,
             resting_bytes: 128 << 20,
             unsaved_bytes: 16 << 20,
             entry_bytes: 512 << 10,

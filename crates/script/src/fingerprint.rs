@@ -69,14 +69,20 @@ pub fn of_call(call: &Call) -> [u8; 4] {
         }
         Call::Lock { name, .. } => kind(8).name(name),
         Call::Sleep { ms, .. } => kind(9).word(*ms),
-        Call::Send { id, name, args } => kind(10).name(id).name(name).bytes(args.bytes()),
+        Call::Send { id, name, args, reply } => {
+            let send = kind(10).name(id).name(name).bytes(args.bytes());
+            reply.as_deref().map_or(send, |(handler, context)| send.name(handler).bytes(context.bytes()))
+        }
         Call::Watch { id, name, max_age_ms, max_hz } => {
             kind(11).name(id).name(name).word(*max_age_ms).option(max_hz.map(f64::to_bits), Fingerprint::word)
         }
         Call::Unwatch { id } => kind(12).name(id),
         Call::Timer { name, ms, repeats, args } => kind(13).name(name).word(*ms).word(*repeats).bytes(args.bytes()),
         Call::Cancel { name } => kind(14).name(name),
-        Call::Emit { name, data } => kind(15).name(name).bytes(data.bytes()),
+        Call::Emit(emit) => {
+            let for_all = kind(if emit.keep { 40 } else { 15 }).name(&emit.name).bytes(emit.data.bytes());
+            emit.to.iter().fold(for_all, name)
+        }
         Call::Spawn { name: object, script, state } => {
             kind(16).name(object).option(script.as_ref(), name).bytes(state.bytes())
         }

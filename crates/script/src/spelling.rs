@@ -4,17 +4,17 @@ use lanternfall_model::source::Token;
 
 type Tokens<'a> = [(u32, Token<'a>)];
 
-/// A call's arguments, from the tokens after its opening bracket.
+/// A call's arguments or a table's fields, from the tokens after its opening bracket.
 fn arguments<'t, 'a>(tokens: &'t Tokens<'a>) -> Vec<&'t Tokens<'a>> {
     let (mut arguments, mut start, mut depth) = (Vec::new(), 0, 0);
     for (at, (_, token)) in tokens.iter().enumerate() {
         match token {
             Token::Sign(b'(' | b'{' | b'[') => depth += 1,
             Token::Sign(b')' | b'}' | b']') if depth > 0 => depth -= 1,
-            Token::Sign(sign @ (b',' | b')')) if depth == 0 => {
+            Token::Sign(sign @ (b',' | b')' | b'}')) if depth == 0 => {
                 arguments.push(&tokens[start..at]);
                 start = at + 1;
-                if *sign == b')' || arguments.len() == 2 {
+                if *sign != b',' || arguments.len() == 4 {
                     break;
                 }
             }
@@ -22,6 +22,15 @@ fn arguments<'t, 'a>(tokens: &'t Tokens<'a>) -> Vec<&'t Tokens<'a>> {
         }
     }
     arguments
+}
+
+/// The value of `reply` in a table's tokens.
+fn reply_in<'t, 'a>(table: &'t Tokens<'a>) -> Option<&'t Tokens<'a>> {
+    let [(_, Token::Sign(b'{')), fields @ ..] = table else { return None };
+    arguments(fields).into_iter().find_map(|field| match field {
+        [(_, Token::Word("reply")), (_, Token::Sign(b'=')), value @ ..] => Some(value),
+        _ => None,
+    })
 }
 
 pub struct NamedHandler<'a> {
@@ -45,10 +54,13 @@ pub fn named_handlers<'a>(tokens: &Tokens<'a>) -> Vec<NamedHandler<'a>> {
             return None;
         };
         let argument = match (*call, &arguments(rest)[..]) {
-            ("cancel", [name, ..]) | ("after" | "every" | "watch", [_, name]) => *name,
-            ("send" | "call", [[(_, Token::Word("self")), (_, Token::Sign(b'.')), (_, Token::Word("id"))], name]) => {
-                *name
-            }
+            ("cancel", [name, ..]) | ("after" | "every" | "watch", [_, name, ..]) => *name,
+            ("listen", [_, _, name]) => *name,
+            ("send", [_, _, _, options]) => reply_in(options)?,
+            (
+                "send" | "call",
+                [[(_, Token::Word("self")), (_, Token::Sign(b'.')), (_, Token::Word("id"))], name, ..],
+            ) => *name,
             _ => return None,
         };
         let [(line, Token::Text(name))] = argument else { return None };

@@ -160,7 +160,9 @@ pub fn diary_of(object: &ObjectView) -> Vec<Entry> {
 impl Plan {
     /// The rows of the objects on which steps leave traces.
     pub fn traced_rows<'a>(&'a self, backup: &'a Taken) -> impl Iterator<Item = &'a Row> {
-        backup.rows().filter(|row| !self.market.has(&row.id) && !row.id.ends_with(registry::ID_END))
+        backup.rows().filter(|row| {
+            !self.market.has(&row.id) && !row.id.ends_with(registry::ID_END) && !crate::workload::square::has(&row.id)
+        })
     }
 }
 

@@ -8,6 +8,7 @@ use super::source::Source;
 use crate::everyday::objects::write_op;
 use lanternfall_client::session::Event;
 use lanternfall_model::deliveries::FailedOp;
+use lanternfall_model::messages::{FeedEntry, feed_id};
 use lanternfall_model::protocol::{Create, Op, Reply, Supply, Transfer, Write};
 use lanternfall_model::stores::{Found, StoreQuery};
 use lanternfall_model::*;
@@ -43,6 +44,7 @@ pub enum Step {
     Failed { id: Name },
     RetryFailed { id: Name, number: Option<u64> },
     Emits { id: Name },
+    Feed {},
     Logs {},
     Print { text: String },
     Advance { ms: f64 },
@@ -196,6 +198,7 @@ impl SimWorld {
                 }
             }
             Step::Emits { id } => return self.emits(id),
+            Step::Feed {} => return self.whole_feed(),
             Step::Logs {} => return Ok(json!(self.cluster.logs)),
             Step::Print { text } => self.prints.push((self.cluster.logs.len(), text)),
             Step::Advance { ms } => self.cluster.run_for(span(ms)?),
@@ -218,6 +221,17 @@ impl SimWorld {
             Step::Heal {} => self.cluster.network.heal(),
         }
         Ok(Json::Null)
+    }
+
+    fn whole_feed(&mut self) -> Result<Json, Error> {
+        let mut all: Vec<FeedEntry> = Vec::new();
+        loop {
+            let read = Op::Feed { after: all.last().map(|entry| entry.number), limit: u32::MAX };
+            match self.cluster.call(&feed_id(&CREATOR), read)? {
+                Reply::Feed(page) if !page.entries.is_empty() => all.extend(page.entries),
+                _ => return Ok(json!(all)),
+            }
+        }
     }
 
     fn whole_store(&mut self, id: &Name, name: &Name) -> Result<Json, Error> {

@@ -123,6 +123,7 @@ local CALLS: { [string]: { string } } = {
     failed = { "id" },
     retry_failed = { "id", "number" },
     emits = { "id" },
+    feed = {},
     logs = {},
     advance = { "ms" },
     now = {},

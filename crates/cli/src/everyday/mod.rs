@@ -9,6 +9,7 @@ mod deploy;
 mod doubt;
 mod drain;
 mod failed;
+mod feed;
 pub mod found;
 pub mod http;
 pub mod load;
@@ -64,6 +65,8 @@ pub enum Command {
     Transfers(With<objects::Transfers>),
     /// Print an object's failed sends, timers and watches, or run them again
     Failed(With<failed::Args>),
+    /// Print a creator's kept emits, or post them to a web service
+    Feed(With<feed::Args>),
     /// Make many objects from a JSON Lines file
     Load(With<load::Args>),
     /// Print scripts' prints and errors, from all nodes
@@ -214,6 +217,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::List(with) => with.run(objects::list),
         Command::Transfers(with) => with.run(objects::transfers),
         Command::Failed(with) => with.change(|it| &it.once, failed::run),
+        Command::Feed(with) => with.run(feed::run),
         Command::Load(with) => with.run(load::run),
         Command::Logs(with) => with.run(logs::run),
         Command::Status(with) => with.run(status::run),

@@ -18,6 +18,7 @@ mod input;
 mod inventories;
 mod keys;
 mod library;
+mod messages;
 mod metrics;
 mod objects;
 mod openapi;

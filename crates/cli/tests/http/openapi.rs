@@ -68,6 +68,7 @@ fn every_documented_operation_answers_as_documented() {
         ("post", "/v1/regions/{region}/announce", "/v1/regions/r/announce", r#"{"ids": ["ann"]}"#),
         ("put", "/v1/avatars/{id}/region", "/v1/avatars/ann/region", r#"{"region": "r", "from": null}"#),
         ("get", "/v1/avatars/{id}/region", "/v1/avatars/ann/region", ""),
+        ("get", "/v1/feed", "", ""),
         ("get", "/v1/logs", "", ""),
         ("get", "/v1/logs/watch", "", ""),
         ("get", "/v1/usage", "", ""),

@@ -6,6 +6,7 @@ use super::{
     Backup, Body, Key, Letter, Object, Small, StorePart, Timer, Transfer, Watch, split_avatar_mark, without_marks,
 };
 use crate::deliveries::{Delivery, Kind, Stage};
+use crate::messages::{check_stored_id, split_topic};
 use crate::protocol::{Outcome, Reply};
 use crate::stores::check_key;
 use crate::{Code, Error, Value, check_id, check_name, handler_of, limits};
@@ -22,7 +23,9 @@ impl Backup {
         match self {
             &Backup::BeginRestore { clock_ms, revision, .. } => check_counters(clock_ms, revision),
             Backup::Small(request) => request.check(),
-            Backup::Batch(requests) => requests.iter().try_for_each(|(id, request)| check_id(id).and(request.check())),
+            Backup::Batch(requests) => {
+                requests.iter().try_for_each(|(id, request)| check_stored_id(id).and(request.check()))
+            }
             Backup::RestoreStore(part) => part.check(),
             Backup::RestoreDelivery(delivery) => check_delivery(delivery),
             Backup::RestoreLetters(letters) => letters.iter().try_for_each(Letter::check),
@@ -97,7 +100,7 @@ impl StorePart {
 
 impl Letter {
     pub(super) fn check(&self) -> Result<(), Error> {
-        check_name("creator", &self.from_creator).and(check_id(&self.from)).and(check_id(&self.to))?;
+        check_name("creator", &self.from_creator).and(check_id(&self.from)).and(check_stored_id(&self.to))?;
         require(self.depth <= limits::CALL_DEPTH + 1, "a call is nested too deeply")?;
         if let Body::Call { offer: Some(offer), .. } = &self.body {
             offer.give.check_saved("offer.give").and(offer.want.check_saved("offer.want"))?;
@@ -131,6 +134,10 @@ impl Timer {
 
 impl Watch {
     pub(super) fn check(&self) -> Result<(), Error> {
-        check_id(&self.target).and(check_name("handler", split_avatar_mark(&self.handler).0))
+        let target = match split_topic(&self.target) {
+            Some((id, emit)) => check_id(id).and(check_name("event", emit)),
+            None => check_id(&self.target),
+        };
+        target.and(check_name("handler", split_avatar_mark(&self.handler).0))
     }
 }

@@ -4,6 +4,7 @@ use super::checks::{check_counters, check_delivery, check_receipt};
 use crate::backup::{self, Body, LetterId, Page};
 use crate::deliveries::Delivery;
 use crate::json::{VECTOR_KEY, escape_vector_keys};
+use crate::messages::check_stored_id;
 use crate::tokens::TokenRecord;
 use crate::{Error, Name, Packed, Set, check_id};
 use serde::{Deserialize, Serialize};
@@ -103,8 +104,8 @@ impl Line {
     pub(super) fn sifted(mut self) -> (Option<Line>, Result<(), Error>) {
         let checked = match &self {
             &Line::Counters { clock_ms, revision } => check_counters(clock_ms, revision),
-            Line::Object { id, contents, .. } => check_id(id).and(contents.check()),
-            Line::Store { object, part } => check_id(object).and(part.check()),
+            Line::Object { id, contents, .. } => check_stored_id(id).and(contents.check()),
+            Line::Store { object, part } => check_stored_id(object).and(part.check()),
             Line::Delivery { object, delivery } => check_id(object).and(check_delivery(delivery)),
             Line::Key(key) => key.check(),
             Line::Letter(letter) => letter.check(),

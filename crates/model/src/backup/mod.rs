@@ -269,6 +269,7 @@ pub const RETURNED: &str = "#returned";
 /// Of a letter or a refused send.
 fn without_marks(handler: &str) -> &str {
     let handler = split_avatar_mark(handler).0;
+    let handler = crate::messages::Purpose::split(handler).map_or(handler, |(handler, _)| handler);
     handler.strip_suffix(RETURNED).unwrap_or(handler)
 }
 

@@ -23,6 +23,7 @@ pub enum Builtin {
     SetTimer,
     Cancel,
     Watch,
+    Listen,
     Open,
     Get,
     Set,
@@ -30,7 +31,7 @@ pub enum Builtin {
 }
 
 /// Each with its library and its names there. No name stands for the whole library.
-const KNOWN: [(Builtin, &str, &str); 27] = [
+const KNOWN: [(Builtin, &str, &str); 28] = [
     (Builtin::Pure, "", "assert error next print rawequal select tonumber tostring type typeof unpack"),
     (Builtin::Pure, "bit32", ""),
     (Builtin::Pure, "math", ""),
@@ -54,6 +55,7 @@ const KNOWN: [(Builtin, &str, &str); 27] = [
     (Builtin::SetTimer, "world", "after every"),
     (Builtin::Cancel, "world", "cancel"),
     (Builtin::Watch, "world", "watch unwatch"),
+    (Builtin::Listen, "world", "listen unlisten"),
     (Builtin::Open, "world", "store"),
     (Builtin::Get, STORE, "get"),
     (Builtin::Set, STORE, "set"),

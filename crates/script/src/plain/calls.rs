@@ -57,6 +57,12 @@ impl<'a> Walk<'a> {
         match (builtin, arguments) {
             (Builtin::Pure, _) => {}
             (Builtin::Edit, [table, ..]) => self.edit(path, *table)?,
+            // A reply is a timer.
+            (Builtin::Send, [_, _, _, _, ..]) => {
+                self.note(Reach::Sends, Access::Counts);
+                self.note(Reach::Timers, Access::Changes)
+            }
+            (Builtin::Listen, _) => self.note(Reach::Watches, Access::Changes),
             (Builtin::Send, _) => self.note(Reach::Sends, Access::Counts),
             (Builtin::Emit, _) => self.note(Reach::Emits, Access::Counts),
             (Builtin::Spawn, _) => self.note(Reach::Spawns, Access::Counts),

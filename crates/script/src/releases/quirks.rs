@@ -47,6 +47,8 @@ pub enum Quirk {
 
     /// Sleeps and locks took no options, plain writes landed during any wait, and a trace judged each write.
     NoGate,
+    /// Sends and emits took no options, and there were no listens.
+    PlainMessages,
     /// A list of legs was no trade.
     OneLeg,
     /// No item's name had a creator or a serial, and `self.creator` was nil.
@@ -77,7 +79,7 @@ impl Rules {
             LooseStores | UnsignedZero | EagerDecoding | TradesAfterDraw => self.format <= Format::Second,
             FewerLooks | FewerLimits | OwnDrawsOnly => self.format <= Format::Third,
             PausesCopyConstants | BareLostNotes | UnmarkedTables => self.format <= Format::Third,
-            NoGate | OneLeg | NoGoods => self.format <= Format::Fourth,
+            NoGate | OneLeg | NoGoods | PlainMessages => self.format <= Format::Fourth,
         }
     }
 

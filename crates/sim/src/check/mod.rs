@@ -25,6 +25,7 @@ mod isolation;
 mod keys;
 mod line;
 mod locks;
+pub mod messages;
 mod offers;
 mod once;
 mod order;
@@ -52,7 +53,7 @@ use crate::history::History;
 pub type Verdict = Result<(), String>;
 type Checker = fn(&History) -> Verdict;
 
-/// Those that read a finished history. `saved`, `phase` and `progress` judge while the run goes on, and `stores` reads its own objects.
+/// Those that read a finished history. `saved`, `phase` and `progress` judge while the run goes on, and `stores` and `messages` read their own objects.
 pub const CHECKERS: [(&str, Checker); 25] = [
     ("survival", survival::check),
     ("once", once::check),

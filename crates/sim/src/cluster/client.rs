@@ -112,6 +112,16 @@ impl Cluster {
         self.wake_client_at(client, self.now);
     }
 
+    pub fn follow_region(&mut self, client: ClientIndex, tag: u64, region: &str) {
+        self.clients[client].endpoint.session.follow_region(self.now, tag, region.into(), None);
+        self.wake_client_at(client, self.now);
+    }
+
+    pub fn suspend_region(&mut self, client: ClientIndex, tag: u64, is_suspended: bool) {
+        self.clients[client].endpoint.session.suspend_region(tag, is_suspended);
+        self.wake_client_at(client, self.now);
+    }
+
     pub fn announce(&mut self, client: ClientIndex, region: &str, objects: Vec<Name>) {
         self.clients[client].endpoint.session.announce(region, objects);
         self.wake_client_at(client, self.now);

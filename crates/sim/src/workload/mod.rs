@@ -13,6 +13,7 @@ pub mod registry;
 mod render;
 mod roles;
 pub mod rollbacks;
+pub mod square;
 
 pub use flood::Flood;
 pub use generate::generate;

@@ -47,6 +47,7 @@ const CHORES: &[Chore] = &[
     lazy(|it| at_once(it.triggers.watches.deadline().is_some()), |it, cx| it.weigh_watches(cx)),
     punctual(|it| it.on_shard_clock(it.triggers.watches.next_ms()), |it, cx| it.check_watches(cx)),
     punctual(|it| it.triggers.watches.deadline(), |it, cx| it.check_watches(cx)),
+    punctual(|it| it.triggers.listens.deadline(), |it, cx| it.ask_for_topics(cx)),
     punctual(|it| it.code.scripts.deadline(), |it, cx| it.check_scripts(cx)),
     punctual(|it| Some(it.code.copies.next_check), |it, cx| it.send_copies(cx)),
     punctual(|it| it.backups.deadline(), |it, cx| it.check_backups(cx)),
@@ -101,6 +102,8 @@ impl Owner {
         self.forget_old_scripts(cx);
         self.running.waiting.forget_old_code();
         self.expire_settling(cx);
+        self.readers.audiences.expire(cx.link.now);
+        self.front.addressed.age();
         self.sweep_lines(cx);
         self.advance_upgrades(cx);
         self.tidy_lanes();

@@ -6,6 +6,7 @@ use crate::owner::Owner;
 use crate::owner::callers::access::event_for;
 use crate::owner::callers::keys::Claim;
 use crate::owner::schedule::queue::{Caller, Job};
+use crate::owner::triggers::replies::NO_HANDLER;
 use crate::{Letter, Sender};
 use lanternfall_model::backup::{Body, require};
 use lanternfall_model::protocol::{Key, Op, Outcome, Relay, Reply};
@@ -14,8 +15,6 @@ use lanternfall_script::Ticket;
 
 /// Marks the number of a dormant handler's letter as the one in the backup, until the letter is posted again.
 pub const UNLINKED: u64 = 1 << 63;
-/// The waiter of a letter whose handler has ended. No handler has this id.
-const NO_ONE: (u64, Ticket) = (0, 0);
 
 fn sender_and_op(letter: &backup::Letter) -> (Sender, Op) {
     let op = match letter.body.clone() {
@@ -78,7 +77,7 @@ impl Owner {
             // A shard knows its sessions of letters by its kinds, and the sender may be gone.
             self.kind(&letter.from_creator, &None, cx);
             let ((sender, op), is_send) = (sender_and_op(letter), matches!(letter.body, Body::Send { .. }));
-            let waiter = (!is_send).then(|| waiters.get(&(letter.id.number | UNLINKED)).copied().unwrap_or(NO_ONE));
+            let waiter = (!is_send).then(|| waiters.get(&(letter.id.number | UNLINKED)).copied().unwrap_or(NO_HANDLER));
             let (session, to, key) = (self.letter_session(&sender.creator), letter.to.clone(), letter.key.clone());
             let number = self.post(Letter { session, sender, to, op, key, waiter }, cx);
             if let Some((handler, ticket)) = waiter

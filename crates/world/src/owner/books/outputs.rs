@@ -25,9 +25,18 @@ pub enum Outgoing {
     ToNode(NodeId, PeerMessage),
     Emit {
         id: Name,
-        spell: u64,
         name: Name,
         data: Packed,
+        /// Present if clients follow the object.
+        spell: Option<u64>,
+        /// When it was made, if scripts listen to it.
+        made: Option<Micros>,
+    },
+    /// An emit for an avatar that is in the region.
+    Addressed {
+        region: Name,
+        spell: u64,
+        emit: Box<lanternfall_model::streams::Emit>,
     },
     Read {
         handler: u64,

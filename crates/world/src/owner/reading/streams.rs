@@ -24,6 +24,8 @@ type Key = (ClientId, u64);
 enum Stage {
     /// It was asked for at this time. It waits for the index, and for the followers to confirm that this is still the owner.
     Asked(Micros),
+    /// Its avatar is not in the stream's region, so it shows nothing.
+    Away,
     /// It has shown the ids up to `after`, of which the client has yet to read `unread_bytes`.
     Listing {
         after: Option<Name>,
@@ -39,6 +41,9 @@ struct Stream {
     round: Round,
     holder: Principal,
     region: Name,
+    within: Option<Name>,
+    /// Its avatar has come or gone, and that will count once this revision is saved.
+    moved_at: Option<u64>,
     /// Emits of earlier spells may have a gap after them.
     spell: u64,
     stage: Stage,
@@ -88,6 +93,30 @@ impl Index {
 impl Stream {
     fn tell(&self, news: News, link: &mut Link) {
         link.send_to_client(self.client, &ToClient::Stream(self.round, news));
+    }
+
+    fn is_showing(&self) -> bool {
+        !matches!(self.stage, Stage::Asked(_) | Stage::Away)
+    }
+
+    /// Begins or stops showing objects, once it is saved that the avatar has come or gone. Each placing marks its avatar.
+    fn follow_avatar(&mut self, books: &Books, link: &mut Link) {
+        let is_there = |within: &Name| books.stay_of(&self.region).is_some_and(|stay| stay.region == *within);
+        let (is_there, is_new) = (self.within.as_ref().is_none_or(is_there), matches!(self.stage, Stage::Asked(_)));
+        if !is_new && is_there == self.is_showing() {
+            self.moved_at = None;
+            return;
+        }
+        let moved_at = self.moved_at.or(self.within.as_ref().map(|_| books.revision_of(&self.region)));
+        self.moved_at = moved_at.filter(|revision| *revision > books.saved_revision());
+        if self.moved_at.is_some() {
+            return;
+        }
+        (self.marked, self.marked_in_order) = Default::default();
+        self.stage = if is_there { Stage::Listing { after: None, unread_bytes: 0 } } else { Stage::Away };
+        if !is_there {
+            self.tell(News::Away, link);
+        }
     }
 
     /// Says whether there is such an object.
@@ -164,7 +193,19 @@ impl Streams {
                 }
                 let (holder, region, stage) = (holder.clone(), part.region, Stage::Asked(link.now));
                 let (marked, marked_in_order) = Default::default();
-                self.begin(Stream { client, round, holder, region, spell, stage, marked, marked_in_order });
+                let (within, moved_at) = (part.within, None);
+                self.begin(Stream {
+                    client,
+                    round,
+                    holder,
+                    region,
+                    within,
+                    moved_at,
+                    spell,
+                    stage,
+                    marked,
+                    marked_in_order,
+                });
                 *books.wants_confirmation() = true;
             }
             (Ask::GoOn, Some(Stream { round: own, stage: Stage::Listing { unread_bytes, .. }, .. }))
@@ -180,6 +221,10 @@ impl Streams {
     }
 
     fn check_begin(&self, holder: &Principal, part: &Part) -> Result<(), Error> {
+        // A creator may watch any object, but is not told where avatars are.
+        if holder.role != Role::Creator || part.within.is_some() {
+            holder.check_region(part.within.as_ref().unwrap_or(&part.region))?;
+        }
         let own = holder.as_creator().and_then(|creator| self.by_creator.get(creator));
         let (most, most_of_region) = (limits::STREAMS_PER_CREATOR, limits::STREAMS_PER_REGION);
         if own.is_some_and(|own| *own >= most) {
@@ -248,8 +293,8 @@ impl Streams {
             return;
         }
         self.for_each_of(region_of(id), |stream| {
-            let is_new = stream.marked.insert(id.clone());
-            if is_new {
+            if stream.is_showing() && !stream.marked.contains(id) {
+                stream.marked.insert(id.clone());
                 stream.marked_in_order.push_back(id.clone());
             }
         });
@@ -257,7 +302,10 @@ impl Streams {
 
     pub fn send_emit(&mut self, region: &str, spell: u64, emit: &Emit, books: &Books, link: &mut Link) {
         self.for_each_of(region, |stream| {
-            if spell < stream.spell || matches!(stream.stage, Stage::Asked(_)) {
+            let is_private = emit.to.is_some() && stream.holder.role == Role::Creator;
+            // A region may have an avatar's name, and that avatar's server need not be the region's.
+            let is_anothers = emit.to.is_some() && stream.within.is_some();
+            if spell < stream.spell || !stream.is_showing() || is_private || is_anothers {
                 return;
             }
             // The client should have the object, and the change that the emit speaks of.
@@ -290,14 +338,11 @@ impl Streams {
         let (mut has_more, mut served) = (false, Vec::new());
         for key in std::mem::take(&mut self.due) {
             let Some(stream) = self.all.get_mut(&key) else { continue };
-            match stream.stage {
-                Stage::Asked(at) if at > confirmed_at => {
-                    self.due.insert(key);
-                    continue;
-                }
-                Stage::Asked(_) => stream.stage = Stage::Listing { after: None, unread_bytes: 0 },
-                _ => {}
+            if matches!(stream.stage, Stage::Asked(at) if at > confirmed_at) {
+                self.due.insert(key);
+                continue;
             }
+            stream.follow_avatar(books, link);
             let before = link.client_bytes;
             let is_listing = stream.list(&self.index, listing_end, books, link);
             let is_behind = stream.show_marked(end, books, link);
@@ -306,7 +351,7 @@ impl Streams {
                 stream.tell(News::Synced, link);
             }
             has_more |= is_listing || is_behind;
-            if is_listing || is_behind || matches!(stream.stage, Stage::Listed(_)) {
+            if is_listing || is_behind || stream.moved_at.is_some() || matches!(stream.stage, Stage::Listed(_)) {
                 // Those that have found no room go first in the next step.
                 if link.client_bytes == before { _ = self.due.insert(key) } else { served.push(key) }
             }

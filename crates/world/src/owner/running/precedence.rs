@@ -31,8 +31,9 @@ pub struct Precedence {
 }
 
 impl Handler {
+    /// With or without a reply.
     fn is_send(&self) -> bool {
-        self.start.origin.is_none() && self.start.depth == 0 && self.start.event.from.is_some()
+        self.start.depth == 0 && self.start.event.from.is_some()
     }
 
     fn bar(&self) -> Bar {

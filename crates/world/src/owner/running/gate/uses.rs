@@ -4,6 +4,7 @@ use crate::ledger::{Awaited, Footprint, Mode, Part};
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::Actions;
 use crate::owner::trading::trades::Trades;
+use crate::owner::triggers::listens::listen_of;
 use crate::owner::triggers::timers::timer_of;
 use lanternfall_model::{Items, Legs, Name, Packed, handler_of, is_unnamed_timer_of};
 use lanternfall_script::{self as script, Access, Call, Looks, Reach};
@@ -51,7 +52,8 @@ pub fn of_turn(
     }
     // A timer's or a watch's run uses up what set it off.
     if handler.notes.is_empty() {
-        let watch = handler.start.event.view.as_ref().map(|view| Part::Watch(view.id.clone()));
+        let target = handler.start.event.view.as_ref().map(|view| view.id.clone());
+        let watch = target.or_else(|| listen_of(&handler.start)).map(Part::Watch);
         let fired = timer_of(&handler.start).map(|(.., name)| timer(&name));
         watch.into_iter().chain(fired).for_each(|part| used.add(part, Mode::Changes));
     }
@@ -77,6 +79,10 @@ fn add_action(used: &mut Footprint, call: &Call, own: &Name) {
     // A passer counts as earlier, so its send must not land after a holder's write or call to the same object.
     match call {
         Call::Write { id, .. } | Call::Call { id, .. } => used.add(Part::Target(id.clone()), Mode::Reads),
+        Call::Send { id, reply: Some(reply), .. } => {
+            used.add(Part::Target(id.clone()), Mode::Changes);
+            used.add(timer(&reply.0), Mode::Changes);
+        }
         Call::Send { id, .. } => used.add(Part::Target(id.clone()), Mode::Changes),
         _ => {}
     }

@@ -1,0 +1,146 @@
+//! Prints a creator's kept emits, or posts them to a web service. Nodes never dial out, so this command does it for them.
+
+use super::Common;
+use crate::terminal::{self, warn};
+use anyhow::Context;
+use lanternfall_client::{Client, transport};
+use lanternfall_model::messages::{FeedEntry, FeedPage};
+use lanternfall_model::{Code, Error, limits};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use ureq::http::Uri;
+use ureq::tls::{Certificate, RootCerts, TlsConfig};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  lanternfall feed --after 120\n  \
+                        lanternfall feed --follow --post https://shop.example/sales --cursor sales.cursor")]
+pub struct Args {
+    /// Begin after this entry [default: at the oldest]
+    #[arg(long, value_name = "N")]
+    after: Option<u64>,
+    // Waits for new entries. Off because the command should end by itself. Turn it on to run it as a service. Not
+    // measured. See journal/messages.md.
+    /// Go on as new entries come
+    #[arg(long, short)]
+    follow: bool,
+    /// POST each entry here as JSON, in order, and again until the answer is 2xx
+    #[arg(long, value_name = "URL", value_parser = web_address)]
+    post: Option<Uri>,
+    /// Keep the last entry's number in this file, and go on from there next time
+    #[arg(long, value_name = "FILE")]
+    cursor: Option<PathBuf>,
+    /// For operators: whose feed to read
+    #[arg(long, value_name = "NAME")]
+    creator: Option<String>,
+}
+
+fn web_address(text: &str) -> Result<Uri, &'static str> {
+    let is_for_web = |url: &Uri| matches!(url.scheme_str(), Some("http" | "https"));
+    text.parse().ok().filter(is_for_web).ok_or("it must be a URL that starts with http:// or https://")
+}
+
+fn read_cursor(path: &Path) -> anyhow::Result<Option<u64>> {
+    match std::fs::read_to_string(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        text => Ok(Some(text?.trim().parse()?)),
+    }
+}
+
+/// A crash leaves the old number or the new one. The old one only has some entries posted again.
+fn save_cursor(path: &Path, number: u64) -> std::io::Result<()> {
+    let draft = path.with_added_extension("new");
+    std::fs::write(&draft, format!("{number}\n"))?;
+    std::fs::File::open(&draft)?.sync_all()?;
+    std::fs::rename(draft, path)
+}
+
+struct Service {
+    url: Uri,
+    agent: ureq::Agent,
+}
+
+impl Service {
+    fn new(url: Uri, timeout: Duration) -> Service {
+        let roots = rustls_native_certs::load_native_certs().certs;
+        let roots = Vec::from_iter(roots.iter().map(|root| Certificate::from_der(root).to_owned()));
+        let tls = TlsConfig::builder()
+            .root_certs(RootCerts::new_with_certs(&roots))
+            .unversioned_rustls_crypto_provider(transport::crypto());
+        // A redirect would turn the POST into a GET, whose success says nothing of the entry.
+        let config = ureq::Agent::config_builder().http_status_as_error(false).max_redirects(0).proxy(None);
+        Service { url, agent: config.tls_config(tls.build()).timeout_global(Some(timeout)).build().new_agent() }
+    }
+
+    async fn post(&self, creator: &str, entry: &FeedEntry) -> anyhow::Result<()> {
+        // A restored world gives the numbers after its backup to other entries.
+        let key = format!("{creator}-{}-{}", entry.number, entry.unix_ms);
+        let request = self.agent.post(&self.url).content_type("application/json").header("Idempotency-Key", key);
+        let body = serde_json::to_vec(entry)?;
+        let send = move || {
+            let mut response = request.send(body)?;
+            // Only a connection whose answer has been read can be used again.
+            _ = response.body_mut().read_to_vec();
+            anyhow::Ok(response.status())
+        };
+        let status = tokio::task::spawn_blocking(send).await??;
+        anyhow::ensure!(status.is_success(), "the answer was {status}");
+        Ok(())
+    }
+
+    async fn deliver(&self, creator: &str, entry: &FeedEntry) {
+        let mut pause = POLL_INTERVAL;
+        while let Err(failure) = self.post(creator, entry).await {
+            warn(format_args!("entry {} was not taken, and will go again: {failure:#}", entry.number));
+            tokio::time::sleep(pause).await;
+            pause = LONGEST_PAUSE.min(2 * pause);
+        }
+    }
+}
+
+/// A follower sits out the cluster's outages.
+async fn next_page(client: &Client, creator: &str, after: Option<u64>, follows: bool) -> Result<FeedPage, Error> {
+    loop {
+        match client.feed_of(creator, after, limits::LIST_PAGE as u32).await {
+            Err(error) if follows && matches!(error.code, Code::Timeout | Code::Refused | Code::Overloaded) => {
+                warn(format_args!("the feed cannot be read just now: {error}"));
+                tokio::time::sleep(10 * POLL_INTERVAL).await;
+            }
+            page => return page,
+        }
+    }
+}
+
+pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
+    let saved = |path: &PathBuf| read_cursor(path).with_context(|| format!("{} is no cursor", path.display()));
+    let mut after = args.cursor.as_ref().map(saved).transpose()?.flatten().max(args.after);
+    let (client, service) = (common.client().await?, args.post.map(|url| Service::new(url, common.timeout())));
+    let creator = args.creator.as_deref().or(client.holder().creator()).unwrap_or(&client.holder().name);
+    loop {
+        let page = next_page(&client, creator, after, args.follow).await?;
+        for entry in &page.entries {
+            if let Some(service) = &service {
+                service.deliver(creator, entry).await;
+            }
+            let FeedEntry { number, id, name, data, unix_ms } = entry;
+            common.answer(entry, format!("{number} {} {id} {name} {}", terminal::time(*unix_ms), terminal::json(data)));
+            if service.is_none() && terminal::is_output_lost() {
+                return Ok(());
+            }
+        }
+        let reached = page.entries.last().map_or(page.last, |entry| entry.number);
+        if let Some(path) = args.cursor.as_ref().filter(|_| after != Some(reached)) {
+            save_cursor(path, reached).with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        after = Some(reached);
+        if reached == page.last {
+            if !args.follow {
+                return Ok(());
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! A creator's feed, and emits for one avatar.
+
+use crate::cluster::{Cluster, lanternfall, wait_for};
+use crate::world::{self, Visitor};
+use serde_json::{Value, json};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::process::{Child, Stdio};
+use std::sync::{Arc, Mutex};
+
+/// Wren's vendor, and a buyer who is in the fair.
+fn open_fair() -> (Cluster, String) {
+    let cluster = world::start();
+    let token = world::token(&cluster, "creator", "wren");
+    let wren = Visitor::holding(&cluster, 1, &token);
+    wren.send("PUT /v1/scripts/vendor", include_str!("../../../../examples/vendor.luau")).ok();
+    let vendor = json!({ "script": "vendor", "creator": "wren", "items": { "pie": 100 } });
+    cluster.ok(1, "PUT", "/v1/objects/fair:vendor", vendor);
+    cluster.ok(1, "PUT", "/v1/objects/ada", json!({ "items": { "coins": 300 } }));
+    cluster.ok(1, "PUT", "/v1/avatars/ada/region", json!({ "region": "fair" }));
+    (cluster, token)
+}
+
+fn buy(cluster: &Cluster, node: u32) {
+    let purchase = json!({ "avatar": "ada", "offer": { "give": { "coins": 3 } } });
+    cluster.ok(node, "POST", "/v1/objects/fair:vendor/events/buy", purchase);
+}
+
+/// A web service. While it is down, it hangs up on every other request, and answers the rest with 503.
+#[derive(Default)]
+struct Service {
+    is_down: bool,
+    refusals: usize,
+    taken: Vec<Value>,
+}
+
+fn serve(stream: TcpStream, service: &Mutex<Service>) {
+    let mut reader = BufReader::new(stream);
+    let head = Vec::from_iter((&mut reader).lines().map(Result::unwrap).take_while(|line| !line.is_empty()));
+    let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")).unwrap().parse().unwrap();
+    let entry = serde_json::from_reader((&mut reader).take(length)).unwrap();
+    let mut service = service.lock().unwrap();
+    service.refusals += usize::from(service.is_down);
+    let status = match service.is_down {
+        true if service.refusals % 2 == 1 => return,
+        true => 503,
+        false => 200,
+    };
+    service.taken.extend((status == 200).then_some(entry));
+    write!(reader.get_mut(), "HTTP/1.1 {status} \r\ncontent-length: 0\r\nconnection: close\r\n\r\n").unwrap();
+}
+
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+fn all_of_a_vendors_sales_reach_a_service_that_has_had_an_outage() {
+    let (mut cluster, token) = open_fair();
+    let (listener, service) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::<Mutex<Service>>::default());
+    let (url, served) = (format!("http://{}/sales", listener.local_addr().unwrap()), service.clone());
+    std::thread::spawn(move || listener.incoming().for_each(|stream| serve(stream.unwrap(), &served)));
+    let (cursor, file) = (cluster.dir().join("sales.cursor"), cluster.path());
+    let post = || {
+        let mut command = lanternfall();
+        command.args(["feed", "--post", &url, "--token", &token, "--cursor"]).arg(&cursor).arg("--cluster").arg(&file);
+        command.stdout(Stdio::null()).stderr(Stdio::null());
+        command
+    };
+    let owner = cluster.owner(1, "fair:vendor");
+    let node = cluster.ids().into_iter().find(|node| *node != owner).unwrap();
+
+    let follower = Running(post().arg("--follow").spawn().unwrap());
+    (0..10).for_each(|_| buy(&cluster, node));
+    wait_for("the first sales", || (service.lock().unwrap().taken.len() == 10).then_some(()));
+    service.lock().unwrap().is_down = true;
+    (0..10).for_each(|_| buy(&cluster, node));
+    cluster.kill(owner);
+    (0..10).for_each(|_| buy(&cluster, node));
+    wait_for("some refusals", || (service.lock().unwrap().refusals >= 3).then_some(()));
+    service.lock().unwrap().is_down = false;
+    wait_for("the cursor", || std::fs::read_to_string(&cursor).ok().filter(|number| number == "30\n"));
+    drop(follower);
+    (0..10).for_each(|_| buy(&cluster, node));
+    wait_for("the last sale", || {
+        (Visitor::holding(&cluster, node, &token).get("/v1/feed")["last"] == 40).then_some(())
+    });
+    assert!(post().status().unwrap().success());
+
+    let taken = std::mem::take(&mut service.lock().unwrap().taken);
+    assert!(taken.iter().map(|entry| entry["number"].as_u64().unwrap()).eq(1..=40));
+    assert!(taken.iter().all(|entry| entry["id"] == "fair:vendor" && entry["data"]["buyer"] == "ada"));
+}
+
+#[test]
+fn only_its_creator_and_operators_read_a_feed() {
+    let (cluster, token) = open_fair();
+    let wren = Visitor::holding(&cluster, 2, &token);
+    assert_eq!(wren.get("/v1/feed?after=0"), json!({ "entries": [], "last": 0 }));
+    (0..3).for_each(|_| buy(&cluster, 1));
+    let page = wait_for("the sales", || Some(wren.get("/v1/feed?after=1&limit=1")).filter(|page| page["last"] == 3));
+    assert_eq!((&page["entries"][0]["number"], &page["entries"][1]), (&json!(2), &json!(null)));
+    assert_eq!(Visitor::operator(&cluster, 3).get("/v1/feed?after=1&limit=1&creator=wren"), page);
+    for (role, name) in [("creator", "cleo"), ("game", "wren"), ("login", "wren")] {
+        let other = Visitor::holding(&cluster, 2, &world::token(&cluster, role, name));
+        assert_eq!(other.send("GET /v1/feed?creator=wren", "").failure(), (403, "denied"), "{role}");
+    }
+    assert_eq!(wren.send("GET /v1/feed?after=4", "").failure(), (409, "conflict"));
+    for line in ["GET /v1/feed?after=-1", "GET /v1/feed?creator=a:b", "DELETE /v1/objects/$feed%2Fwren"] {
+        assert_eq!(wren.send(line, "").failure(), (400, "invalid"), "{line}");
+    }
+    let said = String::from_utf8(lanternfall().args(["feed", "--post", "sales"]).output().unwrap().stderr).unwrap();
+    assert!(said.contains("http://"), "{said}");
+}
+
+#[test]
+fn an_emit_for_an_avatar_reaches_only_the_game_server_that_has_it() {
+    let (cluster, _) = open_fair();
+    let server_of = |region: &str| {
+        let made = cluster.ok(1, "POST", "/v1/tokens", json!({ "role": "game", "name": region, "regions": [region] }));
+        Visitor::holding(&cluster, 2, made["token"].as_str().unwrap())
+    };
+    let cleo = Visitor::holding(&cluster, 3, &world::token(&cluster, "creator", "cleo"));
+    let [mut fair, mut pier] = ["fair", "pier"].map(|it| server_of(it).watch(&format!("/v1/regions/{it}/watch")));
+    let mut overheard = cleo.watch("/v1/regions/fair/watch");
+    let mut by_id = cleo.watch("/v1/watch?ids=fair:vendor,ada,fair:sign");
+    [&mut fair, &mut pier, &mut overheard].into_iter().for_each(|events| _ = events.next("synced"));
+    assert_eq!(server_of("pier").send("GET /v1/regions/fair/watch", "").failure(), (403, "denied"));
+
+    let sold = json!({ "id": "fair:vendor", "name": "sold", "data": { "buyer": "ada", "coins": 3 }, "to": "ada" });
+    buy(&cluster, 1);
+    assert_eq!(fair.next("emit"), sold);
+    cluster.ok(1, "PUT", "/v1/avatars/ada/region", json!({ "region": "pier" }));
+    buy(&cluster, 1);
+    assert_eq!(pier.next("emit"), sold);
+
+    for sign in ["fair:sign", "pier:sign"] {
+        cluster.ok(1, "PUT", &format!("/v1/objects/{sign}"), json!({ "state": { "says": "closed" } }));
+    }
+    for events in [&mut fair, &mut pier, &mut overheard, &mut by_id] {
+        assert!(!events.names_until(|data| data["state"]["says"] == "closed").contains(&"emit".into()));
+    }
+}

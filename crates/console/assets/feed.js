@@ -1,0 +1,37 @@
+// The newest of a creator's kept emits. The card stays hidden until there is one.
+
+import { get, repeat } from "./api.js";
+import { card, clock, fill, h, objectLink, problem } from "./dom.js";
+
+/** @typedef {{ number: number, id: string, name: string, data: unknown, unix_ms: number }} Entry */
+/** @typedef {{ entries: Entry[], last: number }} Page */
+
+const SHOWN = 7;
+
+/** @param {Entry} entry */
+function showEntry({ number, id, name, data, unix_ms }) {
+  const text = h("span", {}, `#${number} ${name} ${JSON.stringify(data)}`);
+  return h("li", {}, h("time", {}, clock(unix_ms)), objectLink(id), text);
+}
+
+/** @param {AbortSignal} signal */
+export function feedCard(signal) {
+  const [list, aside] = [h("ol", { class: "feed log" }), h("span", { class: "note" })];
+  const place = h("div", { hidden: true });
+  let shownLast = 0;
+  async function refresh() {
+    /** @type {Page} */
+    const { entries, last } = await get("/v1/feed?limit=1");
+    if (entries[0] && last !== shownLast) {
+      /** @type {Page} */
+      const newest = await get(`/v1/feed?limit=${SHOWN}&after=${Math.max(entries[0].number - 1, last - SHOWN)}`);
+      fill(list, ...newest.entries.toReversed().map(showEntry));
+      fill(place, card("Your feed", aside, list));
+      [shownLast, place.hidden] = [last, false];
+    }
+    fill(aside, "newest first");
+    return 1000;
+  }
+  void repeat(signal, refresh, (error) => fill(aside, problem(error)));
+  return place;
+}

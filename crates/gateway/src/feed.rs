@@ -1,0 +1,27 @@
+//! A creator's feed of kept emits.
+
+use crate::caller::{Caller, unexpected};
+use crate::failure::Answer;
+use crate::objects::page_size;
+use axum::Json;
+use axum::extract::Query;
+use lanternfall_model::messages::{FeedPage, feed_id};
+use lanternfall_model::protocol::{Op, Reply};
+use lanternfall_model::{Name, limits};
+use serde::Deserialize;
+
+#[derive(Deserialize)]
+pub struct Wanted {
+    after: Option<u64>,
+    limit: Option<u32>,
+    creator: Option<Name>,
+}
+
+pub async fn page(caller: Caller, Query(Wanted { after, limit, creator }): Query<Wanted>) -> Answer<Json<FeedPage>> {
+    let creator = creator.as_deref().or(caller.holder.creator()).unwrap_or(&caller.holder.name);
+    let limit = page_size(limit, limits::LIST_PAGE as u32)?;
+    match caller.read(&feed_id(creator), Op::Feed { after, limit }).await? {
+        Reply::Feed(page) => Ok(Json(*page)),
+        _ => Err(unexpected().into()),
+    }
+}

@@ -1,0 +1,99 @@
+//! The names under which listens, replies and addressed emits are kept, and a creator's feed.
+//!
+//! None of them has a record of its own. A listen is a watch on a *topic*, a reply is a timer, a feed is a store, and the
+//! rest are letters whose handlers' names end in a *purpose*. So they go through failovers, splits and backups as those do.
+
+use crate::{Error, Name, Packed, check_id, check_name, format_name, handler_of};
+use serde::{Deserialize, Serialize};
+
+const FEED_PREFIX: &str = "$feed/";
+
+/// One object's emits of one name.
+pub fn topic(id: &str, emit: &str) -> Name {
+    format_name!("{id}/{emit}")
+}
+
+/// The object and the emit, unless this is a plain id.
+#[inline]
+pub fn split_topic(target: &str) -> Option<(&str, &str)> {
+    target.split_once('/')
+}
+
+/// The name of the event with which a listen runs a handler.
+pub fn listen_run(handler: &str, topic: &str) -> Name {
+    format_name!("{handler}@{topic}")
+}
+
+#[inline]
+pub fn topic_of_run(event: &str) -> Option<&str> {
+    event[handler_of(event).len()..].strip_prefix('@')
+}
+
+/// What a letter is for, if it is not a plain send or call.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Purpose<'a> {
+    /// A call whose outcome sets off this timer of its sender's.
+    Ask(&'a str),
+    /// An emit for its creator's feed.
+    Keep,
+    /// An emit for an avatar, on its way to that avatar's shard.
+    ToAvatar,
+    /// The same, on its way from there to the avatar's region.
+    ToRegion,
+}
+
+impl<'a> Purpose<'a> {
+    pub fn mark(self, name: &str) -> Name {
+        match self {
+            Purpose::Ask(timer) => format_name!("{name}#ask/{timer}"),
+            Purpose::Keep => format_name!("{name}#keep"),
+            Purpose::ToAvatar => format_name!("{name}#to"),
+            Purpose::ToRegion => format_name!("{name}#on"),
+        }
+    }
+
+    /// The name without its mark, if it has one.
+    #[inline]
+    pub fn split(marked: &'a str) -> Option<(&'a str, Purpose<'a>)> {
+        let (name, mark) = marked.split_once('#')?;
+        let purpose = match mark {
+            "keep" => Purpose::Keep,
+            "to" => Purpose::ToAvatar,
+            "on" => Purpose::ToRegion,
+            _ => Purpose::Ask(mark.strip_prefix("ask/")?),
+        };
+        Some((name, purpose))
+    }
+}
+
+/// The object whose store is the creator's feed.
+pub fn feed_id(creator: &str) -> Name {
+    format_name!("{FEED_PREFIX}{creator}")
+}
+
+pub fn creator_of_feed(id: &str) -> Option<&str> {
+    id.strip_prefix(FEED_PREFIX)
+}
+
+/// As `check_id`, for the ids that a backup's objects may have.
+pub fn check_stored_id(id: &str) -> Result<(), Error> {
+    creator_of_feed(id).map_or_else(|| check_id(id), |creator| check_name("creator", creator))
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FeedEntry {
+    /// They count up from 1, with no gaps.
+    pub number: u64,
+    /// The object whose script emitted it.
+    pub id: Name,
+    pub name: Name,
+    pub data: Packed,
+    pub unix_ms: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FeedPage {
+    pub entries: Vec<FeedEntry>,
+    /// The number of the feed's newest entry, or 0.
+    pub last: u64,
+}

@@ -1,0 +1,86 @@
+//! What listens cost, how a feed makes room, and how a large region's stream begins.
+
+use lanternfall_client::session::{Event, RegionUpdate};
+use lanternfall_model::limits::Capacities;
+use lanternfall_model::messages::feed_id;
+use lanternfall_model::protocol::{Op, Reply};
+use lanternfall_model::{Code, MS, OPERATOR, SECOND};
+use lanternfall_sim::Cluster;
+use lanternfall_sim::cluster::{Setup, create_op};
+use lanternfall_world::{Listening, PeerMessage};
+use serde_json::json;
+use std::{cell::Cell, rc::Rc};
+
+const FAN: &str = "
+    return {
+        cry = function(_, event) world.emit('news', event.args, { keep = true }) end,
+        _init = function(self) if self.state.heard then world.listen('stage:crier', 'news', '_hear') end end,
+        _hear = function(self, event) self.state.heard ..= event.args.data end,
+        _missed = function(self) self.state.heard ..= '?' end,
+    }";
+
+fn stage(capacities: Capacities) -> Cluster {
+    let mut cluster = Cluster::ready(Setup { capacities, ..Setup::new(5, 4) });
+    cluster.deploy("fan", FAN).unwrap();
+    cluster.create("stage:crier", Some("fan"), json!({}), &[]).unwrap();
+    cluster
+}
+
+fn create_all(cluster: &mut Cluster, ids: &[String], op: Op) {
+    let begun = Vec::from_iter(ids.iter().map(|id| cluster.begin(id, op.clone())));
+    begun.into_iter().for_each(|request| drop(cluster.wait(request).unwrap()));
+    cluster.run_for(SECOND);
+}
+
+#[test]
+fn a_crowd_hears_every_cry_in_order_from_one_copy_for_each_node() {
+    let mut cluster = stage(Capacities::default());
+    let fans = Vec::from_iter((0..2_000).map(|number| format!("row{}:fan{number}", number % 200)));
+    create_all(&mut cluster, &fans, create_op(Some("fan"), json!({ "heard": "" }), &[]));
+    let copies = Rc::new(Cell::new(0));
+    let counted = copies.clone();
+    cluster.observe(move |packet| {
+        let is_copy =
+            |it: &PeerMessage| matches!(it, PeerMessage::Listening(it) if matches!(**it, Listening::Emit { .. }));
+        if packet.is_between_nodes() {
+            counted.set(counted.get() + packet.messages().into_iter().filter(is_copy).count());
+        }
+    });
+    for digit in 0..10 {
+        cluster.event("stage:crier", "cry", json!(digit)).unwrap();
+    }
+    cluster.run_for(SECOND);
+    assert_eq!(copies.get(), 10 * 4);
+    for fan in fans {
+        assert_eq!(cluster.get(&fan).unwrap().state.to_json()["heard"], "0123456789");
+    }
+}
+
+#[test]
+fn a_full_feed_drops_its_oldest_entries_and_tells_a_reader_who_lacks_them() {
+    let mut cluster = stage(Capacities { feed_bytes: 32 << 10, ..Capacities::default() });
+    for _ in 0..10 {
+        cluster.event("stage:crier", "cry", json!("x".repeat(9_000))).unwrap();
+    }
+    cluster.run_for(100 * MS);
+    let mut numbers_after = |after| match cluster.call(&feed_id(OPERATOR), Op::Feed { after, limit: 100 }) {
+        Ok(Reply::Feed(page)) => Ok(Vec::from_iter(page.entries.iter().map(|entry| entry.number))),
+        other => Err(other.unwrap_err().code),
+    };
+    assert_eq!([None, Some(7)].map(&mut numbers_after), [Ok(vec![8, 9, 10]), Ok(vec![8, 9, 10])]);
+    assert_eq!([Some(6), Some(10)].map(numbers_after), [Err(Code::Expired), Ok(vec![])]);
+}
+
+#[test]
+fn an_owner_shows_a_large_region_only_as_fast_as_its_client_reads() {
+    let mut cluster = stage(Capacities { step_bytes: 4_000, ..Capacities::default() });
+    let crates = Vec::from_iter((0..500).map(|number| format!("dock:crate{number}")));
+    create_all(&mut cluster, &crates, create_op(None, json!({ "label": "x".repeat(200) }), &[]));
+    cluster.follow_region(0, 1, "dock");
+    assert!(cluster.run_until(SECOND, |cluster| !cluster.followed(0).is_empty()));
+    cluster.run_for(cluster.network.delay / 2);
+    assert!(cluster.followed(0).len() < 20);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.followed(0).len(), 501);
+    assert!(matches!(cluster.followed(0)[500].1, Event::Region { update: Ok(RegionUpdate::Synced { .. }), .. }));
+}

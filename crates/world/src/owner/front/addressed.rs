@@ -1,0 +1,154 @@
+//! Emits that come as letters: for a creator's feed, and for one avatar.
+//!
+//! A feed is an object that no client can name, with one store. Its keys are the entries' numbers, so it needs no counter.
+//!
+//! Only an avatar's own shard knows where it is. That passes each emit on to the region's shard, whose streams show it to
+//! game servers. So a server hears it as soon as the avatar has been placed, even before a frame lists that avatar.
+
+use crate::context::Context;
+use crate::ledger::Effect;
+use crate::owner::Owner;
+use crate::owner::books::outputs::Outgoing;
+use crate::owner::schedule::queue::{Caller, Job};
+use lanternfall_model::messages::{FeedEntry, FeedPage, Purpose, creator_of_feed};
+use lanternfall_model::protocol::{Op, Outcome, Reply};
+use lanternfall_model::stores::{Store, entry_bytes};
+use lanternfall_model::streams::Emit;
+use lanternfall_model::{Code, Error, Map, Name, OPERATOR, Packed, Value, format_name, limits};
+
+const ENTRIES: Name = Name::new_static("_entries");
+/// A feed keeps this much even in a shard that is short of memory.
+const FEED_BYTES_MIN: usize = 1 << 20;
+
+fn key_of(number: u64) -> Name {
+    format_name!("{number:020}")
+}
+
+/// The numbers of the oldest entry and of the next.
+fn span_of(feed: &Store) -> (u64, u64) {
+    let first = feed.entries_after(&Name::default()).next().and_then(|(key, _)| key.parse().ok()).unwrap_or(1);
+    (first, first + feed.len() as u64)
+}
+
+/// Reads the arguments of an emit's letter.
+fn entry_of(number: u64, args: &Packed) -> FeedEntry {
+    let text = |field: &[u8]| match Value::read(args.field(field)) {
+        Value::Text(text) => Name::new(&*String::from_utf8_lossy(text)),
+        _ => Name::default(),
+    };
+    let unix_ms = if let Value::Number(ms) = Value::read(args.field(b"unix_ms")) { ms as u64 } else { 0 };
+    FeedEntry { number, id: text(b"id"), name: text(b"name"), data: Packed::from_bytes(args.field(b"data")), unix_ms }
+}
+
+/// How many emits each avatar has had from each creator, by the second in which they were made. Those that an outage has
+/// held up arrive together, and must not count as a flood.
+#[derive(Default)]
+pub struct AddressedCounts(Map<(Name, Name, u64), Count>);
+
+#[derive(Default)]
+struct Count {
+    emits: u32,
+    is_old: bool,
+}
+
+impl AddressedCounts {
+    /// Forgets the counts that were there at the last call.
+    pub fn age(&mut self) {
+        self.0.retain(|_, count| !count.is_old);
+        self.0.values_mut().for_each(|count| count.is_old = true);
+    }
+}
+
+impl Job {
+    #[inline]
+    pub fn is_emit(&self) -> bool {
+        self.is_send() && matches!(&self.op, Op::Event { name, .. } if Purpose::split(name).is_some())
+    }
+}
+
+impl Owner {
+    #[inline(never)]
+    pub(super) fn take_emit(&mut self, job: Job, cx: &mut Context) {
+        let (Caller::Script { sender, .. }, Op::Event { name, args, .. }) = (&job.caller, &job.op) else {
+            unreachable!("an emit is a send")
+        };
+        let outcome = match Purpose::split(name) {
+            Some((_, Purpose::Keep)) if creator_of_feed(&job.object) == Some(&sender.creator) => {
+                self.add_to_feed(&job.object, &sender.creator, args.clone(), cx);
+                Ok(())
+            }
+            Some((_, Purpose::ToAvatar)) => self.pass_to_region(&job.object, &sender.creator, args, cx),
+            Some((_, Purpose::ToRegion)) => {
+                self.show_to_game_servers(&job.object, &sender.object, args);
+                Ok(())
+            }
+            _ => Err(Code::Invalid.because("this letter is no emit")),
+        };
+        self.answer_logged(job.origin, outcome.map(|()| Reply::Version(0)), cx);
+        self.books.end_turns();
+    }
+
+    /// An avatar that is logged out has no one to show it to.
+    fn pass_to_region(&mut self, avatar: &Name, creator: &Name, args: &Packed, cx: &mut Context) -> Result<(), Error> {
+        let Some(region) = self.books.stay_of(avatar).map(|stay| stay.region.clone()) else { return Ok(()) };
+        let (FeedEntry { name, unix_ms, .. }, most) = (entry_of(0, args), limits::ADDRESSED_PER_SECOND);
+        let count = self.front.addressed.0.entry((avatar.clone(), creator.clone(), unix_ms / 1_000)).or_default();
+        count.emits += 1;
+        if count.emits > most && creator != OPERATOR {
+            return Err(Code::Limit.because(format!("a creator may send an avatar {most} emits a second")));
+        }
+        self.check_outbox(creator, &region, &cx.link)?;
+        self.check_reserve(creator, args.bytes().len())?;
+        // A shard knows its sessions of letters by its kinds.
+        self.kind(creator, &None, cx);
+        self.post_send((avatar.clone(), creator.clone()), region, Purpose::ToRegion.mark(&name), args.clone(), cx);
+        Ok(())
+    }
+
+    /// It leaves once the letter's receipt is saved, so no later owner shows it again.
+    fn show_to_game_servers(&mut self, region: &Name, avatar: &Name, args: &Packed) {
+        let Some(spell) = self.readers.spell_of(region) else { return };
+        let FeedEntry { id, name, data, .. } = entry_of(0, args);
+        let emit = Box::new(Emit { id, name, data, to: Some(avatar.clone()) });
+        self.books.emit_with_turn(Outgoing::Addressed { region: region.clone(), spell, emit });
+    }
+
+    fn add_to_feed(&mut self, id: &Name, creator: &Name, entry: Packed, cx: &mut Context) {
+        if self.books.objects.get(id).is_none() {
+            let (kind, state, items) = (self.kind(creator, &None, cx), Packed::EMPTY_MAP, Default::default());
+            self.record(Effect::Create { id: id.clone(), kind, state, items }, cx);
+        }
+        let (mut first, next) = self.books.store_of(id, &ENTRIES).map_or((1, 1), span_of);
+        let bytes = |owner: &Owner| owner.books.store_of(id, &ENTRIES).map_or(0, Store::bytes);
+        let may_grow = self.has_memory_for(creator, entry_bytes(&key_of(next), &entry), false);
+        let most = if may_grow { usize::MAX } else { bytes(self).max(FEED_BYTES_MIN) };
+        self.set_key(id, ENTRIES, key_of(next), entry, cx);
+        while first < next && bytes(self) > most.min(self.books.capacities.feed_bytes) {
+            self.set_key(id, ENTRIES, key_of(first), Packed::NIL, cx);
+            first += 1;
+        }
+    }
+
+    pub(super) fn show_feed(&mut self, id: &Name, after: Option<u64>, limit: u32) -> Outcome {
+        let empty = Store::default();
+        let feed = self.books.store_of(id, &ENTRIES).unwrap_or(&empty);
+        let (first, next) = span_of(feed);
+        let (after, last) = (after.unwrap_or(first.saturating_sub(1)), next.saturating_sub(1));
+        if after > last {
+            return Err(Code::Conflict.because(format!("the feed ends at entry {last}, as it may after a restore")));
+        }
+        if after + 1 < first {
+            return Err(Code::Expired.because(format!("the feed has dropped its entries before {first}, to make room")));
+        }
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for (number, (key, args)) in (after + 1..).zip(feed.entries_after(&key_of(after))) {
+            if entries.len() >= limits::LIST_PAGE.min(limit as usize) || bytes >= limits::FEED_PAGE_BYTES {
+                break;
+            }
+            bytes += entry_bytes(&key, &args);
+            entries.push(entry_of(number, &args));
+        }
+        self.schedule.queues.charge(2 * bytes);
+        Ok(Reply::Feed(Box::new(FeedPage { entries, last })))
+    }
+}

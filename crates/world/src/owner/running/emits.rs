@@ -1,0 +1,44 @@
+//! Where a turn's emits go.
+//!
+//! One for everyone is logged nowhere, and leaves once its turn is saved. One for the feed or for an avatar is a send,
+//! which `front/addressed.rs` receives.
+
+use crate::context::{Context, FEW_NODES};
+use crate::ledger::Trace;
+use crate::owner::Owner;
+use crate::owner::books::outputs::Outgoing;
+use crate::owner::running::handlers::Handler;
+use lanternfall_model::messages::{Purpose, feed_id};
+use lanternfall_model::{Name, Packed};
+use lanternfall_script::Emit;
+
+/// The letters that the emit needs, each with its receiver.
+pub fn letters_of(emit: &Emit, creator: &str) -> impl Iterator<Item = (Name, Purpose<'static>)> + use<> {
+    let kept = emit.keep.then(|| (feed_id(creator), Purpose::Keep));
+    kept.into_iter().chain(emit.to.clone().map(|avatar| (avatar, Purpose::ToAvatar)))
+}
+
+impl Owner {
+    pub(super) fn emit(&mut self, handler: &mut Handler, emit: Emit, cx: &mut Context) {
+        let (own, kind) = (&handler.start.event.object, handler.start.kind as usize);
+        for (to, purpose) in letters_of(&emit, &self.books.kinds[kind].creator) {
+            let unix_ms = Packed::number(cx.link.unix_ms as f64);
+            let (id, name) = (Packed::text(own), Packed::text(&emit.name));
+            let args = Packed::map([("id", id), ("name", name), ("data", emit.data.clone()), ("unix_ms", unix_ms)]);
+            let sender = (own.clone(), self.books.kinds[kind].creator.clone());
+            self.post_send(sender, to, purpose.mark(&emit.name), args, cx);
+        }
+        let Emit { name, data, to: None, .. } = emit else { return };
+        let (spell, nodes) = (self.readers.spell_of(own), self.readers.audiences.note_emit(own, &name, cx.link.now));
+        // With no follower and no listener it reaches no one, so it is no effect and needs no record.
+        if spell.is_none() && nodes == 0 {
+            return;
+        }
+        let bytes = 64 + data.bytes().len();
+        self.charge_for_sending(own, bytes);
+        self.schedule.queues.charge(bytes * nodes.min(FEW_NODES));
+        (handler.progress.had_effect, handler.progress.trace) = (true, Trace::Stands);
+        let made = (nodes > 0).then_some(cx.link.now);
+        self.books.emit_with_turn(Outgoing::Emit { id: own.clone(), name, data, spell, made });
+    }
+}

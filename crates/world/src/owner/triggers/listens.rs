@@ -1,0 +1,240 @@
+//! The listeners' end of listens. `crate::listening` says how emits get here.
+//!
+//! The ledger keeps a listen as a watch on a topic, and it takes its turns in the watches' queue. Unlike a watch it skips
+//! nothing: it has one run at a time, for the next emit or gap in its topic's backlog. What it has heard is not logged, so
+//! a new owner begins with a gap.
+
+use crate::PeerMessage;
+use crate::context::Context;
+use crate::ledger::{Start, Watch};
+use crate::listening::backlog::{Backlog, Cursor, Heard};
+use crate::listening::{Asking, Listening, Position, RENEWAL_INTERVAL, Standing};
+use crate::owner::Owner;
+use crate::owner::schedule::queue::Queues;
+use indexmap::IndexMap;
+use lanternfall_model::backup::split_avatar_mark;
+use lanternfall_model::messages::{listen_run, split_topic, topic_of_run};
+use lanternfall_model::{MS, Map, Micros, Name, Packed, Seeded, Set, ShardId, handler_of};
+use lanternfall_script::{Invocation, Script};
+use std::collections::BTreeMap;
+
+const MISSED: &str = "_missed";
+/// How long a question may go unanswered before it is asked again.
+const PATIENCE: Micros = 250 * MS;
+const TOPICS_PER_MESSAGE: usize = 1_000;
+
+struct Listener {
+    /// The name of its handler's events.
+    run: Name,
+    queue: usize,
+    cursor: Cursor,
+    /// It is in its creator's queue, or will be once its last run allows.
+    is_queued: bool,
+}
+
+struct Topic {
+    backlog: Backlog,
+    listeners: IndexMap<Name, Listener, Seeded>,
+    /// The queue of the creator whose limit it counts towards.
+    maker: usize,
+    /// Some listener's `_missed` has failed, and must run again.
+    has_failure: bool,
+}
+
+#[derive(Default)]
+pub struct Listens {
+    topics: Map<Name, Topic>,
+    backlog_bytes: usize,
+    /// The topics that have yet to be asked for, and those that have had no answer since they last were.
+    unasked: Vec<Name>,
+    unanswered: Set<Name>,
+    /// The shards that have been asked since the last renewal.
+    asked_shards: Set<ShardId>,
+    next_retry: Micros,
+    next_renewal: Micros,
+}
+
+/// The topic, if a listen started this handler.
+#[inline]
+pub fn listen_of(Start { event, origin, .. }: &Start) -> Option<Name> {
+    if origin.is_some() { None } else { topic_of_run(&event.name).map(Name::from) }
+}
+
+fn halves(topic: &str) -> (&str, &str) {
+    split_topic(topic).expect("only a topic is listened to")
+}
+
+fn args_of(topic: &str, data: Packed) -> Packed {
+    let (id, emit) = halves(topic);
+    let fields = [("id", Packed::text(id)), ("name", Packed::text(emit)), ("data", data)];
+    Packed::map(fields.into_iter().filter(|(_, value)| !value.is_nil()))
+}
+
+impl Listener {
+    fn queue_if_due(&mut self, (id, topic): (&Name, &Name), backlog: &Backlog, queues: &mut Queues) {
+        if !self.is_queued && backlog.has_news(&self.cursor) {
+            self.is_queued = true;
+            queues.push_watch(self.queue, id.clone(), topic.clone());
+        }
+    }
+}
+
+impl Listens {
+    pub fn len(&self) -> usize {
+        self.topics.values().map(|topic| topic.listeners.len()).sum()
+    }
+
+    pub fn has_topic(&self, topic: &Name) -> bool {
+        self.topics.contains_key(topic)
+    }
+
+    pub fn queue_of(&self, id: &Name, topic: &Name) -> Option<usize> {
+        Some(self.topics.get(topic)?.listeners.get(id)?.queue)
+    }
+
+    #[inline]
+    pub fn deadline(&self) -> Option<Micros> {
+        if self.topics.is_empty() {
+            return None;
+        }
+        let next_retry = if self.unanswered.is_empty() { Micros::MAX } else { self.next_retry };
+        Some(if self.unasked.is_empty() { next_retry.min(self.next_renewal) } else { 0 })
+    }
+}
+
+impl Owner {
+    /// A listener that listens again keeps its place, and only changes its handler.
+    pub(super) fn add_listener(&mut self, id: &Name, watch: &Watch, has_missed: bool, cx: &mut Context) {
+        let (queue, name) = (self.queue_of(id).expect("listens go with their object"), &watch.target);
+        if !self.triggers.listens.has_topic(name) {
+            self.add_topic(name, queue, cx);
+        }
+        let Topic { backlog, listeners, .. } = self.triggers.listens.topics.get_mut(name).expect("just seen or made");
+        let run = listen_run(split_avatar_mark(&watch.handler).0, name);
+        let new = || Listener { run: run.clone(), queue, cursor: backlog.add_cursor(has_missed), is_queued: false };
+        let listener = listeners.entry(id.clone()).or_insert_with(new);
+        listener.run = run;
+        listener.queue_if_due((id, name), backlog, &mut self.schedule.queues);
+    }
+
+    fn add_topic(&mut self, name: &Name, maker: usize, cx: &mut Context) {
+        let (now, mut backlog) = (cx.link.now, Backlog::new(cx.link.now));
+        if self.books.has_object_slot(halves(name).0) {
+            let standing = self.readers.audiences.join(cx.link.me, halves(name), self.books.since, &mut cx.link);
+            backlog.handle_standing(standing, now, now);
+        } else {
+            self.triggers.listens.unasked.push(name.clone());
+        }
+        self.triggers.watches.count_made(maker, 1);
+        let topic = Topic { backlog, listeners: IndexMap::default(), maker, has_failure: false };
+        self.triggers.listens.topics.insert(name.clone(), topic);
+    }
+
+    /// Says whether there was such a listener.
+    pub(super) fn remove_listener(&mut self, id: &Name, name: &Name) -> bool {
+        let Listens { topics, backlog_bytes, unanswered, .. } = &mut self.triggers.listens;
+        let Some(topic) = topics.get_mut(name) else { return false };
+        let Some(listener) = topic.listeners.swap_remove(id) else { return false };
+        let before = topic.backlog.bytes();
+        topic.backlog.remove_cursor(listener.cursor);
+        *backlog_bytes -= before - topic.backlog.bytes();
+        if topic.listeners.is_empty() {
+            self.triggers.watches.count_made(topic.maker, -1);
+            topics.remove(name);
+            unanswered.remove(name);
+        }
+        true
+    }
+
+    /// The shard's new owner knows of no listeners.
+    pub fn handle_new_reign(&mut self, shard: ShardId) {
+        if self.triggers.listens.asked_shards.contains(&shard) {
+            self.triggers.listens.next_renewal = 0;
+        }
+    }
+
+    pub(in crate::owner) fn ask_for_topics(&mut self, cx: &mut Context) {
+        let (listens, now) = (&mut self.triggers.listens, cx.link.now);
+        let shard_of = |topic: &Name, cx: &Context| cx.link.routes.shard_of(halves(topic).0);
+        let mut due = Set::from_iter(listens.unasked.drain(..).filter(|topic| listens.topics.contains_key(topic)));
+        if now >= listens.next_retry || listens.unanswered.is_empty() {
+            listens.next_retry = now + PATIENCE;
+            listens.unanswered.iter().for_each(|topic| cx.link.probe(shard_of(topic, cx)));
+            due.extend(listens.unanswered.iter().cloned());
+        }
+        if now >= listens.next_renewal {
+            listens.next_renewal = now + RENEWAL_INTERVAL;
+            listens.asked_shards.clear();
+            due.extend(listens.topics.keys().cloned());
+        }
+        let mut by_shard = BTreeMap::<ShardId, Vec<Name>>::new();
+        due.iter().for_each(|topic| by_shard.entry(shard_of(topic, cx)).or_default().push(topic.clone()));
+        listens.unanswered.extend(due);
+        listens.asked_shards.extend(by_shard.keys());
+        let asking = Asking { shard: self.books.shard, reign: self.books.reign, at: now };
+        for (to, topics) in by_shard {
+            for topics in topics.chunks(TOPICS_PER_MESSAGE) {
+                let ask = Listening::Ask { to, asking, topics: topics.to_vec() };
+                cx.link.send_to_shard(to, PeerMessage::Listening(Box::new(ask)));
+            }
+        }
+    }
+
+    pub fn handle_standings(&mut self, asked: Micros, standings: Vec<(Name, Standing)>, now: Micros) {
+        for (topic, standing) in standings {
+            self.triggers.listens.unanswered.remove(&topic);
+            self.add_to_backlog(&topic, |backlog| backlog.handle_standing(standing, asked, now));
+        }
+    }
+
+    pub fn handle_heard(&mut self, topic: &Name, position: Position, data: Option<&Packed>) {
+        let args = || data.map(|data| args_of(topic, data.clone()));
+        self.add_to_backlog(topic, |backlog| backlog.handle_emit(position, args()));
+    }
+
+    fn add_to_backlog(&mut self, name: &Name, add: impl FnOnce(&mut Backlog)) {
+        let Listens { topics, backlog_bytes, .. } = &mut self.triggers.listens;
+        let (room, topic_count) = (self.books.capacities.shard_bytes / 32, topics.len());
+        let Some(Topic { backlog, listeners, has_failure, .. }) = topics.get_mut(name) else { return };
+        let (others, before) = (*backlog_bytes - backlog.bytes(), (backlog.end(), backlog.is_open()));
+        add(backlog);
+        // A topic may use what is free, and its equal part in any case.
+        backlog.trim(room.saturating_sub(others).max(room / topic_count));
+        *backlog_bytes = others + backlog.bytes();
+        if *has_failure || before != (backlog.end(), backlog.is_open()) {
+            *has_failure = false;
+            for (id, listener) in listeners {
+                listener.queue_if_due((id, name), backlog, &mut self.schedule.queues);
+            }
+        }
+    }
+
+    /// The event for a listener whose turn has come, if it has anything to hear.
+    pub(super) fn take_heard(&mut self, id: Name, name: &Name, script: &Script) -> Option<Invocation> {
+        let Topic { backlog, listeners, .. } = self.triggers.listens.topics.get_mut(name)?;
+        let listener = listeners.get_mut(&id)?;
+        let (before, heard) = (backlog.bytes(), backlog.take(&mut listener.cursor));
+        self.triggers.listens.backlog_bytes -= before - backlog.bytes();
+        listener.is_queued = false;
+        listener.queue_if_due((&id, name), backlog, &mut self.schedule.queues);
+        let (name, args) = match heard? {
+            Heard::Emit(args) => (listener.run.clone(), args),
+            Heard::Gap if script.has_handler(MISSED) => (listen_run(MISSED, name), args_of(name, Packed::NIL)),
+            Heard::Gap => return None,
+        };
+        Some(Invocation { object: id, name, args, ..Invocation::default() })
+    }
+
+    /// A run has failed with no effect, for a cause that may pass. Another try would come out of order, so it is a gap.
+    /// If it was `_missed` itself, that runs again with the next emit or answer.
+    pub(super) fn note_unheard(&mut self, event: &Invocation, name: &Name) {
+        let Some(topic) = self.triggers.listens.topics.get_mut(name) else { return };
+        let Some(listener) = topic.listeners.get_mut(&event.object) else { return };
+        listener.cursor.has_missed = true;
+        if handler_of(&event.name) == MISSED {
+            topic.has_failure = true;
+        } else {
+            listener.queue_if_due((&event.object, name), &topic.backlog, &mut self.schedule.queues);
+        }
+    }
+}

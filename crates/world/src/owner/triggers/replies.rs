@@ -1,0 +1,80 @@
+//! A send with a `reply`.
+//!
+//! It is a timer and a call. The timer runs the reply with `timeout` after a minute. The call names that timer, and its
+//! receipt brings the timer forward, with the outcome in place of the error. So the reply runs once, whichever comes first.
+
+use crate::context::Context;
+use crate::ledger::Timer;
+use crate::owner::Owner;
+use lanternfall_model::messages::Purpose;
+use lanternfall_model::protocol::{Op, Outcome, Reply};
+use lanternfall_model::{Code, Error, Name, Packed, limits};
+use lanternfall_script::{Call, Ticket};
+
+/// The waiter of such a call, and of a restored one whose handler has ended. No handler has this id.
+pub const NO_HANDLER: (u64, Ticket) = (0, 0);
+
+fn args_of(outcome: Result<Packed, Error>, context: Packed) -> Packed {
+    let outcome = match outcome {
+        Ok(result) => ("result", result),
+        Err(error) => {
+            let words = [("code", Packed::text(error.code.as_str())), ("message", Packed::text(&error.message))];
+            let had_effect = error.had_effect.then(|| ("had_effect", Packed::build(|writer| writer.bool(true))));
+            ("error", Packed::map(words.into_iter().chain(had_effect)))
+        }
+    };
+    Packed::map([outcome, ("context", context)].into_iter().filter(|(_, value)| !value.is_nil()))
+}
+
+fn timed_out(context: Packed) -> Packed {
+    args_of(Err(Code::Timeout.because("no reply came within a minute")), context)
+}
+
+/// The timer that a send with this reply sets.
+pub fn timer_for((handler, context): &(Name, Packed)) -> Call {
+    Call::Timer { name: handler.clone(), ms: limits::REPLY_MS, repeats: false, args: timed_out(context.clone()) }
+}
+
+impl Owner {
+    /// Sets the timer, and returns the name for the call.
+    pub(in crate::owner) fn await_reply(&mut self, id: &Name, name: &str, reply: (Name, Packed), cx: &Context) -> Name {
+        let (timer, due_ms) = (self.free_timer_name(id, &reply.0), self.books.timer_due_in(limits::REPLY_MS));
+        let name = Purpose::Ask(&timer).mark(name);
+        self.set_timer(id, Timer::new(timer, due_ms, None, timed_out(reply.1)), cx);
+        name
+    }
+
+    /// Hands any letter's receipt to whatever waits for it.
+    #[inline]
+    pub fn take_receipt(&mut self, number: u64, outcome: Outcome, cx: &mut Context) {
+        let Some(letter) = self.books.outbox.get(&number).filter(|letter| letter.waiter == Some(NO_HANDLER)) else {
+            return self.handle_receipt(number, outcome, cx);
+        };
+        match &letter.op {
+            Op::Event { name, .. } if let Some((_, Purpose::Ask(timer))) = Purpose::split(name) => {
+                let (id, timer) = (letter.sender.object.clone(), timer.into());
+                self.bring_reply_forward(&id, timer, outcome, cx);
+                self.remove_letter(number, cx);
+            }
+            _ => self.handle_receipt(number, outcome, cx),
+        }
+    }
+
+    /// The timer is gone if it has fired, has been cancelled or was an earlier object's.
+    fn bring_reply_forward(&mut self, id: &Name, name: Name, outcome: Outcome, cx: &Context) {
+        let Some(timer) = self.books.timer(id, &name) else { return };
+        let kept_bytes = self.books.plans.get(id).map_or(0, |plans| plans.timers.args_bytes());
+        let outcome = match outcome {
+            Ok(Reply::Result { result, .. } | Reply::Drawn { result, .. }) => {
+                let has_room = kept_bytes + result.bytes().len() <= limits::TIMER_ARGS_BYTES_PER_OBJECT;
+                if has_room { Ok(result) } else { Err(Code::Partial.because("there was no room for its result")) }
+            }
+            Ok(Reply::FailedAfterEffect(error)) => Err(error.with_effect(true)),
+            Ok(Reply::Unmade(error)) | Err(error) => Err(error),
+            // Only an edited backup can give a call such an outcome.
+            Ok(_) => Ok(Packed::NIL),
+        };
+        let args = args_of(outcome, Packed::from_bytes(timer.args.field(b"context")));
+        self.set_timer(id, Timer::new(name, self.books.timer_due_in(0), None, args), cx);
+    }
+}
