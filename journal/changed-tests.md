@@ -302,4 +302,4 @@ A second reader, who wrote none of these, judged them by reading. Nothing was ru
 It ends a wait and adds no vote: the loss has no age, so the seat is never given up, and raft-rs still needs a quorum of each set of voters. Every other seat that is not lost must agree too.
 Two of those had each entry that the old seat helped to commit, so a loss takes three bad disks. Other candidates already counted that seat as lost, on this node's word.
 
-A stall may remain, which was reasoned and not tried. If a second of four disks is lost at that moment, the outgoing voters need a rescue. The newcomer never gives up its old seat, so it cannot win, and it refuses shorter logs.
+A stall remained, which was reasoned here and [later shown and mended](lost-disks.md#a-second-loss-in-mid-change). If a second of four disks is lost at that moment, the outgoing voters need a rescue. The newcomer never gives up its old seat, so it cannot win, and it refuses shorter logs.

@@ -49,6 +49,13 @@ those must take the operator's token. And the overlap is counted in one map, so 
 - Seed 100908 left a shard with its heir for good, and the word and the pace of returns were both suspected wrongly. The map had gone from `[6, 7, 8, 9]` to `[4, 6, 7, 8]` and back while node 4 was dead.
   The owner compared the map with the voters alone, which had never changed, so the log went on preferring node 4. It now compares the logged target too. 7cc21189 made the same comparison.
 
+## A second loss in mid-change
+
+A review suspected that a shard could stall if a second disk was lost while the first was being replaced. It did, for good: the outgoing voters needed a rescue, and the newcomer had the longest log, so only it could win.
+But it never gave up its own node's old seat, since that takes 3 s of the node's word, and no node sends itself any. Its old seat now counts as a barred one does. A rescue still needs both survivors, so it is as safe as any other.
+
+Random seeds had never met that moment. Two tests now lose disks at eight moments of a replacement and of a move, among four and five voters, with and without a power cut.
+
 ## Tests
 
 `crates/log/tests/log/two_disks.rs`, the stories in `lost.rs` and `tokens.rs`, and two tests on real processes in `crates/cli/tests/membership.rs`. One storm in eleven draws two old disks (`crates/sim/src/faults/old_disks.rs`).

@@ -66,17 +66,20 @@ impl Group {
         memberships.any(|membership| membership.seats(replica, disk))
     }
 
+    /// An operator has barred its disk, or the group has seated this very copy in its place. No node sends itself word of that.
+    fn is_surely_lost(&self, cx: &Context, member: &Member) -> bool {
+        let Member { replica: Replica { node, seat }, disk } = *member;
+        let is_own_earlier_disk = node == self.me.node && seat < self.me.seat && disk != cx.wal.disk();
+        cx.barred_disks.contains(&disk) || (is_own_earlier_disk && self.has_seated(self.me, cx.wal.disk()))
+    }
+
     /// For how long the member's node has said that the copy is lost. A node that has left the group in good order, or
     /// holds a seat that this copy has never heard of, only shows that this copy is behind.
     pub(super) fn lost_for(&self, cx: &Context, member: &Member) -> Option<Micros> {
-        if cx.barred_disks.contains(&member.disk) {
+        if self.is_surely_lost(cx, member) {
             return Some(Micros::MAX);
         }
         let Member { replica: Replica { node, seat }, .. } = *member;
-        // No node tells itself that it has replaced its earlier disk. With no time counted, this starts no rescue.
-        if node == self.me.node && seat < self.me.seat && member.disk != cx.wal.disk() {
-            return self.has_seated(self.me, cx.wal.disk()).then_some(0);
-        }
         let Said { standing, since, .. } = self.losses.0.get(&node).filter(|it| cx.since(it.at) < STANDING_LIFE)?;
         let Standing { disk, held, dropped, moved_on, .. } = *standing;
         let is_seated = || self.has_seated(Replica { node, seat: held }, disk);
@@ -86,7 +89,7 @@ impl Group {
 
     /// The wait lets a copy that is merely behind hear so, and an operator mount a disk that was forgotten.
     pub(super) fn is_given_up(&self, cx: &Context, member: &Member) -> bool {
-        cx.barred_disks.contains(&member.disk)
+        self.is_surely_lost(cx, member)
             || (self.lost_for(cx, member).is_some_and(|span| span >= RESCUE_AFTER)
                 && self.is_of_this_world(cx, member, self.losses.0[&member.replica.node].standing.disk))
     }

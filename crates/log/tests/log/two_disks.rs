@@ -290,3 +290,61 @@ fn two_old_disks_are_not_proven_by_an_owner_that_they_have_deposed() {
         sim.settle();
     }
 }
+
+/// Stops just as the group seats `newcomer`. If that `is_ahead`, its log is the longest, so only it can win an election.
+fn in_mid_change(sim: &mut Sim, newcomer: NodeId, moment: u64, is_ahead: bool) {
+    sim.wait(10 * SECOND, MS / 4, |sim| sim.owner_status(0).is_some_and(|group| !group.learners.is_empty()));
+    if moment.is_multiple_of(2) {
+        sim.wait(10 * SECOND, MS / 4, |sim| sim.owner_status(0).is_some_and(|group| group.learners.is_empty()));
+        sim.run_for(moment * MS / 8);
+    } else {
+        sim.run_for(moment * MS / 2);
+    }
+    if is_ahead {
+        for other in (0..sim.setup.nodes).filter(|id| *id != newcomer) {
+            sim.node(other).disk_stuck_until = sim.now + 100 * MS;
+        }
+        sim.run_for(30 * MS);
+    }
+}
+
+fn lose_disks(sim: &mut Sim, lost: &[NodeId], is_blackout: bool) {
+    (0..sim.setup.nodes).filter(|id| is_blackout || lost.contains(id)).for_each(|id| sim.cut_power(id));
+    lost.iter().for_each(|id| sim.replace_disk(*id, MemoryDisk::default()));
+    sim.start_all();
+}
+
+fn moments_of_a_change() -> impl Iterator<Item = (NodeId, u64, bool, bool)> {
+    (0..24).step_by(3).flat_map(|moment| (0..8).map(move |bits| (4 + (bits & 1), moment, bits & 2 > 0, bits & 4 > 0)))
+}
+
+#[test]
+fn a_second_disk_may_be_lost_while_the_first_is_being_replaced() {
+    for (voters, moment, is_ahead, is_blackout) in moments_of_a_change() {
+        for second in 0..3 {
+            println!("{:?}", (voters, moment, is_ahead, is_blackout, second));
+            let mut sim = Sim::settled(moment, Setup { voters, proposal_gap: 4 * MS, ..Setup::default() });
+            sim.is_founded = true;
+            sim.replace_disk(1, MemoryDisk::default());
+            in_mid_change(&mut sim, 1, moment, is_ahead);
+            lose_disks(&mut sim, &[second], is_blackout);
+            sim.settle();
+        }
+    }
+}
+
+#[test]
+fn two_disks_may_be_lost_while_a_member_moves() {
+    for (voters, moment, is_ahead, is_blackout) in moments_of_a_change() {
+        // Node 1 leaves, and node 5 comes.
+        for lost in [[0, 1], [0, 2], [0, 5], [1, 2], [1, 5], [2, 3], [2, 5]] {
+            println!("{:?}", (voters, moment, is_ahead, is_blackout, lost));
+            let mut sim = Sim::settled(moment, Setup { voters, nodes: 6, proposal_gap: 4 * MS, ..Setup::default() });
+            sim.is_founded = true;
+            sim.process(0).log.set_members(0, (0..voters).map(|id| if id == 1 { 5 } else { id }).collect());
+            in_mid_change(&mut sim, 5, moment, is_ahead);
+            lose_disks(&mut sim, &lost, is_blackout);
+            sim.settle();
+        }
+    }
+}
