@@ -82,7 +82,7 @@ impl Context<'_> {
     }
 
     /// Sets a key to its table, if that has been edited.
-    fn save_table(&mut self, stack: Stack, store: &Name, key: &Name) -> Result<(), Error> {
+    pub(super) fn save_table(&mut self, stack: Stack, store: &Name, key: &Name) -> Result<(), Error> {
         let Some(live) = self.notebook(stack, store).tables.get(key) else { return Ok(()) };
         let (table, known, got_in) = (stack.kept(&live.table), live.value.clone(), live.turn);
         let value =
@@ -105,8 +105,12 @@ impl Context<'_> {
         if is_older { self.save_table(stack, store, key) } else { Ok(()) }
     }
 
-    pub(super) fn save_tables(&mut self, stack: Stack, store: &Name) -> Result<(), Error> {
-        let keys = in_order(self.notebook(stack, store).tables.keys());
+    /// Before a page of the keys that follow `after`. A scan would otherwise encode all its earlier pages again for each.
+    pub(super) fn save_tables_after(&mut self, stack: Stack, store: &Name, after: &Name) -> Result<(), Error> {
+        let saves_all = self.run.notes.rules.have(Quirk::PagesSaveAllTables);
+        let tables = &self.notebook(stack, store).tables;
+        stack.meter().scan(tables.len())?;
+        let keys = in_order(tables.keys().filter(|key| saves_all || *key > after));
         keys.iter().try_for_each(|key| self.save_table(stack, store, key))
     }
 }

@@ -53,6 +53,8 @@ pub enum Quirk {
     OneLeg,
     /// No item's name had a creator or a serial, and `self.creator` was nil.
     NoGoods,
+    /// A store's `page` first saved every edited table, and not only those that it could list.
+    PagesSaveAllTables,
 }
 
 /// Words of a `conflict`, and what they were under a quirk, newest first. A handler may keep a message, so its replay must
@@ -79,7 +81,7 @@ impl Rules {
             LooseStores | UnsignedZero | EagerDecoding | TradesAfterDraw => self.format <= Format::Second,
             FewerLooks | FewerLimits | OwnDrawsOnly => self.format <= Format::Third,
             PausesCopyConstants | BareLostNotes | UnmarkedTables => self.format <= Format::Third,
-            NoGate | OneLeg | NoGoods | PlainMessages => self.format <= Format::Fourth,
+            NoGate | OneLeg | NoGoods | PlainMessages | PagesSaveAllTables => self.format <= Format::Fourth,
         }
     }
 
