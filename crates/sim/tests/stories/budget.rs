@@ -3,7 +3,6 @@
 use crate::strangers::{code, event, made_by};
 use crate::world::{World, world_of};
 use lanternfall_client::Call;
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Key, Op, Outcome, Transfer, Write};
 use lanternfall_model::{Code, Items, MS, Name, Packed, Principal, Role, SECOND, format_name, script_object_id};
@@ -402,11 +401,11 @@ fn one_holders_small_outcomes_leave_room_for_others_keys_when_the_operators_obje
     assert_eq!(code(yard.keyed(game, &bob, event("glance", json!(null)), "glance")), None);
     let is_served =
         (0..1_000).all(|number| yard.keyed(game, &bob, event("glance", json!(null)), &format!("{number}")).is_ok());
-    known_bug(342, "it was locked out", || assert!(is_served, "it was locked out"));
+    assert!(is_served, "it was locked out");
 }
 
 #[test]
-fn many_holders_first_keys_stay_within_their_reserve_and_keep_their_outcomes() {
+fn many_holders_keys_stay_within_their_reserve_and_keep_their_outcomes() {
     let mut yard = Yard::small();
     let (ann, game) = (yard.hoarder("ann"), yard.game());
     let others = Vec::from_iter((0..30).map(|number| yard.hoarder(&format!("other{number}"))));
@@ -423,7 +422,7 @@ fn many_holders_first_keys_stay_within_their_reserve_and_keep_their_outcomes() {
         yard.cluster.run_for(200 * MS);
     }
     let growth = yard.gauges().shard_bytes - before;
-    assert!((BUDGET / 8..BUDGET / 3).contains(&(growth as usize)), "{growth}");
+    assert!((BUDGET * 3 / 4..BUDGET).contains(&(growth as usize)), "{growth}");
     yard.cluster.fail_over(&ann);
     for (id, key, first) in served {
         assert_eq!(yard.keyed(game, id, event("line", json!(null)), &key), first);
