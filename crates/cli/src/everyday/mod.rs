@@ -141,7 +141,11 @@ impl Common {
     }
 
     async fn client(&self) -> anyhow::Result<Client> {
-        let client = Client::connect(&self.cluster_file()?).await.map_err(|error| match error.code {
+        Ok(self.connect(&self.cluster_file()?).await?)
+    }
+
+    async fn connect(&self, cluster: &ClusterFile) -> Result<Client, Error> {
+        let client = Client::connect(cluster).await.map_err(|error| match error.code {
             Code::Refused => error.code.because(format!("{}; is the cluster running?", error.message)),
             _ => error,
         })?;

@@ -232,3 +232,15 @@ fn a_backup_of_the_first_release_restores() {
     wait_for("the handler", || (get("near:start")["state"]["ended"] == "timeout").then_some(()));
     assert_eq!(get("near:start")["items"], json!({ "coins": 3 }));
 }
+
+#[test]
+fn a_backup_that_begins_while_every_node_is_down_waits_for_them() {
+    let mut cluster = world::start();
+    let ids = cluster.ids();
+    ids.iter().for_each(|id| cluster.kill(*id));
+    let backup = command("backup", &cluster, &cluster.dir().join("world.jsonl"));
+    let backup = std::thread::spawn(|| succeed(backup));
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    cluster.restart_all(&ids);
+    assert!(backup.join().unwrap()["objects"].as_u64() > Some(0));
+}

@@ -11,12 +11,30 @@ mod tokens;
 
 use indicatif::{ProgressBar, ProgressStyle};
 use lanternfall_client::{Call, Client};
-use lanternfall_model::backup::{Backup, shard_addresses};
+use lanternfall_model::backup::{Backup, may_pass, shard_addresses};
 use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::{Code, Error, Name};
+use std::time::{Duration, Instant};
+
+/// How long a shard may give no answer once the backup has its cut, which is enough for a restart of all its members.
+const PATIENCE: Duration = Duration::from_secs(60);
+const PAUSE_BETWEEN_TRIES: Duration = Duration::from_millis(100);
 
 fn call(id: &Name, request: Backup, timeout_ms: u32) -> Call {
     Call::new(id.clone(), Op::Backup(Box::new(request))).timeout_ms(timeout_ms)
+}
+
+/// Tries again after each error that may pass, for as long as `patience`.
+async fn patiently<T>(patience: Duration, mut attempt: impl AsyncFnMut() -> Result<T, Error>) -> Result<T, Error> {
+    let began = Instant::now();
+    loop {
+        match attempt().await {
+            Err(error) if may_pass(&error) && began.elapsed() < patience => {
+                tokio::time::sleep(PAUSE_BETWEEN_TRIES).await
+            }
+            outcome => return outcome,
+        }
+    }
 }
 
 /// Asks all the shards at once.

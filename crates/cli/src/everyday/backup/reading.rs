@@ -1,17 +1,17 @@
 //! Reads a cut's shards side by side. Each is tried again by itself, and is kept in memory until it is whole.
 
-use super::{call, progress, unexpected};
+use super::{PATIENCE, call, patiently, progress, unexpected};
 use crate::everyday::window::Window;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use lanternfall_client::Client;
 use lanternfall_model::backup::file::PageText;
-use lanternfall_model::backup::{Backup, Captured, Cut, KEEP_MS, PAGE_BYTES, Page, Position, Settlement, may_pass};
+use lanternfall_model::backup::{Backup, Captured, Cut, KEEP_MS, PAGE_BYTES, Page, Position, Settlement};
 use lanternfall_model::protocol::Reply;
 use lanternfall_model::{Error, Name};
 use std::cell::RefCell;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
 const SHARDS_AT_ONCE: usize = 16;
@@ -20,9 +20,6 @@ const BYTES_IN_FLIGHT: usize = 4 << 20;
 const HELD_BYTES_MAX: usize = 1 << 30;
 /// One object's timers can make a page of megabytes, which takes this long on a slow line.
 const PAGE_TIMEOUT_MS: u32 = 20_000;
-/// How long a shard may give no page, which is enough for a restart of all its members.
-const PATIENCE: Duration = Duration::from_secs(60);
-const PAUSE_BETWEEN_TRIES: Duration = Duration::from_millis(100);
 
 /// All of one shard.
 pub struct Part {
@@ -96,8 +93,7 @@ impl<'a> Reader<'a> {
 
     /// `bytes` is how large the page is likely to be.
     async fn fetch(&self, shard: &Name, after: Option<Position>, bytes: usize) -> Result<Page, Error> {
-        let began = Instant::now();
-        loop {
+        patiently(PATIENCE, async || {
             while !self.window.borrow().has_room() {
                 self.window_changed.notified().await;
             }
@@ -106,13 +102,8 @@ impl<'a> Reader<'a> {
             let outcome = self.client.request(request).await;
             self.window.borrow_mut().leave(place, Instant::now());
             self.window_changed.notify_waiters();
-            match outcome {
-                Ok(Reply::Page(page)) => return Ok(*page),
-                Ok(_) => return Err(unexpected()),
-                Err(error) if may_pass(&error) && began.elapsed() < PATIENCE => {}
-                Err(error) => return Err(error),
-            }
-            tokio::time::sleep(PAUSE_BETWEEN_TRIES).await;
-        }
+            if let Reply::Page(page) = outcome? { Ok(*page) } else { Err(unexpected()) }
+        })
+        .await
     }
 }

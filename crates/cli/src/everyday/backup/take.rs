@@ -2,7 +2,7 @@
 
 use super::partial::{Partial, destination};
 use super::reading::Reader;
-use super::{ask_all, call, register};
+use super::{PATIENCE, ask_all, call, patiently, register};
 use crate::everyday::Common;
 use anyhow::Context;
 use futures_util::future::join_all;
@@ -27,8 +27,10 @@ pub struct Args {
 
 pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let path = destination(&args.file)?;
-    let (client, timeout_ms) = (common.client().await?, common.timeout_ms as u32);
-    let taken_with = Some(super::tokens::fingerprint(&common.cluster_file()?.token));
+    // Most backups begin on a timer, and one that meets a restart of the whole cluster should not be lost.
+    let (cluster, timeout_ms) = (common.cluster_file()?, common.timeout_ms as u32);
+    let client = patiently(common.timeout(), async || common.connect(&cluster).await).await?;
+    let taken_with = Some(super::tokens::fingerprint(&cluster.token));
     // A restore is more cautious without it, so a gateway that is down stops no backup.
     let signer = common.http().and_then(|http| super::tokens::signer(&http)).ok();
     let header = Header { taken_with, signer, ..Header::default() };
@@ -90,7 +92,8 @@ async fn save(
     path: &Path,
 ) -> anyhow::Result<Summary> {
     let revoked = cut.captures.iter().find_map(|it| it.directory.clone()).unwrap_or_default().revoked;
-    let (unix_ms, tokens) = (jiff::Timestamp::now().as_millisecond(), register::read(client).await?);
+    let (unix_ms, tokens) =
+        (jiff::Timestamp::now().as_millisecond(), patiently(PATIENCE, async || register::read(client).await).await?);
     let header = Header { unix_ms, revoked_tokens: revoked.into(), tokens, ..header };
     let unwritable = || format!("cannot write {}", path.display());
     let mut writer = Writer::begin(partial.output()?, header).with_context(unwritable)?;
