@@ -497,6 +497,14 @@ def backups_are_whole(h):
             yield all(it["t1"] >= backup["t0"] for it in writes[n:]), f"a backup lacks an acknowledged write to {id}"
 
 
+@check(lambda r: next(it for it in r["backup_runs"] if it["is_done"]).update(is_done=False))
+def backups_succeed(h):
+    """No fault here keeps a shard down for as long as the command waits."""
+    for it in h.backup_runs:
+        faults = [fault["kind"] for fault in h.faults if fault["t0"] < it["t1"] and it["t0"] < fault["t1"]]
+        yield it["is_done"], f"a backup failed after {it['t1'] - it['t0']:.1f} s of {faults}: {it['said'].strip()}"
+
+
 @check(lambda r: add(next(it for it in r["calls"] if not it["code"]), "t0", -10))
 def timeouts_not_hangs(h):
     paused = [it for it in h.faults if it["kind"] == "pause"]

@@ -98,7 +98,7 @@ class Machine:
             [it for it in nodes if it.machine == entry["id"]],
         )
         self.switch = Process(entry, f"{folder}/switch-{self.id}.log") if len(self.nodes) > 1 else self.nodes[0]
-        self.processes = list(dict.fromkeys([self.switch, *self.nodes]))
+        self.processes, self.zone = list(dict.fromkeys([self.switch, *self.nodes])), None
 
 
 def proxies(routes, pipe):
@@ -180,6 +180,9 @@ class Cluster:
             described = json.load(file)
         self.token, self.nodes = described["token"], [Node(entry) for entry in described["nodes"]]
         self.machines = [Machine(entry, self.nodes, self.folder) for entry in described["machines"]]
+        zones = {it["id"]: it.get("zone") for it in (await self.must("GET", "/v1/cluster"))["nodes"]}
+        for machine in self.machines:
+            machine.zone = zones[machine.nodes[0].id]
         return self
 
     def processes(self):

@@ -103,13 +103,16 @@ class Faults:
         await asyncio.sleep(0.4)
         verb, part = name.split("-")
         machine = await self.director() if part == "director" else self.victim
-        processes = {"node": machine.nodes[:1], "switch": [machine.switch]}.get(part, machine.processes)
-        failed = [it.id for it in (machine.nodes[:1] if part == "node" else machine.nodes)]
+        machines = [it for it in self.cluster.machines if it.zone == machine.zone] if part == "zone" else [machine]
+        nodes = [node for it in machines for node in it.nodes]
+        whole = [process for it in machines for process in it.processes]
+        processes = {"node": nodes[:1], "switch": [machine.switch]}.get(part, whole)
+        failed = [it.id for it in (nodes[:1] if part == "node" else nodes)]
         facts = {"name": name, "owners": owners, "failed": failed, "machine": machine.id}
         if verb == "pause":
             await self.pause(processes, LONE_S, **facts)
         elif verb == "isolate":
-            await self.cut(verb, self.across([machine]), LONE_S, **facts)
+            await self.cut(verb, self.across(machines), LONE_S, **facts)
         elif verb in ("mute", "deafen"):  # cut off one way
             await self.cut(
                 verb, [it for it in self.across([machine]) if it[verb == "deafen"] == machine.id], LONE_S, **facts
@@ -129,7 +132,7 @@ class Faults:
         elif verb == "stop":
             await self.stop(machine, LONE_S, **facts)
         else:
-            await self.crash(verb, processes, LONE_S, lambda: verb == "empty" and self.empty(machine), **facts)
+            await self.crash(verb, processes, LONE_S, lambda: verb == "empty" and self.empty(*machines), **facts)
         fault = self.record["faults"][-1]
         await asyncio.sleep(
             RETURN_S + 1.5
@@ -138,8 +141,8 @@ class Faults:
             is_settled and (await self.cluster.must("GET", "/v1/cluster"))["map_version"] == self.bench_map
         )
 
-    def empty(self, machine):
-        for node in machine.nodes:
+    def empty(self, *machines):
+        for node in (node for machine in machines for node in machine.nodes):
             shutil.rmtree(node.dir)
 
     async def copy_disks(self, machine):

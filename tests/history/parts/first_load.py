@@ -394,7 +394,7 @@ class FirstLoad(Recorder):
         path = self.cluster.folder + "/backup.jsonl"
         while True:
             began = now()
-            if await self.cluster.run("backup", path):
+            if await self.back_up(path):
                 ended, kept = now(), path + ".last"
                 os.replace(path, kept)
                 self.record["backups"].append({"t0": began, "t1": ended, "objects": await self.read_backup(kept)})

@@ -26,7 +26,7 @@ class Recorder(Faults):
         self.is_stormy = False
         self.numbers, self.tasks, self.crashes = itertools.count(1), set(), []
         self.record = {
-            name: [] for name in ("calls", "streamed", "faults", "backups", "stalls", "benches", "shards", "stops")
+            name: [] for name in ("calls", "streamed", "faults", "backups", "backup_runs", "stalls", "benches", "shards", "stops")
         }
 
     def spawn(self, work):
@@ -106,6 +106,14 @@ class Recorder(Faults):
             self.bench, self.bench_ends = self.spawn(run(self.victim)), now() + 1 + BENCH_S
             self.bench_map = (await self.cluster.must("GET", "/v1/cluster"))["map_version"]
             await asyncio.sleep(3)
+
+    async def back_up(self, path):
+        """Returns whether that succeeded, and records what the command said if not."""
+        with open(path + ".log", "w+") as log:
+            began, is_done = now(), await self.cluster.run("backup", path, stderr=log)
+            log.seek(0)
+            self.record["backup_runs"].append({"t0": began, "t1": now(), "is_done": is_done, "said": log.read()})
+        return is_done
 
     async def watch_machine(self):
         """Notes when this process or the disk stalls, which is no node's doing."""

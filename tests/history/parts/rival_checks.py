@@ -430,5 +430,5 @@ def for_rivals(doctor):
     return doctored
 
 
-SHARED = "background-load-is-right timeouts-not-hangs bystanders-get-no-error load-bystanders-get-no-error bystanders-are-not-delayed carries-on healed-cluster-serves processes-stay-up"
+SHARED = "backups-succeed background-load-is-right timeouts-not-hangs bystanders-get-no-error load-bystanders-get-no-error bystanders-are-not-delayed carries-on healed-cluster-serves processes-stay-up"
 CHECKS += [(name, function, for_rivals(doctor)) for name, function, doctor in checks.CHECKS if name in SHARED.split()]

@@ -200,7 +200,7 @@ class Rivals(Requests, Recorder):
         """Keeps the last, and one at random."""
         path = self.cluster.folder + "/backup.jsonl"
         while True:
-            backup = {"t0": now(), "is_done": await self.cluster.run("backup", path), "t1": now()}
+            backup = {"t0": now(), "is_done": await self.back_up(path), "t1": now()}
             self.record["backups"].append(backup)
             if backup["is_done"]:
                 kept = self.record.setdefault("kept", {})
