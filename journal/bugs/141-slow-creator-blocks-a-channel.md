@@ -1,6 +1,6 @@
 # Bug 141: sends that another creator was slow to take held up their creator's writes and calls
 
-**Fixed for a flood to a few objects.** One that is spread thinly over hundreds of slow objects can still hold up its creator's other sends.
+**Fixed,** by [deferring single letters](../deferred-letters.md). That replaced the chains below, which a flood over hundreds of slow objects still held up.
 
 **How it showed.** It was found while fixing [bug 54](54-one-object-stops-a-channel.md), and release 62b93f0 has it too. Once 8,192 of one creator's requests
 waited for another creator's objects in a shard, that creator's calls and writes to the shard timed out.
@@ -8,7 +8,7 @@ waited for another creator's objects in a shard, that creator's calls and writes
 **Cause.** A send that finds no room stays with its sender, and letters between two shards keep their order. A full queue of the creator's own did the same.
 So did slow sends from before a split, which went one at a time.
 
-**Fix** (`owner/outbox/passing.rs`). While a send holds a channel up, the channel's writes and calls go a second time, in batches that leave the sends out.
+**The first fix.** While a send holds a channel up, the channel's writes and calls go a second time, in batches that leave the sends out.
 They keep their numbers, so the receiver takes each once, and their order among themselves. One that finds no room is left for later and not refused,
 since it would otherwise have waited. So are later ones to the same object. A channel that is not held up keeps its whole order, as before.
 

@@ -45,3 +45,11 @@ and not 1.5 s. The log's wire has one more field.
 made no copy at 3: one chunk of each of sixteen transfers is then 3 s of the line, and a machine's frames are given up after 1 s. Such a machine could
 not keep its leases under any load either. The manual's limits name both, and each has a marked test in `slow_lines.rs`. Removing them would take
 deadlines that follow a line's progress, and those deadlines also bound the memory that a stalled peer can hold. That is left to try. It has not been built, since every frame of the grid passes those deadlines.
+
+## Why the rest is a limit
+
+Promise 5 wants timeouts and no hangs, and a sender cannot tell a line that crawls from one that is cut, except by a deadline. Every deadline is a floor on the line's rate, and longer ones only move it.
+
+The machines' floor follows from promise 3. A lease and a replica's bound are 250 ms, and one state of 64 KiB takes 175 ms at 3 Mbit/s. A member on such a line would be sick by the rule for sick machines, and could own nothing even if its rebuild ended.
+The clients' floor does not follow from a promise. It is the price of bounding what a switch keeps for a client that does not read. An answer must be over 300 KB to meet it at 1 Mbit/s.
+Below either floor the caller gets `timeout`, and nothing is lost. The manual's limits state both. It stays listed until someone else has judged this.

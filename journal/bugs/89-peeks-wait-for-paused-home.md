@@ -25,3 +25,10 @@ The owner is not the second choice, since the clients of a hot object would all 
 Peeks in the first moments of a pause still wait that long. A peek that is slow because its replica must be fetched may be asked twice.
 
 **Independent review.** Seven nodes took 5,980 peeks among their client's writes, while nodes and machines were paused or crashed. Each held the last write, and none took over 23 ms.
+
+## Why the rest is a limit
+
+A client cannot learn that a node has stalled sooner than its answer is late. So a peek either waits that long once, or is always sent to two nodes, which doubles its work and its replicas. Peeks exist to spare work.
+
+Promise 5 is about scripts, and the design lists the roles in which a server must not delay them. No script runs in a peek, and the node that a client chooses to call is not on that list: an HTTP caller needs its node too.
+A caller who wants to need only the owner has `get`. The wait is 20 ms or two round trips, once for each stall, against a limit of 50 ms on the p99. It stays listed until someone else has judged this.

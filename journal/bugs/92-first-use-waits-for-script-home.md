@@ -1,6 +1,6 @@
 # Bug 92: a script's first use waited for the node that keeps it
 
-**Partly fixed.** A first use still waits if its home's followers have no room for the script, or if one of them is down too. Marked tests show both.
+**Partly fixed.** A first use still waits if its home's followers have no room for the script, which a marked test shows. [The last section](#with-no-clock) describes today's rule.
 
 **How it showed.** An object on a healthy node spawned one with a script that its shard had never used. The node that keeps that script was paused, and the
 spawn's first call waited for its failover: about 300 ms, against 40. Later uses in that shard did not wait, since the shard logs the code.
@@ -60,3 +60,19 @@ membership, so it is silent or has the deploy. No fault was found.
 
 A fourth ran the story of first uses under faults on 160 new seeds. In those where nodes had joined, it also asked for a member of the script's shard to be drained just before three of the changes.
 Of 1,920 first uses, 1,793 were served, each with the right code.
+
+## With no clock
+
+The rule above left a wait of 25 ms, and the whole failover if a follower was down too or the home had lacked an owner for 5 s. All three came from its timers, which are deleted.
+
+| Was | Is | Why that is safe |
+|---|---|---|
+| The followers are asked after 25 ms, or at once if the home was late before | They are always asked beside the home | It changes only when they are asked |
+| A lookup needs every follower | It needs two of three, or three of four | A follower is now silent as soon as its log *holds* a later term or change of members, and not only once that is committed. A quorum has logged either before it takes effect. |
+| Copies lapse after 7 s, and a deploy is answered after 8 whatever they say | A deploy waits for two followers, as its commit does | No answer rested on the lapse, except that late one |
+
+A lookup costs seven small messages more, and a shard's first use of a script gets its code from each follower too.
+
+**What is left** is a matter of memory. A node follows twelve shards, and keeps one budget of their code: 260 MiB on a node of 8 GiB, or 20 MiB for each shard. To keep all code it would need twelve budgets,
+two fifths of its memory. To refuse the deploys that do not fit would break worlds that run today. A follower could read the script from its snapshot, but that is most of a failover.
+The design's promise 5 names a script's home, so this stays listed.

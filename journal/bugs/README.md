@@ -109,7 +109,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [131](131-call-stacks-were-not-counted.md) | Call stacks counted against no budget | Fixed |
 | [132](132-poison-spreads.md) | A script that crashed or hung one node took its heirs too | **Partly fixed** |
 | [140](140-callees-gift-escapes-its-caller.md) | An item that a callee gave its caller landed outside the caller's order | Fixed |
-| [141](141-slow-creator-blocks-a-channel.md) | Sends that another creator was slow to take held up their creator's writes and calls | **Partly fixed** |
+| [141](141-slow-creator-blocks-a-channel.md) | Sends that another creator was slow to take held up their creator's writes and calls | Fixed |
 | [150](150-data-in-transit-has-no-budget.md) | Data in transit was in no memory budget | Fixed |
 | [160](160-load-behind-first-fetch.md) | A load that arrived before its script held the core for seconds | Fixed |
 | [170](170-read-all-is-stale-with-no-fault.md) | `world.read_all` raised `stale` with no fault | Fixed |
@@ -149,7 +149,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [339](339-fresh-read-outlives-its-deadline.md) | A fresh read got a new timeout whenever its turn ran again | Fixed |
 | [340](340-burst-deposes-an-owner.md) | A burst on a quiet cluster deposed an owner | Fixed |
 | [341](341-late-queue-admits-a-request.md) | A queue that timers had long filled admitted a request | Fixed |
-| [342](342-one-holder-fills-the-keys-reserve.md) | One holder's keys got all others' keyed requests refused | **Partly fixed** |
+| [342](342-one-holder-fills-the-keys-reserve.md) | One holder's keys got all others' keyed requests refused | Fixed |
 | [343](343-first-keys-are-not-the-operators.md) | A game server's first keys were not counted as the operators' | Fixed |
 | [344](344-two-codes-under-one-hash.md) | Two different codes had one hash | Fixed |
 | [350](350-large-shards-fail-over-late.md) | Shards that were over their budget failed over seconds late | Fixed |
@@ -279,4 +279,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [702](702-a-success-is-listed.md) | An event that succeeded is on its object's list of failures | Fixed |
 | [800](800-an-answered-caller-passes-the-line.md) | A caller whose question was answered passed its client's earlier events | Fixed |
 | [802](802-a-write-passes-a-send-at-a-closed-object.md) | A script's write passed its earlier send at an object that was starting or being restored | Fixed |
-| [801](801-store-scan-blames-a-builtin.md) | A scan of a store fails with a builtin's limit | **Open** |
+| [801](801-store-scan-blames-a-builtin.md) | A scan of a store fails with a builtin's limit | Fixed |

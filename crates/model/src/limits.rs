@@ -137,7 +137,7 @@ pub struct Capacities {
     /// together they may have twice that size.
     pub queued_messages: usize,
     pub queued_message_bytes: usize,
-    /// How many of them may be on their way at once.
+    /// How many of them may be on their way at once, at 2 KiB each.
     pub letter_window: usize,
     /// One object's deliveries that wait for another try. Sends that queue behind those stop at half of it.
     pub undelivered_bytes: usize,

@@ -3,7 +3,6 @@
 use crate::restore::{back_up, restore, restored};
 use crate::world::{World, world_of};
 use fastrand::Rng;
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::deliveries::FailedOp;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Create, Op, Reply};
@@ -340,7 +339,11 @@ fn sends_and_the_calls_that_pass_them_apply_once_through_resets_failovers_splits
         let (random, (mut it, slow)) = (&mut Rng::with_seed(seed), flooded(300));
         let mut losses = random.fork();
         it.cluster.intercept(move |packet| match packet.peer_message() {
-            Some(PeerMessage::Letters(_) | PeerMessage::LetterGap { .. }) if losses.u8(..8) == 0 => Fate::Drop,
+            Some(PeerMessage::Letters(_) | PeerMessage::LetterGap { .. } | PeerMessage::LettersWanted { .. })
+                if losses.u8(..8) == 0 =>
+            {
+                Fate::Drop
+            }
             _ => Fate::Pass,
         });
         let (mut copies, splits_at) = (Vec::new(), random.u64(..6));
@@ -412,5 +415,5 @@ fn a_flood_that_is_spread_over_many_slow_objects_holds_up_no_other_send() {
     let early = it.cluster.field(&it.lamp, "trail");
     it.cluster.run_for(60 * SECOND);
     assert!(ids.iter().all(|id| it.cluster.field(id, "trail") == trail(8)));
-    known_bug(141, "it waited behind them", || assert_eq!(early, trail(1), "it waited behind them"));
+    assert_eq!(early, trail(1), "it waited behind them");
 }

@@ -47,6 +47,13 @@ fn silence_home(cluster: &mut Cluster) {
     });
 }
 
+/// The request must stay unanswered for as long as the followers get no copies. The home still answers no fetch afterwards.
+fn end_silence(cluster: &mut Cluster, request: RequestId) {
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.outcome(request), None);
+    cluster.steer(|it| if is_from_home(it) { Fate::Drop } else { Fate::Pass });
+}
+
 #[test]
 fn a_deploy_that_is_resent_waits_for_the_followers() {
     let mut cluster = world();
@@ -58,6 +65,7 @@ fn a_deploy_that_is_resent_waits_for_the_followers() {
         cluster.break_link(link);
     });
     let user = cluster.id_on(1, "first");
+    end_silence(&mut cluster, deploy);
     check_first_use(&mut cluster, deploy, &user, &name);
 }
 
@@ -71,6 +79,7 @@ fn so_does_one_that_is_repeated_under_its_key() {
     let other = cluster.add_client(cluster.holder(0).clone(), false);
     let repeat = begin_second(&mut cluster, other, &id, Some("once"));
     let user = cluster.id_on(1, "first");
+    end_silence(&mut cluster, repeat);
     check_first_use(&mut cluster, repeat, &user, &name);
 }
 

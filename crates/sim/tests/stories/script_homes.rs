@@ -36,7 +36,7 @@ fn a_scripts_first_use_does_not_wait_for_the_node_that_keeps_it() {
         cluster.now() - began
     };
     let (usual, paused) = (time_to_plant(&flowers[0], 1), time_to_plant(&flowers[1], 3 * SECOND));
-    assert!(paused < usual + 150 * MS, "the spawn waited for the script's home: {paused} µs against {usual}");
+    assert!(paused < usual + 5 * MS, "the spawn waited for the script's home: {paused} µs against {usual}");
 }
 
 #[test]
@@ -211,8 +211,11 @@ fn followers_serve_a_script_while_its_home_has_lost_its_quorum() {
     let is_apart = |shard: &&ShardInfo| !shard.members.contains(&members[0]) && !shard.members.contains(&members[1]);
     let shard = cluster.map().shards.iter().find(is_apart).unwrap().id;
     members[..2].iter().for_each(|node| cluster.pause(*node, 20 * SECOND));
-    let made = cluster.create(&cluster.id_in(shard, "late"), Some(&name), json!({}), &[]);
-    known_bug(92, "it waited for the script's home", || assert!(made.is_ok(), "it waited for the script's home"));
+    for id in ["early", "late"] {
+        let made = cluster.create(&cluster.id_in(shard, id), Some(&name), json!({}), &[]);
+        assert!(made.is_ok(), "the {id} one waited for the script's home");
+        cluster.run_for(15 * SECOND);
+    }
 }
 
 #[test]

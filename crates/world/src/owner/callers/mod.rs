@@ -3,6 +3,7 @@
 pub mod access;
 pub mod accounts;
 pub mod answers;
+pub mod deferred;
 pub mod keys;
 pub mod refusing;
 pub mod sessions;

@@ -10,6 +10,7 @@
 
 use super::{Caller, Job, LONG_QUEUE, Queue, Queues};
 use crate::owner::Owner;
+use crate::owner::callers::deferred::Lack;
 use crate::owner::schedule::pressure::PATIENCE;
 use crate::owner::schedule::throttle::Backlog;
 use lanternfall_model::limits::Capacities;
@@ -34,7 +35,7 @@ pub enum Room {
     /// It is taken, but its creator should begin no more such work.
     Crowded,
     /// It stays in its outbox.
-    Full,
+    Full(Lack),
 }
 
 impl Queue {
@@ -162,14 +163,15 @@ impl Owner {
     /// creator's own queue, or its line as a guest.
     pub(in crate::owner) fn room_in_share(&self, id: &Name, creator: &Name, now: Micros) -> Room {
         let (position, most) = (self.queue_of(id), &self.books.capacities);
+        let full = Room::Full(Lack::Room(position));
         if self.is_log_behind(position) {
-            return Room::Full;
+            return full;
         }
         let Some(queue) = position.map(|position| &self.schedule.queues.all[position]) else { return Room::Free };
         match queue.guest(Some(creator)) {
             Some(guest) if queue.guests.has_room(guest, most.guest_line) => Room::Free,
-            Some(_) => Room::Full,
-            None if queue.works.len() >= most.queue_length => Room::Full,
+            Some(_) => full,
+            None if queue.works.len() >= most.queue_length => full,
             // Clients alone keep a long queue near `PATIENCE`, so a wait of twice that is the letters' doing.
             None if queue.oldest().is_some_and(|oldest| now - oldest >= 2 * PATIENCE) => Room::Crowded,
             None => Room::Free,
