@@ -46,8 +46,8 @@ impl SlowWays {
         now >= self.next_look
     }
 
-    pub fn is_shunned(&self, machine: StationId) -> bool {
-        self.left_at.contains_key(&machine)
+    pub fn shunned_at(&self, machine: StationId) -> Option<Micros> {
+        self.left_at.get(&machine).copied()
     }
 
     pub fn shun(&mut self, now: Micros, machine: StationId) {

@@ -171,3 +171,28 @@ fn what_is_held_for_stalled_clients_is_bounded_and_one_that_reads_loses_nothing(
     assert_eq!(net.ends.delays.len(), 300);
     assert!(net.open.contains(&(1, 2)));
 }
+
+/// Each outage makes the client think that it may be stranded, so it leaves and shuns machines that are well.
+#[test]
+fn a_client_keeps_a_way_in_while_one_zone_after_another_is_down() {
+    for seed in 0..8 {
+        let mut net = Net::new(seed, 15, 15, 1, Settings { shortcut_frames_per_s: 0, ..Settings::default() });
+        net.nodes().for_each(|node| net.send(Client(15), &[Node(node)], Class::Requests, 100));
+        net.run(SECOND, |_| {});
+        // The first zone is cut off, and the second refuses connections.
+        for (zone, dial_timeout) in [(5..10, 3 * SECOND), (10..15, MS)] {
+            net.dial_timeout = dial_timeout;
+            zone.clone().for_each(|machine| net.hosts[machine].is_paused = true);
+            net.run(SECOND, |_| {});
+            net.ends.delays.clear();
+            for _ in 0..120 {
+                net.send(Client(15), &[Node(1)], Class::Requests, 100);
+                net.run(100 * MS, |_| {});
+            }
+            let (arrived, longest) = (net.ends.delays.len(), net.ends.take_longest_delay());
+            assert!(arrived == 120 && longest < 200 * MS, "seed {seed}: {arrived} came, within {longest} µs");
+            zone.for_each(|machine| net.hosts[machine].is_paused = false);
+            net.run(3 * SECOND, |_| {});
+        }
+    }
+}

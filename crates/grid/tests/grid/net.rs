@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 const TICK: Micros = 200;
-const DIAL_TIMEOUT: Micros = 500 * MS;
 pub const NODES_PER_MACHINE: usize = 2;
 
 enum Logic {
@@ -89,6 +88,7 @@ pub struct Net {
     pub now: Micros,
     pub random: Rng,
     pub delay: Micros,
+    pub dial_timeout: Micros,
     pub hosts: Vec<Host>,
     pub machines: usize,
     pub ends: Ends,
@@ -137,6 +137,7 @@ impl Net {
             now: 0,
             random: Rng::with_seed(seed),
             delay: 200,
+            dial_timeout: 500 * MS,
             hosts: Vec::new(),
             machines,
             ends: Ends::default(),
@@ -311,7 +312,7 @@ impl Net {
     fn finish_dials(&mut self) {
         for (began, from, to) in std::mem::take(&mut self.dials) {
             let can_open = !self.is_cut(from, to) && !self.hosts[to].is_paused;
-            let wait = if can_open { 4 * self.delay } else { DIAL_TIMEOUT };
+            let wait = if can_open { 4 * self.delay } else { self.dial_timeout };
             if self.now < began + wait || self.hosts[from].is_paused {
                 self.dials.push((began, from, to));
                 continue;
