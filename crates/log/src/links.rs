@@ -143,6 +143,11 @@ impl Links {
         self.condition(node).patience.min(PATIENCE_MAX)
     }
 
+    /// The last one that was timed.
+    pub fn round_trip(&self, node: NodeId) -> Micros {
+        self.links.get(&node).and_then(|link| link.round_trip).unwrap_or(0).min(PATIENCE_MAX)
+    }
+
     pub fn has_unsealed(&self) -> bool {
         !self.queued.is_empty()
     }
