@@ -10,6 +10,7 @@
 
 use super::{Director, report_interval};
 use crate::Strain;
+use crate::intake::LATE;
 use lanternfall_model::{Incidents, MS, Map, Micros, NodeId, SECOND, Set, ShardId, ShardMap};
 use std::collections::BTreeMap;
 
@@ -19,6 +20,8 @@ const MACHINES_MIN: usize = 3;
 const DELAY_MIN: Micros = 5 * MS;
 /// When load overtakes the whole cluster, the others' reports of it come within this time.
 const SUSPICION: Micros = 500 * MS;
+/// A handover costs each of its shard's requests far more than a mild delay does, so that must have lasted this long.
+const MILD_SUSPICION: Micros = 10 * SECOND;
 /// Long enough for the last step's handovers, and for their effect to be reported.
 const STEP_INTERVAL: Micros = 2 * SECOND;
 /// Machines recover from an overload at different speeds.
@@ -171,7 +174,9 @@ impl Director {
             lender.slow_at = now;
             now < lender.stepped_at + STEP_INTERVAL
         });
-        if now < *suspects.entry(name.into()).or_insert(now) + SUSPICION || is_resting {
+        let is_mild = !machine.is_pressed && machine.strain.delay < survey.usual.delay + LATE;
+        let suspected_at = *suspects.entry(name.into()).or_insert(now);
+        if now < suspected_at + if is_mild { MILD_SUSPICION } else { SUSPICION } || is_resting {
             return;
         }
         let [delay, usual] = [machine.strain.delay, survey.usual.delay].map(|span| span as f64 / MS as f64);

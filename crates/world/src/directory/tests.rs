@@ -264,3 +264,18 @@ fn a_new_director_does_not_start_an_idle_machines_wait_again() {
     fleet.run(55);
     assert_eq!(owned(&fleet.map, |_| 1), [4; 64]);
 }
+
+#[test]
+fn a_mild_delay_moves_shards_only_if_it_lasts() {
+    let mut fleet = Fleet::of(24.0);
+    fleet.run(10);
+    for machine in 0..16 {
+        fleet.capacities[machine] = 17.0;
+        fleet.run(5);
+        fleet.capacities[machine] = 24.0;
+    }
+    assert_eq!(fleet.moves, 0);
+    fleet.capacities[5] = 17.0;
+    fleet.run(15);
+    assert!(fleet.owned(5) < 16);
+}
