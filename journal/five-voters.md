@@ -51,7 +51,7 @@ The log's seed 2003, of four voters, found a shard that waited for ever for a se
 ## On real processes
 
 Six nodes in three zones took 300 checked requests a second over HTTP, on three busy cores. Callers avoided the failed zone. Two zones in turn were killed, brought back, cut off and healed.
-The second stayed dead for 40 s, past the rebuilding of its copies. None of 30,180 requests failed, and nothing was lost or doubled. This has not been repeated on separate machines.
+The second stayed dead for 40 s, past the rebuilding of its copies. None of 30,180 requests failed, and nothing was lost or doubled.
 
 | Longest wait, ms | Killed | Back | Cut off | Healed |
 |---|---|---|---|---|
@@ -60,6 +60,15 @@ The second stayed dead for 40 s, past the rebuilding of its copies. None of 30,1
 
 A second run, beside other tests on the same cores, had no failure in 29,374 requests, and a longest wait of 759 ms.
 A world of 20,000 objects that 7cc21189 had founded in three zones changed over within 5 s of its upgrade. It then lost a zone with no error, and a longest wait of 300 ms.
+
+## On separate machines
+
+Fifteen one-core machines in three zones took 75,000 events a second. The first zone's outage failed no request. Five seconds into the second's, one of two clients began to fail every request, until that zone was back.
+
+A client cannot tell a dead zone from ways that are cut off, so it leaves a healthy way every second and a half, and shuns it for a minute. By the second outage every live machine was shunned. A way that refused a dial was not,
+so the client went round the dead machines, and it also left its last link. A test of the grid with that history had a gap of a second in one seed of eight.
+
+A client now leaves a linked way only while the other is linked too. Every failed dial shuns its machine, and among shunned ones it tries the oldest first.
 
 ## The cost
 

@@ -13,3 +13,6 @@ and no late frame had yet shown the load. So it took 400 ms for their silence.
 **Cost.** An owner that is that busy, and can send but not hear, steps down later by as much. It has no lease meanwhile.
 
 **Independent review.** An owner that kept taking steps of 120 ms and could not hear answered nothing, and was replaced after 3.6 s. That is now a story in the same file.
+
+**Once more.** A later change to bug 92's fix moved the timing again, and one of the 47 moments failed. The steps took 70 to 90 ms, so none counted as long, and followers' echoes took over 400 ms while their other messages kept coming.
+An owner now also allows for the last round trip on each follower's link.
