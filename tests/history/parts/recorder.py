@@ -26,7 +26,18 @@ class Recorder(Faults):
         self.is_stormy = False
         self.numbers, self.tasks, self.crashes = itertools.count(1), set(), []
         self.record = {
-            name: [] for name in ("calls", "streamed", "faults", "backups", "backup_runs", "stalls", "benches", "shards", "stops")
+            name: []
+            for name in (
+                "calls",
+                "streamed",
+                "faults",
+                "backups",
+                "backup_runs",
+                "stalls",
+                "benches",
+                "shards",
+                "stops",
+            )
         }
 
     def spawn(self, work):
