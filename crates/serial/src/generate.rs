@@ -485,7 +485,8 @@ impl Author<'_> {
     }
 
     fn trade(&mut self) -> Act {
-        let deal = if self.rng.bool() { self.pick(&GIFTS) } else { self.pick(&[Deal::Sell, Deal::Restock]) };
+        let deal =
+            if self.rng.bool() { self.pick(&GIFTS) } else { self.pick(&[Deal::Sell, Deal::Consign, Deal::Restock]) };
         Trade(deal, self.rng.usize(..LOCALS))
     }
 

@@ -178,6 +178,8 @@ pub struct Test(pub Local, pub i64, pub i64);
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Deal {
     Sell,
+    /// A sale with a second leg, which passes the price on to the book.
+    Consign,
     Restock,
     PayOut,
     GiveApple,
@@ -201,13 +203,18 @@ impl Deal {
             Deal::Sell => [price, -1, 0],
             Deal::Restock => [0, 1, 0],
             Deal::PayOut => [-price, 0, 0],
-            Deal::GiveApple => [0, -1, 0],
+            Deal::GiveApple | Deal::Consign => [0, -1, 0],
             Deal::GivePearl => [0, 0, -1],
         }
     }
 
+    /// What the buyer loses of each.
+    pub fn costs(self, price: i64) -> [i64; 3] {
+        if self == Deal::Consign { Deal::Sell.gains(price) } else { self.gains(price) }
+    }
+
     pub fn needs_offer(self) -> bool {
-        matches!(self, Deal::Sell | Deal::Restock)
+        matches!(self, Deal::Sell | Deal::Consign | Deal::Restock)
     }
 }
 

@@ -4,8 +4,8 @@
 //! cannot see into, so no handler would be plain.
 
 use crate::lines::{
-    Act, CARDS, GOODS, HIGHEST_PRICE, LOCALS, Letter, Line, Other, Place, QUEUE, SCORES, Style, Sum, TALLIES, TIMERS,
-    Test, Voice, Way, flatten,
+    Act, CARDS, COINS, Deal, GOODS, HIGHEST_PRICE, LOCALS, Letter, Line, Other, Place, QUEUE, SCORES, Style, Sum,
+    TALLIES, TIMERS, Test, Voice, Way, flatten,
 };
 use crate::market::Market;
 
@@ -330,12 +330,16 @@ impl Writer<'_> {
             Act::Destroy => format!("{}; acts = true; {done}", self.styled(line, "world.destroy()".into())),
             Act::Trade(deal, price) => {
                 let side = |sign: i64| {
-                    let goods = GOODS.into_iter().zip(deal.gains(2)).filter(|(_, gain)| gain * sign > 0);
+                    let goods = GOODS.into_iter().zip(deal.costs(2)).filter(|(_, gain)| gain * sign > 0);
                     let amount =
                         |(item, gain): (&str, i64)| format!("{item} = {}", if gain.abs() == 2 { "got" } else { "1" });
                     goods.map(amount).collect::<String>()
                 };
                 let terms = format!("with = buyer, give = {{ {} }}, take = {{ {} }}", side(-1), side(1));
+                let terms = match deal {
+                    Deal::Consign => format!("{{ {terms} }}, {{ with = book, give = {{ {COINS} = got }} }}"),
+                    _ => terms,
+                };
                 let trade = self.styled(line, format!("world.trade({{ {terms} }})"));
                 format!("got = {} % {HIGHEST_PRICE} + 1; {begin}; {trade}; acts = true; {done}", LOCAL_NAMES[price])
             }

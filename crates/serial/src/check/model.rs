@@ -49,6 +49,9 @@ pub enum Use {
     AnyOrder(Vec<Vec<Use>>),
 }
 
+/// The book's purse comes after the buyers'.
+pub const BOOKS_PURSE: usize = WHO.len();
+
 /// Something outside the shop that only rises: the clock, the book's version, or a buyer's.
 pub type Gauge = usize;
 pub const CLOCK: Gauge = 0;
@@ -62,7 +65,7 @@ pub struct State {
     pub numbers: BTreeMap<Name, i64>,
     pub queue: VecDeque<i64>,
     pub stock: [i64; 3],
-    pub purses: [[i64; 3]; 3],
+    pub purses: [[i64; 3]; BOOKS_PURSE + 1],
     /// By the deals that are known to have succeeded.
     pub wares: [i64; 2],
     /// How many deals in wares are in doubt. Each may land at any time, even within a stretch.
@@ -125,7 +128,8 @@ impl Use {
 impl State {
     pub fn opening(shop: &Shop) -> State {
         let signed = |goods: [u64; 3]| goods.map(|count| count as i64);
-        let mut state = State { stock: signed(shop.stock), purses: shop.purses.map(signed), ..State::default() };
+        let mut state = State { stock: signed(shop.stock), ..State::default() };
+        state.purses[..BOOKS_PURSE].copy_from_slice(&shop.purses.map(signed));
         state.wares = [0, PLENTY];
         state.add("", &opening_state());
         state

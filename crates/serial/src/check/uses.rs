@@ -1,7 +1,7 @@
 //! Says what each event of a trail did to its shop, or found there.
 
 use super::errors;
-use super::model::{BOOK, CLOCK, FIRST_BUYER, Gauge, Use};
+use super::model::{BOOK, BOOKS_PURSE, CLOCK, FIRST_BUYER, Gauge, Use};
 use super::runs::{Origin, Run};
 use super::trail::What;
 use crate::lines::{Act, Deal, Letter, Other, PEARLS, Place, SCORES, SWORDS, WARES, root_of};
@@ -30,7 +30,7 @@ pub fn of_event(run: &Run, index: usize, stretch: &Range<usize>, at: usize) -> V
     let got = match (&run.events[at].what, act) {
         (What::Got(got), _) => *got,
         (What::Began(price), Act::Trade(deal, _)) if at < run.standing && run.outcome_of(at).is_none() => {
-            return vec![Use::Maybe(Box::new(Use::Trade(run.buyer, deal.gains(*price))))];
+            return of_deal(run, *deal, *price).map(|leg| Use::Maybe(Box::new(leg))).collect();
         }
         (What::Failed(error), _) => return errors::caught_uses(run, at, error),
         _ => return Vec::new(),
@@ -58,10 +58,16 @@ pub fn of_event(run: &Run, index: usize, stretch: &Range<usize>, at: usize) -> V
         Act::CountItems(_, item) if WARES.contains(&item) => vec![Use::HoldsWares(item, got, got)],
         Act::CountItems(_, item) => vec![Use::Holds(item, got)],
         Act::Audit if has_counted_pearls() => vec![Use::Audit(run.buyer, got)],
-        Act::Trade(deal, _) => vec![Use::Trade(run.buyer, deal.gains(got))],
+        Act::Trade(deal, _) => of_deal(run, deal, got).collect(),
         Act::Destroy => vec![Use::Destroy],
         _ => Vec::new(),
     }
+}
+
+/// One use for each leg.
+fn of_deal(run: &Run, deal: Deal, price: i64) -> impl Iterator<Item = Use> {
+    let passed_on = (deal == Deal::Consign).then(|| Use::Trade(BOOKS_PURSE, Deal::PayOut.gains(price)));
+    [Use::Trade(run.buyer, deal.costs(price))].into_iter().chain(passed_on)
 }
 
 /// What the run read at a place in an earlier stretch, if it has had nothing to do with that field or key since. Even with

@@ -7,7 +7,7 @@
 use super::Verdict;
 use super::model::place_of;
 use super::runs::{Origin, Run};
-use crate::lines::{Act, GOODS, HIGHEST_PRICE, Letter, Line, Other, Style, Voice, Way};
+use crate::lines::{Act, Deal, GOODS, HIGHEST_PRICE, Letter, Line, Other, Style, Voice, Way};
 use crate::market::{Market, Route};
 use lanternfall_model::{MS, Micros};
 
@@ -49,6 +49,7 @@ pub fn check(market: &Market, runs: &[Run], has_failed: &dyn Fn(&str) -> bool, s
 fn waits_for(act: &Act, other: Other) -> bool {
     match *act {
         Act::Sight { of, .. } | Act::Tell(Letter::Write(of)) => of == other,
+        Act::Trade(Deal::Consign, _) => true,
         Act::Trade(..) | Act::Audit => other == Other::Buyer,
         Act::Tell(_) | Act::HandBack | Act::Invoke { way: Way::Back, .. } => other == Other::Book,
         Act::Look(call) | Act::Add { across: Some(call), .. } => {
