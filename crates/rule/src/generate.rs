@@ -41,7 +41,7 @@ fn hides_overlap(scenario: &Scenario) -> bool {
             || asks().any(|ask| matches!(*ask, Ask::Write(_, it, _) if it == field))
     };
     let lands_late = |lines: &Vec<Op>| {
-        let mut rest = lines.iter().skip_while(|op| !matches!(op, Write(..) | Call(..) | Trade | Sleep));
+        let mut rest = lines.iter().skip_while(|op| !matches!(op, Write(..) | Call(..) | Trade | Redeem | Sleep));
         rest.any(|op| op.is_read() || matches!(*op, Add(field) if has_other_use(field)))
     };
     let looks = |op: &Op| matches!(op, View(_) | Fresh(_) | Now | Sleep);
@@ -185,7 +185,8 @@ impl Author {
             1 => scenario.clients.push(vec![Ask::Run(A, self.program(A, 1, theme))]),
             2 => {
                 // A client's plain request may pass its own event while that waits for another object.
-                let waits = |op: &Op| matches!(op, View(_) | Fresh(_) | Trade | Call(..) | Write(..) | Both(..));
+                let waits =
+                    |op: &Op| matches!(op, View(_) | Fresh(_) | Trade | Redeem | Call(..) | Write(..) | Both(..));
                 let kinds = if self.programs[first].iter().any(waits) { 1 } else { 3 };
                 let later = match self.rng.u8(..kinds) {
                     0 => Ask::Run(A, self.program(A, 1, theme)),

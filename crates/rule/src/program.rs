@@ -9,6 +9,8 @@ pub const C: usize = 2;
 /// An object's two fields.
 pub const X: usize = 0;
 pub const Y: usize = 1;
+/// Where offers stand, this field is not 0 while one does. `Set` places it, and `Get` looks at it.
+pub const OFFER: usize = Y;
 /// Every trade is with this object, which has the only purse.
 pub const PURSE_AT: usize = C;
 
@@ -17,6 +19,7 @@ pub const TIMEOUT: i8 = -1;
 pub const CONFLICT: i8 = -2;
 /// It ends the result of a handler that raised an error.
 pub const FAILED: i8 = -3;
+pub const DENIED: i8 = -4;
 
 /// One line of a handler. A handler returns every value that it has seen, so nothing that it learns is hidden.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -41,8 +44,11 @@ pub enum Op {
     /// Reads both fields of an object, as one value.
     View(usize),
     Fresh(usize),
-    /// Tries to take a coin from the purse, and sees 1 or 0.
+    /// Tries to take a coin from the purse, and sees 1 or 0. A trade of several legs is the same to its handler: the purse's
+    /// vote stands for the last of them.
     Trade,
+    /// The same under the standing offer, which it uses up. It sees `DENIED` if there is none.
+    Redeem,
     /// The object, the field and the value.
     Write(usize, usize, i8),
     /// The object and the program.
@@ -57,7 +63,7 @@ pub enum Op {
 
 impl Op {
     pub fn suits_a_leaf(self) -> bool {
-        !matches!(self, Op::Trade | Op::Write(..) | Op::Call(..) | Op::Open(..) | Op::Both(..))
+        !matches!(self, Op::Trade | Op::Redeem | Op::Write(..) | Op::Call(..) | Op::Open(..) | Op::Both(..))
     }
 
     pub fn is_read(self) -> bool {
@@ -92,6 +98,8 @@ pub enum Ask {
     /// The object, the field and the value.
     Write(usize, usize, i8),
     Read(usize),
+    /// Ends the object's standing offer, whoever holds the object, and says what stood.
+    Withdraw(usize),
     /// Puts a coin in the purse.
     Mint,
     /// Moves the clock on.
@@ -101,7 +109,7 @@ pub enum Ask {
 impl Ask {
     pub fn target(self) -> Option<usize> {
         match self {
-            Ask::Run(object, _) | Ask::Write(object, ..) | Ask::Read(object) => Some(object),
+            Ask::Run(object, _) | Ask::Write(object, ..) | Ask::Read(object) | Ask::Withdraw(object) => Some(object),
             Ask::Mint | Ask::Tick => None,
         }
     }

@@ -4,7 +4,7 @@ use super::{Case, MORE, case, of, once, peers, rivals, rivals_after, twice};
 use crate::Mistake::*;
 use crate::program::Ask::{self, Mint, Run, Tick};
 use crate::program::Op::{self, *};
-use crate::program::{A, B, C, Scenario, X, Y};
+use crate::program::{A, B, C, OFFER, Scenario, X, Y};
 
 /// A letter that makes its sender wait, and has no other meaning.
 const WAIT: Op = Write(C, X, 1);
@@ -28,6 +28,11 @@ fn of_the_gate() -> Vec<Case> {
     let firing = of(&[&[After(2)], &[Now, Write(B, Y, 1), Cancel], &[Now]], &[&[Run(A, 0), Run(A, 1)], &[Tick]]);
     let sends = rivals(&[&[Send(B, 2), WAIT, Send(B, 2)], &[Send(B, 3)], &[Add(X)], &[Get(X)]]);
     let trades = rivals(&[&[Trade, Write(B, X, 1), Get(X)], &[Trade, Put(X)]]).with_coins(1);
+    let withdrawn = of(
+        &[&[Set(OFFER, 1)], &[WAIT, Redeem], &[Redeem]],
+        &[&[Run(A, 0), Ask::Withdraw(A)], &[Run(A, 1)], &[Run(A, 2)]],
+    );
+    let late_offer = rivals(&[&[Redeem, WAIT, Get(X)], &[Set(OFFER, 1), Set(X, 1)]]);
     let appraised = |view| rivals(&[&[Call(B, 2), Put(X)], &[Add(X)], &[view]]);
     vec![
         case("a plain write is overwritten", WritesAlwaysPass, counters.clone()),
@@ -39,6 +44,8 @@ fn of_the_gate() -> Vec<Case> {
         case("a timer fires after its cancelling was decided", FiringIsNoPart, firing.plain()),
         case("a passer's send comes between a holder's two", SendsAreNoPart, sends),
         case("a passer sees a holder's trade", ItemsAreNoPart, trades),
+        case("a withdrawal is followed by its trade", HolderChecksItsOfferOnce, withdrawn.with_coins(2).failing_at(A)),
+        case("a holder sees an event, and not its offer", OffersAreNoPart, late_offer.with_coins(1)),
         case("a callee's view is written back over a passer's count", CalleesViewJoinsNothing, appraised(Fresh(A))),
         case("a callee's old view is written back", CalleeViewsAReplica, appraised(View(A))),
         case("a failover forgets a callee's view", CalleesViewIsNotLogged, appraised(View(A)).failing_at(A)),

@@ -1,7 +1,7 @@
 //! The parts of an object that a stretch has used, or will use.
 
 use super::Mistake;
-use crate::program::Op;
+use crate::program::{OFFER, Op};
 
 /// The numbers of the parts, after the two fields.
 pub const TIMERS: usize = 2;
@@ -36,6 +36,8 @@ impl Footprint {
             Op::After(_) | Op::Cancel if mistake != Mistake::TimersAreNoPart => Footprint::change(TIMERS),
             Op::Also(_) if mistake != Mistake::TimersAreNoPart => Footprint::change(TIMERS + 1),
             Op::Trade if mistake != Mistake::ItemsAreNoPart => Footprint::change(ITEMS),
+            Op::Redeem if mistake == Mistake::OffersAreNoPart => Footprint::change(ITEMS),
+            Op::Redeem => Footprint::change(ITEMS).with(Footprint::change(OFFER)),
             Op::Send(..) if mistake != Mistake::SendsAreNoPart => Footprint::change(SENDS),
             _ => Footprint::NONE,
         }

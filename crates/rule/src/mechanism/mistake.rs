@@ -15,6 +15,8 @@ pub enum Mistake {
     FiringIsNoPart,
     SendsAreNoPart,
     ItemsAreNoPart,
+    OffersAreNoPart,
+    HolderChecksItsOfferOnce,
     CalleeViewsAReplica,
     CalleesViewJoinsNothing,
     CalleesViewIsNotLogged,

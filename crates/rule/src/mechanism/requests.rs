@@ -6,7 +6,7 @@ use super::footprint::Footprint;
 use super::handler::{Changes, Handler, Reply, Request, Wait};
 use super::{Mistake, Setting, World};
 use crate::ids::{self, Id};
-use crate::program::{Ask, only, picture};
+use crate::program::{Ask, OFFER, only, picture};
 
 impl World {
     pub(super) fn serve(&self, request: Request, setting: Setting) -> Option<World> {
@@ -27,6 +27,10 @@ impl World {
                 }
                 owner.apply(id, Changes { fields: only(field, value), ..Changes::default() }, mistake);
                 owner.answer(id, Reply::Done(Vec::new(), owner.version()));
+            })),
+            Ask::Withdraw(_) => Some(self.with(|world| {
+                world.owners[object].apply(id, Changes { fields: only(OFFER, 0), ..Changes::default() }, mistake);
+                world.owners[object].answer(id, Reply::Done(vec![owner.fields[OFFER]], 0));
             })),
             _ => Some(self.with(|world| world.owners[object].answer(id, Reply::Done(vec![picture(owner.fields)], 0)))),
         }

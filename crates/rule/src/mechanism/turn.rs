@@ -5,7 +5,7 @@ use super::handler::{Handler, Inputs, Memo, Reply, Request, Run, Wait};
 use super::owner::Owner;
 use super::{Mistake, Setting, World};
 use crate::ids::{self, Id};
-use crate::program::{Ask, CONFLICT, OBJECTS, Op, PURSE_AT, Scenario};
+use crate::program::{Ask, CONFLICT, DENIED, OBJECTS, OFFER, Op, PURSE_AT, Scenario};
 
 /// A running handler, which is out of its owner's list meanwhile.
 struct Turn<'a> {
@@ -144,7 +144,7 @@ impl Turn<'_> {
         let (op, run) = (self.op(), &self.handler.run);
         let ends_turn = match op {
             None | Some(Op::Write(..) | Op::Call(..) | Op::Open(..) | Op::Both(..) | Op::Sleep) => true,
-            Some(Op::Trade) => run.has_traded,
+            Some(Op::Trade | Op::Redeem) => run.has_traded,
             Some(op) => {
                 // It must see its own trade, and what it did after an effect must stand first.
                 op.is_read() && (run.has_traded || (run.has_effect && (run.has_changes() || !self.handler.keeps_gate)))
@@ -187,7 +187,7 @@ impl Turn<'_> {
             _ if used.clashes(self.owner.held(self.mistake)) && self.mistake != Mistake::PasserClashes => false,
             Some(Op::View(_)) => self.mistake == Mistake::PasserViews,
             Some(Op::Now) => self.mistake == Mistake::PasserReadsTheClock,
-            Some(Op::Trade) => !ends_turn && self.owner.declared(Some(PURSE_AT)).next().is_none(),
+            Some(Op::Trade | Op::Redeem) => !ends_turn && self.owner.declared(Some(PURSE_AT)).next().is_none(),
             Some(op) => !ends_turn && !op.is_read(),
             None => !self.is_behind,
         }
@@ -259,7 +259,7 @@ impl Turn<'_> {
     fn declared_before(&self, op: Option<Op>, plan: Plan) -> Vec<Id> {
         let to = match op {
             Some(Op::View(other) | Op::Fresh(other)) if self.mistake != Mistake::ReadsPassDeclared => Some(other),
-            Some(Op::Trade) => Some(PURSE_AT),
+            Some(Op::Trade | Op::Redeem) => Some(PURSE_AT),
             Some(Op::Call(..) | Op::Both(..)) if !plan.is_declared && self.mistake != Mistake::CallsPassDeclared => {
                 None
             }
@@ -285,6 +285,7 @@ impl Turn<'_> {
         };
         let answer = memo.filter(|memo| !memo.is_spoilt && is_same(&memo.inputs)).and_then(|memo| memo.version);
         let has_asked = memo.is_some();
+        let has_offer = run.changes.fields[OFFER].unwrap_or(self.owner.fields[OFFER]) != 0;
         run.used = run.used.with(Footprint::of(op, mistake));
         let (input, value) = match op {
             Op::View(other) if self.owner.replicas[other] < self.owner.floors[other] => {
@@ -299,15 +300,23 @@ impl Turn<'_> {
                 };
                 (version as i8, self.pictures[other][version as usize])
             }
-            Op::Trade if *has_vote => {
+            // A withdrawal passes a holder, whose turn does not run again. So the offer is checked again with the vote.
+            Op::Redeem if !has_offer && !(*has_vote && self.holds && mistake == Mistake::HolderChecksItsOfferOnce) => {
+                *has_vote = false;
+                (DENIED, DENIED)
+            }
+            Op::Trade | Op::Redeem if *has_vote => {
                 run.has_traded = true;
+                if op == Op::Redeem {
+                    run.changes.fields[OFFER] = Some(0);
+                }
                 (1, 1)
             }
-            Op::Trade if answer.is_some() || (has_asked && !self.holds) => {
+            Op::Trade | Op::Redeem if answer.is_some() || (has_asked && !self.holds) => {
                 run.has_old_refusal |= answer.is_none() && mistake != Mistake::RefusalIsAlwaysReused;
                 (0, 0)
             }
-            Op::Trade => return Some(self.ask(PURSE_AT, has_asked, Wait::Vote)),
+            Op::Trade | Op::Redeem => return Some(self.ask(PURSE_AT, has_asked, Wait::Vote)),
             _ => {
                 self.owner.run_local(run, op, self.clock, mistake);
                 run.line += 1;

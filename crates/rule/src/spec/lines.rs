@@ -2,7 +2,7 @@
 
 use super::{CHANGED, Handler, ITEMS, Moment, PURSE, READ, Request, Rule, SENDS, Spec, TIMERS, Timer, UNUSED, later};
 use crate::ids;
-use crate::program::{Ask, FAILED, Op, PURSE_AT, Scenario, TIMEOUT, X, Y, successor};
+use crate::program::{Ask, DENIED, FAILED, OFFER, Op, PURSE_AT, Scenario, TIMEOUT, X, Y, successor};
 
 impl Handler {
     fn has_changes(&self) -> bool {
@@ -26,7 +26,7 @@ impl Spec {
         }
         let op = lines.get(handler.line).copied();
         let ends_turn = match op {
-            Some(Op::Trade) => handler.has_coin,
+            Some(Op::Trade | Op::Redeem) => handler.has_coin,
             Some(Op::View(_) | Op::Fresh(_)) => handler.has_effect || handler.has_coin,
             _ => true,
         };
@@ -53,10 +53,11 @@ impl Spec {
         let must_wait_for = |other| !handler.is_outside && self.let_go_for(handler.object).any(|it| it == other);
         match op {
             Op::View(other) | Op::Fresh(other) if must_wait_for(other) => {}
-            Op::Trade if must_wait_for(PURSE_AT) => {}
+            Op::Trade | Op::Redeem if must_wait_for(PURSE_AT) => {}
             Op::View(other) => spec.view(at, other, false, next),
             Op::Fresh(other) => spec.view(at, other, true, next),
             Op::Trade => spec.trade(at, next),
+            Op::Redeem => spec.redeem(at, next),
             Op::Sleep => next.push(spec.sleep(at)),
             _ => spec.post(at, op, scenario, next),
         }
@@ -98,7 +99,8 @@ impl Spec {
             Op::Cancel => handler.timers[0] = Some(None),
             Op::Send(other, program) => handler.sends.push(Ask::Run(other, program)),
             Op::Fail => {
-                (handler.fields, handler.timers, handler.sends, handler.has_coin) = Default::default();
+                (handler.fields, handler.timers, handler.sends, handler.has_coin, handler.has_redeemed) =
+                    Default::default();
                 handler.line = lines.len();
                 handler.result.push(FAILED);
             }
@@ -162,6 +164,21 @@ impl Spec {
             self.handlers[at].has_coin = true;
             self.handlers[at].see(1, first_coin_at);
             next.push(self);
+        }
+    }
+
+    fn redeem(mut self, at: usize, next: &mut Vec<Spec>) {
+        self.note_own(at, OFFER, CHANGED);
+        let handler = &mut self.handlers[at];
+        if handler.fields[OFFER].unwrap_or(self.objects[handler.object].fields[OFFER]) == 0 {
+            handler.line += 1;
+            handler.see(DENIED, handler.known);
+            return next.push(self);
+        }
+        let first = next.len();
+        self.trade(at, next);
+        for handler in next[first..].iter_mut().map(|spec| &mut spec.handlers[at]).filter(|it| it.has_coin) {
+            (handler.fields[OFFER], handler.has_redeemed) = (Some(0), true);
         }
     }
 
@@ -245,7 +262,7 @@ impl Spec {
         let handler = &mut self.handlers[at];
         let (fields, timers) = (std::mem::take(&mut handler.fields), std::mem::take(&mut handler.timers));
         let (sends, has_coin) = (std::mem::take(&mut handler.sends), std::mem::take(&mut handler.has_coin));
-        handler.has_effect = true;
+        (handler.has_effect, handler.has_redeemed) = (true, false);
         if has_coin {
             self.record(PURSE, self.coins() - 1);
         }

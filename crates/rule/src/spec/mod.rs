@@ -88,6 +88,8 @@ struct Handler {
     timers: [Option<Option<usize>>; 2],
     sends: Vec<Ask>,
     has_coin: bool,
+    /// That coin came by the standing offer.
+    has_redeemed: bool,
     has_effect: bool,
     has_looked: bool,
     /// Its letters that have no answer yet, with their targets.

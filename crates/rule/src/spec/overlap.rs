@@ -13,7 +13,7 @@ impl Spec {
         let handler = &self.handlers[at];
         let object = &self.objects[handler.object];
         let stays_in_its_turn = match scenario.programs[handler.program].get(handler.line) {
-            Some(Op::Trade) => !handler.has_coin,
+            Some(Op::Trade | Op::Redeem) => !handler.has_coin,
             op => op.is_none_or(|op| op.suits_a_leaf() && !op.is_read() && *op != Op::Sleep),
         };
         let bars = |holder: &Handler| {

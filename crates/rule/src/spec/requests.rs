@@ -2,7 +2,7 @@
 
 use super::{CHANGED, Handler, PURSE, Request, Spec};
 use crate::ids;
-use crate::program::{A, Ask, CONFLICT, Op, Scenario, only, picture};
+use crate::program::{A, Ask, CONFLICT, OFFER, Op, Scenario, only, picture};
 
 impl Spec {
     pub(super) fn send_clients_requests(&mut self, scenario: &Scenario) {
@@ -70,6 +70,12 @@ impl Spec {
                 spec.answer(id, Vec::new(), spec.now()[object]);
             }
             Ask::Read(object) => spec.answer(id, vec![picture(self.objects[object].fields)], 0),
+            // Either the trade comes first, or the withdrawal.
+            Ask::Withdraw(object) if self.handlers.iter().any(|it| it.object == object && it.has_redeemed) => return,
+            Ask::Withdraw(object) => {
+                spec.change(object, only(OFFER, 0), !is_open);
+                spec.answer(id, vec![self.objects[object].fields[OFFER]], 0);
+            }
             Ask::Mint => {
                 spec.record(PURSE, self.coins() + 1);
                 spec.answer(id, Vec::new(), 0);
