@@ -194,13 +194,34 @@ paths:
                 offer:
                   type: object
                   additionalProperties: false
-                  properties: { give: { $ref: "#/components/schemas/Items" }, want: { $ref: "#/components/schemas/Items" } }
+                  properties:
+                    give: { $ref: "#/components/schemas/Items" }
+                    want: { $ref: "#/components/schemas/Items" }
+                    lasts_ms:
+                      type: integer
+                      minimum: 1
+                      maximum: 600000
+                      description: The offer stands at the object for this long, for one trade by any of its handlers, and replaces the avatar's last.
       responses:
         "200":
           description: What the handler returned.
           content:
             application/json:
               schema: { type: object, required: [result, version], properties: { result: {}, version: { type: integer } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/objects/{id}/offers/{avatar}:
+    delete:
+      operationId: withdrawOffer
+      summary: End an avatar's standing offer at an object. For game servers and operators.
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - { name: avatar, in: path, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: No offer stands now. `withdrawn` is true if one did, and its trade will then never happen.
+          content: { application/json: { schema: { type: object, required: [withdrawn], properties: { withdrawn: { type: boolean } } } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/objects/{id}/script:
     put:

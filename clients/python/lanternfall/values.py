@@ -34,10 +34,14 @@ class _Answer:
 
 @dataclass(frozen=True)
 class Offer:
-    """Consent to one trade that takes at most `give` and hands over at least `want`."""
+    """Consent to one trade that takes at most `give` and hands over at least `want`.
+
+    With `lasts_ms` it stands at the object for that long, and any handler there may make the trade.
+    """
 
     give: Items = field(default_factory=dict)
     want: Items = field(default_factory=dict)
+    lasts_ms: int | None = None
 
 
 @dataclass(frozen=True)

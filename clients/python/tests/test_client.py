@@ -46,6 +46,28 @@ class HealthyCluster(unittest.TestCase):
         cls.cluster = cls.enterClassContext(running_cluster())
         cls.client = cls.enterClassContext(Client.from_cluster_file(cls.cluster.file, timeout_s=30))
 
+    def test_a_standing_offer_is_withdrawn_or_used(self) -> None:
+        client = self.client
+        client.deploy("window", (REPOSITORY / "examples/window.luau").read_text())
+        client.create("swap:window", script="window")
+        client.create("swap-ada", items={"sword": 1})
+        client.create("swap-bo", items={"coins": 5})
+
+        def offer(avatar: str, other: str, terms: Offer) -> object:
+            return client.send("swap:window", "swap", other, avatar=avatar, offer=terms).result
+
+        sale, bid = Offer({"sword": 1}, {"coins": 5}, 60_000), Offer({"coins": 5}, {"sword": 1}, 60_000)
+        for lasts_ms, code in [(0, "invalid"), (-1, "invalid"), (600_001, "limit")]:
+            with self.assertRaises(LanternfallError) as caught:
+                offer("swap-ada", "swap-bo", Offer(lasts_ms=lasts_ms))
+            self.assertEqual(caught.exception.code, code)
+        self.assertEqual(offer("swap-ada", "swap-bo", sale), "waiting")
+        answers = [client.withdraw("swap:window", "swap-ada", key=key) for key in ["first", "first", "second"]]
+        self.assertEqual(answers, [True, True, False])
+        self.assertEqual(offer("swap-bo", "swap-ada", bid), "waiting")
+        self.assertEqual(offer("swap-ada", "swap-bo", sale), "swapped")
+        self.assertEqual([client.get(id).items for id in ["swap-ada", "swap-bo"]], [{"coins": 5}, {"sword": 1}])
+
     def test_failed_sends_are_listed_retried_and_cleared(self) -> None:
         take = "function(self, event) self.state.n += event.args end"
         order = "function(self) world.send(self.id, 'take', 1) world.send(self.id, 'take', 10) end"

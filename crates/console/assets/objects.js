@@ -81,6 +81,16 @@ function eventForm(id) {
 }
 
 /** @param {string} id */
+function withdrawForm(id) {
+  const avatar = input("Who withdraws", "an avatar whose offer had lasts_ms", { required: true });
+  async function withdraw() {
+    const { answer, isEarlier } = await change("DELETE", url`/v1/objects/${id}/offers/${avatar.value.trim()}`);
+    return note(`${answer.withdrawn ? "Withdrawn." : "No offer stood."} ${isEarlier ? EARLIER : ""}`);
+  }
+  return form(withdraw, avatar, h("button", { class: "quiet" }, "Withdraw"));
+}
+
+/** @param {string} id */
 function createForm(id) {
   const [script, state] = [input("Script", "script"), input("State", "state, as JSON")];
   async function create() {
@@ -175,7 +185,7 @@ function inspect(signal, id, onLife) {
   ];
   const emits = h("ol", { class: "feed log" });
   // It outlives the object, since a handler that destroys it still has a result.
-  const events = card("Send an event", null, eventForm(id), emits);
+  const events = card("Send an event", null, eventForm(id), holder().role !== "creator" && withdrawForm(id), emits);
   /** @type {boolean | undefined} */
   let exists;
   let cards = new AbortController();

@@ -1,6 +1,7 @@
 // Nothing that a user does is applied twice, lost, or shown to the next user.
 
 import assert from "node:assert/strict";
+import { fileURLToPath } from "node:url";
 import { apples, deploy, edition, inBrowser, lanternfall, loseAnswers, openTab } from "./stage.js";
 import { press, running, see, signIn } from "./stage.js";
 
@@ -41,6 +42,21 @@ inBrowser("a double click buys once", async (page, go) => {
   await doubleClick(page, "Send", "enjoy");
   await see(page, "td", "cy");
   assert.equal(apples("cy"), 1);
+});
+
+inBrowser("a standing offer is withdrawn", async (page, go) => {
+  lanternfall("deploy", fileURLToPath(new URL("../../../examples/window.luau", import.meta.url)));
+  lanternfall("spawn", "fair:window", "--script", "window");
+  await go("objects/fair:window");
+  await page.getByLabel("Handler").fill("swap");
+  await page.getByLabel("Avatar").fill("ada");
+  await page.getByLabel("Args").fill('"bo"');
+  await page.getByLabel("Offer").fill('{"give": {"coins": 1}, "lasts_ms": 60000}');
+  await press(page, "Send");
+  await see(page, ".outcome", "waiting");
+  await page.getByLabel("Who withdraws").fill("ada");
+  await press(page, "Withdraw");
+  await see(page, ".outcome", "Withdrawn.");
 });
 
 inBrowser("a purchase whose answer is lost is made once, even across a reload", async (page, go) => {

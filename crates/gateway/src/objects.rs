@@ -160,6 +160,11 @@ pub async fn event(caller: Caller, Path((id, name)): Path<(Id, Name)>, body: Bod
     caller.change(id, Op::Event { name, args, avatar, offer }, show).await
 }
 
+pub async fn withdraw(caller: Caller, Path((id, avatar)): Path<(Id, Id)>) -> Answer {
+    let op = Op::Withdraw { avatar: avatar.checked()?.into() };
+    caller.change(id.checked()?, op, |reply| Some(json!({ "withdrawn": reply.count()? > 0 }))).await
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct TransferBody {

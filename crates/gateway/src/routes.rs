@@ -38,6 +38,7 @@ fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/objects", post(bulk::load))
         .route("/v1/objects/{id}", get(objects::get).put(objects::create).patch(objects::write).delete(objects::delete))
         .route("/v1/objects/{id}/events/{name}", post(objects::event))
+        .route("/v1/objects/{id}/offers/{avatar}", delete(objects::withdraw))
         .route("/v1/objects/{id}/script", put(objects::set_script))
         .route("/v1/objects/{id}/stores", get(stores::names))
         .route("/v1/objects/{id}/stores/{store}", get(stores::list))

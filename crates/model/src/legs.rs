@@ -1,6 +1,6 @@
 //! The terms of a trade, as the object that makes it sees them.
 
-use crate::{Code, Error, Items, Name, check_id, limits};
+use crate::{Code, Error, Items, Name, Offer, check_id, limits};
 use serde::de::{self, SeqAccess};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::sync::Arc;
@@ -26,6 +26,25 @@ pub struct Legs {
 enum List {
     One(Leg),
     Several(Arc<[Leg]>),
+}
+
+impl Offer {
+    /// Checks an untrusted one.
+    #[inline]
+    pub fn check(&self) -> Result<(), Error> {
+        self.give.check("offer.give")?;
+        self.want.check("offer.want")?;
+        match self.lasts_ms {
+            None | Some(1..=limits::OFFER_LASTS_MS) => Ok(()),
+            Some(0) => Err(Code::Invalid.because("offer.lasts_ms must be above 0")),
+            Some(_) => Err(Code::Limit.because(format!("offer.lasts_ms may be at most {}", limits::OFFER_LASTS_MS))),
+        }
+    }
+
+    #[inline]
+    pub fn covers(&self, leg: &Leg) -> bool {
+        self.give.covers(&leg.take) && leg.give.satisfies(&self.want)
+    }
 }
 
 impl Legs {

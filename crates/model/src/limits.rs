@@ -27,6 +27,9 @@ pub const PROPERTIES_BYTES: usize = 1 << 10;
 /// On one side of an offer, or of a script's trade.
 pub const ITEM_KINDS_PER_TRADE: usize = 512;
 pub const LEGS_PER_TRADE: usize = 8;
+/// How many offers may stand at one object, and for how long.
+pub const OFFERS_PER_OBJECT: usize = 1_000;
+pub const OFFER_LASTS_MS: u32 = 10 * 60 * 1_000;
 pub const TIMERS_PER_OBJECT: usize = 10_000;
 /// A backup carries all of an object's timers in one answer.
 pub const TIMER_ARGS_BYTES_PER_OBJECT: usize = 4 << 20;

@@ -14,6 +14,9 @@ pub const EMPTY_STORE_BYTES: usize = 2_048;
 /// And of a key's places in both trees.
 const PLACE_BYTES: usize = 160;
 
+/// The store of an object's standing offers. No script or client can use the name.
+pub const OFFERS: Name = Name::new_static("_/offers");
+
 pub type Entry = (Name, Packed);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -63,7 +63,7 @@ pub fn of_call(call: &Call) -> [u8; 4] {
             let call = kind(6).name(id).name(handler).bytes(args.bytes()).option(offer.as_deref(), sides);
             call.option(key.as_ref(), name).word(*timeout_ms)
         }
-        Call::Trade { legs, timeout_ms } => {
+        Call::Trade { legs, timeout_ms, .. } => {
             let add = |so_far, leg: &Leg| name(so_far, &leg.with).bytes(leg.give.0.bytes()).bytes(leg.take.0.bytes());
             legs.iter().fold(kind(7), add).word(*timeout_ms)
         }

@@ -5,7 +5,9 @@ use crate::backups::Taken;
 use crate::cluster::{ClientIndex, Cluster, RequestId, true_time_of};
 use crate::faults::Victim;
 use crate::scenario::Scenario;
-use crate::workload::{Action, Bound, CLIENT_TIMEOUT_MS, Handler, LANE_SUPPLY, Part, Plan, SECRET, Tag, registry};
+use crate::workload::{
+    Action, Bound, CLIENT_TIMEOUT_MS, Handler, LANE_SUPPLY, Part, Plan, SECRET, Tag, fair, registry,
+};
 use lanternfall_client::session;
 use lanternfall_model::backup::{Object, Row};
 use lanternfall_model::protocol::{ObjectView, Reply};
@@ -160,8 +162,9 @@ pub fn diary_of(object: &ObjectView) -> Vec<Entry> {
 impl Plan {
     /// The rows of the objects on which steps leave traces.
     pub fn traced_rows<'a>(&'a self, backup: &'a Taken) -> impl Iterator<Item = &'a Row> {
-        backup.rows().filter(|row| {
-            !self.market.has(&row.id) && !row.id.ends_with(registry::ID_END) && !crate::workload::square::has(&row.id)
+        let has_own_checker = |id: &Name| [registry::ID_END, fair::ID_END].iter().any(|end| id.ends_with(end));
+        backup.rows().filter(move |row| {
+            !self.market.has(&row.id) && !has_own_checker(&row.id) && !crate::workload::square::has(&row.id)
         })
     }
 }

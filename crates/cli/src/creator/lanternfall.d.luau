@@ -13,8 +13,14 @@ export type WorldError = { code: ErrorCode, message: string, had_effect: boolean
 --- Consent to one trade that takes at most `give` and hands over at least `want`.
 export type Offer = { give: Items?, want: Items? }
 
+--- An offer that stands at this object until the Unix time `ends_ms`, for one trade by any handler.
+export type StandingOffer = { give: Items, want: Items, ends_ms: number }
+
 --- What a trade gives to one party, and takes from it.
 export type Leg = { with: string, give: Items?, take: Items? }
+-- With a union here, the checker would take a list's first leg for the shape of all.
+--- One leg, or a list of up to eight. Give this type to a list that you build.
+export type Trade = { with: string?, give: Items?, take: Items?, [number]: Leg }
 
 --- Another object, as it was at most `age_ms` ago.
 export type View = { id: string, creator: string, state: State, version: number, age_ms: number }
@@ -77,7 +83,8 @@ declare world: {
         opts: { timeout_ms: number?, key: string?, offer: Offer?, hold: boolean? }?
     ) -> any,
     send: (id: string, name: string, args: any?, opts: { reply: string, context: any? }?) -> (),
-    trade: (trade: Leg | { Leg }, opts: { timeout_ms: number? }?) -> (),
+    trade: (trade: Trade, opts: { timeout_ms: number? }?) -> (),
+    offer: (avatar: string) -> StandingOffer?,
     watch: (id: string, name: string, opts: { max_age_ms: number?, max_hz: number? }?) -> (),
     unwatch: (id: string) -> (),
     listen: (id: string, emit: string, name: string) -> (),
@@ -105,7 +112,8 @@ export type SimObject = {
     properties: { [string]: State }?,
     version: number,
 }
-export type SimEvent = { avatar: string?, args: any?, offer: Offer? }
+export type SimOffer = { give: Items?, want: Items?, lasts_ms: number? }
+export type SimEvent = { avatar: string?, args: any?, offer: SimOffer? }
 export type SimPending = { ticket: number }
 
 export type SimDelivery = {
@@ -134,6 +142,7 @@ declare sim: {
     store: (id: string, name: string) -> { [string]: any },
     write: (id: string, change: Change & { mint: Items?, burn: Items? }) -> number,
     transfer: (transfer: { from: string, to: string, give: Items?, take: Items? }) -> (),
+    withdraw: (id: string, avatar: string) -> boolean,
     failed: (id: string) -> { SimDelivery },
     retry_failed: (id: string, number: number?) -> number,
     emits: (id: string) -> { { name: string, data: any } },

@@ -41,6 +41,7 @@ pub enum Step {
     Store { id: Name, name: Name },
     Write { id: Name, change: Change },
     Transfer { transfer: TransferFields },
+    Withdraw { id: Name, avatar: Name },
     Failed { id: Name },
     RetryFailed { id: Name, number: Option<u64> },
     Emits { id: Name },
@@ -185,6 +186,9 @@ impl SimWorld {
             Step::Transfer { transfer: TransferFields { from, to, give, take } } => {
                 self.cluster.call(&from, Op::Transfer(Box::new(Transfer { to, give, take })))?;
                 self.cluster.run_for(AFTERMATH);
+            }
+            Step::Withdraw { id, avatar } => {
+                return Ok(json!(self.cluster.call(&id, Op::Withdraw { avatar })? == Reply::Count(1)));
             }
             Step::Failed { id } => {
                 if let Reply::Failed(list) = self.cluster.call(&id, Op::Failed(FailedOp::List))? {

@@ -119,6 +119,7 @@ local CALLS: { [string]: { string } } = {
     get = { "id" },
     write = { "id", "change" },
     transfer = { "transfer" },
+    withdraw = { "id", "avatar" },
     store = { "id", "name" },
     failed = { "id" },
     retry_failed = { "id", "number" },

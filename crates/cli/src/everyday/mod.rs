@@ -57,6 +57,8 @@ pub enum Command {
     Transfer(With<objects::Transfer>),
     /// Print where an avatar is, or log it in, hand it over or log it out
     Avatar(With<avatars::Args>),
+    /// End an avatar's standing offer at an object
+    Withdraw(With<objects::Withdraw>),
     /// Remove an object
     Delete(With<objects::Delete>),
     /// Print the ids of a region's objects
@@ -217,6 +219,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::Write(with) => with.change(|it| &it.target.once, objects::write),
         Command::Transfer(with) => with.change(|it| &it.target.once, objects::transfer),
         Command::Avatar(with) => with.change(|it| &it.once, avatars::run),
+        Command::Withdraw(with) => with.change(|it| &it.target.once, objects::withdraw),
         Command::Delete(with) => with.change(|it| &it.target.once, objects::delete),
         Command::List(with) => with.run(objects::list),
         Command::Transfers(with) => with.run(objects::transfers),

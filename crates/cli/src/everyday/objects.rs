@@ -74,6 +74,8 @@ impl Target {
             Reply::Transferred { from_version, to_version } => {
                 common.answer(json!({ "from_version": from_version, "to_version": to_version }), "transferred");
             }
+            Reply::Count(0) => common.answer(json!({ "withdrawn": false }), "no offer stood"),
+            Reply::Count(_) => common.answer(json!({ "withdrawn": true }), "withdrawn"),
             other => anyhow::bail!("unexpected answer {other:?}"),
         }
         Ok(())
@@ -113,6 +115,7 @@ pub async fn spawn(args: Spawn, common: &Common) -> anyhow::Result<()> {
   lanternfall send gate:door touch --avatar ada
   lanternfall send market:stall buy --avatar ada --give coins=10 --want apple=1
   lanternfall send hall:auction bid '{"coins": 30}' --avatar bo --give coins=30"#)]
+#[command(group = clap::ArgGroup::new("offer").args(["give", "lasts_ms"]).multiple(true))]
 pub struct Send {
     #[command(flatten)]
     pub(super) target: Target,
@@ -131,14 +134,31 @@ pub struct Send {
     #[arg(long, value_name = "ITEM=N", value_parser = parse_count, requires = "avatar")]
     give: Vec<Count>,
     /// What the offer needs in return; may be repeated
-    #[arg(long, value_name = "ITEM=N", value_parser = parse_count, requires = "give")]
+    #[arg(long, value_name = "ITEM=N", value_parser = parse_count, requires = "offer")]
     want: Vec<Count>,
+    /// Let the offer stand at the object for this long, for one trade by any of its handlers
+    #[arg(long, value_name = "MS", requires = "avatar")]
+    lasts_ms: Option<u32>,
 }
 
 pub async fn send(args: Send, common: &Common) -> anyhow::Result<()> {
-    let Send { target, event, args, avatar, stay, give, want } = args;
-    let offer = (!give.is_empty()).then(|| Offer::new(items(&give), items(&want)));
+    let Send { target, event, args, avatar, stay, give, want, lasts_ms } = args;
+    let offer =
+        (!give.is_empty() || lasts_ms.is_some()).then(|| Offer { lasts_ms, ..Offer::new(items(&give), items(&want)) });
     target.change_in_stay(Op::Event { name: event, args: args.unwrap_or_default(), avatar, offer }, stay, common).await
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  lanternfall withdraw fair:window ada")]
+pub struct Withdraw {
+    #[command(flatten)]
+    pub(super) target: Target,
+    /// The avatar who made the offer
+    avatar: Name,
+}
+
+pub async fn withdraw(args: Withdraw, common: &Common) -> anyhow::Result<()> {
+    args.target.change(Op::Withdraw { avatar: args.avatar }, common).await
 }
 
 #[derive(clap::Args)]

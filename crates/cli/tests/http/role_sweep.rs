@@ -97,6 +97,9 @@ fn requests((role, name): (&str, &str), (id, creator): (&str, &str)) -> Vec<Requ
         let op = Op::Event { name: handler.into(), args: Packed::NIL, avatar, offer };
         add(is_allowed, &format!("POST @/events/{handler}"), body, op);
     }
+    for (is_allowed, avatar) in [(speaks, "ann"), (is_operator, "r:bank")] {
+        add(is_allowed, &format!("DELETE @/offers/{avatar}"), none(), Op::Withdraw { avatar: avatar.into() });
+    }
     for (is_allowed, body) in [
         (writes, json!({ "set": { "x": 1 } })),
         (writes, json!({ "add": { "x": 1 } })),

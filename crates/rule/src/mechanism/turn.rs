@@ -286,6 +286,7 @@ impl Turn<'_> {
         let answer = memo.filter(|memo| !memo.is_spoilt && is_same(&memo.inputs)).and_then(|memo| memo.version);
         let has_asked = memo.is_some();
         let has_offer = run.changes.fields[OFFER].unwrap_or(self.owner.fields[OFFER]) != 0;
+        let skips_check = *has_vote && self.holds && mistake == Mistake::HolderChecksItsOfferOnce;
         run.used = run.used.with(Footprint::of(op, mistake));
         let (input, value) = match op {
             Op::View(other) if self.owner.replicas[other] < self.owner.floors[other] => {
@@ -301,7 +302,7 @@ impl Turn<'_> {
                 (version as i8, self.pictures[other][version as usize])
             }
             // A withdrawal passes a holder, whose turn does not run again. So the offer is checked again with the vote.
-            Op::Redeem if !has_offer && !(*has_vote && self.holds && mistake == Mistake::HolderChecksItsOfferOnce) => {
+            Op::Redeem if !has_offer && !skips_check => {
                 *has_vote = false;
                 (DENIED, DENIED)
             }

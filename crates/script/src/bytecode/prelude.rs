@@ -378,6 +378,6 @@ impl<'a> Walk<'a> {
             Held::Value(Value::Nil) => DEFAULT_TIMEOUT_MS,
             ms => ms.number().filter(|ms| *ms > 0.0 && *ms <= TIMEOUT_MS.into())?.ceil() as u32,
         };
-        Some(Call::Trade { legs, timeout_ms })
+        Some(Call::Trade { legs, may_have_drawn: false, timeout_ms })
     }
 }

@@ -16,6 +16,7 @@ macro_rules! require {
 mod access;
 mod age;
 mod backups;
+pub mod deals;
 mod emits;
 mod errors;
 mod follows;
@@ -53,7 +54,7 @@ use crate::history::History;
 pub type Verdict = Result<(), String>;
 type Checker = fn(&History) -> Verdict;
 
-/// Those that read a finished history. `saved`, `phase` and `progress` judge while the run goes on, and `stores` and `messages` read their own objects.
+/// Those that read a finished history. `saved`, `phase` and `progress` judge while the run goes on, and `stores`, `deals` and `messages` read their own objects.
 pub const CHECKERS: [(&str, Checker); 25] = [
     ("survival", survival::check),
     ("once", once::check),

@@ -5,6 +5,7 @@
 //! therefore says exactly which steps it holds, and how many times.
 
 mod duel;
+pub mod fair;
 mod flood;
 mod generate;
 pub mod market;

@@ -1,7 +1,7 @@
 //! Objects' stores. One exists while it has a key.
 
 use super::Ledger;
-use lanternfall_model::stores::{Found, Store, StoreQuery};
+use lanternfall_model::stores::{Found, OFFERS, Store, StoreQuery};
 use lanternfall_model::{Name, Packed};
 use std::collections::BTreeMap;
 
@@ -18,6 +18,11 @@ fn bytes(stores: &Stores) -> usize {
 impl Ledger {
     pub(crate) fn store_of(&self, id: &Name, name: &Name) -> Option<&Store> {
         self.stores.get(id)?.get(name)
+    }
+
+    /// Those that the object's script has made.
+    pub(crate) fn named_stores(&self, id: &Name) -> impl Iterator<Item = (&Name, &Store)> {
+        self.stores.get(id).into_iter().flatten().filter(|(name, _)| **name != OFFERS)
     }
 
     pub(crate) fn read_store(&self, id: &Name, name: &Name, query: &StoreQuery) -> Found {

@@ -105,6 +105,7 @@ impl Owner {
         self.readers.audiences.expire(cx.link.now);
         self.front.addressed.age();
         self.sweep_lines(cx);
+        self.sweep_offers(cx);
         self.advance_upgrades(cx);
         self.tidy_lanes();
         self.forget_old_orphans();

@@ -17,8 +17,7 @@ impl Owner {
 
     pub(super) fn list_stores(&self, id: &Name, caller: &Caller) -> Outcome {
         let (version, is_own) = self.open_stores(id, caller)?;
-        let stores = self.books.stores.get(id).into_iter().flatten();
-        let stores = stores.filter(|(name, _)| is_own || !is_private(name.as_bytes()));
+        let stores = self.books.named_stores(id).filter(|(name, _)| is_own || !is_private(name.as_bytes()));
         let sizes = stores.map(|(name, store)| (name, if is_own { store.len() } else { store.public_len() }));
         let sizes: Vec<_> = sizes
             .filter(|(_, size)| *size > 0)

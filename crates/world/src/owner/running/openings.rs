@@ -27,7 +27,8 @@ impl Owner {
         cx.link.counters.handlers_run += 1;
         cx.usage.scripts[self.code.scripts.kinds[handler.start.kind as usize].usage].handlers += 1;
         let cost = self.do_piece(&mut handler, |owner, handler| {
-            let waits = handler.start.event.offer.is_some() && owner.trade_ahead(handler, engine, cx);
+            let has_own_offer = handler.start.event.offer.as_ref().is_some_and(|offer| offer.lasts_ms.is_none());
+            let waits = has_own_offer && owner.trade_ahead(handler, engine, cx);
             if !waits {
                 owner.first_turn(handler, engine, cx);
             }
@@ -46,6 +47,11 @@ impl Owner {
             return;
         }
         let (mut host, script, event) = self.host(handler, actions, cx);
+        if let Some(lasts_ms) = event.offer.as_ref().and_then(|offer| offer.lasts_ms)
+            && let Err(error) = host.place_offer(lasts_ms)
+        {
+            return self.fail(handler, error, None, cx);
+        }
         let turn = engine.start(script, event, &mut host);
         self.close_turn(handler, turn, actions, engine, cx);
     }
@@ -93,7 +99,8 @@ impl Owner {
         }
         let (is_early, offer_used) =
             (paused.is_some() && is_trade && handler.is_reading(), handler.progress.offer_used);
-        let mut taken = (!is_early).then(|| self.take_answer(handler, ticket, is_private, cx)).flatten();
+        let unsaved = paused.as_ref().map_or(&[][..], |actions| &actions.calls);
+        let mut taken = (!is_early).then(|| self.take_answer(handler, ticket, is_private, unsaved, cx)).flatten();
         if handler.may_stall() && paused.is_none() {
             taken = taken.and_then(|taken| self.unless_stalling(handler, &frame, taken, engine, cx));
         }
@@ -117,8 +124,9 @@ impl Owner {
         }
         let (is_opening, has_recorded, is_rest) = (paused.is_none(), self.books.revision != before, wait.is_rest);
         let mut actions = paused.unwrap_or_else(|| Self::next_turn(handler, &frame));
-        if handler.recall.trade.is_some() {
+        if let Some(trade) = handler.recall.trade {
             actions.waiting = Waiting::AlwaysEnds;
+            self.use_up_offers(trade, &mut actions);
         }
         actions.has_let_go |= is_opening && handler.is_declared();
         actions.began_with_receipt = is_last_receipt;

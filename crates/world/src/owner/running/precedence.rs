@@ -37,7 +37,11 @@ impl Handler {
     }
 
     fn bar(&self) -> Bar {
-        if self.is_send() { Bar::Send } else { Bar::Handler }
+        match &self.start.event.offer {
+            Some(offer) if offer.lasts_ms.is_some() => Bar::Offer,
+            _ if self.is_send() => Bar::Send,
+            _ => Bar::Handler,
+        }
     }
 
     /// A try after a failed one is in no lane, and a call that is not declared has had its wait before it started.
@@ -102,7 +106,8 @@ impl Owner {
             }
         }
         // A send counts as received once it starts. This one may yet fail, and the next must then be logged behind it.
-        if handler.is_send() {
+        // Likewise, a withdrawal must find the offer that was sent before it.
+        if handler.bar() != Bar::Handler {
             self.keep_place(handler);
         }
     }

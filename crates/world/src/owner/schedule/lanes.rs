@@ -6,7 +6,7 @@
 //! | The lane of | Holds |
 //! |---|---|
 //! | A client | Its writes, burns and deletes that wait, and its events that wait for a sharer |
-//! | One of that client's avatars | That avatar's events |
+//! | One of that client's avatars | That avatar's events and withdrawals |
 //! | Another object | Its sends, writes and declared calls |
 //! | The object's timers | Their runs, as they fell due |
 //!
@@ -48,6 +48,8 @@ pub enum Bar {
     Send,
     /// An event that waits for a sharer. Other events pass it, or two that name one key would stop all the rest.
     Clash,
+    /// A handler whose offer has yet to stand. Only this one holds up its avatar's withdrawal.
+    Offer,
 }
 
 #[derive(Default)]
@@ -81,7 +83,7 @@ struct Barred {
     /// Of its object.
     creator: Name,
     /// How many there are of each `Bar`. There is none between one's end and the next one's start.
-    bars: [usize; 4],
+    bars: [usize; 5],
     since_ms: u64,
     /// How many have gone on since its last bar was lifted. All but the one that set the next took no time.
     passed: usize,
@@ -102,7 +104,7 @@ impl Barred {
     }
 
     fn is_clear(&self) -> bool {
-        self.bars == [0; 4]
+        self.bars == [0; 5]
     }
 }
 
@@ -177,6 +179,11 @@ impl Owner {
                 let of_avatar = avatar.as_ref().map(|it| lanes.id(&job.object, Source::Avatar(job.origin.session, it)));
                 let of_client = lanes.id(&job.object, client);
                 self.if_barred(of_client, Some(Bar::Clash)).or_else(|| self.if_barred(of_avatar?, None))
+            }
+            (client, Op::Withdraw { avatar }) => {
+                let [of_client, of_avatar] =
+                    [client, Source::Avatar(job.origin.session, avatar)].map(|source| lanes.id(&job.object, source));
+                self.if_barred(of_client, Some(Bar::Clash)).or_else(|| self.if_barred(of_avatar, Some(Bar::Handler)))
             }
             (client, _) => self.if_barred(lanes.id(&job.object, client), None),
         }

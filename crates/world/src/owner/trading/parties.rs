@@ -11,6 +11,7 @@
 //! failed server, does not keep taking the others' items.
 
 use crate::context::Link;
+use crate::owner::trading::offers::Consent;
 use crate::resends::Sent;
 use crate::{PeerMessage, Prepare, TradeId};
 use lanternfall_model::{Items, Name, ShardId};
@@ -39,6 +40,7 @@ pub enum Stage {
 
 pub struct Party {
     pub prepare: Prepare,
+    pub consent: Consent,
     pub stage: Stage,
     /// Where its last `Prepare` went, and when.
     sent: Option<(ShardId, Sent)>,
@@ -47,7 +49,7 @@ pub struct Party {
 impl Party {
     #[inline]
     pub fn new(prepare: Prepare) -> Party {
-        Party { prepare, stage: Stage::Unasked, sent: None }
+        Party { prepare, consent: Consent::Given, stage: Stage::Unasked, sent: None }
     }
 
     #[inline]

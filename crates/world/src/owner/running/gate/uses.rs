@@ -6,6 +6,7 @@ use crate::owner::running::turn::Actions;
 use crate::owner::trading::trades::Trades;
 use crate::owner::triggers::listens::listen_of;
 use crate::owner::triggers::timers::timer_of;
+use lanternfall_model::stores::OFFERS;
 use lanternfall_model::{Items, Legs, Name, Packed, handler_of, is_unnamed_timer_of};
 use lanternfall_script::{self as script, Access, Call, Looks, Reach};
 
@@ -72,7 +73,10 @@ fn add_reads(used: &mut Footprint, looks: Looks, actions: &Actions) {
     // A passer's trade could change what the turn has counted of another object, too.
     let counted = (actions.items.is_some() || (actions.has_counted && !actions.has_let_go)).then_some(Part::Items);
     let spawned = actions.has_failed_spawn.then_some(Part::Spawns);
-    fields.chain(stored).chain(lacked).chain(counted).chain(spawned).for_each(|part| used.add(part, Mode::Reads));
+    let offers = actions.has_read_offers.then_some(Part::Store(OFFERS));
+    for part in fields.chain(stored).chain(lacked).chain(counted).chain(spawned).chain(offers) {
+        used.add(part, Mode::Reads);
+    }
 }
 
 fn add_action(used: &mut Footprint, call: &Call, own: &Name) {
