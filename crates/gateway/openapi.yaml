@@ -470,7 +470,7 @@ paths:
   /v1/regions/{region}/watch:
     get:
       operationId: watchRegion
-      summary: Follow all of a region's objects on one stream.
+      summary: Follow a region's objects on one stream. All but creators also get its avatars and their attachments.
       parameters: [$ref: "#/components/parameters/region", $ref: "#/components/parameters/timeout"]
       responses:
         "200":

@@ -1,12 +1,14 @@
 //! The names under which listens, replies and addressed emits are kept, and a creator's feed.
 //!
-//! None of them has a record of its own. A listen is a watch on a *topic*, a reply is a timer, a feed is a store, and the
-//! rest are letters whose handlers' names end in a *purpose*. So they go through failovers, splits and backups as those do.
+//! None of them has a record of its own. A listen is a watch on a *topic*, a reply is a timer, a feed or a roster is a store,
+//! and the rest are letters whose handlers' names end in a *purpose*. So they go through failovers, splits and backups as
+//! those do.
 
 use crate::{Error, Name, Packed, check_id, check_name, format_name, handler_of};
 use serde::{Deserialize, Serialize};
 
 const FEED_PREFIX: &str = "$feed/";
+const ROSTER_SUFFIX: &str = ":$avatars";
 
 /// One object's emits of one name.
 pub fn topic(id: &str, emit: &str) -> Name {
@@ -40,6 +42,8 @@ pub enum Purpose<'a> {
     ToAvatar,
     /// The same, on its way from there to the avatar's region.
     ToRegion,
+    /// Tells a region's roster that the sender has come or gone.
+    Roster,
 }
 
 impl<'a> Purpose<'a> {
@@ -49,6 +53,7 @@ impl<'a> Purpose<'a> {
             Purpose::Keep => format_name!("{name}#keep"),
             Purpose::ToAvatar => format_name!("{name}#to"),
             Purpose::ToRegion => format_name!("{name}#on"),
+            Purpose::Roster => format_name!("{name}#roster"),
         }
     }
 
@@ -60,6 +65,7 @@ impl<'a> Purpose<'a> {
             "keep" => Purpose::Keep,
             "to" => Purpose::ToAvatar,
             "on" => Purpose::ToRegion,
+            "roster" => Purpose::Roster,
             _ => Purpose::Ask(mark.strip_prefix("ask/")?),
         };
         Some((name, purpose))
@@ -75,9 +81,22 @@ pub fn creator_of_feed(id: &str) -> Option<&str> {
     id.strip_prefix(FEED_PREFIX)
 }
 
+/// The object whose store lists the avatars that are placed in the region.
+pub fn roster_id(region: &str) -> Name {
+    format_name!("{region}{ROSTER_SUFFIX}")
+}
+
+#[inline]
+pub fn region_of_roster(id: &str) -> Option<&str> {
+    id.strip_suffix(ROSTER_SUFFIX)
+}
+
 /// As `check_id`, for the ids that a backup's objects may have.
 pub fn check_stored_id(id: &str) -> Result<(), Error> {
-    creator_of_feed(id).map_or_else(|| check_id(id), |creator| check_name("creator", creator))
+    match creator_of_feed(id) {
+        Some(creator) => check_name("creator", creator),
+        None => check_id(region_of_roster(id).unwrap_or(id)),
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

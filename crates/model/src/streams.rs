@@ -46,8 +46,10 @@ pub enum News {
     Paused,
     /// The round has shown every object, and no emit is dropped from here on.
     Synced,
-    /// The avatars that the region's newest frame lists, in order.
+    /// The avatars that are placed in the region, in order.
     Avatars(Vec<Name>),
+    Came(Name),
+    Went(Name),
     /// The part's avatar is not in the region. If it comes, the round begins again.
     Away,
     Refused(Error),

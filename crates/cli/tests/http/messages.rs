@@ -1,7 +1,9 @@
-//! A creator's feed, and emits for one avatar.
+//! A crowd of listeners, a creator's feed, and emits for one avatar.
 
-use crate::cluster::{Cluster, lanternfall, wait_for};
+use crate::cluster::{Cluster, PATIENCE, lanternfall, wait_for};
 use crate::world::{self, Visitor};
+use lanternfall_client::Client;
+use lanternfall_model::protocol::Create;
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -144,4 +146,61 @@ fn an_emit_for_an_avatar_reaches_only_the_game_server_that_has_it() {
     for events in [&mut fair, &mut pier, &mut overheard, &mut by_id] {
         assert!(!events.names_until(|data| data["state"]["says"] == "closed").contains(&"emit".into()));
     }
+}
+
+const FAN: &str = r#"
+local fan = {}
+function fan._init(self)
+    self.state.heard = ""
+    world.listen("stage:crier", "news", "_hear")
+end
+function fan._hear(self, event)
+    self.state.heard ..= event.args.data
+end
+function fan._missed(self)
+    self.state.heard ..= "?"
+end
+return fan
+"#;
+
+/// `LANTERNFALL_FANS` sets the size of the crowd.
+#[test]
+fn a_concerts_listeners_hear_every_announcement_in_order_and_are_told_of_a_failover() {
+    let mut cluster = world::start();
+    cluster.ok(1, "PUT", "/v1/scripts/crier", include_str!("../../../../examples/crier.luau"));
+    cluster.ok(1, "PUT", "/v1/scripts/fan", FAN);
+    cluster.ok(1, "PUT", "/v1/objects/stage:crier", json!({ "script": "crier" }));
+    let count = std::env::var("LANTERNFALL_FANS").map_or(2_000, |count| count.parse().unwrap());
+    let fans = Vec::from_iter((0..count).map(|number: usize| format!("row{}:fan{number}", number / 5)));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let client = runtime.block_on(Client::connect(&cluster.file)).unwrap().with_timeout(PATIENCE);
+    for row in fans.chunks(500) {
+        let made = row.iter().map(|id| client.create(id, Create { script: Some("fan".into()), ..Create::default() }));
+        Vec::from_iter(made).into_iter().for_each(|made| _ = runtime.block_on(made).unwrap());
+    }
+    let await_all = |has_heard: &dyn Fn(&str) -> bool| {
+        for row in fans.chunks(500) {
+            wait_for("a row to hear", || {
+                let reads = Vec::from_iter(row.iter().map(|id| client.get(id)));
+                let mut states = reads.into_iter().map(|read| runtime.block_on(read).map(|it| it.state.to_json()));
+                states
+                    .all(|state| state.is_ok_and(|state| state["heard"].as_str().is_some_and(has_heard)))
+                    .then_some(())
+            });
+        }
+    };
+    let owner = cluster.owner(1, "stage:crier");
+    let node = cluster.ids().into_iter().find(|node| *node != owner).unwrap();
+    let announce = |cluster: &Cluster, letters: &str| {
+        for letter in letters.chars() {
+            cluster.ok(node, "POST", "/v1/objects/stage:crier/events/announce", json!({ "args": letter }));
+        }
+    };
+    await_all(&|heard| heard.is_empty());
+    announce(&cluster, "abcdefghij");
+    await_all(&|heard| heard == "abcdefghij");
+    cluster.kill(owner);
+    await_all(&|heard| heard.ends_with('?'));
+    announce(&cluster, "klmnopqrst");
+    await_all(&|heard| heard.replace('?', "") == "abcdefghijklmnopqrst");
 }

@@ -7,7 +7,7 @@ use super::outbox::Outbox;
 use super::{Event, Session};
 use lanternfall_model::protocol::{ObjectView, ToNode};
 use lanternfall_model::streams::{self, Ask, Emit, News, Round, check_region};
-use lanternfall_model::{Error, Map, Micros, Name, NodeId, Principal, Route, ShardId};
+use lanternfall_model::{Error, Map, Micros, Name, NodeId, Principal, Route, ShardId, limits};
 use std::collections::{BTreeMap, VecDeque};
 
 #[derive(Clone, Debug, PartialEq)]
@@ -125,7 +125,9 @@ impl Part {
                 events.push_back(self.event(RegionUpdate::Synced { region: self.wanted.region.clone() }));
             }
             News::Away => self.delete_if(|_| true, events),
-            News::Paused | News::Avatars(_) | News::Refused(_) => unreachable!("these are for the session"),
+            News::Paused | News::Avatars(_) | News::Came(_) | News::Went(_) | News::Refused(_) => {
+                unreachable!("these are for the session")
+            }
         }
     }
 }
@@ -262,6 +264,8 @@ impl Session {
         match news {
             News::Paused => self.outbox.put(from, &ToNode::Stream(round, Ask::GoOn)),
             News::Avatars(avatars) => self.set_avatars(now, tag, avatars),
+            News::Came(avatar) => self.add_avatar(now, tag, avatar),
+            News::Went(avatar) => self.remove_avatar(tag, &avatar),
             News::Refused(error) => self.refuse_region(tag, error),
             news => part.hear(news, &mut self.events),
         }
@@ -273,14 +277,26 @@ impl Session {
         self.events.push_back(Event::Region { tag, update: Err(error) });
     }
 
-    fn set_avatars(&mut self, now: Micros, tag: u64, mut avatars: Vec<Name>) {
-        let Stream { region, parts, .. } = self.streams.by_tag.get_mut(&tag).expect("only a stream has parts");
-        let left = Vec::from_iter(parts.extract_if(.., |own, _| own != region && avatars.binary_search(own).is_err()));
-        avatars.retain(|avatar| !parts.contains_key(avatar));
-        self.streams.part_count -= left.len();
-        for (avatar, number) in left {
-            self.remove_part(&avatar, number).hear(News::Away, &mut self.events);
+    fn set_avatars(&mut self, now: Micros, tag: u64, avatars: Vec<Name>) {
+        let known = self.streams.by_tag[&tag].parts.keys();
+        for avatar in Vec::from_iter(known.filter(|known| avatars.binary_search(known).is_err()).cloned()) {
+            self.remove_avatar(tag, &avatar);
         }
-        avatars.into_iter().for_each(|avatar| self.add_part(now, tag, avatar));
+        avatars.into_iter().for_each(|avatar| self.add_avatar(now, tag, avatar));
+    }
+
+    fn add_avatar(&mut self, now: Micros, tag: u64, avatar: Name) {
+        let parts = &self.streams.by_tag[&tag].parts;
+        if !parts.contains_key(&avatar) && parts.len() <= limits::AVATARS_PER_STREAM {
+            self.add_part(now, tag, avatar);
+        }
+    }
+
+    /// An avatar with the region's own name is in the region's part, wherever it is placed.
+    fn remove_avatar(&mut self, tag: u64, avatar: &Name) {
+        let stream = self.streams.by_tag.get_mut(&tag).filter(|stream| stream.region != *avatar);
+        let Some(number) = stream.and_then(|stream| stream.parts.remove(avatar)) else { return };
+        self.streams.part_count -= 1;
+        self.remove_part(avatar, number).hear(News::Away, &mut self.events);
     }
 }

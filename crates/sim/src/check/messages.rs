@@ -4,8 +4,8 @@
 //!   acknowledged, or has a gap in that cry's place.
 //! - Every question gets one reply, which has the result if the answer stands, unless it is a timeout.
 //! - The feed has every cry once, in order, under numbers with no gap.
-//! - A stream spawns an object before it shows it, ends with the region as it is, and from each `Synced` has every cry
-//!   until a `Missed`.
+//! - A stream spawns an object before it shows it, ends with the region and its avatars as they are, and from each
+//!   `Synced` has every cry until a `Missed`.
 //! - Whispers reach only the streams of their avatar's region, and no creator's. They come in order and at most once, and
 //!   all that were asked for since a stream was last synced.
 //! - On the healed world, every listener and stream gets one more cry, with no gap.
@@ -78,7 +78,7 @@ pub fn check(squares: &Squares, cluster: &mut Cluster, plan: &Plan, is_restored:
         check_feed(squares, cluster, &records)?;
         for &client in squares.followers.iter().filter(|_| !is_restored) {
             for (tag, crier) in (0..).zip(squares.criers()) {
-                check_stream(cluster, (client, tag), crier)
+                check_stream(squares, cluster, (client, tag), crier)
                     .and_then(|()| check_whispers(squares, cluster, (client, tag)))
                     .map_err(|fault| format!("client {client}'s stream of {} {fault}", region_of(crier)))?;
             }
@@ -221,7 +221,12 @@ impl Reader {
     }
 }
 
-fn check_stream(cluster: &mut Cluster, (client, own_tag): (ClientIndex, u64), crier: &Name) -> Verdict {
+fn check_stream(
+    squares: &Squares,
+    cluster: &mut Cluster,
+    (client, own_tag): (ClientIndex, u64),
+    crier: &Name,
+) -> Verdict {
     let mut reader = Reader::default();
     for (_, event) in cluster.followed(client) {
         match event {
@@ -231,9 +236,17 @@ fn check_stream(cluster: &mut Cluster, (client, own_tag): (ClientIndex, u64), cr
         }
     }
     let list = Op::List { after: Name::default(), limit: limits::LIST_PAGE as u32 };
-    let Reply::Ids(ids) = cluster.call(region_of(crier), list).map_err(failed)? else {
+    let Reply::Ids(mut ids) = cluster.call(region_of(crier), list).map_err(failed)? else {
         return Err("cannot be compared with a listing".into());
     };
+    for belongings in [std::slice::from_ref(&squares.guest), &squares.rover] {
+        let stay = cluster.call(&belongings[0], Op::Stay).map_err(failed)?;
+        let is_there = matches!(stay, Reply::Stay(Some(stay)) if stay.region == region_of(crier));
+        if is_there && cluster.holder(client).role != Role::Creator {
+            ids.extend_from_slice(belongings);
+        }
+    }
+    ids.sort();
     let objects = ids.iter().map(|id| cluster.get(id)).collect::<Result<Vec<_>, _>>().map_err(failed)?;
     let brief = |view: &ObjectView| (view.id.clone(), view.version, view.state.clone());
     let (shown, there) =

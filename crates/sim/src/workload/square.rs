@@ -6,10 +6,10 @@ use crate::faults::Faults;
 use crate::scenario::Scenario;
 use fastrand::Rng;
 use lanternfall_client::Call;
-use lanternfall_model::messages::creator_of_feed;
+use lanternfall_model::messages::{creator_of_feed, region_of_roster};
 use lanternfall_model::presence::Placing;
-use lanternfall_model::protocol::Op;
-use lanternfall_model::{Error, MS, Name, Principal, Role, format_name, region_of};
+use lanternfall_model::protocol::{Op, Write};
+use lanternfall_model::{Error, MS, Name, Packed, Principal, Role, format_name, region_of};
 use serde_json::json;
 use std::{cell::RefCell, rc::Rc};
 
@@ -31,13 +31,15 @@ pub struct Squares {
     pub ids: Vec<Name>,
     /// An avatar that stays in the first crier's region, and to whom both whisper.
     pub guest: Name,
+    /// An avatar that goes from square to square, and its attachment.
+    pub rover: [Name; 2],
     pub sent: Rc<RefCell<Vec<Sent>>>,
     /// Each follows every crier's region, under the crier's place in `ids`.
     pub followers: Vec<ClientIndex>,
 }
 
 pub fn has(id: &str) -> bool {
-    id.starts_with(ID_START) || creator_of_feed(id).is_some()
+    id.starts_with(ID_START) || creator_of_feed(id).or(region_of_roster(id)).is_some()
 }
 
 impl Squares {
@@ -55,13 +57,14 @@ impl Squares {
         let ends = ["a:crier", "b:crier", "a:bench", "c:bench", "c:porch", "d:bench"];
         let ids = ends.map(|end| format_name!("{ID_START}{}{end}", scenario.seed % 100)).to_vec();
         let guest = format_name!("{ID_START}{}-guest", scenario.seed % 100);
-        for id in ids.iter().chain([&guest]) {
+        let rover = ["", ":hat"].map(|end| format_name!("{ID_START}{}-rover{end}", scenario.seed % 100));
+        for id in ids.iter().chain([&guest]).chain(&rover) {
             cluster.run_for(250 * MS);
             cluster.call(id, create_op(Some("square"), json!({ "cried": 0, "guest": guest }), &[]))?;
         }
         cluster.run_for(250 * MS);
         cluster.call(&guest, Op::Place(Box::new(Placing { region: Some(region_of(&ids[0]).into()), from: None })))?;
-        Ok(Squares { ids, guest, ..Squares::default() })
+        Ok(Squares { ids, guest, rover, ..Squares::default() })
     }
 
     pub fn plan(&mut self, scenario: &Scenario, faults: &mut Faults, cluster: &mut Cluster) {
@@ -73,6 +76,7 @@ impl Squares {
         self.followers =
             vec![clients[0], clients[1], cluster.add_client(Principal::new(Role::Creator, "nosy".into()), false)];
         self.plan_streams(scenario, faults, cluster, &mut rng);
+        self.plan_rover(scenario, faults, cluster, &mut rng);
         for burst in 0..11 {
             let start = cluster.now() + if burst == 0 { 0 } else { rng.u64(..=scenario.storm) };
             for number in 0..6 {
@@ -91,6 +95,20 @@ impl Squares {
                 faults.at(start + rng.u64(..20 * MS), move |_, cluster| {
                     sent.borrow_mut().push(Sent { request: cluster.submit(client, call), handler, other });
                 });
+            }
+        }
+    }
+
+    fn plan_rover(&self, scenario: &Scenario, faults: &mut Faults, cluster: &Cluster, rng: &mut Rng) {
+        for _ in 0..8 {
+            let region = self.criers().get(rng.usize(..=CRIERS)).map(|crier| region_of(crier).into());
+            let write = Write { add: Packed::map([("worn", Packed::number(1.0))]), ..Write::default() };
+            let (start, client) = (cluster.now() + rng.u64(..=scenario.storm), self.followers[rng.usize(..2)]);
+            for (id, op) in
+                self.rover.iter().zip([Op::Place(Box::new(Placing { region, from: None })), Op::Write(write)])
+            {
+                let call = Call::new(id.clone(), op).timeout_ms(10_000);
+                faults.at(start + rng.u64(..50 * MS), move |_, cluster| _ = cluster.submit(client, call));
             }
         }
     }

@@ -1,15 +1,18 @@
-//! What listens cost, how a feed makes room, and how a large region's stream begins.
+//! What listens cost, how a feed makes room, and how regions' streams begin.
 
 use lanternfall_client::session::{Event, RegionUpdate};
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::messages::feed_id;
-use lanternfall_model::protocol::{Op, Reply};
-use lanternfall_model::{Code, MS, OPERATOR, SECOND};
+use lanternfall_model::presence::{Placing, Regions};
+use lanternfall_model::protocol::{Op, Reply, ToClient, ToNode};
+use lanternfall_model::streams::{Ask, News, Part, Round};
+use lanternfall_model::{Code, MS, OPERATOR, Principal, Role, SECOND, wire};
 use lanternfall_sim::Cluster;
-use lanternfall_sim::cluster::{Setup, create_op};
+use lanternfall_sim::cluster::{Address, Setup, create_op};
 use lanternfall_world::{Listening, PeerMessage};
 use serde_json::json;
-use std::{cell::Cell, rc::Rc};
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 
 const FAN: &str = "
     return {
@@ -83,4 +86,34 @@ fn an_owner_shows_a_large_region_only_as_fast_as_its_client_reads() {
     cluster.run_for(SECOND);
     assert_eq!(cluster.followed(0).len(), 501);
     assert!(matches!(cluster.followed(0)[500].1, Event::Region { update: Ok(RegionUpdate::Synced { .. }), .. }));
+}
+
+#[test]
+fn a_game_server_that_asks_for_anothers_avatar_is_shown_nothing() {
+    let mut cluster = stage(Capacities::default());
+    cluster.create("ada", None, json!({}), &[]).unwrap();
+    cluster.call("ada", Op::Place(Box::new(Placing::to("south")))).unwrap();
+    let holder = Principal { regions: Regions::of(["north"]).unwrap(), ..Principal::new(Role::Game, "north".into()) };
+    let (client, heard) = (cluster.add_client(holder, false), Rc::new(RefCell::new(Vec::new())));
+    let (noted, reign) = (heard.clone(), Rc::new(Cell::new(0)));
+    let learnt = reign.clone();
+    cluster.observe(move |packet| {
+        for message in if packet.to == Address::Client(client) { packet.messages() } else { Vec::new() } {
+            match message {
+                ToClient::Owner { reign, .. } => learnt.set(reign),
+                ToClient::Stream(_, news) => noted.borrow_mut().push(news),
+                _ => {}
+            }
+        }
+    });
+    let (shard, owner) = (cluster.map().shard_of("ada").id, cluster.owner_of("ada").unwrap());
+    // The first only finds out the reign.
+    for (part, within) in (1..).zip([None, None, Some("south"), Some("north")]) {
+        let wanted =
+            Part { region: "ada".into(), within: within.map(Into::into), acting_for: Some(Principal::operator()) };
+        let ask = ToNode::Stream(Round { shard, part, number: 1 }, Ask::Begin(reign.get(), Box::new(wanted)));
+        cluster.send_raw(client, owner, wire::encode(&ask));
+        cluster.run_for(100 * MS);
+    }
+    assert!(matches!(heard.borrow()[..], [News::Refused(_), News::Refused(_), News::Away]), "{heard:?}");
 }

@@ -38,6 +38,8 @@ pub enum Outgoing {
         spell: u64,
         emit: Box<lanternfall_model::streams::Emit>,
     },
+    /// News of a region's avatars.
+    Roster(Name, Box<lanternfall_model::streams::News>),
     Read {
         handler: u64,
         ticket: Ticket,

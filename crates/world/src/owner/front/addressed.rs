@@ -1,4 +1,4 @@
-//! Emits that come as letters: for a creator's feed, and for one avatar.
+//! Letters that run no handler: emits for a creator's feed or for one avatar, and news for a roster.
 //!
 //! A feed is an object that no client can name, with one store. Its keys are the entries' numbers, so it needs no counter.
 //!
@@ -10,11 +10,11 @@ use crate::ledger::Effect;
 use crate::owner::Owner;
 use crate::owner::books::outputs::Outgoing;
 use crate::owner::schedule::queue::{Caller, Job};
-use lanternfall_model::messages::{FeedEntry, FeedPage, Purpose, creator_of_feed};
+use lanternfall_model::messages::{FeedEntry, FeedPage, Purpose, creator_of_feed, region_of_roster, roster_id};
 use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::stores::{Store, entry_bytes};
 use lanternfall_model::streams::Emit;
-use lanternfall_model::{Code, Error, Map, Name, OPERATOR, Packed, Value, format_name, limits};
+use lanternfall_model::{Code, Error, Map, Name, OPERATOR, Packed, Value, format_name, limits, region_of};
 
 const ENTRIES: Name = Name::new_static("_entries");
 /// A feed keeps this much even in a shard that is short of memory.
@@ -61,16 +61,16 @@ impl AddressedCounts {
 
 impl Job {
     #[inline]
-    pub fn is_emit(&self) -> bool {
+    pub fn has_purpose(&self) -> bool {
         self.is_send() && matches!(&self.op, Op::Event { name, .. } if Purpose::split(name).is_some())
     }
 }
 
 impl Owner {
     #[inline(never)]
-    pub(super) fn take_emit(&mut self, job: Job, cx: &mut Context) {
+    pub(super) fn take_for_purpose(&mut self, job: Job, cx: &mut Context) {
         let (Caller::Script { sender, .. }, Op::Event { name, args, .. }) = (&job.caller, &job.op) else {
-            unreachable!("an emit is a send")
+            unreachable!("only a send has such a purpose")
         };
         let outcome = match Purpose::split(name) {
             Some((_, Purpose::Keep)) if creator_of_feed(&job.object) == Some(&sender.creator) => {
@@ -78,11 +78,15 @@ impl Owner {
                 Ok(())
             }
             Some((_, Purpose::ToAvatar)) => self.pass_to_region(&job.object, &sender.creator, args, cx),
-            Some((_, Purpose::ToRegion)) => {
-                self.show_to_game_servers(&job.object, &sender.object, args);
+            Some((_, Purpose::Roster)) if region_of_roster(&job.object).is_some() => {
+                self.amend_roster(&job.object, &sender.object, args.clone(), cx);
                 Ok(())
             }
-            _ => Err(Code::Invalid.because("this letter is no emit")),
+            Some((_, Purpose::ToRegion)) => {
+                self.show_to_game_servers(&region_of(&job.object).into(), &sender.object, args);
+                Ok(())
+            }
+            _ => Err(Code::Invalid.because("this letter has come to the wrong object")),
         };
         self.answer_logged(job.origin, outcome.map(|()| Reply::Version(0)), cx);
         self.books.end_turns();
@@ -90,18 +94,18 @@ impl Owner {
 
     /// An avatar that is logged out has no one to show it to.
     fn pass_to_region(&mut self, avatar: &Name, creator: &Name, args: &Packed, cx: &mut Context) -> Result<(), Error> {
-        let Some(region) = self.books.stay_of(avatar).map(|stay| stay.region.clone()) else { return Ok(()) };
+        let Some(roster) = self.books.stay_of(avatar).map(|stay| roster_id(&stay.region)) else { return Ok(()) };
         let (FeedEntry { name, unix_ms, .. }, most) = (entry_of(0, args), limits::ADDRESSED_PER_SECOND);
         let count = self.front.addressed.0.entry((avatar.clone(), creator.clone(), unix_ms / 1_000)).or_default();
         count.emits += 1;
         if count.emits > most && creator != OPERATOR {
             return Err(Code::Limit.because(format!("a creator may send an avatar {most} emits a second")));
         }
-        self.check_outbox(creator, &region, &cx.link)?;
+        self.check_outbox(creator, &roster, &cx.link)?;
         self.check_reserve(creator, args.bytes().len())?;
         // A shard knows its sessions of letters by its kinds.
         self.kind(creator, &None, cx);
-        self.post_send((avatar.clone(), creator.clone()), region, Purpose::ToRegion.mark(&name), args.clone(), cx);
+        self.post_send((avatar.clone(), creator.clone()), roster, Purpose::ToRegion.mark(&name), args.clone(), cx);
         Ok(())
     }
 

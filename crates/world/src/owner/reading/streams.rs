@@ -12,6 +12,7 @@ use crate::context::{Context, Link};
 use crate::owner::books::Books;
 use crate::table::PARTS;
 use indexmap::IndexSet;
+use lanternfall_model::messages::region_of_roster;
 use lanternfall_model::protocol::ToClient;
 use lanternfall_model::streams::{Ask, Emit, News, Part, Round};
 use lanternfall_model::{Code, Error, Map, Micros, Name, Principal, Role, Seeded, Set, format_name, limits, region_of};
@@ -68,13 +69,17 @@ pub struct Streams {
     index: Index,
 }
 
+fn is_indexed(id: &str) -> bool {
+    id.contains(':') && region_of_roster(id).is_none()
+}
+
 impl Index {
     /// Does one step's share of the scan, and says whether it has ended.
     fn build(&mut self, books: &Books, cx: &mut Context) -> bool {
         let mut rows = 0;
         while self.parts < PARTS && rows < books.capacities.due_per_step {
             let ids = books.objects.iter_part(self.parts).map(|(id, _)| id).inspect(|_| rows += 1);
-            self.ids.extend(ids.filter(|id| id.contains(':')).cloned());
+            self.ids.extend(ids.filter(|id| is_indexed(id)).cloned());
             self.parts += 1;
         }
         cx.rows_walked += rows as u64;
@@ -93,6 +98,11 @@ impl Index {
 impl Stream {
     fn tell(&self, news: News, link: &mut Link) {
         link.send_to_client(self.client, &ToClient::Stream(self.round, news));
+    }
+
+    /// A region may have an avatar's name, and that avatar's server need not be the region's.
+    fn is_of_game_server(&self) -> bool {
+        self.holder.role != Role::Creator && self.within.is_none()
     }
 
     fn is_showing(&self) -> bool {
@@ -271,7 +281,7 @@ impl Streams {
         if self.index.parts == 0 {
             return;
         }
-        for id in books.changed_ids.iter().filter(|id| id.contains(':')) {
+        for id in books.changed_ids.iter().filter(|id| is_indexed(id)) {
             match books.objects.get(id) {
                 Some(_) => self.index.ids.insert(id.clone()),
                 None => self.index.ids.remove(id),
@@ -289,7 +299,7 @@ impl Streams {
     /// The object's saved view has changed.
     #[inline]
     pub fn mark(&mut self, id: &Name) {
-        if self.by_region.is_empty() {
+        if self.by_region.is_empty() || region_of_roster(id).is_some() {
             return;
         }
         self.for_each_of(region_of(id), |stream| {
@@ -300,12 +310,17 @@ impl Streams {
         });
     }
 
+    pub fn tell_game_servers(&mut self, region: &str, news: &News, link: &mut Link) {
+        self.for_each_of(region, |stream| {
+            if stream.is_of_game_server() {
+                stream.tell(news.clone(), link);
+            }
+        });
+    }
+
     pub fn send_emit(&mut self, region: &str, spell: u64, emit: &Emit, books: &Books, link: &mut Link) {
         self.for_each_of(region, |stream| {
-            let is_private = emit.to.is_some() && stream.holder.role == Role::Creator;
-            // A region may have an avatar's name, and that avatar's server need not be the region's.
-            let is_anothers = emit.to.is_some() && stream.within.is_some();
-            if spell < stream.spell || !stream.is_showing() || is_private || is_anothers {
+            if spell < stream.spell || !stream.is_showing() || (emit.to.is_some() && !stream.is_of_game_server()) {
                 return;
             }
             // The client should have the object, and the change that the emit speaks of.
@@ -328,8 +343,8 @@ impl Streams {
 
     fn serve_due(&mut self, books: &Books, confirmed_at: Micros, cx: &mut Context) -> bool {
         self.index_changed_ids(books);
-        let is_indexed = self.index.build(books, cx);
-        if !is_indexed {
+        let is_built = self.index.build(books, cx);
+        if !is_built {
             return true;
         }
         let link = &mut cx.link;
