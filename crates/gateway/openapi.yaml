@@ -526,6 +526,73 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Stay" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/regions/{region}/frames:
+    post:
+      operationId: sendFrame
+      summary: Give a region all its avatars' positions, which are not saved, and then run events at its objects.
+      parameters:
+        - $ref: "#/components/parameters/region"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/timeout"
+        - { name: first_try, in: query, description: As for one event., schema: { type: boolean, default: false } }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [number, positions]
+              properties:
+                number: { type: integer, minimum: 0, description: Rises with each frame. After a second with none it may begin again. }
+                positions: { $ref: "#/components/schemas/Positions" }
+                events:
+                  type: array
+                  maxItems: 1000
+                  items:
+                    type: object
+                    additionalProperties: false
+                    required: [object, name]
+                    properties:
+                      object: { type: string, description: An object of this region. }
+                      name: { type: string }
+                      avatar: { type: string }
+                      args: {}
+                      offer: { type: object, description: As for one event. }
+                      stay: { $ref: "#/components/schemas/StayNumber" }
+                      key: { type: string, description: "By default it is made from the request's key, and the event's place in the list." }
+      responses:
+        "200":
+          description: Each event's outcome, in order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results]
+                properties:
+                  positions_error: { $ref: "#/components/schemas/Error", description: A `conflict` if a later frame came first. }
+                  results:
+                    type: array
+                    items:
+                      oneOf:
+                        - { type: object, required: [result, version], properties: { result: {}, version: { type: integer } } }
+                        - { type: object, required: [error], properties: { error: { $ref: "#/components/schemas/Error" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/regions/{region}/frames/newest:
+    get:
+      operationId: getNewestFrame
+      summary: The region's newest positions, or `stale` if its owner has none. For operators and the region's game server.
+      parameters: [$ref: "#/components/parameters/region", $ref: "#/components/parameters/timeout"]
+      responses:
+        "200":
+          description: The frame, and the time since it reached the owner.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [number, age_ms, positions]
+                properties: { number: { type: integer }, age_ms: { type: integer }, positions: { $ref: "#/components/schemas/Positions" } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/regions/{region}/announce:
     post:
       operationId: announce
@@ -962,6 +1029,11 @@ components:
           minItems: 1
           items: { type: string }
           description: A game token then reaches only these regions, their avatars and those avatars' attachments. Each is a name, or a prefix and `*`.
+    Positions:
+      type: object
+      maxProperties: 5000
+      description: Each avatar's x, y and z, as 32-bit floats.
+      additionalProperties: { type: array, minItems: 3, maxItems: 3, items: { type: number } }
     StayNumber:
       type: integer
       description: >

@@ -45,6 +45,36 @@ class Offer:
 
 
 @dataclass(frozen=True)
+class Stay:
+    """One spell of an avatar in a region. A token with regions gives `number` with its writes, offers and handover."""
+
+    region: str
+    number: int
+
+
+@dataclass(frozen=True)
+class FrameEvent:
+    """An event for one of a frame's region's objects. The fields are as in `Client.send`."""
+
+    object: str
+    name: str
+    args: Any = None
+    avatar: str | None = None
+    offer: Offer | None = None
+    stay: int | None = None
+    key: str | None = None
+
+
+@dataclass(frozen=True)
+class Frame(_Answer):
+    """A region's positions, and the time since they reached its owner."""
+
+    number: int
+    age_ms: int
+    positions: dict[str, list[float]]
+
+
+@dataclass(frozen=True)
 class Object(_Answer):
     id: str
     script: str | None
@@ -61,6 +91,14 @@ class Reply(_Answer):
 
     result: Any
     version: int
+
+
+@dataclass(frozen=True)
+class FrameResults:
+    """Each event's outcome. If `is_late`, a later frame came first and the positions were dropped."""
+
+    results: list[Reply | LanternfallError]
+    is_late: bool
 
 
 @dataclass(frozen=True)

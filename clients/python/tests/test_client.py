@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.process import BaseProcess
 from typing import ClassVar
 
-from lanternfall import Client, Delete, Emit, LanternfallError, Missed, Offer, Spawn, Synced, View
+from lanternfall import Client, Delete, Emit, FrameEvent, LanternfallError, Missed, Offer, Spawn, Synced, View
 
 from .cluster import PROGRAM, REPOSITORY, Cluster, answer_losing_proxy, running_cluster
 
@@ -81,6 +81,23 @@ class HealthyCluster(unittest.TestCase):
         self.assertEqual(self.client.clear_failed("yard:depot", failed[0].number), 1)
         self.assertEqual(self.client.retry_failed("yard:depot"), 1)
         self.assertEqual((self.client.get("yard:depot").state, self.client.failed("yard:depot")), ({"n": 10}, []))
+
+    def test_a_game_server_buys_in_a_frame_only_until_it_hands_its_avatar_on(self) -> None:
+        stall, buyer = open_market(self.client, "pier")
+        stay = self.client.place(buyer, "pier", from_region=None)
+        assert stay is not None
+        token = self.client.make_token("game", "coast", regions=["pier"])
+        buy = FrameEvent(stall, "buy", avatar=buyer, offer=PRICE, stay=stay.number)
+        with Client.from_cluster_file(self.cluster.file, token=token, timeout_s=30) as coast:
+            self.assertEqual(coast.stay(buyer), stay)
+            first, again = (coast.frame("pier", 1, {buyer: (1, 2, 3)}, [buy], key="one") for _ in range(2))
+            self.assertEqual(first, again)
+            self.assertEqual(coast.newest_frame("pier").positions, {buyer: [1, 2, 3]})
+            coast.write(buyer, set={"wet": True}, stay=stay.number)
+            self.assertIsNone(coast.place(buyer, None, stay=stay.number))
+            [late] = coast.frame("pier", 2, {}, [buy]).results
+            self.assertEqual(isinstance(late, LanternfallError) and late.code, "denied")
+        self.assertEqual(self.client.get(buyer).items, {"coins": 9_990, "apple": 1})
 
     def test_a_loads_key_means_the_same_over_http(self) -> None:
         crates = [{"id": f"quay:crate{n}"} for n in range(5_002)]

@@ -65,10 +65,11 @@ function bodyOf(texts, values) {
 function eventForm(id) {
   const [name, avatar] = [input("Handler", "handler", { required: true }), input("Avatar", "avatar")];
   const [args, offer] = [input("Args", "args, as JSON"), input("Offer", 'offer: {"give": {"coins": 10}}')];
+  const stay = input("Stay", "the avatar's stay");
   const isCreator = holder().role === "creator";
   async function send() {
     if (isCreator && (avatar.value || offer.value)) throw new Error(`Nothing was sent. ${AVATAR_RULE}`);
-    const event = bodyOf({ avatar }, { args, offer });
+    const event = bodyOf({ avatar }, { args, offer, stay });
     const { answer, isEarlier } = await change("POST", url`/v1/objects/${id}/events/${name.value.trim()}`, event);
     return h(
       "div",
@@ -77,7 +78,8 @@ function eventForm(id) {
       isEarlier && note(EARLIER),
     );
   }
-  return form(send, name, avatar, args, offer, h("button", {}, "Send"), isCreator && note(AVATAR_RULE));
+  const fields = [name, avatar, args, offer, ...(holder().role === "game" ? [stay] : [])];
+  return form(send, ...fields, h("button", {}, "Send"), isCreator && note(AVATAR_RULE));
 }
 
 /** @param {string} id */
@@ -215,7 +217,7 @@ function inspect(signal, id, onLife) {
     const { role, name } = holder();
     const mayChange = role === "operator" || (role === "creator" && name === object?.creator);
     const hiddenLog = card("Log", null, note("Only the object's creator and operators can see this."));
-    const log = role !== "game" && (mayChange ? logCard(life, { object: id }) : hiddenLog);
+    const log = role !== "game" && role !== "login" && (mayChange ? logCard(life, { object: id }) : hiddenLog);
     fill(
       page,
       card(id, owner, body, mayChange && scriptForm(id)),

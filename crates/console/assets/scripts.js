@@ -67,7 +67,8 @@ async function listScripts(list) {
  */
 export function scriptsPage(signal, route) {
   const subject = route.replace(IN_USE, "");
-  if (holder().role === "game") return card("Scripts", null, note("Scripts need a creator's or an operator's token."));
+  const hasScripts = holder().role === "operator" || holder().role === "creator";
+  if (!hasScripts) return card("Scripts", null, note("Scripts need a creator's or an operator's token."));
   const [name, creator = holder().role === "operator" ? "operator" : holder().name] = subject.split("/").toReversed();
   const list = h("ul", { class: "list scripts" });
   void listScripts(list);

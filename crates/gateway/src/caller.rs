@@ -32,7 +32,7 @@ pub struct Caller {
     pub key: Option<Key>,
     stay: Option<u64>,
     /// No request has carried that key, and none will if this one is answered.
-    is_first_try: bool,
+    pub is_first_try: bool,
     timeout_ms: Option<u32>,
     upload: OnceLock<Box<Upload>>,
 }
@@ -178,7 +178,7 @@ impl Caller {
     }
 
     /// Counts a large body for the shard that its request will wait for.
-    fn count_body(&self, object: &str) -> Result<(), Error> {
+    pub fn count_body(&self, object: &str) -> Result<(), Error> {
         self.upload.get().map_or(Ok(()), |upload| upload.wait_for(self.client().map().shard_of(object).id))
     }
 

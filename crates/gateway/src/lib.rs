@@ -11,6 +11,7 @@ mod failed;
 mod failure;
 mod feed;
 mod founding;
+mod frames;
 mod gather;
 mod keys;
 mod latency;

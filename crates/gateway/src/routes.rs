@@ -4,8 +4,8 @@ use crate::caller::{Caller, identify_by_old_list};
 use crate::failure::Failure;
 use crate::objects::Id;
 use crate::{
-    Gateway, avatars, bulk, cluster, failed, founding, keys, logs, lost, metrics, objects, register, scripts, stores,
-    watch,
+    Gateway, avatars, bulk, cluster, failed, founding, frames, keys, logs, lost, metrics, objects, register, scripts,
+    stores, watch,
 };
 use axum::Router;
 use axum::body::Body;
@@ -58,6 +58,8 @@ fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/regions/{region}/watch", get(watch::region))
         .route("/v1/regions/{region}/announce", post(objects::announce))
         .route("/v1/feed", get(crate::feed::page))
+        .route("/v1/regions/{region}/frames", post(frames::take))
+        .route("/v1/regions/{region}/frames/newest", get(frames::newest))
         .route("/v1/logs", get(logs::recent))
         .route("/v1/logs/watch", get(logs::follow))
         .route("/v1/usage", get(logs::usage))

@@ -43,6 +43,11 @@ pub const REPLY_MS: u64 = 60_000;
 /// One creator's emits for one avatar.
 pub const ADDRESSED_PER_SECOND: u32 = 10;
 pub const FEED_PAGE_BYTES: usize = 512 << 10;
+pub const SENSORS_PER_OBJECT: usize = 64;
+pub const FRAME_POSITIONS: usize = 5_000;
+pub const FRAME_EVENTS: usize = 1_000;
+/// No coordinate or radius is larger, so the square of a distance is always finite.
+pub const COORDINATE_MAX: f32 = 1e12;
 pub const LOCKS_PER_HANDLER: usize = 64;
 pub const LOCK_WAIT_MS: u64 = 30_000;
 pub const READ_ALL_IDS: usize = 1_000;

@@ -28,6 +28,7 @@ pub struct Options {
     pub key: Option<Name>,
     pub offer: Option<Box<Offer>>,
     pub max_hz: Option<f64>,
+    pub limit: Option<u32>,
 }
 
 impl<'a> Arguments<'a> {
@@ -260,6 +261,11 @@ impl<'a> Arguments<'a> {
                 options.key = Some(Name::new(key));
             }
             "offer" => options.offer = Some(Box::new(self.offer(context, slot)?)),
+            "limit" => {
+                let limit = stack.number(slot).filter(|limit| limit.fract() == 0.0 && *limit >= 1.0);
+                options.limit =
+                    Some(limit.ok_or_else(|| self.expected(slot, "opts.limit", "a whole number above 0"))? as u32);
+            }
             "max_hz" => {
                 let hz = stack.number(slot).filter(|hz| hz.is_finite() && *hz > 0.0);
                 options.max_hz = Some(hz.ok_or_else(|| self.expected(slot, "opts.max_hz", "a number above 0"))?);

@@ -4,6 +4,7 @@
 
 use crate::luau::ends;
 use crate::{Call, Query};
+use lanternfall_model::space::Sphere;
 use lanternfall_model::{Leg, Name, Offer, protocol::Write};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -33,6 +34,10 @@ impl Fingerprint {
     #[inline]
     fn option<T>(self, value: Option<T>, add: impl FnOnce(Fingerprint, T) -> Fingerprint) -> Fingerprint {
         value.map_or(self.word(false), |value| add(self.word(true), value))
+    }
+
+    fn sphere(self, Sphere { center, radius }: Sphere) -> Fingerprint {
+        center.map(f32::to_bits).into_iter().fold(self.word(radius.to_bits()), Fingerprint::word)
     }
 
     pub fn finish(self) -> u32 {
@@ -90,6 +95,8 @@ pub fn of_call(call: &Call) -> [u8; 4] {
             kind(61).name(item).word(*count).option(properties.as_ref().map(|it| it.bytes()), Fingerprint::bytes)
         }
         Call::Supply { minted, burned } => kind(62).bytes(minted.0.bytes()).bytes(burned.0.bytes()),
+        Call::Near { sphere, max_age_ms, limit } => kind(40).sphere(*sphere).word(*max_age_ms).word(*limit),
+        Call::Sense { name, sphere } => kind(41).name(name).option(*sphere, Fingerprint::sphere),
         Call::Destroy => kind(17).word(false),
         Call::Set { store, key, value } => kind(30).name(store).name(key).bytes(value.bytes()),
     };

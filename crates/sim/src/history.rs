@@ -163,9 +163,12 @@ impl Plan {
     /// The rows of the objects on which steps leave traces.
     pub fn traced_rows<'a>(&'a self, backup: &'a Taken) -> impl Iterator<Item = &'a Row> {
         let has_own_checker = |id: &Name| [registry::ID_END, fair::ID_END].iter().any(|end| id.ends_with(end));
-        backup.rows().filter(move |row| {
-            !self.market.has(&row.id) && !has_own_checker(&row.id) && !crate::workload::square::has(&row.id)
-        })
+        backup
+            .rows()
+            .filter(move |row| {
+                !self.market.has(&row.id) && !has_own_checker(&row.id) && !crate::workload::square::has(&row.id)
+            })
+            .filter(|row| !row.id.starts_with(crate::workload::border::ID_START))
     }
 }
 

@@ -5,9 +5,10 @@ use std::fs;
 use std::path::Path;
 
 /// Each room, its floor, and its field of `Owner`. The files of `owner/` itself stand above them all.
-const ROOMS: [(&str, u8, &str); 13] = [
+const ROOMS: [(&str, u8, &str); 14] = [
     ("books", 0, "books"),
     ("memory", 1, "memory"),
+    ("regions", 1, "regions"),
     ("callers", 2, "callers"),
     ("schedule", 3, "schedule"),
     ("code", 4, "code"),

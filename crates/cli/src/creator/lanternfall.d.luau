@@ -49,6 +49,12 @@ export type AvatarEvent = Event & { avatar: string }
 --- The event of a handler that `world.watch` names.
 export type WatchEvent = Event & { view: View }
 
+--- An avatar that `world.near` has found.
+export type Nearby = { id: string, position: vector }
+
+--- The `args` of a handler that `world.sense` names.
+export type SensorReport = { entered: { string }, left: { string } }
+
 export type ReadOptions = { timeout_ms: number?, max_age_ms: number?, fresh: boolean? }
 export type TimerOptions = { id: (string | number)? }
 --- `hold = true` keeps other handlers out during the wait. `hold = false` lets them in, whatever the handler changes later.
@@ -89,6 +95,8 @@ declare world: {
     unwatch: (id: string) -> (),
     listen: (id: string, emit: string, name: string) -> (),
     unlisten: (id: string, emit: string) -> (),
+    near: (position: vector, radius: number, opts: { max_age_ms: number?, limit: number? }?) -> ({ Nearby }, number),
+    sense: (name: string, position: vector?, radius: number?) -> (),
     after: (ms: number, name: string, args: any?, opts: TimerOptions?) -> (),
     every: (ms: number, name: string, args: any?, opts: TimerOptions?) -> (),
     cancel: (name: string, id: (string | number)?) -> (),
@@ -143,6 +151,8 @@ declare sim: {
     write: (id: string, change: Change & { mint: Items?, burn: Items? }) -> number,
     transfer: (transfer: { from: string, to: string, give: Items?, take: Items? }) -> (),
     withdraw: (id: string, avatar: string) -> boolean,
+    frame: (region: string, positions: { [string]: vector }) -> (),
+    place: (avatar: string, region: string?) -> number?,
     failed: (id: string) -> { SimDelivery },
     retry_failed: (id: string, number: number?) -> number,
     emits: (id: string) -> { { name: string, data: any } },

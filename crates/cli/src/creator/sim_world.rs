@@ -9,7 +9,9 @@ use crate::everyday::objects::write_op;
 use lanternfall_client::session::Event;
 use lanternfall_model::deliveries::FailedOp;
 use lanternfall_model::messages::{FeedEntry, feed_id};
+use lanternfall_model::presence::Placing;
 use lanternfall_model::protocol::{Create, Op, Reply, Supply, Transfer, Write};
+use lanternfall_model::space::{Frame, Positions};
 use lanternfall_model::stores::{Found, StoreQuery};
 use lanternfall_model::*;
 use lanternfall_sim::cluster::{Crash, node_on};
@@ -42,6 +44,8 @@ pub enum Step {
     Write { id: Name, change: Change },
     Transfer { transfer: TransferFields },
     Withdraw { id: Name, avatar: Name },
+    Frame { region: Name, positions: Packed },
+    Place { avatar: Name, region: Option<Name> },
     Failed { id: Name },
     RetryFailed { id: Name, number: Option<u64> },
     Emits { id: Name },
@@ -133,6 +137,19 @@ fn span(ms: f64) -> Result<Micros, Error> {
     is_sound.then_some((ms * MS as f64) as Micros).ok_or(Code::Invalid.because("ms must be from 0 to a week"))
 }
 
+fn positions_in(table: &Packed) -> Result<Positions, Error> {
+    let position = |(id, point)| match Value::read(point) {
+        Value::Vector(point) => Some((String::from_utf8_lossy(id), point)),
+        _ => None,
+    };
+    let positions = match table.value() {
+        Value::Map(fields) => fields.map(position).collect(),
+        Value::List(elements) => (elements.count() == 0).then(Positions::default),
+        _ => None,
+    };
+    positions.ok_or_else(|| Code::Invalid.because("sim.frame takes positions like { ada = vector.create(1, 2, 3) }"))
+}
+
 impl SimWorld {
     pub fn new(folder: &Path, apart: &[Name], seed: u64) -> SimWorld {
         SimWorld {
@@ -189,6 +206,17 @@ impl SimWorld {
             }
             Step::Withdraw { id, avatar } => {
                 return Ok(json!(self.cluster.call(&id, Op::Withdraw { avatar })? == Reply::Count(1)));
+            }
+            Step::Frame { region, positions } => {
+                let frame = Frame { number: self.cluster.now(), positions: positions_in(&positions)? };
+                self.cluster.call(&region, Op::Frame(Box::new(frame)))?;
+                self.cluster.run_for(SETTLE);
+            }
+            Step::Place { avatar, region } => {
+                let placing = Box::new(Placing { region, from: None });
+                if let Reply::Stay(Some(stay)) = self.cluster.call(&avatar, Op::Place(placing))? {
+                    return Ok(stay.number.into());
+                }
             }
             Step::Failed { id } => {
                 if let Reply::Failed(list) = self.cluster.call(&id, Op::Failed(FailedOp::List))? {

@@ -11,6 +11,7 @@ mod drain;
 mod failed;
 mod feed;
 pub mod found;
+mod frames;
 pub mod http;
 pub mod load;
 mod logs;
@@ -59,6 +60,8 @@ pub enum Command {
     Avatar(With<avatars::Args>),
     /// End an avatar's standing offer at an object
     Withdraw(With<objects::Withdraw>),
+    /// Print a region's newest positions, or send some as a game server would
+    Frame(With<frames::Args>),
     /// Remove an object
     Delete(With<objects::Delete>),
     /// Print the ids of a region's objects
@@ -220,6 +223,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::Transfer(with) => with.change(|it| &it.target.once, objects::transfer),
         Command::Avatar(with) => with.change(|it| &it.once, avatars::run),
         Command::Withdraw(with) => with.change(|it| &it.target.once, objects::withdraw),
+        Command::Frame(with) => with.run(frames::run),
         Command::Delete(with) => with.change(|it| &it.target.once, objects::delete),
         Command::List(with) => with.run(objects::list),
         Command::Transfers(with) => with.run(objects::transfers),

@@ -14,6 +14,7 @@ mod deploys;
 mod descriptors;
 mod doubts;
 mod failed;
+mod frames;
 mod input;
 mod inventories;
 mod keys;

@@ -3,6 +3,9 @@ use crate::world::{self, DOOR, PURCHASE, Visitor};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 
+const FRAME: &str = r#"{"number": 1, "positions": {"ann": [1, 2.5, 0]},
+    "events": [{"object": "r:b", "name": "say"}, {"object": "r:nothing", "name": "say"}]}"#;
+
 /// Checks `value` against the JSON schema of the request or response at `pointer`, if it has one.
 #[track_caller]
 fn check(document: &Value, pointer: &str, value: &Value) {
@@ -69,6 +72,8 @@ fn every_documented_operation_answers_as_documented() {
         ("put", "/v1/avatars/{id}/region", "/v1/avatars/ann/region", r#"{"region": "r", "from": null}"#),
         ("get", "/v1/avatars/{id}/region", "/v1/avatars/ann/region", ""),
         ("get", "/v1/feed", "", ""),
+        ("post", "/v1/regions/{region}/frames", "/v1/regions/r/frames", FRAME),
+        ("get", "/v1/regions/{region}/frames/newest", "/v1/regions/r/frames/newest", ""),
         ("get", "/v1/logs", "", ""),
         ("get", "/v1/logs/watch", "", ""),
         ("get", "/v1/usage", "", ""),

@@ -25,6 +25,7 @@ fn row(id: &str, creator: &str, deposit: u64) -> Row {
         version: 1,
         state_version: None,
         life: None,
+        sensors: Vec::new(),
         stay: None,
     };
     Row { id: id.into(), object, plans: None, holds: Vec::new() }

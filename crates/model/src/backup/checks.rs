@@ -8,6 +8,7 @@ use super::{
 use crate::deliveries::{Delivery, Kind, Stage};
 use crate::messages::{check_stored_id, split_topic};
 use crate::protocol::{Outcome, Reply};
+use crate::space::Sensor;
 use crate::stores::check_key;
 use crate::{Code, Error, Value, check_id, check_name, handler_of, limits};
 
@@ -74,6 +75,11 @@ pub(super) fn check_delivery(delivery: &Delivery) -> Result<(), Error> {
     check_name("creator", creator).and(check_name("handler", handler)).and(args.check_saved("a delivery's args"))
 }
 
+fn check_sensor(Sensor { name, sphere, inside, .. }: &Sensor) -> Result<(), Error> {
+    require(inside.is_sorted_by(|a, b| a < b), "a sensor's avatars must be in order, and differ")?;
+    check_name("handler", name).and(sphere.check()).and(inside.iter().try_for_each(|id| check_id(id)))
+}
+
 impl Object {
     pub(super) fn check(&self) -> Result<(), Error> {
         check_name("creator", &self.creator)?;
@@ -81,6 +87,7 @@ impl Object {
         require(matches!(self.state.value(), Value::Map(_) | Value::Nil), "state must be a table of named fields")?;
         self.state.check_saved("state").and(self.items.check_saved("items"))?;
         self.stay.iter().try_for_each(|stay| crate::presence::check_bare("region", &stay.region))?;
+        self.sensors.iter().try_for_each(check_sensor)?;
         require(self.version < NUMBER_END, "the version is too large")
     }
 }

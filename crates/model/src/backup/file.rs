@@ -370,6 +370,7 @@ mod tests {
         let mut writer = Writer::begin(Vec::new(), header).unwrap();
         let (state, items) = (Packed::map([("n", Packed::number(1.5))]), Items::of([("coins", 7)]));
         let contents = backup::Object {
+            sensors: Vec::new(),
             stay: None,
             creator: "alice".into(),
             script: None,

@@ -224,6 +224,8 @@ pub struct Object {
     pub life: Option<u32>,
     #[serde(default)]
     pub stay: Option<Box<crate::presence::Stay>>,
+    #[serde(default)]
+    pub sensors: Vec<crate::space::Sensor>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

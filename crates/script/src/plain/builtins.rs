@@ -39,7 +39,7 @@ const KNOWN: [(Builtin, &str, &str); 28] = [
     (Builtin::Pure, "utf8", ""),
     (Builtin::Pure, "vector", ""),
     (Builtin::Pure, "table", "clone concat create find getn isfrozen maxn pack unpack"),
-    (Builtin::Pure, "world", "now"),
+    (Builtin::Pure, "world", "near now"),
     (Builtin::Edit, "table", "clear insert remove sort"),
     (Builtin::Pcall, "", "pcall"),
     (Builtin::Indirect, "", "xpcall"),

@@ -269,6 +269,7 @@ fn a_world_that_is_half_restored_cannot_be_backed_up() {
         version: 1,
         state_version: None,
         life: None,
+        sensors: Vec::new(),
         stay: None,
     };
     ask(&mut cluster, &"half".into(), Backup::Small(backup::Small::Object { object, is_dormant: true })).unwrap();

@@ -33,13 +33,14 @@ pub enum Part {
     Targets,
     /// The order in which another object hears from this one. A write or call reads it, and a send changes it.
     Target(Name),
+    Sensors,
 }
 
 impl Part {
     fn container(&self) -> Option<Part> {
         match self {
             Part::Object | Part::Timers | Part::Watches | Part::Targets => None,
-            Part::Sends | Part::Emits | Part::Spawns => None,
+            Part::Sends | Part::Emits | Part::Spawns | Part::Sensors => None,
             Part::State | Part::Stores | Part::Items => Some(Part::Object),
             Part::Field(_) => Some(Part::State),
             Part::Store(_) => Some(Part::Stores),

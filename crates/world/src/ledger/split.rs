@@ -50,6 +50,7 @@ impl Ledger {
         self.stores.retain_part(part, |id, _| is_own(id));
         self.undelivered.retain_part(part, |id, _| is_own(id));
         self.stays.retain_part(part, |id, _| is_own(id));
+        self.sensors.retain_part(part, |id, _| is_own(id));
         self.told.retain_part(part, |id, _| is_own(id));
         self.plans.retain_part(part, |id, _| is_own(id));
         self.holds.retain_part(part, |id, _| is_own(id));

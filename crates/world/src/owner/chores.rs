@@ -98,6 +98,7 @@ impl Owner {
         self.expire_sessions(cx);
         self.remind_senders(cx);
         self.letters.shortcuts.expire(cx.link.now);
+        self.regions.expire(cx.link.now);
         self.expire_keys(cx);
         self.forget_old_scripts(cx);
         self.running.waiting.forget_old_code();

@@ -106,8 +106,17 @@ mod tests {
 
     fn save(path: &Path, creator: &str) -> anyhow::Result<()> {
         let (creator, state, items) = (creator.into(), Packed::NIL, Items::NONE);
-        let object =
-            Object { creator, script: None, state, items, version: 1, state_version: None, life: None, stay: None };
+        let object = Object {
+            creator,
+            script: None,
+            state,
+            items,
+            version: 1,
+            state_version: None,
+            life: None,
+            sensors: Vec::new(),
+            stay: None,
+        };
         let rows = vec![Row { id: "ada".into(), object, plans: None, holds: Vec::new() }];
         let partial = Partial::beside(path)?;
         let mut writer = Writer::begin(partial.output()?, Header::default())?;

@@ -19,6 +19,7 @@ impl Work {
             Work::Request(Job { object, .. })
             | Work::Timer { object, .. }
             | Work::Watch { object, .. }
+            | Work::Sweep { region: object }
             | Work::Retry { object, .. } => object,
         }
     }

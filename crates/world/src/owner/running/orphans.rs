@@ -14,10 +14,10 @@ use lanternfall_script::{Answer, Call};
 pub fn answer_for_orphan(call: &Call, id: &str) -> Option<Answer> {
     match call {
         Call::Read { .. } | Call::Write { .. } | Call::Call { offer: None, .. } => None,
-        Call::Send { .. } | Call::Spawn { .. } => None,
+        Call::Send { .. } | Call::Spawn { .. } | Call::Near { .. } => None,
         // These would have ended with the object.
         Call::Emit { .. } | Call::Timer { .. } | Call::Cancel { .. } => Some(NOTHING),
-        Call::Watch { .. } | Call::Unwatch { .. } => Some(NOTHING),
+        Call::Watch { .. } | Call::Unwatch { .. } | Call::Sense { .. } => Some(NOTHING),
         _ => Some(Err(no_such_object(id))),
     }
 }

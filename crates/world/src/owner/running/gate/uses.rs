@@ -100,6 +100,7 @@ fn add_action(used: &mut Footprint, call: &Call, own: &Name) {
         Call::Write { id, .. } if id == own => Part::State,
         Call::Timer { name, .. } | Call::Cancel { name } => timer(name),
         Call::Watch { id, .. } | Call::Unwatch { id } => Part::Watch(id.clone()),
+        Call::Sense { .. } => Part::Sensors,
         Call::Send { .. } => Part::Sends,
         Call::Spawn { .. } => Part::Spawns,
         Call::Emit { .. } => Part::Emits,

@@ -1,0 +1,31 @@
+//! A game server's frames, and reads of the newest. Neither touches the ledger.
+
+use crate::context::Context;
+use crate::owner::Owner;
+use crate::owner::schedule::queue::Job;
+use lanternfall_model::Name;
+use lanternfall_model::protocol::{Op, Outcome, Reply};
+use lanternfall_model::space::Frame;
+
+impl Owner {
+    #[inline(never)]
+    pub(super) fn perform_on_frames(&mut self, job: Job, cx: &mut Context) {
+        let outcome = match &job.op {
+            Op::Frame(frame) => self.take_frame(&job.object, frame, cx),
+            _ => self.show_frame(&job.object, cx),
+        };
+        self.answer(job.origin, outcome, Some(0), cx);
+    }
+
+    fn take_frame(&mut self, region: &Name, frame: &Frame, cx: &mut Context) -> Outcome {
+        if let Some(arrived) = self.regions.take(region, frame, &mut cx.link)? {
+            self.queue_sweeps(region, &arrived, cx.link.now);
+        }
+        Ok(Reply::Count(frame.positions.len() as u64))
+    }
+
+    fn show_frame(&self, region: &Name, cx: &Context) -> Outcome {
+        let (arrived, age_ms) = self.regions.newest(region, u32::MAX, cx.link.now)?;
+        Ok(Reply::Frame { frame: Box::new(arrived.snapshot.frame.clone()), age_ms })
+    }
+}

@@ -1,0 +1,264 @@
+//! Sensors, which tell their objects who has entered and left a sphere.
+//!
+//! Each frame is *swept* for each creator who has sensors in its region. A sweep is work in that creator's queue, so one who sets
+//! many sensors delays no other. It compares one hash for each sensor, and looks at ids only where that has changed.
+//!
+//! A report is the difference from whom the ledger has as inside. One entry logs it there and as a send from the object to
+//! itself, which any owner runs once and in order. So reports alternate for each avatar whichever frames are skipped: in a failover,
+//! by a creator who is far behind, or for want of room.
+//!
+//! A new owner may be sent frames that the last one has swept, if their answers were lost. So for a second from its first frame, a
+//! sensor ignores the numbers up to that of its last report. It would otherwise report one visit twice.
+
+use crate::context::Context;
+use crate::ledger::{Effect, Report, inside_bytes};
+use crate::owner::Owner;
+use crate::owner::regions::{Arrived, ORDER_SPAN};
+use crate::owner::schedule::queue::{QUANTUM, Work};
+use crate::owner::triggers::redelivery::untried;
+use lanternfall_model::deliveries::Kind;
+use lanternfall_model::space::Sphere;
+use lanternfall_model::{Error, Map, Micros, Name, Packed, limits, region_of};
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+
+/// The frames that may wait for one creator's sweeps in one region: two seconds of the largest.
+const BACKLOG_BYTES: usize = 32 << 20;
+/// In the engine's units: for a sensor, for each avatar inside it, and for each again if any has changed.
+const SENSOR_COST: u64 = 500;
+const VISIT_COST: u64 = 10;
+const COMPARE_COST: u64 = 100;
+/// The ids of one report, with their lengths and tags. More go into another, so that its arguments are a legal value.
+const REPORT_BYTES: usize = limits::VALUE_BYTES - 512;
+
+/// An object, and the name of one of its sensors.
+type SensorId = (Name, Name);
+
+struct Armed {
+    sphere: Sphere,
+    /// Of whom the ledger has as inside, if a sweep of this reign has found that.
+    digest: Option<u64>,
+    /// The frame of its last report under an earlier owner.
+    inherited_frame: Option<u64>,
+    /// How many the last sweep found. Those who have left must be compared too.
+    count: usize,
+    /// Its creator's log has been told that a report found no room.
+    is_held_up: bool,
+}
+
+/// One creator's sensors in one region.
+#[derive(Default)]
+struct Group {
+    sensors: BTreeMap<SensorId, Armed>,
+    /// Each has a `Work::Sweep` in the queue.
+    backlog: VecDeque<Rc<Arrived>>,
+    /// Where the sweep of the first goes on.
+    next: SensorId,
+    first_frame_at: Option<Micros>,
+}
+
+/// By region, and then by their creators' queues.
+#[derive(Default)]
+pub struct Sensors(Map<Name, BTreeMap<usize, Group>>);
+
+impl Sensors {
+    fn group(&mut self, region: &str, queue: usize) -> Option<&mut Group> {
+        self.0.get_mut(region)?.get_mut(&queue)
+    }
+
+    fn arm(&mut self, sensor: SensorId, queue: usize, sphere: Sphere, inherited_frame: Option<u64>) {
+        let group = self.0.entry(region_of(&sensor.0).into()).or_default().entry(queue).or_default();
+        let new = Armed { sphere, digest: None, inherited_frame, count: 0, is_held_up: false };
+        group.sensors.entry(sensor).or_insert(new).sphere = sphere;
+    }
+
+    fn disarm(&mut self, sensor: &SensorId, queue: usize) {
+        let groups = self.0.get_mut(region_of(&sensor.0)).expect("every sensor is armed");
+        let sensors = &mut groups.get_mut(&queue).expect("every sensor is armed").sensors;
+        sensors.remove(sensor);
+        if sensors.is_empty() {
+            groups.remove(&queue);
+        }
+        if groups.is_empty() {
+            self.0.remove(region_of(&sensor.0));
+        }
+    }
+}
+
+impl Group {
+    /// Sweeps the first frame for about a turn. Gives the sensors whose digests differ, with the new ones.
+    fn sweep(&mut self, frame: &Arrived, cost: &mut u64) -> Vec<(SensorId, u64)> {
+        let first_frame_at = *self.first_frame_at.get_or_insert(frame.at);
+        let may_be_resent = frame.at < first_frame_at + ORDER_SPAN;
+        let mut changed = Vec::new();
+        for (sensor, armed) in self.sensors.range_mut(std::mem::take(&mut self.next)..) {
+            if *cost >= QUANTUM {
+                self.next = sensor.clone();
+                return changed;
+            }
+            if may_be_resent && Some(frame.snapshot.frame.number) <= armed.inherited_frame {
+                continue;
+            }
+            let (digest, count) = frame.snapshot.digest(armed.sphere);
+            *cost += SENSOR_COST + VISIT_COST * count as u64;
+            if armed.digest != Some(digest) {
+                *cost += SENSOR_COST + COMPARE_COST * count.max(armed.count) as u64;
+                armed.count = count;
+                changed.push((sensor.clone(), digest));
+            }
+        }
+        self.backlog.pop_front();
+        changed
+    }
+}
+
+/// The difference between two lists that are in order. It is nearly always one report, or none.
+fn reports_between(before: &[Name], now: &[&Name]) -> Vec<Report> {
+    let (mut before, mut now) = (before.iter().peekable(), now.iter().copied().peekable());
+    let (mut reports, mut bytes) = (Vec::<Report>::new(), REPORT_BYTES);
+    loop {
+        let has_left = match (before.peek(), now.peek()) {
+            (None, None) => return reports,
+            (Some(old), Some(new)) if old == new => {
+                _ = (before.next(), now.next());
+                continue;
+            }
+            (Some(old), Some(new)) => old < new,
+            (old, _) => old.is_some(),
+        };
+        if bytes >= REPORT_BYTES {
+            reports.push(Report::default());
+            bytes = 0;
+        }
+        let report = reports.last_mut().expect("one has been begun");
+        let (list, id) = if has_left { (&mut report.left, before.next()) } else { (&mut report.entered, now.next()) };
+        let id = id.expect("just seen");
+        bytes += id.len() + 3;
+        list.push(id.clone());
+    }
+}
+
+fn args_of(report: &Report) -> Packed {
+    Packed::build(|writer| {
+        writer.map();
+        for (field, ids) in [("entered", &report.entered), ("left", &report.left)] {
+            writer.chunk(field.as_bytes());
+            let list = writer.open();
+            writer.list();
+            for id in ids {
+                let element = writer.open();
+                writer.text(id.as_bytes());
+                writer.close(element);
+            }
+            writer.close(list);
+        }
+    })
+}
+
+impl Owner {
+    /// Sets or moves a sensor, or ends it if there is no sphere.
+    pub(in crate::owner) fn sense(&mut self, id: &Name, name: Name, sphere: Option<Sphere>, cx: &Context) {
+        if self.books.sensor(id, &name).map(|sensor| sensor.sphere) == sphere {
+            return;
+        }
+        let (sensor, queue) = ((id.clone(), name.clone()), self.queue_of(id).expect("the caller found it"));
+        match sphere {
+            Some(sphere) => self.triggers.sensors.arm(sensor, queue, sphere, None),
+            None => self.triggers.sensors.disarm(&sensor, queue),
+        }
+        self.record(Effect::Sense { id: id.clone(), name, sphere }, cx);
+    }
+
+    pub(in crate::owner) fn end_sensors(&mut self, id: &Name, goes: impl Fn(&Name) -> bool, cx: &Context) {
+        for name in Vec::from_iter(self.books.sensors_of(id).iter().map(|sensor| sensor.name.clone()).filter(goes)) {
+            self.sense(id, name, None, cx);
+        }
+    }
+
+    /// At a takeover. Returns how many the object has.
+    pub(in crate::owner) fn restore_sensors(&mut self, id: &Name) -> usize {
+        let (sensors, queue) = (self.books.sensors_of(id), self.queue_of(id).expect("sensors go with their object"));
+        for sensor in sensors {
+            self.triggers.sensors.arm((id.clone(), sensor.name.clone()), queue, sensor.sphere, sensor.reported_frame);
+        }
+        sensors.len()
+    }
+
+    pub(in crate::owner) fn queue_sweeps(&mut self, region: &Name, frame: &Rc<Arrived>, now: Micros) {
+        let has_room = self.regions.has_room_for_backlog(self.books.capacities.shard_bytes);
+        // The first may be half swept, so only a later one can be replaced.
+        let most = if has_room { BACKLOG_BYTES / frame.snapshot.bytes() } else { 2 };
+        for (queue, group) in self.triggers.sensors.0.get_mut(region).into_iter().flatten() {
+            if group.backlog.len() < most {
+                self.schedule.queues.push(*queue, Work::Sweep { region: region.clone() }, now);
+            } else {
+                group.backlog.pop_back();
+            }
+            group.backlog.push_back(frame.clone());
+        }
+    }
+
+    /// Does a turn's worth of the oldest sweep, and returns the cost.
+    #[inline(never)]
+    pub(in crate::owner) fn sweep_sensors(&mut self, region: Name, cx: &mut Context) -> u64 {
+        let (queue, mut cost) = (self.schedule.queues.serving.expect("a sweep comes from a queue"), 0);
+        // Its sensors may all have ended since it was queued.
+        let Some(group) = self.triggers.sensors.group(&region, queue) else { return 0 };
+        let Some(frame) = group.backlog.front().cloned() else { return 0 };
+        let changed = group.sweep(&frame, &mut cost);
+        if group.backlog.front().is_some_and(|first| Rc::ptr_eq(first, &frame)) {
+            self.schedule.queues.put_back(queue, vec![Work::Sweep { region: region.clone() }], cx.link.now);
+        }
+        for (sensor, digest) in changed {
+            let kind = self.books.objects.get(&sensor.0).expect("sensors go with their object").kind;
+            if self.code.scripts.is_deleted(kind)
+                || self.books.is_dormant(&sensor.0)
+                || self.books.is_closing(&sensor.0)
+            {
+                continue;
+            }
+            let reported = self.report_changes(&sensor, kind, &frame, cx);
+            let armed = self.triggers.sensors.group(&region, queue).and_then(|group| group.sensors.get_mut(&sensor));
+            let armed = armed.expect("no handler has run since the sweep");
+            let was_held_up = std::mem::replace(&mut armed.is_held_up, reported.is_err());
+            armed.digest = reported.is_ok().then_some(digest);
+            if let (Err(error), false) = (reported, was_held_up) {
+                self.books.log_line(kind, &sensor.0, true, format!("the sensor {} waits: {error}", sensor.1), cx);
+            }
+        }
+        cost
+    }
+
+    fn report_changes(&mut self, (id, name): &SensorId, kind: u32, frame: &Arrived, cx: &Context) -> Result<(), Error> {
+        let sensor = self.books.sensor(id, name).expect("only the ledger's sensors are armed");
+        for report in reports_between(&sensor.inside, &frame.snapshot.inside(sensor.sphere)) {
+            let creator = self.books.kinds[kind as usize].creator.clone();
+            self.check_growth(&creator, inside_bytes(&report.entered).saturating_sub(inside_bytes(&report.left)))?;
+            self.queue_own_send(
+                id,
+                untried((Kind::Send, id.clone()), creator, name, args_of(&report), cx.link.unix_ms),
+                cx,
+            )?;
+            let (frame, report) = (Some(frame.snapshot.frame.number), Box::new(report));
+            self.record(Effect::Sensed { id: id.clone(), name: name.clone(), frame, report }, cx);
+            self.books.end_piece();
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_whole_crowd_with_the_longest_ids_changes_places_in_reports_of_a_legal_size() {
+        let ids = Vec::from_iter((0..15_000).map(|number| Name::new(format!("{number:0128}"))));
+        let third = |rest| ids.iter().skip(rest).step_by(3);
+        let without = |rest| ids.iter().enumerate().filter(move |(at, _)| at % 3 != rest).map(|(_, id)| id);
+        let reports = reports_between(&Vec::from_iter(without(0).cloned()), &Vec::from_iter(without(1)));
+        assert!(reports.iter().flat_map(|report| &report.entered).eq(third(0)));
+        assert!(reports.iter().flat_map(|report| &report.left).eq(third(1)));
+        reports.iter().for_each(|report| args_of(report).check("args").unwrap());
+    }
+}

@@ -1,0 +1,17 @@
+local NEAR, FAR = vector.create(3, 4, 0), vector.create(30, 0, 0)
+
+test("each arrival is welcomed once, however brief", function()
+    sim.spawn("gate:porter", { script = "porter", state = { at = vector.zero } })
+    sim.frame("gate", { ada = NEAR, bo = FAR })
+    sim.frame("gate", { ada = NEAR, bo = NEAR })
+    sim.frame("gate", { ada = NEAR, bo = FAR })
+    expect(sim.emits("gate:porter"), { { name = "welcome", data = "ada" }, { name = "welcome", data = "bo" } })
+end)
+
+test("a silent game server is not taken for an empty region", function()
+    sim.spawn("gate:porter", { script = "porter", state = { at = vector.zero } })
+    sim.frame("gate", { ada = FAR, bo = NEAR })
+    expect(sim.send("gate:porter", "closest"), "bo")
+    sim.advance(300)
+    expect_error("stale", sim.send, "gate:porter", "closest")
+end)
