@@ -272,7 +272,11 @@ paths:
     get:
       operationId: listTransfers
       summary: An object's recent transfers, newest first.
-      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/limit", $ref: "#/components/parameters/timeout"]
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/limit"
+        - { name: supply, in: query, description: "Adds its mints and burns, as rows whose `with` is `$supply`.", schema: { type: boolean } }
+        - $ref: "#/components/parameters/timeout"
       responses:
         "200":
           description: The transfers, from this object's side.
@@ -413,7 +417,7 @@ paths:
     get:
       operationId: watchObject
       summary: Follow an object, starting with a fresh view.
-      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/resume", $ref: "#/components/parameters/timeout"]
+      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/resume", $ref: "#/components/parameters/items", $ref: "#/components/parameters/timeout"]
       responses:
         "200": { $ref: "#/components/responses/Updates" }
         default: { $ref: "#/components/responses/Error" }
@@ -424,13 +428,14 @@ paths:
       parameters:
         - { name: ids, in: query, required: true, explode: false, schema: { type: array, items: { type: string } } }
         - $ref: "#/components/parameters/resume"
+        - $ref: "#/components/parameters/items"
       responses:
         "200": { $ref: "#/components/responses/Updates" }
         default: { $ref: "#/components/responses/Error" }
     post:
       operationId: watchManyObjects
       summary: The same, for ids that do not fit in a URL of 64 KiB.
-      parameters: [$ref: "#/components/parameters/resume"]
+      parameters: [$ref: "#/components/parameters/resume", $ref: "#/components/parameters/items"]
       requestBody:
         required: true
         content:
@@ -471,7 +476,7 @@ paths:
     get:
       operationId: watchRegion
       summary: Follow a region's objects on one stream. All but creators also get its avatars and their attachments.
-      parameters: [$ref: "#/components/parameters/region", $ref: "#/components/parameters/timeout"]
+      parameters: [$ref: "#/components/parameters/region", $ref: "#/components/parameters/items", $ref: "#/components/parameters/timeout"]
       responses:
         "200":
           description: >
@@ -939,6 +944,11 @@ components:
     number: { name: number, in: path, required: true, schema: { type: integer } }
     region: { name: region, in: path, required: true, schema: { type: string } }
     token: { name: id, in: path, required: true, schema: { type: string, pattern: "^([0-9a-f]{16}|unlisted)$" } }
+    items:
+      name: items
+      in: query
+      description: "With `changed`, a `view` may have `changed_items` in place of `items`. Those are the counts that differ from the object's last view on this connection, with 0 for what has gone, and its `properties` are only theirs."
+      schema: { enum: [all, changed], default: all }
     resume: { name: Last-Event-ID, in: header, description: "Any value says that this is a reconnection, so each object gets `missed`.", schema: { type: string } }
     key:
       name: Idempotency-Key
@@ -1058,6 +1068,7 @@ components:
         creator: { type: string }
         state: { type: object, description: Fields that start with _ are shown only to the creator and operators. }
         items: { $ref: "#/components/schemas/Items" }
+        properties: { type: object, additionalProperties: { type: object }, description: "Those of each unique item, if there is any." }
         version: { type: integer }
         age_ms: { type: integer }
     LogLine:

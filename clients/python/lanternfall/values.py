@@ -83,6 +83,12 @@ class Object(_Answer):
     items: dict[str, int]
     version: int
     age_ms: int
+    # Those of each unique item.
+    properties: dict[str, dict[str, Any]] = field(default_factory=dict)
+
+    @classmethod
+    def from_json(cls, answer: Mapping[str, Any]) -> Self:
+        return super().from_json({"properties": {}, **answer})
 
 
 @dataclass(frozen=True)

@@ -284,6 +284,27 @@ class HealthyCluster(unittest.TestCase):
             self.client.send("den:halfway", "go")
         self.assertEqual(self.client.get("den:halfway").state, {"n": 1})
 
+    def test_a_watch_gives_all_items_and_properties_of_a_large_inventory(self) -> None:
+        mint = "mint = function() return world.mint('crown', { properties = { gems = 3 } }) end"
+        self.client.deploy("vault", f"return {{ {mint}, burn = function(_, event) world.burn(event.args) end }}")
+        self.client.create("keep:vault", script="vault", items={f"kind-{n}": 1 for n in range(500)})
+        updates = self.client.watch("keep:vault")
+
+        def properties_in_next_view() -> object:
+            now = self.client.get("keep:vault")
+            self.assertEqual(next(updates), View(now.version, now))
+            return now.properties
+
+        self.assertEqual(properties_in_next_view(), {})
+        crown = self.client.send("keep:vault", "mint").result
+        self.assertEqual(properties_in_next_view(), {crown: {"gems": 3}})
+        for item, left in (("kind-7", {crown: {"gems": 3}}), (crown, {})):
+            self.client.send("keep:vault", "burn", item)
+            self.assertEqual(properties_in_next_view(), left)
+        self.assertEqual(self.client.transfers("keep:vault"), [])
+        last = self.client.transfers("keep:vault", supply=True)[0]
+        self.assertEqual((last.other, last.gave), ("$supply", {crown: 1}))
+
     def test_a_watch_gives_views_and_emits(self) -> None:
         self.client.deploy("bell", 'return { ring = function(self, event) world.emit("rang", event.args) end }')
         self.client.create("tower:bell", script="bell")

@@ -1,4 +1,4 @@
-//! The audit after a run: are items conserved, and was each acknowledged request applied exactly once?
+//! The audit after a run: are items conserved but for what requests have minted and burned, and was each acknowledged request applied exactly once?
 //!
 //! Objects are read one by one, not as a snapshot, and a request that timed out may still be applying. So a count
 //! that does not add up is believed only when a second one finds that nothing has moved.
@@ -72,6 +72,11 @@ impl Auditor<'_> {
                 *sums.entry(format!("least/{field}")).or_default() += tally.applied as f64;
                 *sums.entry(format!("most/{field}")).or_default() += (tally.applied + tally.perhaps_applied) as f64;
             }
+            for (item, each) in &stream.mints {
+                *sums.entry(format!("item/{item}")).or_default() -= each * tally.applied as f64;
+                let doubt = if *each < 0.0 { "perhaps-burned" } else { "perhaps-minted" };
+                *sums.entry(format!("{doubt}/{item}")).or_default() += each * tally.perhaps_applied as f64;
+            }
         }
         sums.insert("failed".into(), after.audit.wrong as f64);
         sums
@@ -85,7 +90,10 @@ fn judge(sums: &Sums, first_failed: Option<String>) -> Audit {
         audit.problems.push(format!("{} objects failed the workload's audit{example}", audit.wrong));
     }
     for (key, &change) in sums {
-        if let Some(item) = key.strip_prefix("item/").filter(|_| change != 0.0) {
+        let doubt = |what, item| sums.get(&format!("perhaps-{what}/{item}")).copied().unwrap_or(0.0);
+        if let Some(item) = key.strip_prefix("item/")
+            && !(doubt("burned", item)..=doubt("minted", item)).contains(&change)
+        {
             audit.conserved = Some(false);
             audit.problems.push(format!("the total of {item} has changed by {change:+}"));
         }

@@ -11,6 +11,7 @@ use crate::workload::Stream;
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use lanternfall_client::Call;
+use lanternfall_model::items::kind_of;
 use lanternfall_model::protocol::{Op, Reply};
 use lanternfall_model::{Code, Items, Map, Name, Packed, Value};
 use std::collections::BTreeMap;
@@ -24,7 +25,7 @@ pub struct Census {
     objects: u64,
     /// Objects that an earlier run made.
     pub reused: u64,
-    /// By item.
+    /// By kind.
     items: Map<Vec<u8>, i128>,
     /// By the fields that streams are counted in.
     pub counts: BTreeMap<String, f64>,
@@ -44,7 +45,7 @@ impl Census {
         let hasher = BuildHasherDefault::<DefaultHasher>::new();
         self.digest = self.digest.wrapping_add(hasher.hash_one((id, items.0.bytes())));
         for (item, count) in items.iter() {
-            *self.items.entry(item.to_vec()).or_default() += i128::from(count);
+            *self.items.entry(kind_of(item).to_vec()).or_default() += i128::from(count);
         }
         for (field, sum) in &mut self.counts {
             if let Value::Number(count) = Value::read(state.field(field.as_bytes())) {

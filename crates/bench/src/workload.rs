@@ -31,6 +31,8 @@ pub struct Stream {
     pub background: bool,
     /// A field whose sum over all objects rises by one for each request that is applied.
     pub counted_in: Option<String>,
+    /// How many of each kind of item such a request mints. A burn counts below zero.
+    pub mints: BTreeMap<String, f64>,
 }
 
 /// What a workload says about itself.
@@ -137,7 +139,8 @@ impl Stream {
             (None, Some(hz)) if has("request") && is_rate(hz) => Pace::Hz(hz),
             _ => bail!("stream {name:?} needs `request` and one of `share` and `hz`, or else `follow` and `due_ms`"),
         };
-        Ok(Stream { name, pace, background: table.get("background")?, counted_in: table.get("counted_in")? })
+        let mints = table.get::<Option<_>>("mints")?.unwrap_or_default();
+        Ok(Stream { name, pace, background: table.get("background")?, counted_in: table.get("counted_in")?, mints })
     }
 }
 
@@ -260,7 +263,8 @@ impl Workload {
         if !self.outline.has_audit {
             return Ok(None);
         }
-        let (state, items) = (unpack(&self.lua, object.state.value())?, unpack(&self.lua, object.items.0.value())?);
+        let (state, items) =
+            (unpack(&self.lua, object.state.value())?, unpack(&self.lua, object.items.counts().0.value())?);
         self.audit.call((object.id.as_str(), state, items))
     }
 }

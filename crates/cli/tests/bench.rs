@@ -64,6 +64,7 @@ fn every_workload_is_answered_rightly_on_one_cluster_and_again() {
         "market",
         "hot-stall",
         "smith",
+        "forge",
         "limited-stall",
         "edition",
         "cold",

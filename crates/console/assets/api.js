@@ -7,6 +7,7 @@
  * @property {string} creator
  * @property {Record<string, any>} state
  * @property {Record<string, number>} items
+ * @property {Record<string, object>} [properties]
  * @property {number} version
  * @property {number} age_ms
  */

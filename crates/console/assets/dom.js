@@ -162,8 +162,14 @@ export function clock(unixMs) {
   return date.toDateString() === new Date().toDateString() ? date.toLocaleTimeString("en-GB") : dateAndTime(unixMs);
 }
 
-/** @param {Record<string, number>} items */
-export function itemChips(items) {
-  const chips = Object.entries(items).map(([item, n]) => h("span", { class: "chip" }, h("b", {}, n), ` ${item}`));
+/**
+ * @param {Record<string, number>} items
+ * @param {Record<string, object>} [properties] Those of the unique ones.
+ */
+export function itemChips(items, properties = {}) {
+  const chips = Object.entries(items).map(([item, n]) => {
+    const label = Object.hasOwn(properties, item) ? ` ${item} ${JSON.stringify(properties[item])}` : ` ${item}`;
+    return h("span", { class: "chip" }, h("b", {}, n), label);
+  });
   return h("span", { class: "chips" }, ...chips, chips.length === 0 && h("span", { class: "note" }, "nothing"));
 }

@@ -116,12 +116,12 @@ function scriptForm(id) {
 }
 
 /** @param {WorldObject} object */
-function describe({ script, creator, version, state, items }) {
+function describe({ script, creator, version, state, items, properties }) {
   const facts = {
     Script: script ? scriptLink(script, creator, true) : "none",
     Creator: creator,
     Version: String(version),
-    Items: itemChips(items),
+    Items: itemChips(items, properties),
   };
   const entries = Object.entries(facts).map(([term, value]) => h("div", {}, h("dt", {}, term), h("dd", {}, value)));
   return [h("dl", {}, ...entries), h("pre", { class: "state" }, JSON.stringify(state, null, 2))];
@@ -149,10 +149,10 @@ function transfersCard(signal, id) {
   const body = h("div");
   async function refresh() {
     /** @type {{ transfers: Transfer[] }} */
-    const { transfers } = await get(url`/v1/objects/${id}/transfers?limit=20`);
+    const { transfers } = await get(url`/v1/objects/${id}/transfers?limit=20&supply=true`);
     const rows = transfers.map((one) => [
       dateAndTime(one.unix_ms),
-      objectLink(one.with),
+      one.with === "$supply" ? "minted or burned" : objectLink(one.with),
       itemChips(one.gave),
       itemChips(one.got),
     ]);

@@ -5,8 +5,10 @@
 //! and the one who has it *describes* it before it moves. Its name settles its properties for ever, so any copy will do.
 
 mod names;
+mod streamed;
 
 pub use names::{Serials, check_item, creator_of, is_goods, is_unique, kind_of, name_for};
+pub use streamed::{HeardItems, SentInventories, SentItems};
 
 use crate::packed::{Fields, count_in};
 use crate::{Code, Error, Packed, Value, limits};

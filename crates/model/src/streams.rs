@@ -38,6 +38,8 @@ pub enum News {
     /// `life` tells the object from an earlier one with its id.
     Object {
         life: u32,
+        /// If present, the view has only the items that have changed since this version.
+        items_since: Option<u64>,
         view: Box<ObjectView>,
     },
     Absent(Name),

@@ -31,7 +31,7 @@ fn a_cut_off_node_ends_its_streams_and_takes_none_until_it_is_back() {
 }
 
 /// Lets a paused process go on when a test ends, so that it can be stopped.
-struct Resumed(u32);
+pub struct Resumed(pub u32);
 
 impl Drop for Resumed {
     fn drop(&mut self) {

@@ -15,6 +15,7 @@ mod descriptors;
 mod doubts;
 mod failed;
 mod frames;
+mod goods;
 mod input;
 mod inventories;
 mod keys;

@@ -3,6 +3,7 @@
 use super::Event;
 use super::outbox::{IDS_PER_MESSAGE, Outbox};
 use super::streams::Parts;
+use lanternfall_model::items::HeardItems;
 use lanternfall_model::protocol::{ObjectView, ToNode};
 use lanternfall_model::{Name, Route, ShardId, limits, wire};
 use std::collections::{BTreeMap, VecDeque};
@@ -24,6 +25,7 @@ pub struct Followed {
     bytes: Option<usize>,
     /// What a read has shown before the first view came. The emits that follow it may not come, so it waits for that.
     pub floor: Option<Box<ObjectView>>,
+    pub items: HeardItems,
 }
 
 impl Followed {

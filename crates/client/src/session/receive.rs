@@ -81,7 +81,10 @@ impl Session {
             | ToClient::Gap { .. }
             | ToClient::Busy { .. }
             | ToClient::Following { .. } => {}
-            ToClient::View { id, version, object } => self.handle_view(now, from, id, version, object),
+            ToClient::View { id, version, object } => self.handle_view(now, from, (id, version), object, None),
+            ToClient::ShortView { since, object } => {
+                self.handle_view(now, from, (object.id.clone(), object.version), Some(object), Some(since))
+            }
             ToClient::Emit { id, name, data } => {
                 // Emits from a deposed owner, or from before a reset, have been reported as missed.
                 let shard = self.routes.shard_of(&id);
@@ -157,7 +160,14 @@ impl Session {
         sent
     }
 
-    fn handle_view(&mut self, now: Micros, from: NodeId, id: Name, version: u64, object: Option<Box<ObjectView>>) {
+    fn handle_view(
+        &mut self,
+        now: Micros,
+        from: NodeId,
+        (id, version): (Name, u64),
+        mut object: Option<Box<ObjectView>>,
+        items_since: Option<u64>,
+    ) {
         let shard = self.routes.shard_of(&id);
         let lane = &mut self.lanes[shard as usize];
         let is_from_owner = self.routes.route(shard).node == from;
@@ -167,10 +177,20 @@ impl Session {
         if lane.follows.get_mut(&id).is_none() {
             return self.outbox.put(from, &ToNode::Unfollow { shard, ids: vec![id] });
         }
-        if is_from_owner && lane.follows.note_view(&id, object.as_deref()) {
+        let Some(followed) = lane.follows.if_taken(&id).filter(|_| is_from_owner) else { return };
+        let is_whole = followed.items.complete(version, object.as_mut().map(|view| &mut view.items), items_since);
+        if !is_whole {
+            // One that is not live is still owed a whole view.
+            if followed.is_live {
+                followed.interrupt(&id, &mut self.events);
+                self.touch(shard).follows.ask_again();
+            }
+            return;
+        }
+        if lane.follows.note_view(&id, object.as_deref()) {
             self.touch(shard);
         }
-        let Some(followed) = self.lanes[shard as usize].follows.if_taken(&id).filter(|_| is_from_owner) else { return };
+        let Some(followed) = self.lanes[shard as usize].follows.if_taken(&id) else { return };
         let floor = followed.floor.take().filter(|floor| floor.version > version);
         let (version, object) = floor.map_or((version, object), |floor| (floor.version, Some(floor)));
         if followed.advance(version) {

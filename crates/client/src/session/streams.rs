@@ -5,6 +5,7 @@
 
 use super::outbox::Outbox;
 use super::{Event, Session};
+use lanternfall_model::items::HeardItems;
 use lanternfall_model::protocol::{ObjectView, ToNode};
 use lanternfall_model::streams::{self, Ask, Emit, News, Round, check_region};
 use lanternfall_model::{Error, Map, Micros, Name, NodeId, Principal, Route, ShardId, limits};
@@ -51,6 +52,7 @@ struct Shown {
     version: u64,
     /// The last in which the owner showed it.
     round: u64,
+    items: HeardItems,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -94,9 +96,9 @@ impl Part {
         }
     }
 
-    fn show(&mut self, life: u32, view: Box<ObjectView>, events: &mut VecDeque<Event>) {
+    fn show(&mut self, life: u32, view: Box<ObjectView>, items: HeardItems, events: &mut VecDeque<Event>) {
         let (id, version) = (view.id.clone(), view.version);
-        match self.objects.insert(id.clone(), Shown { life, version, round: self.round }) {
+        match self.objects.insert(id.clone(), Shown { life, version, round: self.round, items }) {
             Some(old) if old.version == version => {}
             Some(old) if old.life == life => events.push_back(self.event(RegionUpdate::View(view))),
             old => {
@@ -113,7 +115,6 @@ impl Part {
 
     fn hear(&mut self, news: News, events: &mut VecDeque<Event>) {
         match news {
-            News::Object { life, view } => self.show(life, view, events),
             News::Absent(id) => {
                 let shown = self.objects.remove(&id);
                 events.extend(shown.map(|_| self.event(RegionUpdate::Delete { id })));
@@ -125,7 +126,12 @@ impl Part {
                 events.push_back(self.event(RegionUpdate::Synced { region: self.wanted.region.clone() }));
             }
             News::Away => self.delete_if(|_| true, events),
-            News::Paused | News::Avatars(_) | News::Came(_) | News::Went(_) | News::Refused(_) => {
+            News::Object { .. }
+            | News::Paused
+            | News::Avatars(_)
+            | News::Came(_)
+            | News::Went(_)
+            | News::Refused(_) => {
                 unreachable!("these are for the session")
             }
         }
@@ -249,19 +255,26 @@ impl Session {
             return self.outbox.put(from, &ToNode::Stream(round, Ask::End));
         };
         part.stage = Stage::Answered;
-        match &news {
-            News::Object { view, .. } => {
-                self.marks.note(now, &view.id, view.version);
-                // A view that was cut down for another holder cannot stand in for this session's own.
-                if part.wanted.acting_for.is_none() {
-                    self.overlaps.show(&view.id, view.version, Some(view));
-                }
-            }
-            News::Absent(id) => self.marks.note_unknown(now, id),
-            _ => {}
+        if let News::Absent(id) = &news {
+            self.marks.note_unknown(now, id);
         }
         let tag = part.tag;
         match news {
+            News::Object { life, items_since, mut view } => {
+                let mut items = part.objects.get(&view.id).map(|shown| shown.items.clone()).unwrap_or_default();
+                let is_whole = items.complete(view.version, Some(&mut view.items), items_since);
+                if !is_whole {
+                    part.interrupt(&mut self.events);
+                    self.touch(round.shard).follows.parts.has_unasked = true;
+                    return;
+                }
+                self.marks.note(now, &view.id, view.version);
+                // A view that was cut down for another holder cannot stand in for this session's own.
+                if part.wanted.acting_for.is_none() {
+                    self.overlaps.show(&view.id, view.version, Some(&view));
+                }
+                part.show(life, view, items, &mut self.events);
+            }
             News::Paused => self.outbox.put(from, &ToNode::Stream(round, Ask::GoOn)),
             News::Avatars(avatars) => self.set_avatars(now, tag, avatars),
             News::Came(avatar) => self.add_avatar(now, tag, avatar),

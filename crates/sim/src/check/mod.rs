@@ -20,6 +20,7 @@ pub mod deals;
 mod emits;
 mod errors;
 mod follows;
+pub mod goods;
 mod handlers;
 mod init;
 mod isolation;

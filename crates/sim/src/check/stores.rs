@@ -14,13 +14,13 @@ use lanternfall_model::{Code, Micros, Name, Packed};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
 
-type Contents = BTreeMap<String, Json>;
+pub type Contents = BTreeMap<String, Json>;
 
-fn contents(entries: &[Entry]) -> Contents {
+pub fn contents(entries: &[Entry]) -> Contents {
     entries.iter().map(|(key, value)| (key.to_string(), value.to_json())).collect()
 }
 
-fn entries_in(outcome: Outcome) -> Result<Vec<Entry>, String> {
+pub fn entries_in(outcome: Outcome) -> Result<Vec<Entry>, String> {
     match outcome {
         Ok(Reply::Stored { ref found, count, .. })
             if let Found::Entries(entries) = &**found
@@ -90,7 +90,7 @@ fn check_answers(registries: &Registries, cluster: &Cluster, id: &Name, book: &C
     Ok(())
 }
 
-fn in_backup(backup: &Taken, id: &Name, store: &str) -> Contents {
+pub fn in_backup(backup: &Taken, id: &Name, store: &str) -> Contents {
     let parts = backup.pages.iter().flat_map(|page| &page.stores).filter(|(of, part)| of == id && part.store == store);
     parts.flat_map(|(_, part)| contents(&part.entries)).collect()
 }

@@ -161,6 +161,8 @@ impl Generator<'_> {
                 self.plan.lanes.insert(item.clone(), Lane { from: id.clone(), to: other.clone(), trades: Vec::new() });
                 items.push((item, LANE_SUPPLY));
             }
+            // A large inventory is streamed by its changes.
+            items.extend((0..4 * (salt % 2)).map(|number| (format_name!("ballast{number:056}"), 1)));
             let items = Items::of(items.iter().map(|(item, count)| (item.as_str(), *count)));
             self.plan.actors.push(Actor { id: id.clone(), creator: OPERATOR.into(), items });
         }

@@ -15,6 +15,7 @@ pub mod registry;
 mod render;
 mod roles;
 pub mod rollbacks;
+pub mod smithy;
 pub mod square;
 
 pub use flood::Flood;

@@ -12,6 +12,7 @@ use crate::context::{Context, Link};
 use crate::owner::books::Books;
 use crate::table::PARTS;
 use indexmap::IndexSet;
+use lanternfall_model::items::SentInventories;
 use lanternfall_model::messages::region_of_roster;
 use lanternfall_model::protocol::ToClient;
 use lanternfall_model::streams::{Ask, Emit, News, Part, Round};
@@ -48,6 +49,7 @@ struct Stream {
     /// Emits of earlier spells may have a gap after them.
     spell: u64,
     stage: Stage,
+    sent: SentInventories,
     marked: Set<Name>,
     marked_in_order: VecDeque<Name>,
 }
@@ -122,7 +124,7 @@ impl Stream {
         if self.moved_at.is_some() {
             return;
         }
-        (self.marked, self.marked_in_order) = Default::default();
+        (self.sent, self.marked, self.marked_in_order) = Default::default();
         self.stage = if is_there { Stage::Listing { after: None, unread_bytes: 0 } } else { Stage::Away };
         if !is_there {
             self.tell(News::Away, link);
@@ -130,12 +132,14 @@ impl Stream {
     }
 
     /// Says whether there is such an object.
-    fn show(&self, id: &Name, books: &Books, link: &mut Link) -> bool {
+    fn show(&mut self, id: &Name, books: &Books, link: &mut Link) -> bool {
         let row = books.saved_row(id);
-        let (Some(object), Some(view)) = (row.object, books.view_of(id, row).for_client(&self.holder, 0)) else {
+        let (Some(object), Some(mut view)) = (row.object, books.view_of(id, row).for_client(&self.holder, 0)) else {
+            self.sent.forget(id);
             return false;
         };
-        self.tell(News::Object { life: object.life, view }, link);
+        let items_since = self.sent.shorten(id, view.version, &mut view.items);
+        self.tell(News::Object { life: object.life, items_since, view }, link);
         true
     }
 
@@ -152,7 +156,7 @@ impl Stream {
                 self.stage = Stage::Listed(books.revision);
                 return false;
             };
-            let before = link.client_bytes;
+            let (before, unread_bytes) = (link.client_bytes, *unread_bytes);
             self.show(&id, books, link);
             let unread_bytes = unread_bytes + link.client_bytes - before;
             if unread_bytes >= link.capacities.step_bytes {
@@ -202,7 +206,7 @@ impl Streams {
                     return link.send_to_client(client, &ToClient::Stream(round, News::Refused(error)));
                 }
                 let (holder, region, stage) = (holder.clone(), part.region, Stage::Asked(link.now));
-                let (marked, marked_in_order) = Default::default();
+                let (sent, marked, marked_in_order) = Default::default();
                 let (within, moved_at) = (part.within, None);
                 self.begin(Stream {
                     client,
@@ -213,6 +217,7 @@ impl Streams {
                     moved_at,
                     spell,
                     stage,
+                    sent,
                     marked,
                     marked_in_order,
                 });
