@@ -185,7 +185,7 @@ pub struct Write {
     /// Items to make (operators only); may be repeated
     #[arg(long, value_name = "ITEM=N", value_parser = parse_count)]
     mint: Vec<Count>,
-    /// Items to destroy (operators, or a game server for an avatar's goods); may be repeated
+    /// Items to destroy (only creators' goods, unless you are an operator); may be repeated
     #[arg(long, value_name = "ITEM=N", value_parser = parse_count)]
     burn: Vec<Count>,
 }

@@ -288,6 +288,36 @@ fn a_game_server_discards_only_an_avatars_goods_and_the_history_shows_each_mint_
 }
 
 #[test]
+fn a_creator_discards_strangers_goods_from_its_own_objects() {
+    let mut smithy = Smithy::new();
+    let victim = smithy.forge_of("bo", 3);
+    smithy.run(json!([["mint", "junk", { "count": 2 }], ["trade", { "with": victim, "give": { "@": 1 } }]]));
+    let bo = smithy.cluster.add_client(Principal::new(Role::Creator, "bo".into()), false);
+    let refusals = [victim, smithy.forge].map(|id| {
+        let op = Op::Supply(Box::new(Supply { burn: Items::of([("wren/junk", 1)]), ..Supply::default() }));
+        let request = smithy.cluster.submit(bo, Call::new(id, op));
+        smithy.cluster.wait(request).err().map(|error| error.code)
+    });
+    assert_eq!(refusals, [None, Some(Code::Denied)]);
+}
+
+#[test]
+fn a_full_inventory_costs_its_searchers_cpu_and_moves_and_restores_whole() {
+    let mut smithy = Smithy::new();
+    let mint = json!(["mint", "book", { "properties": { "tale": "x".repeat(1_000) } }]);
+    while smithy.run(json!(vec![&mint; 40]))[39] != "limit" {}
+    let full = smithy.cluster.get(&smithy.forge).unwrap().items;
+    assert!((limits::INVENTORY_BYTES - 2_000..=limits::INVENTORY_BYTES).contains(&full.0.bytes().len()));
+    for search in [json!(["count", "self", "wren/book"]), json!(["burn", "wren/zinc"])] {
+        assert_eq!(smithy.cluster.event(&smithy.forge, "run", json!(vec![search; 900])).unwrap_err().code, Code::Limit);
+    }
+    let library = smithy.cluster.object_on(3, "library", &[]);
+    let all = Transfer { to: smithy.forge, give: Items::NONE, take: full.counts() };
+    smithy.cluster.call(&library, Op::Transfer(Box::new(all))).unwrap();
+    assert!(crate::restore::restored(&mut smithy.cluster).get(&library).unwrap().items == full);
+}
+
+#[test]
 fn no_serial_repeats_after_a_failover_or_in_two_restores_of_one_backup() {
     let mut smithy = Smithy::new();
     let mut swords = vec![smithy.sell()];
