@@ -1,7 +1,7 @@
 --!strict
 -- The `smith` workload, but each sword is unique, and is minted for its sale.
 
-local workload: any = require("../smith/workload")
+local workload = (require :: any)("../smith/workload")
 
 local PRICE, SHARE = 10, 1
 local OPENING_COINS = 1_000_000
