@@ -1,18 +1,25 @@
 // One method for each route of the HTTP API.
 
-import { LanternfallError } from "./errors.js";
+import { type Failure, LanternfallError, mayPass } from "./errors.js";
 import { byFetch, type Exchange } from "./exchange.js";
 import { BriefKeys, isBrief, lastingKey } from "./keys.js";
-import { objectUpdates } from "./streams.js";
+import { objectUpdates, regionUpdates } from "./streams.js";
 import { FIRST_ATTEMPT_MS, type Query, type Request, Transport } from "./transport.js";
 import type {
   Abortable,
   Delivery,
   Fields,
+  Frame,
+  FrameEvent,
+  FrameOutcome,
+  InStay,
   Items,
   Keyed,
   NewObject,
+  Positions,
+  RegionUpdate,
   Reply,
+  Stay,
   Transfer,
   Update,
   Value,
@@ -50,6 +57,10 @@ function encode(body: object): string {
     if (isLost) throw new LanternfallError({ code: "invalid", message: `${name} has no JSON form` });
     return value;
   });
+}
+
+function stayOf({ region, stay }: { region: string | null; stay: number }): Stay | null {
+  return region === null ? null : { region, number: stay };
 }
 
 function failedPath(id: string, number?: number): string {
@@ -218,6 +229,66 @@ export class Client {
     return objectUpdates(this.transport.events(request, this.timeoutMs, signal));
   }
 
+  /** A `spawn` for each of the region's objects, `synced`, and then all that happens there. */
+  watchRegion(region: string, { signal }: Abortable = {}): AsyncGenerator<RegionUpdate> {
+    const request = { method: "GET", path: route`/regions/${region}/watch` };
+    return regionUpdates(region, this.transport.events(request, this.timeoutMs, signal));
+  }
+
+  /** Begins the avatar's stay in a region, or logs it out with null. A wrong `from` or `stay` is a `conflict`. */
+  async place(
+    avatar: string,
+    region: string | null,
+    { key, ...rest }: { from?: string | null } & InStay & Keyed = {},
+  ): Promise<Stay | null> {
+    const request = { method: "PUT", path: route`/avatars/${avatar}/region`, body: encode({ region, ...rest }), key };
+    return stayOf(await this.change(request, avatar));
+  }
+
+  /** Where the avatar is, unless it is logged out. */
+  async stay(avatar: string): Promise<Stay | null> {
+    return stayOf(await this.read(route`/avatars/${avatar}/region`));
+  }
+
+  /** Sends all of a region's positions, and its events. Only the events are ever sent again, each by itself. */
+  async frame(
+    region: string,
+    number: number,
+    positions: Positions,
+    { events = [] }: { events?: readonly FrameEvent[] } = {},
+  ): Promise<FrameOutcome> {
+    // The caller's next step may change both while the keys are being made.
+    const [head, copies] = [encode({ number, positions }), JSON.parse(encode(events)) as FrameEvent[]];
+    const keyed = await Promise.all(
+      copies.map(async (event) => ({ ...event, key: await this.keyFor(event.key, event.object) })),
+    );
+    const body = `${head.slice(0, -1)},"events":${encode(keyed)}}`;
+    type Taken = { results: (Reply | { error: Failure })[]; positions_error?: Failure };
+    const { results, positions_error } = await this.transport
+      .request<Taken>(
+        { method: "POST", path: route`/regions/${region}/frames`, body, isFleeting: true },
+        this.timeoutMs,
+      )
+      .catch((error: LanternfallError): Taken => {
+        if (!mayPass(error)) throw error;
+        return { results: keyed.map(() => ({ error })), positions_error: error };
+      });
+    return {
+      results: await Promise.all(keyed.map((event, at) => this.settle(event, results[at]))),
+      positions_error: positions_error && new LanternfallError(positions_error),
+    };
+  }
+
+  async newestFrame(region: string): Promise<Frame> {
+    return this.read(route`/regions/${region}/frames/newest`);
+  }
+
+  /** Ends the avatar's standing offer at the object. If this is true, no trade has used it or will. */
+  async withdraw(id: string, avatar: string, { key }: Keyed = {}): Promise<boolean> {
+    const request = { method: "DELETE", path: route`/objects/${id}/offers/${avatar}`, key };
+    return (await this.change<{ withdrawn: boolean }>(request, id)).withdrawn;
+  }
+
   /** Makes `source` the script's code, and returns its hash. With `replaces`, that hash must be the current one. */
   async deploy(name: string, source: string, { key, ...query }: { replaces?: string } & Keyed = {}): Promise<string> {
     return (
@@ -264,9 +335,9 @@ export class Client {
 
   /** For operators. */
   async makeToken(
-    role: "operator" | "game" | "creator" | "metrics",
+    role: "operator" | "game" | "login" | "creator" | "metrics",
     name: string,
-    { key, ...rest }: Keyed = {},
+    { key, ...rest }: { regions?: readonly string[] } & Keyed = {},
   ): Promise<string> {
     const request = { method: "POST", path: route`/tokens`, body: encode({ role, name, ...rest }), key };
     return (await this.change<{ token: string }>(request)).token;
@@ -276,12 +347,27 @@ export class Client {
     return this.transport.request({ method: "GET", path, query }, this.timeoutMs);
   }
 
-  /** With no key of its own, the change gets a brief one for the shard of `id`. */
-  private async change<Answer>(request: Request, id?: string): Promise<Answer> {
+  /** With no key of its own, a change gets a brief one for the shard of `id`. */
+  private async keyFor(own: string | undefined, id?: string): Promise<string> {
     // A caller gets a brief key from an error, maybe in another process.
-    if (request.key !== undefined && isBrief(request.key)) this.transport.doubt(request.key);
-    const key = request.key ?? (id === undefined ? lastingKey() : await this.keys.make(id));
-    return this.transport.request({ ...request, key }, this.timeoutMs);
+    if (own !== undefined && isBrief(own)) this.transport.doubt(own);
+    return own ?? (id === undefined ? lastingKey() : this.keys.make(id));
+  }
+
+  private async change<Answer>(request: Request, id?: string): Promise<Answer> {
+    return this.transport.request({ ...request, key: await this.keyFor(request.key, id) }, this.timeoutMs);
+  }
+
+  /** The outcome of a frame's event, whose first attempt ended with `first`. */
+  private async settle(
+    { object, name, key, ...event }: FrameEvent & { key: string },
+    first: Reply | { error: Failure },
+  ): Promise<Reply | LanternfallError> {
+    if (!("error" in first)) return first;
+    if (!mayPass(first.error)) return new LanternfallError(first.error, key);
+    if (first.error.code === "timeout") this.transport.doubt(key);
+    const request = { method: "POST", path: route`/objects/${object}/events/${name}`, body: encode(event), key };
+    return this.transport.request<Reply>(request, this.timeoutMs).catch((error: LanternfallError) => error);
   }
 
   private async versionAfter(request: Request, id: string): Promise<number> {

@@ -2,9 +2,17 @@
 
 import { LanternfallError } from "./errors.js";
 import type { StreamEvent } from "./transport.js";
-import type { Update, WorldObject } from "./values.js";
+import type { RegionUpdate, Update, WorldObject } from "./values.js";
 
 type View = WorldObject | { id: string; version: number; deleted: true };
+
+/** Each connection begins with fresh views, so an older version is not of the world that was being watched. */
+function wentBack(id: string): LanternfallError {
+  return new LanternfallError({
+    code: "denied",
+    message: `${id} has gone back in time, as after a restore; watch it anew`,
+  });
+}
 
 export async function* objectUpdates(events: AsyncIterable<StreamEvent>): AsyncGenerator<Update> {
   const shown = new Map<string, { version: number; exists: boolean }>();
@@ -15,15 +23,41 @@ export async function* objectUpdates(events: AsyncIterable<StreamEvent>): AsyncG
     const { id, version } = view;
     const [last, object] = [shown.get(id), "state" in view ? view : null];
     if (!object && !last?.exists) continue;
-    if (last && version < last.version) {
-      // Each node's stream begins with a fresh view, so this is not the world that was being watched.
-      throw new LanternfallError({
-        code: "denied",
-        message: `${id} has gone back in time, as after a restore; watch it anew`,
-      });
-    }
+    if (last && version < last.version) throw wentBack(id);
     if (version === last?.version) continue;
     shown.set(id, { version, exists: object !== null });
     yield { kind, id, version, object };
+  }
+}
+
+export async function* regionUpdates(region: string, events: AsyncIterable<StreamEvent>): AsyncGenerator<RegionUpdate> {
+  const versions = new Map<string, number>();
+  /** The objects that only an earlier connection has shown. */
+  let unconfirmed: Set<string> | undefined;
+  function* forget(ids: Iterable<string>): Generator<RegionUpdate> {
+    for (const id of ids) if (versions.delete(id)) yield { kind: "delete", id };
+  }
+  for await (const { kind, data } of events) {
+    if (kind === "opened") {
+      if (unconfirmed) yield { kind: "missed", region };
+      yield* forget([...versions.keys()].filter((id) => id.split(":")[0] !== region));
+      unconfirmed = new Set(versions.keys());
+    } else if (kind === "spawn" || kind === "view") {
+      const object = data as WorldObject;
+      const { id, version } = object;
+      const last = versions.get(id);
+      if (unconfirmed?.delete(id) && version < (last ?? 0)) throw wentBack(id);
+      versions.set(id, version);
+      if (version !== last) yield { kind: last === undefined ? "spawn" : "view", id, object };
+    } else if (kind === "delete") {
+      yield* forget([(data as { id: string }).id]);
+    } else if (kind === "emit" || kind === "missed" || kind === "synced") {
+      const update = { kind, ...(data as object) } as RegionUpdate;
+      if (update.kind === "synced" && update.region === region) {
+        yield* forget(unconfirmed ?? []);
+        unconfirmed?.clear();
+      }
+      yield update;
+    }
   }
 }

@@ -28,6 +28,8 @@ export interface Request {
   query?: Query;
   body?: string;
   key?: string;
+  /** It is worthless when late, so it gets one attempt. */
+  isFleeting?: boolean;
 }
 
 /** `opened` is not the node's: it marks each new connection. */
@@ -92,7 +94,7 @@ export class Transport {
     const headers = key === undefined ? this.headers : { ...this.headers, "Idempotency-Key": await keyHeader(key) };
     const quickErrors = new Map<string, number>();
     let [query, attemptMs, pauseMs] = [request.query, FIRST_ATTEMPT_MS, PAUSE_MS_MIN];
-    for (let node = this.preferred; ; node = this.moveOnFrom(node)) {
+    for (let node = this.preferred; ;) {
       const sentAt = performance.now();
       const waitMs = Math.max(1, Math.round(Math.min(attemptMs, deadline - sentAt, ATTEMPT_MS_MAX)));
       const stop = new AbortController();
@@ -115,10 +117,11 @@ export class Transport {
         if (key !== undefined) this.doubt(key);
         attemptMs *= 1.5;
       }
+      node = this.moveOnFrom(node);
       const isQuick = failure.code !== "overloaded" && performance.now() - sentAt < waitMs / 2;
       if (isQuick) quickErrors.set(error.message, (quickErrors.get(error.message) ?? 0) + 1);
       const isSettled = quickErrors.get(error.message) === Math.max(SAME_ERROR_MAX, this.nodes.length);
-      if (!mayPass(failure) || isSettled || performance.now() + pauseMs >= deadline) {
+      if (!mayPass(failure) || isSettled || request.isFleeting || performance.now() + pauseMs >= deadline) {
         // A refusal promises that nothing was done, which an earlier attempt or call may have made untrue.
         throw key !== undefined && this.doubts.has(key) ? inDoubt(key, error) : error;
       }

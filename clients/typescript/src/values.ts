@@ -1,6 +1,6 @@
 // What the client takes and returns. Fields have the names that the HTTP API gives them.
 
-import type { Failure } from "./errors.js";
+import type { Failure, LanternfallError } from "./errors.js";
 
 /** A script's value. A vector is `{ $vector: [x, y, z] }`. */
 export type Value = null | boolean | number | string | readonly Value[] | Fields;
@@ -11,6 +11,8 @@ export type Items = Readonly<Record<string, number>>;
 export interface Offer {
   give?: Items;
   want?: Items;
+  /** Lets the offer stand at the object for so long, for a later handler to use. */
+  lasts_ms?: number;
 }
 
 export interface Keyed {
@@ -25,7 +27,12 @@ export interface NewObject {
   creator?: string;
 }
 
-export interface Write {
+export interface InStay {
+  /** The number that `place` gave. The request fails once the avatar has moved on. */
+  stay?: number;
+}
+
+export interface Write extends InStay {
   /** Null removes a field. */
   set?: Fields;
   add?: Readonly<Record<string, number>>;
@@ -34,7 +41,7 @@ export interface Write {
   burn?: Items;
 }
 
-export interface WorldEvent {
+export interface WorldEvent extends InStay {
   args?: Value;
   avatar?: string;
   offer?: Offer;
@@ -46,6 +53,8 @@ export interface WorldObject<State = Fields> {
   creator: string;
   state: State;
   items: Items;
+  /** Those of its unique items, if it has any. */
+  properties?: Readonly<Record<string, Fields>>;
   version: number;
   age_ms: number;
 }
@@ -84,6 +93,39 @@ export type Update =
   | { kind: "view"; id: string; version: number; object: WorldObject | null }
   | { kind: "emit"; id: string; name: string; data: Value }
   | { kind: "missed"; id: string };
+
+/** `region` is an avatar's name for the part of the stream that has that avatar and its attachments. */
+export type RegionUpdate =
+  | { kind: "spawn" | "view"; id: string; object: WorldObject }
+  | { kind: "delete"; id: string }
+  | { kind: "emit"; id: string; name: string; data: Value; to?: string }
+  | { kind: "synced" | "missed"; region: string };
+
+/** One spell of an avatar in a region. */
+export interface Stay {
+  region: string;
+  number: number;
+}
+
+export type Positions = Readonly<Record<string, readonly [number, number, number]>>;
+
+export interface FrameEvent extends WorldEvent, Keyed {
+  object: string;
+  name: string;
+}
+
+export interface FrameOutcome {
+  /** One for each event, in their order. */
+  results: (Reply | LanternfallError)[];
+  /** Why the positions may not have been taken. The next frame mends that. */
+  positions_error?: LanternfallError;
+}
+
+export interface Frame {
+  number: number;
+  age_ms: number;
+  positions: Positions;
+}
 
 export interface Abortable {
   /** Ends the stream, even while it is quiet. */

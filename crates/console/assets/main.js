@@ -6,12 +6,14 @@ import { keepContact } from "./contact.js";
 import { card, fill, form, h, input, note, problem } from "./dom.js";
 import { receiveDrafts, unpackDrafts } from "./drafts.js";
 import { objectsPage } from "./objects.js";
+import { regionPage } from "./region.js";
 import { scriptsPage } from "./scripts.js";
 import { worldPage } from "./world.js";
 
 /** @type {Map<string, (signal: AbortSignal, subject: string) => Element>} */
 const PAGES = new Map([
   ["world", worldPage],
+  ["region", regionPage],
   ["objects", objectsPage],
   ["scripts", scriptsPage],
   ["cluster", clusterPage],

@@ -16,14 +16,15 @@ const SILENCE_MS = 4000;
 const RECONNECT_MS = 500;
 
 /**
- * @param {string[]} ids
+ * @param {string} path
+ * @param {{ method?: string, body?: string }} options
  * @param {AbortController} stop
  * @param {(message: Message) => void} tell
  */
-async function stream(ids, stop, tell) {
+export async function stream(path, options, stop, tell) {
   let silence = setTimeout(() => stop.abort(), SILENCE_MS);
   try {
-    const { body } = await request("/v1/watch", { method: "POST", body: JSON.stringify({ ids }), signal: stop.signal });
+    const { body } = await request(path, { ...options, signal: stop.signal });
     tell({ kind: "opened" });
     const reader = /** @type {ReadableStream} */ (body).pipeThrough(new TextDecoderStream()).getReader();
     let [rest, kind] = ["", ""];
@@ -69,7 +70,9 @@ async function lead(name, signal) {
     const report = (/** @type {unknown} */ error) =>
       error instanceof ApiError &&
       channel.postMessage({ kind: "error", data: { error: { code: error.code, message: error.reason } } });
-    if (ids.length > 0) await stream(ids, ended, (message) => channel.postMessage(message)).catch(report);
+    const options = { method: "POST", body: JSON.stringify({ ids }) };
+    if (ids.length > 0)
+      await stream("/v1/watch", options, ended, (message) => channel.postMessage(message)).catch(report);
     await new Promise((resolve) => {
       ended.signal.addEventListener("abort", resolve);
       setTimeout(resolve, ended.signal.aborted ? 0 : RECONNECT_MS);

@@ -3,6 +3,8 @@
 //! The world lasts between runs, and people play with it. So the show takes its expectations from what the objects
 //! hold now, and restocks what it needs.
 
+mod plaza;
+
 use crate::everyday::http::Http;
 use crate::everyday::objects::show_items;
 use crate::everyday::{DEFAULT_CLUSTER_FILE, load, runtime};
@@ -18,12 +20,12 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 const SCRIPTS: [(&str, &str); 4] = [
-    ("demo-door", include_str!("../demo/door.luau")),
-    ("demo-stall", include_str!("../demo/stall.luau")),
-    ("demo-light", include_str!("../demo/light.luau")),
-    ("demo-performer", include_str!("../demo/performer.luau")),
+    ("demo-door", include_str!("../../demo/door.luau")),
+    ("demo-stall", include_str!("../../demo/stall.luau")),
+    ("demo-light", include_str!("../../demo/light.luau")),
+    ("demo-performer", include_str!("../../demo/performer.luau")),
 ];
-const OBJECTS: &str = include_str!("../demo/world.jsonl");
+const OBJECTS: &str = include_str!("../../demo/world.jsonl");
 const DOOR: &str = "gate:door";
 const STALL: &str = "market:stall";
 const LIGHT: &str = "left-rig:light";
@@ -51,15 +53,19 @@ pub fn run(args: Args) -> Result<()> {
         running.cluster.nodes.len(),
         args.up.dir.display()
     ));
-    runtime().block_on(async {
+    let runtime = runtime();
+    let plaza = runtime.block_on(async {
         let client = Client::connect(&running.cluster).await?.with_timeout(PATIENCE);
-        let ids = load_world(&client).await.context("cannot load the demo world")?;
+        let ids = load_world(&client, &SCRIPTS, OBJECTS).await.context("cannot load the demo world")?;
         show_owners(&Http::new(running.cluster.clone(), PATIENCE)?, &ids)?;
         show_door(&client).await.context("the door failed")?;
         show_stall(&client).await.context("the stall failed")?;
-        show_light(&client).await.context("the light failed")
+        show_light(&client).await.context("the light failed")?;
+        plaza::show(client).await.context("the plaza failed")
     })?;
     if !args.exit {
+        // It ends with the program.
+        std::thread::spawn(move || runtime.block_on(plaza.run()));
         invite(&running);
         running.wait_for_interrupt();
     }
@@ -76,11 +82,11 @@ fn confirm(holds: bool, what: String) -> Result<()> {
     Ok(())
 }
 
-async fn load_world(client: &Client) -> Result<Vec<String>> {
-    for (name, source) in SCRIPTS {
+async fn load_world(client: &Client, scripts: &[(&str, &str)], objects: &str) -> Result<Vec<String>> {
+    for (name, source) in scripts {
         client.deploy(name, source).await?;
     }
-    let lines = || load::parse(OBJECTS.as_bytes());
+    let lines = || load::parse(objects.as_bytes());
     let ids = Vec::from_iter(lines().flatten().map(|line| line.id.to_string()));
     let loaded = load::create_all(client, lines(), ids.len(), true, PATIENCE.as_millis() as u64).await;
     loaded.failure.map_or(Ok(ids), |error| Err(error.into()))
