@@ -40,3 +40,8 @@ The harness ran beside the first two, and its checks of 180,310 requests held. I
 
 **4. No.** At 160,000 a second, which is 40% of the most that was answered, 37,181 of 11.8 million requests got `overloaded`. They followed two waits of 0.9 and 1.2 s, and the clients refused nine in ten of them themselves.
 Machines restarted 4 s apart, and some took 6 s to be ready.
+
+## Questions for a starved machine's beat
+
+On one host a packet costs a fiftieth of what it costs a one-core machine, so only such machines can tell. On 64 of them: do errors fall if senders rest to one packet for each of a starved machine's beats?
+Do they fall further with beats of up to 32 ms, and does that depose any owner? How much does one node for each machine gain over two?
