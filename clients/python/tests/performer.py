@@ -5,7 +5,7 @@ import sys
 from collections.abc import Iterator
 from typing import Any
 
-from lanternfall import Client, LanternfallError, Offer
+from lanternfall import Client, FrameEvent, LanternfallError, Offer
 
 
 def plain(record: object) -> dict[str, Any]:
@@ -18,8 +18,12 @@ def perform(client: Client) -> None:
         call, args, options = json.loads(line)
         if "offer" in options:
             options["offer"] = Offer(**options["offer"])
+        if "events" in options:
+            options["events"] = [FrameEvent(**event) for event in options["events"]]
         try:
-            answer = next(stream) if call == "next" else getattr(client, call)(*args, **options)
+            answer: Any = next(stream, None) if call == "next" else getattr(client, call)(*args, **options)
+            if call == "watch_region":
+                answer = ({"id": id, **plain(update)} for id, update in answer)
             if isinstance(answer, Iterator):
                 stream, answer = answer, None
             outcome = {"answer": answer}

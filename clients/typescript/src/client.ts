@@ -8,6 +8,7 @@ import { FIRST_ATTEMPT_MS, type Query, type Request, Transport } from "./transpo
 import type {
   Abortable,
   Delivery,
+  FeedEntry,
   Fields,
   Frame,
   FrameEvent,
@@ -172,8 +173,8 @@ export class Client {
     return [answer.from_version, answer.to_version];
   }
 
-  /** The object's recent transfers, newest first. */
-  async transfers(id: string, query: { limit?: number } = {}): Promise<Transfer[]> {
+  /** The object's recent transfers, newest first. With `supply`, its mints and burns too. */
+  async transfers(id: string, query: { limit?: number; supply?: boolean } = {}): Promise<Transfer[]> {
     return (await this.read<{ transfers: Transfer[] }>(route`/objects/${id}/transfers`, query)).transfers;
   }
 
@@ -192,6 +193,16 @@ export class Client {
   /** Forgets one, or all that have failed for good, and returns how many. */
   async clearFailed(id: string, { number, key }: { number?: number } & Keyed = {}): Promise<number> {
     return (await this.change<{ count: number }>({ method: "DELETE", path: failedPath(id, number), key }, id)).count;
+  }
+
+  /** The creator's kept emits past the number `after`, or else all. It throws `expired` if some were dropped. */
+  async *feed({ after, creator }: { after?: number; creator?: string } = {}): AsyncGenerator<FeedEntry> {
+    for (;;) {
+      const { entries } = await this.read<{ entries: FeedEntry[] }>(route`/feed`, { after, creator });
+      if (entries.length === 0) return;
+      yield* entries;
+      after = entries[entries.length - 1].number;
+    }
   }
 
   /** The ids of all the region's objects, in order. */

@@ -127,6 +127,15 @@ export interface Frame {
   positions: Positions;
 }
 
+/** An emit that a script has kept. `id` is its object's. */
+export interface FeedEntry {
+  number: number;
+  id: string;
+  name: string;
+  data: Value;
+  unix_ms: number;
+}
+
 export interface Abortable {
   /** Ends the stream, even while it is quiet. */
   signal?: AbortSignal;

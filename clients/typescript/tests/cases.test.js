@@ -11,6 +11,13 @@ const SHOP = `return {
     world.trade({ with = event.avatar, give = { apple = 1 }, take = { coins = 10 } })
     world.emit("sold", { to = event.avatar })
   end,
+  forge = function(_, event)
+    local sword = world.mint("sword", { properties = { edge = 3 } })
+    world.trade({ with = event.avatar, give = { [sword] = 1 } })
+    world.emit("forged", sword, { keep = true })
+    return sword
+  end,
+  crowd = function() return #world.near(vector.zero, 5, { max_age_ms = 5000 }) end,
   spill = function(self) self.state.spills = 1; world.sleep(1); error({ code = "timeout" }) end,
 }`;
 const OFFER = { give: { coins: 10 }, want: { apple: 1 } };
@@ -87,6 +94,63 @@ const CASES = {
     assert.notEqual(await ask("deploy", ["sign", "return {} -- second"]), first);
     await assert.rejects(ask("deploy", ["sign", "return +"]), { code: "invalid" });
     assert.equal(await ask("rollback", ["sign"]), first);
+  },
+
+  async "a server that has handed an avatar on cannot change it, even when it comes back"({ as, world }) {
+    const login = await as(await world.makeToken("login", "gate"));
+    const game = await as(await world.makeToken("game", "east", { regions: ["east-*"] }));
+    await login("create", ["gil"]);
+    assert.equal(await login("stay", ["gil"]), null);
+    const { number: stay } = await login("place", ["gil", "east-1"]);
+    await game("write", ["gil"], { set: { hat: "red" }, stay });
+    assert.deepEqual(await game("place", ["gil", "west-1"], { stay }), await login("stay", ["gil"]));
+    await assert.rejects(game("write", ["gil"], { set: { hat: "late" }, stay }), { code: "denied" });
+    await login("place", ["gil", "east-1"]);
+    await assert.rejects(game("write", ["gil"], { set: { hat: "late" }, stay }), { code: "conflict" });
+    assert.deepEqual((await world.get("gil")).state, { hat: "red" });
+  },
+
+  async "a frame's events see its positions, and fail one by one"({ as, world }) {
+    await world.create("h:shop", { script: "shop" });
+    const game = await as(await world.makeToken("game", "hill", { regions: ["h"] }));
+    const positions = { hal: [1, 0, 0], ivy: [0, 2.5, 0], joe: [50, 0, 0] };
+    const events = ["h:none", "h:shop"].map((object) => ({ object, name: "crowd" }));
+    const { results } = await game("frame", ["h", 7, positions], { events });
+    assert.deepEqual([results[0].code, results[1].result], ["not_found", 2]);
+    const newest = await game("newest_frame", ["h"]);
+    assert.deepEqual([newest.number, newest.positions], [7, positions]);
+    await assert.rejects(game("frame", ["other", 1, {}]), { code: "denied" });
+  },
+
+  async "a region's stream tells of spawns and deletes"({ ask }) {
+    await ask("create", ["i:old"]);
+    await ask("watch_region", ["i"]);
+    assert.deepEqual([(await ask("next")).object.id, (await ask("next")).kind], ["i:old", "synced"]);
+    await ask("create", ["i:new"]);
+    assert.equal((await nextOf(ask, "spawn")).object.id, "i:new");
+    await ask("delete", ["i:old"]);
+    assert.equal((await nextOf(ask, "delete")).id, "i:old");
+  },
+
+  async "a standing offer is withdrawn once"({ ask }) {
+    await ask("create", ["k:shop"], { script: "shop" });
+    await ask("create", ["kim"]);
+    await ask("send", ["k:shop", "echo"], { avatar: "kim", offer: { ...OFFER, lasts_ms: 60_000 } });
+    assert.deepEqual(
+      [await ask("withdraw", ["k:shop", "kim"]), await ask("withdraw", ["k:shop", "kim"])],
+      [true, false],
+    );
+  },
+
+  async "a unique item shows its properties, and its making is in the feed"({ ask, as, world }) {
+    const wren = await as(await world.makeToken("creator", "wren"));
+    await wren("create", ["l:smith"], { script: "shop" });
+    await ask("create", ["lee"]);
+    const { result: sword } = await ask("send", ["l:smith", "forge"], { avatar: "lee" });
+    assert.deepEqual((await ask("get", ["lee"])).properties, { [sword]: { edge: 3 } });
+    let entry;
+    while (!entry) entry = (await wren("feed"), await wren("next"));
+    assert.deepEqual([entry.number, entry.name, entry.data], [1, "forged", sword]);
   },
 
   // This one comes last, since it leaves the cluster short of a node.

@@ -26,6 +26,44 @@ test("a change whose answers are all lost applies once, and its key settles it",
   assert.deepEqual([box.state, box.version], [{ n: 1 }, version]);
 });
 
+test("a frame whose answer is lost is not sent again, and its events apply once", async (scope) => {
+  await world.deploy("tally", "return { add = function(self) self.state.n += 1; return self.state.n end }");
+  await world.create("r:tally", { script: "tally", state: { n: 0 } });
+  let frames = 0;
+  const unlucky = new Client(
+    [await losingProxy(scope, nodes[0], ({ url }) => url.includes("/frames") && ++frames)],
+    token,
+  );
+  const add = { object: "r:tally", name: "add" };
+  const { results, positions_error } = await unlucky.frame("r", 1, {}, { events: [add, add] });
+  assert.deepEqual([frames, positions_error.code, results.map(({ result }) => result).sort()], [1, "timeout", [1, 2]]);
+  assert.equal((await world.get("r:tally")).state.n, 2);
+});
+
+test("a region's stream tells what changed between two connections", async (scope) => {
+  const spawn = (id, version) => `event: spawn\ndata: ${JSON.stringify({ id, version })}\n\n`;
+  const synced = 'event: synced\ndata: {"region": "r"}\n\n';
+  const connections = [
+    spawn("r:same", 1) + spawn("r:changed", 1) + spawn("r:gone", 1) + synced,
+    spawn("r:same", 1),
+    spawn("r:same", 1) + spawn("r:changed", 2) + spawn("r:new", 3) + synced,
+  ];
+  const stream = new Client(
+    [await serve(scope, (_, response) => response.end(connections.shift()))],
+    "token",
+  ).watchRegion("r");
+  const told = [];
+  for await (const { kind, id, region } of stream) if (told.push(`${kind} ${id ?? region}`) === 10) break;
+  assert.deepEqual(told.slice(4), [
+    "missed r",
+    "missed r",
+    "view r:changed",
+    "spawn r:new",
+    "delete r:gone",
+    "synced r",
+  ]);
+});
+
 test("a load goes on under its key, and names its bad object", async (scope) => {
   const objects = Array.from({ length: 5003 }, (_, at) => ({ id: `field:o${at}` }));
   const { key } = await failureOf(new Client([await losingProxy(scope, nodes[0], () => true)], token).load(objects));

@@ -1,8 +1,10 @@
 //! Makes the calls that it reads, one to a line, and prints each outcome. The clients' shared cases drive it.
 
+use lanternfall_client::model::presence::Placing;
 use lanternfall_client::model::protocol::{Key, Op};
+use lanternfall_client::model::space::Frame;
 use lanternfall_client::model::{Error, Items};
-use lanternfall_client::{Call, Client, ClusterFile, Event, Following, Update};
+use lanternfall_client::{Call, Client, ClusterFile, Event, Following, RegionStream, RegionUpdate, Update};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
@@ -10,21 +12,50 @@ fn parsed<T: DeserializeOwned>(value: &Value) -> T {
     T::deserialize(value).expect("the cases give arguments of the right shape")
 }
 
+enum Stream {
+    Objects(Following),
+    Region(RegionStream),
+    Page(std::vec::IntoIter<Value>),
+}
+
+impl Stream {
+    async fn next(&mut self) -> Result<Value, Error> {
+        Ok(match self {
+            Stream::Objects(following) => match following.next().await? {
+                Update::View { object, .. } => json!({ "kind": "view", "object": object }),
+                Update::Emit { name, data, .. } => json!({ "kind": "emit", "name": name, "data": data }),
+                Update::Missed { .. } => json!({ "kind": "missed" }),
+            },
+            Stream::Region(stream) => match stream.next().await? {
+                RegionUpdate::Spawn(object) => json!({ "kind": "spawn", "object": object }),
+                RegionUpdate::Delete { id } => json!({ "kind": "delete", "id": id }),
+                RegionUpdate::Synced { .. } => json!({ "kind": "synced" }),
+                other => json!({ "kind": format!("{other:?}") }),
+            },
+            Stream::Page(entries) => json!(entries.next()),
+        })
+    }
+}
+
 struct Performer {
     client: Client,
-    following: Option<Following>,
+    stream: Option<Stream>,
 }
 
 impl Performer {
     async fn perform(&mut self, call: &str, args: &Value, mut options: Value) -> Result<Value, Error> {
-        let (client, text) = (&self.client, |at: usize| args[at].as_str().unwrap_or_default());
-        let key = options.as_object_mut().and_then(|options| options.remove("key"));
+        let text = |at: usize| args[at].as_str().unwrap_or_default();
+        let [key, stay] = ["key", "stay"].map(|name| options.as_object_mut()?.remove(name));
+        let client = stay.map_or(self.client.clone(), |stay| self.client.in_stay(parsed(&stay)));
         let id = text(0);
         Ok(match call {
             "deploy" => json!(client.deploy(id, text(1)).await?),
             "rollback" => json!(client.rollback(id).await?),
             "create" => json!(client.create(id, parsed(&options)).await?),
-            "get" => json!(client.get(id).await?),
+            "get" => {
+                let view = client.get(id).await?;
+                json!({ "state": view.state, "version": view.version, "items": view.items.counts(), "properties": view.items.properties() })
+            }
             "write" => match key {
                 Some(key) => {
                     let call = Call::new(id, Op::Write(parsed(&options))).key(Key::Caller(parsed(&key)));
@@ -44,17 +75,34 @@ impl Performer {
             }
             "transfer" => json!(client.transfer(id, text(1), parsed(&args[2]), Items::default()).await?),
             "transfers" => json!(client.transfers(id, parsed(&options["limit"])).await?),
-            "watch" => {
-                self.following = Some(client.follow(id));
-                Value::Null
+            "withdraw" => json!(client.withdraw(id, text(1)).await?),
+            "place" => json!(client.place(id, Placing { region: parsed(&args[1]), from: None }).await?),
+            "stay" => json!(client.stay(id).await?),
+            "frame" => {
+                client.frame(id, Frame { number: parsed(&args[1]), positions: parsed(&args[2]) }).await?;
+                let mut results = Vec::new();
+                for event in options["events"].as_array().into_iter().flatten() {
+                    let [object, name] = ["object", "name"].map(|field| parsed::<String>(&event[field]));
+                    let outcome = client.event(&object, &name, Event::default()).await;
+                    results
+                        .push(outcome.map_or_else(|error| json!(error), |handled| json!({ "result": handled.result })));
+                }
+                json!({ "results": results })
             }
-            "next" => match self.following.as_mut().expect("a case watches first").next().await? {
-                Update::View { object, .. } => json!({ "kind": "view", "object": object }),
-                Update::Emit { name, data, .. } => json!({ "kind": "emit", "name": name, "data": data }),
-                Update::Missed { .. } => json!({ "kind": "missed" }),
-            },
+            "newest_frame" => json!(client.newest_frame(id).await?.0),
+            "watch" => self.begin(Stream::Objects(client.follow(id))),
+            "watch_region" => self.begin(Stream::Region(client.follow_region(id))),
+            "feed" => {
+                self.begin(Stream::Page(parsed::<Vec<_>>(&json!(client.feed(None, 10).await?.entries)).into_iter()))
+            }
+            "next" => self.stream.as_mut().expect("a case makes a stream first").next().await?,
             _ => panic!("no case calls {call}"),
         })
+    }
+
+    fn begin(&mut self, stream: Stream) -> Value {
+        self.stream = Some(stream);
+        Value::Null
     }
 }
 
@@ -62,7 +110,7 @@ impl Performer {
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let [_, file, token] = &std::env::args().collect::<Vec<_>>()[..] else { Err("give a cluster file and a token")? };
     let client = Client::connect(&ClusterFile::read(file)?.with_token(token)).await?;
-    let mut performer = Performer { client, following: None };
+    let mut performer = Performer { client, stream: None };
     for line in std::io::stdin().lines() {
         let (call, args, options): (String, Value, Value) = serde_json::from_str(&line?)?;
         match performer.perform(&call, &args, options).await {

@@ -53,7 +53,13 @@ pub async fn show(client: Client) -> Result<Plaza> {
         format!("{{\"id\": \"{id}\", \"items\": {{\"coins\": 10000{key}}}}}\n")
     }));
     load_world(&client, &SCRIPTS, &(avatars + OBJECTS)).await?;
-    let guests = ids.into_iter().map(|id| Guest { id, position: anywhere(), goal: anywhere(), errand: None, stride: 0.05 + fastrand::f32() * 0.1 });
+    let guests = ids.into_iter().map(|id| Guest {
+        id,
+        position: anywhere(),
+        goal: anywhere(),
+        errand: None,
+        stride: 0.05 + fastrand::f32() * 0.1,
+    });
     let mut plaza = Plaza { client, sights: Vec::new(), guests: guests.collect(), frames: 0 };
     let greeting = timeout(PATIENCE, plaza.run_until_greeting()).await.context("no one was greeted")??;
     let is_known = plaza.guests.iter().any(|guest| greeting == format!("Welcome, {}", guest.id));
@@ -102,7 +108,9 @@ impl Plaza {
         for guest in &mut self.guests {
             let distance = Sphere { center: guest.goal, radius: 0.0 }.squared_distance(guest.position).sqrt();
             if distance > guest.stride {
-                guest.position = [0, 1, 2].map(|axis| guest.position[axis] + (guest.goal[axis] - guest.position[axis]) * guest.stride / distance);
+                guest.position = [0, 1, 2].map(|axis| {
+                    guest.position[axis] + (guest.goal[axis] - guest.position[axis]) * guest.stride / distance
+                });
                 continue;
             }
             let event = Event::by(&guest.id);
