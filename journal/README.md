@@ -60,6 +60,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Beacons, and other costs that grew with the fleet](beacons.md)
 - [One rule for sending again](resends.md)
 - [The client on the grid](client-on-the-grid.md), and [when it resends](client-resends.md)
+- [The TypeScript client](typescript-client.md), and one list of cases for all clients
 
 ## Load and speed
 
