@@ -24,6 +24,7 @@ pub fn generate(seed: u64) -> (Scenario, Rule) {
     let mut author = Author { rng: Rng::with_seed(seed), programs: Vec::new() };
     loop {
         let scenario = if seed % 3 == 2 { author.vary_a_case() } else { author.scenario() };
+        let scenario = Scenario { is_guessing: author.rng.bool() && !scenario.is_misproved, ..scenario };
         if hides_overlap(&scenario) {
             return (scenario, Rule::Alone);
         } else if seed % 6 != 1 {

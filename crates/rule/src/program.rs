@@ -133,6 +133,8 @@ pub struct Scenario {
     pub patience: u8,
     /// Every callee is taken for a leaf, as may happen across a deploy.
     pub is_redeployed: bool,
+    /// A handler that has only read takes its callee for a leaf without asking, until that is refused.
+    pub is_guessing: bool,
     /// A watches B with this program, whose first line is the watch's view.
     pub watch: Option<usize>,
     /// The whitelist can read these programs. Otherwise it only sees that a letter is the last line.

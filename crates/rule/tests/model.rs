@@ -27,8 +27,9 @@ fn sound(name: &str, scenario: &Scenario, rule: Rule) -> Verdict {
 #[test]
 fn each_clause_is_needed() {
     for Case { name, mistake, scenario } in cases::mistakes() {
-        // The rule itself lets counts land in any order, so that one mistake shows only against the stricter reading.
-        let rule = if mistake == Mistake::SharersResumeInAnyOrder { Rule::Alone } else { Rule::AsWritten };
+        // The rule itself lets counts and times land late, so these mistakes show only against the stricter reading.
+        let is_subtle = matches!(mistake, Mistake::SharersResumeInAnyOrder | Mistake::FollowerHasAnOlderTime);
+        let rule = if is_subtle { Rule::Alone } else { Rule::AsWritten };
         sound(name, &scenario, rule);
         assert!(verdict(&scenario, mistake, rule).fault.is_some(), "even with {mistake:?}, never: {name}");
     }
@@ -39,7 +40,8 @@ fn a_crowd_waits_side_by_side() {
     for Case { name, mistake, scenario } in cases::crowds() {
         let Verdict { was_held, overlap, .. } = sound(name, &scenario, Rule::AsWritten);
         assert_eq!((was_held, overlap), (false, 3), "{name}");
-        assert!(mistake == Mistake::None || verdict(&scenario, mistake, Rule::AsWritten).was_held, "{mistake:?}");
+        let is_slower = |it: Verdict| if mistake == Mistake::NoOneFollows { it.overlap < 3 } else { it.was_held };
+        assert!(mistake == Mistake::None || is_slower(verdict(&scenario, mistake, Rule::AsWritten)), "{mistake:?}");
     }
 }
 

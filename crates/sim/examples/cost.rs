@@ -1,7 +1,7 @@
 //! A steady load on five simulated nodes in one thread, for a profiler. Virtual time keeps it the same on a busy
 //! machine, or under `valgrind --tool=callgrind --toggle-collect='*measured*'`.
 //!
-//! Usage: `cost key-check|market|door|reward|greet|move [REQUESTS [AVATARS]]`. With many avatars, most of the cost is cache misses.
+//! Usage: `cost key-check|market|door|reward|greet|toll|fresh|move [REQUESTS [AVATARS]]`. With many avatars, most of the cost is cache misses.
 
 use lanternfall_client::Call;
 use lanternfall_model::protocol::{Op, Write};
@@ -29,6 +29,8 @@ end
 function place._close(self) end
 function place.reward(_, event) return world.write(event.avatar, { add = { step = 1 } }) end
 function place.greet(_, event) return world.call(event.avatar, "ring") end
+function place.toll(self, event) world.write(event.avatar, { add = { step = self.state.price } }); self.state.sold += 1 end
+function place.fresh(_, event) return world.read(event.avatar, { fresh = true }).state.step end
 function place.ring(self) self.state.step += 1; return self.state.step end
 return place
 "#;

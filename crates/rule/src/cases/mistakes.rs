@@ -177,7 +177,22 @@ fn of_sharing() -> Vec<Case> {
     );
     let toll = twice(&[&[Call(B, 1), Add(X), Get(X)], &[Get(X), Put(X)]]).plain();
     let misproved = Scenario { is_misproved: true, ..timed(Set(X, 1), stamp) };
+    let sign = rivals(&[&[to_b, Set(X, 1), Send(C, 2)], &[Write(C, X, 2), Get(X), Set(X, 2)], &[Set(X, 1)]]).plain();
+    let stamped_late =
+        of(&[&[to_b, Now, Put(X)], &[Now, Call(C, 2), Get(X)], &[]], &[&[Run(A, 0)], &[Run(A, 1)], &[Tick]]).plain();
+    let called_back = twice(&[&[Get(X), Call(B, 1)], &[Call(A, 2)], &[Add(X)]]).guessing();
+    let guesser =
+        of(&[&[Call(B, 2)], &[Write(C, X, 2)], &[Write(C, X, 1)]], &[&[Run(A, 0), Run(A, 1)]]).piped().guessing();
     vec![
+        case(
+            "a follower's time is overwritten by an older",
+            FollowerEndsFirst,
+            timed(Set(X, 1), &[Now, to_c, Set(X, 2)]),
+        ),
+        case("a shop is open, and its sign says closed", FollowerPassesASend, sign),
+        case("a follower finds a time that has yet to come", FollowerHasAnOlderTime, stamped_late),
+        case("two guessers check before either is called back", GuessIsNotChecked, called_back),
+        case("a guesser starts again behind its avatar's next event", GuesserLeavesItsLane, guesser),
         case("an older time overwrites a newer", NothingAheadIsKept, timed(Set(X, 1), stamp)),
         case("a wrong proof lets an older time overwrite a newer", ProofIsNotEnforced, misproved),
         case("an assignment lands late, as if it were a count", AnyChangeIsACount, set),

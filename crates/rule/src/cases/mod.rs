@@ -69,6 +69,10 @@ impl Scenario {
         Scenario { is_redeployed: true, ..self }
     }
 
+    fn guessing(self) -> Scenario {
+        Scenario { is_guessing: true, ..self }
+    }
+
     fn impatient(self) -> Scenario {
         Scenario { patience: 0, ..self }
     }

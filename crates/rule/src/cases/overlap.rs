@@ -27,6 +27,11 @@ pub fn crowds() -> Vec<Case> {
         case("the same bell, whose views its letters cannot spoil", EveryDeclaredSpoilsAnswers, bell),
         case("a toll that trades, counts and calls", None, crowd(&[Trade, Get(X), Put(X), Call(B, 1)])),
         case("a toll that reads a price, calls and counts", None, crowd(&[Get(Y), Call(B, 1), Add(X), Get(X)]).plain()),
+        case(
+            "a judge that views, calls and records",
+            NoOneFollows,
+            crowd(&[View(B), Call(C, 1), Get(X), Put(X)]).plain(),
+        ),
         case("a toll that views a price, calls and counts", None, crowd(&[View(B), Call(C, 1), Add(X)]).plain()),
     ]
 }

@@ -58,7 +58,7 @@ impl World {
         let holds = owner.gate.contains(&id);
         match (handler.wait, owner.first_unanswered(handler)) {
             _ if holds && owner.top() != Some(id) => owner.top(),
-            (Wait::Letter(letter), _) => owner.sharer_before(handler, mistake).or(Some(letter)),
+            (Wait::Letter(letter), _) => owner.sharer_before(handler, true, mistake).or(Some(letter)),
             (Wait::Knock(letter), _) if self.keeper(letter, mistake).is_some() => self.keeper(letter, mistake),
             (Wait::Fetch(..) | Wait::Vote, _) => None,
             _ if handler.is_outside => None,
@@ -112,7 +112,9 @@ impl World {
         let caller = self.owners[letter.from?].handlers.iter().find(waits);
         if self.owners[letter.target()].handler(id).is_some_and(|callee| callee.is_logged) {
             // A leaf that has slept cannot be refused, and it posts no letter that could be.
-            let caller = caller.filter(|_| letter.is_declared)?;
+            let home = &self.owners[letter.from?];
+            let caller =
+                caller.filter(|it| letter.is_declared && home.sharer_before(it, false, setting.mistake).is_none())?;
             return Some((Cost::Timeout, self.clone().take_receipt(letter.from?, caller.id, None, setting)));
         }
         let mut world = self.clone();

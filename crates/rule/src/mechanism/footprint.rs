@@ -7,6 +7,8 @@ use crate::program::{OFFER, Op};
 pub const TIMERS: usize = 2;
 const ITEMS: usize = 4;
 const SENDS: usize = 5;
+/// A sharer counts this if it will take the time.
+const CLOCK: usize = 6;
 
 /// Each set has a bit for each part.
 #[derive(Clone, Copy, Default, Hash, PartialEq)]
@@ -61,7 +63,16 @@ impl Footprint {
                 ahead.changes |= used.changes;
             }
         }
+        if !ahead.is_empty() && lines.contains(&Op::Now) {
+            ahead.counts |= 1 << CLOCK;
+        }
         ahead
+    }
+
+    /// Whether a later sharer's first turn could tell that this sharer has yet to end, though it uses none of its parts.
+    pub fn would_show_late(self, has_looked: bool, mistake: Mistake) -> bool {
+        (self.clashes(Footprint::LETTER) && mistake != Mistake::FollowerPassesASend)
+            || (has_looked && self.counts & 1 << CLOCK != 0 && mistake != Mistake::FollowerHasAnOlderTime)
     }
 
     pub fn with(self, other: Footprint) -> Footprint {

@@ -12,11 +12,13 @@ pub struct Request {
     pub from: Option<usize>,
     /// Its sender has let go of the gate, so its handler must be a leaf.
     pub is_declared: bool,
+    /// Its sender is a reader that has only guessed so, and the callee's owner will find that wrong.
+    pub is_wrong_guess: bool,
 }
 
 impl Request {
     pub fn new(id: Id, ask: Ask, from: Option<usize>) -> Request {
-        Request { id, ask, from, is_declared: false }
+        Request { id, ask, from, is_declared: false, is_wrong_guess: false }
     }
 
     pub fn target(self) -> usize {

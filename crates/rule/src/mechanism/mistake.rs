@@ -69,6 +69,8 @@ pub enum Mistake {
     LeafViewsItsCaller,
     LeafAwaitsLetters,
     LeafIsNotEnforced,
+    GuessIsNotChecked,
+    GuesserLeavesItsLane,
     ReadsPassDeclared,
     CallsPassDeclared,
     DeclaredAreNotLogged,
@@ -90,6 +92,10 @@ pub enum Mistake {
     ProofIsNotEnforced,
     SharersResumeInAnyOrder,
     SharerHasPaid,
+    NoOneFollows,
+    FollowerEndsFirst,
+    FollowerPassesASend,
+    FollowerHasAnOlderTime,
 
     // Circles.
     CirclesAreNotParted,

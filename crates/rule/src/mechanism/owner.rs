@@ -177,12 +177,34 @@ impl Owner {
         self.handlers.iter().filter(clashes).map(|sharer| sharer.id).collect()
     }
 
-    /// Sharers with one target take their receipts in the order of their letters.
-    pub fn sharer_before(&self, handler: &Handler, mistake: Mistake) -> Option<Id> {
-        if !handler.is_sharer() || mistake == Mistake::SharersResumeInAnyOrder {
-            return None;
-        }
-        let sender = |wait| self.declared(handler.declared_to).find(|it| it.is_sharer() && it.wait == wait);
+    /// Whether a new sharer may count as later than all the others, and so wait for them after its letter and not before.
+    pub fn may_follow(&self, run: &Run, mistake: Mistake) -> bool {
+        let is_earlier = |sharer: &Handler| {
+            // Anyone may still come before counts that are not kept, with a newer view than the follower's.
+            let has_no_place =
+                sharer.kept.counts != 0 && !sharer.keeps_counts && mistake != Mistake::FollowerHasAnOlderTime;
+            !run.used.clashes(sharer.kept)
+                && !sharer.kept.would_show_late(run.has_looked(), mistake)
+                && !(has_no_place && run.has_looked())
+        };
+        mistake != Mistake::NoOneFollows && self.handlers.iter().all(is_earlier)
+    }
+
+    /// Sharers that clash end in the order of their letters. So do those with one target, unless that would pass on a wait.
+    pub fn sharer_before(&self, handler: &Handler, has_receipt: bool, mistake: Mistake) -> Option<Id> {
+        let has_same_target = |it: &Handler| {
+            has_receipt
+                && it.declared_to == handler.declared_to
+                && mistake != Mistake::SharersResumeInAnyOrder
+                && self.sharer_before(it, false, mistake).is_none()
+        };
+        let is_unordered = matches!(mistake, Mistake::FollowerEndsFirst | Mistake::SharersIgnoreCounts);
+        let leads = |it: &Handler| {
+            handler.is_sharer()
+                && it.is_sharer()
+                && (has_same_target(it) || (it.kept.clashes(handler.kept) && !is_unordered))
+        };
+        let sender = |wait| self.declared(None).find(|it| it.wait == wait && leads(it));
         let waits = self.outbox.iter().map(|letter| Wait::Letter(letter.id));
         waits.take_while(|wait| *wait != handler.wait).find_map(sender).map(|sharer| sharer.id)
     }

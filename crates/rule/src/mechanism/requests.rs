@@ -88,7 +88,11 @@ impl World {
     /// Gives nothing for a plain request, or for a handler that can neither enter nor pass.
     pub(super) fn begin_request(&self, request: Request, setting: Setting) -> Option<World> {
         let Ask::Run(object, program) = request.ask else { return None };
-        self.begin(object, Handler { is_leaf: request.is_declared, ..Handler::new(request.id, program) }, setting)
+        if request.is_wrong_guess && setting.mistake != Mistake::GuessIsNotChecked {
+            return Some(self.with(|world| world.owners[object].answer(request.id, Reply::Again)));
+        }
+        let is_leaf = request.is_declared && !request.is_wrong_guess;
+        self.begin(object, Handler { is_leaf, ..Handler::new(request.id, program) }, setting)
     }
 
     pub(super) fn begin(&self, object: usize, handler: Handler, setting: Setting) -> Option<World> {

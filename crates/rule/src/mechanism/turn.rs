@@ -213,6 +213,7 @@ impl Turn<'_> {
         let is_declared = match op {
             Some(Op::Write(..)) => is_plain || *mistake == Mistake::AnyWriteLetsGo,
             Some(Op::Call(..)) if self.holds && *mistake == Mistake::HolderDeclaresNoCall => false,
+            Some(Op::Call(..)) if self.guesses() => is_plain,
             Some(Op::Call(other, callee)) => {
                 is_plain && self.passes_for_leaf(callee) && (self.is_reader() || !self.may_await_letters(other, callee))
             }
@@ -238,6 +239,10 @@ impl Turn<'_> {
         let Handler { id, run, .. } = &self.handler;
         let has_only_read = !run.has_effect && (!run.has_changes() || self.mistake == Mistake::RestartAfterAChange);
         has_only_read && !ids::is_timer(*id) && !ids::is_send(*id) && !self.has_restarted()
+    }
+
+    fn guesses(&self) -> bool {
+        self.scenario.is_guessing && !self.holds && self.is_reader()
     }
 
     /// Whether the callee's view could wait for its own object's declared letters, and so close a circle.
@@ -354,7 +359,8 @@ impl Turn<'_> {
             return Some(Stop::Waits(Wait::Lane));
         }
         let used = if mistake == Mistake::DraftsPassSharers { Footprint::NONE } else { handler.run.used };
-        let keeps = if mistake == Mistake::SharersIgnoreCounts { Footprint::NONE } else { plan.keeps };
+        let follows = plan.is_declared && self.owner.may_follow(&handler.run, mistake);
+        let keeps = if follows || mistake == Mistake::SharersIgnoreCounts { Footprint::NONE } else { plan.keeps };
         let sharers = self.owner.sharers_against(used, keeps);
         if !self.holds && !self.is_passing && !sharers.is_empty() {
             (handler.met, handler.is_outdated) = (sharers, true);
@@ -365,6 +371,7 @@ impl Turn<'_> {
             ask,
             from: Some(self.owner.object),
             is_declared: plan.is_declared,
+            is_wrong_guess: plan.is_declared && matches!(ask, Ask::Run(_, callee) if !self.passes_for_leaf(callee)),
         });
         self.prepare_for_circle(op, plan, letter).or_else(|| self.end(op, plan, letter))
     }
@@ -376,7 +383,9 @@ impl Turn<'_> {
         let begins_stretch = !if mistake == Mistake::NoKnockAfterASleep { run.has_effect } else { *keeps_gate };
         let is_first = holds_for_one && begins_stretch && self.owner.gate.iter().all(|holder| holder == id);
         let is_reader = self.is_reader();
-        let may_be_refused = !plan.keeps.is_empty()
+        let is_guess = matches!(op, Some(Op::Call(..))) && self.guesses() && mistake != Mistake::GuesserLeavesItsLane;
+        let may_be_refused = is_guess
+            || !plan.keeps.is_empty()
             || matches!(op, Some(Op::Call(other, callee)) if self.may_await_letters(other, callee));
         let must_knock = is_first && !is_reader && !has_knocked && mistake != Mistake::NoKnock;
         self.handler.can_restart = is_reader && (is_first || (plan.is_declared && may_be_refused));

@@ -59,10 +59,12 @@ impl World {
             Wait::Vote => next.extend(self.vote(object, id)),
             Wait::Letter(letter) => {
                 let reply = self.saved(owner.posted(letter).target()).reply(letter);
-                if let Some(reply) = reply.filter(|_| owner.sharer_before(handler, mistake).is_none()) {
+                if let Some(reply) = reply.filter(|_| owner.sharer_before(handler, true, mistake).is_none()) {
                     next.push(self.clone().take_receipt(object, id, Some(reply), setting));
                 }
-                if let Some(timeouts_left) = self.timeouts_left.checked_sub(1) {
+                if let Some(timeouts_left) = self.timeouts_left.checked_sub(1)
+                    && owner.sharer_before(handler, false, mistake).is_none()
+                {
                     next.push(World { timeouts_left, ..self.clone() }.take_receipt(object, id, None, setting));
                 }
             }

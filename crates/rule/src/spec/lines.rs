@@ -211,6 +211,8 @@ impl Spec {
         if may_let_go {
             let mut spec = self.clone();
             spec.requests[self.requests.len() - 1].is_declared = true;
+            let elders = self.handlers.iter().filter(|other| other.object == object && other.let_go_for.is_some());
+            spec.handlers[at].elders = elders.map(|elder| elder.id).collect();
             spec.handlers[at].let_go_for = ask.target();
             spec.leave(at);
             next.push(spec);

@@ -110,6 +110,8 @@ struct Handler {
     /// What others have used since it let go, but for the counts of those that had let go too.
     missed: Uses,
     missed_counts: Uses,
+    /// Those of its object that had let go before it did.
+    elders: Vec<Id>,
 }
 
 #[derive(Clone, Copy, Hash)]

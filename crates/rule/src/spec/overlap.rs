@@ -52,7 +52,8 @@ impl Spec {
     /// Runs the rest of a handler that let go, in one step.
     ///
     /// If the rest uses the object, no one may have clashed with the handler meanwhile, except with its counts. Once it
-    /// has looked outside, only other counts may have clashed with those.
+    /// has looked outside, only other counts may have clashed with those. The rest of an elder counts as earlier than the
+    /// whole handler, unless the handler's first turn could tell.
     pub(super) fn come_back(mut self, at: usize, scenario: &Scenario, next: &mut Vec<Spec>) {
         let before = self.handlers[at].clone();
         let rest = &scenario.programs[before.program][before.line..];
@@ -79,8 +80,16 @@ impl Spec {
             return;
         }
         for (other, missed) in self.handlers.iter_mut().zip(missed_before) {
-            if other.object == before.object && other.let_go_for.is_some() {
-                for part in (0..counts.len()).filter(|&part| counts[part] == CHANGED) {
+            if other.object != before.object || other.let_go_for.is_none() {
+                continue;
+            }
+            let shows_late = |op: &Op| matches!(op, Op::Send(..)) || (*op == Op::Now && other.has_looked);
+            let follows = other.elders.contains(&before.id) && !rest.iter().any(shows_late);
+            other.elders.retain(|elder| *elder != before.id);
+            for part in 0..counts.len() {
+                if follows && other.used[part] + used[part] <= CHANGED {
+                    other.missed[part] = missed[part];
+                } else if counts[part] == CHANGED {
                     (other.missed[part], other.missed_counts[part]) = (missed[part], CHANGED);
                 }
             }

@@ -218,6 +218,22 @@ impl<'a> Rehearsal<'a> {
         }
     }
 
+    /// Whether the next run can get to this wait without telling that this one has yet to end.
+    fn may_follow_itself(&self, ahead: &[(Reach, Access)]) -> bool {
+        let has_looked = self.walk.reads_others || self.walk.takes_time;
+        let meet = |one: &Reach, other: &Reach| match (one, other) {
+            (Reach::Key(_, key), Reach::Key(..)) => one == other && *key != SOME_NAME,
+            (Reach::Key(one, _) | Reach::Store(one), Reach::Key(other, _) | Reach::Store(other)) => one == other,
+            _ => one == other,
+        };
+        let so_far = self.walk.uses.iter().map(|(part, access)| (part, access.unwrap_or(Access::Reads)));
+        ahead.iter().map(|(part, access)| (part, *access)).chain(so_far).all(|(part, access)| match part {
+            Reach::Sends | Reach::Spawns => false,
+            Reach::Clock => !has_looked,
+            _ => access == Access::Reads || !self.walk.uses.iter().any(|(used, _)| meet(used, part)),
+        })
+    }
+
     /// Why two runs of the handler cannot both wait at the innermost call, and the remedy.
     fn obstacle(&self) -> Option<String> {
         let mut walk = Walk::guessing(self.heap, self.walk.run, SOME_NAME);
@@ -245,6 +261,9 @@ impl<'a> Rehearsal<'a> {
             |(part, access): &(Reach, Option<Access>)| *access > Some(Access::Reads) && !matches!(part, Reach::Key(..));
         if self.walk.uses.iter().any(is_effect) {
             return Some("it has an effect before the wait and uses its object after it; do both on one side".into());
+        }
+        if self.may_follow_itself(&ahead) {
+            return None;
         }
         ahead.into_iter().for_each(|(part, access)| walk.note(part, access));
         self.walk.uses.iter().for_each(|(part, access)| walk.note(part.clone(), access.unwrap_or(Access::Reads)));

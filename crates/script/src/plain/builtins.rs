@@ -7,6 +7,8 @@ use lanternfall_model::Map;
 pub enum Builtin {
     /// It uses no part, changes no table and never waits.
     Pure,
+    /// It is pure too, but shows when it was called.
+    Now,
     /// It changes the table that is its first argument.
     Edit,
     Pcall,
@@ -39,7 +41,7 @@ const KNOWN: [(Builtin, &str, &str); 28] = [
     (Builtin::Pure, "utf8", ""),
     (Builtin::Pure, "vector", ""),
     (Builtin::Pure, "table", "clone concat create find getn isfrozen maxn pack unpack"),
-    (Builtin::Pure, "world", "near now"),
+    (Builtin::Now, "world", "near now"),
     (Builtin::Edit, "table", "clear insert remove sort"),
     (Builtin::Pcall, "", "pcall"),
     (Builtin::Indirect, "", "xpcall"),

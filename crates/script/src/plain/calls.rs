@@ -56,6 +56,7 @@ impl<'a> Walk<'a> {
         let timer = |name: Option<Name>| name.map_or(Reach::Timers, Reach::Timer);
         match (builtin, arguments) {
             (Builtin::Pure, _) => {}
+            (Builtin::Now, _) => self.takes_time = true,
             (Builtin::Edit, [table, ..]) => self.edit(path, *table)?,
             // A reply is a timer.
             (Builtin::Send, [_, _, _, _, ..]) => {

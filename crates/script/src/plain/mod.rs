@@ -48,6 +48,8 @@ pub enum Reach {
     Sends,
     Emits,
     Spawns,
+    /// It is listed only beside a real part, in which the time could be recorded.
+    Clock,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

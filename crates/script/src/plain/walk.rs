@@ -100,6 +100,7 @@ pub struct Walk<'a> {
     pub run: &'a Run,
     pub uses: Uses,
     pub reads_others: bool,
+    pub takes_time: bool,
     /// It may have changed a table that exists already.
     pub has_edited: bool,
     /// The values of the outer variables that it has assigned to. Whatever held one may now hold other data.
@@ -121,6 +122,7 @@ impl<'a> Walk<'a> {
             run,
             uses: Vec::new(),
             reads_others: false,
+            takes_time: false,
             has_edited: false,
             replaced: Vec::new(),
             depth: 0,
@@ -162,6 +164,9 @@ impl<'a> Walk<'a> {
     pub fn found(&mut self) -> Option<Ahead> {
         if self.reads_others {
             return self.uses.is_empty().then_some(Ahead::ReadsOfOthers);
+        }
+        if self.takes_time && !self.uses.is_empty() {
+            self.note(Reach::Clock, Access::Reads);
         }
         Some(Ahead::Uses(self.uses.drain(..).map(|(part, access)| (part, access.unwrap_or(Access::Reads))).collect()))
     }
@@ -331,7 +336,8 @@ impl<'a> Walk<'a> {
         };
         while let Some(value) = unchecked.pop() {
             let Some(table) = value.table() else {
-                (!matches!(value.kind(), Kind::Function | Kind::Other)).then_some(())?;
+                // What has no identity is nil, a boolean, a number or a vector.
+                (value.identity() == 0 || value.kind() == Kind::Text).then_some(())?;
                 continue;
             };
             self.spend(table.places())?;

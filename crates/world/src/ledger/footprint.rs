@@ -34,13 +34,15 @@ pub enum Part {
     /// The order in which another object hears from this one. A write or call reads it, and a send changes it.
     Target(Name),
     Sensors,
+    /// A sharer that will take the time reads this. No handler changes it.
+    Clock,
 }
 
 impl Part {
     fn container(&self) -> Option<Part> {
         match self {
             Part::Object | Part::Timers | Part::Watches | Part::Targets => None,
-            Part::Sends | Part::Emits | Part::Spawns | Part::Sensors => None,
+            Part::Sends | Part::Emits | Part::Spawns | Part::Sensors | Part::Clock => None,
             Part::State | Part::Stores | Part::Items => Some(Part::Object),
             Part::Field(_) => Some(Part::State),
             Part::Store(_) => Some(Part::Stores),

@@ -95,6 +95,11 @@ impl<'h> Course<'h> {
         times(&self.begins, step).min()
     }
 
+    /// A reader whose letter is refused starts again, and keeps its place until then.
+    pub fn last_began_at(&self, handler: Tag) -> Option<Micros> {
+        times(&self.begins, handler).max()
+    }
+
     pub fn ended_at(&self, step: Tag) -> Option<Micros> {
         times(&self.ends, step).max()
     }

@@ -144,7 +144,7 @@ fn clients_earlier_events(course: &Course, write: &Attempt) -> Vec<Span> {
     for event in events {
         let follows_one = spans.iter().any(|(_, until)| *until >= event.began);
         if follows_one || course.steps_of(event.tag).any(is_letter) {
-            spans.push((event.began, course.began_at(event.tag).unwrap_or(event.ended + LINGERS)));
+            spans.push((event.began, course.last_began_at(event.tag).unwrap_or(event.ended + LINGERS)));
         }
     }
     spans

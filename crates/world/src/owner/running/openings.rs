@@ -64,7 +64,7 @@ impl Owner {
             RUN_AGAIN => owner.pass_obstacle(handler, engine, cx),
             // Its other branches are woken when the undone turn has had its run.
             _ if matches!(handler.obstacle(), Some(Obstacle::Gate | Obstacle::Room)) => {}
-            _ if handler.wait(ticket).is_none() || owner.is_out_of_turn(handler) => {}
+            _ if handler.wait(ticket).is_none() || owner.waits_for_turn(handler) => {}
             _ if handler.is_foreseen() => owner.run_foreseen(handler, engine, cx),
             _ if matches!(&handler.frame, Frame::Suspended(frame) if !frame.is_replaying()) => {
                 if handler.is_retried && !handler.may_stall() {

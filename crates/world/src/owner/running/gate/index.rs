@@ -16,6 +16,10 @@ impl Index {
         self.0.hasher().hash_one((part, mode))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn add(&mut self, number: u64, footprint: &Footprint) {
         for (part, mode) in footprint.iter() {
             let users = self.0.entry(self.key(part, *mode)).or_default();

@@ -171,12 +171,14 @@ impl Gates {
         self.alarms.next().into_iter().chain(self.tracings.next()).min()
     }
 
-    /// Gives a handler the place that its claim says. `rank` orders its declared letter among the others.
-    pub fn enter(&mut self, handler: &Handler, rank: u64, now_ms: u64) {
+    /// Gives a handler the place that its claim says.
+    pub fn enter(&mut self, handler: &Handler, now_ms: u64) {
         let Some(claim) = &handler.progress.claim else { return };
         match &claim.role {
             Role::Holds | Role::Inherited => self.open(key(&handler.start)).holders.keep(handler, claim),
-            Role::Declared { to } => self.open(key(&handler.start)).sharing.add(rank, handler.id, to, claim, now_ms),
+            Role::Declared { to, rank } => {
+                self.open(key(&handler.start)).sharing.add(*rank, handler.id, to, claim, now_ms)
+            }
             Role::Finishes | Role::Rests | Role::Guest => {}
         }
     }
@@ -233,24 +235,28 @@ impl Owner {
         if leaves {
             self.leave_holders(&key, handler.id);
         }
-        if old.is_some_and(|old| matches!(old.role, Role::Declared { .. })) {
-            self.end_letter(&key, handler.id);
+        if let Some(Claim { role: Role::Declared { to, rank }, .. }) = old.as_deref() {
+            self.end_letter(&key, handler.id, *rank, to);
         }
-        self.running.handlers.gates.enter(handler, self.books.revision, now_ms);
+        self.running.handlers.gates.enter(handler, now_ms);
         self.gates_mut().stir(key);
     }
 
     /// Whether a suspended handler must leave its answers alone for now. It is woken when that changes.
     #[inline]
-    pub(super) fn is_out_of_turn(&self, handler: &Handler) -> bool {
-        let is_placed = handler.progress.claim.is_some() || handler.has_gate();
-        is_placed && self.handler_before(handler).is_some()
+    pub(super) fn waits_for_turn(&mut self, handler: &Handler) -> bool {
+        let is_placed = handler.has_gate() || handler.progress.claim.as_ref().is_some_and(|claim| claim.is_sharer());
+        let gate = is_placed.then(|| self.gates_mut().by_object.get_mut(&KeyOf(&handler.start)));
+        let Some(gate) = gate.flatten() else { return false };
+        let Some(leader) = gate.sharing.sharer_before(handler) else { return gate.holders.above(handler.id).is_some() };
+        gate.sharing.wake_after(leader, handler.id);
+        true
     }
 
-    /// The call back that runs inside a holder, or the sharer whose receipt comes before a sharer's own.
+    /// The call back that runs inside a holder, or the sharer that must end before a sharer goes on.
     fn handler_before(&self, handler: &Handler) -> Option<u64> {
         let gate = self.gates().of(&handler.start)?;
-        gate.holders.above(handler.id).or_else(|| gate.sharing.sharer_before(handler))
+        gate.holders.above(handler.id).or_else(|| Some(gate.sharing.handler_at(gate.sharing.sharer_before(handler)?)))
     }
 
     /// Has a handler that was out of turn look at all its waits.

@@ -305,6 +305,7 @@ impl Owner {
             self.ask_ahead(handler, actions, cx);
         }
         let is_old = handler.progress.claim.as_ref().is_some_and(|it| matches!(it.role, Role::Inherited | Role::Guest));
+        let rank = self.gates().of(&handler.start).map_or(0, |gate| gate.sharing.next_rank);
         let (role, keeps) = match ending {
             Ending::Asks(question) => return waits_for(self.ask(handler, question, call, cx)),
             Ending::Holds if let Some(to) = self.overdue_target(handler, actions, cx) => {
@@ -321,12 +322,15 @@ impl Owner {
             Ending::LetsOthersIn if is_old && !handler.progress.locks.is_empty() => (Role::Guest, Keeps::Nothing),
             Ending::LetsOthersIn => (Role::Rests, Keeps::Nothing),
             Ending::Finishes => (Role::Finishes, Keeps::Nothing),
-            Ending::Declares(Declaration { to, ahead }) if ahead.is_empty() => (Role::Declared { to }, Keeps::Letter),
+            Ending::Declares(Declaration { to, ahead }) if ahead.is_empty() => {
+                (Role::Declared { to, rank }, Keeps::Letter)
+            }
             Ending::Declares(Declaration { to, ahead: Ahead { mut firm, counts } }) => {
                 firm.join(&used);
                 let mut all = firm.clone();
                 all.join(&counts);
-                (Role::Declared { to }, Keeps::Share { firm, counts, all })
+                let has_looked = handler.has_heard_from_outside(actions);
+                (Role::Declared { to, rank }, Keeps::Share { firm, counts, all, has_looked })
             }
             Ending::Holds if is_old => (Role::Inherited, Keeps::Gate),
             Ending::Holds if actions.calls.iter().any(|(_, call)| matches!(call, Call::Call { .. })) => {

@@ -1,11 +1,15 @@
 //! An object's declared letters that have had no receipt, and what their handlers keep meanwhile.
+//!
+//! Two sharers may clash only in what the later one will do after its receipt, as when each appends its answer to one list.
+//! The later one then *follows*: it posts its letter at once, and takes its receipt when the earlier one has ended. So
+//! their round trips overlap, and they still count as one after the other.
 
 use super::index::Index;
 use super::{Key, key};
-use crate::ledger::{Claim, Footprint, Role};
+use crate::ledger::{Awaited, Claim, Footprint, Mode, Part, Role};
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
-use lanternfall_model::{Map, Name};
+use lanternfall_model::Name;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -18,15 +22,16 @@ pub type Rank = u64;
 
 struct Declared {
     handler: u64,
-    to: Name,
     claim: Arc<Claim>,
     since_ms: u64,
+    /// The later sharers that have their answers, and wait for this one to end.
+    followers: Vec<u64>,
 }
 
 #[derive(Default)]
 pub struct Sharing {
     letters: BTreeMap<Rank, Declared>,
-    ranks: Map<u64, Rank>,
+    pub next_rank: Rank,
     /// With whether the handler is a sharer.
     by_target: BTreeSet<(Name, bool, Rank)>,
     sharers: BTreeSet<Rank>,
@@ -45,36 +50,32 @@ impl Sharing {
     }
 
     pub fn add(&mut self, rank: Rank, handler: u64, to: &Name, claim: &Arc<Claim>, now_ms: u64) {
-        // A restore has yet to number its handlers' letters.
-        let rank = (rank..).find(|rank| !self.letters.contains_key(rank)).expect("few ranks are taken");
-        self.ranks.insert(handler, rank);
+        self.next_rank = self.next_rank.max(rank + 1);
         self.by_target.insert((to.clone(), claim.is_sharer(), rank));
         if claim.is_sharer() {
             self.sharers.insert(rank);
             self.footprints.add(rank, &claim.footprint);
             self.counts.add(rank, &claim.counts);
         }
-        self.letters.insert(rank, Declared { handler, to: to.clone(), claim: claim.clone(), since_ms: now_ms });
+        self.letters.insert(rank, Declared { handler, claim: claim.clone(), since_ms: now_ms, followers: Vec::new() });
     }
 
-    /// Returns the sharer whose receipt comes next, if this one's came before it.
-    fn remove(&mut self, handler: u64, now_ms: u64) -> Option<u64> {
-        let rank = self.ranks.remove(&handler)?;
-        let Declared { to, claim, since_ms, .. } = self.letters.remove(&rank).expect("it has a rank");
+    /// Returns those who have waited for it.
+    fn remove(&mut self, rank: Rank, to: &Name, now_ms: u64) -> Vec<u64> {
+        let Some(Declared { claim, since_ms, followers, .. }) = self.letters.remove(&rank) else { return Vec::new() };
         // One letter that has timed out says little about the next.
         let trip_ms = (now_ms - since_ms).min(self.patience_ms());
         self.usual_trip_ms = (7 * self.usual_trip_ms + trip_ms).div_ceil(8);
         self.by_target.remove(&(to.clone(), claim.is_sharer(), rank));
-        if !self.sharers.remove(&rank) {
-            return None;
+        if self.sharers.remove(&rank) {
+            self.footprints.remove(rank, &claim.footprint);
+            self.counts.remove(rank, &claim.counts);
         }
-        self.footprints.remove(rank, &claim.footprint);
-        self.counts.remove(rank, &claim.counts);
-        self.ranks_to(&to, true).next().map(|next| self.handler_at(next))
+        followers
     }
 
-    fn ranks_to(&self, target: &Name, is_sharer: bool) -> impl DoubleEndedIterator<Item = Rank> {
-        self.by_target.range((target.clone(), is_sharer, 0)..=(target.clone(), is_sharer, Rank::MAX)).map(|it| it.2)
+    fn ranks_to(&self, target: &Name, is_sharer: bool, end: Rank) -> impl DoubleEndedIterator<Item = Rank> {
+        self.by_target.range((target.clone(), is_sharer, 0)..(target.clone(), is_sharer, end)).map(|it| it.2)
     }
 
     pub fn handler_at(&self, rank: Rank) -> u64 {
@@ -102,34 +103,70 @@ impl Sharing {
     }
 
     pub fn first_to(&self, target: &Name) -> Option<Rank> {
-        [false, true].into_iter().filter_map(|is_sharer| self.ranks_to(target, is_sharer).next()).min()
+        [false, true].into_iter().filter_map(|is_sharer| self.ranks_to(target, is_sharer, Rank::MAX).next()).min()
     }
 
-    /// The first sharer that keeps out a turn which has used the one footprint, and would keep the other.
-    pub fn first_against(&self, used: &Footprint, keeps: Option<&Footprint>) -> Option<Rank> {
-        let of_kept = keeps.into_iter().flat_map(|it| [self.footprints.first_clash(it), self.counts.first_clash(it)]);
-        of_kept.flatten().chain(self.footprints.first_clash(used)).min()
+    /// The first sharer that keeps out a turn which has used this.
+    pub fn first_against(&self, used: &Footprint) -> Option<Rank> {
+        self.footprints.first_clash(used)
     }
 
-    /// Sharers with one target take their receipts in order, since that target has seen their letters in order.
-    pub fn sharer_before(&self, handler: &Handler) -> Option<u64> {
+    /// The same for a turn that would go on to keep `all`, unless it may follow.
+    pub fn first_against_sharer(&self, used: &Footprint, all: &Footprint, has_looked: bool) -> Option<Rank> {
+        self.first_clash(all).filter(|_| !self.may_follow(used, has_looked))
+    }
+
+    fn first_clash(&self, footprint: &Footprint) -> Option<Rank> {
+        [&self.footprints, &self.counts].into_iter().filter_map(|index| index.first_clash(footprint)).min()
+    }
+
+    /// Whether a first turn could as well have run after all the sharers had ended.
+    fn may_follow(&self, used: &Footprint, has_looked: bool) -> bool {
+        // Its letter would pass their sends, and miss their spawns.
+        let mut tells = Footprint::of(Part::Sends, Mode::Reads);
+        tells.add(Part::Spawns, Mode::Reads);
+        if has_looked {
+            tells.add(Part::Clock, Mode::Changes);
+        }
+        // Anyone may still come before the counts, with a newer view than this turn's.
+        let may_go_back = has_looked && !self.counts.is_empty();
+        !may_go_back && self.first_clash(used).is_none() && self.first_clash(&tells).is_none()
+    }
+
+    /// The last sharer that this one follows.
+    fn leader_of(&self, rank: Rank) -> Option<Rank> {
+        let Claim { footprint, counts, .. } = &*self.letters.get(&rank)?.claim;
+        let pairs = [(&self.footprints, footprint), (&self.footprints, counts), (&self.counts, footprint)];
+        pairs.into_iter().filter_map(|(index, kept)| index.last_clash_before(kept, rank)).max()
+    }
+
+    /// The sharer that must end before this handler takes its answer.
+    pub fn sharer_before(&self, handler: &Handler) -> Option<Rank> {
         let claim = handler.progress.claim.as_ref().filter(|claim| claim.is_sharer())?;
-        let Role::Declared { to } = &claim.role else { return None };
-        // A timeout is no receipt, and says nothing of the order.
-        let has_receipt = handler.progress.waits.iter().any(|wait| wait.receipt.is_some());
-        let first = self.handler_at(self.ranks_to(to, true).next()?);
-        (has_receipt && first != handler.id).then_some(first)
+        let Role::Declared { to, rank } = &claim.role else { return None };
+        let wait = handler.progress.waits.iter().find(|wait| matches!(wait.on, Awaited::Turn(_)))?;
+        // One target has seen its letters in order, so counts keep that order too, unless that would pass on a wait. A
+        // timeout is no receipt, and says nothing of the order.
+        let with_same_target = || {
+            let last = wait.receipt.and(self.ranks_to(to, true, *rank).next_back());
+            last.filter(|last| self.leader_of(*last).is_none())
+        };
+        self.leader_of(*rank).or_else(with_same_target)
+    }
+
+    pub fn wake_after(&mut self, leader: Rank, follower: u64) {
+        self.letters.get_mut(&leader).expect("it is in the way").followers.push(follower);
     }
 }
 
 impl Owner {
     /// A declared handler has had its receipt, or has given up on it.
-    pub(super) fn end_letter(&mut self, key: &Key, handler: u64) {
+    pub(super) fn end_letter(&mut self, key: &Key, handler: u64, rank: Rank, to: &Name) {
         let now_ms = self.books.now_ms;
         let gate = self.gate_mut(key);
         gate.line.test_those_behind(handler);
-        if let Some(next) = gate.sharing.remove(handler, now_ms) {
-            self.wake_in_turn(next);
+        for follower in gate.sharing.remove(rank, to, now_ms) {
+            self.wake_in_turn(follower);
         }
         self.test_knocks_behind(key, handler);
     }

@@ -132,6 +132,7 @@ impl Ahead {
                 Reach::Sends => Part::Sends,
                 Reach::Emits => Part::Emits,
                 Reach::Spawns => Part::Spawns,
+                Reach::Clock => Part::Clock,
             };
             // A sharer that has looked has a place in the order. Its sends would show another if they landed late, and no
             // plain turn may come between it and its counts.

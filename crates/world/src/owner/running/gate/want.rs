@@ -48,6 +48,7 @@ pub enum Keeps {
         firm: Footprint,
         counts: Footprint,
         all: Footprint,
+        has_looked: bool,
     },
     Gate,
     /// The gate, for a call. The callee may ask the target of any declared letter, and must find that letter there.
@@ -111,8 +112,10 @@ impl Gate {
         match need {
             Need::Turn { keeps: Keeps::GateAndCalls, .. } => self.sharing.first(),
             Need::Turn { keeps: Keeps::Gate, .. } => self.sharing.first_sharer(),
-            Need::Turn { used, keeps: Keeps::Share { all, .. } } => self.sharing.first_against(used, Some(all)),
-            Need::Turn { used, .. } | Need::Write(used) => self.sharing.first_against(used, None),
+            Need::Turn { used, keeps: Keeps::Share { all, has_looked, .. } } => {
+                self.sharing.first_against_sharer(used, all, *has_looked)
+            }
+            Need::Turn { used, .. } | Need::Write(used) => self.sharing.first_against(used),
             Need::Receipts(target, up_to) => self.sharing.first_to(target).filter(|rank| rank <= up_to),
             Need::Answer => None,
         }
