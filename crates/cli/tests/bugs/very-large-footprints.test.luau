@@ -8,7 +8,7 @@ test("a large claim covers the fields that it has read, and every other", functi
             return self.state.late
         end,
         _look = function(self, event)
-            for at = 1, 4 do local _ = self.state[string.rep("k", 1000) .. event.args .. "-" .. at] end
+            for at = 1, 100 do local _ = self.state["k" .. event.args .. "-" .. at] end
         end,
         nap = function() world.sleep(1000) end,
         set = function(self) self.state.late = true end }]])

@@ -8,7 +8,7 @@ pub const TIMERS: usize = 2;
 const ITEMS: usize = 4;
 const SENDS: usize = 5;
 /// A sharer counts this if it will take the time.
-const CLOCK: usize = 6;
+const CLOCK: usize = 7;
 
 /// Each set has a bit for each part.
 #[derive(Clone, Copy, Default, Hash, PartialEq)]

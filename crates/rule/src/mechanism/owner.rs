@@ -183,9 +183,8 @@ impl Owner {
             // Anyone may still come before counts that are not kept, with a newer view than the follower's.
             let has_no_place =
                 sharer.kept.counts != 0 && !sharer.keeps_counts && mistake != Mistake::FollowerHasAnOlderTime;
-            !run.used.clashes(sharer.kept)
-                && !sharer.kept.would_show_late(run.has_looked(), mistake)
-                && !(has_no_place && run.has_looked())
+            let shows = sharer.kept.would_show_late(run.has_looked(), mistake) || (has_no_place && run.has_looked());
+            !shows && !run.used.clashes(sharer.kept)
         };
         mistake != Mistake::NoOneFollows && self.handlers.iter().all(is_earlier)
     }

@@ -7,7 +7,7 @@ use lanternfall_client::Call;
 use lanternfall_model::backup::{self, Backup, FREEZE_MS, Object, Page, Settlement, pieces_of, shard_addresses};
 use lanternfall_model::protocol::{Key, Op, Outcome, Reply, Transfer, TransferRecord};
 use lanternfall_model::{Code, Items, MS, Packed, SECOND};
-use lanternfall_sim::cluster::{Cluster, Crash, RequestId, Setup, event_op};
+use lanternfall_sim::cluster::{Cluster, Crash, Fate, RequestId, Setup, event_op};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
 
@@ -343,4 +343,32 @@ fn a_write_stays_behind_a_waiting_send_across_a_restore() {
 #[test]
 fn a_write_stays_behind_a_waiting_send_while_its_target_starts() {
     assert_write_follows_send(write_behind_a_waiting_send(1, true));
+}
+
+#[test]
+fn sharers_that_clash_record_in_the_order_of_their_writes_across_a_restore() {
+    let source = "return { go = function(self, event)
+        if event.args.first then world.read(event.args.first, { fresh = true }) end
+        world.write(event.args.to, { add = { n = 1 } })
+        self.state.trail ..= event.args.mark
+    end }";
+    let mut old = world(1, &[]);
+    old.deploy("judge", source).unwrap();
+    let [judge, slow, quick] = [(1, "judge"), (2, "slow"), (3, "quick")].map(|(node, name)| old.id_on(node, name));
+    for id in [&judge, &slow, &quick] {
+        old.create(id, Some("judge"), json!({ "n": 0, "trail": "" }), &[]).unwrap();
+    }
+    let shard = old.map().shard_of(&slow).id;
+    old.steer(move |message| match message {
+        PeerMessage::Letters(letters) if letters.to == shard => Fate::Hold,
+        _ => Fate::Pass,
+    });
+    // The older handler writes second, since it reads first.
+    old.begin_event(&judge, "go", json!({ "first": quick, "to": quick, "mark": "b" }));
+    old.begin_event(&judge, "go", json!({ "to": slow, "mark": "a" }));
+    old.run_for(100 * MS);
+    assert_eq!((old.field(&quick, "n"), old.field(&judge, "trail")), (json!(1), json!("")));
+    let mut new = restored(&mut old);
+    new.run_for(SECOND);
+    assert_eq!(new.field(&judge, "trail"), json!("ab"));
 }

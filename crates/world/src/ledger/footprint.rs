@@ -2,70 +2,80 @@
 //!
 //! Parts lie inside each other: a field in the state, and that in the object. A use of one part is also noted on each
 //! that holds it, as a use of *some* of that. So two uses clash exactly if they name one part in modes that clash.
+//!
+//! Each use is one number, with a hash in place of its names. Two names with one hash only make their users wait for each
+//! other. Footprints are stored, so the numbers must never change.
 
-use lanternfall_model::Name;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use xxhash_rust::xxh3::xxh3_64;
 
-/// A footprint is logged whole at each turn, so it names no more than this. Each name counts for `NAME_BYTES` besides.
-const NAMED_BYTES: usize = 32 << 10;
-const NAME_BYTES: usize = 32;
+/// A footprint is logged whole at each turn, so it has no more uses than this.
+const USES_MAX: usize = 1_024;
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Part {
+/// Names are given as bytes.
+#[derive(Clone, Copy)]
+pub enum Part<'a> {
     /// All that raises the object's version.
     Object,
     State,
-    Field(Name),
+    Field(&'a [u8]),
     Stores,
-    Store(Name),
-    Key(Name, Name),
+    Store(&'a [u8]),
+    Key(&'a [u8], &'a [u8]),
     Items,
-    Item(Name),
+    Item(&'a [u8]),
     Timers,
-    Timer(Name),
+    Timer(&'a [u8]),
     Watches,
     /// By its target.
-    Watch(Name),
+    Watch(&'a [u8]),
     Sends,
     Emits,
     Spawns,
     Targets,
     /// The order in which another object hears from this one. A write or call reads it, and a send changes it.
-    Target(Name),
-    Sensors,
+    Target(&'a [u8]),
     /// A sharer that will take the time reads this. No handler changes it.
     Clock,
+    Sensors,
 }
 
-impl Part {
-    fn container(&self) -> Option<Part> {
-        match self {
-            Part::Object | Part::Timers | Part::Watches | Part::Targets => None,
-            Part::Sends | Part::Emits | Part::Spawns | Part::Sensors | Part::Clock => None,
-            Part::State | Part::Stores | Part::Items => Some(Part::Object),
-            Part::Field(_) => Some(Part::State),
-            Part::Store(_) => Some(Part::Stores),
-            Part::Key(store, _) => Some(Part::Store(store.clone())),
-            Part::Item(_) => Some(Part::Items),
-            Part::Timer(_) => Some(Part::Timers),
-            Part::Watch(_) => Some(Part::Watches),
-            Part::Target(_) => Some(Part::Targets),
-        }
-    }
-
-    /// Of its names, if it has any.
-    fn bytes(&self) -> Option<usize> {
-        match self {
-            Part::Field(name) | Part::Store(name) | Part::Item(name) => Some(name.len()),
-            Part::Timer(name) | Part::Watch(name) | Part::Target(name) => Some(name.len()),
-            Part::Key(store, key) => Some(store.len() + key.len()),
-            _ => None,
-        }
+impl Part<'_> {
+    /// A part's number leaves two bits for a mode. The next six are its kind, and a key has its store's hash at the top.
+    #[inline]
+    fn number(self) -> u64 {
+        let of_store = |store| xxh3_64(store) & STORE_BITS;
+        let (kind, hash) = match self {
+            Part::Object => (0, 0),
+            Part::State => (1, 0),
+            Part::Stores => (2, 0),
+            Part::Items => (3, 0),
+            Part::Timers => (4, 0),
+            Part::Watches => (5, 0),
+            Part::Targets => (6, 0),
+            Part::Sends => (7, 0),
+            Part::Emits => (8, 0),
+            Part::Spawns => (9, 0),
+            Part::Clock => (10, 0),
+            Part::Sensors => (11, 0),
+            Part::Field(name) => (NAMED + 1, xxh3_64(name)),
+            Part::Store(name) => (NAMED + 2, of_store(name)),
+            Part::Item(name) => (NAMED + 3, xxh3_64(name)),
+            Part::Timer(name) => (NAMED + 4, xxh3_64(name)),
+            Part::Watch(name) => (NAMED + 5, xxh3_64(name)),
+            Part::Target(name) => (NAMED + 6, xxh3_64(name)),
+            Part::Key(store, key) => (KEY, of_store(store) | (xxh3_64(key) & !STORE_BITS)),
+        };
+        (hash & !0xff) | kind << 2
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+/// A kind with a name is its container's kind plus this.
+const NAMED: u64 = 16;
+const KEY: u64 = 32;
+const STORE_BITS: u64 = !0 << 40;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Mode {
     ReadsSome,
     /// Also stands for a count, such as `+=`, since two counts do not clash with each other.
@@ -75,7 +85,7 @@ pub enum Mode {
 }
 
 impl Mode {
-    pub fn rivals(self) -> &'static [Mode] {
+    fn rivals(self) -> &'static [Mode] {
         use Mode::*;
         match self {
             ReadsSome => &[Changes],
@@ -86,76 +96,133 @@ impl Mode {
     }
 }
 
+/// A part with a mode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Use(u64);
+
+impl Use {
+    #[inline]
+    pub fn of(part: Part, mode: Mode) -> Use {
+        Use(part.number() | mode as u64)
+    }
+
+    fn kind(self) -> u64 {
+        (self.0 & 0xff) >> 2
+    }
+
+    fn mode(self) -> Mode {
+        [Mode::ReadsSome, Mode::ChangesSome, Mode::Reads, Mode::Changes][self.0 as usize & 3]
+    }
+
+    fn with(self, mode: Mode) -> Use {
+        Use((self.0 & !3) | mode as u64)
+    }
+
+    pub fn is_of(self, part: Part) -> bool {
+        self == Use::of(part, self.mode())
+    }
+
+    /// The uses that clash with it.
+    pub fn rivals(self) -> impl Iterator<Item = Use> {
+        self.mode().rivals().iter().map(move |mode| self.with(*mode))
+    }
+
+    /// The use of some of the part that holds this one.
+    fn container(self) -> Option<Use> {
+        let part = match self.kind() {
+            KEY => (self.0 & STORE_BITS) | Part::Stores.number() | NAMED << 2,
+            kind @ NAMED.. => (kind - NAMED) << 2,
+            _ if [Part::State, Part::Stores, Part::Items].iter().any(|part| self.is_of(*part)) => Part::Object.number(),
+            _ => return None,
+        };
+        let is_read = matches!(self.mode(), Mode::Reads | Mode::ReadsSome);
+        Some(Use(part).with(if is_read { Mode::ReadsSome } else { Mode::ChangesSome }))
+    }
+}
+
+/// Sorted.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Footprint(BTreeSet<(Part, Mode)>);
+pub struct Footprint(Vec<Use>);
 
 impl Footprint {
     pub fn of(part: Part, mode: Mode) -> Footprint {
-        let mut footprint = Footprint::default();
+        let mut footprint = Footprint(Vec::with_capacity(12));
         footprint.add(part, mode);
         footprint
     }
 
+    #[inline]
     pub fn add(&mut self, part: Part, mode: Mode) {
-        let container = part.container();
-        if let (true, Some(container)) = (self.0.insert((part, mode)), container) {
-            let is_read = matches!(mode, Mode::Reads | Mode::ReadsSome);
-            self.add(container, if is_read { Mode::ReadsSome } else { Mode::ChangesSome });
+        self.add_use(Use::of(part, mode));
+    }
+
+    fn add_use(&mut self, used: Use) {
+        for used in std::iter::successors(Some(used), |inner| inner.container()) {
+            let Err(at) = self.0.binary_search(&used) else { break };
+            self.0.insert(at, used);
+        }
+        if self.0.len() > USES_MAX {
+            self.widen();
         }
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &(Part, Mode)> {
-        self.0.iter()
+    pub fn iter(&self) -> impl Iterator<Item = Use> {
+        self.0.iter().copied()
     }
 
     pub fn size(&self) -> usize {
         self.0.len()
     }
 
-    fn has(&self, part: &Part, mode: Mode) -> bool {
-        self.0.contains(&(part.clone(), mode))
+    fn has(&self, used: Use) -> bool {
+        self.0.binary_search(&used).is_ok()
     }
 
     /// Each turn has seen that its object exists, which does not count.
+    #[inline]
     pub fn is_empty(&self) -> bool {
-        self.0.iter().all(|used| *used == (Part::Object, Mode::ReadsSome))
+        self.0.last().is_none_or(|last| *last == Use::of(Part::Object, Mode::ReadsSome))
     }
 
     pub fn join(&mut self, other: &Footprint) {
-        self.0.extend(other.0.iter().cloned());
-        self.widen_if_large();
+        self.0.extend(&other.0);
+        self.0.sort();
+        self.0.dedup();
+        if self.0.len() > USES_MAX {
+            self.widen();
+        }
     }
 
     pub fn clashes_with(&self, other: &Footprint) -> bool {
         let (small, large) = if self.size() <= other.size() { (self, other) } else { (other, self) };
-        small.0.iter().any(|(part, mode)| mode.rivals().iter().any(|rival| large.has(part, *rival)))
+        small.iter().flat_map(Use::rivals).any(|rival| large.has(rival))
     }
 
     /// Whether a handler that has kept this and its `counts` may do all of `used`. A count allows any use of its own part.
     pub fn allows(&self, counts: &Footprint, used: &Footprint) -> bool {
-        let has = |part: &Part, mode| self.has(part, mode) || counts.has(part, mode);
-        let allows = |(part, mode): &(Part, Mode)| {
-            let is_counted = matches!(part, Part::Field(_) | Part::Sends | Part::Emits | Part::Spawns)
-                && has(part, Mode::ChangesSome);
-            let mut around = std::iter::successors(Some(part.clone()), Part::container);
+        let has = |kept: Use| self.has(kept) || counts.has(kept);
+        let allows = |used: Use| {
+            let is_in = |part| used.container().is_some_and(|container| container.is_of(part));
+            let may_count =
+                is_in(Part::State) || [Part::Sends, Part::Emits, Part::Spawns].iter().any(|it| used.is_of(*it));
+            let mut around = std::iter::successors(Some(used), |inner| inner.container());
             // Only a send changes a target, and its other part stands for both.
-            let is_target = matches!(part, Part::Target(_) | Part::Targets);
-            is_counted || is_target || around.any(|part| has(&part, Mode::Changes) || has(&part, *mode))
+            let is_target = is_in(Part::Targets) || used.is_of(Part::Targets);
+            (may_count && has(used.with(Mode::ChangesSome)))
+                || is_target
+                || around.any(|part| has(part.with(Mode::Changes)) || has(part.with(used.mode())))
         };
-        used.0.iter().filter(|(_, mode)| matches!(mode, Mode::Reads | Mode::Changes)).all(allows)
+        used.iter().filter(|used| matches!(used.mode(), Mode::Reads | Mode::Changes)).all(allows)
     }
 
     /// Stands for many names by all of the state, the stores and so on.
-    pub fn widen_if_large(&mut self) {
-        let named = self.0.iter().filter_map(|(part, _)| part.bytes());
-        if named.map(|bytes| NAME_BYTES + bytes).sum::<usize>() <= NAMED_BYTES {
-            return;
-        }
-        self.0.retain(|(part, _)| part.bytes().is_none());
+    #[cold]
+    fn widen(&mut self) {
+        self.0.retain(|used| used.kind() < NAMED);
         for part in [Part::State, Part::Stores, Part::Items, Part::Timers, Part::Watches, Part::Targets] {
             for (some, all) in [(Mode::ReadsSome, Mode::Reads), (Mode::ChangesSome, Mode::Changes)] {
-                if self.has(&part, some) {
-                    self.add(part.clone(), all);
+                if self.has(Use::of(part, some)) {
+                    self.add(part, all);
                 }
             }
         }
@@ -165,30 +232,30 @@ impl Footprint {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lanternfall_model::{format_name, wire};
+    use lanternfall_model::wire;
 
     #[test]
     fn a_footprint_stays_small_and_clashes_with_all_that_it_did() {
-        let field = |n: usize| Part::Field(format_name!("{n:01000}"));
-        let key = |n: usize| Part::Key(format_name!("store{n}"), "key".into());
+        let field = |n: usize, mode| Footprint::of(Part::Field(format!("{n:01000}").as_bytes()), mode);
+        let key = |n: usize, mode| Footprint::of(Part::Key(format!("store{n}").as_bytes(), b"key"), mode);
         let mut all = Footprint::default();
-        for n in 0..500 {
-            all.join(&Footprint::of(field(n), Mode::Reads));
-            all.join(&Footprint::of(key(n), Mode::Changes));
-            assert!(wire::encode(&all).len() < 2 * NAMED_BYTES);
+        for n in 0..2_000 {
+            all.join(&field(n, Mode::Reads));
+            all.join(&key(n, Mode::Changes));
+            assert!(wire::encode(&all).len() < 11 << 10);
         }
-        assert!((0..500).all(|n| all.clashes_with(&Footprint::of(field(n), Mode::Changes))));
-        assert!((0..500).all(|n| all.clashes_with(&Footprint::of(key(n), Mode::Reads))));
-        assert!(!all.clashes_with(&Footprint::of(field(0), Mode::Reads)));
+        assert!((0..2_000).all(|n| all.clashes_with(&field(n, Mode::Changes))));
+        assert!((0..2_000).all(|n| all.clashes_with(&key(n, Mode::Reads))));
+        assert!(!all.clashes_with(&field(0, Mode::Reads)));
     }
 
     #[test]
     fn a_sharer_is_allowed_only_what_it_has_kept() {
-        let field = |name: &str, mode| Footprint::of(Part::Field(name.into()), mode);
+        let field = |name: &str, mode| Footprint::of(Part::Field(name.as_bytes()), mode);
         let mut kept = field("price", Mode::Reads);
         let counts = field("sold", Mode::ChangesSome);
-        kept.add(Part::Store("scores".into()), Mode::Changes);
-        let key = |store: &str| Footprint::of(Part::Key(store.into(), "ann".into()), Mode::Changes);
+        kept.add(Part::Store(b"scores"), Mode::Changes);
+        let key = |store: &str| Footprint::of(Part::Key(store.as_bytes(), b"ann"), Mode::Changes);
         for used in [field("price", Mode::Reads), field("sold", Mode::Reads), field("sold", Mode::Changes)] {
             assert!(kept.allows(&counts, &used), "{used:?}");
         }

@@ -1,47 +1,65 @@
 //! Finds who clashes with a footprint, among thousands.
 
-use crate::ledger::{Footprint, Mode, Part};
+use crate::ledger::{Footprint, Use};
 use lanternfall_model::Map;
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
-use std::hash::BuildHasher;
 
-/// Footprints, each under a number that rises with its owner's age in some order. Most come and go in that order, so each use of
-/// a part has a sorted queue of numbers. Uses are known by a secret hash, and a collision only costs a wait.
+const SPARE_QUEUES: usize = 8;
+
+/// Uses, each under a number that rises with its owner's age in some order. Most come and go in that order, so each use
+/// has a sorted queue of numbers.
 #[derive(Default)]
-pub struct Index(Map<u64, VecDeque<u64>>);
+pub struct Index {
+    users: Map<Use, VecDeque<u64>>,
+    /// Empty queues, which keep their allocations.
+    spare: Vec<VecDeque<u64>>,
+}
 
 impl Index {
-    fn key(&self, part: &Part, mode: Mode) -> u64 {
-        self.0.hasher().hash_one((part, mode))
-    }
-
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.users.is_empty()
     }
 
     pub fn add(&mut self, number: u64, footprint: &Footprint) {
-        for (part, mode) in footprint.iter() {
-            let users = self.0.entry(self.key(part, *mode)).or_default();
-            users.insert(users.partition_point(|user| *user < number), number);
+        footprint.iter().for_each(|used| self.add_use(number, used));
+    }
+
+    pub fn add_use(&mut self, number: u64, used: Use) {
+        let users = self.users.entry(used).or_insert_with(|| self.spare.pop().unwrap_or_default());
+        match users.back() {
+            Some(last) if *last > number => users.insert(users.partition_point(|user| *user < number), number),
+            _ => users.push_back(number),
         }
     }
 
     pub fn remove(&mut self, number: u64, footprint: &Footprint) {
-        for (part, mode) in footprint.iter() {
-            let Entry::Occupied(mut entry) = self.0.entry(self.key(part, *mode)) else { unreachable!("it was added") };
-            let users = entry.get_mut();
-            users.remove(users.partition_point(|user| *user < number));
-            if users.is_empty() {
-                entry.remove();
+        footprint.iter().for_each(|used| self.remove_use(number, used));
+    }
+
+    pub fn remove_use(&mut self, number: u64, used: Use) {
+        let Entry::Occupied(mut entry) = self.users.entry(used) else { unreachable!("it was added") };
+        let users = entry.get_mut();
+        match users[0] == number {
+            true => users.pop_front(),
+            false => users.remove(users.partition_point(|user| *user < number)),
+        };
+        if users.is_empty() {
+            let mut users = entry.remove();
+            if self.spare.len() < SPARE_QUEUES {
+                users.shrink_to(16);
+                self.spare.push(users);
             }
         }
     }
 
+    pub fn users_of(&self, used: Use) -> Option<&VecDeque<u64>> {
+        self.users.get(&used)
+    }
+
     /// For each way of clashing with the footprint, those who do.
     fn clashes<'a>(&'a self, footprint: &'a Footprint) -> impl Iterator<Item = &'a VecDeque<u64>> {
-        let uses = footprint.iter().filter(|_| !self.0.is_empty());
-        uses.flat_map(|(part, mode)| mode.rivals().iter().filter_map(|rival| self.0.get(&self.key(part, *rival))))
+        footprint.iter().take_while(|_| !self.is_empty()).flat_map(Use::rivals).filter_map(|rival| self.users_of(rival))
     }
 
     pub fn first_clash(&self, footprint: &Footprint) -> Option<u64> {
@@ -49,7 +67,10 @@ impl Index {
     }
 
     pub fn last_clash_before(&self, footprint: &Footprint, end: u64) -> Option<u64> {
-        let last = |users: &VecDeque<u64>| Some(users[users.partition_point(|user| *user < end).checked_sub(1)?]);
-        self.clashes(footprint).filter_map(last).max()
+        self.clashes(footprint).filter_map(|users| last_before(users, end)).max()
     }
+}
+
+pub fn last_before(users: &VecDeque<u64>, end: u64) -> Option<u64> {
+    Some(users[users.partition_point(|user| *user < end).checked_sub(1)?])
 }

@@ -269,7 +269,8 @@ impl Owner {
     fn rule_on_rest(handler: &Handler, used: &Footprint, actions: &Actions, waits: bool) -> Ruling {
         if actions.is_orphan {
             let gone = || fails(no_such_object(&handler.start.event.object));
-            let uses_object = used.iter().any(|(part, _)| matches!(part, Part::State | Part::Stores | Part::Items));
+            let uses_object =
+                used.iter().any(|it| it.is_of(Part::State) || it.is_of(Part::Stores) || it.is_of(Part::Items));
             // The claim tells its next turn that it needs no object.
             let finishes = |claim: &Arc<Claim>| Arc::new(Claim::new(claim.token, Role::Finishes, Footprint::default()));
             let claim = handler.progress.claim.as_ref().filter(|_| waits && handler.is_declared()).map(finishes);

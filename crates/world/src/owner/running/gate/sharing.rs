@@ -4,13 +4,13 @@
 //! The later one then *follows*: it posts its letter at once, and takes its receipt when the earlier one has ended. So
 //! their round trips overlap, and they still count as one after the other.
 
-use super::index::Index;
+use super::index::{Index, last_before};
 use super::{Key, key};
-use crate::ledger::{Awaited, Claim, Footprint, Mode, Part, Role};
+use crate::ledger::{Awaited, Claim, Footprint, Mode, Part, Role, Use};
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
 use lanternfall_model::Name;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 /// A letter is *overdue* after this long, or after `OVERDUE_TRIPS` times what its object's letters usually take.
@@ -21,6 +21,7 @@ const OVERDUE_TRIPS: u64 = 3;
 pub type Rank = u64;
 
 struct Declared {
+    rank: Rank,
     handler: u64,
     claim: Arc<Claim>,
     since_ms: u64,
@@ -30,14 +31,19 @@ struct Declared {
 
 #[derive(Default)]
 pub struct Sharing {
-    letters: BTreeMap<Rank, Declared>,
+    /// By rank.
+    letters: VecDeque<Declared>,
     pub next_rank: Rank,
-    /// With whether the handler is a sharer.
-    by_target: BTreeSet<(Name, bool, Rank)>,
-    sharers: BTreeSet<Rank>,
+    /// By `way_to`.
+    ways: Index,
     footprints: Index,
     counts: Index,
     pub usual_trip_ms: u64,
+}
+
+/// Stands for the sharers' letters to a target, or for the other declared letters.
+fn way_to(target: &Name, is_sharer: bool) -> Use {
+    Use::of(Part::Target(target.as_bytes()), if is_sharer { Mode::Changes } else { Mode::Reads })
 }
 
 impl Sharing {
@@ -46,40 +52,45 @@ impl Sharing {
     }
 
     pub fn has_sharers(&self) -> bool {
-        !self.sharers.is_empty()
+        !self.footprints.is_empty()
     }
 
     pub fn add(&mut self, rank: Rank, handler: u64, to: &Name, claim: &Arc<Claim>, now_ms: u64) {
-        self.next_rank = self.next_rank.max(rank + 1);
-        self.by_target.insert((to.clone(), claim.is_sharer(), rank));
-        if claim.is_sharer() {
-            self.sharers.insert(rank);
-            self.footprints.add(rank, &claim.footprint);
-            self.counts.add(rank, &claim.counts);
+        self.ways.add_use(rank, way_to(to, claim.is_sharer()));
+        self.footprints.add(rank, &claim.footprint);
+        self.counts.add(rank, &claim.counts);
+        let letter = Declared { rank, handler, claim: claim.clone(), since_ms: now_ms, followers: Vec::new() };
+        if rank < self.next_rank {
+            // A new owner finds them in any order.
+            return self.letters.insert(self.position_of(rank), letter);
         }
-        self.letters.insert(rank, Declared { handler, claim: claim.clone(), since_ms: now_ms, followers: Vec::new() });
+        self.next_rank = rank + 1;
+        self.letters.push_back(letter);
     }
 
     /// Returns those who have waited for it.
     fn remove(&mut self, rank: Rank, to: &Name, now_ms: u64) -> Vec<u64> {
-        let Some(Declared { claim, since_ms, followers, .. }) = self.letters.remove(&rank) else { return Vec::new() };
+        let Declared { claim, since_ms, followers, .. } =
+            self.letters.remove(self.position_of(rank)).expect("it is out");
         // One letter that has timed out says little about the next.
         let trip_ms = (now_ms - since_ms).min(self.patience_ms());
         self.usual_trip_ms = (7 * self.usual_trip_ms + trip_ms).div_ceil(8);
-        self.by_target.remove(&(to.clone(), claim.is_sharer(), rank));
-        if self.sharers.remove(&rank) {
-            self.footprints.remove(rank, &claim.footprint);
-            self.counts.remove(rank, &claim.counts);
-        }
+        self.ways.remove_use(rank, way_to(to, claim.is_sharer()));
+        self.footprints.remove(rank, &claim.footprint);
+        self.counts.remove(rank, &claim.counts);
         followers
     }
 
-    fn ranks_to(&self, target: &Name, is_sharer: bool, end: Rank) -> impl DoubleEndedIterator<Item = Rank> {
-        self.by_target.range((target.clone(), is_sharer, 0)..(target.clone(), is_sharer, end)).map(|it| it.2)
+    fn position_of(&self, rank: Rank) -> usize {
+        self.letters.partition_point(|letter| letter.rank < rank)
+    }
+
+    fn at(&self, rank: Rank) -> &Declared {
+        &self.letters[self.position_of(rank)]
     }
 
     pub fn handler_at(&self, rank: Rank) -> u64 {
-        self.letters[&rank].handler
+        self.at(rank).handler
     }
 
     fn patience_ms(&self) -> u64 {
@@ -87,23 +98,24 @@ impl Sharing {
     }
 
     pub fn overdue_at_ms(&self, rank: Rank) -> u64 {
-        self.letters[&rank].since_ms + self.patience_ms()
+        self.at(rank).since_ms + self.patience_ms()
     }
 
     pub fn first(&self) -> Option<Rank> {
-        self.letters.keys().next().copied()
+        self.letters.front().map(|letter| letter.rank)
     }
 
     pub fn last(&self) -> Option<Rank> {
-        self.letters.keys().next_back().copied()
+        self.letters.back().map(|letter| letter.rank)
     }
 
+    /// Every sharer has seen that its object exists.
     pub fn first_sharer(&self) -> Option<Rank> {
-        self.sharers.first().copied()
+        Some(self.footprints.users_of(Use::of(Part::Object, Mode::ReadsSome))?[0])
     }
 
     pub fn first_to(&self, target: &Name) -> Option<Rank> {
-        [false, true].into_iter().filter_map(|is_sharer| self.ranks_to(target, is_sharer, Rank::MAX).next()).min()
+        [false, true].into_iter().filter_map(|is_sharer| Some(self.ways.users_of(way_to(target, is_sharer))?[0])).min()
     }
 
     /// The first sharer that keeps out a turn which has used this.
@@ -135,7 +147,7 @@ impl Sharing {
 
     /// The last sharer that this one follows.
     fn leader_of(&self, rank: Rank) -> Option<Rank> {
-        let Claim { footprint, counts, .. } = &*self.letters.get(&rank)?.claim;
+        let Claim { footprint, counts, .. } = &*self.at(rank).claim;
         let pairs = [(&self.footprints, footprint), (&self.footprints, counts), (&self.counts, footprint)];
         pairs.into_iter().filter_map(|(index, kept)| index.last_clash_before(kept, rank)).max()
     }
@@ -145,17 +157,21 @@ impl Sharing {
         let claim = handler.progress.claim.as_ref().filter(|claim| claim.is_sharer())?;
         let Role::Declared { to, rank } = &claim.role else { return None };
         let wait = handler.progress.waits.iter().find(|wait| matches!(wait.on, Awaited::Turn(_)))?;
+        if self.first() == Some(*rank) {
+            return None;
+        }
         // One target has seen its letters in order, so counts keep that order too, unless that would pass on a wait. A
         // timeout is no receipt, and says nothing of the order.
         let with_same_target = || {
-            let last = wait.receipt.and(self.ranks_to(to, true, *rank).next_back());
+            let last = wait.receipt.and(last_before(self.ways.users_of(way_to(to, true))?, *rank));
             last.filter(|last| self.leader_of(*last).is_none())
         };
         self.leader_of(*rank).or_else(with_same_target)
     }
 
     pub fn wake_after(&mut self, leader: Rank, follower: u64) {
-        self.letters.get_mut(&leader).expect("it is in the way").followers.push(follower);
+        let at = self.position_of(leader);
+        self.letters[at].followers.push(follower);
     }
 }
 

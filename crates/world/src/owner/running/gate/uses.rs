@@ -10,22 +10,18 @@ use lanternfall_model::stores::OFFERS;
 use lanternfall_model::{Items, Legs, Name, Packed, handler_of, is_unnamed_timer_of};
 use lanternfall_script::{self as script, Access, Call, Looks, Reach};
 
-pub fn name(bytes: &[u8]) -> Name {
-    Name::new(&*String::from_utf8_lossy(bytes))
-}
-
 pub fn is_awaited(call: &Call) -> bool {
     matches!(call, Call::Write { .. } | Call::Call { .. } | Call::Trade { .. })
 }
 
 /// One cancel ends all of a handler's unnamed timers, so they are one part.
-fn timer(name: &Name) -> Part {
+fn timer(name: &Name) -> Part<'_> {
     let handler = handler_of(name);
-    Part::Timer(if is_unnamed_timer_of(name, handler) { handler.into() } else { name.clone() })
+    Part::Timer(if is_unnamed_timer_of(name, handler) { handler.as_bytes() } else { name.as_bytes() })
 }
 
 pub fn add_items(used: &mut Footprint, moved: &Items) {
-    moved.iter().for_each(|(item, _)| used.add(Part::Item(name(item)), Mode::Changes));
+    moved.iter().for_each(|(item, _)| used.add(Part::Item(item), Mode::Changes));
 }
 
 fn add_trade(used: &mut Footprint, legs: &Legs) {
@@ -41,7 +37,7 @@ pub fn of_turn(
 ) -> Footprint {
     let mut used = Footprint::of(Part::Object, if looks.at_version { Mode::Reads } else { Mode::ReadsSome });
     add_reads(&mut used, looks, actions);
-    patch.iter().flat_map(|it| it.fields()).for_each(|(field, _)| used.add(Part::Field(name(field)), Mode::Changes));
+    patch.iter().flat_map(|it| it.fields()).for_each(|(field, _)| used.add(Part::Field(field), Mode::Changes));
     if !has_failed {
         actions.calls.iter().for_each(|(_, call)| add_action(&mut used, call, &handler.start.event.object));
     }
@@ -54,26 +50,29 @@ pub fn of_turn(
     // A timer's or a watch's run uses up what set it off.
     if handler.notes.is_empty() {
         let target = handler.start.event.view.as_ref().map(|view| view.id.clone());
-        let watch = target.or_else(|| listen_of(&handler.start)).map(Part::Watch);
-        let fired = timer_of(&handler.start).map(|(.., name)| timer(&name));
+        let watch = target.or_else(|| listen_of(&handler.start));
+        let watch = watch.as_ref().map(|id| Part::Watch(id.as_bytes()));
+        let fired = timer_of(&handler.start);
+        let fired = fired.as_ref().map(|(.., name)| timer(name));
         watch.into_iter().chain(fired).for_each(|part| used.add(part, Mode::Changes));
     }
-    used.widen_if_large();
     used
 }
 
 /// A field that the turn set to the value that it had is among its looks.
 fn add_reads(used: &mut Footprint, looks: Looks, actions: &Actions) {
-    let fields = looks.fields.into_iter().map(Part::Field).chain(looks.at_whole_state.then_some(Part::State));
-    let stored = looks.stores.into_iter().map(|(store, key)| match key {
-        Some(key) => Part::Key(store, key),
-        None => Part::Store(store),
+    let fields =
+        looks.fields.iter().map(|it| Part::Field(it.as_bytes())).chain(looks.at_whole_state.then_some(Part::State));
+    let stored = looks.stores.iter().map(|(store, key)| match key {
+        Some(key) => Part::Key(store.as_bytes(), key.as_bytes()),
+        None => Part::Store(store.as_bytes()),
     });
-    let lacked = actions.lacked.iter().flat_map(Items::iter).map(|(item, _)| Part::Item(name(item)));
+    let lacked = actions.lacked.iter().flat_map(Items::iter).map(|(item, _)| Part::Item(item));
     // A passer's trade could change what the turn has counted of another object, too.
     let counted = (actions.items.is_some() || (actions.has_counted && !actions.has_let_go)).then_some(Part::Items);
     let spawned = actions.has_failed_spawn.then_some(Part::Spawns);
-    let offers = actions.has_read_offers.then_some(Part::Store(OFFERS));
+    let offers = OFFERS;
+    let offers = actions.has_read_offers.then_some(Part::Store(offers.as_bytes()));
     for part in fields.chain(stored).chain(lacked).chain(counted).chain(spawned).chain(offers) {
         used.add(part, Mode::Reads);
     }
@@ -82,24 +81,24 @@ fn add_reads(used: &mut Footprint, looks: Looks, actions: &Actions) {
 fn add_action(used: &mut Footprint, call: &Call, own: &Name) {
     // A passer counts as earlier, so its send must not land after a holder's write or call to the same object.
     match call {
-        Call::Write { id, .. } | Call::Call { id, .. } => used.add(Part::Target(id.clone()), Mode::Reads),
+        Call::Write { id, .. } | Call::Call { id, .. } => used.add(Part::Target(id.as_bytes()), Mode::Reads),
         Call::Send { id, reply: Some(reply), .. } => {
-            used.add(Part::Target(id.clone()), Mode::Changes);
+            used.add(Part::Target(id.as_bytes()), Mode::Changes);
             used.add(timer(&reply.0), Mode::Changes);
         }
-        Call::Send { id, .. } => used.add(Part::Target(id.clone()), Mode::Changes),
+        Call::Send { id, .. } => used.add(Part::Target(id.as_bytes()), Mode::Changes),
         _ => {}
     }
     let part = match call {
         Call::Trade { legs, .. } => return add_trade(used, legs),
         Call::Supply { minted, burned } => return add_items(used, &minted.plus(burned)),
-        Call::Set { store, key, .. } => Part::Key(store.clone(), key.clone()),
+        Call::Set { store, key, .. } => Part::Key(store.as_bytes(), key.as_bytes()),
         Call::Destroy => Part::Object,
         // The other side may give anything in return.
         Call::Call { offer: Some(_), .. } => Part::Items,
         Call::Write { id, .. } if id == own => Part::State,
         Call::Timer { name, .. } | Call::Cancel { name } => timer(name),
-        Call::Watch { id, .. } | Call::Unwatch { id } => Part::Watch(id.clone()),
+        Call::Watch { id, .. } | Call::Unwatch { id } => Part::Watch(id.as_bytes()),
         Call::Sense { .. } => Part::Sensors,
         Call::Send { .. } => Part::Sends,
         Call::Spawn { .. } => Part::Spawns,
@@ -122,12 +121,12 @@ impl Ahead {
         let script::Ahead::Uses(uses) = code else { return ahead };
         for (reach, access) in uses {
             let part = match reach {
-                Reach::Field(field) => Part::Field(field.clone()),
-                Reach::Key(store, key) => Part::Key(store.clone(), key.clone()),
-                Reach::Store(store) => Part::Store(store.clone()),
+                Reach::Field(field) => Part::Field(field.as_bytes()),
+                Reach::Key(store, key) => Part::Key(store.as_bytes(), key.as_bytes()),
+                Reach::Store(store) => Part::Store(store.as_bytes()),
                 Reach::Timer(name) => timer(name),
                 Reach::Timers => Part::Timers,
-                Reach::Watch(id) => Part::Watch(id.clone()),
+                Reach::Watch(id) => Part::Watch(id.as_bytes()),
                 Reach::Watches => Part::Watches,
                 Reach::Sends => Part::Sends,
                 Reach::Emits => Part::Emits,

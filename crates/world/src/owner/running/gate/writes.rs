@@ -5,7 +5,6 @@
 
 use super::callers::Mark;
 use super::line::{Client, Shelf, Who};
-use super::uses;
 use super::want::{Asker, Need};
 use crate::context::Context;
 use crate::ledger::{Footprint, Mode, Part};
@@ -50,7 +49,7 @@ fn footprint_of(op: &Op) -> Option<Footprint> {
 pub fn footprint_of_write(write: &Write) -> Footprint {
     let mut used = Footprint::default();
     for (field, _) in write.set.fields().chain(write.add.fields()) {
-        used.add(Part::Field(uses::name(field)), Mode::Changes);
+        used.add(Part::Field(field), Mode::Changes);
     }
     used
 }
