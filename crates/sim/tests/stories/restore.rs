@@ -372,3 +372,23 @@ fn sharers_that_clash_record_in_the_order_of_their_writes_across_a_restore() {
     new.run_for(SECOND);
     assert_eq!(new.field(&judge, "trail"), json!("ab"));
 }
+
+#[test]
+fn timers_that_were_overdue_in_a_backup_still_fire_as_they_fell_due() {
+    let script = "return {
+        _init = function(self)
+            self.state.trail = ''
+            for _, ms in { 30, 5, 1 } do world.after(ms, '_strike', ms, { id = `{ms}` }) end
+            world.sleep(2000, { hold = true })
+        end,
+        _strike = function(self, event) self.state.trail ..= `{event.args} ` end,
+    }";
+    let mut old = Cluster::ready(Setup::new(5, 1));
+    old.deploy("clock", script).unwrap();
+    old.create("tower:clock", Some("clock"), json!({}), &[]).unwrap();
+    old.run_for(500 * MS);
+    for cluster in [&mut restored(&mut old), &mut old] {
+        cluster.run_for(3 * SECOND);
+        assert_eq!(cluster.field("tower:clock", "trail"), "1 5 30 ");
+    }
+}
