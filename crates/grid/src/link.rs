@@ -1,9 +1,10 @@
 //! One connection between two stations: what waits for it, whether it lives, and how the two clocks relate.
 
+use crate::beat::rest_for;
 use crate::bundle::{Head, PacketHead, Target};
 use crate::queue::Queue;
 use crate::shorthand::{Reader, Writer};
-use crate::{Class, LinkId, Opening, StationId};
+use crate::{Class, LinkId, Opening, StationId, is_client};
 use lanternfall_model::{MS, Micros, wire};
 use std::collections::VecDeque;
 
@@ -40,6 +41,7 @@ pub struct Link {
     /// The size of the last packet, if the socket has yet to take it all.
     blocked_bytes: usize,
     last_packet_bytes: usize,
+    last_packet_at: Micros,
     /// The sum and the number of the round trips that have not been taken.
     round_trips: (Micros, u64),
     quickest_round_trip: Micros,
@@ -81,6 +83,7 @@ impl Link {
             unanswered_since: None,
             blocked_bytes: 0,
             last_packet_bytes: 0,
+            last_packet_at: 0,
             round_trips: (0, 0),
             quickest_round_trip: Micros::MAX,
             unechoed: VecDeque::new(),
@@ -153,12 +156,18 @@ impl Link {
         sum.checked_div(count).or_else(|| Some((now - self.unanswered_since?).saturating_sub(ANSWER_DELAY)))
     }
 
+    /// Whether the peer has had its packet for this one of its beats. `period` is this station's own.
+    pub fn is_resting(&self, now: Micros, period: Micros) -> bool {
+        !is_client(self.peer) && now < self.last_packet_at + rest_for(self.peer_period, period)
+    }
+
     /// Returns how many bytes left the queues.
     pub fn write_packet(&mut self, now: Micros, period: Micros, packet: &mut Vec<u8>) -> usize {
         let (echo, heard_at) = self.last_heard.unwrap_or((0, now));
         wire::put(packet, &PacketHead { sent: now, echo, echo_age: now - heard_at, period });
         let taken = self.queues.iter_mut().zip(PACKET_BYTES).map(|(queue, most)| queue.take(packet, most)).sum();
         (self.answer_at, self.blocked_bytes, self.last_packet_bytes) = (Micros::MAX, 0, packet.len());
+        self.last_packet_at = now;
         if taken > 0 {
             self.unanswered_since.get_or_insert(now);
         }

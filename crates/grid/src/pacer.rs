@@ -24,9 +24,10 @@ impl Pacer {
         self.paid_until
     }
 
-    pub fn pay(&mut self, now: Micros, packets: u64, bytes: usize) {
+    /// A round costs at least the `rest` that the machines need.
+    pub fn pay(&mut self, now: Micros, packets: u64, bytes: usize, rest: Micros) {
         let cost = (packets * SECOND).div_ceil(self.packets_per_s).max(self.gap.min(bytes as u64 / BUSY_RATE));
-        self.paid_until = self.paid_until.max(now.saturating_sub(SAVED_MAX)) + cost;
+        self.paid_until = self.paid_until.max(now.saturating_sub(SAVED_MAX)) + cost.max(rest);
     }
 
     /// Some connection had no room, and is worth another try only after a while.

@@ -1,6 +1,6 @@
 use crate::ends::End::{self, Client, Node};
 use crate::net::{Net, machine_of, map_of};
-use lanternfall_grid::{Class, Settings};
+use lanternfall_grid::{Class, Cores, Settings};
 use lanternfall_model::{MS, Micros, SECOND};
 
 /// One frame of any kind, between ends that are not on the machine `spared`.
@@ -135,6 +135,35 @@ fn a_lone_frame_never_waits_and_a_flood_keeps_to_the_budget_of_packets() {
     let packets = net.switch(0).1.counters().packets_sent - before;
     assert!((7_000..8_300).contains(&packets), "{packets}");
     assert!(net.ends.take_longest_delay() < 6 * MS);
+}
+
+#[test]
+fn machines_that_are_short_of_cores_get_about_one_packet_from_each_link_in_a_beat() {
+    let mut net = Net::new(14, 16, 16, 1, Settings::default());
+    let ways = net.uplink(16).1.ways().map(|way| net.host_with_id(way));
+    let [starved, quick] = [ways[0], (0..16).find(|it| !ways.contains(it)).unwrap()];
+    let node_on = |machine: usize| Node(2 * machine as u32 + 1);
+    let packets_in_a_second = |net: &mut Net| {
+        let sent =
+            |net: &mut Net| [net.switch(quick).1.counters(), net.uplink(16).1.counters()].map(|it| it.packets_sent);
+        let before = sent(net);
+        net.run(SECOND, |net| {
+            for way in ways {
+                (0..16).filter(|to| *to != quick).for_each(|to| net.send(node_on(way), &[node_on(to)], Class::Log, 10));
+            }
+            net.send(node_on(quick), &[node_on(starved)], Class::Requests, 10);
+            net.send(Client(16), &[node_on(starved)], Class::Requests, 10);
+        });
+        [0, 1].map(|sender| sent(net)[sender] - before[sender])
+    };
+    assert!(packets_in_a_second(&mut net).iter().all(|packets| *packets > 1_000));
+
+    ways.into_iter().for_each(|way| net.switch(way).1.set_cores(Cores { count: 1, idle_percent: 0 }));
+    packets_in_a_second(&mut net);
+    net.ends.delays.clear();
+    let (packets, period) = (packets_in_a_second(&mut net), net.switch(starved).1.period().unwrap());
+    assert!(period > 10 * MS && packets.iter().all(|packets| *packets < 2 * SECOND / period), "{packets:?}, {period}");
+    assert!(net.ends.take_longest_delay() < 3 * period);
 }
 
 #[test]
