@@ -1,6 +1,6 @@
 //! Runs a node's core, and a machine's switch, on real sockets, disks and clocks.
 //!
-//! The core has one thread (`event_loop`), and one socket: its `port` to the `switch`, which alone uses the network.
+//! The core has one thread (`event_loop`), and one `port` to the `switch`, which alone uses the network.
 //! Whatever can block has a thread beside the core and reports through the `mailbox`: the two disk lanes, the compiler,
 //! the port's `door`, and the HTTP gateway. Only the log's writes go straight to the kernel. `node` puts them together.
 

@@ -13,8 +13,8 @@ pub enum Mail {
         job: u64,
         script: Result<Script, Error>,
     },
-    /// A connection that the switch has accepted.
-    Attached(socket2::Socket),
+    /// The switch is ready for this node.
+    MayAttach,
     /// A frame from the gateway.
     ToClient(ClientId, Vec<u8>),
     /// The answer comes with the time that it took.

@@ -4,7 +4,7 @@ mod pool;
 mod stream;
 
 pub use pool::{Pool, StreamId};
-pub use stream::Stream;
+pub use stream::{SPARE_BYTES, Stream};
 
 use crate::clock;
 use lanternfall_model::{Micros, SECOND};

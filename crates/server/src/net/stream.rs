@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::{os::fd::AsRawFd, sync::Arc};
 
 /// An emptied buffer keeps no more than this, so that one burst does not cost memory for good.
-const SPARE_BYTES: usize = 256 << 10;
+pub const SPARE_BYTES: usize = 256 << 10;
 
 pub struct Stream {
     socket: Socket,

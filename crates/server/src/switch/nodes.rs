@@ -1,26 +1,56 @@
 //! The connections of the machine's own nodes.
 
-use crate::net::{Pool, Stream, StreamId, TRUSTED_FRAME_BYTES};
+use crate::net::{Pool, SPARE_BYTES, Stream, StreamId, TRUSTED_FRAME_BYTES};
 use lanternfall_grid::Switch;
-use lanternfall_model::{Map, Micros, NodeId};
+use lanternfall_model::{Error, Map, Micros, NodeId};
 use rustix::event::{PollFd, PollFlags};
 
 #[derive(Default)]
 pub struct Nodes {
     pub pool: Pool<NodeId>,
     streams: Map<NodeId, StreamId>,
-    has_sent: bool,
+    pub host: Option<Host>,
+}
+
+/// The node on whose thread the switch runs, which needs no connection.
+pub struct Host {
+    pub node: NodeId,
+    /// While one waits here, the rest waits in the grid, which has a bound.
+    pub batch: Vec<u8>,
+}
+
+impl Host {
+    pub fn take_batch(&mut self, receive: impl FnOnce(&[u8]) -> Result<(), Error>) -> Result<(), Error> {
+        let outcome = receive(&self.batch);
+        self.batch.clear();
+        self.batch.shrink_to(SPARE_BYTES);
+        outcome
+    }
 }
 
 impl Nodes {
     pub fn count(&self) -> usize {
-        self.streams.len()
+        self.streams.len() + usize::from(self.host.is_some())
+    }
+
+    pub fn is_host(&self, node: NodeId) -> bool {
+        self.host.as_ref().is_some_and(|host| host.node == node)
+    }
+
+    pub fn adopt_host(&mut self, now: Micros, node: NodeId, grid: &mut Switch) {
+        self.host = Some(Host { node, batch: Vec::new() });
+        self.begin_afresh(now, node, grid);
+    }
+
+    pub fn adopt(&mut self, now: Micros, stream: Stream, node: NodeId, grid: &mut Switch) {
+        self.begin_afresh(now, node, grid);
+        self.streams.insert(node, self.pool.insert(stream, node));
     }
 
     /// The node has given up any earlier connection, so what is left in that must not follow the reset.
-    pub fn adopt(&mut self, now: Micros, stream: Stream, node: NodeId, grid: &mut Switch) {
+    fn begin_afresh(&mut self, now: Micros, node: NodeId, grid: &mut Switch) {
         tracing::info!(node, "node attached");
-        if let Some(earlier) = self.streams.insert(node, self.pool.insert(stream, node)) {
+        if let Some(earlier) = self.streams.remove(&node) {
             self.pool.remove(earlier);
         }
         grid.attach(now, node);
@@ -51,15 +81,16 @@ impl Nodes {
     }
 
     pub fn has_room(&self, node: NodeId) -> bool {
-        self.streams.get(&node).is_some_and(|id| self.pool.has_room(*id))
+        match &self.host {
+            Some(host) if host.node == node => host.batch.is_empty(),
+            _ => self.streams.get(&node).is_some_and(|id| self.pool.has_room(*id)),
+        }
     }
 
     pub fn send(&mut self, node: NodeId, batch: &[u8]) {
-        self.pool.send(self.streams[&node], batch);
-        self.has_sent = true;
-    }
-
-    pub fn take_has_sent(&mut self) -> bool {
-        std::mem::take(&mut self.has_sent)
+        match &mut self.host {
+            Some(host) if host.node == node => host.batch.extend_from_slice(batch),
+            _ => self.pool.send(self.streams[&node], batch),
+        }
     }
 }
