@@ -17,6 +17,8 @@ pub struct PacketHead {
     pub echo_age: Micros,
     /// The period of the sender's beat, or 0.
     pub period: Micros,
+    /// It carries more than acknowledgements, so its sender gives the link up unless it hears something soon.
+    pub wants_answer: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -9,6 +9,7 @@ use lanternfall_model::{MS, Micros, wire};
 use std::collections::VecDeque;
 
 /// A link that has carried bundles one way only answers this soon, to show that it lives and to keep the echo young.
+/// Bare acknowledgements get no answer, which would be a quarter of an idle cluster's packets.
 const ANSWER_DELAY: Micros = 50 * MS;
 /// The most of each class in one packet.
 const PACKET_BYTES: [usize; 4] = [4 << 20, 2 << 20, 2 << 20, 256 << 10];
@@ -36,6 +37,8 @@ pub struct Link {
     /// The peer's clock in its last packet, and this station's when that came.
     last_heard: Option<(Micros, Micros)>,
     answer_at: Micros,
+    /// Whether the queues have held more than acknowledgements since they were last empty.
+    wants_answer: bool,
     /// Since when bundles have gone with nothing heard.
     unanswered_since: Option<Micros>,
     /// The size of the last packet, if the socket has yet to take it all.
@@ -80,6 +83,7 @@ impl Link {
             queues,
             last_heard: None,
             answer_at: 0,
+            wants_answer: false,
             unanswered_since: None,
             blocked_bytes: 0,
             last_packet_bytes: 0,
@@ -106,22 +110,17 @@ impl Link {
     #[inline]
     pub fn push(&mut self, head: Head, targets: &[Target], payload: &[u8]) -> usize {
         let class = head.class as usize;
+        self.wants_answer |= !payload.is_empty() || targets[0].flags & Target::NUMBERED != 0;
         self.queues[class].push(|bytes| self.writers[class].put(bytes, head, targets, payload))
     }
 
     /// `lost_at` is when a packet on any link last seemed to come from the future, as it does once this clock has stood still.
     /// An idle link goes on echoing a stamp from before that, so its packet gives no time. Others soon echo a later one.
-    pub fn handle_packet(
-        &mut self,
-        now: Micros,
-        head: PacketHead,
-        has_bundles: bool,
-        lost_at: &mut Micros,
-    ) -> Conversion {
-        let PacketHead { sent, echo, echo_age, period } = head;
+    pub fn handle_packet(&mut self, now: Micros, head: PacketHead, lost_at: &mut Micros) -> Conversion {
+        let PacketHead { sent, echo, echo_age, period, wants_answer } = head;
         self.peer_period = period;
         (self.last_heard, self.unanswered_since) = (Some((sent, now)), None);
-        if has_bundles {
+        if wants_answer {
             self.answer_at = self.answer_at.min(now + ANSWER_DELAY);
         }
         let sent_here = if echo == 0 { 0 } else { echo.saturating_add(echo_age - echo_age.div_ceil(DRIFT)) };
@@ -164,11 +163,13 @@ impl Link {
     /// Returns how many bytes left the queues.
     pub fn write_packet(&mut self, now: Micros, period: Micros, packet: &mut Vec<u8>) -> usize {
         let (echo, heard_at) = self.last_heard.unwrap_or((0, now));
-        wire::put(packet, &PacketHead { sent: now, echo, echo_age: now - heard_at, period });
+        let wants_answer = self.wants_answer;
+        wire::put(packet, &PacketHead { sent: now, echo, echo_age: now - heard_at, period, wants_answer });
         let taken = self.queues.iter_mut().zip(PACKET_BYTES).map(|(queue, most)| queue.take(packet, most)).sum();
         (self.answer_at, self.blocked_bytes, self.last_packet_bytes) = (Micros::MAX, 0, packet.len());
         self.last_packet_at = now;
-        if taken > 0 {
+        self.wants_answer &= self.queued_bytes() > 0;
+        if wants_answer {
             self.unanswered_since.get_or_insert(now);
         }
         if taken >= LARGE_BYTES {
