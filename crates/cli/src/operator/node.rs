@@ -53,9 +53,7 @@ pub fn run(args: Args) -> Result<()> {
             let hosts = Hosts::read(hosts)?;
             let founding = hosts.founding(founding.shards_per_node, founding.cell_size, tls)?;
             let place = hosts.place(node)?;
-            let is_first = (1..node).all(|other| hosts.place(other).is_ok_and(|it| it.address() != place.address()));
-            let houses = is_first && std::env::var_os("LANTERNFALL_TRIAL_HOUSE").is_some();
-            (place.clone(), Origin::Founder { node, founding }, houses || hosts.is_alone(place))
+            (place.clone(), Origin::Founder { node, founding }, hosts.is_alone(place))
         }
         None => {
             let place = args.at.as_ref().expect("clap requires --id and --hosts, or --join and --at");

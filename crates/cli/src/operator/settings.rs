@@ -109,7 +109,6 @@ impl Founding {
         for nodes in nodes.chunk_by(|a, b| a.machine == b.machine) {
             let (id, address) = (nodes[0].machine, nodes[0].address.clone());
             let command = match nodes {
-                [first, ..] if std::env::var_os("LANTERNFALL_TRIAL_HOUSE").is_some() => first.command.clone(),
                 [alone] => alone.command.clone(),
                 _ => self.command("switch", [address.clone()], &tuning.distance)?,
             };
