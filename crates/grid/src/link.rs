@@ -36,7 +36,8 @@ pub struct Link {
     queues: [Queue; 4],
     /// The peer's clock in its last packet, and this station's when that came.
     last_heard: Option<(Micros, Micros)>,
-    answer_at: Micros,
+    /// When it sends a packet though nothing is urgent: to answer the peer, or for beacons.
+    write_at: Micros,
     /// Whether the queues have held more than acknowledgements since they were last empty.
     wants_answer: bool,
     /// Since when bundles have gone with nothing heard.
@@ -82,7 +83,7 @@ impl Link {
             writers,
             queues,
             last_heard: None,
-            answer_at: 0,
+            write_at: 0,
             wants_answer: false,
             unanswered_since: None,
             blocked_bytes: 0,
@@ -121,7 +122,7 @@ impl Link {
         self.peer_period = period;
         (self.last_heard, self.unanswered_since) = (Some((sent, now)), None);
         if wants_answer {
-            self.answer_at = self.answer_at.min(now + ANSWER_DELAY);
+            self.write_by(now + ANSWER_DELAY);
         }
         let sent_here = if echo == 0 { 0 } else { echo.saturating_add(echo_age - echo_age.div_ceil(DRIFT)) };
         let sent_before = if echo == 0 { now } else { echo.saturating_add(echo_age).saturating_add(echo_age / DRIFT) };
@@ -140,7 +141,8 @@ impl Link {
 
     /// On a slow line a packet may take longer than the silence that ends a link. So its parts are answered too.
     pub fn handle_part(&mut self, now: Micros) {
-        (self.unanswered_since, self.answer_at) = (None, self.answer_at.min(now + ANSWER_DELAY));
+        self.unanswered_since = None;
+        self.write_by(now + ANSWER_DELAY);
     }
 
     /// Whether large packets are still on their way, so that a copy of their bundles would only queue behind them.
@@ -166,7 +168,7 @@ impl Link {
         let wants_answer = self.wants_answer;
         wire::put(packet, &PacketHead { sent: now, echo, echo_age: now - heard_at, period, wants_answer });
         let taken = self.queues.iter_mut().zip(PACKET_BYTES).map(|(queue, most)| queue.take(packet, most)).sum();
-        (self.answer_at, self.blocked_bytes, self.last_packet_bytes) = (Micros::MAX, 0, packet.len());
+        (self.write_at, self.blocked_bytes, self.last_packet_bytes) = (Micros::MAX, 0, packet.len());
         self.last_packet_at = now;
         self.wants_answer &= self.queued_bytes() > 0;
         if wants_answer {
@@ -184,8 +186,12 @@ impl Link {
         self.unanswered_since.get_or_insert(now);
     }
 
-    pub fn answer_at(&self) -> Micros {
-        self.answer_at
+    pub fn write_by(&mut self, time: Micros) {
+        self.write_at = self.write_at.min(time);
+    }
+
+    pub fn write_at(&self) -> Micros {
+        self.write_at
     }
 
     pub fn dead_at(&self, silence: Micros) -> Micros {

@@ -298,6 +298,8 @@ fn beacons_take_the_two_paths_in_turn_unacknowledged_and_pass_no_frame() {
             net.beacon(1, 9, number);
             net.run(2 * MS, |_| {});
         }
+        // The hop gathers the last one too.
+        net.run(MS, |_| {});
         net.ends.beacons - before
     };
     let bundles = |net: &mut Net| [0, 4].map(|machine| net.switch(machine).1.counters().bundles_sent);
@@ -314,6 +316,37 @@ fn beacons_take_the_two_paths_in_turn_unacknowledged_and_pass_no_frame() {
     net.send(Node(1), &[Node(9)], Class::Streams, 5_000);
     net.run(41 * MS, |_| {});
     assert!(beacons(&mut net) < 5);
+}
+
+#[test]
+fn a_hop_gathers_the_beacons_that_come_together() {
+    let mut net = Net::new(15, 25, 5, 0, Settings::default());
+    let pairs = || (0..25).flat_map(|from| (0..25).map(move |to| (2 * from + 1, 2 * to + 2)));
+    pairs().for_each(|(from, to)| net.send(Node(from), &[Node(to)], Class::Streams, 10));
+    net.run(200 * MS, |_| {});
+    let before = net.switch(0).1.counters().packets_sent;
+    for column in 0..5 {
+        pairs().filter(|(from, _)| machine_of(*from) % 5 == column).for_each(|(from, to)| net.beacon(from, to, 0));
+        net.run(400, |_| {});
+    }
+    net.run(5 * MS, |_| {});
+    assert_eq!(net.ends.beacons, 25 * 25);
+    assert_eq!(
+        net.switch(0).1.counters().packets_sent - before,
+        8 + 4,
+        "its own on every link, and others' down its column"
+    );
+}
+
+#[test]
+fn a_lone_frame_costs_its_packet_and_an_acknowledgement() {
+    let mut net = Net::new(16, 4, 4, 0, Settings::default());
+    let counters =
+        |net: &mut Net| [0, 1].map(|it| net.switch(it).1.counters()).map(|it| (it.packets_sent, it.links_opened));
+    let before = counters(&mut net);
+    net.send(Node(1), &[Node(3)], Class::Log, 10);
+    net.run(3 * SECOND, |_| {});
+    assert_eq!(counters(&mut net), before.map(|(packets, links)| (packets + 1, links)));
 }
 
 #[test]

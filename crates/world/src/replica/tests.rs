@@ -60,7 +60,7 @@ fn a_watermark_follows_every_saved_change_however_many_subscribe_and_while_their
         }
         let (mut streamed, mut watermarks) = (None, 0);
         for saved in 1..400 {
-            link.now = saved * 3 * MS;
+            (link.now, link.unix_ms) = (saved * 3 * MS, saved * 3);
             feeds.mark_all(std::slice::from_ref(&stage));
             feeds.flush(&Saved(saved), &mut link);
             for message in sent_to(last, &mut link) {
@@ -95,4 +95,47 @@ fn a_stream_may_name_a_shard_that_is_not_yet_in_this_nodes_map() {
         &mut link,
     );
     assert!(matches!(sent_to(owner, &mut link)[..], [PeerMessage::WantReading { shard: 9, .. }]));
+}
+
+/// The true milliseconds at which a node sends watermarks in two seconds, and their numbers.
+fn ticks(own_clock: impl Fn(u64) -> u64, wall_clock: impl Fn(u64) -> u64) -> Vec<(u64, u64)> {
+    let (mut feeds, mut link, mut ticks) = (Feeds::default(), owners_link(), Vec::new());
+    (link.now, link.unix_ms) = (own_clock(0), wall_clock(0));
+    let changes = vec![("stage".into(), Some(Terms { pace: Pace::for_bound(250, false), held: None }))];
+    feeds.handle_subscribe(2, Subscribe { epoch: 1, changes }, &Saved(0), &mut link);
+    for ms in 0..2_000 {
+        (link.now, link.unix_ms) = (own_clock(ms), wall_clock(ms));
+        feeds.flush(&Saved(0), &mut link);
+        link.close_frames();
+        let tick = |output| if let Output::Beacon { number, .. } = output { Some((ms, number)) } else { None };
+        ticks.extend(link.outputs.drain(..).filter_map(tick));
+    }
+    ticks
+}
+
+#[test]
+fn nodes_tick_together_by_their_wall_clocks_and_no_less_often_if_those_are_wrong() {
+    let [slow, fast] = [(7, 990), (31_000, 1_010)].map(|(start, rate)| ticks(|ms| start + ms * rate, |ms| 55 + ms));
+    assert_eq!((slow.len(), fast.len()), (25, 25));
+    assert!(slow.iter().zip(&fast).all(|(slow, fast)| slow.0.abs_diff(fast.0) <= 1 && slow.1 == fast.1));
+    assert!(fast.is_sorted_by(|one, next| one.1 + 1 == next.1));
+    let set_back = ticks(|ms| ms * MS, |ms| 1_000_000 + ms - ms / 300 * 60_003);
+    assert!(set_back.len() >= 23 && set_back.is_sorted_by(|one, next| next.0 - one.0 <= 85), "{set_back:?}");
+}
+
+#[test]
+fn a_tie_is_renewed_by_a_beacon_and_by_a_frame_if_that_is_lost() {
+    let (mut ties, mut link) = (super::ties::Ties::default(), owners_link());
+    let mut ask_at = |ms, is_answered| {
+        link.now = ms * MS;
+        ties.renew(2, 0, 1, 500 * MS, &mut link);
+        let [PeerMessage::WantReading { stamp, is_beacon, .. }] = sent_to(2, &mut link)[..] else { panic!("it asks") };
+        if is_answered {
+            ties.handle_reading(stamp, crate::Reading { shard: 0, reign: 1, clock: link.now }, link.now);
+        }
+        is_beacon
+    };
+    let asks =
+        [(1, true), (1_000, false), (1_200, true), (2_000, true)].map(|(ms, is_answered)| ask_at(ms, is_answered));
+    assert_eq!(asks, [false, true, false, true]);
 }
