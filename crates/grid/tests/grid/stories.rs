@@ -350,6 +350,25 @@ fn a_lone_frame_costs_its_packet_and_an_acknowledgement() {
 }
 
 #[test]
+fn a_far_machine_that_is_cut_off_is_tried_seldom_and_reached_at_once_when_it_is_back() {
+    let mut net = Net::new(17, 9, 3, 0, Settings::default());
+    net.cuts.extend((0..9).map(|other| (4, other)));
+    net.send(Node(1), &[Node(9)], Class::Requests, 100);
+    net.run(1_500 * MS, |_| {});
+    let before = net.switch(0).1.counters().bundles_sent;
+    net.run(5 * SECOND, |_| {});
+    let tries = net.switch(0).1.counters().bundles_sent - before;
+    assert!((1..=18).contains(&tries), "{tries}");
+
+    net.cuts.clear();
+    net.run(SECOND, |_| {});
+    net.send(Node(1), &[Node(9)], Class::Requests, 100);
+    net.run(30 * MS, |_| {});
+    assert_eq!(net.ends.delays.len(), 1);
+    net.ends.assert_settled();
+}
+
+#[test]
 fn a_machine_that_is_sent_only_beacons_is_given_up_once_it_is_dead() {
     let mut net = Net::new(13, 9, 3, 0, Settings::default());
     net.send(Node(1), &[Node(9)], Class::Streams, 100);
