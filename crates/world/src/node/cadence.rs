@@ -104,12 +104,12 @@ impl Cadence {
         self.beat.map_or(0, |beat| beat.closes() + beat.period)
     }
 
-    /// `due` is when the node would take its next step with no beat.
-    pub fn deadline(&self, due: Micros, has_work: bool) -> Micros {
-        match self.beat {
-            Some(beat) if self.is_answer_owed && !has_work => beat.answer_by(),
-            _ if has_work => due,
-            _ => due.max(self.rests_until()),
+    /// `due` finds when the node would take its next step with no beat. That asks every chore of every shard, which a beat spares.
+    pub fn deadline(&self, due: impl FnOnce() -> Micros, has_work: bool) -> Micros {
+        match self.beat.filter(|_| !has_work) {
+            Some(beat) if self.is_answer_owed => beat.answer_by(),
+            Some(_) => self.rests_until(),
+            None => due(),
         }
     }
 }
@@ -164,7 +164,7 @@ mod tests {
         let beat = begin(cadence, 1, true);
         assert_eq!(cadence.answer(beat.began), Some(beat));
         assert!(!cadence.may_write(beat.began, true) && cadence.may_write(beat.began + MS, false));
-        let due = cadence.deadline(0, false);
+        let due = cadence.deadline(|| 0, false);
         assert!(due > beat.next() && !cadence.takes_turn(due - 1, false));
         assert!(cadence.takes_turn(due, false) && cadence.may_write(due, false));
     }
