@@ -25,6 +25,8 @@ pub struct Cost {
     pub burst_bytes: u64,
     /// By the mean node.
     pub bytes_received_per_s: u64,
+    /// Sent or forwarded by the mean machine.
+    pub bundles_per_s: u64,
 }
 
 fn order(cluster: &mut Cluster, admin: Admin) -> NodeId {
@@ -32,6 +34,12 @@ fn order(cluster: &mut Cluster, admin: Admin) -> NodeId {
         Ok(Reply::Administered { node, .. }) => node,
         other => panic!("the director answered {other:?}"),
     }
+}
+
+/// A machine that is down has none.
+fn bundles(cluster: &Cluster) -> Vec<u64> {
+    let of = |machine| cluster.machine(machine).traffic().map_or(0, |(it, _)| it.bundles_sent + it.bundles_forwarded);
+    cluster.machines().into_iter().map(of).collect()
 }
 
 fn watch(
@@ -44,6 +52,7 @@ fn watch(
     let received = |cluster: &Cluster| frames(cluster).iter().map(|it| it.bytes_received).sum::<u64>();
     let (began, version, received_before) = (cluster.now(), cluster.map().version, received(cluster));
     let (mut before, mut sent, mut burst_bytes) = (frames(cluster), Vec::new(), 0);
+    let bundles_before = bundles(cluster);
     let is_done = begin(cluster);
     while cluster.now() < began + if is_done(cluster) { WATCH_MIN } else { WATCH_MAX } {
         sent.extend(driver.drive(cluster, SLICE));
@@ -53,6 +62,8 @@ fn watch(
     }
     let span = cluster.now() - began;
     let bytes_received_per_s = (received(cluster) - received_before) * SECOND / span / before.len() as u64;
+    let all_bundles: u64 =
+        bundles(cluster).iter().zip(&bundles_before).map(|(now, then)| now.saturating_sub(*then)).sum();
     cluster.run_until(10 * SECOND, |cluster| cluster.answered.len() == cluster.requests.len());
     let waits = sent.iter().map(|(id, _)| &cluster.requests[*id]).map(|it| it.answered_at.saturating_sub(it.sent_at));
     Cost {
@@ -66,6 +77,7 @@ fn watch(
         longest_wait_ms: waits.max().unwrap_or(0) / MS,
         burst_bytes,
         bytes_received_per_s,
+        bundles_per_s: all_bundles * SECOND / span / bundles_before.len() as u64,
     }
 }
 
