@@ -45,13 +45,30 @@ It happened in none of 48 with ties. The story is `a_fetch_that_is_sent_again_af
 
 Naming the case as an exception in the promises was rejected, since a right answer comes before speed. An answer again waits until the step that made it is confirmed, as at 55f7dd3a. The polls stay, since they need no clock.
 
-### Ideas for one round trip
+### Why one round trip cannot keep the guard
 
-Neither is built or tested.
+The guard says that every view was within its bound *in true time* when the handler used it, even if this node's clock has stood still. Let a wire take *w*, and take a run with no fault:
 
-- Let the owner report how long the view had been unchanged when it answered. This is unsound too: a longer hidden pause can contain any such span.
-- Confirm the answer on its way: send it to the client both directly and through two followers, which check the node's clock as they pass it on. The check is the one made today, of the same step.
-  A client that is as far from the node as from its followers saves half a round trip. A client beside the node saves nothing, so no sound way to one round trip is known.
+| Time | What happens |
+|---|---|
+| 0 | The request comes, and the node sends whatever it likes. |
+| *w* | Owners and followers hear of it, and answer. |
+| 2*w* | The answers arrive. The handler runs, and its result leaves. |
+
+Now take a second run, in which the machine and its clock stand still for a second, just after those answers have arrived. The objects change meanwhile, and whatever is sent to the machine in that second is
+lost or late. The node has the same input and the same clock in both runs, so it sends the same result, and in the second its views are a second old. No tie, stamp or poll helps, since all of them were made
+before the pause. Only a message that leaves *after* the handler has run can be compared with a clock that has not stood still, and it needs a wire to reach one.
+
+Someone must then act on that comparison before the client believes the result:
+
+| Who compares | Time in all, beyond the client's own way | Verdict |
+|---|---|---|
+| Two followers, which tell the node | 4*w* | Today's |
+| Two followers, which tell the client | 3*w* for a client that is a wire from all three; 4*w* for one beside the node, as every HTTP caller's gateway may be | Not built. It is 60 ms at best, so it misses 55 too, and every cold answer would take three ways. |
+| The client, by its own clock | 2*w* | Weaker. A gateway shares the node's clock, and a library's machine may stand still with it. |
+
+The other way out is to promise less: that the views were young at *some* one moment during the request. The second run is then only a late answer. The shortcut above aimed at that, and needs each owner
+to date its view against the reader's clock through one neighbour, where the guard has two witnesses. So cold reads keep their two round trips.
 
 ## Result
 

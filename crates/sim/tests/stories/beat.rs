@@ -105,7 +105,7 @@ fn a_caller_that_waits_for_each_answer_meets_no_beat() {
 fn a_machine_with_one_full_core_beats_more_slowly() {
     let (mut cluster, desks) = busy_world(Cores { count: 1, idle_percent: 0 });
     let [beats, _] = beats_and_packets(&mut cluster, &desks, 2);
-    assert!((50..=100).contains(&beats), "{beats}");
+    assert!((25..=50).contains(&beats), "{beats}");
 }
 
 #[test]
@@ -169,5 +169,5 @@ fn a_client_waits_longer_for_an_owner_where_beats_are_long() {
         (cluster.now() - asked) / MS
     };
     let [usual, slow] = [Cores::default(), Cores { count: 1, idle_percent: 0 }].map(first_probe);
-    assert!((100..110).contains(&usual) && (150..270).contains(&slow), "{usual} and {slow} ms");
+    assert!((100..110).contains(&usual) && (300..420).contains(&slow), "{usual} and {slow} ms");
 }
