@@ -2,7 +2,7 @@
 
 use lanternfall_model::{MS, Micros, SECOND};
 
-/// All of a machine's groups send heartbeats and do their chores on one tick, so that they share packets and wake-ups.
+/// All of a node's groups send heartbeats and do their chores on one tick, so that they share packets and wake-ups.
 pub const TICK: Micros = 75 * MS;
 /// A follower that has echoed a stamp this young needs no heartbeat.
 pub const FRESH_STAMP: Micros = 50 * MS;
