@@ -11,7 +11,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Trades](trade-protocol.md): two-phase commit with reserved quantities
 - [Settlements](settlements.md): one number for each pair of shards settles their verdicts.
 - [A replica's age](replica-ages.md), [seeing one's own changes](own-changes.md), and [which clock leases read](clocks.md)
-- [Confirming beside the work](confirming-beside.md), so that cold reads take two round trips, and why one was unsound
+- [Confirming beside the work](confirming-beside.md), so that cold reads take two round trips, and why one cannot keep the guard
 - [One live copy](one-live-copy.md), which replaced [two whole ledgers](running-ahead.md)
 - [Early answers](early-answers.md) and [fewer legs](fewer-legs.md)
 - [Backups](backup.md), and [at the world's size](logged-cut.md)
@@ -57,6 +57,7 @@ One page for each design decision: the problem, the options with their numbers, 
 
 - [The grid](grid.md), which replaced [direct links](peer-links.md): its [paths](grid-paths.md), [waits](grid-pacing.md), [bytes](bytes-and-bundles.md) and [simulation](grid-in-the-simulator.md)
 - [The switch](switch.md), [a node's credit there](lines-and-credit.md), [the beat](beat.md), and [why a longer one lost](beat-by-the-waits.md)
+- [Machines that are short of cores](starved-machines.md), and [why fewer threads make no turn cheaper](cost-of-a-turn.md)
 - [Beacons, and other costs that grew with the fleet](beacons.md)
 - [One rule for sending again](resends.md)
 - [The client on the grid](client-on-the-grid.md), and [when it resends](client-resends.md)

@@ -25,6 +25,22 @@ Ties are unchanged, and so is the guard against hidden pauses. One tie for each 
 
 These are means, from `sim-scale` with two nodes a machine and no CPU charged. The goal was 2, and the third hop alone makes 1.5. The performer's own machine still sends 78,000 among 1,000, against 5,400. No failover was counted.
 
+## Ties, ticks and gathering
+
+A later attempt took these further. Figures are a simulated machine's, for one second, with two nodes on each.
+
+| Change | Gain by itself |
+|---|---|
+| **A tie's renewal and its answer go as beacons.** One that is lost is repeated as a frame. | Bundles of the mix at 1,000 events a second among 64: 13,630 to 12,980 |
+| **A packet of bare acknowledgements gets no answer.** | Packets at rest: 222 to 155, together with the next |
+| A machine's nodes send heartbeats on one tick | Bundles at rest: 183 to 154. Taken out, since a ping beside endless loops then missed its bound by 1 ms. |
+| **All nodes send watermarks at once,** by their wall clocks | Next to none. **Our wrong guess** was that the burst would begin a beat, and so gather itself. |
+| **A hop with no beat keeps beacons for 2 ms.** | Packets with 64 unchanging watches on each node, among 64: 1,235 to 806 |
+
+Together they took those packets from 1,335 to 806 among 64 machines, and from 2,388 to 1,237 among 256. A replica's p99 age stayed at 110 ms or under.
+
+One tie for each node is still not built. At the world's load a node's 1,800 replicas would need about 1,190 ties in place of 1,610, which does not pay for a change to the guard.
+
 ## Shortcuts in planes
 
 A busy client now links to a machine in every plane and every column. On 196 machines in seven planes, the two copies of a frame are passed on 3.6 times in place of 4.9.
@@ -38,3 +54,6 @@ A busy client now links to a machine in every plane and every column. On 196 mac
 
 With that, 256 real machines were ready 8.7 s after `up` began, on 24 shared cores. 500 were not ready after 50 s. They take 12 cores while they wait, and the logs were full of resends to machines that had no CPU.
 Blank nodes now ask for revocations a third as often, and a slow start is polled more seldom. A second try got only about seven cores and failed too, so what those two gain is not known.
+
+A third try, on about four cores, failed as well. Its logs showed the resends' cause. Each blank node asked six far machines in every round, and a channel to one that was not up sent three copies ten times a second, without end.
+A dead machine drew the same from all the others. Blank nodes of a large fleet now ask one each, and a channel that has only a loss to tell a far machine tries once a second. A machine at rest takes 0.015 of a core, where it took 0.023.
