@@ -45,3 +45,7 @@ Machines restarted 4 s apart, and some took 6 s to be ready.
 
 On one host a packet costs a fiftieth of what it costs a one-core machine, so only such machines can tell. On 64 of them: do errors fall if senders rest to one packet for each of a starved machine's beats?
 Do they fall further with beats of up to 32 ms, and does that depose any owner? How much does one node for each machine gain over two?
+
+## Questions 3 and 4 again, for 472df764
+
+A client now keeps its last link, and a mild delay must last before it causes a loan. Do the same faults on the same machines now fail no request?
