@@ -49,3 +49,11 @@ Do they fall further with beats of up to 32 ms, and does that depose any owner? 
 ## Questions 3 and 4 again, for 472df764
 
 A client now keeps its last link, and a mild delay must last before it causes a loan. Do the same faults on the same machines now fail no request?
+
+They cost 2 core-hours. The least round trip was 1 ms, and a purchase's median was as before.
+
+| Step | Errors before | Now |
+|---|---|---|
+| 16 machines at 15,000 and 20,000 events a second each | 0.3 and 1.3% | None, with 0 and 4 takeovers and a worst p99 of 172 and 247 ms |
+| The first two losses of a zone, beside the harness | 112,238 | None. The longest wait was 795 ms, and the checks of 171,032 requests held. The closing backup again found no program. |
+| The rolling restart | 37,181 | 20,943. Both bursts came when a machine stopped before the last one had all its shards back, which the manual says to wait for. |

@@ -2,9 +2,10 @@
 
 import { type Failure, LanternfallError, mayPass } from "./errors.js";
 import { byFetch, type Exchange } from "./exchange.js";
+import { withWholeItems } from "./inventories.js";
 import { BriefKeys, isBrief, lastingKey } from "./keys.js";
 import { objectUpdates, regionUpdates } from "./streams.js";
-import { FIRST_ATTEMPT_MS, type Query, type Request, Transport } from "./transport.js";
+import { FIRST_ATTEMPT_MS, type Query, type Request, type StreamEvent, Transport } from "./transport.js";
 import type {
   Abortable,
   Delivery,
@@ -229,21 +230,19 @@ export class Client {
 
   /** The current view, and then newer views and emits. It moves to another node by itself. */
   watch(id: string, { signal }: Abortable = {}): AsyncGenerator<Update> {
-    return objectUpdates(
-      this.transport.events({ method: "GET", path: route`/objects/${id}/watch` }, this.timeoutMs, signal),
-    );
+    return objectUpdates(this.stream({ method: "GET", path: route`/objects/${id}/watch` }, signal));
   }
 
   /** Like `watch`, for up to 1,000 objects on one connection. It waits for those that do not exist yet. */
   watchAll(ids: readonly string[], { signal }: Abortable = {}): AsyncGenerator<Update> {
     const request = { method: "POST", path: route`/watch`, body: encode({ ids }) };
-    return objectUpdates(this.transport.events(request, this.timeoutMs, signal));
+    return objectUpdates(this.stream(request, signal));
   }
 
   /** A `spawn` for each of the region's objects, `synced`, and then all that happens there. */
   watchRegion(region: string, { signal }: Abortable = {}): AsyncGenerator<RegionUpdate> {
     const request = { method: "GET", path: route`/regions/${region}/watch` };
-    return regionUpdates(region, this.transport.events(request, this.timeoutMs, signal));
+    return regionUpdates(region, this.stream(request, signal));
   }
 
   /** Begins the avatar's stay in a region, or logs it out with null. A wrong `from` or `stay` is a `conflict`. */
@@ -356,6 +355,10 @@ export class Client {
 
   private read<Answer>(path: string, query?: Query): Promise<Answer> {
     return this.transport.request({ method: "GET", path, query }, this.timeoutMs);
+  }
+
+  private stream(request: Request, signal?: AbortSignal): AsyncIterable<StreamEvent> {
+    return withWholeItems(this.transport.events({ ...request, query: { items: "changed" } }, this.timeoutMs, signal));
   }
 
   /** With no key of its own, a change gets a brief one for the shard of `id`. */

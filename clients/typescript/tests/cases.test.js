@@ -89,6 +89,18 @@ const CASES = {
     assert.deepEqual(updates.find(({ kind }) => kind === "view").object.items, { coins: 10 });
   },
 
+  async "a large inventory stays whole in a watch, though only its changes travel"({ ask }) {
+    const items = Object.fromEntries(Array.from({ length: 500 }, (_, at) => [`kind-${at}`, 2]));
+    await ask("create", ["max"], { items: { ...items, gone: 1 } });
+    await ask("create", ["m:bin"]);
+    await ask("watch", ["max"]);
+    await ask("next");
+    await ask("write", ["max"], { set: { x: 1 } });
+    assert.deepEqual((await nextOf(ask, "view")).object.items, { ...items, gone: 1 });
+    await ask("transfer", ["max", "m:bin", { gone: 1, "kind-7": 1 }]);
+    assert.deepEqual((await nextOf(ask, "view")).object.items, { ...items, "kind-7": 1 });
+  },
+
   async "a rollback names the version before"({ ask }) {
     const first = await ask("deploy", ["sign", "return {}"]);
     assert.notEqual(await ask("deploy", ["sign", "return {} -- second"]), first);

@@ -97,8 +97,7 @@ end
 local modules: { [string]: any } = {}
 local function require_in(asker: string?): (path: string) -> any
     return function(path: string): any
-        local name = resolve(asker, path)
-        assert(name, 'write require("./name")')
+        local name = assert(resolve(asker, path), 'write require("./name")') :: string
         if modules[name] == nil then
             modules[name] = load_module(name, setmetatable({ require = require_in(name) }, { __index = _G, __newindex = _G }))()
         end
