@@ -86,7 +86,7 @@ function eventForm(id) {
 function withdrawForm(id) {
   const avatar = input("Who withdraws", "an avatar whose offer had lasts_ms", { required: true });
   async function withdraw() {
-    const { answer, isEarlier } = await change("DELETE", url`/v1/objects/${id}/offers/${avatar.value.trim()}`);
+    const { answer, isEarlier } = await change("DELETE", url`/v1/objects/${id}/offers/${avatar.value.trim()}`, "");
     return note(`${answer.withdrawn ? "Withdrawn." : "No offer stood."} ${isEarlier ? EARLIER : ""}`);
   }
   return form(withdraw, avatar, h("button", { class: "quiet" }, "Withdraw"));

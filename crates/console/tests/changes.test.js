@@ -53,10 +53,10 @@ inBrowser("a standing offer is withdrawn", async (page, go) => {
   await page.getByLabel("Args").fill('"bo"');
   await page.getByLabel("Offer").fill('{"give": {"coins": 1}, "lasts_ms": 60000}');
   await press(page, "Send");
-  await see(page, ".outcome", "waiting");
+  await see(page, "output pre", "waiting");
   await page.getByLabel("Who withdraws").fill("ada");
   await press(page, "Withdraw");
-  await see(page, ".outcome", "Withdrawn.");
+  await see(page, "output", "Withdrawn.");
 });
 
 inBrowser("a purchase whose answer is lost is made once, even across a reload", async (page, go) => {
