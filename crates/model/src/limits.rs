@@ -151,7 +151,7 @@ pub struct Capacities {
     /// One object's deliveries that wait for another try. Sends that queue behind those stop at half of it.
     pub undelivered_bytes: usize,
     /// Checking a trade reads all of its object's holds, so more than this from one shard wait their turn. There may be
-    /// twice as many in all. Gifts wait from half as many, so that they cannot keep purchases out.
+    /// twice as many in all. Gifts wait from three quarters as many, so that they cannot keep purchases out.
     pub holds_per_object: usize,
     /// Suspended handlers of one creator in one shard that wait for the same. There may be twice as many in all.
     pub suspended_handlers: usize,

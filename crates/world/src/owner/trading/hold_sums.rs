@@ -68,11 +68,11 @@ impl HoldSums {
     }
 
     /// A shard may have no more than is free of twice `most`, so one that fails leaves room for the others. Its gifts
-    /// stop at half of what is free of a smaller room, which is still more than one shard can fill.
+    /// have a smaller room, which is still more than one shard can fill.
     #[inline]
     pub fn has_room(&self, id: &Name, holds: &[Hold], shard: ShardId, is_wanted: bool, most: usize) -> bool {
         let (own, all) = self.weights(id, holds, shard);
-        if is_wanted { own + all < 2 * most } else { 2 * own + all < most + most / 2 }
+        own + all < if is_wanted { 2 * most } else { most + most / 2 }
     }
 
     /// The last of the holds has just been made.
@@ -155,8 +155,8 @@ mod tests {
                 holds.len() - before
             }))
         };
-        assert_eq!(fill(&[(1, true), (2, false), (3, true)]), [1_024, 171, 427]);
-        assert_eq!(fill(&[(1, false), (1, true)]), [512, 512]);
+        assert_eq!(fill(&[(1, true), (2, false), (3, true)]), [1_024, 256, 384]);
+        assert_eq!(fill(&[(1, false), (1, true)]), [768, 256]);
         let gifts = (1..100).map(|shard| (shard, false));
         assert_eq!(fill(&Vec::from_iter(gifts.chain([(0, true)]))).last(), Some(&256));
     }
