@@ -97,3 +97,25 @@ for ms, is_in_time in { [0] = true, [100] = true, [150] = true, [600] = false } 
         expect_swapped(not is_in_time)
     end)
 end
+
+test("unique items cross the window with their properties", function()
+    setup()
+    sim.deploy(
+        "maker",
+        [[return { make = function(_, event)
+            local ring = world.mint("ring", { properties = { made_for = event.avatar } })
+            world.trade({ with = event.avatar, give = { [ring] = 1 } })
+            return ring
+        end }]]
+    )
+    sim.spawn("fair:maker", { script = "maker" })
+    local adas, bos = sim.send("fair:maker", "make", { avatar = "ada" }), sim.send("fair:maker", "make", { avatar = "bo" })
+    local function offer_ring(avatar: string, ring: string, other: string): string
+        local terms = { give = { [ring] = 1 }, want = { ["creator/ring"] = 1 }, lasts_ms = 60000 }
+        return sim.send(WINDOW, "swap", { avatar = avatar, args = other, offer = terms })
+    end
+    expect({ offer_ring("ada", adas, "bo"), offer_ring("bo", bos, "ada") }, { "waiting", "swapped" })
+    expect(sim.get("ada").properties, { [bos] = { made_for = "bo" } })
+    expect(sim.get("bo").properties, { [adas] = { made_for = "ada" } })
+    expect(sim.get(WINDOW).items, {})
+end)

@@ -5,6 +5,7 @@ import re
 import signal
 import subprocess
 import sys
+import time
 import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -366,6 +367,43 @@ class FailingCluster(unittest.TestCase):
                 self.assertIsNone(next(one for one in updates if isinstance(one, View)).object)
             finally:
                 cluster.kill(paused["id"])
+
+    def test_a_withdrawal_or_a_dishonest_windows_trade_wins_but_never_both(self) -> None:
+        with running_cluster() as cluster, Client.from_cluster_file(cluster.file, timeout_s=60) as client:
+            client.deploy("window", "return { stand = function() end, trade = function(_, e) world.trade(e.args) end }")
+            client.create("fair:window", script="window")
+            goods = {"ada": {"sword": 1}, "bo": {"coins": 1}}
+            for avatar, items in goods.items():
+                client.create(avatar, items=dict.fromkeys(items, 100))
+            terms = [("ada", goods["ada"], goods["bo"]), ("bo", goods["bo"], goods["ada"])]
+            swap = [{"with": avatar, "take": own, "give": other} for avatar, own, other in terms]
+
+            def trades(legs: object, delay_s: float = 0) -> bool:
+                time.sleep(delay_s)
+                try:
+                    client.send("fair:window", "trade", legs)
+                except LanternfallError as error:
+                    self.assertEqual(error.code, "denied")
+                    return False
+                return True
+
+            swaps = 0
+            with ThreadPoolExecutor(2) as pool:
+                for number in range(60):
+                    for avatar, own, other in terms:
+                        client.send("fair:window", "stand", avatar=avatar, offer=Offer(own, other, 60_000))
+                    self.assertFalse(trades({"with": "ada", "take": goods["ada"]}))
+                    lead_s = (number % 20 - 5) / 2_000
+                    tries = [pool.submit(trades, swap, max(-lead_s, 0)) for _ in range(2)]
+                    time.sleep(max(lead_s, 0))
+                    if number == 26:
+                        cluster.kill(client.owner("fair:window"))
+                    is_withdrawn = client.withdraw("fair:window", "ada")
+                    self.assertEqual(is_withdrawn + sum(one.result() for one in tries), 1)
+                    swaps += not is_withdrawn
+            for avatar, own, other in terms:
+                counts = [client.get(avatar).items.get(item, 0) for item in [*own, *other]]
+                self.assertEqual(counts, [100 - swaps, swaps])
 
     def test_purchases_and_a_watch_come_through_the_owners_death(self) -> None:
         with running_cluster() as cluster, Client.from_cluster_file(cluster.file, timeout_s=60) as client:

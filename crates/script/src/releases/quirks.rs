@@ -49,7 +49,7 @@ pub enum Quirk {
     NoGate,
     /// Sends and emits took no options, and there were no listens.
     PlainMessages,
-    /// A list of legs was no trade.
+    /// A list of legs was no trade, and there was no `world.offer`.
     OneLeg,
     /// No item's name had a creator or a serial, and `self.creator` was nil.
     NoGoods,

@@ -3,7 +3,7 @@
 use crate::restore::restored;
 use crate::strangers::code;
 use crate::world::{World, world_of};
-use lanternfall_model::protocol::{Op, Reply};
+use lanternfall_model::protocol::{Op, Reply, Transfer};
 use lanternfall_model::{Code, Items, MS, Name, NodeId, Offer, SECOND, limits};
 use lanternfall_sim::cluster::event_op;
 use lanternfall_sim::{Cluster, Setup};
@@ -227,4 +227,30 @@ fn trades_that_need_each_others_scarce_items_all_finish_promptly() {
         // No trade has had to run out of patience.
         assert!(cluster.now() - began < 250 * MS, "round {round} took {} µs", cluster.now() - began);
     }
+}
+
+/// Coins keep leaving two banks and coming back, so neither ever has 99 that are free.
+#[test]
+fn a_trade_that_needs_two_busy_parties_is_not_starved_by_small_ones() {
+    let (mut cluster, window, _) = fair();
+    let banks = [2, 3].map(|node| cluster.object_on(node, "bank", &[("coins", 100)]));
+    let small = cluster.object_on(4, "small", &[("coins", 1_000)]);
+    let coins = |count| Items::of([("coins", count)]);
+    for bank in &banks {
+        let offer = Offer { lasts_ms: Some(60_000), ..Offer::new(coins(99), Items::NONE) };
+        cluster.call(&window, event_op("stand", Json::Null, Some(bank), Some(offer))).unwrap();
+    }
+    cluster.network.slow(&[2, 3], &[1, 4, 5], 20 * MS);
+    let legs = json!(banks.each_ref().map(|bank| json!({ "with": bank, "take": { "coins": 99 } })));
+    let mut large = None;
+    for tick in 0..300 {
+        for bank in &banks {
+            cluster.begin(&small, Op::Transfer(Transfer { to: bank.clone(), give: coins(1), take: coins(1) }.into()));
+        }
+        if tick == 20 {
+            large = Some(cluster.begin_event(&window, "trade", legs.clone()));
+        }
+        cluster.run_for(10 * MS);
+    }
+    assert_eq!(code(cluster.wait(large.unwrap())), None);
 }
