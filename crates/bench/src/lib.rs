@@ -16,7 +16,7 @@ mod metrics;
 mod report;
 mod run;
 mod tally;
-mod workload;
+pub mod workload;
 
 use lanternfall_luau as _;
 pub use report::Report;

@@ -15,9 +15,15 @@ use std::cell::RefCell;
 /// A byte costs a node this many times what it costs a switch.
 const NODE_EFFORT: usize = 4;
 
+/// `scripts/count` counts only what runs inside this function.
+#[inline(never)]
+fn in_node<T>(work: impl FnOnce() -> T) -> T {
+    std::hint::black_box(work())
+}
+
 impl Process {
     fn take(&mut self, delivery: Delivery) -> Result<(), Error> {
-        self.node.handle_delivery(delivery, |credentials| wire::decode(credentials))
+        in_node(|| self.node.handle_delivery(delivery, |credentials| wire::decode(credentials)))
     }
 
     fn take_item(&mut self, flow: Flow, item: Item, credentials: impl Fn(ClientIndex) -> Vec<u8>) -> Result<(), Error> {
@@ -168,16 +174,12 @@ impl Cluster {
                     let mut items = opening.into_iter().chain([Item::Frame(Packet::new(flow, frame))]);
                     self.refused_frames.extend(items.try_for_each(|it| process.take_item(flow, it, credentials)).err());
                 }
-                Input::Disk(done) => process.node.handle_disk_done(*done),
+                Input::Disk(done) => in_node(|| process.node.handle_disk_done(*done)),
                 Input::RevocationsSaved(saved) => process.node.handle_revocations_saved(saved),
                 Input::Compiled(job, script) => process.node.handle_compiled(job, *script),
             }
         }
-        if is_held_back {
-            process.node.acknowledge()
-        } else {
-            process.node.step()
-        }
+        in_node(|| if is_held_back { process.node.acknowledge() } else { process.node.step() });
         let rows = process.node.take_rows_walked();
         process.rests_until += rows * self.setup.row_time;
         if self.setup.witnesses_calls {
@@ -189,7 +191,7 @@ impl Cluster {
         }
         let mut outputs: Vec<Output> = std::iter::from_fn(|| process.node.poll_output()).collect();
         outputs.iter().for_each(|output| audit(&mut process.node, output, disk));
-        let next_step = clock.when(process.node.deadline());
+        let next_step = clock.when(in_node(|| process.node.deadline()));
         let sent_before = self.host(id).frames.bytes_sent;
         outputs.iter_mut().for_each(|output| self.tag(id, output));
         let output_bytes = (self.host(id).frames.bytes_sent - sent_before) as usize;
