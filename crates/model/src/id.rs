@@ -18,7 +18,23 @@ pub const OPERATOR: &str = "operator";
 
 #[inline]
 pub fn region_of(id: &str) -> &str {
-    id.bytes().position(|byte| byte == b':').map_or(id, |colon| &id[..colon])
+    first_colon(id.as_bytes()).map_or(id, |colon| &id[..colon])
+}
+
+/// Looks at eight bytes at a time, since a loop over each would end at a place that the processor cannot foresee.
+#[inline]
+fn first_colon(id: &[u8]) -> Option<usize> {
+    const ONES: u64 = u64::MAX / 0xff;
+    let Some(last) = id.len().checked_sub(8) else { return id.iter().position(|byte| *byte == b':') };
+    let mut at = 0;
+    loop {
+        let word = u64::from_le_bytes(*id[at..].first_chunk()?) ^ (ONES * u64::from(b':'));
+        match word.wrapping_sub(ONES) & !word & (ONES << 7) {
+            0 if at == last => return None,
+            0 => at = last.min(at + 8),
+            zeros => return Some(at + zeros.trailing_zeros() as usize / 8),
+        }
+    }
 }
 
 /// Whether the id has no colon, as an avatar's.
@@ -69,24 +85,27 @@ pub fn handler_of(timer: &str) -> &str {
     timer.bytes().position(|byte| matches!(byte, b'/' | b'#' | b'@')).map_or(timer, |end| &timer[..end])
 }
 
-/// What follows the name that `text` starts with.
+/// 0 if the text has only the bytes of a name, 1 if it also has one colon, and otherwise more.
 #[inline]
-fn after_name(text: &[u8]) -> &[u8] {
-    const ALLOWED: [bool; 256] = {
-        let (mut allowed, mut byte) = ([false; 256], 0);
+fn oddness(text: &str) -> usize {
+    static OF_BYTE: [u8; 256] = {
+        let (mut oddness, mut byte) = ([2; 256], 0_u8);
         while byte < u8::MAX {
-            allowed[byte as usize] = byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'.' | b'-');
+            if byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'.' | b'-') {
+                oddness[byte as usize] = 0;
+            }
             byte += 1;
         }
-        allowed
+        oddness[b':' as usize] = 1;
+        oddness
     };
-    &text[text.iter().position(|byte| !ALLOWED[usize::from(*byte)]).unwrap_or(text.len())..]
+    text.bytes().map(|byte| usize::from(OF_BYTE[usize::from(byte)])).sum()
 }
 
 /// Checks the name of a script, handler, item or creator. `what` says which, for the message.
 #[inline]
 pub fn check_name(what: &str, name: &str) -> Result<(), Error> {
-    if name.len() <= limits::NAME_BYTES && !name.is_empty() && after_name(name.as_bytes()).is_empty() {
+    if name.len() <= limits::NAME_BYTES && !name.is_empty() && oddness(name) == 0 {
         return Ok(());
     }
     Err(bad_name(what, name))
@@ -102,12 +121,8 @@ fn bad_name(what: &str, name: &str) -> Error {
 
 #[inline]
 pub fn check_id(id: &str) -> Result<(), Error> {
-    let rest = after_name(id.as_bytes());
-    let ends_well = match rest {
-        [b':', name @ ..] => !name.is_empty() && after_name(name).is_empty(),
-        _ => rest.is_empty(),
-    };
-    if ends_well && rest.len() < id.len() && id.len() <= limits::ID_BYTES { Ok(()) } else { Err(bad_id(id)) }
+    let has_ends = !matches!(id.as_bytes(), [] | [b':', ..] | [.., b':']);
+    if has_ends && id.len() <= limits::ID_BYTES && oddness(id) <= 1 { Ok(()) } else { Err(bad_id(id)) }
 }
 
 #[cold]
@@ -192,5 +207,34 @@ impl Principal {
     /// Whether this holder may delete `creator`'s objects and see their private fields.
     pub fn controls(&self, creator: &str) -> bool {
         self.role == Role::Operator || self.creator() == Some(creator)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ids_are_split_and_checked_wherever_their_odd_characters_lie() {
+        let is_name = |text: &str| !text.is_empty() && text.chars().all(|it| it == '9');
+        for length in 1..28 {
+            for (first, second) in (0..=length).flat_map(|first| (0..=length).map(move |second| (first, second))) {
+                for odd in [':', ';', '\0', 'º'] {
+                    let at = |at| {
+                        if at == first {
+                            ':'
+                        } else if at == second {
+                            odd
+                        } else {
+                            '9'
+                        }
+                    };
+                    let id = String::from_iter((0..length).map(at));
+                    let (region, name) = id.split_once(':').unwrap_or((&id, "9"));
+                    assert_eq!((region_of(&id), check_id(&id).is_ok()), (region, is_name(region) && is_name(name)));
+                    assert_eq!(check_name("it", &id).is_ok(), is_name(&id));
+                }
+            }
+        }
     }
 }

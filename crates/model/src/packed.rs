@@ -507,7 +507,25 @@ impl Packed {
     }
 }
 
+/// Most values are leaves that are plainly sound, and those cost no call.
+#[inline(always)]
 fn check_value(bytes: &[u8], depth: usize, deepest: usize, what: &str) -> Result<(), Error> {
+    let is_sound_leaf = match Value::try_read(bytes) {
+        Some(Value::Nil | Value::Bool(_)) => true,
+        Some(Value::Number(number)) => number.is_finite(),
+        Some(Value::Vector(parts)) => parts.iter().all(|part| part.is_finite()),
+        Some(Value::Text(text)) => is_utf8(text),
+        _ => false,
+    };
+    if is_sound_leaf && depth <= deepest { Ok(()) } else { check_table(bytes, depth, deepest, what) }
+}
+
+#[inline(always)]
+fn is_utf8(text: &[u8]) -> bool {
+    text.is_ascii() || str::from_utf8(text).is_ok()
+}
+
+fn check_table(bytes: &[u8], depth: usize, deepest: usize, what: &str) -> Result<(), Error> {
     if depth > deepest {
         return Err(Code::Limit.because(format!("{what} is nested deeper than {deepest} levels")));
     }
@@ -516,15 +534,11 @@ fn check_value(bytes: &[u8], depth: usize, deepest: usize, what: &str) -> Result
             let error = whole::too_large(String::from_utf8_lossy(digits));
             return Err(error.code.because(format!("{what}: {}", error.message)));
         }
-        None => false,
-        Some(Value::Nil | Value::Bool(_)) => true,
-        Some(Value::Number(number)) => number.is_finite(),
-        Some(Value::Vector(parts)) if parts.iter().all(|part| part.is_finite()) => true,
+        None | Some(Value::Nil | Value::Bool(_) | Value::Number(_) | Value::Text(_)) => false,
         Some(Value::Vector(_)) => {
             let form = r#"a vector needs three finite 32-bit numbers, as in {"$vector": [1, 2.5, 0]}"#;
             return Err(Code::Invalid.because(format!("{what}: {form}")));
         }
-        Some(Value::Text(text)) => str::from_utf8(text).is_ok(),
         Some(Value::List(mut elements)) => {
             elements.try_for_each(|element| check_value(element, depth + 1, deepest, what))?;
             elements.0.is_empty()
@@ -532,7 +546,9 @@ fn check_value(bytes: &[u8], depth: usize, deepest: usize, what: &str) -> Result
         Some(Value::Map(mut fields)) => {
             let (mut previous, mut ordered) = (None, true);
             for (key, value) in &mut fields {
-                ordered &= previous.replace(key) < Some(key) && (key.is_ascii() || str::from_utf8(key).is_ok());
+                // Most keys differ in their first byte, which saves a call.
+                let place = (key.first(), key);
+                ordered &= previous.replace(place) < Some(place) && is_utf8(key);
                 check_value(value, depth + 1, deepest, what)?;
             }
             ordered && fields.0.is_empty()

@@ -91,9 +91,12 @@ impl Stack {
 unsafe impl GlobalAlloc for RecentFirst {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        let class = Class::of(layout);
-        let recent = class.and_then(Stack::of).and_then(Stack::pop);
-        recent.unwrap_or_else(|| unsafe { MiMalloc.alloc(class.map_or(layout, Class::layout)) })
+        #[cold]
+        #[inline(never)]
+        unsafe fn fresh(layout: Layout) -> *mut u8 {
+            unsafe { MiMalloc.alloc(Class::of(layout).map_or(layout, Class::layout)) }
+        }
+        Class::of(layout).and_then(Stack::of).and_then(Stack::pop).unwrap_or_else(|| unsafe { fresh(layout) })
     }
 
     #[inline]
