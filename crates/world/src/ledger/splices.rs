@@ -5,6 +5,7 @@
 use bytes::Bytes;
 use lanternfall_model::{Packed, Value};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 /// How far ahead a list is searched for an element, to tell one that was added or removed from one that changed.
 const LOOK_AHEAD: usize = 4;
@@ -17,9 +18,10 @@ pub struct Splices(Vec<(usize, usize, Bytes)>);
 
 impl Splices {
     pub fn between(old: &Packed, new: &Packed) -> Splices {
-        let mut finder = Finder::default();
+        let mut finder = Finder { new: new.bytes(), ..Finder::default() };
         finder.value(old.bytes(), new.bytes());
-        Splices(finder.splices.into_iter().map(|(kept, dropped, added)| (kept, dropped, added.into())).collect())
+        finder.close_splice();
+        Splices(finder.splices)
     }
 
     /// About how much log it takes.
@@ -42,7 +44,6 @@ impl Splices {
 }
 
 /// A map's field or a list's element, which has no key.
-#[derive(Clone, Copy)]
 struct Member<'a> {
     key: &'a [u8],
     /// Its bytes before its value: the key and the lengths.
@@ -51,52 +52,66 @@ struct Member<'a> {
     whole: &'a [u8],
 }
 
-/// `encoded` has the members after its first byte, and `parts` gives each one's key and value.
-fn members<'a>(encoded: &'a [u8], parts: impl Iterator<Item = (&'a [u8], &'a [u8])>) -> Vec<Member<'a>> {
-    let mut start = 1;
-    let member = |(key, value): (&'a [u8], &'a [u8])| {
-        let value_at = value.as_ptr().addr() - encoded.as_ptr().addr();
-        let whole = &encoded[start..value_at + value.len()];
-        start += whole.len();
-        Member { key, head: &whole[..whole.len() - value.len()], value, whole }
-    };
-    parts.map(member).collect()
+/// What is left of a map or a list, and its bytes.
+#[derive(Clone)]
+struct Members<'a>(Value<'a>, &'a [u8]);
+
+impl<'a> Iterator for Members<'a> {
+    type Item = Member<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Member<'a>> {
+        let (key, value) = match &mut self.0 {
+            Value::Map(fields) => fields.next()?,
+            Value::List(elements) => (&[][..], elements.next()?),
+            _ => return None,
+        };
+        let head = &self.1[..value.as_ptr().addr() - self.1.as_ptr().addr()];
+        Some(Member { key, head, value, whole: self.1.split_off(..head.len() + value.len())? })
+    }
 }
 
+/// Goes through both states from front to back, so all that a splice adds is one part of the new state.
 #[derive(Default)]
-struct Finder {
-    splices: Vec<(usize, usize, Vec<u8>)>,
-    /// How much has been kept since the last splice, and those bytes while they are few.
+struct Finder<'a> {
+    new: &'a [u8],
+    splices: Vec<(usize, usize, Bytes)>,
+    /// The splice that may still grow.
+    open: (usize, usize, Range<usize>),
+    /// How much has been kept since.
     kept: usize,
-    few_kept: Vec<u8>,
 }
 
-impl Finder {
+impl Finder<'_> {
     fn keep(&mut self, bytes: &[u8]) {
         self.kept += bytes.len();
-        if self.kept < KEPT_BYTES_MIN {
-            self.few_kept.extend_from_slice(bytes);
-        }
     }
 
     fn replace(&mut self, old: &[u8], new: &[u8]) {
-        match self.splices.last_mut() {
-            Some((_, dropped, added)) if self.kept < KEPT_BYTES_MIN => {
-                *dropped += self.kept + old.len();
-                added.extend(self.few_kept.iter().chain(new));
-            }
-            _ => self.splices.push((self.kept, old.len(), new.to_vec())),
+        let mut kept = std::mem::take(&mut self.kept);
+        if kept >= KEPT_BYTES_MIN {
+            self.close_splice();
+            let start = self.open.2.end + kept;
+            self.open = (std::mem::take(&mut kept), 0, start..start);
         }
-        self.kept = 0;
-        self.few_kept.clear();
+        let (_, dropped, added) = &mut self.open;
+        *dropped += kept + old.len();
+        added.end += kept + new.len();
+    }
+
+    fn close_splice(&mut self) {
+        let (kept, dropped, added) = self.open.clone();
+        if dropped + added.len() > 0 {
+            self.splices.push((kept, dropped, Bytes::copy_from_slice(&self.new[added])));
+        }
     }
 
     /// Keeps what the two have in common at their ends.
     fn bytes(&mut self, old: &[u8], new: &[u8]) {
-        if old == new {
+        let front = old.iter().zip(new).take_while(|(old, new)| old == new).count();
+        if front == old.len().max(new.len()) {
             return self.keep(old);
         }
-        let front = old.iter().zip(new).take_while(|(old, new)| old == new).count();
         let back = old[front..].iter().rev().zip(new[front..].iter().rev()).take_while(|(old, new)| old == new).count();
         self.keep(&old[..front]);
         self.replace(&old[front..old.len() - back], &new[front..new.len() - back]);
@@ -104,31 +119,32 @@ impl Finder {
     }
 
     fn value(&mut self, old: &[u8], new: &[u8]) {
-        let (olds, news, is_map) = match (Value::read(old), Value::read(new)) {
-            _ if old == new => return self.keep(old),
-            (Value::Map(olds), Value::Map(news)) => (members(old, olds), members(new, news), true),
-            (Value::List(olds), Value::List(news)) => {
-                (members(old, olds.map(|it| (&[][..], it))), members(new, news.map(|it| (&[][..], it))), false)
+        match (Value::read(old), Value::read(new)) {
+            (olds @ Value::Map(_), news @ Value::Map(_)) | (olds @ Value::List(_), news @ Value::List(_)) => {
+                self.keep(&old[..1]);
+                self.members(Members(olds, &old[1..]), Members(news, &new[1..]));
             }
-            _ => return self.bytes(old, new),
-        };
-        let end_of = |members: &[Member]| 1 + members.iter().map(|member| member.whole.len()).sum::<usize>();
-        self.keep(&old[..1]);
-        self.members(&olds, &news, is_map);
-        // Nothing is left of a well-formed value.
-        self.bytes(&old[end_of(&olds)..], &new[end_of(&news)..]);
+            _ => self.bytes(old, new),
+        }
     }
 
-    fn members(&mut self, mut olds: &[Member], mut news: &[Member], is_map: bool) {
-        let comes_soon = |it: &Member, among: &[Member]| among.iter().take(LOOK_AHEAD).any(|to| to.whole == it.whole);
-        while let ([old, later_olds @ ..], [new, later_news @ ..]) = (olds, news) {
-            let (is_removed, is_added) = match is_map {
-                _ if old.whole == new.whole => (false, false),
-                true => (old.key < new.key, old.key > new.key),
-                false if later_olds.first().map(|it| it.whole) == later_news.first().map(|it| it.whole) => {
-                    (false, false)
+    fn members(&mut self, mut olds: Members, mut news: Members) {
+        let comes_soon = |it: &Member, among: &Members| among.clone().take(LOOK_AHEAD).any(|to| to.whole == it.whole);
+        let is_next = |these: &Members, those: &Members| {
+            these.clone().next().map(|it| it.whole) == those.clone().next().map(|it| it.whole)
+        };
+        loop {
+            let (mut later_olds, mut later_news) = (olds.clone(), news.clone());
+            let (Some(old), Some(new)) = (later_olds.next(), later_news.next()) else { break };
+            let (is_removed, is_added) = match olds.0 {
+                _ if old.whole == new.whole => {
+                    self.keep(old.whole);
+                    (olds, news) = (later_olds, later_news);
+                    continue;
                 }
-                false => (comes_soon(new, later_olds), comes_soon(old, later_news)),
+                Value::Map(_) => (old.key < new.key, old.key > new.key),
+                _ if is_next(&later_olds, &later_news) => (false, false),
+                _ => (comes_soon(&new, &later_olds), comes_soon(&old, &later_news)),
             };
             if is_removed {
                 self.replace(old.whole, &[]);
@@ -142,8 +158,7 @@ impl Finder {
                 (olds, news) = (later_olds, later_news);
             }
         }
-        olds.iter().for_each(|old| self.replace(old.whole, &[]));
-        news.iter().for_each(|new| self.replace(&[], new.whole));
+        self.bytes(olds.1, news.1);
     }
 }
 
