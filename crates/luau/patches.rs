@@ -108,6 +108,14 @@ const NURSERY: &[Patch] = &[
         "0, false>(L, &g->allgcopages, offsetof(lua_Page, data) + int(nsize), int(nsize), 1);",
         "$0 g->nursery.list(&page->data, page);",
     ),
+    // A page that the nursery keeps counts one block more than it has.
+    (
+        "lmem.cpp",
+        "    // remove page from freelist\n",
+        "if (path == AllocationPath::Frealloc && L->global->nursery.keeps({page, freepageset, pageset, sizeClass}))
+            return void(page->busyBlocks++);
+        $0",
+    ),
     ("lgc.h", "o->marked = luaC_white(L->global)", "$0 | L->global->nursery.markOf(o, tt_)"),
     ("lgc.h", "if (iscollectable(v) && isblack(obj2gco(p))", "if (iscollectable(v)) noteStore(L, p, gcvalue(v)); $0"),
     ("lgc.h", "if (iscollectable(v) && isblack(obj2gco(t))", "if (iscollectable(v)) noteStore(L, t, gcvalue(v)); $0"),

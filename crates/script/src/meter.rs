@@ -85,12 +85,21 @@ pub struct Usage {
     pub turn_cost: u64,
     pub cost: u64,
     pub bytes: usize,
+    /// Those of the bytes that are Luau's values, and so go back to the VM when the handler ends.
+    pub value_bytes: usize,
     pub strings: usize,
     pub longest_string: usize,
     /// By the clock alone.
     pub timed: u64,
     /// Releases did not count the stacks of the handlers that they began.
     pub has_free_stacks: bool,
+}
+
+impl Usage {
+    /// Whether its stack and the engine's records of it have stayed small enough to keep for another handler.
+    pub fn leaves_little(&self) -> bool {
+        self.bytes.saturating_sub(self.value_bytes) < FREE_HELD_BYTES
+    }
 }
 
 #[derive(Default)]
@@ -100,6 +109,7 @@ pub struct Meter {
     mode: Cell<Mode>,
     spent: Cell<u64>,
     bytes: Cell<usize>,
+    value_bytes: Cell<usize>,
     strings: Cell<usize>,
     longest_string: Cell<usize>,
     constant_bytes: Cell<usize>,
@@ -137,6 +147,7 @@ impl Meter {
         self.untimed_decoding.set(0);
         self.spent_at_reading.set(0);
         self.bytes.set(before.bytes);
+        self.value_bytes.set(before.value_bytes);
         self.strings.set(before.strings);
         self.longest_string.set(before.longest_string);
         self.constant_bytes.set(constant_bytes);
@@ -155,7 +166,7 @@ impl Meter {
         let (before, spent) = (self.before.get(), self.spent.get());
         let (turn_cost, cost, timed) = (before.turn_cost + spent, before.cost + spent, before.timed + self.timed.get());
         let (bytes, strings, longest_string) = (self.bytes.get(), self.strings.get(), self.longest_string.get());
-        Usage { turn_cost, cost, bytes, strings, longest_string, timed, ..before }
+        Usage { turn_cost, cost, bytes, value_bytes: self.value_bytes.get(), strings, longest_string, timed, ..before }
     }
 
     /// For work that a handler can do without, and that only some of its runs do. If it is too much, only that ends.
@@ -271,6 +282,12 @@ impl Meter {
                 self.stop(Stop::Block);
             }
         }
+    }
+
+    #[inline]
+    pub fn allocated_value(&self, block_bytes: usize, is_string: bool) {
+        self.value_bytes.set(self.value_bytes.get() + block_bytes);
+        self.allocated(block_bytes, is_string);
     }
 
     pub fn stack_grew(&self, block_bytes: usize) {

@@ -7,7 +7,9 @@
 #include "lgc.cpp"
 #include "lmem.cpp"
 #include "lobject.cpp"
+#define luaH_new stockNewTable
 #include "ltable.cpp"
+#undef luaH_new
 #include "ltm.cpp"
 #include "ludata.cpp"
 #include "lvmutils.cpp"
@@ -22,6 +24,7 @@
 #undef luaS_buffinish
 #undef luaS_free
 #include "strings.h"
+#include "spares.h"
 
 extern "C" void lanternfall_open_nursery(lua_State* L)
 {
@@ -44,10 +47,10 @@ extern "C" __attribute__((flatten)) bool lanternfall_close_nursery(lua_State* ma
     for (int at = nursery.count - 1; at >= 0; at--)
     {
         auto [object, page] = nursery.entries[at];
-        if (frees && isyoung(object))
-            freeobj(main, object, page);
-        else
+        if (!frees || !isyoung(object))
             makeOld(main, object);
+        else if (!keepAsSpare(ended, object, page))
+            freeobj(main, object, page);
     }
     nursery.isOpen = false;
     nursery.count = 0;
@@ -76,7 +79,7 @@ extern "C" TString* lanternfall_new_string(lua_State* L, const char* text, size_
     return string;
 }
 
-extern "C" __attribute__((flatten)) LuaTable* lanternfall_new_table(lua_State* L, int elements, int fields)
+extern "C" LuaTable* lanternfall_new_table(lua_State* L, int elements, int fields)
 {
     return luaH_new(L, elements, fields);
 }

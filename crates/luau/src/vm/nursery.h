@@ -9,6 +9,8 @@
 
 #define YOUNG 0x10
 #define isyoung(o) (((const GCheader*)(o))->marked & YOUNG)
+#define SPARE_LIST_SHAPES 13
+#define SPARES_PER_SHAPE 24
 
 struct Nursery
 {
@@ -19,6 +21,15 @@ struct Nursery
     int anchors;
     // The block that is about to be initialised, if it has been listed.
     void* newest;
+    // See `spares.h`. There is a list for each length of a list, and for maps of four and of eight nodes.
+    struct LuaTable* spares[SPARE_LIST_SHAPES + 2];
+    int spareCount;
+    int keptPageCount;
+    struct KeptPage
+    {
+        struct lua_Page *page, **freePages, **allPages;
+        uint8_t sizeClass;
+    } keptPages[8];
     // See `strings.h`. The first counts the steps of the last search.
     size_t stringsPassed;
     TString* strings[128];
@@ -40,6 +51,15 @@ struct Nursery
     {
         mustKeep |= object != newest || type == LUA_TTHREAD || type == LUA_TPROTO;
         return object == newest ? YOUNG : 0;
+    }
+
+    // Luau frees a page with its last block, and each handler would then have to make it anew.
+    bool keeps(KeptPage page)
+    {
+        if (!isOpen || keptPageCount == int(sizeof(keptPages) / sizeof(KeptPage)))
+            return false;
+        keptPages[keptPageCount++] = page;
+        return true;
     }
 
     void noteChange(const void* holder)

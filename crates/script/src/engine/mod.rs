@@ -2,7 +2,6 @@
 
 mod replay;
 
-use crate::budget::FREE_HELD_BYTES;
 use crate::context::Context;
 use crate::heap::THREAD_BYTES;
 use crate::library::Library;
@@ -385,7 +384,7 @@ impl Engine {
     #[inline]
     fn retire(&mut self, mut handler: Handler, returned: bool) {
         let Parts { module, holding, run, .. } = &mut *handler.0;
-        let is_reusable = run.usage.bytes < FREE_HELD_BYTES && !run.notes.replaying();
+        let is_reusable = run.usage.leaves_little() && !run.notes.replaying();
         let heap = &mut self.store.heaps[self.store.modules[*module].heap];
         if run.usage.strings > FEW_STRINGS {
             heap.expect_garbage(run.usage.strings * DEAD_STRING_WEIGHT);

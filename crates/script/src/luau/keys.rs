@@ -9,8 +9,8 @@ const SLOTS: usize = 128;
 #[derive(Clone, Copy, Default)]
 struct Entry {
     words: [u64; 2],
-    /// 0 if it is empty.
-    length: u32,
+    /// With the string's closing zero, so only an empty entry has none.
+    bytes: u32,
     /// Part of the hash of the last text that missed here.
     missed: u32,
     string: u64,
@@ -47,26 +47,35 @@ pub fn ends(text: &[u8]) -> [u64; 2] {
 
 impl<'a> Stack<'a> {
     /// Like `new_text`, for text that is likely to come again.
-    #[inline]
+    #[inline(always)]
     pub fn key(self, text: &[u8]) -> Val<'a> {
-        if !(1..=16).contains(&text.len()) {
-            return self.new_text(text);
-        }
-        let (words, length) = (ends(text), text.len() as u32);
+        let words = ends(text);
         let hash = (words[0] ^ words[1].rotate_left(29)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let slot = &self.shared.keys.0[(hash >> (64 - SLOTS.ilog2())) as usize];
         let entry = slot.get();
-        if entry.words[0] == words[0] && entry.words[1] == words[1] && entry.length == length {
+        if entry.words[0] == words[0] && entry.words[1] == words[1] && entry.bytes as usize == text.len() + 1 {
             return Val::new(LUA_TSTRING, entry.string);
         }
-        let string = self.new_text(text);
+        self.new_key(text, slot, (hash >> 24) as u32)
+    }
+
+    #[inline(never)]
+    fn new_key(self, text: &[u8], slot: &Cell<Entry>, missed: u32) -> Val<'a> {
+        let (string, entry) = (self.new_text(text), slot.get());
+        if text.len() > 16 {
+            return string;
+        }
         // To remember a string keeps it from the nursery, which is a waste for a key that comes only once, such as an id.
-        let missed = (hash >> 24) as u32;
         if unsafe { string.is_young() } && entry.missed != missed {
             slot.set(Entry { missed, ..entry });
         } else {
             unsafe { self.make_old(string) };
-            slot.set(Entry { words, length, missed, string: string.identity() as u64 });
+            slot.set(Entry {
+                words: ends(text),
+                bytes: text.len() as u32 + 1,
+                missed,
+                string: string.identity() as u64,
+            });
         }
         string
     }

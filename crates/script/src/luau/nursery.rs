@@ -10,9 +10,15 @@ unsafe extern "C-unwind" {
     fn lanternfall_keep_string(raw: *mut lua_State, string: *mut u8);
     fn lanternfall_open_nursery(main: *mut lua_State);
     fn lanternfall_close_nursery(main: *mut lua_State, ended: *mut lua_State) -> bool;
+    fn lanternfall_free_spares(main: *mut lua_State);
 }
 
 impl Vm {
+    /// The collector must meet none of the tables and pages that the nursery keeps for the next handler.
+    pub(super) fn free_spares(&mut self) {
+        unsafe { lanternfall_free_spares(self.main) }
+    }
+
     /// Close it before the collector runs.
     #[inline]
     pub fn open_nursery(&mut self) {
@@ -106,6 +112,36 @@ mod tests {
             assert_eq!(heap.vm.resume(heap.vm.stack(&thread), Wake::With(0), context), Resumed::Returned);
             assert_eq!(heap.vm.close_nursery(Some(&thread)), is_freed);
         }
+    }
+
+    #[test]
+    fn a_table_that_is_used_again_is_blank_and_costs_what_a_new_one_does() {
+        let source = "for _, it in { {}, { 1, 2, 3 }, { [1.5] = 1, [2.5] = 2, [3.5] = 3 } } do
+                assert(getmetatable(it) == nil and not table.isfrozen(it) and it[4.5] == nil)
+                if it[3.5] then it[3.5] = nil; it[4.5] = tostring(it[1.5]) end
+                table.freeze(setmetatable(it, {}))
+            end
+            local list = table.create(3)
+            assert(#list == 0 and list[3] == nil)
+            list[1], list[3] = 1, list";
+        let (mut heap, mut run) = (Heap::new(None), Run::default());
+        let (thread, context) = (heap.take_thread(), &mut Context { run: &mut run, host: None, guards: None });
+        assert!(heap.vm.main().load("test", false, &crate::compile::to_library_bytecode(source), 0));
+        let function = heap.vm.main().keep(-1);
+        heap.vm.main().pop(1);
+        let used = [(); 4].map(|()| {
+            heap.vm.open_nursery();
+            heap.vm.meter().begin_slice(Default::default(), 0, Default::default());
+            heap.vm.stack(&thread).push_ref(&function);
+            assert_eq!(heap.vm.resume(heap.vm.stack(&thread), Wake::With(0), context), Resumed::Returned);
+            heap.vm.stack(&thread).set_top(0);
+            assert!(heap.vm.close_nursery(Some(&thread)));
+            heap.vm.meter().usage().value_bytes
+        });
+        assert_eq!(used, [used[0]; 4]);
+        let with_spares = heap.vm.heap_bytes();
+        heap.vm.free_spares();
+        assert_eq!(heap.vm.heap_bytes(), with_spares);
     }
 
     #[test]
