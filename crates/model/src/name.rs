@@ -47,12 +47,17 @@ impl Name {
     }
 
     /// A hash for tables whose keys are all names. It differs from `Hash`, which must agree with `str`'s.
-    #[inline]
+    #[inline(always)]
     pub fn quick_hash(&self, hasher: &impl BuildHasher) -> u64 {
-        match self.0.words() {
-            Some([first, second, third]) => hasher.hash_one((u128::from(first) | u128::from(second) << 64, third)),
-            None => hasher.hash_one(self.as_str()),
+        #[inline(never)]
+        fn of_long(text: &str, hasher: &impl BuildHasher) -> u64 {
+            hasher.hash_one(text)
         }
+        let Some([first, second, third]) = self.0.words() else { return of_long(self, hasher) };
+        let mut hasher = hasher.build_hasher();
+        hasher.write_u128(u128::from(first) | u128::from(second) << 64);
+        hasher.write_u64(third);
+        hasher.finish()
     }
 }
 

@@ -136,7 +136,13 @@ impl Drop for SmallBytes {
 impl PartialEq for SmallBytes {
     #[inline(always)]
     fn eq(&self, other: &SmallBytes) -> bool {
-        self.2 == other.2 && self.1 == other.1 && (self.0 == other.0 || (self.2 == SHARED && self.get() == other.get()))
+        #[inline(never)]
+        fn has_same_bytes(one: &SmallBytes, other: &SmallBytes) -> bool {
+            one.get() == other.get()
+        }
+        // One test of all the words is one branch to foresee, where ids of the same kind would make three.
+        let differs = (self.2.get() ^ other.2.get()) | (self.1 ^ other.1);
+        differs | (self.0 ^ other.0) == 0 || (self.2 == SHARED && differs == 0 && has_same_bytes(self, other))
     }
 }
 

@@ -42,17 +42,20 @@ impl Index {
     }
 
     /// Gives `check` the place and the row of each slot with this hash, until it accepts one.
-    #[inline]
+    #[inline(always)]
     pub fn find<T>(&self, hash: NonZeroU32, check: impl Fn(usize, usize) -> Option<T>) -> Option<T> {
         let mut at = (self.len > 0).then(|| self.home(hash))?;
         loop {
-            let slot = self.slots.get(at).as_ref()?;
-            if slot.hash == hash
-                && let Some(found) = check(at, slot.row as usize)
-            {
-                return Some(found);
+            for slot in self.slots.rest_of_page(at) {
+                let slot = slot.as_ref()?;
+                if slot.hash == hash
+                    && let Some(found) = check(at, slot.row as usize)
+                {
+                    return Some(found);
+                }
+                at += 1;
             }
-            at = self.after(at);
+            at = self.after(at - 1);
         }
     }
 

@@ -4,6 +4,9 @@
 //! little, and growing moves no row. A new row takes the place that was freed last, which keeps a table of short-lived
 //! rows, such as holds, within a few cache lines. Both arrays are in pages of 4 KiB, and a write copies only its page.
 //!
+//! One piece of work asks for the same id many times, from several rooms. So a table first tries the row that it found last,
+//! and a request carries a [`Hint`] of its row from its admission to its turn.
+//!
 //! Work that grows with a table goes through it in [`PARTS`] parts, over several steps. A row stays in its part until it
 //! is removed, or until `retain_part` has been through the last.
 
@@ -15,6 +18,7 @@ use lanternfall_model::{Seeded, prefetch};
 use pages::Pages;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser::SerializeSeq};
 use std::hash::{BuildHasher, Hash};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::{fmt, num::NonZeroU32};
 
 pub const PARTS: usize = 64;
@@ -30,6 +34,35 @@ pub struct Table<K, V> {
     end: usize,
     last_freed: Option<u32>,
     hasher: Seeded,
+    likely: Hint,
+}
+
+/// Where a key's row once was. A wrong hint costs only the search that a right one saves.
+pub struct Hint(AtomicU32);
+
+impl Hint {
+    #[inline]
+    fn row(&self) -> usize {
+        self.0.load(Relaxed) as usize
+    }
+
+    #[inline]
+    fn set(&self, row: usize) {
+        self.0.store(row as u32, Relaxed);
+    }
+}
+
+impl Default for Hint {
+    fn default() -> Hint {
+        Hint(u32::MAX.into())
+    }
+}
+
+impl Clone for Hint {
+    #[inline]
+    fn clone(&self) -> Hint {
+        Hint(self.0.load(Relaxed).into())
+    }
 }
 
 #[derive(Clone)]
@@ -57,7 +90,7 @@ impl Key for u128 {}
 impl Key for crate::TradeId {}
 
 impl Key for lanternfall_model::Name {
-    #[inline]
+    #[inline(always)]
     fn hashed(&self, hasher: &Seeded) -> u64 {
         self.quick_hash(hasher)
     }
@@ -73,14 +106,14 @@ impl<K: Key, V: Clone> Table<K, V> {
     }
 
     /// Linear probing needs hashes of similar keys to be unrelated, so they are mixed once more.
-    #[inline]
+    #[inline(always)]
     fn hash_of(&self, key: &K) -> NonZeroU32 {
         NonZeroU32::MIN | (key.hashed(&self.hasher).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32
     }
 
-    #[inline]
+    #[inline(always)]
     fn entry(&self, row: usize) -> Option<(&K, &V)> {
-        if let Row::Used(key, value) = self.rows.get(row) { Some((key, value)) } else { None }
+        if let [Row::Used(key, value), ..] = self.rows.rest_of_page(row) { Some((key, value)) } else { None }
     }
 
     #[inline]
@@ -89,44 +122,63 @@ impl<K: Key, V: Clone> Table<K, V> {
         value
     }
 
-    /// The key's place in the index, its row and its value.
+    /// The key's row and its value.
     #[inline]
-    fn find(&self, hash: NonZeroU32, key: &K) -> Option<(usize, usize, &V)> {
-        self.index.find(hash, |at, row| self.entry(row).filter(|it| it.0 == key).map(|(_, value)| (at, row, value)))
+    fn find(&self, key: &K) -> Option<(usize, &V)> {
+        let row = self.likely.row();
+        match self.entry(row) {
+            Some((there, value)) if there == key => Some((row, value)),
+            _ => self.search(key),
+        }
+    }
+
+    #[inline(never)]
+    fn search(&self, key: &K) -> Option<(usize, &V)> {
+        let has_key = |_, row| self.entry(row).filter(|it| it.0 == key).map(|(_, value)| (row, value));
+        self.index.find(self.hash_of(key), has_key).inspect(|(row, _)| self.likely.set(*row))
     }
 
     #[inline]
     pub fn get(&self, key: &K) -> Option<&V> {
-        if self.is_empty() { None } else { self.find(self.hash_of(key), key).map(|(.., value)| value) }
+        if self.is_empty() { None } else { self.find(key).map(|(_, value)| value) }
     }
 
     #[inline]
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-        let (_, row, _) = self.find(self.hash_of(key), key)?;
+        let (row, _) = self.find(key)?;
         Some(self.value_mut(row))
+    }
+
+    /// For the key that was found last.
+    #[inline]
+    pub fn hint(&self) -> Hint {
+        self.likely.clone()
+    }
+
+    #[inline]
+    pub fn take_hint(&self, hint: &Hint) {
+        self.likely.set(hint.row());
     }
 
     #[inline]
     pub fn get_or_insert_with(&mut self, key: &K, make: impl FnOnce() -> V) -> &mut V {
-        let hash = self.hash_of(key);
-        let row = match self.find(hash, key) {
-            Some((_, row, _)) => row,
-            None => self.add(hash, key.clone(), make()),
+        let row = match self.find(key) {
+            Some((row, _)) => row,
+            None => self.add(key.clone(), make()),
         };
         self.value_mut(row)
     }
 
     #[inline]
     pub fn insert(&mut self, key: K, value: V) {
-        let hash = self.hash_of(&key);
-        match self.find(hash, &key) {
-            Some((_, row, _)) => *self.value_mut(row) = value,
-            None => _ = self.add(hash, key, value),
+        match self.find(&key) {
+            Some((row, _)) => *self.value_mut(row) = value,
+            None => _ = self.add(key, value),
         }
     }
 
-    #[inline]
-    fn add(&mut self, hash: NonZeroU32, key: K, value: V) -> usize {
+    fn add(&mut self, key: K, value: V) -> usize {
+        let hash = self.hash_of(&key);
         let row = self.last_freed.map_or(self.end, |row| row as usize);
         self.end = self.end.max(row + 1);
         if self.end > self.rows.len() {
@@ -137,12 +189,14 @@ impl<K: Key, V: Clone> Table<K, V> {
         };
         self.last_freed = freed_before;
         self.index.insert(hash, row);
+        self.likely.set(row);
         row
     }
 
     #[inline]
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        let (at, row, _) = self.find(self.hash_of(key), key)?;
+        let has_key = |at, row| self.entry(row).filter(|it| it.0 == key).map(|_| (at, row));
+        let (at, row) = self.index.find(self.hash_of(key), has_key)?;
         self.index.remove(at);
         let free = Row::Free(self.last_freed.replace(row as u32));
         if let Row::Used(_, value) = std::mem::replace(self.rows.get_mut(row), free) { Some(value) } else { None }
@@ -152,26 +206,53 @@ impl<K: Key, V: Clone> Table<K, V> {
     ///
     /// A large table's cost is its cache misses. Lookups that are spread through other work take them one at a time,
     /// but in these short loops they overlap.
-    pub fn warm<'a>(&self, keys: impl Iterator<Item = &'a K>, deeper: impl Fn(&V))
+    pub fn warm<'a>(&self, mut keys: impl Iterator<Item = &'a K>, deeper: impl Fn(&V))
     where
         K: 'a,
     {
-        let mut keys = keys.peekable();
-        while !self.is_empty() && keys.peek().is_some() {
-            let (mut hashes, mut rows, mut count) = ([NonZeroU32::MIN; WARMED], [None; WARMED], 0);
-            for (hash, key) in hashes.iter_mut().zip(&mut keys) {
-                (*hash, count) = (self.hash_of(key), count + 1);
-                self.index.prefetch(*hash);
+        let (mut batch, mut count) = ([(NonZeroU32::MIN, None); WARMED], WARMED);
+        while !self.is_empty() && count == WARMED {
+            count = 0;
+            while count < WARMED
+                && let Some(key) = keys.next()
+            {
+                batch[count].0 = self.hash_of(key);
+                self.index.prefetch(batch[count].0);
+                count += 1;
             }
             // Comparing keys would wait for each row, and the first with the right hash nearly always has the key.
-            for (row, &hash) in rows.iter_mut().zip(&hashes[..count]) {
-                *row = self.index.find(hash, |_, row| Some(self.rows.get(row))).inspect(|row| prefetch(*row));
+            for (hash, row) in &mut batch[..count] {
+                *row = self.index.find(*hash, |_, row| Some(self.rows.get(row))).inspect(|row| prefetch(*row));
             }
-            for row in &rows[..count] {
+            for (_, row) in &batch[..count] {
                 if let Some(Row::Used(_, value)) = row {
                     deeper(value);
                 }
             }
+        }
+    }
+
+    /// The first of those loops, for a key that the table probably lacks.
+    #[inline]
+    pub fn warm_slot(&self, key: &K) {
+        if !self.is_empty() {
+            self.index.prefetch(self.hash_of(key));
+        }
+    }
+
+    /// The second, for a row that has been found before.
+    #[inline]
+    pub fn warm_row(&self, hint: &Hint) {
+        if let [row, ..] = self.rows.rest_of_page(hint.row()) {
+            prefetch(row);
+        }
+    }
+
+    /// The third.
+    #[inline]
+    pub fn warm_deeper(&self, hint: &Hint, deeper: impl Fn(&V)) {
+        if let Some((_, value)) = self.entry(hint.row()) {
+            deeper(value);
         }
     }
 
@@ -208,7 +289,14 @@ fn rows_of(part: usize, end: usize) -> impl Iterator<Item = usize> {
 
 impl<K, V> Default for Table<K, V> {
     fn default() -> Self {
-        Table { index: Index::default(), rows: Pages::default(), end: 0, last_freed: None, hasher: Seeded::default() }
+        Table {
+            index: Index::default(),
+            rows: Pages::default(),
+            end: 0,
+            last_freed: None,
+            hasher: Seeded::default(),
+            likely: Hint::default(),
+        }
     }
 }
 
@@ -257,15 +345,20 @@ mod tests {
     fn clones_that_come_and_go_each_behave_like_a_map() {
         const KEYS: u64 = 20_000;
         let mut rng = fastrand::Rng::with_seed(1);
-        let mut copies = vec![(Table::default(), BTreeMap::new())];
+        let (mut copies, mut hints) = (vec![(Table::default(), BTreeMap::new())], BTreeMap::new());
         for round in 0..200_000_u64 {
             let (at, key) = (rng.usize(..copies.len()), rng.u64(..KEYS));
             let (table, model) = &mut copies[at];
+            // It may be another copy's, or of a row that has been freed or used again.
+            table.take_hint(hints.entry(key).or_default());
             match rng.u32(..5) {
                 0 => assert_eq!(table.remove(&key), model.remove(&key)),
                 1 => assert_eq!(table.get_mut(&key).map(|it| *it += 1), model.get_mut(&key).map(|it| *it += 1)),
                 2 => assert_eq!(table.get_or_insert_with(&key, || round), model.entry(key).or_insert(round)),
-                3 => assert_eq!(table.get(&key), model.get(&key)),
+                3 => {
+                    assert_eq!(table.get(&key), model.get(&key));
+                    hints.insert(key, table.hint());
+                }
                 _ => {
                     table.insert(key, round);
                     model.insert(key, round);

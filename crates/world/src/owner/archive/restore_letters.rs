@@ -5,12 +5,12 @@ use crate::ledger::{KeyClaim, Origin};
 use crate::owner::Owner;
 use crate::owner::callers::access::event_for;
 use crate::owner::callers::keys::Claim;
-use crate::owner::schedule::queue::{Caller, Job};
+use crate::owner::schedule::queue::{Caller, new_job};
 use crate::owner::triggers::replies::NO_HANDLER;
 use crate::{Letter, Sender};
 use lanternfall_model::backup::{Body, require};
 use lanternfall_model::protocol::{Key, Op, Outcome, Relay, Reply};
-use lanternfall_model::{Error, Map, Micros, Name, Set, backup};
+use lanternfall_model::{Error, Map, Name, Set, backup};
 use lanternfall_script::Ticket;
 
 /// Marks the number of a dormant handler's letter as the one in the backup, until the letter is posted again.
@@ -42,16 +42,7 @@ impl Owner {
         let (sender, op) = sender_and_op(letter);
         let caller = Caller::Script { sender: Box::new(sender), is_send: false };
         let origin = Origin { session: 0, seq: 0, key: None, place: 0 };
-        let job = Job {
-            origin,
-            object: letter.to.clone(),
-            op,
-            caller,
-            is_ordered: false,
-            due_ms: None,
-            bulk: None,
-            waited_since: Micros::MAX,
-        };
+        let job = new_job(origin, letter.to.clone(), op, caller);
         match self.claim_key(&job, Key::Caller(letter.key.clone().unwrap_or_default().into()), Relay::None)? {
             Claim::New(claim) => Ok(Some(claim)),
             Claim::Joined | Claim::Known(_) => Ok(None),

@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::ledger::Effect;
 use crate::owner::Owner;
 use crate::owner::books::outputs::Outgoing;
-use crate::owner::schedule::queue::{Caller, Job};
+use crate::owner::schedule::queue::{Caller, Job, JobFields};
 use lanternfall_model::messages::{FeedEntry, FeedPage, Purpose, creator_of_feed, region_of_roster, roster_id};
 use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::stores::{Store, entry_bytes};
@@ -59,7 +59,7 @@ impl AddressedCounts {
     }
 }
 
-impl Job {
+impl JobFields {
     #[inline]
     pub fn has_purpose(&self) -> bool {
         self.is_send() && matches!(&self.op, Op::Event { name, .. } if Purpose::split(name).is_some())

@@ -134,7 +134,7 @@ impl Owner {
         // In a lane, a logged send would pass the writes and calls that are parked before it.
         let is_letter = |work: &Work| matches!((&line, work), (Line::Lane(_), Work::Request(job)) if !job.is_send());
         let end = parked.iter().position(is_letter).unwrap_or(parked.len());
-        for job in self.schedule.queues.take_parked(&line, ..end, Job::is_send) {
+        for job in self.schedule.queues.take_parked(&line, ..end, |job| job.is_send()) {
             self.log_waiting_send(job, cx);
             self.books.end_piece();
         }

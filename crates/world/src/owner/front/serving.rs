@@ -129,6 +129,7 @@ impl Owner {
 
     #[inline]
     fn run_request(&mut self, job: Job, bill: &mut Bill, engine: &mut Engine, cx: &mut Context) -> u64 {
+        self.books.objects.take_hint(&job.row);
         if let Caller::Client(..) = job.caller {
             bill.prepaid = PREPAID_BYTES;
         }

@@ -6,7 +6,7 @@
 use crate::context::Context;
 use crate::ledger::Object;
 use crate::owner::Owner;
-use crate::owner::schedule::queue::{Job, Work};
+use crate::owner::schedule::queue::{JobFields, Work};
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Name, prefetch};
 
@@ -14,24 +14,27 @@ use lanternfall_model::{Name, prefetch};
 const AHEAD: usize = 32;
 
 impl Work {
-    fn object(&self) -> &Name {
+    fn job(&self) -> Option<&JobFields> {
+        if let Work::Request(job) = self { Some(job) } else { None }
+    }
+
+    /// The object of a timer, a watch or a retry.
+    fn triggered(&self) -> Option<&Name> {
         match self {
-            Work::Request(Job { object, .. })
-            | Work::Timer { object, .. }
-            | Work::Watch { object, .. }
-            | Work::Sweep { region: object }
-            | Work::Retry { object, .. } => object,
+            Work::Request(_) | Work::Sweep { .. } => None,
+            Work::Timer { object, .. } | Work::Watch { object, .. } | Work::Retry { object, .. } => Some(object),
         }
     }
 
-    fn runs_script(&self) -> bool {
-        !matches!(self, Work::Request(job) if !matches!(job.op, Op::Event { .. }))
+    fn scripted(&self) -> Option<&Name> {
+        self.job().filter(|job| job.is_event()).map(|job| &job.object).or(self.triggered())
     }
+}
 
+impl JobFields {
     /// A handler that is offered something usually trades with its avatar, and any other reads it.
     fn likely_read(&self) -> Option<&Name> {
-        let Work::Request(Job { op: Op::Event { avatar, offer: None, .. }, .. }) = self else { return None };
-        avatar.as_ref()
+        if let Op::Event { avatar, offer: None, .. } = &self.op { avatar.as_ref() } else { None }
     }
 }
 
@@ -39,14 +42,20 @@ impl Owner {
     /// Returns how many of the queue's works are loaded.
     #[inline(never)]
     pub(super) fn warm_works(&self, position: usize, cx: &Context) -> usize {
-        let works = self.schedule.queues.all[position].works.iter().take(AHEAD).map(|(_, work)| work);
-        let count = works.len();
-        works.clone().for_each(prefetch);
-        cx.replicas.warm(works.clone().filter_map(Work::likely_read));
-        self.books.objects.warm(works.clone().map(Work::object), Object::touch);
-        self.books.holds.warm(works.clone().map(Work::object), |_| ());
-        self.books.plans.warm(works.filter(|work| work.runs_script()).map(Work::object), |_| ());
-        count
+        // Those that lie past the ring's end get a call of their own.
+        let (next, _) = self.schedule.queues.all[position].works.as_slices();
+        let works = next[..next.len().min(AHEAD)].iter().map(|(_, work)| work);
+        let jobs = works.clone().filter_map(Work::job);
+        jobs.clone().for_each(prefetch);
+        for job in jobs.clone() {
+            self.books.objects.warm_row(&job.row);
+            self.books.holds.warm_slot(&job.object);
+        }
+        cx.replicas.warm(jobs.clone().filter_map(JobFields::likely_read));
+        jobs.for_each(|job| self.books.objects.warm_deeper(&job.row, Object::touch));
+        self.books.objects.warm(works.clone().filter_map(Work::triggered), Object::touch);
+        self.books.plans.warm(works.clone().filter_map(Work::scripted), |_| ());
+        works.len()
     }
 
     /// The same for its watches.

@@ -7,7 +7,7 @@
 //! deleted object, or of one that is about to be made.
 
 use crate::owner::Owner;
-use crate::owner::schedule::queue::{Caller, Job, Work};
+use crate::owner::schedule::queue::{Caller, Job, JobFields, Work};
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Map, Micros, Name, Set};
 
@@ -24,7 +24,7 @@ pub fn restore_order<T>(works: &mut [T], job_of: fn(&T) -> Option<&Job>) {
     });
 }
 
-impl Job {
+impl JobFields {
     /// An object's letters change their session at a split, but their numbers go on rising.
     fn sent_by(&self) -> (u64, Option<Name>) {
         match &self.caller {

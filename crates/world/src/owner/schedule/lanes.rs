@@ -17,7 +17,7 @@
 use crate::owner::Owner;
 use crate::owner::schedule::alarms::Alarms;
 use crate::owner::schedule::pace::Pace;
-use crate::owner::schedule::queue::{Caller, Job, Work};
+use crate::owner::schedule::queue::{Caller, Job, JobFields, Work};
 use lanternfall_model::deliveries::{Kind, Stage};
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{MS, Map, Micros, Name, Seeded};
@@ -108,7 +108,7 @@ impl Barred {
     }
 }
 
-impl Job {
+impl JobFields {
     /// The sender whose order it keeps, if it keeps any.
     #[inline]
     pub fn source(&self) -> Option<Source<'_>> {

@@ -1,7 +1,7 @@
 //! Work that has left its queue to wait for something. It is *parked* in a line, which goes back to the queue's head as a whole.
 
 use crate::owner::schedule::lanes::LaneId;
-use crate::owner::schedule::queue::{Caller, Job, Work};
+use crate::owner::schedule::queue::{Caller, JobFields, Work};
 use crate::pool::Charge;
 use lanternfall_model::{Map, Name, wire};
 
@@ -33,7 +33,7 @@ impl Line {
     }
 }
 
-impl Job {
+impl JobFields {
     /// Letters count for nothing, since their senders' outboxes bound them.
     pub fn parked_bytes(&self) -> usize {
         if let Caller::Client(..) = self.caller { size_of::<Work>() + wire::size(&self.op) } else { 0 }

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub enum Who {
     Handler(u64),
-    Write(Box<Job>),
+    Write(Job),
 }
 
 /// Under what a waiter is filed.

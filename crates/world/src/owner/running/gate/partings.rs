@@ -13,7 +13,7 @@ use crate::ledger::{Awaited, Footprint};
 use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::Handler;
-use crate::owner::schedule::queue::{Caller, Job};
+use crate::owner::schedule::queue::Caller;
 use crate::{Parting, TracedLetter};
 use lanternfall_model::backup::Callers;
 use lanternfall_model::protocol::Reply;
@@ -162,13 +162,13 @@ impl Owner {
                     && let Some(Waiter { who: Who::Write(job), .. }) = self.take_from_line(&key, *place) =>
             {
                 self.unbar_lane(&job);
-                *job
+                job
             }
             _ => unreachable!("the tracer has just seen it"),
         };
         match job {
-            Job { origin, .. } if origin.key.is_none() => {
-                self.answer(origin, Ok(Reply::Unmade(in_circle(object))), Some(self.books.revision), cx)
+            job if job.origin.key.is_none() => {
+                self.answer(job.origin, Ok(Reply::Unmade(in_circle(object))), Some(self.books.revision), cx)
             }
             job => self.refuse(job, in_circle(object), self.books.revision, cx),
         }

@@ -176,7 +176,7 @@ impl Owner {
                 Next::AheadInLane(party) => next = Some((party, approach.into_lane())),
                 Next::Locker(locker) => next = Some((Party::Handler(locker), Approach::Other)),
                 Next::Start(start) => {
-                    tracer.lent = self.job_of(object, &party).and_then(Job::callers).cloned();
+                    tracer.lent = self.job_of(object, &party).and_then(|job| job.callers()).cloned();
                     next = Some((Party::Handler(start), Approach::Other));
                 }
                 Next::Elsewhere(to, aim) => (exit, tracer.lent) = (Some((to, aim)), lent),
@@ -239,7 +239,7 @@ impl Owner {
             .flat_map(|(_, gate)| gate.line.iter());
         waiters.filter_map(
             |(place, waiter)| {
-                if let Who::Write(job) = &waiter.who { Some((Party::Write(place), &**job)) } else { None }
+                if let Who::Write(job) = &waiter.who { Some((Party::Write(place), job)) } else { None }
             },
         )
     }

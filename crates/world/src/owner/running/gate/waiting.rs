@@ -266,7 +266,7 @@ impl Owner {
         let Some(Waiter { who: Who::Write(job), .. }) = self.take_from_line(key, place) else {
             unreachable!("just seen")
         };
-        self.apply_waiting_write(*job, cx);
+        self.apply_waiting_write(job, cx);
     }
 
     /// Has a handler in the line run again, whatever it waits for.

@@ -9,14 +9,14 @@ use super::want::{Asker, Need};
 use crate::context::Context;
 use crate::ledger::{Footprint, Mode, Part};
 use crate::owner::Owner;
-use crate::owner::schedule::queue::{Caller, Job};
+use crate::owner::schedule::queue::{Caller, Job, JobFields};
 use lanternfall_model::backup::Callers;
 use lanternfall_model::protocol::{Op, Write};
 use lanternfall_model::{Error, Name};
 
 const SPARED_MS: u64 = 60_000;
 
-impl Job {
+impl JobFields {
     pub fn is_declared_call(&self) -> bool {
         matches!(&self.caller, Caller::Script { sender, .. } if Mark::of(&sender.callers) == Some(Mark::Leaf))
     }
@@ -107,7 +107,7 @@ impl Owner {
         self.bar_lane(&job);
         let (place, used) = (self.running.handlers.next_id(), footprint_of(&job.op).expect("it is a write"));
         let line = &mut self.gates_mut().open(key.clone()).line;
-        line.join(place, Who::Write(Box::new(job)), Need::Write(used), None);
+        line.join(place, Who::Write(job), Need::Write(used), None);
         line.file(place, Some(Shelf::Ready));
         self.gates_mut().stir(key);
     }
