@@ -6,7 +6,20 @@ const MOST_BYTES: usize = 12 * LINE_BYTES;
 
 #[inline(always)]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    let (start, bytes) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value).min(MOST_BYTES));
+    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
+}
+
+/// The places in a queue that its next few pushes will probably fill.
+#[inline(always)]
+pub fn prefetch_room<T>(queue: &std::collections::VecDeque<T>, pushes: usize) {
+    let (front, back) = queue.as_slices();
+    let end = if back.is_empty() { front } else { back }.as_ptr_range().end;
+    prefetch_bytes(end.cast(), pushes * size_of::<T>());
+}
+
+#[inline(always)]
+pub(crate) fn prefetch_bytes(start: *const u8, bytes: usize) {
+    let bytes = bytes.min(MOST_BYTES);
     for line in 0..bytes.div_ceil(LINE_BYTES) {
         prefetch_line(start.wrapping_add(line * LINE_BYTES));
     }

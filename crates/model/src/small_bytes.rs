@@ -84,6 +84,15 @@ impl SmallBytes {
         }
     }
 
+    /// Shared bytes are loaded with the counts before them, for which a clone or a drop would wait.
+    #[inline]
+    pub fn prefetch(&self) {
+        const COUNTS_BYTES: usize = size_of::<[usize; 2]>();
+        if let Some(bytes) = self.shared() {
+            crate::prefetch::prefetch_bytes(bytes.cast::<u8>().wrapping_sub(COUNTS_BYTES), COUNTS_BYTES + bytes.len());
+        }
+    }
+
     /// Bytes that another value shares are copied first.
     #[inline]
     pub fn make_mut(&mut self) -> &mut [u8] {
