@@ -5,7 +5,7 @@
 //! are under way, and nothing is hashed. An object's revision names its last change, which leads back to its saved row.
 
 use crate::ledger::{Hold, Ledger, Object, Row};
-use lanternfall_model::{Map, Name};
+use lanternfall_model::{Map, Name, prefetch, prefetch_room};
 use std::collections::VecDeque;
 
 /// Counts the rows that have been displaced in this reign.
@@ -49,6 +49,7 @@ impl Displaced {
             earlier => {
                 let holds = ledger.holds_on(id).into();
                 self.rows.push_back(OldRow { id: id.clone(), object: object.cloned(), holds, earlier });
+                prefetch_room(&self.rows, 1);
                 self.first + self.rows.len() - 1
             }
         };
@@ -67,6 +68,9 @@ impl Displaced {
     /// The oldest entry, which ended at `revision`, is saved. Adds the objects that it has changed.
     pub fn forget_entry(&mut self, revision: u64, rows: usize, changed: &mut Vec<Name>) {
         self.changes.drain(..self.changes.partition_point(|(changed_at, _)| *changed_at <= revision));
+        // Each drop of a shared value waits for its count alone.
+        self.rows.range(..rows).for_each(prefetch);
+        self.rows.range(..rows).flat_map(|row| &row.object).for_each(Object::touch);
         for OldRow { id, .. } in self.rows.drain(..rows) {
             if self.deleted.get(&id) == Some(&self.first) {
                 self.deleted.remove(&id);

@@ -7,7 +7,7 @@
 use crate::pool::Charge;
 use crate::{Letters, PeerMessage};
 use lanternfall_model::protocol::Outcome;
-use lanternfall_model::{Micros, Name, NodeId, Packed, ShardId};
+use lanternfall_model::{Micros, Name, NodeId, Packed, ShardId, prefetch_room};
 use lanternfall_script::Ticket;
 use std::collections::VecDeque;
 
@@ -70,6 +70,8 @@ impl<T> Held<T> {
     #[inline]
     pub fn until_saved(&mut self, revision: u64, output: T) {
         self.unsaved.push_back((revision, output));
+        // The next locked instruction, such as a count of references, would wait for a store that misses the cache.
+        prefetch_room(&self.unsaved, 1);
     }
 
     #[inline]
@@ -79,7 +81,9 @@ impl<T> Held<T> {
 
     #[inline]
     pub fn until_confirmed(&mut self, now: Micros, unsaved_revision: Option<u64>, output: T) {
-        self.reads[usize::from(unsaved_revision.is_some())].push_back((now, unsaved_revision.unwrap_or(0), output));
+        let reads = &mut self.reads[usize::from(unsaved_revision.is_some())];
+        reads.push_back((now, unsaved_revision.unwrap_or(0), output));
+        prefetch_room(reads, 1);
     }
 
     #[inline]

@@ -13,30 +13,34 @@ use lanternfall_script::{self as script, Answer, Engine, Ticket};
 
 impl Owner {
     /// Runs a handler's first turn, and returns the cost.
-    #[inline]
+    #[inline(always)]
     pub(in crate::owner) fn start(&mut self, mut handler: Handler, engine: &mut Engine, cx: &mut Context) -> u64 {
+        let cost = self.start_in_place(&mut handler, engine, cx);
+        if !handler.has_ended {
+            self.keep(Box::new(handler));
+        }
+        cost
+    }
+
+    fn start_in_place(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> u64 {
         (handler.id, handler.is_exempt) = (self.running.handlers.next_id(), self.memory.budget.is_exempt);
-        if handler.mark().is_some() && self.turn_away(&mut handler, engine, cx) {
+        if handler.mark().is_some() && self.turn_away(handler, engine, cx) {
             return 0;
         }
-        if let Err(error) = self.admit_to_lane(&handler) {
+        if let Err(error) = self.admit_to_lane(handler) {
             self.count_refusal(&error, cx);
-            self.end(&mut handler, Err(error), cx);
+            self.end(handler, Err(error), cx);
             return 0;
         }
         cx.link.counters.handlers_run += 1;
         cx.usage.scripts[self.code.scripts.kinds[handler.start.kind as usize].usage].handlers += 1;
-        let cost = self.do_piece(&mut handler, |owner, handler| {
+        self.do_piece(handler, |owner, handler| {
             let has_own_offer = handler.start.event.offer.as_ref().is_some_and(|offer| offer.lasts_ms.is_none());
             let waits = has_own_offer && owner.trade_ahead(handler, engine, cx);
             if !waits {
                 owner.first_turn(handler, engine, cx);
             }
-        });
-        if !handler.has_ended {
-            self.keep(Box::new(handler));
-        }
-        cost
+        })
     }
 
     #[inline]
