@@ -37,8 +37,8 @@ impl Name {
         unsafe { str::from_utf8_unchecked(self.0.get()) }
     }
 
-    #[inline(always)]
-    pub(crate) fn from_utf8(bytes: &[u8]) -> Result<Name, std::str::Utf8Error> {
+    #[inline]
+    fn from_utf8(bytes: &[u8]) -> Result<Name, std::str::Utf8Error> {
         let bytes = SmallBytes::new(bytes);
         if bytes.words().is_none_or(|[first, second, third]| (first | second | third) & 0x8080_8080_8080_8080 != 0) {
             str::from_utf8(bytes.get())?;

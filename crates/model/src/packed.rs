@@ -55,7 +55,7 @@ pub struct Elements<'a>(&'a [u8]);
 pub struct Fields<'a>(&'a [u8]);
 
 #[inline]
-pub(crate) fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
+fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
     let mut number = 0;
     for shift in (0..64).step_by(7) {
         let (&byte, rest) = bytes.split_first()?;
@@ -78,7 +78,7 @@ fn put_varint(out: &mut Vec<u8>, mut number: u64) {
 }
 
 #[inline(always)]
-pub(crate) fn take_chunk<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+fn take_chunk<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     let (&first, mut rest) = bytes.split_first()?;
     let length = if first < 0x80 {
         first.into()

@@ -1,6 +1,6 @@
 //! How messages become bytes. A frame is any number of messages, one after another; transports delimit frames.
 
-use crate::{Code, Error, Name, Packed, packed};
+use crate::{Code, Error};
 use serde::{Deserialize, Serialize};
 
 /// Exchanged when a connection opens. Raise it with any change to a message's encoding.
@@ -57,43 +57,22 @@ pub fn take<'a, T: Deserialize<'a>>(frame: &mut &'a [u8]) -> Result<T, Error> {
     Ok(message)
 }
 
-/// Takes fields off a frame, as `take` would. Serde hands each field up through several results, and copies it in each.
-/// That is most of the cost of decoding a request.
-pub(crate) struct Fields<'a>(pub &'a [u8]);
-
-impl<'a> Fields<'a> {
-    #[inline(always)]
-    pub fn number<T: TryFrom<u64>>(&mut self) -> Option<T> {
-        packed::take_varint(&mut self.0)?.try_into().ok()
-    }
-
-    #[inline(always)]
-    pub fn name(&mut self) -> Option<Name> {
-        Name::from_utf8(packed::take_chunk(&mut self.0)?).ok()
-    }
-
-    #[inline(always)]
-    pub fn packed(&mut self) -> Option<Packed> {
-        packed::take_chunk(&mut self.0).map(Packed::from_bytes)
-    }
-
-    #[inline(always)]
-    pub fn option<T>(&mut self, some: impl FnOnce(&mut Self) -> Option<T>) -> Option<Option<T>> {
-        match self.0.split_off_first()? {
-            0 => Some(None),
-            1 => some(self).map(Some),
-            _ => None,
+/// Takes a list off the front of a frame, and adds its items to `list`.
+#[inline]
+pub fn take_list<'a, T: Deserialize<'a>>(frame: &mut &'a [u8], list: &mut Vec<T>) -> Result<(), Error> {
+    let mut reader = postcard::Deserializer::from_bytes(frame);
+    for _ in 0..usize::deserialize(&mut reader).map_err(malformed)? {
+        match T::deserialize(&mut reader) {
+            Ok(item) => list.push(item),
+            Err(cause) => return Err(malformed(cause)),
         }
     }
-
-    #[inline(never)]
-    pub fn any<T: Deserialize<'a>>(&mut self) -> Option<T> {
-        take(&mut self.0).ok()
-    }
+    *frame = reader.finalize().map_err(malformed)?;
+    Ok(())
 }
 
 #[cold]
-pub(crate) fn malformed(cause: impl std::fmt::Display) -> Error {
+fn malformed(cause: postcard::Error) -> Error {
     Code::Invalid.because(format!("malformed message: {cause}"))
 }
 
