@@ -102,6 +102,7 @@ fn a_creator_has_only_a_few_streams_of_a_shard() {
 fn an_avatar_and_its_attachments_go_from_stream_to_stream_as_it_is_handed_over() {
     let cluster = start();
     cluster.ok(1, "PUT", "/v1/objects/ann:pack", json!({ "script": "rocket" }));
+    cluster.ok(1, "PUT", "/v1/objects/sea", "");
     let place = |region: &str| cluster.ok(1, "PUT", "/v1/avatars/ann/region", json!({ "region": region }));
     place("sky");
     let [mut sky, mut sea] = ["sky", "sea"].map(|region| {

@@ -107,6 +107,11 @@ impl Stream {
         self.holder.role != Role::Creator && self.within.is_none()
     }
 
+    /// A token with regions has no right to an avatar for having a region's name.
+    fn may_show(&self, id: &str) -> bool {
+        self.within.is_some() || self.holder.regions.is_unscoped() || *id != *self.region
+    }
+
     fn is_showing(&self) -> bool {
         !matches!(self.stage, Stage::Asked(_) | Stage::Away)
     }
@@ -133,6 +138,9 @@ impl Stream {
 
     /// Says whether there is such an object.
     fn show(&mut self, id: &Name, books: &Books, link: &mut Link) -> bool {
+        if !self.may_show(id) {
+            return false;
+        }
         let row = books.saved_row(id);
         let (Some(object), Some(mut view)) = (row.object, books.view_of(id, row).for_client(&self.holder, 0)) else {
             self.sent.forget(id);
@@ -308,7 +316,7 @@ impl Streams {
             return;
         }
         self.for_each_of(region_of(id), |stream| {
-            if stream.is_showing() && !stream.marked.contains(id) {
+            if stream.is_showing() && stream.may_show(id) && !stream.marked.contains(id) {
                 stream.marked.insert(id.clone());
                 stream.marked_in_order.push_back(id.clone());
             }
@@ -325,7 +333,8 @@ impl Streams {
 
     pub fn send_emit(&mut self, region: &str, spell: u64, emit: &Emit, books: &Books, link: &mut Link) {
         self.for_each_of(region, |stream| {
-            if spell < stream.spell || !stream.is_showing() || (emit.to.is_some() && !stream.is_of_game_server()) {
+            let may_hear = if emit.to.is_some() { stream.is_of_game_server() } else { stream.may_show(&emit.id) };
+            if spell < stream.spell || !stream.is_showing() || !may_hear {
                 return;
             }
             // The client should have the object, and the change that the emit speaks of.
