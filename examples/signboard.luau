@@ -5,12 +5,12 @@ function signboard._init(self: Self)
     world.listen(self.state.crier, "news", "_hear")
 end
 
-function signboard._hear(self: Self, event: Event)
-    self.state.text = event.args.data
-end
-
 function signboard._missed(self: Self, event: Event)
     world.send(event.args.id, "latest", nil, { reply = "_catch_up", context = self.version })
+end
+
+function signboard._hear(self: Self, event: Event)
+    self.state.text = event.args.data
 end
 
 function signboard._catch_up(self: Self, event: Event)

@@ -1,11 +1,14 @@
 local PRICE = { give = { coins = 3 }, want = { pie = 1 } }
 
-test("each sale is kept once, and followers of the vendor see none", function()
+test("each sale is kept once, and only its buyer's server sees it", function()
     sim.spawn("fair:vendor", { script = "vendor", items = { pie = 9 } })
     sim.spawn("ada", { items = { coins = 7 } })
-    for _ = 1, 2 do
+    sim.place("ada", "fair")
+    for sales = 1, 2 do
         sim.send("fair:vendor", "buy", { avatar = "ada", offer = PRICE })
+        expect(#sim.emits_to("ada"), sales)
         sim.crash("fair:vendor")
+        sim.advance(20000)
     end
     expect_error("insufficient", sim.send, "fair:vendor", "buy", { avatar = "ada", offer = PRICE })
     sim.advance(1000)

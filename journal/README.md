@@ -30,6 +30,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [`_init`, timers and watches](timers.md), and [timers that make up a stop](catching-up.md)
 - [Upgrades, and starts that fail](upgrades.md)
 - [Removals, starts and upgrades behind the gate](removals-and-starts.md)
+- [Listens, replies and addressed emits](messages.md), and [a region's stream](region-streams.md)
 
 ## Scripts and their data
 

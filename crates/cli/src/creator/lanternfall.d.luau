@@ -156,6 +156,7 @@ declare sim: {
     failed: (id: string) -> { SimDelivery },
     retry_failed: (id: string, number: number?) -> number,
     emits: (id: string) -> { { name: string, data: any } },
+    emits_to: (avatar: string) -> { { id: string, name: string, data: any } },
     feed: () -> { { number: number, id: string, name: string, data: any, unix_ms: number } },
     logs: () -> { { object: string, text: string, is_error: boolean } },
     advance: (ms: number) -> (),

@@ -6,7 +6,7 @@
 use super::program::Program;
 use super::source::Source;
 use crate::everyday::objects::write_op;
-use lanternfall_client::session::Event;
+use lanternfall_client::session::{Event, RegionUpdate};
 use lanternfall_model::deliveries::FailedOp;
 use lanternfall_model::messages::{FeedEntry, feed_id};
 use lanternfall_model::presence::Placing;
@@ -49,6 +49,7 @@ pub enum Step {
     Failed { id: Name },
     RetryFailed { id: Name, number: Option<u64> },
     Emits { id: Name },
+    EmitsTo { avatar: Name },
     Feed {},
     Logs {},
     Print { text: String },
@@ -101,6 +102,7 @@ pub struct SimWorld {
     region_to_set_apart: Option<Name>,
     deployed: Set<Name>,
     followed: Set<Name>,
+    streamed: Set<Name>,
     started: Set<usize>,
     /// The test's own prints, each with the number of script log lines before it.
     prints: Vec<(usize, String)>,
@@ -159,6 +161,7 @@ impl SimWorld {
             region_to_set_apart: None,
             deployed: Set::default(),
             followed: Set::default(),
+            streamed: Set::default(),
             started: Set::default(),
             prints: Vec::new(),
         }
@@ -213,6 +216,9 @@ impl SimWorld {
                 self.cluster.run_for(SETTLE);
             }
             Step::Place { avatar, region } => {
+                if let Some(region) = &region {
+                    self.stream(region);
+                }
                 let placing = Box::new(Placing { region, from: None });
                 if let Reply::Stay(Some(stay)) = self.cluster.call(&avatar, Op::Place(placing))? {
                     return Ok(stay.number.into());
@@ -230,6 +236,7 @@ impl SimWorld {
                 }
             }
             Step::Emits { id } => return self.emits(id),
+            Step::EmitsTo { avatar } => return Ok(self.emits_to(avatar)),
             Step::Feed {} => return self.whole_feed(),
             Step::Logs {} => return Ok(json!(self.cluster.logs)),
             Step::Print { text } => self.prints.push((self.cluster.logs.len(), text)),
@@ -316,6 +323,26 @@ impl SimWorld {
             self.cluster.run_for(SETTLE);
         }
         Ok(())
+    }
+
+    fn stream(&mut self, region: &Name) {
+        if !self.streamed.contains(region) {
+            self.streamed.insert(region.clone());
+            self.cluster.follow_region(CLIENT, self.streamed.len() as u64, region);
+            self.cluster.run_for(SETTLE);
+        }
+    }
+
+    fn emits_to(&mut self, avatar: Name) -> Json {
+        // They pass through two more shards after their event is answered.
+        self.cluster.run_for(2 * SETTLE);
+        let emits = self.cluster.followed(CLIENT).iter().filter_map(|(_, event)| match event {
+            Event::Region { update: Ok(RegionUpdate::Emit(emit)), .. } if emit.to.as_ref() == Some(&avatar) => {
+                Some(json!({ "id": emit.id, "name": emit.name, "data": emit.data }))
+            }
+            _ => None,
+        });
+        emits.collect()
     }
 
     fn emits(&mut self, wanted: Name) -> Result<Json, Error> {

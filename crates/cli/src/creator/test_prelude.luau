@@ -125,6 +125,7 @@ local CALLS: { [string]: { string } } = {
     failed = { "id" },
     retry_failed = { "id", "number" },
     emits = { "id" },
+    emits_to = { "avatar" },
     feed = {},
     logs = {},
     advance = { "ms" },

@@ -4,7 +4,7 @@ local talker = {}
 local function note(self, line) table.insert(self.state.trail, line) end
 function talker.say(_, event)
     for n = event.args.from, event.args.to do
-        world.emit(event.args.name or "chat", n)
+        world.emit(event.args.name or "chat", n, event.args.options)
     end
     assert(not event.args.fails)
 end
@@ -202,6 +202,24 @@ test("a cancel ends the wait for replies", function()
     sim.send("yard:guest", "ask", { args = { waits = { 200 } } })
     sim.send("yard:guest", "give_up")
     expect(trail(), {})
+end)
+
+test("an avatar gets ten of a creator's emits a second, wherever it is, and none while logged out", function()
+    setup()
+    sim.spawn("ada")
+    local function whisper(from, to)
+        sim.send("hall:host", "say", { args = { from = from, to = to, options = { to = "ada" } } })
+        sim.advance(1000)
+    end
+    sim.send("yard:guest", "listen")
+    whisper(0, 0)
+    sim.place("ada", "pier")
+    whisper(1, 15)
+    sim.place("ada", "yard")
+    whisper(16, 16)
+    local heard = sim.emits_to("ada")
+    expect({ #heard, heard[1], heard[11].data }, { 11, { id = "hall:host", name = "chat", data = 1 }, 16 })
+    expect({ trail(), sim.emits("hall:host"), sim.failed("hall:host"), #sim.logs() }, { {}, {}, {}, 5 })
 end)
 
 test("bad options are refused, and nothing is sent", function()
