@@ -81,8 +81,9 @@ fn nothing_from_an_ended_stay_applies_as_an_avatar_goes_back_and_forth_and_owner
 }
 
 #[test]
-fn an_offer_and_a_write_that_wait_past_a_handover_move_nothing() {
+fn an_offer_a_write_and_an_event_that_wait_past_a_handover_move_nothing() {
     const SLOW: &str = r#"return {
+        meddle = function(self) self.state.busy = "late" end,
         buy = function(self, event)
             self.state.busy = true
             repeat world.sleep(50, { hold = true }) until world.read("town:door").state.go
@@ -105,6 +106,7 @@ fn an_offer_and_a_write_that_wait_past_a_handover_move_nothing() {
             wait_for("a holder", || operator.get(&format!("/v1/objects/{id}"))["state"]["busy"].as_bool());
         }
         let writing = scope.spawn(|| north.send(WRITE, json!({ "set": { "busy": "late" }, "stay": stay })));
+        let meddling = scope.spawn(|| north.send("POST /v1/objects/ann/events/meddle", json!({ "stay": stay })));
         // The offer's warrant must then come back from the log.
         cluster.kill(victim);
         operator.get("/v1/objects/north-1:stall");
@@ -112,6 +114,7 @@ fn an_offer_and_a_write_that_wait_past_a_handover_move_nothing() {
         operator.send("PATCH /v1/objects/town:door", json!({ "set": { "go": true } })).ok();
         assert_eq!(buying.join().unwrap().failure(), (403, "denied"));
         assert_eq!(writing.join().unwrap().failure(), (403, "denied"));
+        assert!(matches!(meddling.join().unwrap().failure().1, "conflict" | "denied"));
     });
     let ann = operator.get("/v1/objects/ann");
     assert_eq!((&ann["state"]["busy"], &ann["items"]["coins"]), (&json!(true), &json!(1000)));

@@ -14,7 +14,7 @@ use lanternfall_model::{Code, Micros};
 fn shows(view: &ObjectView, deed: &Deed) -> bool {
     match deed {
         Deed::Write(field) => view.state.to_json()[field] == 1,
-        Deed::Purchase(item) => view.items.count(item.as_bytes()) == 0,
+        Deed::Purchase(item) | Deed::Pledge(item) => view.items.count(item.as_bytes()) == 0,
         Deed::Placing | Deed::Read => false,
     }
 }
@@ -50,7 +50,7 @@ fn check_claim(asked: &Asked, border: &Border, cluster: &Cluster, last: &ObjectV
     let code = request.outcome.as_ref().and_then(|outcome| outcome.as_ref().err()).map(|error| error.code);
     let has_applied = if asked.deed == Deed::Placing { code.is_none() } else { shows(last, &asked.deed) };
     match code {
-        None => require!(has_applied, "it was acknowledged, and is lost"),
+        None => require!(has_applied || matches!(asked.deed, Deed::Pledge(_)), "it was acknowledged, and is lost"),
         Some(Code::Timeout | Code::Expired) => {}
         Some(Code::Overloaded | Code::Refused | Code::Partial) => require!(!has_applied, "it was refused, and applied"),
         Some(Code::Denied | Code::Conflict) => {
@@ -70,7 +70,7 @@ fn check_claim(asked: &Asked, border: &Border, cluster: &Cluster, last: &ObjectV
         };
         match (reply, &asked.deed) {
             (Reply::Stay(_), Deed::Placing) => require!(other.claim != asked.claim, "{other:?} ended the same stay"),
-            (Reply::Object(view), Deed::Write(_) | Deed::Purchase(_)) if began > had_ended => {
+            (Reply::Object(view), Deed::Write(_) | Deed::Purchase(_) | Deed::Pledge(_)) if began > had_ended => {
                 require!(shows(view, &asked.deed), "it applied after {other:?}, which followed the end of its stay")
             }
             _ => {}

@@ -31,4 +31,14 @@ function post.charge(self: Self, event: AvatarEvent)
     world.trade({ with = event.avatar, take = { [event.args.item] = 1 } })
 end
 
+function post.pledge(_self: Self, event: AvatarEvent)
+    world.after(event.args.ms, "_collect", { avatar = event.avatar, item = event.args.item })
+end
+
+function post._collect(_self: Self, event: Event)
+    pcall(function()
+        world.trade({ with = event.args.avatar, take = { [event.args.item] = 1 } })
+    end)
+end
+
 return post

@@ -28,6 +28,8 @@ pub enum Deed {
     /// With its field, or its item.
     Write(String),
     Purchase(String),
+    /// A standing offer, which a timer tries to use later.
+    Pledge(String),
     Placing,
     Read,
 }
@@ -165,7 +167,12 @@ impl Border {
             _ => {
                 let args = json!({ "item": tag, "ms": rng.u64(..600).saturating_sub(300) });
                 let offer = Offer::new(Items::of([(tag.as_str(), 1)]), Items::NONE);
-                (&side.post, event_op("charge", args, Some(avatar), Some(offer)), Deed::Purchase(tag))
+                let (handler, lasts_ms, deed) = if rng.u8(..3) == 0 {
+                    ("pledge", Some(1_000), Deed::Pledge(tag))
+                } else {
+                    ("charge", None, Deed::Purchase(tag))
+                };
+                (&side.post, event_op(handler, args, Some(avatar), Some(Offer { lasts_ms, ..offer })), deed)
             }
         };
         let request = cluster.submit(side.server, Call::new(id.clone(), op).stay(Some(stay.number)).timeout_ms(10_000));

@@ -136,6 +136,8 @@ impl World for Cluster {
     }
 
     fn fail_over(&mut self, id: &str) {
+        // Its shard may be moving, and between two owners.
+        assert!(self.poll_until(SECOND, |cluster| cluster.owner_of(id).is_some()));
         let owner = self.owner_of(id).unwrap();
         self.crash(owner, Crash::PowerLoss);
         self.run_for(SECOND);

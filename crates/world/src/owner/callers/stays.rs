@@ -11,10 +11,14 @@ use crate::owner::schedule::queue::{Caller, Job};
 use lanternfall_model::presence::{Placing, Regions, Stay, Warrant};
 use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::{Code, Error, Name, is_bare, region_of};
-use std::sync::Arc;
+use std::{num::NonZeroU64, sync::Arc};
 
 fn needs_stay(avatar: &str) -> Error {
     Code::Invalid.because(format!("a token with regions must give the `stay` of {avatar}, which placing it returns"))
+}
+
+fn other_stay(avatar: &str, named: u64) -> Error {
+    Code::Conflict.because(format!("{named} is not the present stay of {avatar}"))
 }
 
 /// Gives a client's offer its warrant, in place of any that came with it.
@@ -59,11 +63,24 @@ impl Owner {
         match named {
             _ if op.is_read() || is_anothers_offer => Ok(()),
             None if is_scoped => Err(needs_stay(&avatar)),
-            Some(named) if present.is_none_or(|stay| stay.number != named) => {
-                Err(Code::Conflict.because(format!("{named} is not the present stay of {avatar}")))
-            }
+            Some(named) if present.is_none_or(|stay| stay.number != named) => Err(other_stay(&avatar, named)),
             _ => Ok(()),
         }
+    }
+
+    /// The stay that an event has named, if it goes to that avatar or one of its attachments.
+    #[inline]
+    pub(in crate::owner) fn stay_of_event(&self, caller: &Caller, id: &str) -> Option<NonZeroU64> {
+        let Caller::Client(_, Some(terms)) = caller else { return None };
+        NonZeroU64::new(terms.stay?).filter(|stay| self.check_stay_lasts(id, *stay).is_ok())
+    }
+
+    /// An event's first turn may wait for a read or a rival, so this is asked again as it ends.
+    #[cold]
+    pub(in crate::owner) fn check_stay_lasts(&self, id: &str, stay: NonZeroU64) -> Result<(), Error> {
+        let avatar = Name::from(region_of(id));
+        let lasts = self.books.stay_of(&avatar).is_some_and(|present| present.number == stay.get());
+        if lasts { Ok(()) } else { Err(other_stay(&avatar, stay.get())) }
     }
 
     /// It waits for no trade. One that holds the avatar's items was agreed before, and any later count waits for its verdict.
