@@ -195,7 +195,7 @@ async fn main() -> Result<()> {
     println!("{:.0} reports a second", (audit(&client, &regions).await? - first_reports) as f64 / seconds);
 
     let (cpu, mut found, mut calls) = (cpu_seconds(&cluster)?, 0.0, 0.0);
-    for batch in regions.iter().flat_map(|region| region.sensors.chunks(20)).take(50) {
+    for batch in regions.iter().flat_map(|region| region.sensors.chunks(20)).cycle().take(100) {
         let look = |(id, _): &(String, _)| client.event(id, "look", Event::default().args(&json!(LOOKS)));
         for answer in Vec::from_iter(batch.iter().map(look)) {
             found += answer.await?.result.to_json().as_f64().unwrap_or(0.0);

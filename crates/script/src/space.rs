@@ -9,7 +9,7 @@ use crate::{Call, value};
 use lanternfall_model::space::{Point, Sphere};
 use lanternfall_model::{Error, Name};
 
-/// For a search, for each avatar in its sphere, and for sorting one and making its table.
+/// For a search, for each avatar that it looks at, and for sorting one and making its table.
 const SEARCH_COST: usize = 500;
 const VISIT_COST: usize = 15;
 const FOUND_COST: usize = 100;
@@ -39,9 +39,9 @@ pub fn sense(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
     context.call(stack, Call::Sense { name, sphere })
 }
 
-/// `in_sphere` counts those that a limit has left out too, since the host has had to look at them.
-pub fn push_found(stack: Stack, found: &[(Name, Point)], in_sphere: u32, age_ms: u32) -> Result<Slot, Stop> {
-    stack.meter().work(SEARCH_COST + VISIT_COST * in_sphere as usize + FOUND_COST * found.len())?;
+/// `looked_at` is how many avatars the host has had to look at.
+pub fn push_found(stack: Stack, found: &[(Name, Point)], looked_at: u32, age_ms: u32) -> Result<Slot, Stop> {
+    stack.meter().work(SEARCH_COST + VISIT_COST * looked_at as usize + FOUND_COST * found.len())?;
     let (list, position) = (value::new_list(stack, found.len()), stack.key(b"position"));
     for (at, (id, point)) in found.iter().enumerate() {
         let entry = value::new_map(stack, 2);

@@ -16,8 +16,8 @@ impl TurnHost<'_> {
         self.rest_on_clock();
         let region = region_of(&self.start.event.object);
         let (frame, age_ms) = self.owner.regions.newest(region, max_age_ms, self.cx.link.now)?;
-        let (found, in_sphere) = frame.snapshot.near(sphere, limit as usize);
-        Ok(Answered::Near { found, in_sphere: in_sphere as u32, frame: frame.at, age_ms })
+        let (found, looked_at) = frame.snapshot.near(sphere, limit as usize);
+        Ok(Answered::Near { found, looked_at: looked_at as u32, frame: frame.at, age_ms })
     }
 
     pub fn check_sensor(&mut self, name: &Name, is_set: bool) -> Result<(), Error> {

@@ -24,10 +24,10 @@ use std::rc::Rc;
 
 /// The frames that may wait for one creator's sweeps in one region: two seconds of the largest.
 const BACKLOG_BYTES: usize = 32 << 20;
-/// In the engine's units: for a sensor, for each avatar inside it, and for each again if any has changed.
-const SENSOR_COST: u64 = 500;
-const VISIT_COST: u64 = 10;
-const COMPARE_COST: u64 = 100;
+/// In the engine's units: for a sensor, for each avatar in its cells, and for each again if any has changed.
+const SENSOR_COST: u64 = 200;
+const VISIT_COST: u64 = 3;
+const COMPARE_COST: u64 = 50;
 /// The ids of one report, with their lengths and tags. More go into another, so that its arguments are a legal value.
 const REPORT_BYTES: usize = limits::VALUE_BYTES - 512;
 
@@ -40,7 +40,7 @@ struct Armed {
     digest: Option<u64>,
     /// The frame of its last report under an earlier owner.
     inherited_frame: Option<u64>,
-    /// How many the last sweep found. Those who have left must be compared too.
+    /// How many the last comparison looked at. Those who have left must be compared too.
     count: usize,
     /// Its creator's log has been told that a report found no room.
     is_held_up: bool,
@@ -112,30 +112,19 @@ impl Group {
     }
 }
 
-/// The difference between two lists that are in order. It is nearly always one report, or none.
-fn reports_between(before: &[Name], now: &[&Name]) -> Vec<Report> {
-    let (mut before, mut now) = (before.iter().peekable(), now.iter().copied().peekable());
-    let (mut reports, mut bytes) = (Vec::<Report>::new(), REPORT_BYTES);
-    loop {
-        let has_left = match (before.peek(), now.peek()) {
-            (None, None) => return reports,
-            (Some(old), Some(new)) if old == new => {
-                _ = (before.next(), now.next());
-                continue;
-            }
-            (Some(old), Some(new)) => old < new,
-            (old, _) => old.is_some(),
-        };
-        if bytes >= REPORT_BYTES {
-            reports.push(Report::default());
-            bytes = 0;
+/// Takes as many ids as fit one report, which is nearly always all.
+fn next_report([entered, left]: &mut [Vec<Name>; 2]) -> Option<Report> {
+    let mut bytes = 0;
+    let mut take = |ids: &mut Vec<Name>| {
+        let mut count = 0;
+        while count < ids.len() && bytes < REPORT_BYTES {
+            (bytes, count) = (bytes + ids[count].len() + 3, count + 1);
         }
-        let report = reports.last_mut().expect("one has been begun");
-        let (list, id) = if has_left { (&mut report.left, before.next()) } else { (&mut report.entered, now.next()) };
-        let id = id.expect("just seen");
-        bytes += id.len() + 3;
-        list.push(id.clone());
-    }
+        let rest = ids.split_off(count);
+        std::mem::replace(ids, rest)
+    };
+    let report = Report { left: take(left), entered: take(entered) };
+    (bytes > 0).then_some(report)
 }
 
 fn args_of(report: &Report) -> Packed {
@@ -231,7 +220,8 @@ impl Owner {
 
     fn report_changes(&mut self, (id, name): &SensorId, kind: u32, frame: &Arrived, cx: &Context) -> Result<(), Error> {
         let sensor = self.books.sensor(id, name).expect("only the ledger's sensors are armed");
-        for report in reports_between(&sensor.inside, &frame.snapshot.inside(sensor.sphere)) {
+        let mut changes = frame.snapshot.entered_and_left(sensor.sphere, &sensor.inside);
+        for report in std::iter::from_fn(|| next_report(&mut changes)) {
             let creator = self.books.kinds[kind as usize].creator.clone();
             self.check_growth(&creator, inside_bytes(&report.entered).saturating_sub(inside_bytes(&report.left)))?;
             self.queue_own_send(
@@ -255,8 +245,8 @@ mod tests {
     fn a_whole_crowd_with_the_longest_ids_changes_places_in_reports_of_a_legal_size() {
         let ids = Vec::from_iter((0..15_000).map(|number| Name::new(format!("{number:0128}"))));
         let third = |rest| ids.iter().skip(rest).step_by(3);
-        let without = |rest| ids.iter().enumerate().filter(move |(at, _)| at % 3 != rest).map(|(_, id)| id);
-        let reports = reports_between(&Vec::from_iter(without(0).cloned()), &Vec::from_iter(without(1)));
+        let mut changes = [0, 1].map(|rest| third(rest).cloned().collect());
+        let reports = Vec::from_iter(std::iter::from_fn(|| next_report(&mut changes)));
         assert!(reports.iter().flat_map(|report| &report.entered).eq(third(0)));
         assert!(reports.iter().flat_map(|report| &report.left).eq(third(1)));
         reports.iter().for_each(|report| args_of(report).check("args").unwrap());

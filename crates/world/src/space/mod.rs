@@ -1,9 +1,11 @@
 //! A frame that has been checked, and can say who is within a sphere.
 //!
-//! Every avatar may move in every frame, so the index is built afresh, and only if someone asks. It is a k-d tree. A grid is
-//! twice as quick on an even crowd, but five times slower once one avatar stands far away (journal/frames.md).
+//! Every avatar may move in every frame, so the index is built afresh, and only if someone asks. The quickest crate for that, a
+//! k-d tree, took over half of what a position may cost in all (journal/frames.md).
 
-use kiddo::{ImmutableKdTree, SquaredEuclidean};
+mod cells;
+
+use cells::{Cells, Spot};
 use lanternfall_model::presence::check_bare;
 use lanternfall_model::space::{Frame, Point, Positions, Sphere, is_in_range};
 use lanternfall_model::{Code, Error, Name, Set, limits};
@@ -13,13 +15,12 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// About the memory of a frame with its index, and of each position beside its encoding.
 const SNAPSHOT_BYTES: usize = 2 << 10;
 const POSITION_BYTES: usize = 64;
-/// The tree rounds its distances in its own way. So it is asked for a little more, and `Sphere::contains` decides.
-const SEARCH_MARGIN: f32 = 1.0001;
 
 /// A frame's avatars. Frames with the same ones share it.
 struct Roster {
     ids: Vec<Name>,
     hashes: Vec<u64>,
+    seed: u64,
 }
 
 impl Roster {
@@ -40,15 +41,14 @@ impl Roster {
         if ids.len() != count {
             return Err(Code::Invalid.because("each position needs one id, in letters, digits and _ . -"));
         }
-        Ok(Roster { ids, hashes })
+        Ok(Roster { ids, hashes, seed })
     }
 }
 
 pub struct Snapshot {
     pub frame: Frame,
     roster: Rc<Roster>,
-    points: Vec<Point>,
-    tree: OnceCell<ImmutableKdTree<f32, 3>>,
+    cells: OnceCell<Cells>,
 }
 
 impl Snapshot {
@@ -61,60 +61,72 @@ impl Snapshot {
             Some(last) if frame.positions.has_ids_of(&last.frame.positions) => last.roster.clone(),
             _ => Rc::new(Roster::of(&frame.positions, seed)?),
         };
-        let points = Vec::from_iter(frame.positions.points());
-        if let Some(at) = points.iter().position(|point| !is_in_range(*point)) {
+        if let Some(at) = frame.positions.points().position(|point| !is_in_range(point)) {
             let (id, most) = (&roster.ids[at], limits::COORDINATE_MAX);
             return Err(Code::Invalid.because(format!("the coordinates of {id} must be within {most:e} of 0")));
         }
-        Ok(Snapshot { frame, roster, points, tree: OnceCell::new() })
+        Ok(Snapshot { frame, roster, cells: OnceCell::new() })
     }
 
     pub fn bytes(&self) -> usize {
-        SNAPSHOT_BYTES + 2 * self.frame.positions.bytes() + POSITION_BYTES * self.points.len()
+        SNAPSHOT_BYTES + 2 * self.frame.positions.bytes() + POSITION_BYTES * self.frame.positions.len()
     }
 
-    fn visit(&self, sphere: Sphere, mut visit: impl FnMut(usize)) {
-        if self.points.is_empty() {
-            return;
+    fn cells(&self) -> &Cells {
+        self.cells.get_or_init(|| Cells::of(&self.frame.positions))
+    }
+
+    /// Also returns how many it has looked at.
+    fn inside(&self, sphere: Sphere) -> (Vec<Spot>, usize) {
+        let (mut inside, mut count) = (Vec::with_capacity(128), 0);
+        let looked_at = self.cells().around(sphere, |spots| inside.extend_from_slice(spots));
+        // About half are inside, so a branch would often be guessed wrongly.
+        for at in 0..inside.len() {
+            inside[count] = inside[at];
+            count += usize::from(sphere.contains(inside[at].point));
         }
-        let build = || ImmutableKdTree::new_from_slice(&self.points).expect("its buckets take any points");
-        let reach = sphere.radius * sphere.radius * SEARCH_MARGIN + f32::MIN_POSITIVE;
-        let search = self.tree.get_or_init(build).query(&sphere.center).within::<SquaredEuclidean<f32>>(reach);
-        search.unsorted().visit(|found| {
-            if sphere.contains(self.points[found.item as usize]) {
-                visit(found.item as usize);
-            }
-        });
+        inside.truncate(count);
+        (inside, looked_at)
     }
 
-    /// The nearest in the sphere, with ties in order of id, and how many it has in all.
+    /// The nearest in the sphere, with ties in order of id, and how many it has looked at.
     pub fn near(&self, sphere: Sphere, limit: usize) -> (Vec<(Name, Point)>, usize) {
-        let (ids, mut found) = (&self.roster.ids, Vec::with_capacity(64));
-        // The bits of numbers that are not negative are in the numbers' order.
-        self.visit(sphere, |at| found.push((sphere.squared_distance(self.points[at]).to_bits(), at)));
-        let order = |a: &(u32, usize), b: &(u32, usize)| a.0.cmp(&b.0).then_with(|| ids[a.1].cmp(&ids[b.1]));
-        let in_sphere = found.len();
-        if limit < in_sphere {
-            found.select_nth_unstable_by(limit, order);
-            found.truncate(limit);
+        let (inside, looked_at) = self.inside(sphere);
+        // The bits of numbers that are not negative are in the numbers' order, and whole numbers sort quickest.
+        let key = |(spot, place): (&Spot, u64)| u64::from(sphere.squared_distance(spot.point).to_bits()) << 32 | place;
+        let mut keys = Vec::from_iter(inside.iter().zip(0..).map(key));
+        let spot = |key: &u64| inside[*key as u32 as usize];
+        let id = |key: &u64| &self.roster.ids[spot(key).at as usize];
+        keys.sort_unstable();
+        keys.chunk_by_mut(|a, b| a >> 32 == b >> 32).take(limit).for_each(|ties| ties.sort_unstable_by_key(id));
+        (keys.iter().take(limit).map(|key| (id(key).clone(), spot(key).point)).collect(), looked_at)
+    }
+
+    /// Who is in the sphere and not among `before`, and the other way round. All three are in order of id.
+    pub fn entered_and_left(&self, sphere: Sphere, before: &[Name]) -> [Vec<Name>; 2] {
+        let Roster { ids, hashes, seed } = &*self.roster;
+        let mut now =
+            Vec::from_iter(self.inside(sphere).0.iter().map(|spot| (hashes[spot.at as usize], Some(spot.at))));
+        now.sort_unstable_by_key(|(hash, _)| *hash);
+        let mut left = Vec::new();
+        for id in before {
+            match now.binary_search_by_key(&xxh3_64_with_seed(id.as_bytes(), *seed), |(hash, _)| *hash) {
+                Ok(stayed) => now[stayed].1 = None,
+                Err(_) => left.push(id.clone()),
+            }
         }
-        found.sort_unstable_by(order);
-        (found.into_iter().map(|(_, at)| (ids[at].clone(), self.points[at])).collect(), in_sphere)
+        let mut entered = Vec::from_iter(now.iter().filter_map(|(_, at)| Some(ids[(*at)? as usize].clone())));
+        entered.sort_unstable();
+        [entered, left]
     }
 
-    /// In order of id.
-    pub fn inside(&self, sphere: Sphere) -> Vec<&Name> {
-        let mut ids = Vec::with_capacity(64);
-        self.visit(sphere, |at| ids.push(&self.roster.ids[at]));
-        ids.sort_unstable();
-        ids
-    }
-
-    /// A hash of who is in the sphere, whatever their places in the frame, and how many those are.
+    /// A hash of who is in the sphere, whatever their places in the frame, and how many it has looked at.
     pub fn digest(&self, sphere: Sphere) -> (u64, usize) {
-        let (mut digest, mut count) = (0_u64, 0);
-        self.visit(sphere, |at| (digest, count) = (digest.wrapping_add(self.roster.hashes[at]), count + 1));
-        (digest, count)
+        let (hashes, mut digest) = (&self.roster.hashes[..], 0_u64);
+        let part = |spot: &Spot| hashes[spot.at as usize] & u64::from(sphere.contains(spot.point)).wrapping_neg();
+        let looked_at =
+            self.cells().around(sphere, |spots| digest = spots.iter().map(part).fold(digest, u64::wrapping_add));
+        (digest, looked_at)
     }
 }
 
@@ -136,14 +148,20 @@ mod tests {
             let mut point = || values.map(|values: i32| (random.i32(0..values) - values / 2) as f32 * unit);
             let crowd = Vec::from_iter((0..count).map(|at| (Name::new(at.to_string()), point())));
             let (frame, reversed) = (snapshot(crowd.clone()).unwrap(), snapshot(crowd.iter().cloned().rev()).unwrap());
+            let (mut before, mut digest) = (Vec::new(), 0);
             for _ in 0..10 {
                 let sphere = Sphere { center: point(), radius: point()[0].abs() };
                 let mut expected = Vec::from_iter(crowd.iter().filter(|(_, point)| sphere.contains(*point)).cloned());
                 expected.sort_by_key(|(id, _)| id.clone());
-                assert!(frame.inside(sphere).into_iter().eq(expected.iter().map(|(id, _)| id)));
+                let ids = Vec::from_iter(expected.iter().map(|(id, _)| id.clone()));
+                let only_in = |a: &[Name], b: &[Name]| {
+                    Vec::from_iter(a.iter().filter(|id| b.binary_search(id).is_err()).cloned())
+                };
+                assert_eq!(frame.entered_and_left(sphere, &before), [only_in(&ids, &before), only_in(&before, &ids)]);
+                assert_eq!(frame.digest(sphere).0 == digest, ids == before);
+                (before, digest) = (ids, reversed.digest(sphere).0);
                 expected.sort_by(|a, b| sphere.squared_distance(a.1).total_cmp(&sphere.squared_distance(b.1)));
                 assert_eq!(frame.near(sphere, 3).0, expected[..expected.len().min(3)]);
-                assert_eq!(frame.digest(sphere), (reversed.digest(sphere).0, expected.len()));
                 assert_eq!(frame.near(sphere, usize::MAX).0, expected);
             }
         }
