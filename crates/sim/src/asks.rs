@@ -28,6 +28,8 @@ pub fn is_made_by(call: &Call, tag: Tag, step: &Action) -> bool {
     match (call, step) {
         (Call::Call { args, .. }, Action::Call { handler }) => number_in(args, "tag") as Tag == *handler,
         (Call::Write { write, .. }, Action::Write { .. }) => number_in(&write.add, &format!("t-{tag:05}")) > 0,
+        // A guarded write begins by reading the version.
+        (Call::Read { query: Query::State(read), .. }, Action::Write { id, guarded: true, .. }) => read == id,
         (Call::Read { query, max_age_ms, .. }, Action::Read { ids, part, bound }) => {
             let wanted = match (part, &ids[..]) {
                 (Part::Count(item), _) => Query::Count(ids[0].clone(), item.clone()),

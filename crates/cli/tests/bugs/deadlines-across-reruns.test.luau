@@ -75,3 +75,18 @@ test("a bound that cannot be met raises stale, however often rivals have the tur
     expect(seen.code, "stale")
     assert(seen.at - began < 300, `it took {seen.at - began} ms`)
 end)
+
+test("a read is not charged for an earlier run's wait for another object", function()
+    sim.deploy("scout", [[return {
+        tell = function() world.write("far:post", { add = { n = 1 } }) end,
+        look = function(self) return world.read(self.state.post, { timeout_ms = 100 }).state.n end }]])
+    sim.spawn("near:scout", { script = "scout", state = { post = "far:post" } })
+    sim.spawn("near:post", { state = { n = 7 } })
+    sim.spawn("far:post", { state = { n = 0 } })
+    sim.cut("far:post")
+    sim.start("near:scout", "tell", { avatar = "ada" })
+    local look = sim.start("near:scout", "look", { avatar = "bo" })
+    sim.advance(20)
+    sim.write("near:scout", { set = { post = "near:post" } })
+    expect(sim.wait(look), 7)
+end)

@@ -8,7 +8,7 @@
 //! A knock is in no log and reserves nothing, so a lost, late or repeated one costs only time.
 
 use super::callers::may_include;
-use super::want::{Asker, Keeps, Need, Want};
+use super::want::{Asker, CallId, Keeps, Need, Want};
 use super::{Key, writes};
 use crate::context::Context;
 use crate::ledger::Footprint;
@@ -19,7 +19,7 @@ use crate::owner::running::turn::Actions;
 use crate::resends::Sent;
 use crate::{Knock, PeerMessage};
 use lanternfall_model::{Name, NodeId};
-use lanternfall_script::{Call, Ticket};
+use lanternfall_script::Call;
 use std::collections::BTreeMap;
 
 /// A draft's latest knock.
@@ -95,7 +95,7 @@ impl Owner {
         &mut self,
         handler: &mut Handler,
         knock: Knock,
-        call: Option<(Ticket, u32)>,
+        call: Option<(CallId, u32)>,
         cx: &mut Context,
     ) -> Want {
         let since_unix_ms = handler.knocking().map_or(cx.link.unix_ms, |earlier| earlier.since_unix_ms);

@@ -11,7 +11,7 @@
 //! is overdue, an event for one avatar is passed by those for others.
 
 use super::sharing::OVERDUE_MS;
-use super::want::Want;
+use super::want::{CallId, Want};
 use crate::context::Context;
 use crate::ledger::{Footprint, Mode, Part};
 use crate::owner::Owner;
@@ -20,7 +20,7 @@ use crate::owner::running::handlers::Handler;
 use crate::resends::Sent;
 use crate::{PeerMessage, Question, Topic, Word};
 use lanternfall_model::{MS, Map, Micros, Name, NodeId, ShardId};
-use lanternfall_script::{Engine, Ticket};
+use lanternfall_script::Engine;
 
 /// An object, and what is asked about it.
 pub type Query = (Name, Topic);
@@ -95,7 +95,7 @@ impl Owner {
         &self,
         handler: &mut Handler,
         query: Query,
-        call: Option<(Ticket, u32)>,
+        call: Option<(CallId, u32)>,
         cx: &mut Context,
     ) -> Want {
         let sent = send_question(handler, &query, cx);

@@ -3,7 +3,7 @@
 use super::callers::{Mark, may_include, new_token};
 use super::questions::Query;
 use super::uses::{self, Ahead, is_awaited};
-use super::want::{Asker, Keeps, Need, Want};
+use super::want::{Asker, CallId, Keeps, Need, Want};
 use super::{LOOK_COST, key};
 use crate::Topic;
 use crate::context::Context;
@@ -34,7 +34,7 @@ pub struct Stop {
     target: Name,
     /// What it must ask the target's owner. With nothing, the target has yet to answer a declared letter.
     topic: Option<Topic>,
-    call: (Ticket, u32),
+    call: (CallId, u32),
 }
 
 /// A letter for which its handler lets go.
@@ -59,10 +59,10 @@ fn beyond_proof() -> Error {
 }
 
 /// The ticket and the time of a turn's first write, call or trade.
-fn timed_call(actions: &Actions) -> Option<(Ticket, u32)> {
+fn timed_call(actions: &Actions) -> Option<(CallId, u32)> {
     actions.calls.iter().find_map(|(ticket, call)| match call {
         Call::Write { timeout_ms, .. } | Call::Call { timeout_ms, .. } | Call::Trade { timeout_ms, .. } => {
-            Some((*ticket, *timeout_ms))
+            Some((CallId::of(*ticket, call), *timeout_ms))
         }
         _ => None,
     })
@@ -124,7 +124,9 @@ impl TurnHost<'_> {
         let stop = call.targets().find(has_letter).map(|id| (id.clone(), None));
         let stop = stop.or_else(|| viewed.iter().find_map(view_of_caller));
         let Some((target, topic)) = stop else { return false };
-        self.actions.stop.get_or_insert_with(|| Box::new(Stop { target, topic, call: (ticket, timeout_ms) }));
+        self.actions
+            .stop
+            .get_or_insert_with(|| Box::new(Stop { target, topic, call: (CallId::of(ticket, call), timeout_ms) }));
         true
     }
 }
@@ -140,9 +142,9 @@ impl Owner {
     ) -> Option<Want> {
         let (target, call) = match (actions.stop.as_deref(), &handler.start.event.view) {
             (Some(Stop { target, topic: Some(topic), call }), _) => {
-                return Some(self.ask(handler, (target.clone(), topic.clone()), Some(*call), cx));
+                return Some(self.ask(handler, (target.clone(), topic.clone()), Some(call.clone()), cx));
             }
-            (Some(Stop { target, call, .. }), _) => (target, Some(*call)),
+            (Some(Stop { target, call, .. }), _) => (target, Some(call.clone())),
             (_, Some(view)) if handler.notes.is_empty() && self.gates().has_letter_to(&handler.start, &view.id) => {
                 (&view.id, None)
             }

@@ -3,7 +3,7 @@
 use super::knocks::Knocking;
 use super::line::{Shelf, Waiter, Who};
 use super::questions::Asking;
-use super::want::{Asker, Blocker, Keeps, Need, Want};
+use super::want::{Asker, Blocker, CallId, Keeps, Need, Want};
 use super::{Key, LOOK_COST, key};
 use crate::context::Context;
 use crate::owner::Owner;
@@ -38,9 +38,9 @@ pub struct Seat {
     pub(super) has_retried: bool,
 }
 
-/// The next run may make another call under the same ticket, so only the time spent carries over.
+/// The next run may give the call another timeout, so only the time spent carries over.
 struct TimedCall {
-    ticket: Ticket,
+    id: CallId,
     timeout_ms: u64,
     spent_ms: u64,
     /// Since when its time has been running.
@@ -59,7 +59,7 @@ impl Seat {
     /// Takes what a call has spent in the line from its time, and fails it if none is left.
     #[inline]
     pub fn charge_wait(&self, ticket: Ticket, call: &mut Call) -> Result<(), Error> {
-        let Some(timed) = self.calls.iter().find(|timed| timed.ticket == ticket) else { return Ok(()) };
+        let Some(timed) = self.calls.iter().find(|timed| timed.id == CallId::of(ticket, call)) else { return Ok(()) };
         if let Some(timeout_ms) = timeout_of(call) {
             if timed.spent_ms >= u64::from(*timeout_ms) {
                 return Err(Code::Timeout.because("its time ran out before it could be made; it has done nothing"));
@@ -93,9 +93,9 @@ impl Owner {
         seat.has_met_letters |= matches!(want.need, Need::Receipts(..));
         seat.wants_gate |= matches!(want.need, Need::Turn { keeps: Keeps::Gate | Keeps::GateAndCalls, .. });
         seat.has_waited |= !matches!(want.need, Need::Answer);
-        let (ticket, left_ms) = want.call.unwrap_or((RUN_AGAIN, u32::MAX));
-        let spent_ms = seat.calls.extract_if(.., |call| call.ticket == ticket).next().map_or(0, |call| call.spent_ms);
-        seat.calls.push(TimedCall { ticket, timeout_ms: spent_ms + u64::from(left_ms), spent_ms, since_ms: None });
+        let (id, left_ms) = want.call.unwrap_or((CallId::default(), u32::MAX));
+        let spent_ms = seat.calls.extract_if(.., |call| call.id == id).next().map_or(0, |call| call.spent_ms);
+        seat.calls.push(TimedCall { id, timeout_ms: spent_ms + u64::from(left_ms), spent_ms, since_ms: None });
 
         let client = client.filter(|_| seat.leads_client);
         let (key, place) = (key(&handler.start), handler.place());

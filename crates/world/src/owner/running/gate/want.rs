@@ -9,18 +9,28 @@ use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
 use lanternfall_model::Name;
 use lanternfall_model::backup::Callers;
-use lanternfall_script::Ticket;
+use lanternfall_script::{Call, Ticket};
+
+/// Names a call in all runs of its turn. The ticket alone would not, since a later run may use it for another object.
+#[derive(Clone, Default, PartialEq)]
+pub struct CallId(Ticket, Option<Name>);
+
+impl CallId {
+    pub fn of(ticket: Ticket, call: &Call) -> CallId {
+        CallId(ticket, call.targets().next().cloned())
+    }
+}
 
 /// Why a turn has been undone.
 pub struct Want {
     pub(super) need: Need,
     /// The call at which it waits, with its `timeout_ms`. Waits for declared letters and for answers count towards that.
-    pub(super) call: Option<(Ticket, u32)>,
+    pub(super) call: Option<(CallId, u32)>,
 }
 
 impl Want {
     /// It waits until `wake_waiter`.
-    pub fn answer(call: Option<(Ticket, u32)>) -> Want {
+    pub fn answer(call: Option<(CallId, u32)>) -> Want {
         Want { need: Need::Answer, call }
     }
 }
