@@ -196,14 +196,34 @@ The newcomer had the longest log, so only it could win. It told the others that 
 
 ## On 462d7ae7
 
-Ten of the 8,000 seeds from 41000000 failed. Only the first has been traced.
+Ten of the 8,000 seeds from 41000000 failed, and nine of about 5,000 from 42000000. All were traced, and none was a wrong answer. With the mended checkers each passes, and the ten have unchanged digests.
 
-| Seeds | Checker | What it said |
+| Seeds | Checker | Its mistake |
 |---|---|---|
-| 41001056 | `serial` | No order fits. By hand one does: `split_off_late` wants a field unchanged that the handler's own call back has set. `plain_letter` should accept only calls to leaves. That is not mended. |
-| 41000038, 41004139, 41005697 | `serial` | Its search was too long, and proves nothing |
-| 41000437 | `line` | A later handler took the gate first |
-| 41000812, 41002815 | `service`, `errors` | A timeout with no known cause |
-| 41007614, 41007638, 41007771 | `isolation` | A fresh read ended past its deadline; bystanders took 264 and 3,554 ms |
+| 41001056 | `serial` | It let a count land late behind a callee that is no leaf |
+| 42002552 | `serial` | It took an assignment that had raised `conflict` for a read |
+| 41000038, 41004139, 41005697, 42002051 | `serial` | Its search was too long. See below. |
+| 41007638, 42002950 | `isolation` | It gave a transfer the time of a step, which has one commit and one round trip less |
+| 41007614 | `isolation` | It missed that a branch of `world.all` waits while another's call waits for a receipt |
+| 41007771 | `isolation` | It left out of an event's group the holders that its writes clash with |
+| 41000812, 42003816 | `service` | It missed that a call waits for whatever holds up its callee |
+| 42002851, 42003691 | `service` | It measured an avatar's line only up to the refused event |
+| 41002815, 42000240 | `errors` | It guessed knocks from the letters that followed, and missed those of a handler that gave way or was dropped. Knocks are now witnessed. |
+| 42004769 | `errors` | It missed a rival that waits for a receipt |
+| 41000437 | `line` | It compared an exact time with one that is rounded to the millisecond |
+| 42000032 | `line` | It missed that an event for no avatar stays behind its client's question |
 
-On abff7d85, seed 3 of `fuzz::random_scripts_on_objects_that_come_and_go` never came to rest. It passes on the next commit, probably only because its timing moved.
+**The search** made one wrong early choice, and then tried every order of the unrelated stretches. It now starts again after 20 dead ends or a multiple of that, favours the runs that were left over,
+and drops an order that has used up a value which is still needed. That found three of the four orders at once, where it had given up after 14 to 36 s. The fourth had eleven writes in doubt, and needed those left out whose values no one saw.
+
+**The hang** in seed 3 of `fuzz::random_scripts_on_objects_that_come_and_go` on abff7d85 was a start's callee, whose trade timed out at each try. The script can give it as little as 0 ms. It took that for an outage,
+and would have held its object for ten minutes. A callee's later tries now get the default time at least.
+
+## Since
+
+| Seed | Build | Cause |
+|---|---|---|
+| 470169 | ffeeafc5 | **The product's.** A read timed out at once. The time that an undone run had waited was charged to whichever call next had its ticket, even one to another object. A test shows that; the seed was not replayed with the fix. It may also explain 32748281 and 914049. |
+| 43000660 | Before followers | `isolation` missed that a reader which starts again keeps its client's writes behind it. Mended, and not replayed. |
+| 45001639 | With followers | `service` did not know the read with which a guarded write begins. Mended, and not replayed. |
+| 45001687 | The same | The set-up wanted elections while a tenth of all packets stalled, for 99 s. It now ends such weather first. Not replayed. |

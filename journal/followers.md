@@ -1,0 +1,58 @@
+# Sharers that follow each other
+
+## The problem
+
+The held-out mix found it: the stream `hit` had a p99 of 182 to 510 ms, against 44 to 53 at 7cc21189. Its handler reads two avatars, calls one, and may then append to a list.
+A busy referee served one call for each round trip. There were two causes, and mending the first alone changed nothing.
+
+1. Every run *may* change the list, so any two clashed, and the second waited before it called. That hit each handler that records its answer by anything but `+=`.
+2. The whitelist took a vector for a value that could run code, so the proof failed whenever the code ahead handled a table with a vector in it. `check` has no live values, and named only the first cause.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Let go for good if the handler has not used its object yet | Reasoned only. It has taken views, so an older view could overwrite a newer. |
+| Let the later one call at once, and undo its last turn if that really clashes | Reasoned only. Receipts from many shards come in any order, so a hot object would replay most handlers. |
+| Let the later one call at once, and give it its receipt when the earlier has ended | Built. Sharers with one target already ended in order, so this widens a rule that existed. |
+
+The follower counts as later than the sharers before it, so its first turn must be unable to tell that they have not ended. It may not have used what they keep, and none of them may have a send
+or a spawn ahead. If it has looked outside, none may have the clock or a loose count ahead. Otherwise it waits before its letter, as all did.
+
+A letter's rank is now in its claim. A restore numbers handlers by their first runs, which is not the order of their letters.
+
+**The cost:** a follower hears of its own timeout only when its leader has ended, and its letter has been sent by then. Before, it would have timed out with nothing done.
+
+| 8 nodes on 4 machines, 80,000 a second; p99 in ms, one run each | `hit` | `buy`, for scale |
+|---|---|---|
+| With followers, and vectors still refused | 971, and 98 errors | 151 |
+| With both | 139, and none | 110 |
+
+The host was heavily loaded, so only the ratio means anything. On virtual time, with an event every 6 ms at one referee, the last waited 980 to 1,470 ms before, and 19 to 31 at 7cc21189. A variant with no vector ahead took 27 to 41 with followers.
+
+## The model
+
+`crates/rule` got followers first, and the reader's guess. Each has planted mistakes that fail a case. The specification lets a sharer end in the middle of another's first turn, so it allows a follower an older time.
+That mistake shows only against the stricter reading.
+
+| Still not modelled | Why |
+|---|---|
+| Questions to overdue shards; the retry before a refusal | Each only undoes a turn and runs it later, and the model tries every request at every step |
+| The fix of bug 800 | It orders the line, and the model has none |
+| Lent causes; the fix of bug 802 | They bear on safety, but need starts, which the model lacks. Only stories and seeds judge them. |
+
+## What a wait costs
+
+Instructions in `Node::step` for each request, by callgrind on the `cost` example, with 1,000 avatars and no LTO. A count on a warm replica takes 16,700 with the client and the simulator.
+
+| | Before | With footprints as sorted numbers, and declared letters in a queue |
+|---|---|---|
+| `toll`: read a price, write, count | 99,300 | 86,000 |
+| `reward`: write and return | 56,100 | 55,500 |
+
+The second column also has other changes of the same hour. The aim was half, and it was missed. The profile of a write is flat: two turns of Luau take 12,700, seven records 7,600,
+the letter and its receipt about 7,000 on their way, and the gate 4,900. No record's own cost is over 2,300.
+
+- **Numbering letters for each pair of shards** would gain little. One number already frees a channel's outcomes, and the record that ends a letter takes 730.
+- **A smaller `Handler`** was not built. Keeping one takes 1,100, of which its alarm is 450. Its cache misses were not measured.
+- **"Check, write, record"** keeps [its tail](waiting-handlers.md#what-stays-slow), which comes from one avatar's events and not from a clash.
