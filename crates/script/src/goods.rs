@@ -17,15 +17,18 @@ fn count(arguments: Arguments, slot: Option<Slot>) -> Result<u64, Error> {
 
 fn properties(arguments: Arguments, context: &mut Context, slot: Slot) -> Result<Packed, Error> {
     let properties = arguments.map(context, slot, "properties")?;
+    check_properties(&properties).map_err(|error| arguments.own(error))?;
+    Ok(properties)
+}
+
+pub fn check_properties(properties: &Packed) -> Result<(), Error> {
     if properties.bytes().len() > PROPERTIES_BYTES {
-        return Err(arguments.refuse(Code::Limit, format_args!("properties may have {PROPERTIES_BYTES} bytes")));
+        return Err(Code::Limit.because(format!("properties may have {PROPERTIES_BYTES} bytes")));
     }
     if properties.has_private_field() {
-        return Err(
-            arguments.refuse(Code::Invalid, "anyone can read properties, so no name in them may start with `_`")
-        );
+        return Err(Code::Invalid.because("anyone can read properties, so no name in them may start with `_`"));
     }
-    Ok(properties)
+    Ok(())
 }
 
 pub fn mint(arguments: Arguments, context: &mut Context) -> Result<Flow, Error> {

@@ -1,15 +1,18 @@
 //! A handler's *prelude* is the code before its first call. If that call is a trade, this finds its terms without Luau.
 //!
-//! A prelude may fetch fields of `self` and `event`, do sums, compare, jump forwards, fill tables and read the clock.
+//! A prelude may fetch fields of `self` and `event`, do sums, compare, jump forwards, fill tables, read the clock and mint once.
 //! None of that has an effect or can run other code, so following it here gives what a run would ask for. At anything
 //! else, or anything that would raise, nothing is foreseen, and the handler runs as usual.
 
 use super::op::{self, Instruction};
 use super::{Chunk, Constant, Function, Reader, scan};
+use crate::goods::check_properties;
 use crate::{Call, Invocation};
-use lanternfall_model::limits::{DEFAULT_TIMEOUT_MS, ID_BYTES, LEGS_PER_TRADE, TIMEOUT_MS};
+use lanternfall_model::items::{check_item, name_for};
+use lanternfall_model::limits::{DEFAULT_TIMEOUT_MS, ID_BYTES, LEGS_PER_TRADE, PROPERTIES_BYTES, TIMEOUT_MS};
 use lanternfall_model::{Items, Leg, Legs, Name, Packed, Value, check_id};
 use smallvec::SmallVec;
+use std::cell::OnceCell;
 
 /// A prelude uses no more than these, so that following one is cheap.
 const WORDS: usize = 128;
@@ -23,6 +26,12 @@ pub struct Prelude {
     constants: Box<[Known]>,
 }
 
+/// Who would mint, and how a unique item of a kind gets its name.
+pub struct Minter<'a> {
+    pub creator: &'a Name,
+    pub name_unique: &'a mut dyn FnMut(&str) -> Name,
+}
+
 enum Known {
     Value(Packed),
     Builtin(Builtin),
@@ -34,6 +43,7 @@ enum Known {
 #[derive(Clone, Copy, PartialEq)]
 enum Builtin {
     Trade,
+    Mint,
     Pcall,
     Now,
 }
@@ -83,6 +93,7 @@ impl Prelude {
             let path = scan::global_path(chunk, function, position).filter(|_| instruction.op() == op::GETIMPORT);
             let builtin = match path.as_deref() {
                 Some(["world", "trade"]) => Builtin::Trade,
+                Some(["world", "mint"]) => Builtin::Mint,
                 Some(["world", "now"]) => Builtin::Now,
                 Some(["pcall"]) => Builtin::Pcall,
                 _ => continue,
@@ -94,13 +105,15 @@ impl Prelude {
         may_trade.then_some(Prelude { parameters: function.header[1], code, constants })
     }
 
-    /// The trade that a run on this state would begin with. Also returns how many bytes it has searched.
-    pub fn trade(&self, event: &Invocation, state: &Packed) -> (Option<Call>, usize) {
+    /// The trade that a run on this state would begin with, and in its legs all that it would have minted by then.
+    /// Also returns how many bytes it has searched.
+    pub fn trade(&self, event: &Invocation, state: &Packed, minter: Minter) -> (Option<Call>, usize) {
         let (registers, entries) = ([Held::Unknown; REGISTERS], SmallVec::new());
-        let mut walk = Walk { prelude: self, event, state, registers, entries, searched: 0 };
+        let minted_name = &OnceCell::new();
+        let mut walk = Walk { prelude: self, event, state, registers, entries, searched: 0, minted: None, minted_name };
         let parameters = [Held::Own, Held::Event].into_iter().take(self.parameters.into());
         walk.registers.iter_mut().zip(parameters).for_each(|(register, held)| *register = held);
-        (walk.follow(), walk.searched)
+        (walk.follow(minter), walk.searched)
     }
 }
 
@@ -113,6 +126,8 @@ struct Walk<'a> {
     /// Of all its tables: the table, the key and the value.
     entries: SmallVec<[(u8, &'a [u8], Held<'a>); ENTRIES]>,
     searched: usize,
+    minted: Option<Items>,
+    minted_name: &'a OnceCell<Name>,
 }
 
 impl<'a> Held<'a> {
@@ -228,7 +243,7 @@ impl<'a> Walk<'a> {
         })
     }
 
-    fn follow(&mut self) -> Option<Call> {
+    fn follow(&mut self, mut minter: Minter) -> Option<Call> {
         let (code, mut next) = (&self.prelude.code, 0);
         loop {
             let (position, instruction) = (next, *code.get(next)?);
@@ -288,6 +303,9 @@ impl<'a> Walk<'a> {
                 op::FASTPCALL => continue,
                 op::CALL => match *self.registers.get(a..a + usize::from(b))? {
                     [Held::Builtin(Builtin::Now)] if c == 2 => Held::Unknown,
+                    [Held::Builtin(Builtin::Mint), name, ref more @ ..] if matches!(c, 1 | 2) => {
+                        self.mint(name, more.first().copied().unwrap_or(NIL), &mut minter)?
+                    }
                     [Held::Builtin(Builtin::Pcall), Held::Builtin(Builtin::Trade), terms, ref more @ ..]
                     | [Held::Builtin(Builtin::Trade), terms, ref more @ ..] => {
                         return self.trade(terms, more.first().copied().unwrap_or(NIL));
@@ -354,6 +372,41 @@ impl<'a> Walk<'a> {
         items.check("items").is_ok().then_some(items)
     }
 
+    fn mint(&mut self, name: Held<'a>, options: Held<'a>, minter: &mut Minter) -> Option<Held<'a>> {
+        let name =
+            str::from_utf8(name.text()?).ok().filter(|name| self.minted.is_none() && check_item(name).is_ok())?;
+        let kind = name_for(minter.creator, name).ok()?;
+        let has_options = !matches!(options, Held::Value(Value::Nil));
+        let (minted, name) = match if has_options { self.only(options, ["count", "properties"])? } else { [NIL; 2] } {
+            [Held::Value(Value::Nil), Held::Value(Value::Nil)] => (Items::of([(&*kind, 1)]), kind),
+            [count, Held::Value(Value::Nil)] => {
+                let minted = Items(Packed::map([(&*kind, Packed::number(count.number()?))]));
+                (Some(minted).filter(|it| it.check("count").is_ok())?, kind)
+            }
+            [Held::Value(Value::Nil), Held::Table(properties)] => {
+                let (properties, name) = (self.properties(properties)?, (minter.name_unique)(&kind));
+                (Items::unique(&name, properties), name)
+            }
+            _ => return None,
+        };
+        self.minted = Some(minted);
+        Some(Held::of_text(self.minted_name.get_or_init(|| name)))
+    }
+
+    fn properties(&mut self, table: u8) -> Option<Packed> {
+        let field = |(key, value): (&'a [u8], Held<'a>)| {
+            let value = match value {
+                Held::Value(Value::Bool(value)) => Packed::bool(value),
+                Held::Value(Value::Number(value)) if value.is_finite() => Packed::number(value),
+                value => Packed::text(str::from_utf8(value.text().filter(|it| it.len() < PROPERTIES_BYTES)?).ok()?),
+            };
+            Some((str::from_utf8(key).ok()?, value))
+        };
+        let properties = Packed::map(self.entries_of(table).map(field).collect::<Option<Vec<_>>>()?);
+        self.searched += properties.bytes().len();
+        check_properties(&properties).is_ok().then_some(properties)
+    }
+
     fn leg(&mut self, terms: Held<'a>) -> Option<Leg> {
         let [with, give, take] = self.only(terms, ["with", "give", "take"])?;
         let with = match (with.text()?, &self.event.avatar) {
@@ -366,13 +419,14 @@ impl<'a> Walk<'a> {
     }
 
     fn trade(&mut self, terms: Held<'a>, options: Held<'a>) -> Option<Call> {
-        let legs = match terms {
+        let mut legs = match terms {
             Held::Tables(tables, count) => {
                 let legs = tables[..count.into()].iter().map(|table| self.leg(Held::Table(*table)));
                 Legs::new(legs.collect::<Option<_>>()?).ok()?
             }
             leg => self.leg(leg)?.into(),
         };
+        legs.minted = self.minted.take().map(Into::into);
         let [timeout] = if let Held::Value(Value::Nil) = options { [NIL] } else { self.only(options, ["timeout_ms"])? };
         let timeout_ms = match timeout {
             Held::Value(Value::Nil) => DEFAULT_TIMEOUT_MS,

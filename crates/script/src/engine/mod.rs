@@ -204,6 +204,7 @@ impl Engine {
         creator: &Name,
         event: &Invocation,
         state: &Packed,
+        name_unique: &mut dyn FnMut(&str) -> Name,
     ) -> (Option<Call>, u64) {
         let (module, mut cost, _piece) = match self.module_for(script, Library::Current, creator, &event.object) {
             Ok(loaded) => loaded,
@@ -215,7 +216,7 @@ impl Engine {
             Box::new(Preludes::find(script, self.store.heaps[module.heap].vm.main(), &module.handlers))
         });
         let Some(prelude) = preludes.of(&event.name) else { return (None, cost) };
-        let (trade, searched) = prelude.trade(event, state);
+        let (trade, searched) = prelude.trade(event, state, crate::bytecode::prelude::Minter { creator, name_unique });
         (trade, cost + PRELUDE_COST + searched as u64)
     }
 

@@ -13,7 +13,8 @@ fn is_foreseen(mut rig: Rig) -> bool {
     rig.event.args =
         packed(json!({ "item": "pear", "count": 3, "list": [{ "gems": 2 }], "opts": { "timeout_ms": 7.5 } }));
     rig.event.offer = Some(Offer::new(Items::of([("coins", 10), ("gems", 1)]), Items::NONE));
-    let (foreseen, _) = rig.engine.first_trade(&rig.script, &"".into(), &rig.event, &rig.host.state);
+    let (foreseen, _) =
+        rig.engine.first_trade(&rig.script, &"".into(), &rig.event, &rig.host.state, &mut |kind| kind.into());
     let Some(foreseen) = foreseen else { return false };
     let turn = rig.engine.start(&rig.script, &rig.event, &mut rig.host);
     let handler = rig.settle(turn).waits();

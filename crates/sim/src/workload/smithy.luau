@@ -47,6 +47,20 @@ function smithy.sell(self: Self, event: AvatarEvent): string
     return sword
 end
 
+-- It is plain enough for its trade to be begun before it runs.
+function smithy.sell_plainly(self: Self, event: AvatarEvent): string
+    local args = event.args
+    local properties = { tag = args.tag, number = if args.how == "numbered" then self.state.sold else nil }
+    local sword = world.mint("sword", { properties = properties })
+    world.trade({ with = event.avatar, take = { florins = 2 }, give = { [sword] = 1 } })
+    made:set(sword, properties)
+    if args.how == "fail" then
+        error({ code = "exists", message = sword })
+    end
+    self.state.sold += 1
+    return sword
+end
+
 function smithy.melt(_: Self, event: AvatarEvent)
     trade(event.args, { with = event.avatar, take = { [event.args.sword] = 1 } })
     wait(event.args)

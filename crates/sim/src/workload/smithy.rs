@@ -97,7 +97,11 @@ impl Smithies {
         let (smithy, one) = (self.ids[side].clone(), Items::of([(&*sword, 1)]));
         let moved = Asked::Move { sword: sword.clone(), to: other.clone() };
         match kind {
-            0..4 => (smithy, event("sell", Items::of([("florins", 2)])), Asked::Sale { buyer: avatar }),
+            0..4 => (
+                smithy,
+                event(if kind == 0 { "sell_plainly" } else { "sell" }, Items::of([("florins", 2)])),
+                Asked::Sale { buyer: avatar },
+            ),
             4..6 => (smithy, event("grind", Items::NONE), Asked::Other),
             6 => (smithy, event("melt", one), Asked::Other),
             7 | 8 => (smithy, event("pass", one), moved),

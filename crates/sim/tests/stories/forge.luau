@@ -43,6 +43,11 @@ function forge.buy(self: Self, event: AvatarEvent): string
     return sword
 end
 
+-- No trade is foreseen behind a call of the script's own function.
+function forge.buy_unforeseen(self: Self, event: AvatarEvent): string
+    return forge.buy(self, event)
+end
+
 function forge.who(self: Self, event: Event): { any }
     self.state.sold += 1
     world.sleep(event.args, { hold = true })

@@ -55,7 +55,8 @@ impl Smithy {
 
     fn begin_sale(&mut self, buyer: &str, how: &str) -> RequestId {
         let offer = offer(json!({ "coins": 1 }), json!({ "wren/sword": 1 }));
-        self.cluster.begin(&self.forge, event_op("buy", json!(how), Some(buyer), Some(offer)))
+        let name = if how == "unforeseen" { "buy_unforeseen" } else { "buy" };
+        self.cluster.begin(&self.forge, event_op(name, json!(how), Some(buyer), Some(offer)))
     }
 
     fn sell(&mut self) -> String {
@@ -125,15 +126,18 @@ fn a_sale_that_fails_leaves_no_sword() {
 
 #[test]
 fn a_smith_that_mints_for_each_sale_serves_its_crowd_side_by_side() {
-    let (mut smithy, prepares) = (Smithy::new(), Rc::new(Cell::new(0)));
-    let counted = prepares.clone();
-    smithy.cluster.steer(move |message| {
-        counted.set(counted.get() + usize::from(matches!(message, PeerMessage::Prepare(_))));
-        Fate::Pass
-    });
-    let (_, took) = smithy.serve_crowd(200, "plain");
-    assert_eq!(prepares.get(), 200, "no sale has had to ask twice");
-    assert!(took < 300 * MS, "{took}");
+    for (how, foreseen) in [("plain", 200), ("unforeseen", 0)] {
+        let (mut smithy, prepares) = (Smithy::new(), Rc::new(Cell::new(0)));
+        let counted = prepares.clone();
+        smithy.cluster.steer(move |message| {
+            counted.set(counted.get() + usize::from(matches!(message, PeerMessage::Prepare(_))));
+            Fate::Pass
+        });
+        let (_, took) = smithy.serve_crowd(200, how);
+        assert_eq!(smithy.cluster.total(|counters| counters.trades_foreseen), foreseen);
+        assert_eq!(prepares.get(), 200, "no sale has had to ask twice");
+        assert!(took < 300 * MS, "{took}");
+    }
 }
 
 #[test]

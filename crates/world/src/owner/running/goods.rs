@@ -8,9 +8,11 @@
 //! finds its vote. So sales go side by side, as purchases from stock do. With other properties it gets another serial,
 //! since the buyer's hold has the first run's.
 
-use crate::context::Context;
+use crate::context::{Context, Link};
 use crate::ledger::{Awaited, Effect, inventory_bytes};
 use crate::owner::Owner;
+use crate::owner::books::Books;
+use crate::owner::running::Running;
 use crate::owner::running::turn::{Actions, TurnHost, Waiting};
 use lanternfall_model::items::{Serials, kind_of};
 use lanternfall_model::{Code, Error, Items, Legs, Name, Packed, wire};
@@ -27,12 +29,19 @@ impl Actions {
     }
 }
 
+impl Running {
+    pub(super) fn name_unique(&mut self, kind: &str, books: &Books, link: &mut Link) -> Name {
+        let mut entropy = || wire::encode(&(books.shard, books.reign, link.unix_ms, link.random.u128(..)));
+        self.serials.get_or_insert_with(|| Serials::starting_from(&entropy())).next_of(kind)
+    }
+}
+
 impl TurnHost<'_> {
     pub(super) fn mint(&mut self, ticket: Ticket, kind: Name, count: u64, properties: Option<Packed>) -> Answer {
         let (minted, item) = match properties {
             None => (Items::of([(&*kind, count)]), kind),
             Some(properties) => {
-                let item = self.name_unique(&kind, &properties);
+                let item = self.name_mint(&kind, &properties);
                 (Items::unique(&item, properties), item)
             }
         };
@@ -40,7 +49,7 @@ impl TurnHost<'_> {
         Ok(Answered::Value(Packed::text(&item)))
     }
 
-    fn name_unique(&mut self, kind: &Name, properties: &Packed) -> Name {
+    fn name_mint(&mut self, kind: &Name, properties: &Packed) -> Name {
         if let Some(undone) = &mut self.recall.undone_mints {
             self.actions.cost += undone.0.bytes().len() as u64 / 8;
             let is_same = |(item, its): &(&[u8], &[u8])| *its == properties.bytes() && kind_of(item) == kind.as_bytes();
@@ -50,10 +59,7 @@ impl TurnHost<'_> {
                 return item;
             }
         }
-        let (books, link) = (&self.owner.books, &mut self.cx.link);
-        let start =
-            || Serials::starting_from(&wire::encode(&(books.shard, books.reign, link.unix_ms, link.random.u128(..))));
-        self.owner.running.serials.get_or_insert_with(start).next_of(kind)
+        self.owner.running.name_unique(kind, &self.owner.books, &mut self.cx.link)
     }
 
     /// Adds to the turn's mints and burns, if their sum is still possible.
