@@ -62,8 +62,13 @@ impl Legs {
             1 => Legs::from(legs.remove(0)),
             _ => Legs { list: List::Several(legs.into()), minted: None },
         };
-        legs.gives().check("the legs' give")?;
-        legs.takes().check("the legs' take")?;
+        // No total can be past a limit unless all the counts together are.
+        let counts = legs.iter().flat_map(|leg| leg.give.iter().chain(leg.take.iter()));
+        let (kinds, sum) = counts.fold((0, 0_u64), |(kinds, sum), (_, count)| (kinds + 1, sum.saturating_add(count)));
+        if kinds > limits::ITEM_KINDS_PER_TRADE || sum >= limits::COUNT_END {
+            legs.gives().check("the legs' give")?;
+            legs.takes().check("the legs' take")?;
+        }
         Ok(legs)
     }
 
