@@ -57,6 +57,7 @@ fn every_documented_operation_answers_as_documented() {
         ("delete", "/v1/objects/{id}", "/v1/objects/r:a", ""),
         ("post", "/v1/objects/{id}/events/{name}", "/v1/objects/market:stall/events/buy", PURCHASE),
         ("post", "/v1/objects/{id}/events/{name}", "/v1/objects/r:b/events/say", r#"{"args": "hello"}"#),
+        ("delete", "/v1/objects/{id}/offers/{avatar}", "/v1/objects/r:b/offers/ann", ""),
         ("post", "/v1/transfers", "", r#"{"from": "r:b", "to": "ann", "give": {"gem": 1}, "take": {"coins": 1}}"#),
         ("get", "/v1/objects/{id}/owner", "/v1/objects/ann/owner", ""),
         ("get", "/v1/objects/{id}/transfers", "/v1/objects/ann/transfers", ""),
