@@ -39,6 +39,8 @@ A later attempt took these further. Figures are a simulated machine's, for one s
 
 Together they took those packets from 1,335 to 806 among 64 machines, and from 2,388 to 1,237 among 256. A replica's p99 age stayed at 110 ms or under.
 
+With the mix at 200 events a second for each, a machine sends and forwards 3,955 bundles among 64, and 5,668 among 1,000, which is 1.43 times. The heavier mix above, the concert and a failover were not run again among 1,000.
+
 One tie for each node is still not built. At the world's load a node's 1,800 replicas would need about 1,190 ties in place of 1,610, which does not pay for a change to the guard.
 
 ## Shortcuts in planes
@@ -56,4 +58,6 @@ With that, 256 real machines were ready 8.7 s after `up` began, on 24 shared cor
 Blank nodes now ask for revocations a third as often, and a slow start is polled more seldom. A second try got only about seven cores and failed too, so what those two gain is not known.
 
 A third try, on about four cores, failed as well. Its logs showed the resends' cause. Each blank node asked six far machines in every round, and a channel to one that was not up sent three copies ten times a second, without end.
-A dead machine drew the same from all the others. Blank nodes of a large fleet now ask one each, and a channel that has only a loss to tell a far machine tries once a second. A machine at rest takes 0.015 of a core, where it took 0.023.
+A dead machine drew the same from all the others. Blank nodes of a large fleet now ask one each, and a channel that has only a loss to tell a far machine tries once a second. A machine at rest takes 0.015 to 0.023 of a core, so four cores could never have served 500.
+
+On about ten cores of a busy host, **500 machines were ready 29 s after `up` began,** for 275 core-seconds. The code from before these changes then founded too, in 38 s and 428 core-seconds. Each ran once.

@@ -24,7 +24,7 @@ The floor is cheap because its whole turn is a few hundred lines with one log. O
 
 | Design | Cores | Verdict |
 |---|---|---|
-| A machine's switch runs on its first node's thread, at 120,000/s | 3.57, 3.28, 3.39, against 3.50, 3.28, 3.55 | Removed. It gains nothing, and that node's pause or crash would stop its neighbours. It is the commit "Try a machine's switch on the thread of its first node". |
+| A machine's switch runs on its first node's thread, at 120,000/s | 3.57, 3.28, 3.39, against 3.50, 3.28, 3.55 | Removed. It gains nothing, and that node's pause or crash would stop its neighbours. It is `ce060d21`. |
 | Each node is kept to a core, and the switch shares the first's, at 100,000/s | 2.48 against 2.70 | Not built. Two `host` commands would pick the same cores. |
 | All of a machine's threads share one core | 2.40 against 2.70 | This bounds what any cheaper wake-up could gain, since it has no interrupt between cores and the second node finds its code warm. It would halve the peak. |
 | **A lone node and its switch pass batches with no socket,** on 4/4 at 120,000/s | 1.95, 1.87, 2.08, against 2.09, 2.12, 2.14 | Kept. It saves four system calls and two rounds of polling in a beat. |

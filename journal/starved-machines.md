@@ -27,12 +27,21 @@ Builds had no link-time optimisation. "Before" is `ffeeafc5`. The other two add 
 | 2 | 15,000 | 19.6; 246; 1,628 | 11.3; 216; 1,611 | 7.4; 229; 1,328 |
 | 2 | 20,000 | 26.8; 299; 1,632 | 17.2; 228; 1,606 | 10.8; 244; 1,313 |
 
-**The goal is missed.** A machine with one node serves 10,000 a second within the limit on errors, and answers 19,500 of 20,000. No run was near 50 ms.
-The mean machine still beat 121 times a second at 20,000, so the refusals come from a few that are slow or have crowded regions.
+The mean machine still beat 121 times a second at 20,000, so we took the refusals to come from a few that are slow or have crowded regions. Those reached their longest beat only with no idle time left.
+A machine now counts as full at a tenth idle. Another 64 machines, of one node each, ran that twice. Both new builds also had that day's other work on the core.
+
+| Events/s for each | 7cc21189 | With rests and 32 ms | **And full at a tenth idle** |
+|---|---|---|---|
+| 100 | 0; 43; 3,000 and 0; 43; 3,004 | 0; 34; 2,249 and 0; 32; 2,307 | 0; 29; 2,279 and 0; 34; 2,256 |
+| 15,000 | 0.12; 134; 1,943 and 0.85; 135; 1,900 | 1.0; 127; 1,872 and 0.10; 128; 1,999 | 0.06; 140; 1,734 and 0.51; 155; 1,720 |
+| 20,000 | 5.6; 170; 1,837 and 11.0; 166; 1,848 | 0.47; 145; 1,730 and 0.63; 155; 1,739 | 0; 155; 1,670 and 0.37; 167; 1,652 |
+
+It had fewer errors in three pairs of four, for medians about a tenth longer. **The goal of under 0.1% at 20,000 was met in one run of two,** and never with two nodes on a core. No run was near a p99 of 50 ms.
+Full machines of eight cores also beat up to 2.4 times as slowly as before, which was not measured.
 
 The price is that a client of such machines waits up to 512 ms, and not 256, before it asks who owns a silent shard. A new owner still announces itself.
 
 ## A third of the packets at 100 events a second
 
-This was not reached, and we see no way to it but longer waits. In the simulator such a machine sends 2,145 packets, where it sent 2,231. Nearly every bundle has a packet to itself, and an event needs about 15:
-two paths in, two out, and three followers' echoes. Sending 780 on 15 links means a period of 19 ms, and a purchase of 150 ms. Holding back the second path or the third follower would let a paused machine delay bystanders.
+This was not reached, and we see no way to it but longer waits. Such a machine sends about 2,270, against the release's 3,000. Nearly every bundle has a packet to itself, and an event needs about 15:
+two paths in, two out, and three followers' echoes. Sending 1,000 on 15 links means a period near 15 ms, and a purchase of over 100 ms. Holding back the second path or the third follower would let a paused machine delay bystanders.
