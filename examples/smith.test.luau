@@ -37,6 +37,22 @@ test("a forger's swords pass for no one else's", function()
     expect(sim.get("ada").items, { coins = 30, [fake] = 1 })
 end)
 
+test("two swords keep their properties when they are swapped through a window", function()
+    setup()
+    sim.spawn("bo", { items = { coins = 20 } })
+    sim.spawn("fair:window", { script = "window" })
+    local hers = sim.send(SMITH, "buy", purchase("wren/sword"))
+    local his = sim.send(SMITH, "buy", { avatar = "bo", offer = { give = { coins = 20 } } })
+    local function swap(avatar: string, other: string, sword: string): string
+        local offer = { give = { [sword] = 1 }, want = { ["wren/sword"] = 1 }, lasts_ms = 9000 }
+        return sim.send("fair:window", "swap", { avatar = avatar, args = other, offer = offer :: any })
+    end
+    swap("ada", "bo", hers)
+    expect(swap("bo", "ada", his), "swapped")
+    expect(sim.get("ada").properties, { [his] = { made_for = "bo", damage = 7 } })
+    expect(sim.get("bo").properties, { [hers] = { made_for = "ada", damage = 7 } })
+end)
+
 for _, party in { SMITH, GUILD, "ada" } do
     for fault, strike in { crashes = sim.crash, ["is cut off"] = sim.cut } do
         for _, ms in { 0, 60, 120 } do
