@@ -33,6 +33,7 @@ Eight nodes ran on four switches and eight cores of a busy host, for 5 s each, w
 |---|---|---|---|
 | 20,000 | 40 ms | 2.10, 153 ms, none | 1.82, 150 ms, none |
 | 20,000, with the larger room below | 40 ms | 1.74, 163 ms, none | 1.68, 151 ms, none |
+| The same again | 40 ms | 1.78, 159 ms, none | 1.39, 146 ms, none |
 | 40,000 | 40 ms | 2.37, **48%** errors; with the larger room 2.44, **22%** | 2.03, **381 ms**, none |
 | 50,000 | 40 ms | 2.33, **58%** errors | 2.30, 170 ms, none |
 | 60,000, with the larger room | None | 2.77, **17%** errors | 1.82, 34 ms, none |
@@ -54,7 +55,8 @@ At 20,000 most of the cost is the nodes' turns, which both pay alike. For each a
 | The same, for a sale of two legs | 201,600 |
 | With standing offers, and also unique items, stays and messages | 151,900 |
 
-So a purchase costs a little more than before, in no one place. Trading, its rows and its foresight are 6.5% of a node's time in `market`. The largest entry there is `memmove`, with 13%.
+About 4,000 of the sale's instructions added up its legs to check the limits. That is now skipped for small trades, and was not counted again.
+A purchase costs a little more than before, in no one place. Trading, its rows and its foresight are 6.5% of a node's time in `market`. The largest entry there is `memmove`, with 13%.
 
 ## Standing offers
 
@@ -70,6 +72,9 @@ So a purchase costs a little more than before, in no one place. Trading, its row
 An offer with `want` covers no trade after a draw, standing or not. Otherwise players could have got free rolls from scripts that were written before offers stood.
 
 A window's creator can still delay a withdrawal, or have it refused, by overloading its own queue. The player sees that error, and the worst that follows is the trade that was offered.
+
+Over HTTP, one at a time, the medians were 1.9 ms to place an offer and 2.0 to withdraw it, beside 1.8 for a plain event. Placing took 1.3 ms among 1,000 offers, and 2.2 with 512 kinds.
+A trade on one, two and eight offers took 3.2, 3.8 and 4.4 ms.
 
 ## Checks
 
