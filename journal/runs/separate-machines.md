@@ -57,3 +57,9 @@ They cost 2 core-hours. The least round trip was 1 ms, and a purchase's median w
 | 16 machines at 15,000 and 20,000 events a second each | 0.3 and 1.3% | None, with 0 and 4 takeovers and a worst p99 of 172 and 247 ms |
 | The first two losses of a zone, beside the harness | 112,238 | None. The longest wait was 795 ms, and the checks of 171,032 requests held. The closing backup again found no program. |
 | The rolling restart | 37,181 | 20,943. Both bursts came when a machine stopped before the last one had all its shards back, which the manual says to wait for. |
+
+## Questions for rests, long beats and gathered watermarks
+
+1. Do 64 one-core machines with one node each now serve 20,000 events a second each, with under 0.1% errors? Is it better to reach the longest beat while a tenth of the core is still idle?
+2. Does a rolling restart fail no request at 70% of the peak, if it waits for each machine as the manual says?
+3. Question 2 of the first list, on 16 eight-core machines.
