@@ -63,3 +63,20 @@ They cost 2 core-hours. The least round trip was 1 ms, and a purchase's median w
 1. Do 64 one-core machines with one node each now serve 20,000 events a second each, with under 0.1% errors? Is it better to reach the longest beat while a tenth of the core is still idle?
 2. Does a rolling restart fail no request at 70% of the peak, if it waits for each machine as the manual says?
 3. Question 2 of the first list, on 16 eight-core machines.
+
+They cost 20 core-hours. The new build had no link-time optimisation. Builds took turns, twice each.
+
+**1. In one run of two,** and the idle tenth won. At 20,000 a second each, it refused 0 and 0.37%, the other 0.47 and 0.63%, and 7cc21189 5.6 and 11%.
+At 15,000 it refused 0.06 and 0.5%, and 7cc21189 0.12 and 0.85%, so the hosts' own bad moments count for as much as the load.
+
+**2. No.** Sixteen machines answered 400,000 a second with no error, so the planned 224,000 was at most 56% of their peak. They restarted 7 s apart, and fifteen restarts failed nothing.
+In the other, the stopping node gave three shards to one member. Clients then refused 23,337 requests over 5 s.
+
+**3. No.** No bare round trip was timed beside these, but the least was 2 ms. Each cell has the two runs at 80,000 events a second for each machine.
+
+| Nodes on a machine | Worst p99, ms | At 7cc21189 | µs an event | At 7cc21189 |
+|---|---|---|---|---|
+| 8 | 102, 90 | 83, 78 | 34.7, 34.3 | 36.7, 35.9 |
+| 3 | 87, 75 | 87, 101 | 21.5, 21.9 | 23.3, 23.5 |
+
+At half that load the p99s were 53 to 81, against 54 to 62. Packets did not rise, so the beat did not shorten. Only one run had errors, of 7cc21189. Three nodes cost 0.63 of eight, and waited no longer.
