@@ -35,6 +35,9 @@ The host was heavily loaded, so only the ratio means anything. On virtual time, 
 `crates/rule` got followers first, and the reader's guess. Each has planted mistakes that fail a case. The specification lets a sharer end in the middle of another's first turn, so it allows a follower an older time.
 That mistake shows only against the stricter reading.
 
+Seeds 0 to 6,999, with 9 million states, gave two counter-examples, and both stood without followers or guesses. In one the model did not run a turn again after its knock, as the code does, and so missed a withdrawn offer.
+The other kept the rule, and had been drawn for the stricter reading though a callee's trade shows a passer.
+
 | Still not modelled | Why |
 |---|---|
 | Questions to overdue shards; the retry before a refusal | Each only undoes a turn and runs it later, and the model tries every request at every step |

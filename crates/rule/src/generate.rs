@@ -48,6 +48,8 @@ fn hides_overlap(scenario: &Scenario) -> bool {
     let looks = |op: &Op| matches!(op, View(_) | Fresh(_) | Now | Sleep);
     let is_witness = |op: &Op| match *op {
         Send(..) | Open(..) | Both(..) | After(_) | Also(_) => true,
+        // A passer may find the purse emptied by the holder's callee.
+        Call(_, callee) if scenario.programs[callee].contains(&Trade) => true,
         Call(_, callee) => scenario.is_leaf(callee) && scenario.programs[callee].iter().any(looks),
         _ => false,
     };

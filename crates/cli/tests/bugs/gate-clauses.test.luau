@@ -271,3 +271,24 @@ test("an object that its holder has destroyed takes no goods and no write", func
     expect_error("not_found", sim.write, "near:shop", { set = { n = 1 } })
     expect({ sim.wait(close), sim.get("sea:ada").items.apple }, { 0, 1 })
 end)
+
+test("an offer that is withdrawn while its taker knocks is not taken", function()
+    sim.deploy("broker", [[return {
+        bid = function() end,
+        rest = function() world.sleep(200, { hold = true }) end,
+        ring = function() end,
+        sell = function()
+            world.trade({ with = "ada", take = { coins = 5 } })
+            for _ = 1, #tostring(1) do world.call("far:broker", "ring") end
+        end }]])
+    sim.spawn("ada", { items = { coins = 5 } })
+    sim.spawn("near:broker", { script = "broker" })
+    sim.spawn("far:broker", { script = "broker" })
+    sim.send("near:broker", "bid", { avatar = "ada", offer = { give = { coins = 5 }, lasts_ms = 9000 } })
+    sim.start("far:broker", "rest")
+    local sale = sim.start("near:broker", "sell")
+    sim.advance(100)
+    expect(sim.withdraw("near:broker", "ada"), true)
+    expect((pcall(sim.wait, sale)), false)
+    expect(sim.get("ada").items.coins, 5)
+end)

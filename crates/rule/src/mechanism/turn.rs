@@ -116,6 +116,10 @@ impl Turn<'_> {
         if !self.holds && (handler.is_outdated || is_held) {
             handler.run = handler.base.clone();
         }
+        // A turn that has knocked runs again. Only a withdrawal can make that differ, since it passes any holder.
+        if handler.has_knocked && handler.run.has_traded {
+            handler.run = Run { used: handler.run.used, ..handler.base.clone() };
+        }
         (handler.is_outdated, handler.is_barred) = (false, false);
         if let Some(timer) = self.owner.timers.iter().find(|timer| timer.id == handler.id)
             && self.mistake != Mistake::FiringIsNoPart
