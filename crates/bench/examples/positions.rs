@@ -192,6 +192,7 @@ async fn main() -> Result<()> {
     let refused = frames * (settings.regions * settings.avatars) as u64 - taken;
     println!("{:.0} positions a second on {:.2} cores, and {refused} refused", taken as f64 / seconds, cpu / seconds);
     println!("{:.0} positions a second for each core", taken as f64 / cpu);
+    ensure!(refused == 0, "the cluster is overloaded, so its sensors may lack the last frame");
     println!("{:.0} reports a second", (audit(&client, &regions).await? - first_reports) as f64 / seconds);
 
     let (cpu, mut found, mut calls) = (cpu_seconds(&cluster)?, 0.0, 0.0);

@@ -146,7 +146,7 @@ impl Owner {
             Work::Timer { object, .. } | Work::Watch { object, .. } if self.books.is_closing(&object) => None,
             Work::Timer { object, name, due_ms } => self.take_timer(object, name, due_ms, cx),
             Work::Watch { object, target } => self.take_watch(object, target, cx),
-            Work::Sweep { region } => return self.sweep_sensors(region, cx),
+            Work::Sweep { region } => self.sweep_sensors(region, cx),
             Work::Retry { object, lane } => self.take_retry(object, lane, cx),
         };
         handler.map_or(0, |handler| self.start(handler, engine, cx))

@@ -3,8 +3,8 @@
 //! Each frame is *swept* for each creator who has sensors in its region. A sweep is work in that creator's queue, so one who sets
 //! many sensors delays no other. It compares one hash for each sensor, and looks at ids only where that has changed.
 //!
-//! A report is the difference from whom the ledger has as inside. One entry logs it there and as a send from the object to
-//! itself, which any owner runs once and in order. So reports alternate for each avatar whichever frames are skipped: in a failover,
+//! A report is the difference from whom the ledger has as inside. The entry that logs it also takes it as a send from the object to
+//! itself, which runs once and in order. So reports alternate for each avatar whichever frames are skipped: in a failover,
 //! by a creator who is far behind, or for want of room.
 //!
 //! A new owner may be sent frames that the last one has swept, if their answers were lost. So for a second from its first frame, a
@@ -14,12 +14,14 @@ use crate::context::Context;
 use crate::ledger::{Effect, Report, inside_bytes};
 use crate::owner::Owner;
 use crate::owner::regions::{Arrived, ORDER_SPAN};
+use crate::owner::running::handlers::Handler;
 use crate::owner::schedule::queue::{QUANTUM, Work};
 use crate::owner::triggers::redelivery::untried;
 use lanternfall_model::deliveries::Kind;
 use lanternfall_model::space::Sphere;
 use lanternfall_model::{Error, Map, Micros, Name, Packed, limits, region_of};
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::rc::Rc;
 
 /// The frames that may wait for one creator's sweeps in one region: two seconds of the largest.
@@ -52,8 +54,8 @@ struct Group {
     sensors: BTreeMap<SensorId, Armed>,
     /// Each has a `Work::Sweep` in the queue.
     backlog: VecDeque<Rc<Arrived>>,
-    /// Where the sweep of the first goes on.
-    next: SensorId,
+    /// The sweep of the first goes on after this one.
+    swept_up_to: Option<SensorId>,
     first_frame_at: Option<Micros>,
 }
 
@@ -86,29 +88,27 @@ impl Sensors {
 }
 
 impl Group {
-    /// Sweeps the first frame for about a turn. Gives the sensors whose digests differ, with the new ones.
-    fn sweep(&mut self, frame: &Arrived, cost: &mut u64) -> Vec<(SensorId, u64)> {
+    /// Sweeps the first frame for a turn at most, up to a sensor whose digest differs. Gives that one, with its new digest.
+    fn sweep(&mut self, frame: &Arrived, cost: &mut u64) -> Option<(SensorId, u64)> {
         let first_frame_at = *self.first_frame_at.get_or_insert(frame.at);
         let may_be_resent = frame.at < first_frame_at + ORDER_SPAN;
-        let mut changed = Vec::new();
-        for (sensor, armed) in self.sensors.range_mut(std::mem::take(&mut self.next)..) {
-            if *cost >= QUANTUM {
-                self.next = sensor.clone();
-                return changed;
-            }
-            if may_be_resent && Some(frame.snapshot.frame.number) <= armed.inherited_frame {
-                continue;
-            }
+        for (sensor, armed) in self.sensors.range_mut((self.swept_up_to.take().map_or(Unbounded, Excluded), Unbounded))
+        {
             let (digest, count) = frame.snapshot.digest(armed.sphere);
+            let is_resent = may_be_resent && Some(frame.snapshot.frame.number) <= armed.inherited_frame;
+            let has_changed = armed.digest != Some(digest) && !is_resent;
             *cost += SENSOR_COST + VISIT_COST * count as u64;
-            if armed.digest != Some(digest) {
+            if has_changed {
                 *cost += SENSOR_COST + COMPARE_COST * count.max(armed.count) as u64;
                 armed.count = count;
-                changed.push((sensor.clone(), digest));
+            }
+            if has_changed || *cost >= QUANTUM {
+                self.swept_up_to = Some(sensor.clone());
+                return has_changed.then(|| (sensor.clone(), digest));
             }
         }
         self.backlog.pop_front();
-        changed
+        None
     }
 }
 
@@ -187,53 +187,53 @@ impl Owner {
         }
     }
 
-    /// Does a turn's worth of the oldest sweep, and returns the cost.
+    /// Goes on with the oldest sweep up to its next report, and gives that report's handler if it can start now.
     #[inline(never)]
-    pub(in crate::owner) fn sweep_sensors(&mut self, region: Name, cx: &mut Context) -> u64 {
+    pub(in crate::owner) fn sweep_sensors(&mut self, region: Name, cx: &mut Context) -> Option<Handler> {
         let (queue, mut cost) = (self.schedule.queues.serving.expect("a sweep comes from a queue"), 0);
         // Its sensors may all have ended since it was queued.
-        let Some(group) = self.triggers.sensors.group(&region, queue) else { return 0 };
-        let Some(frame) = group.backlog.front().cloned() else { return 0 };
+        let group = self.triggers.sensors.group(&region, queue)?;
+        let frame = group.backlog.front()?.clone();
         let changed = group.sweep(&frame, &mut cost);
-        if group.backlog.front().is_some_and(|first| Rc::ptr_eq(first, &frame)) {
+        self.schedule.queues.charge(cost as usize);
+        if group.swept_up_to.is_some() {
             self.schedule.queues.put_back(queue, vec![Work::Sweep { region: region.clone() }], cx.link.now);
         }
-        for (sensor, digest) in changed {
-            let kind = self.books.objects.get(&sensor.0).expect("sensors go with their object").kind;
-            if self.code.scripts.is_deleted(kind)
-                || self.books.is_dormant(&sensor.0)
-                || self.books.is_closing(&sensor.0)
-            {
-                continue;
-            }
-            let reported = self.report_changes(&sensor, kind, &frame, cx);
-            let armed = self.triggers.sensors.group(&region, queue).and_then(|group| group.sensors.get_mut(&sensor));
-            let armed = armed.expect("no handler has run since the sweep");
-            let was_held_up = std::mem::replace(&mut armed.is_held_up, reported.is_err());
-            armed.digest = reported.is_ok().then_some(digest);
-            if let (Err(error), false) = (reported, was_held_up) {
-                self.books.log_line(kind, &sensor.0, true, format!("the sensor {} waits: {error}", sensor.1), cx);
-            }
+        let (sensor, digest) = changed?;
+        let kind = self.books.objects.get(&sensor.0).expect("sensors go with their object").kind;
+        if self.code.scripts.is_deleted(kind) || self.books.is_dormant(&sensor.0) || self.books.is_closing(&sensor.0) {
+            return None;
         }
-        cost
+        let reported = self.report_changes(&sensor, kind, &frame, cx);
+        let armed = self.triggers.sensors.group(&region, queue).and_then(|group| group.sensors.get_mut(&sensor));
+        let armed = armed.expect("no handler has run since the sweep");
+        let was_held_up = std::mem::replace(&mut armed.is_held_up, reported.is_err());
+        armed.digest = reported.is_ok().then_some(digest);
+        if let (Err(error), false) = (&reported, was_held_up) {
+            self.books.log_line(kind, &sensor.0, true, format!("the sensor {} waits: {error}", sensor.1), cx);
+        }
+        reported.ok().flatten()
     }
 
-    fn report_changes(&mut self, (id, name): &SensorId, kind: u32, frame: &Arrived, cx: &Context) -> Result<(), Error> {
+    fn report_changes(
+        &mut self,
+        (id, name): &SensorId,
+        kind: u32,
+        frame: &Arrived,
+        cx: &mut Context,
+    ) -> Result<Option<Handler>, Error> {
         let sensor = self.books.sensor(id, name).expect("only the ledger's sensors are armed");
-        let mut changes = frame.snapshot.entered_and_left(sensor.sphere, &sensor.inside);
-        for report in std::iter::from_fn(|| next_report(&mut changes)) {
+        let (mut changes, mut handler) = (frame.snapshot.entered_and_left(sensor.sphere, &sensor.inside), None);
+        while let Some(report) = next_report(&mut changes) {
             let creator = self.books.kinds[kind as usize].creator.clone();
             self.check_growth(&creator, inside_bytes(&report.entered).saturating_sub(inside_bytes(&report.left)))?;
-            self.queue_own_send(
-                id,
-                untried((Kind::Send, id.clone()), creator, name, args_of(&report), cx.link.unix_ms),
-                cx,
-            )?;
+            let send = untried((Kind::Send, id.clone()), creator, name, args_of(&report), cx.link.unix_ms);
+            let is_last = changes.iter().all(Vec::is_empty);
+            handler = self.take_own_send(id, send, is_last, cx)?;
             let (frame, report) = (Some(frame.snapshot.frame.number), Box::new(report));
             self.record(Effect::Sensed { id: id.clone(), name: name.clone(), frame, report }, cx);
-            self.books.end_piece();
         }
-        Ok(())
+        Ok(handler)
     }
 }
 
