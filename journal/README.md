@@ -12,6 +12,8 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Trades of several legs, and standing offers](legs-and-standing-offers.md)
 - [Goods](goods.md): properties in place of a count, and a mint that costs a draft nothing
 - [Changed items](changed-items.md): a large inventory is streamed once
+- [Presence](presence.md): a numbered stay fences each game server
+- [Frames and sensors](frames.md), and why the index is no crate
 - [Settlements](settlements.md): one number for each pair of shards settles their verdicts.
 - [A replica's age](replica-ages.md), [seeing one's own changes](own-changes.md), and [which clock leases read](clocks.md)
 - [Confirming beside the work](confirming-beside.md), so that cold reads take two round trips, and why one cannot keep the guard

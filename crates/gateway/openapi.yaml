@@ -535,11 +535,11 @@ paths:
     post:
       operationId: sendFrame
       summary: Give a region all its avatars' positions, which are not saved, and then run events at its objects.
+      description: Never resend a frame, and give it no `Idempotency-Key`. Settle an event that is in doubt by sending it alone under its key.
       parameters:
         - $ref: "#/components/parameters/region"
-        - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/timeout"
-        - { name: first_try, in: query, description: As for one event., schema: { type: boolean, default: false } }
+        - { name: first_try, in: query, description: "As for one event, and about each event's key.", schema: { type: boolean, default: false } }
       requestBody:
         required: true
         content:
@@ -565,7 +565,7 @@ paths:
                       args: {}
                       offer: { type: object, description: As for one event. }
                       stay: { $ref: "#/components/schemas/StayNumber" }
-                      key: { type: string, description: "By default it is made from the request's key, and the event's place in the list." }
+                      key: { type: string, description: "The event's idempotency key. Without one, the node makes one and returns it beside any error." }
       responses:
         "200":
           description: Each event's outcome, in order.
@@ -581,7 +581,7 @@ paths:
                     items:
                       oneOf:
                         - { type: object, required: [result, version], properties: { result: {}, version: { type: integer } } }
-                        - { type: object, required: [error], properties: { error: { $ref: "#/components/schemas/Error" } } }
+                        - { type: object, required: [error], properties: { key: { type: string }, error: { $ref: "#/components/schemas/Error" } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/regions/{region}/frames/newest:
     get:

@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from typing import Any
 
+from .transport import TRANSIENT
 from .values import FrameEvent, LanternfallError, Reply
 
 
@@ -14,10 +15,11 @@ def event_json(event: FrameEvent) -> dict[str, Any]:
     return _given(event) | ({"offer": _given(event.offer)} if event.offer else {})
 
 
-def outcome(result: Mapping[str, Any], frames_key: str) -> Reply | LanternfallError:
+def outcome(result: Mapping[str, Any]) -> Reply | LanternfallError | None:
+    """It is None if the event may not have had its one outcome yet."""
     if (error := result.get("error")) is None:
         return Reply.from_json(result)
-    # A refusal that no key keeps speaks only for the frame's last attempt, and an earlier one may still apply.
-    is_open = error["code"] in ("overloaded", "refused") and error.get("cause") != "kept"
-    code = "timeout" if is_open else error["code"]
-    return LanternfallError(code, error["message"], frames_key, error.get("had_effect", False))
+    had_effect = error.get("had_effect", False)
+    if error["code"] in TRANSIENT and error.get("cause") != "kept" and not had_effect:
+        return None
+    return LanternfallError(error["code"], error["message"], had_effect=had_effect)

@@ -135,8 +135,17 @@ class Transport:
                 self._doubts.popitem(last=False)
 
     def request(
-        self, method: str, path: str, query: Mapping[str, Any], body: bytes | None, key: str | None, timeout_s: float
+        self,
+        method: str,
+        path: str,
+        query: Mapping[str, Any],
+        body: bytes | None,
+        key: str | None,
+        timeout_s: float,
+        *,
+        is_fleeting: bool = False,
     ) -> Any:
+        """One that `is_fleeting` would be out of date by a second attempt, and gets none."""
         deadline = time.monotonic() + timeout_s
         attempt_s, pause_s = FIRST_ATTEMPT_S, PAUSE_S_MIN
         may_have_applied = False
@@ -171,7 +180,7 @@ class Transport:
                 attempt_s *= 1.5
             self._preferred = (node + 1) % len(self._nodes)
             is_settled = quick_errors[str(failure)] == max(SAME_ERROR_MAX, len(self._nodes))
-            if time.monotonic() + pause_s >= deadline or is_settled:
+            if time.monotonic() + pause_s >= deadline or is_settled or is_fleeting:
                 # `refused` and `overloaded` promise that nothing was done, which an earlier attempt may have broken.
                 if may_have_applied:
                     raise LanternfallError("timeout", IN_DOUBT, key) from failure

@@ -101,10 +101,10 @@ class Reply(_Answer):
 
 @dataclass(frozen=True)
 class FrameResults:
-    """Each event's outcome. If `is_late`, a later frame came first and the positions were dropped."""
+    """Each event's outcome. `positions_error` says why the positions may not have been taken."""
 
     results: list[Reply | LanternfallError]
-    is_late: bool
+    positions_error: LanternfallError | None
 
 
 @dataclass(frozen=True)

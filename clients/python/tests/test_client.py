@@ -9,6 +9,7 @@ import time
 import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from multiprocessing.process import BaseProcess
 from typing import ClassVar
 
@@ -91,13 +92,23 @@ class HealthyCluster(unittest.TestCase):
         buy = FrameEvent(stall, "buy", avatar=buyer, offer=PRICE, stay=stay.number)
         with Client.from_cluster_file(self.cluster.file, token=token, timeout_s=30) as coast:
             self.assertEqual(coast.stay(buyer), stay)
-            first, again = (coast.frame("pier", 1, {buyer: (1, 2, 3)}, [buy], key="one") for _ in range(2))
+            first, again = (coast.frame("pier", 1, {buyer: (1, 2, 3)}, [replace(buy, key="one")]) for _ in range(2))
             self.assertEqual(first, again)
             self.assertEqual(coast.newest_frame("pier").positions, {buyer: [1, 2, 3]})
             coast.write(buyer, set={"wet": True}, stay=stay.number)
             self.assertIsNone(coast.place(buyer, None, stay=stay.number))
             [late] = coast.frame("pier", 2, {}, [buy]).results
             self.assertEqual(isinstance(late, LanternfallError) and late.code, "denied")
+        self.assertEqual(self.client.get(buyer).items, {"coins": 9_990, "apple": 1})
+
+    def test_a_frame_whose_answer_is_lost_is_not_resent_and_its_event_applies_once(self) -> None:
+        stall, buyer = open_market(self.client, "dock")
+        node = self.cluster.nodes[0]["http"]
+        with answer_losing_proxy(node) as (url, _), Client([url, node], self.cluster.token, timeout_s=30) as client:
+            client._transport._preferred = 0
+            sent = client.frame("dock", 1, {}, [FrameEvent(stall, "buy", avatar=buyer, offer=PRICE, key="dock")])
+        self.assertEqual(sent.positions_error and sent.positions_error.code, "timeout")
+        self.assertEqual([getattr(one, "result", one) for one in sent.results], ["enjoy"])
         self.assertEqual(self.client.get(buyer).items, {"coins": 9_990, "apple": 1})
 
     def test_a_loads_key_means_the_same_over_http(self) -> None:

@@ -178,7 +178,7 @@ impl Caller {
     }
 
     /// Counts a large body for the shard that its request will wait for.
-    pub fn count_body(&self, object: &str) -> Result<(), Error> {
+    fn count_body(&self, object: &str) -> Result<(), Error> {
         self.upload.get().map_or(Ok(()), |upload| upload.wait_for(self.client().map().shard_of(object).id))
     }
 

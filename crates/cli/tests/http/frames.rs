@@ -86,7 +86,7 @@ fn a_frames_events_see_its_positions_and_apply_once_even_if_those_are_late() {
     let stall = json!({ "script": "stall", "state": { "sold": 0 }, "items": { "apple": 9 } });
     cluster.ok(1, "PUT", "/v1/objects/north-1:stall", stall);
     let stay = cluster.ok(1, "PUT", "/v1/avatars/ann/region", json!({ "region": "north-1" }))["stay"].clone();
-    let buy = json!({ "object": "north-1:stall", "name": "buy", "avatar": "ann", "offer": { "give": { "coins": 10 } }, "stay": stay });
+    let mut buy = json!({ "object": "north-1:stall", "name": "buy", "avatar": "ann", "offer": { "give": { "coins": 10 } }, "stay": stay });
     let count = json!({ "object": "north-1:eye", "name": "count", "args": 60_000 });
     let events = json!([buy, buy, count, { "object": "north-1:nothing", "name": "buy" }]);
     let body = json!({ "number": 5, "positions": { "ann": [1, 2.5, 3], "bo": [0, 0, 99] }, "events": events });
@@ -95,19 +95,20 @@ fn a_frames_events_see_its_positions_and_apply_once_even_if_those_are_late() {
     let results = &first.body["results"];
     assert_eq!([0, 1, 2].map(|at| results[at]["result"].as_u64()), [1, 2, 1].map(Some), "{first:?}");
     assert_eq!(results[3]["error"]["code"], "not_found");
-    assert_eq!(
-        Visitor::holding(&cluster, 2, &token).keyed(first.key.as_ref().unwrap()).send(FRAMES, &body).ok(),
-        first.body
-    );
+    assert!(results[3]["key"].is_string());
+    assert_eq!(north.keyed("frame-5").send(FRAMES, &body).failure(), (400, "invalid"));
     assert_eq!(north.get("/v1/regions/north-1/frames/newest")["positions"]["ann"], json!([1.0, 2.5, 3.0]));
 
+    buy["key"] = "late".into();
     // A busy machine may let a second pass between the two.
     let late = wait_for("a frame that is too late", || {
         north.send(FRAMES, json!({ "number": 9, "positions": {} })).ok();
-        let answer = north.keyed("late").send(FRAMES, json!({ "number": 8, "positions": {}, "events": [buy] })).ok();
+        let answer = north.send(FRAMES, json!({ "number": 8, "positions": {}, "events": [buy] })).ok();
         Some(answer).filter(|answer| answer["positions_error"]["code"] == "conflict")
     });
     assert_eq!(late["results"][0]["result"], 3);
+    let alone = json!({ "avatar": "ann", "offer": buy["offer"], "stay": stay });
+    assert_eq!(north.keyed("late").send("POST /v1/objects/north-1:stall/events/buy", alone).ok(), late["results"][0]);
     assert_eq!(north.get("/v1/objects/ann")["items"]["coins"], 970);
 }
 
