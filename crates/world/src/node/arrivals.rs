@@ -36,11 +36,10 @@ impl Arrivals {
 
 impl Node {
     pub(super) fn add_arrival(&mut self, client: ClientId, holder: &Principal, batch: Batch) -> Result<(), Error> {
-        let part = self.arrivals.end_of_batches()..self.arrivals.requests.len();
         if let Some(owner) = self.shards.owner(batch.shard) {
             owner.check_session(holder, &batch)?;
-            owner.warm_session(holder, &batch, part.len());
         }
+        let part = self.arrivals.end_of_batches()..self.arrivals.requests.len();
         self.arrivals.batches.push((client, batch, part));
         if self.arrivals.requests.len().max(self.arrivals.batches.len()) >= MOST {
             self.admit_arrivals();

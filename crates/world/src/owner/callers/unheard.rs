@@ -7,7 +7,6 @@
 
 use crate::ledger::outcome_bytes;
 use lanternfall_model::protocol::Outcome;
-use lanternfall_model::{prefetch, prefetch_room};
 use std::collections::VecDeque;
 use std::num::NonZeroU32;
 
@@ -91,15 +90,6 @@ impl Unheard {
 
     pub fn iter(&self) -> impl Iterator<Item = &Taken> {
         self.all.iter()
-    }
-
-    /// Starts loading what so many new requests will touch. About as many old ones will be freed.
-    #[inline]
-    pub fn warm(&self, requests: usize) {
-        let (oldest, _) = self.all.as_slices();
-        prefetch(&oldest[..requests.min(oldest.len())]);
-        prefetch_room(&self.all, requests);
-        prefetch(&self.buckets[..self.buckets.len().min(2 * LEAST_BUCKETS)]);
     }
 
     /// Where the request is, or would go.
