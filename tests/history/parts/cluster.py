@@ -88,6 +88,16 @@ class Node(Process):
             return "lost", None, None
 
 
+async def server_events(reader, status):
+    """The name and data of each event in a stream that `Node.open` began."""
+    text = b""
+    while status == 200 and (size := int(await reader.readline() or b"0", 16)):
+        *events, text = (text + (await reader.readexactly(size + 2))[:-2]).split(b"\n\n")
+        for fields in (dict(line.partition(": ")[::2] for line in it.decode().split("\n")) for it in events):
+            if "event" in fields:
+                yield fields["event"], json.loads(fields["data"])
+
+
 class Machine:
     """A node that is alone runs the switch itself."""
 

@@ -1,4 +1,4 @@
-"""The faults of both loads."""
+"""The faults of all loads."""
 
 import asyncio
 import contextlib

@@ -8,7 +8,7 @@ import json
 import os
 import time
 
-from .cluster import now
+from .cluster import now, server_events
 from .history import STOCK, is_outcome
 from .recorder import Recorder
 from .scripts import AGENT, CELL, LEDGER, LIBRARY, OFFICE, RELAYS, RULES, STALL
@@ -328,22 +328,13 @@ class FirstLoad(Recorder):
                     self.cells[:3] + self.agents + [office for office, _ in self.offices]
                 )
                 reader, writer, status, _ = await node.open("GET", path, self.tokens["game"])
-                stream, text = next(self.numbers), b""
+                stream = next(self.numbers)
                 with contextlib.closing(writer):
-                    while status == 200 and (size := int(await reader.readline() or b"0", 16)):
-                        *events, text = (text + (await reader.readexactly(size + 2))[:-2]).split(b"\n\n")
-                        for fields in (
-                            dict(line.partition(": ")[::2] for line in it.decode().split("\n")) for it in events
-                        ):
-                            data = json.loads(fields.get("data", "{}"))
-                            if (
-                                fields.get("event") == "emit"
-                                or fields.get("event") == "view"
-                                and data["id"] in self.cells
-                            ):
-                                self.record["streamed"].append(
-                                    dict(data, stream=stream, t1=now(), epoch=time.time() - now())
-                                )
+                    async for name, data in server_events(reader, status):
+                        if name == "emit" or name == "view" and data["id"] in self.cells:
+                            self.record["streamed"].append(
+                                dict(data, stream=stream, t1=now(), epoch=time.time() - now())
+                            )
             await asyncio.sleep(0.1)
 
     async def redeploys(self):

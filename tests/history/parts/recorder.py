@@ -1,4 +1,4 @@
-"""What both loads share: the record, the background load, and the course of a run."""
+"""What all loads share: the record, the background load, and the course of a run."""
 
 import asyncio
 import glob
