@@ -24,20 +24,39 @@ pub struct Handover {
 }
 
 impl Group {
-    /// The best voter that is keeping up, on a node at least this healthy.
-    pub(super) fn successor(&self, cx: &Context, owner: &Owner, health: Health) -> Option<Replica> {
+    /// The voters that are keeping up, on nodes at least this healthy.
+    fn fit_voters(&self, cx: &Context, owner: &Owner, health: Health) -> impl Iterator<Item = Replica> {
         let voters = self.membership.voters.iter().map(|member| member.replica);
-        voters
-            .filter(|&voter| self.is_keeping_up(cx, owner, voter) && cx.links.health(voter.node) >= health)
-            .min_by_key(|&voter| self.place_in_line(cx, voter))
+        voters.filter(move |&voter| self.is_keeping_up(cx, owner, voter) && cx.links.health(voter.node) >= health)
+    }
+
+    pub(super) fn successor(&self, cx: &Context, owner: &Owner, health: Health) -> Option<Replica> {
+        self.fit_voters(cx, owner, health).min_by_key(|&voter| self.place_in_line(cx, voter))
+    }
+
+    /// The lines of succession spread a node's own shards evenly, but not those that it has borrowed or inherited.
+    fn choose_heir(&mut self, cx: &mut Context) {
+        let Some(owner) = self.owner.as_ref().filter(|owner| owner.handover.is_none()) else { return };
+        if self.fit_voters(cx, owner, Health::Working).any(|voter| Some(voter) == owner.heir) {
+            return;
+        }
+        let owned = |node| cx.bequests.get(&node).copied().unwrap_or(cx.links.condition(node).owned);
+        let fit = self.fit_voters(cx, owner, Health::Working);
+        let heir = fit.min_by_key(|&voter| (cx.is_sick(voter.node), owned(voter.node), self.place_in_line(cx, voter)));
+        let bequest = heir.map(|heir| (heir.node, owned(heir.node).saturating_add(1)));
+        cx.bequests.extend(bequest);
+        self.owner.as_mut().expect("checked above").heir = heir;
     }
 
     pub fn consider_handover(&mut self, cx: &mut Context) {
+        if cx.is_retiring {
+            self.choose_heir(cx);
+        }
         let Some(owner) = self.owner.as_ref().filter(|owner| owner.handover.is_none()) else { return };
         let stall = cx.disk_stall();
         if cx.is_retiring || stall >= DISK_STUCK {
             let cause = if cx.is_retiring { "this node is stopping" } else { "this node's disk is stuck" };
-            match self.successor(cx, owner, Health::Working) {
+            match owner.heir.or_else(|| self.successor(cx, owner, Health::Working)) {
                 Some(successor) => {
                     let can_serve = owner.is_reigning && stall < DISK_STALLED;
                     if !can_serve || self.prepare(cx, successor, RETIRING) {

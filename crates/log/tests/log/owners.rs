@@ -181,3 +181,19 @@ fn idle_groups_share_their_packets() {
     println!("an idle node with 16 groups sends {messages} messages and takes {steps} steps a second");
     assert!(messages <= 82 && steps <= 100);
 }
+
+#[test]
+fn a_node_that_stops_gives_its_shards_to_the_members_that_own_fewest() {
+    let mut sim = Sim::settled(1, Setup { nodes: 4, shards: 12, ..Setup::default() });
+    // Node 0 has borrowed all that node 3 had, and node 1 is next in line for everything.
+    for shard in (0..12).filter(|shard| matches!(sim.owner(*shard), Some(0 | 3))).collect::<Vec<_>>() {
+        let owner = sim.owner(shard).unwrap();
+        sim.process(owner).log.set_members(shard, vec![0, 1, 2, 3]);
+    }
+    sim.run_for(SECOND);
+    sim.settle();
+    sim.run_for(SECOND);
+    sim.process(0).log.retire();
+    sim.run_for(2 * SECOND);
+    assert_eq!([0, 1, 2, 3].map(|node| (0..12).filter(|shard| sim.owner(*shard) == Some(node)).count()), [0, 4, 4, 4]);
+}
