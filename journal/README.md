@@ -18,6 +18,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [A replica's age](replica-ages.md), [seeing one's own changes](own-changes.md), and [which clock leases read](clocks.md)
 - [Confirming beside the work](confirming-beside.md), so that cold reads take two round trips, and why one cannot keep the guard
 - [One live copy](one-live-copy.md), which replaced [two whole ledgers](running-ahead.md)
+- [Followers tell the next party](forwarding.md): measured, and not landed
 - [Early answers](early-answers.md) and [fewer legs](fewer-legs.md)
 - [Backups](backup.md), and [at the world's size](logged-cut.md)
 

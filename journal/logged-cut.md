@@ -48,4 +48,10 @@ So the goal of adding at most half is met on other cores. On the nodes' cores th
 Five nodes with two million objects and 200 checked requests a second went through a rolling restart, two kills, and two joins that split 20 shards into 28. All twelve backups succeeded, with the same totals of items.
 The study's own input passes unchanged.
 
+One of 30 backups in a history check had failed, and its error was not kept. That run's first storm was a blackout, which began with its first backup, and the command connected only once.
+It now tries for `--timeout-ms`, and the check requires every backup to succeed. All 76 did in four runs, through rolling restarts, failovers, splits, lost disks and blackouts.
+
+Under 100,000 requests a second, with two million objects and all files in memory, the p99 of all requests was 18 to 26 ms in seconds with no backup, and 16 to 44 during one, with a mean of 26. The command's own cores were busy, so it took 13 and 23 s.
+Ten million objects have not been timed under load.
+
 **Left.** An owner frees a cut's private rows in one step, which was not timed for large shards. The command is one process, so at this rate 400 million objects would take five minutes, and their restore twelve.

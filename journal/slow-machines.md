@@ -55,3 +55,14 @@ In a rolling restart one machine then had twelve shards to hand over, a partner 
 A machine that refuses nothing, and is under 45 ms later than the middle one, must now look slow for 10 s, and not half a second. The price is that a lasting mild delay is borne for that long.
 
 One hot shard also swamped two borrowers in turn, since loans go by the number of shards and not by their load. That is not mended.
+
+## Rolling restarts
+
+With that change, the sixteen machines served 20,000 events a second each with no error. But rolling restarts at 40 and 56% of the peak still refused about 21,000 and 23,000 requests, at one or two of the sixteen stops.
+
+| Cause | Change | In a test |
+|---|---|---|
+| A stopping node gave each shard to the next in its line. Borrowed shards share a line, so one partner got most. | Each goes to the member that will own fewest. Nodes tell their counts in the log's headers. | Partners end with 4, 4 and 4, where they had 9, 3 and 0 |
+| The heir's queue refused for 0.3 s, and its clients for 3 s more. A limit regrew quickly only to what the shard had lately taken, which a new owner does not know. | It regrows to the usual load from before the limit, or for a new owner to what was offered, and faster | Half a second after the backlog, all of the load is taken, where a fifth was |
+
+Neither change has been run on separate machines, and an heir can still refuse work while its backlog lasts.

@@ -227,3 +227,5 @@ and would have held its object for ten minutes. A callee's later tries now get t
 | 43000660 | Before followers | `isolation` missed that a reader which starts again keeps its client's writes behind it. Mended, and not replayed. |
 | 45001639 | With followers | `service` did not know the read with which a guarded write begins. Mended, and not replayed. |
 | 45001687 | The same | The set-up wanted elections while a tenth of all packets stalled, for 99 s. It now ends such weather first. Not replayed. |
+
+Seed 4601281 fails `progress` on ffeeafc5 before any request. Its three zones are still taking their fifth voters, with a new map every 2 s, when the checker's 10 s for a first map end. That is not mended.

@@ -510,3 +510,16 @@ The fault harness held too, though its `carries-on` judged nothing.
 | `near`, `scenes`, `rivals-near`, `rivals-far`, `rivals-cuts`, `rivals-lone` | Held. One of the 30 backups of `rivals-near` failed, which was not traced. |
 | `cuts`, `grid` | **7 of 59,156 bystanders were slow.** Those that the report shows look like bug 380. |
 | `far` | **11 of 11,198 were slow, and four pushes were tried again,** two of them after healing. The pushes look like the contested `compare` above. None was traced. |
+
+## A part with zones
+
+`zones` kills, cuts off, pauses and empties one zone of three under load. These runs had three cores of a saturated host, where the check wants seven.
+
+| Commit, seed | Part | Result |
+|---|---|---|
+| ffeeafc5, 45001; 6842495b, 45003 | `zones` | No request failed or waited a second for a lost zone, and nothing was lost. **34 of 13,778 and 15 of 12,928 bystanders were slow.** Those shown came as a zone restarted, or look like bug 380. Not traced. |
+| 6842495b, 45002 | `scenes` | Held |
+| The same | `rivals-near` | **[Bug 810](../bugs/810-restore-shuffles-overdue-timers.md),** which is fixed |
+| 6842495b, 20905 | `rivals-near`, with a blackout, a rolling restart, a split and a kill | Held |
+
+The study's inputs for a late link, a slow disk and a backup in a rolling restart passed on 6842495b.
