@@ -227,5 +227,10 @@ and would have held its object for ten minutes. A callee's later tries now get t
 | 43000660 | Before followers | `isolation` missed that a reader which starts again keeps its client's writes behind it. Mended, and not replayed. |
 | 45001639 | With followers | `service` did not know the read with which a guarded write begins. Mended, and not replayed. |
 | 45001687 | The same | The set-up wanted elections while a tenth of all packets stalled, for 99 s. It now ends such weather first. Not replayed. |
+| 4608121 | About 9efadb2c | `serial` did not take a store's page for a read of its keys. Mended, and not replayed. |
+| 4601258 | The same | **Open.** `serial`'s search was too long, and proves nothing. |
+| 46771, 4442195 | The same | **Open.** `line`: each event seems to have waited behind a client's earlier request. Not traced. |
+
+With followers, two of 3,000 seeds from 45000000 failed, and none of 1,200 on 32f68db5's changes. The goal of 50,000 without a failure has not been tried.
 
 Seed 4601281 fails `progress` on ffeeafc5 before any request. Its three zones are still taking their fifth voters, with a new map every 2 s, when the checker's 10 s for a first map end. That is not mended.
