@@ -27,12 +27,13 @@ Eight or sixteen nodes shared eight cores of a busy host, in builds without LTO.
 | Load a second | Purchase | Write or call | Answers for each core | Packets for each machine |
 |---|---|---|---|---|
 | The mix at 200,000, on four machines | 24, 33 to 19, 25 | 21, 30 to 15, 21 | 63,400 to 62,200 | 2,133 to 2,214 |
+| The same, later | 26, 37 to 22, 35 | 22, 33 to 18, 30 | 58,400 to 53,600 | 2,112 to 2,145 |
 | The mix at 40,000, with 4 ms between eight | 30, 34 to 21, 26 | 26, 30 to 17, 21 | 21,300 to 19,000 | 2,366 to 2,476 |
 | The same with 40 ms | 139, 147 to 94, 98 | 117, 125 to 71, 76 | 17,600 to 18,600 | 2,301 to 2,449 |
 | The mix at 30,000, on a grid of sixteen with 2 ms | 25, 34 to 20, 26 | 21, 28 to 16, 22 | 7,000 to 7,300 | 3,636 to 3,819 |
 | 80,000 purchases, on four | 22, 37 to 16, 25 | | 27,900 to 30,900 | 1,498 to 1,600 |
 
-So both waits fall by a fifth to two fifths, for 4 to 7% more packets and 18 to 60% more messages. Fresh reads then become the slowest stream, so the mix's worst p99 falls by only 10 to 25%.
+So both medians fall by 14 to 39%, for 2 to 7% more packets and 18 to 60% more messages. Fresh reads then become the slowest stream, so the mix's worst p99 falls by only 5 to 25%.
 
 The first build took only half as much off a purchase. It chose answers by `Reply::Spread`, which a trade with the event's own avatar does not give. Its runs say more about the cost. In nine pairs on eight nodes it served from 1% more to 17% fewer for each core, with a median of 6% fewer, and among 16 machines it sent 9% more packets.
 Three of its first four runs of the mix, with logs on the shared disk, had a p99 of 100 ms or more, and one refused 6% of its requests. The old build's worst beside them was 79 ms. Streams that are never sealed were slow too, which fits stalls of that disk, but it was not traced.
