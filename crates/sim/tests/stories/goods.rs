@@ -4,7 +4,7 @@ use crate::world::{World, world};
 use fastrand::Rng;
 use lanternfall_client::Call;
 use lanternfall_model::items::SUPPLY;
-use lanternfall_model::protocol::{Create, Op, Reply, Supply, Transfer};
+use lanternfall_model::protocol::{Create, Op, Reply, Supply, Transfer, Write};
 use lanternfall_model::{Code, Items, MS, Name, Offer, Packed, Principal, Role, SECOND, Set, format_name, limits};
 use lanternfall_sim::cluster::{Fate, RequestId, event_op};
 use lanternfall_sim::{Cluster, Setup};
@@ -289,6 +289,21 @@ fn a_game_server_discards_only_an_avatars_goods_and_the_history_shows_each_mint_
     let rows = json!(Vec::from_iter(rows.iter().map(|row| (&row.with, &row.gave, &row.got))));
     let (sword, coin) = (json!({ sword: 1 }), json!({ "coins": 1 }));
     assert_eq!(rows, json!([[SUPPLY, sword, {}], [forge, coin, sword], [SUPPLY, {}, { "coins": 1_000 }]]));
+}
+
+#[test]
+fn a_discard_may_write_just_what_a_write_may() {
+    let mut smithy = Smithy::new();
+    let (sword, Smithy { mut cluster, ada, .. }) = (smithy.sell(), smithy);
+    let write = |set| Write { set: Packed::from_json(&set), ..Write::default() };
+    cluster.call(&ada, Op::Write(write(json!({ "bag": { "_curse": 1 } })))).unwrap();
+    let game = cluster.add_client(Principal::new(Role::Game, "north".into()), false);
+    let refusals = [json!({ "_hp": 9 }), json!({ "bag": 0 }), json!({ "hp": 9 })].map(|set| {
+        let supply = Supply { write: write(set), burn: Items::of([(&*sword, 1)]), ..Supply::default() };
+        let request = cluster.submit(game, Call::new(ada.clone(), Op::Supply(Box::new(supply))));
+        cluster.wait(request).err().map(|error| error.code)
+    });
+    assert_eq!(refusals, [Some(Code::Denied), Some(Code::Denied), None]);
 }
 
 #[test]
