@@ -50,6 +50,12 @@ So each reign draws a start of 100 bits and counts up. Serials are unique as UUI
 Goods are free, so the old limit on gifts no longer protected anyone. Marking which kinds were asked for would need state for each item. Instead a gift is refused once its receiver holds 100 kinds of that creator's, however it got them.
 An offer used to make every trade of its handler wanted, which would have let one purchase bring thousands of kinds. For goods, only the trade that takes something is.
 
+A kind in `want` lets the shop choose the items, and a second reading found two ways to abuse that.
+An order for 500 arrows could bring 500 unique ones of 1 KiB each, which is two thirds of an inventory. So a name in `want` now counts as one kind, whatever its count.
+The price is that a pack of over 17 unique items has a gift's limits, unless the offer names them.
+And a player who offered a sword and 50 coins for any sword could be handed the same one back. So no offer covers a leg with one unique item on both sides.
+Counted items are not netted, since a released wager may take 10 coins and give 20.
+
 - Game servers may discard an avatar's goods. Creators may discard them from their own objects too, or junk would use up their quota.
 - A free gift can keep `world.destroy` from succeeding until it is discarded, as a coin could before.
 - Searching an inventory now counts towards a turn's CPU, since anyone can make a large one.

@@ -61,8 +61,17 @@ impl Items {
     }
 
     pub fn covers(&self, other: &Items) -> bool {
+        self.first_lacking(other).is_none()
+    }
+
+    /// The first item that `other` has more of.
+    #[inline]
+    pub fn first_lacking<'a>(&self, other: &'a Items) -> Option<&'a [u8]> {
+        if self == other {
+            return None;
+        }
         let mut own = self.counter();
-        self == other || other.iter().all(|(item, count)| own.count(item) >= count)
+        other.iter().find(|(item, count)| own.count(item) < *count).map(|(item, _)| item)
     }
 
     /// Like `count`, but `wren/sword` also counts every `wren/sword#SERIAL`.
@@ -75,10 +84,22 @@ impl Items {
         fields.take_while(is_of_kind).fold(count, |sum, (_, count)| sum.saturating_add(count_in(count)))
     }
 
-    /// Like `covers`, for an offer's `want`, in which a kind stands for any of its unique items that is not named too.
+    /// Like `first_lacking`, for an offer's `want`, in which a kind stands for any of its unique items that is not named too.
     #[inline]
-    pub fn satisfies(&self, want: &Items) -> bool {
-        self.covers(want) || want.iter().all(|(item, _)| self.count_matching(item) >= want.count_matching(item))
+    pub fn first_unmet<'a>(&self, want: &'a Items) -> Option<&'a [u8]> {
+        if self.covers(want) {
+            return None;
+        }
+        want.iter().map(|(item, _)| item).find(|item| self.count_matching(item) < want.count_matching(item))
+    }
+
+    #[inline]
+    pub fn first_unique_in_both(&self, other: &Items) -> Option<&[u8]> {
+        if !self.may_have_unique() {
+            return None;
+        }
+        let mut other = other.counter();
+        self.iter().map(|(item, _)| item).find(|item| is_unique(item) && other.count(item) > 0)
     }
 
     pub fn unique(item: &str, properties: Packed) -> Items {
@@ -378,9 +399,9 @@ mod tests {
     fn a_kind_matches_its_unique_items_and_no_others() {
         let give = swords(2).plus(&Items::of([("wren/sword", 1), ("wren/sword-2#1", 1), ("wren/swords", 9)]));
         assert_eq!([&b"wren/sword"[..], b"wren/sword#1", b"wren/swor"].map(|it| give.count_matching(it)), [3, 1, 0]);
-        assert!(give.satisfies(&Items::of([("wren/sword", 2), ("wren/sword#1", 1)])));
-        assert!(!give.satisfies(&Items::of([("wren/sword", 3), ("wren/sword#1", 1)])));
-        assert!(!give.satisfies(&Items::of([("wren/sword#2", 1)])));
+        assert!(give.first_unmet(&Items::of([("wren/sword", 2), ("wren/sword#1", 1)])).is_none());
+        assert!(give.first_unmet(&Items::of([("wren/sword", 3), ("wren/sword#1", 1)])).is_some());
+        assert!(give.first_unmet(&Items::of([("wren/sword#2", 1)])).is_some());
     }
 
     #[test]
@@ -389,9 +410,10 @@ mod tests {
         let offer = |item, count| crate::Offer::new(coin.clone(), Items::of([(item, count)]));
         assert!(offer("apple", 1).welcomes(&Items::of([("pear", 1)]), &Items::NONE));
         assert!(!offer("wren/sword", 1).welcomes(&swords(1), &Items::NONE));
-        assert!(offer("wren/sword", 40).welcomes(&swords(56), &coin));
-        assert!(!offer("wren/sword", 40).welcomes(&swords(57), &coin));
-        assert!(!offer("wren/dust", 999).welcomes(&swords(57).plus(&Items::of([("wren/dust", 999)])), &coin));
+        assert!(offer("wren/sword", 40).welcomes(&swords(17), &coin));
+        assert!(!offer("wren/sword", 40).welcomes(&swords(18), &coin));
+        assert!(crate::Offer::new(coin.clone(), swords(40).counts()).welcomes(&swords(56), &coin));
+        assert!(!offer("wren/dust", 999).welcomes(&swords(17).plus(&Items::of([("wren/dust", 999)])), &coin));
     }
 
     #[test]

@@ -42,8 +42,19 @@ impl Offer {
     }
 
     #[inline]
-    pub fn covers(&self, leg: &Leg) -> bool {
-        self.give.covers(&leg.take) && leg.give.satisfies(&self.want)
+    pub fn check_covers(&self, leg: &Leg) -> Result<(), Error> {
+        let (problem, item) = if let Some(item) = self.give.first_lacking(&leg.take) {
+            ("it gives too few", item)
+        } else if let Some(item) = leg.give.first_unmet(&self.want) {
+            ("it wants more", item)
+        } else if let Some(item) = leg.take.first_unique_in_both(&leg.give) {
+            // The payer's own sword would pass for the one that it has paid for.
+            ("no trade may take and give back", item)
+        } else {
+            return Ok(());
+        };
+        let (with, item) = (&leg.with, String::from_utf8_lossy(item));
+        Err(Code::Denied.because(format!("the offer from {with} does not cover this trade: {problem} {item}")))
     }
 }
 

@@ -30,17 +30,16 @@ impl Offer {
     /// Whether its maker has asked for what a trade gives it. If not, that is a gift, and has tighter limits.
     ///
     /// Goods cost their creator nothing, and an offer covers any number of trades that take nothing. So goods are asked for
-    /// only in the trade that uses the offer up.
+    /// only in the trade that uses the offer up. Each name in `want` asks for one kind whatever its count, or an order for 500
+    /// arrows could bring 500 unique ones, and fill an inventory.
     #[inline]
     pub fn welcomes(&self, give: &Items, take: &Items) -> bool {
         if !give.0.bytes().contains(&b'/') {
             return true;
         }
-        let goods = give.iter().filter(|(item, _)| is_goods(item)).count() as u64;
-        let wanted = self.want.iter().filter(|(item, _)| is_goods(item));
-        // Any number of one counted item is one kind.
-        let kinds = |(item, count): (&[u8], u64)| count.min(1 + give.count_matching(item) - give.count(item));
-        goods == 0 || (!take.is_empty() && goods <= wanted.map(kinds).sum::<u64>() + limits::SURPRISES_PER_TRADE as u64)
+        let kinds = |items: &Items| items.iter().filter(|(item, _)| is_goods(item)).count();
+        let goods = kinds(give);
+        goods == 0 || (!take.is_empty() && goods <= kinds(&self.want) + limits::SURPRISES_PER_TRADE)
     }
 
     pub fn new(give: Items, want: Items) -> Offer {

@@ -57,16 +57,14 @@ impl TurnHost<'_> {
         }
         match self.start.own_offer(with) {
             Some(_) if self.has_taken_from(with) => denied("the offer covers only one trade".into()),
-            Some(offer) if !offer.covers(leg) => denied("the offer does not cover this trade".into()),
-            Some(_) => Ok(()),
+            Some(offer) => offer.check_covers(leg),
             None => match self.standing_offer(with).map(|standing| standing.offer) {
                 None => denied(format!("taking items needs an offer from {with} on this event, or one that stands")),
                 // It would let the winning rolls through and stop the others, which would then be free.
                 Some(offer) if may_have_drawn && !offer.want.is_empty() => {
                     denied(format!("after math.random, the offer from {with} covers no trade, since it has `want`"))
                 }
-                Some(offer) if !offer.covers(leg) => denied(format!("the offer from {with} does not cover this trade")),
-                Some(_) => Ok(()),
+                Some(offer) => offer.check_covers(leg),
             },
         }
     }

@@ -58,7 +58,7 @@ fn read_row<T: DeserializeOwned>(row: &Packed) -> Option<T> {
 
 /// A gift uses an offer only if it is what the offer asks for.
 pub fn is_used_by(offer: &Offer, leg: &Leg) -> bool {
-    offer.covers(leg) && !(leg.take.is_empty() && offer.want.is_empty())
+    offer.check_covers(leg).is_ok() && !(leg.take.is_empty() && offer.want.is_empty())
 }
 
 pub fn offer_has_gone(avatar: &Name) -> Error {
