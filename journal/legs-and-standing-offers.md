@@ -65,6 +65,7 @@ A purchase costs a little more than before, in no one place. Trading, its rows a
 | Where do they live? | In a store that no script can name | A table of their own needs effects, splitting, deletion, accounting and a part in the gate. A store has all five. |
 | When does one begin to stand? | As an action of its event's first turn | Logged when the event starts, a resend after a failover would place it again after its use. Left to the handler's end, a sleeping handler could keep it from a withdrawal. |
 | Does a withdrawal wait for a holder? | No. It keeps only its own client's order. | The window's creator decides how long a handler holds. |
+| Does it wait for an `_upgrade`? | Only behind its own avatar's offer | At first it stayed behind any player's event from the same game server, so a slow `_upgrade` could stop withdrawals and then use the offers. |
 | When is an offer checked? | At the call, with the last vote, and at the end of a preempted turn | A draft runs again after a withdrawal, but a holder does not. |
 | Which clock ends it? | The shard's or the wall's, whichever is first | The shard's clock does not count a stop, and a wall clock can be set back. |
 | Is it in backups? | No | A restore would bring back one that was withdrawn. |

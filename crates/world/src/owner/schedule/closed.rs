@@ -43,6 +43,11 @@ impl JobFields {
             && (self.op.is_read() || matches!(self.op, Op::Write(_) | Op::Supply(_) | Op::Transfer(_)))
     }
 
+    fn places_offer_of(&self, offerer: &Name) -> bool {
+        matches!(&self.op, Op::Event { avatar: Some(avatar), offer: Some(offer), .. }
+            if avatar == offerer && offer.lasts_ms.is_some())
+    }
+
     /// Whether both are one client's events for one avatar, or one object's sends and calls.
     fn shares_lane_with(&self, other: &Job) -> bool {
         let (Op::Event { avatar, .. }, Op::Event { avatar: other_avatar, .. }) = (&self.op, &other.op) else {
@@ -79,6 +84,8 @@ impl Owner {
                 Work::Request(it) if it.sent_by() != job.sent_by() => {}
                 // A later one is only there if this one has been let pass. Parking it again would put it behind that.
                 Work::Request(it) if it.origin.seq > job.origin.seq => return false,
+                // A start may take as long as its creator likes, and use the offer at its end.
+                Work::Request(it) if let Op::Withdraw { avatar } = &job.op => is_behind |= it.places_offer_of(avatar),
                 Work::Request(it) => is_behind |= !it.is_event() || !has_begun || !job.is_plain(),
                 _ => {}
             }
