@@ -18,7 +18,8 @@ The design proposed the replicas' subscriptions. Those would also have streamed 
 
 The hard case is the start. A listen may be acknowledged before the owner has heard of it. To run `_missed` for every new listener would make it meaningless, and to hold the
 acknowledgement would let the emitter's outage delay the listener. So the owner says how long the topic has been quiet, from a table of fixed size, and the listener has a gap only if it
-has waited longer than that. This compares spans on two clocks. It could miss a gap if the listener's clock stood still while its question was delayed, for too short a time to lose its reign.
+has waited longer than that. This compares spans on two clocks. A listener whose clock stands still loses its reign, which is a gap too: a story freezes one for 30 to 500 ms.
+Only a pause that its followers cannot see either could hide a gap, and the promises list that among their assumptions.
 
 What a listener has heard is not logged, so each failover, move or split at either end runs `_missed`, whether or not an emit was lost. An emit that is too large or too frequent is a gap
 and no error, or any stranger could make a script fail by listening to it. For the same reason the topics that an owner serves are bounded only by the listeners' quotas, as watches are.
@@ -26,13 +27,27 @@ and no error, or any stranger could make a script fail by listening to it. For t
 ## Replies
 
 The design had replies as letters. The receiver would then have carried a return address through its retries, lists of failures and returned sends. As a call, all of it is at the sender,
-and the timer settles the race between the receipt and the timeout. The price is that a failed send is not tried again: its reply gets the error. A later plain send can also pass it at an object that has yet to start.
+and the timer settles the race between the receipt and the timeout. The price is that a failed send is not tried again: its reply gets the error.
+
+Such a send cannot be logged at its receiver, and at first that broke the order of sends in both directions. Later sends were logged past it at an object that was slow to start,
+and it passed an earlier one that was being tried again. Now they stay parked behind it. Where it could keep its place only by filling its sender's outbox, in a full line or behind a failing send, its reply is `overloaded`.
 
 ## Emits for one avatar
 
 The first plan showed them in the avatar's part of a stream. A greeter would then often have spoken before the server had asked for that part. Passing them on to the region costs one more letter.
 They are counted by the second in which they were made, so a backlog after an outage is not taken for a flood. `{ to = event.avatar }` is an empty table if no avatar sent the event,
-so empty options raise `invalid`. With `keep` beside it, that mistake cannot be seen, and the emit is public.
+so empty options raise `invalid`. With `keep` beside it, that mistake cannot be seen. A kept emit was at first also public, so any creator could overhear a vendor's sales.
+Now no emit with options is public, and a script that wants both emits twice.
+
+## A feed after a restore
+
+A restored feed went on from its backup's last number, so a reader whose cursor was past that skipped new sales with no error.
+
+| Option | |
+|---|---|
+| A cursor that also has its entry's time | Every reader would have to keep it, and one that did not would skip as before. |
+| Number every entry by the clock | Every world would get long numbers with gaps. |
+| Go on from the time of the restore, in microseconds | Chosen, and the only one built. No reader changes. Each ledger keeps that time, since a feed may be younger than the backup. |
 
 ## Figures
 

@@ -101,7 +101,7 @@ pub fn check_stored_id(id: &str) -> Result<(), Error> {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FeedEntry {
-    /// They count up from 1, with no gaps.
+    /// They count up from 1, and leap ahead at a restore.
     pub number: u64,
     /// The object whose script emitted it.
     pub id: Name,

@@ -144,6 +144,10 @@ impl Store {
         entries.map(|(key, value)| (key.clone(), value.clone()))
     }
 
+    pub fn last_key(&self) -> Option<&Name> {
+        self.values.get_max().map(|(key, _)| key)
+    }
+
     pub fn answer(&self, query: &StoreQuery) -> Found {
         match query {
             StoreQuery::Get(key) => Found::Value(self.get(key)),

@@ -76,7 +76,7 @@ impl Service {
     }
 
     async fn post(&self, creator: &str, entry: &FeedEntry) -> anyhow::Result<()> {
-        // A restored world gives the numbers after its backup to other entries.
+        // Two worlds may post to one service, and both count from 1.
         let key = format!("{creator}-{}-{}", entry.number, entry.unix_ms);
         let request = self.agent.post(&self.url).content_type("application/json").header("Idempotency-Key", key);
         let body = serde_json::to_vec(entry)?;

@@ -58,6 +58,7 @@ end
 
 function talker.emit_with(_, event) world.emit("chat", 1, event.args) end
 function talker.emit_to_sender(_, event) world.emit("chat", 1, { to = event.avatar }) end
+function talker.keep_for_sender(_, event) world.emit("chat", 1, { to = event.avatar, keep = event.args }) end
 function talker.send_with(_, event) world.send("hall:host", "answer", 0, event.args) end
 return talker
 ]]
@@ -177,6 +178,47 @@ test("sends that want replies keep their order", function()
     expect(trail("hall:host"), { "answer yard:guest -1", "answer yard:guest 0" })
 end)
 
+local CLERK = [[
+local clerk = {}
+function clerk._init(self)
+    if self.state.opens_in_ms then world.sleep(self.state.opens_in_ms) end
+end
+function clerk.post(_, event)
+    for _, how in event.args do
+        world.send("hall:clerk", "file", how, if how == "asks" then { reply = "_reply" } else nil)
+    end
+end
+function clerk.file(self, event)
+    if self.state.is_busy and event.args == "tells" then error({ code = "overloaded" }) end
+    table.insert(self.state.trail, event.args)
+end
+function clerk._reply(self, event)
+    table.insert(self.state.trail, if event.args.error then event.args.error.code else "filed")
+end
+return clerk
+]]
+
+local function post_to_clerk(state, letters)
+    sim.deploy("clerk", CLERK)
+    sim.spawn("yard:guest", { script = "clerk", state = { trail = {} } })
+    sim.spawn("hall:clerk", { script = "clerk", state = state })
+    sim.send("yard:guest", "post", { args = letters })
+    sim.advance(30000)
+end
+
+test("sends with and without replies keep their order at an object that is slow to start", function()
+    local letters = { "tells", "asks", "tells", "asks", "tells" }
+    post_to_clerk({ trail = {}, opens_in_ms = 20000 }, letters)
+    expect({ trail("hall:clerk"), trail() }, { letters, { "filed", "filed" } })
+end)
+
+test("a send with a reply does not pass an earlier send that is being tried again", function()
+    post_to_clerk({ trail = {}, is_busy = true }, { "tells", "asks" })
+    sim.write("hall:clerk", { set = { is_busy = false } })
+    sim.advance(90000)
+    expect({ trail("hall:clerk"), trail() }, { { "tells" }, { "overloaded" } })
+end)
+
 test("a reply has the error of a refusal or a missing object", function()
     setup()
     sim.send("yard:guest", "ask", { args = { waits = { 0 }, name = "refuse" } })
@@ -220,6 +262,14 @@ test("an avatar gets ten of a creator's emits a second, wherever it is, and none
     local heard = sim.emits_to("ada")
     expect({ #heard, heard[1], heard[11].data }, { 11, { id = "hall:host", name = "chat", data = 1 }, 16 })
     expect({ trail(), sim.emits("hall:host"), sim.failed("hall:host"), #sim.logs() }, { {}, {}, {}, 5 })
+end)
+
+test("no one overhears a kept emit, even if its avatar turns out to be nil", function()
+    setup()
+    sim.send("yard:guest", "listen")
+    sim.send("hall:host", "keep_for_sender", { args = true })
+    expect({ trail(), sim.emits("hall:host"), #sim.feed() }, { {}, {}, 1 })
+    expect_error("invalid", sim.send, "hall:host", "keep_for_sender", { args = false })
 end)
 
 test("bad options are refused, and nothing is sent", function()

@@ -1,5 +1,6 @@
 //! A crowd of listeners, a creator's feed, and emits for one avatar.
 
+use crate::backup::{command, succeed};
 use crate::cluster::{Cluster, PATIENCE, lanternfall, wait_for};
 use crate::world::{self, Visitor};
 use lanternfall_client::Client;
@@ -117,6 +118,29 @@ fn only_its_creator_and_operators_read_a_feed() {
     }
     let said = String::from_utf8(lanternfall().args(["feed", "--post", "sales"]).output().unwrap().stderr).unwrap();
     assert!(said.contains("http://"), "{said}");
+}
+
+#[test]
+fn a_cursor_from_before_a_restore_skips_no_later_sale() {
+    for sales_in_backup in [0, 2] {
+        let (old, _) = open_fair();
+        let await_sales = |cluster: &Cluster, after: usize, count: usize| {
+            let page = || cluster.ok(1, "GET", &format!("/v1/feed?creator=wren&after={after}"), "");
+            wait_for("the sales", || (page()["entries"].as_array().unwrap().len() == count).then_some(()));
+        };
+        (0..sales_in_backup).for_each(|_| buy(&old, 1));
+        let (file, cursor) = (old.dir().join("world.jsonl"), sales_in_backup + 3);
+        succeed(command("backup", &old, &file));
+        (0..3).for_each(|_| buy(&old, 1));
+        await_sales(&old, 0, cursor);
+
+        let new = Cluster::start(4);
+        succeed(command("restore", &new, &file));
+        await_sales(&new, cursor, 0);
+        (0..5).for_each(|_| buy(&new, 1));
+        await_sales(&new, cursor, 5);
+        await_sales(&new, 0, sales_in_backup + 5);
+    }
 }
 
 #[test]

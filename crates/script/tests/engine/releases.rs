@@ -77,6 +77,28 @@ fn a_handler_of_7cc21189_may_pass_anything_after_a_sleeps_length() {
     }
 }
 
+#[test]
+fn a_handler_of_7cc21189_has_no_options_for_its_sends_and_emits() {
+    for (call, outcome) in [
+        ("world.emit('e', 1, {})", "nil"),
+        ("world.emit('e', 1, { to = 7, colour = print })", "nil"),
+        ("world.emit('e', 1, 2, 3)", "nil"),
+        ("world.send('o', 'f', 1, 2, {})", "nil"),
+        ("world.send('o', 'f', 1, { reply = 'run' })", "invalid: world.send: it takes no opts; use world.call"),
+    ] {
+        let body = format!(
+            "local function try() return tostring(select(2, pcall(function() {call} end)) or nil) end
+            world.sleep(1); self.state.why = try(); world.sleep(1); return {{ self.state.why, try() }}"
+        );
+        let mut rig = Rig::new(&body, json!({}));
+        let handler = rig.start().waits();
+        let handler = rig.as_format(handler, Some(FOURTH_FORMAT));
+        let handler = rig.resume(handler, 0).waits();
+        let handler = rig.as_format(handler, Some(FOURTH_FORMAT));
+        assert_eq!(rig.resume(handler, 0).outcome().unwrap(), json!([outcome, outcome]), "{call}");
+    }
+}
+
 /// Replays a handler that has slept once, from notes as 5364db3 wrote them.
 fn as_first_format(rig: &mut Rig) -> Handler {
     let mut handler = rig.start().waits();

@@ -3,7 +3,7 @@
 //! - A listener hears cries in order and at most once. It hears every cry that was asked for after its listen was
 //!   acknowledged, or has a gap in that cry's place.
 //! - Every question gets one reply, which has the result if the answer stands, unless it is a timeout.
-//! - The feed has every cry once, in order, under numbers with no gap.
+//! - The feed has every cry once, in order, under numbers with no gap. Those given after a restore leap ahead once.
 //! - A stream spawns an object before it shows it, ends with the region and its avatars as they are, and from each
 //!   `Synced` has every cry until a `Missed`.
 //! - Whispers reach only the streams of their avatar's region, and no creator's. They come in order and at most once, and
@@ -21,6 +21,7 @@ use lanternfall_model::{Error, Name, OPERATOR, Packed, Role, SECOND, limits, reg
 use serde::Deserialize;
 use serde_json::json;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
@@ -75,7 +76,8 @@ pub fn check(squares: &Squares, cluster: &mut Cluster, plan: &Plan, is_restored:
                 .map_err(|fault| format!("{id} {fault}: of the {cried} cries of {crier} it has {heard:?}"))?;
         }
         check_replies(&records)?;
-        check_feed(squares, cluster, &records)?;
+        // Only the last round is sure to have had a cry since the restore.
+        check_feed(squares, cluster, &records, usize::from(is_restored && is_last)..=usize::from(is_restored))?;
         for &client in squares.followers.iter().filter(|_| !is_restored) {
             for (tag, crier) in (0..).zip(squares.criers()) {
                 check_stream(squares, cluster, (client, tag), crier)
@@ -158,12 +160,15 @@ fn check_replies(records: &Records) -> Verdict {
     Ok(())
 }
 
-fn check_feed(squares: &Squares, cluster: &mut Cluster, records: &Records) -> Verdict {
+fn check_feed(squares: &Squares, cluster: &mut Cluster, records: &Records, leaps: RangeInclusive<usize>) -> Verdict {
     let read = Op::Feed { after: Some(0), limit: limits::LIST_PAGE as u32 };
     let Reply::Feed(page) = cluster.call(&feed_id(OPERATOR), read).map_err(failed)? else {
         return Err("a read of the feed got no page".into());
     };
-    require!(page.entries.iter().map(|entry| entry.number).eq(1..=page.last), "the feed's numbers have a gap");
+    let numbers = Vec::from_iter([0].into_iter().chain(page.entries.iter().map(|entry| entry.number)));
+    let gaps = Vec::from_iter(numbers.windows(2).filter(|pair| pair[1] != pair[0] + 1));
+    let are_leaps = leaps.contains(&gaps.len()) && gaps.iter().all(|pair| pair[1] > pair[0] + u64::from(u32::MAX));
+    require!(are_leaps && numbers.last() == Some(&page.last), "the feed's numbers are {numbers:?}");
     for crier in squares.criers() {
         let kept = page.entries.iter().filter(|entry| entry.id == *crier).map(|entry| number_in(&entry.data, "n"));
         let (kept, cried) = (Vec::from_iter(kept), records[crier].cried);

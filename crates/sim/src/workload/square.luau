@@ -26,7 +26,9 @@ function square.cry(self: Self, event: Event): number
     dawdle(order)
     self.state.cried += 1
     local padding = if order.how == "large" then string.rep("!", 1100) else nil
-    world.emit("news", { n = self.state.cried, order = order, padding = padding }, { keep = true })
+    local news = { n = self.state.cried, order = order, padding = padding }
+    world.emit("news", news)
+    world.emit("news", news, { keep = true })
     if order.how == "fail" then
         error("hoarse")
     end

@@ -1,14 +1,16 @@
 //! What listens cost, how a feed makes room, and how regions' streams begin.
 
+use lanternfall_client::Call;
 use lanternfall_client::session::{Event, RegionUpdate};
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::messages::feed_id;
 use lanternfall_model::presence::{Placing, Regions};
 use lanternfall_model::protocol::{Op, Reply, ToClient, ToNode};
+use lanternfall_model::space::Frame;
 use lanternfall_model::streams::{Ask, News, Part, Round};
 use lanternfall_model::{Code, MS, OPERATOR, Principal, Role, SECOND, wire};
 use lanternfall_sim::Cluster;
-use lanternfall_sim::cluster::{Address, Setup, create_op};
+use lanternfall_sim::cluster::{Address, Fate, Setup, create_op};
 use lanternfall_world::{Listening, PeerMessage};
 use serde_json::json;
 use std::cell::{Cell, RefCell};
@@ -16,7 +18,8 @@ use std::rc::Rc;
 
 const FAN: &str = "
     return {
-        cry = function(_, event) world.emit('news', event.args, { keep = true }) end,
+        cry = function(_, event) world.emit('news', event.args) end,
+        keep = function(_, event) world.emit('news', event.args, { keep = true }) end,
         _init = function(self) if self.state.heard then world.listen('stage:crier', 'news', '_hear') end end,
         _hear = function(self, event) self.state.heard ..= event.args.data end,
         _missed = function(self) self.state.heard ..= '?' end,
@@ -60,10 +63,39 @@ fn a_crowd_hears_every_cry_in_order_from_one_copy_for_each_node() {
 }
 
 #[test]
+fn a_new_listener_whose_clock_stands_still_while_it_asks_is_told_of_the_gap() {
+    for frozen_ms in [30, 60, 120, 180, 500] {
+        let mut cluster = Cluster::ready(Setup { checks_contract: false, ..Setup::new(5, 1) });
+        cluster.deploy("fan", FAN).unwrap();
+        cluster.create("stage:crier", Some("fan"), json!({}), &[]).unwrap();
+        cluster.run_for(5 * SECOND);
+        let node = cluster.owner_of("stage:crier").unwrap() % 5 + 1;
+        let fan = cluster.id_on(node, "fan");
+        cluster.intercept(|packet| {
+            let is_question = |it: &PeerMessage| matches!(it, PeerMessage::Listening(_));
+            if packet.is_between_nodes() && packet.messages().iter().any(is_question) { Fate::Hold } else { Fate::Pass }
+        });
+        cluster.create(&fan, Some("fan"), json!({ "heard": "" }), &[]).unwrap();
+        assert!(cluster.run_until(SECOND, |cluster| !cluster.held().is_empty()));
+        cluster.run_for(10 * MS);
+        cluster.event("stage:crier", "cry", json!("a")).unwrap();
+        cluster.set_drift(node, -999_999);
+        cluster.pause_machine(node, frozen_ms * MS);
+        cluster.run_for(frozen_ms * MS);
+        cluster.set_drift(node, 0);
+        cluster.stop_intercepting();
+        cluster.release_held();
+        cluster.run_for(5 * SECOND);
+        let heard = cluster.get(&fan).unwrap().state.to_json()["heard"].clone();
+        assert!(heard.as_str().unwrap().starts_with('?'), "{heard} after {frozen_ms} ms");
+    }
+}
+
+#[test]
 fn a_full_feed_drops_its_oldest_entries_and_tells_a_reader_who_lacks_them() {
     let mut cluster = stage(Capacities { feed_bytes: 32 << 10, ..Capacities::default() });
     for _ in 0..10 {
-        cluster.event("stage:crier", "cry", json!("x".repeat(9_000))).unwrap();
+        cluster.event("stage:crier", "keep", json!("x".repeat(9_000))).unwrap();
     }
     cluster.run_for(100 * MS);
     let mut numbers_after = |after| match cluster.call(&feed_id(OPERATOR), Op::Feed { after, limit: 100 }) {
@@ -116,4 +148,63 @@ fn a_game_server_that_asks_for_anothers_avatar_is_shown_nothing() {
         cluster.run_for(100 * MS);
     }
     assert!(matches!(heard.borrow()[..], [News::Refused(_), News::Refused(_), News::Away]), "{heard:?}");
+}
+
+#[test]
+fn a_refused_stream_costs_the_regions_own_server_nothing() {
+    let mut cluster = stage(Capacities::default());
+    cluster.follow_region(0, 1, "south");
+    cluster.run_for(SECOND);
+    let rosters = Rc::new(Cell::new(0));
+    let counted = rosters.clone();
+    cluster.observe(move |packet| {
+        let is_roster = |it: &ToClient| matches!(it, ToClient::Stream(_, News::Avatars(_)));
+        if packet.to == Address::Client(0) {
+            counted.set(counted.get() + packet.messages().into_iter().filter(is_roster).count());
+        }
+    });
+    let holder = Principal { regions: Regions::of(["north"]).unwrap(), ..Principal::new(Role::Game, "north".into()) };
+    let stranger = cluster.add_client(holder, false);
+    cluster.follow_region(stranger, 1, "south");
+    cluster.run_for(SECOND);
+    assert!(matches!(cluster.followed(stranger)[0].1, Event::Region { update: Err(_), .. }));
+    assert_eq!(rosters.get(), 0);
+}
+
+#[test]
+fn a_player_cannot_sign_up_under_the_name_of_a_region_in_use() {
+    let mut cluster = stage(Capacities::default());
+    cluster.create("ada", None, json!({}), &[]).unwrap();
+    cluster.call("ada", Op::Place(Box::new(Placing::to("south")))).unwrap();
+    let positions = [("ada", [0.0; 3])].into_iter().collect();
+    cluster.call("stage", Op::Frame(Box::new(Frame { number: 1, positions }))).unwrap();
+    cluster.run_for(SECOND);
+    let login = cluster.add_client(Principal::new(Role::Login, "gatehouse".into()), false);
+    let refusals = ["south", "stage", "bo"].map(|name| {
+        let request = cluster.submit(login, Call::new(name, create_op(None, json!({}), &[])));
+        cluster.wait(request).err().map(|error| error.code)
+    });
+    assert_eq!(refusals, [Some(Code::Exists), Some(Code::Exists), None]);
+}
+
+#[test]
+fn a_send_with_a_reply_is_refused_rather_than_passed_in_a_full_line() {
+    let mut cluster = stage(Capacities { parked_per_object: 4, ..Capacities::default() });
+    let clerk = "return {
+        _init = function(self) world.sleep(self.state.opens_in_ms) end,
+        post = function()
+            world.send('hall:clerk', 'file', 0, { reply = '_reply' })
+            for n = 1, 9 do world.send('hall:clerk', 'file', n) end
+        end,
+        file = function(self, event) self.state.trail ..= event.args end,
+        _reply = function(self, event) self.state.trail = event.args.error.code end,
+    }";
+    cluster.deploy("clerk", clerk).unwrap();
+    for (id, opens_in_ms) in [("yard:guest", 1), ("hall:clerk", 3_000)] {
+        cluster.create(id, Some("clerk"), json!({ "trail": "", "opens_in_ms": opens_in_ms }), &[]).unwrap();
+    }
+    cluster.event("yard:guest", "post", json!(null)).unwrap();
+    cluster.run_for(5 * SECOND);
+    let trails = ["hall:clerk", "yard:guest"].map(|id| cluster.get(id).unwrap().state.to_json()["trail"].clone());
+    assert_eq!(trails, ["123456789", "overloaded"]);
 }

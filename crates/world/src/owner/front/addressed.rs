@@ -1,6 +1,7 @@
 //! Letters that run no handler: emits for a creator's feed or for one avatar, and news for a roster.
 //!
-//! A feed is an object that no client can name, with one store. Its keys are the entries' numbers, so it needs no counter.
+//! A feed is an object that no client can name, whose store has the entries by their numbers. A reader's cursor may be past
+//! the end of a backup, so a restored world numbers its entries from the time of its restore, in microseconds.
 //!
 //! Only an avatar's own shard knows where it is. That passes each emit on to the region's shard, whose streams show it to
 //! game servers. So a server hears it as soon as the avatar has been placed, even before a frame lists that avatar.
@@ -17,6 +18,8 @@ use lanternfall_model::streams::Emit;
 use lanternfall_model::{Code, Error, Map, Name, OPERATOR, Packed, Value, format_name, limits, region_of};
 
 const ENTRIES: Name = Name::new_static("_entries");
+/// A store and its one key, which has the number of the last entry that was dropped.
+const DROPPED: Name = Name::new_static("_dropped");
 /// A feed keeps this much even in a shard that is short of memory.
 const FEED_BYTES_MIN: usize = 1 << 20;
 
@@ -24,10 +27,13 @@ fn key_of(number: u64) -> Name {
     format_name!("{number:020}")
 }
 
-/// The numbers of the oldest entry and of the next.
-fn span_of(feed: &Store) -> (u64, u64) {
-    let first = feed.entries_after(&Name::default()).next().and_then(|(key, _)| key.parse().ok()).unwrap_or(1);
-    (first, first + feed.len() as u64)
+/// Only an edited backup has a key that is no such number.
+fn number_of(key: &Name) -> u64 {
+    key.parse().unwrap_or(0).min(limits::COUNT_END)
+}
+
+fn number_in(value: &[u8]) -> u64 {
+    if let Value::Number(number) = Value::read(value) { number as u64 } else { 0 }
 }
 
 /// Reads the arguments of an emit's letter.
@@ -36,7 +42,7 @@ fn entry_of(number: u64, args: &Packed) -> FeedEntry {
         Value::Text(text) => Name::new(&*String::from_utf8_lossy(text)),
         _ => Name::default(),
     };
-    let unix_ms = if let Value::Number(ms) = Value::read(args.field(b"unix_ms")) { ms as u64 } else { 0 };
+    let unix_ms = number_in(args.field(b"unix_ms"));
     FeedEntry { number, id: text(b"id"), name: text(b"name"), data: Packed::from_bytes(args.field(b"data")), unix_ms }
 }
 
@@ -122,35 +128,45 @@ impl Owner {
             let (kind, state, items) = (self.kind(creator, &None, cx), Packed::EMPTY_MAP, Default::default());
             self.record(Effect::Create { id: id.clone(), kind, state, items }, cx);
         }
-        let (mut first, next) = self.books.store_of(id, &ENTRIES).map_or((1, 1), span_of);
+        let last = self.books.store_of(id, &ENTRIES).and_then(Store::last_key).map_or(0, number_of);
+        let next = self.highest_number_given(last) + 1;
         let bytes = |owner: &Owner| owner.books.store_of(id, &ENTRIES).map_or(0, Store::bytes);
         let may_grow = self.has_memory_for(creator, entry_bytes(&key_of(next), &entry), false);
         let most = if may_grow { usize::MAX } else { bytes(self).max(FEED_BYTES_MIN) };
         self.set_key(id, ENTRIES, key_of(next), entry, cx);
-        while first < next && bytes(self) > most.min(self.books.capacities.feed_bytes) {
-            self.set_key(id, ENTRIES, key_of(first), Packed::NIL, cx);
-            first += 1;
+        let most = most.min(self.books.capacities.feed_bytes);
+        while let Some(feed) = self.books.store_of(id, &ENTRIES).filter(|feed| feed.len() > 1 && feed.bytes() > most) {
+            let Some((oldest, _)) = feed.entries_after(&Name::default()).next() else { break };
+            self.set_key(id, DROPPED, DROPPED, Packed::number(number_of(&oldest) as f64), cx);
+            self.set_key(id, ENTRIES, oldest, Packed::NIL, cx);
         }
+    }
+
+    /// By this world or by the one that it was restored from, for a feed whose newest entry is `last`.
+    fn highest_number_given(&self, last: u64) -> u64 {
+        last.max(self.books.restored_ms * 1_000)
     }
 
     pub(super) fn show_feed(&mut self, id: &Name, after: Option<u64>, limit: u32) -> Outcome {
         let empty = Store::default();
         let feed = self.books.store_of(id, &ENTRIES).unwrap_or(&empty);
-        let (first, next) = span_of(feed);
-        let (after, last) = (after.unwrap_or(first.saturating_sub(1)), next.saturating_sub(1));
-        if after > last {
-            return Err(Code::Conflict.because(format!("the feed ends at entry {last}, as it may after a restore")));
+        let dropped = self.books.store_of(id, &DROPPED).map_or(0, |store| number_in(store.get(&DROPPED).bytes()));
+        let (after, last) = (after.unwrap_or(dropped), feed.last_key().map_or(0, number_of));
+        if after > self.highest_number_given(last) {
+            return Err(Code::Conflict.because(format!("the feed ends at entry {last}")));
         }
-        if after + 1 < first {
-            return Err(Code::Expired.because(format!("the feed has dropped its entries before {first}, to make room")));
+        if after < dropped {
+            return Err(
+                Code::Expired.because(format!("the feed has dropped its entries up to {dropped}, to make room"))
+            );
         }
         let (mut entries, mut bytes) = (Vec::new(), 0);
-        for (number, (key, args)) in (after + 1..).zip(feed.entries_after(&key_of(after))) {
+        for (key, args) in feed.entries_after(&key_of(after)) {
             if entries.len() >= limits::LIST_PAGE.min(limit as usize) || bytes >= limits::FEED_PAGE_BYTES {
                 break;
             }
             bytes += entry_bytes(&key, &args);
-            entries.push(entry_of(number, &args));
+            entries.push(entry_of(number_of(&key), &args));
         }
         self.schedule.queues.charge(2 * bytes);
         Ok(Reply::Feed(Box::new(FeedPage { entries, last })))

@@ -2,10 +2,11 @@
 
 use crate::context::Context;
 use crate::owner::Owner;
-use crate::owner::schedule::queue::Job;
-use lanternfall_model::Name;
+use crate::owner::schedule::queue::{Caller, Job};
+use lanternfall_model::messages::roster_id;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::space::Frame;
+use lanternfall_model::{Code, Error, Micros, Name, Principal, Role};
 
 impl Owner {
     #[inline(never)]
@@ -22,6 +23,17 @@ impl Owner {
             self.queue_sweeps(region, &arrived, cx.link.now);
         }
         Ok(Reply::Count(frame.positions.len() as u64))
+    }
+
+    /// Players choose their own names, and the server of one who took a region's would reach its objects as attachments.
+    pub(super) fn check_player_name(&self, job: &Job, now: Micros) -> Result<(), Error> {
+        let (Caller::Client(Principal { role: Role::Login, .. }, _), name) = (&job.caller, &job.object) else {
+            return Ok(());
+        };
+        if self.regions.newest(name, u32::MAX, now).is_ok() || self.books.objects.get(&roster_id(name)).is_some() {
+            return Err(Code::Exists.because(format!("{name} is the name of a region")));
+        }
+        Ok(())
     }
 
     fn show_frame(&self, region: &Name, cx: &Context) -> Outcome {

@@ -11,7 +11,7 @@ use crate::owner::callers::refusing::too_late;
 use crate::owner::schedule::lanes::LaneId;
 use crate::owner::schedule::lines::Line;
 use crate::owner::schedule::queue::{Caller, Job, Queue, Work};
-use lanternfall_model::MS;
+use lanternfall_model::{MS, Set};
 
 const TOO_MUCH_PARKED: &str = "too much is waiting for this creator's objects to start";
 
@@ -52,12 +52,17 @@ impl Owner {
         if has_room || self.books.is_dormant(&id) {
             return self.park_request(Line::Object(id), job, cx);
         }
+        let (line, why) = (Line::Object(id.clone()), format!("too many requests are waiting for {id} to start"));
         if !job.is_send() || self.books.objects.get(&id).is_none() {
-            return self.refuse_for_load(job, &format!("too many requests are waiting for {id} to start"), cx);
+            return self.refuse_for_load(job, &why, cx);
+        }
+        // These cannot be logged, and this one must not pass them.
+        for ahead in self.schedule.queues.take_parked(&line, .., |it| it.wants_reply() && it.sender() == job.sender()) {
+            self.refuse_for_load(ahead, &why, cx);
         }
         self.schedule.queues.charge(8 * length);
         self.schedule.queues.park(&id).push(Work::Request(job));
-        self.log_sends_in(Line::Object(id), cx);
+        self.log_sends_in(line, cx);
     }
 
     /// Parks a request, or refuses it if it would not reach the front in time.
@@ -131,10 +136,16 @@ impl Owner {
         if self.books.objects.get(id).is_none() || self.books.is_dormant(id) {
             return;
         }
-        // In a lane, a logged send would pass the writes and calls that are parked before it.
-        let is_letter = |work: &Work| matches!((&line, work), (Line::Lane(_), Work::Request(job)) if !job.is_send());
-        let end = parked.iter().position(is_letter).unwrap_or(parked.len());
-        for job in self.schedule.queues.take_parked(&line, ..end, |job| job.is_send()) {
+        // A logged send would pass its sender's parked letters. It may pass no send with a reply, and in a lane nothing.
+        let (is_lane, mut held_senders) = (matches!(line, Line::Lane(_)), Set::default());
+        let may_be_logged = |job: &Job| {
+            let Some(sender) = job.sender() else { return false };
+            if job.wants_reply() || (is_lane && !job.is_send()) {
+                held_senders.insert(sender.clone());
+            }
+            job.is_send() && !held_senders.contains(sender)
+        };
+        for job in self.schedule.queues.take_parked(&line, .., may_be_logged) {
             self.log_waiting_send(job, cx);
             self.books.end_piece();
         }

@@ -195,7 +195,7 @@ impl Streams {
         if self.by_region.is_empty() { 0 } else { self.by_region.get(region_of(id)).map_or(0, Vec::len) }
     }
 
-    /// `spell` is later than that of any emit so far.
+    /// `spell` is later than that of any emit so far. Returns the region, if a game server's stream of it has begun.
     pub fn handle_ask(
         &mut self,
         (client, holder): (ClientId, &Principal),
@@ -203,7 +203,7 @@ impl Streams {
         spell: u64,
         books: &mut Books,
         link: &mut Link,
-    ) {
+    ) -> Option<Name> {
         let key = (client, round.part);
         let known = self.all.get_mut(&key).filter(|stream| stream.round.number >= round.number);
         match (ask, known) {
@@ -211,7 +211,8 @@ impl Streams {
                 self.end(key);
                 let holder = part.acting_for.as_ref().filter(|_| holder.role == Role::Operator).unwrap_or(holder);
                 if let Err(error) = self.check_begin(holder, &part) {
-                    return link.send_to_client(client, &ToClient::Stream(round, News::Refused(error)));
+                    link.send_to_client(client, &ToClient::Stream(round, News::Refused(error)));
+                    return None;
                 }
                 let (holder, region, stage) = (holder.clone(), part.region, Stage::Asked(link.now));
                 let (sent, marked, marked_in_order) = Default::default();
@@ -230,6 +231,7 @@ impl Streams {
                     marked_in_order,
                 });
                 *books.wants_confirmation() = true;
+                return self.all.get(&key).filter(|it| it.is_of_game_server()).map(|it| it.region.clone());
             }
             (Ask::GoOn, Some(Stream { round: own, stage: Stage::Listing { unread_bytes, .. }, .. }))
                 if *own == round =>
@@ -241,6 +243,7 @@ impl Streams {
             // It is from before a reset.
             _ => {}
         }
+        None
     }
 
     fn check_begin(&self, holder: &Principal, part: &Part) -> Result<(), Error> {

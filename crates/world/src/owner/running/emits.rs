@@ -28,7 +28,7 @@ impl Owner {
             let sender = (own.clone(), self.books.kinds[kind].creator.clone());
             self.post_send(sender, to, purpose.mark(&emit.name), args, cx);
         }
-        let Emit { name, data, to: None, .. } = emit else { return };
+        let Emit { name, data, to: None, keep: false } = emit else { return };
         let (spell, nodes) = (self.readers.spell_of(own), self.readers.audiences.note_emit(own, &name, cx.link.now));
         // With no follower and no listener it reaches no one, so it is no effect and needs no record.
         if spell.is_none() && nodes == 0 {
