@@ -142,7 +142,7 @@ class Fair(Recorder):
 
     async def draw(self):
         actions = [self.sell] * 4 + [self.cry] * 4 + [self.ask] * 3 + [self.brew, self.melt, self.supply, self.look]
-        await self.random.choice([*actions, self.spark])()
+        await self.random.choice([*actions, self.spark, self.trespass])()
 
     async def spark(self):
         """An object that comes and goes, for the streams."""
@@ -206,8 +206,8 @@ class Fair(Recorder):
         ops = await asyncio.gather(*(self.stand(window, leg) for leg in legs))
         return None if any(it["code"] for it in ops) else legs
 
-    def stand(self, window, leg, role="game", **fields):
-        offer = {"give": leg["take"], "want": leg.get("give", {}), "lasts_ms": 600_000}
+    def stand(self, window, leg, role="game", lasts_ms=600_000, **fields):
+        offer = {"give": leg["take"], "want": leg.get("give", {}), "lasts_ms": lasts_ms}
         return self.event(window, "tally", role, fields | {"avatar": leg["with"], "offer": offer})
 
     def withdraw(self, window, avatar):
@@ -230,6 +230,25 @@ class Fair(Recorder):
             withdraw = lambda: self.withdraw(window, one)
             ops = await asyncio.gather(*map(self.soon, [swap, swap, steal] + [withdraw] * self.chance(0.7)))
             self.record["windows"].append([it["op"] for it in [*ops, await withdraw(), await swap()]])
+
+    async def dawdle(self, window):
+        """The window goes for an offer that has been replaced, and then for one that has run out."""
+        first, second = ({"with": self.patrons[2], "take": {item: 1}} for item in ("coins", "gems"))
+        while self.is_open:
+            await self.stand(window, first)
+            if not (await self.stand(window, second, lasts_ms=500))["code"]:
+                await asyncio.gather(self.event(window, "swap", legs=[first], is_theft=True), asyncio.sleep(0.52))
+                await self.event(window, "swap", legs=[second], is_theft=True)
+
+    def trespass(self):
+        own, other = self.random.sample(self.regions, 2)
+        requests = [
+            ("POST", f"/v1/objects/{other}:gate/events/look", {}),
+            ("POST", f"/v1/regions/{other}/frames", {"number": 0, "positions": {}}),
+            ("PATCH", f"/v1/objects/{self.buyers[0]}", {"add": {"n": 1}, "stay": 1}),
+            ("DELETE", f"/v1/objects/{other}:window/offers/{self.patrons[0]}"),
+        ]
+        return self.call("trespass", self.random.choice([own, "login"]), *self.random.choice(requests))
 
     def acts(self, avatar, region, stay):
         return [
@@ -269,13 +288,16 @@ class Fair(Recorder):
             await asyncio.sleep(0.4)
 
     def frame(self, region, inside, events=0):
-        """Three far positions carry the frame's number. Each event has its own key."""
+        """Three far positions carry the frame's number. Each event has its own key, under which it may also go alone."""
         number, till = next(self.frame_numbers[region]), f"{region}:till"
         positions = {f"flag{at}": [1e6 + 100 * at, number, 0] for at in range(3)} | {id: [1, 0, 1] for id in inside}
         positions = {f"ghost{at}": [9, 0, 0] for at in range(3)} | positions
         op = self.new_op("frame", id=till, events=events)
         keys = [f"{op['op']}.{at}" for at in range(events)]
         events = [{"object": till, "name": "tally", "args": {"op": key}, "key": key} for key in keys]
+        if keys and self.chance(0.5):
+            alone = "POST", f"/v1/objects/{till}/events/tally", {"args": {"op": keys[0]}}, keys[0]
+            self.spawn(self.soon(lambda: self.call("frame", region, *alone, op=op["op"])))
         body = {"number": number, "positions": positions, "events": events}
         return self.settle(op, region, "POST", f"/v1/regions/{region}/frames", body)
 
@@ -340,6 +362,7 @@ class Fair(Recorder):
     def steady_work(self):
         for at, region in enumerate(self.regions):
             self.spawn(self.simulate(region))
+            self.spawn(self.dawdle(f"{region}:window"))
             self.spawn(self.walk(self.walkers[at], [region, self.regions[at - 1]]))
             self.spawn(self.haggle(f"{region}:window", self.buyers[:2]))
             self.spawn(self.haggle(f"{region}:window", self.buyers[2:] + self.paupers[:2]))

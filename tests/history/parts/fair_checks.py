@@ -186,10 +186,16 @@ def withdrawn_offers_never_trade(h):
 
 @check(lambda r: an_op(r, "swap", lambda it: it["args"].get("is_theft")).update(code=None))
 def windows_cannot_steal(h):
-    """They try to give too little, and to use offers that a handover or a restore has ended."""
+    """They try to give too little, and to use offers that have ended."""
     for it in h.ops.values():
         if it["kind"] == "swap" and it["args"].get("is_theft"):
             yield it["code"], f"no offer covered {it}"
+
+
+@check(lambda r: next(it for it in r["calls"] if it["kind"] == "trespass").update(code=None))
+def tokens_keep_to_their_regions(h):
+    for it in (it for it in h.calls if it["kind"] == "trespass"):
+        yield it["code"] in ("denied", *IN_DOUBT, *NOT_DONE), f"{it['role']} reached too far, and got {it['body']}"
 
 
 def in_stays(h):
