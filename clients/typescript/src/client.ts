@@ -174,6 +174,8 @@ export class Client {
     return [answer.from_version, answer.to_version];
   }
 
+  // `supply` shows where items came from and went. It is off because those rows' `with` is no id (journal/goods.md).
+  // Turn it on to audit an inventory. Not measured.
   /** The object's recent transfers, newest first. With `supply`, its mints and burns too. */
   async transfers(id: string, query: { limit?: number; supply?: boolean } = {}): Promise<Transfer[]> {
     return (await this.read<{ transfers: Transfer[] }>(route`/objects/${id}/transfers`, query)).transfers;

@@ -226,6 +226,8 @@ pub fn page_size(limit: Option<u32>, default: u32) -> Result<u32, Error> {
 #[derive(Deserialize)]
 pub struct Rows {
     limit: Option<u32>,
+    // Adds mints and burns. Off because programs written for a release take each row's `with` for an id. Turn it on to
+    // audit an inventory. Not measured. See journal/goods.md.
     #[serde(default)]
     supply: bool,
 }

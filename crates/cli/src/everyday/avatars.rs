@@ -19,6 +19,8 @@ pub struct Args {
     /// Begin a new stay in this region
     #[arg(long, value_name = "REGION")]
     to: Option<Name>,
+    // Takes the avatar from its game server. Off so that a plain `avatar ID` only prints. Turn it on when a player has
+    // left and no server has said so. Not measured. See journal/presence.md.
     /// End its stay
     #[arg(long)]
     logout: bool,

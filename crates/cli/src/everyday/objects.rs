@@ -394,6 +394,8 @@ pub struct Transfers {
     /// The most to print
     #[arg(long, value_name = "N", default_value_t = 20)]
     limit: u32,
+    // Shows where items came from and went. Off because programs written for a release take each row's `with` for an id.
+    // Turn it on to audit an inventory. Not measured. See journal/goods.md.
     /// Also print mints and burns
     #[arg(long)]
     supply: bool,
