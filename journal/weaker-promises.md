@@ -16,7 +16,7 @@ The five promises keep their words, as does "Limits on a client's order". The ru
 | After a minute the old code serves an object that waits for `_upgrade` | Handlers that would wait are then held for up to five minutes | [311](bugs/311-upgrade-holds-events-for-a-failed-server.md) | Only if the upgrade may never come |
 
 The waits of bugs 86, 89, 92 and 355, the lines of bug 17, and the rests of bugs 26, 32, 60, 61, 381, 462, 501, 523, 528, 545, 551, 552, 555, 560, 561, 565 and 571 are admissions about what the release's manual left out or promised wrongly.
-Of those, only 17, 89 and 92 are still known issues, as is 380 above. [The list of bugs](bugs/README.md) has each one's state.
+Of those, only 89 and 92 are still known issues, as is 380 above. [The list of bugs](bugs/README.md) has each one's state.
 
 This table also had rows for bugs 93, 140, 173, 310, 362, 422, 567, 572 and 581, which are fixed. A circle of later calls still raises `conflict`, as does a call back whose lock is taken, but [at once](circles.md).
 A backup still holds up every change, for [one short freeze](logged-cut.md).

@@ -26,9 +26,17 @@ Peeks in the first moments of a pause still wait that long. A peek that is slow 
 
 **Independent review.** Seven nodes took 5,980 peeks among their client's writes, while nodes and machines were paused or crashed. Each held the last write, and none took over 23 ms.
 
-## Why the rest is a limit
+## The case for calling the rest a limit
 
 A client cannot learn that a node has stalled sooner than its answer is late. So a peek either waits that long once, or is always sent to two nodes, which doubles its work and its replicas. Peeks exist to spare work.
 
 Promise 5 is about scripts, and the design lists the roles in which a server must not delay them. No script runs in a peek, and the node that a client chooses to call is not on that list: an HTTP caller needs its node too.
-A caller who wants to need only the owner has `get`. The wait is 20 ms or two round trips, once for each stall, against a limit of 50 ms on the p99. It stays listed until someone else has judged this.
+A caller who wants to need only the owner has `get`. The wait is 20 ms or two round trips, once for each stall, against a limit of 50 ms on the p99.
+
+## Verdict
+
+**Still a bug.** A model that had no part in the fix judged it by the written promises, and ran nothing.
+Promise 5 says that a paused server delays *only* the scripts that need its objects. The delayed peek needs none of them, and the library chose that node, where the caller did not.
+The promises' assumptions excuse an HTTP caller's node, and no other. The Rust client's page also promises that a dead machine "delays only the calls to its objects".
+
+The harm is small, and the cure may cost more than it is worth. That ranks it last among the known issues, but does not keep the promise.

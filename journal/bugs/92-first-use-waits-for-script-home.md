@@ -76,3 +76,9 @@ A lookup costs seven small messages more, and a shard's first use of a script ge
 **What is left** is a matter of memory. A node follows twelve shards, and keeps one budget of their code: 260 MiB on a node of 8 GiB, or 20 MiB for each shard. To keep all code it would need twelve budgets,
 two fifths of its memory. To refuse the deploys that do not fit would break worlds that run today. A follower could read the script from its snapshot, but that is most of a failover.
 The design's promise 5 names a script's home, so this stays listed.
+
+## Verdict
+
+**Still a bug.** A model that had no part in the fix judged it by the written promises, and ran nothing.
+Promise 5 covers the home of a script's source, and the manual's table of waits has no row for it. The deploy is accepted with no warning, and a handler that needs none of the failed server's objects then waits for its failover.
+It would be a limit if the deploy that does not fit were refused.

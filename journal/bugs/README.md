@@ -20,7 +20,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [14](14-large-restore-times-calls-out.md) | A large restore made calls time out | Fixed |
 | [15](15-restore-lists-event-as-timer.md) | A restore turned a client's event into a failed timer | Fixed |
 | [16](16-backups-are-kept-from-being-taken.md) | One creator, or two interrupted backups, kept backups from being taken | Fixed |
-| [17](17-slow-lines.md) | On a slow line a rebuild drowned in its resends, and a large answer never arrived | **Partly fixed** |
+| [17](17-slow-lines.md) | On a slow line a rebuild drowned in its resends, and a large answer never arrived | What is left is a limit, stated in the manual |
 | [18](18-rebuilds-wait-for-dead-shards.md) | Shards that had no quorum kept others from being rebuilt | Fixed |
 | [19](19-call-back-oversells.md) | A check whose record was made by a call back oversold | Fixed |
 | [20](20-destroy-cuts-handler-short.md) | A rival's `world.destroy` ended a handler between its debit and its credit | Fixed |

@@ -3,7 +3,6 @@
 use crate::ends::End::{self, Client, Node};
 use crate::net::Net;
 use lanternfall_grid::{Class, Settings};
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::{MS, SECOND};
 
 #[test]
@@ -41,15 +40,15 @@ fn all_cross(line: (usize, u64), (from, to): (End, End), class: Class, frames: u
 }
 
 #[test]
-fn an_answer_crosses_a_clients_line_however_long_that_takes() {
+fn an_answer_is_given_up_only_if_a_clients_line_is_too_slow_for_it() {
     let crosses = |bytes| all_cross((4, 1), (Node(1), Client(4)), Class::Requests, 1, bytes);
     assert!(crosses(100_000));
-    known_bug(17, "it is given up", || assert!(crosses(900_000), "it is given up"));
+    assert!(!crosses(900_000), "the floor in docs/limits.md has moved");
 }
 
 #[test]
-fn one_chunk_of_each_of_a_rebuilds_transfers_crosses_a_machines_line_however_long_that_takes() {
+fn a_rebuilds_chunks_are_given_up_only_if_a_machines_line_is_too_slow_for_them() {
     let cross = |chunks| all_cross((1, 3), (Node(1), Node(3)), Class::Bulk, chunks, 64 << 10);
     assert!(cross(1));
-    known_bug(17, "they are given up", || assert!(cross(16), "they are given up"));
+    assert!(!cross(16), "the floor in docs/limits.md has moved");
 }
