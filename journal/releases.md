@@ -442,3 +442,22 @@ For game servers and other clients:
   arguments to `math.random`, `pairs` and `next`.
 - Objects whose `_init` failed under 0.1.0 count as started. Delete them and make them again.
 
+
+## What each stored format added
+
+[The manual](../docs/disk-format.md#formats-inside-the-files) has today's formats.
+
+| Part | 0.1.0 | 76422ca | 62b93f0 | 7cc21189 |
+|---|---|---|---|---|
+| A shard's state, in a snapshot | 1 | 2 adds `state_version`s and stores | 3 adds the sends, timers and watches that are retried or have failed | 4 adds what each watch was last told, what senders have heard behind an open letter, the mark of a restore that has not finished, and where the memory budget's reserve begins |
+| A suspended handler's notes | 2 | 3 has turns that pause | 4 has live tables from stores, and zero's sign. A handler ends under the rules of the format that it began with. | 5 adds the path and line of a refused write, the place where a trace was given up, and a callee's draws. An older handler's notes get a mark at its first turn here, from which tables' lengths no longer depend on addresses |
+| A backup | 2 | 3 | 4 adds `delivery` lines for retries and failures, each script's `versions`, and a mark of the token that took it | 5 adds a `counters` line with the highest clock and version, the state version of each script and handler's source, the credentials' `signer`, the version at which each object was made, what each watch was last told, each handler's rank by age and whether a caller waited for it, and `#avatar` after the handler's name in a watch, letter or refused send whose target a client named as an avatar |
+
+## Worlds with no id
+
+Two worlds that were both founded by 62b93f0 or earlier have the same id, until `found` gives one its own. Their nodes may wait for the directory after a restart with different maps.
+A node whose saved map the directory has never had exits. A folder
+with an older map passes for a replaced disk, and its copies are replaced. Two such folders stop each shard that they share, until the
+wrong ones are emptied. So in such a world two members rebuild a shard on two new disks only if they have heard each within 30 s of its being empty,
+or keep every shard that it keeps. If they were down then, or have restarted since, wait until the new disk's other shards are served, and empty it again.
+Two earlier folders can still rebuild their shards on two disks of the later world that are empty at that time.
