@@ -237,7 +237,7 @@ inBrowser("of two tabs that deploy at once, the second is told of the first", as
   await Promise.all([tab.waitForRequest((request) => request.method() === "PUT"), press(tab, "Deploy")]);
   await page.getByLabel("Source").fill(edition(3));
   await press(page, "Deploy");
-  await see(page, "[role=status]", "Deployed");
+  await see(page, "[role=status]", /Deployed \w{12}/);
   release();
   await see(tab, "[role=status] .problem", "changed from somewhere else");
   assert.equal(running("kiosk:tribune"), 3);

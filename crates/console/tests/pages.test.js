@@ -59,7 +59,7 @@ inBrowser("markup stays text", async (page, go) => {
   const shout = "function(self, event) print(event.args) world.emit('said', event.args) return event.args end";
   await page.getByLabel("Source").fill(`return { shout = ${shout}, fail = function(_, event) error(event.args) end }`);
   await press(page, "Deploy");
-  await see(page, "[role=status]", "Deployed");
+  await see(page, "[role=status]", /Deployed \w{12}/);
   lanternfall("spawn", "cave:echo", "--script", "echo", "--state", JSON.stringify({ [MARKUP]: MARKUP }));
 
   await go("objects/cave:echo");

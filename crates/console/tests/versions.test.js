@@ -19,7 +19,7 @@ inBrowser("a rollback passes over code that was rolled back from", async (page, 
   await see(page, "[role=status]", "Rolled back");
   await page.getByLabel("Source").fill(edition(3));
   await press(page, "Deploy");
-  await see(page, "[role=status]", "Deployed");
+  await see(page, "[role=status]", /Deployed \w{12}/);
   await press(page, "Roll back");
   await see(page, "[role=status]", "Rolled back");
   assert.equal(running("kiosk:almanac"), 1);
