@@ -80,3 +80,7 @@ In the other, the stopping node gave three shards to one member. Clients then re
 | 3 | 87, 75 | 87, 101 | 21.5, 21.9 | 23.3, 23.5 |
 
 At half that load the p99s were 53 to 81, against 54 to 62. Packets did not rise, so the beat did not shorten. Only one run had errors, of 7cc21189. Three nodes cost 0.63 of eight, and waited no longer.
+
+## The rolling restart again, for 8679b98f
+
+A stopping node now spreads its shards, and a throttle lets go sooner. Does the same restart of 16 machines fail no request, and does it at 280,000 a second, which is 70% of the most that they have answered?
