@@ -31,7 +31,7 @@ There is no loss, and every pair of ranges overlaps. For a mix, the new C++ and 
 
 ## Against the release
 
-462d7ae7 took turns with 7cc21189 on an idle 32-core machine. [The manual](../docs/performance.md#one-machine) has its runs and the command.
+462d7ae7 took turns with 7cc21189 on an idle 32-core machine. [The manual](../docs/performance.md#one-machine) has the command.
 
 | Load | 7cc21189, answers for each core | Its worst p99, ms | 462d7ae7 over it, in each pair | Goal |
 |---|---|---|---|---|
@@ -44,3 +44,15 @@ There is no loss, and every pair of ranges overlaps. For a mix, the new C++ and 
 It probably goes one at a time under the gate, at a busy referee. That was not traced.
 
 b339762e, with [a beat of up to 5 ms](beat-by-the-waits.md), had ratios of medians of 1.13 for `world`, 1.10 for `market` and 1.18 for `town`. But a purchase's median was 33 ms against 26, and that beat was given up.
+
+### With goods, offers, stays and messages
+
+391c5ba4 took turns with 7cc21189 in the same way, for 6 core-hours. `arena` had by then been read, to [mend that regression](followers.md), so it is no longer wholly held out.
+
+| Load | 7cc21189, answers for each core | Its worst p99, ms | 391c5ba4 over it, in each pair | Goal |
+|---|---|---|---|---|
+| `world` | 53,591 / 53,799 / 49,737 | 36 / 35 / 38 | 1.24 / 1.18 / 1.23 | 2 |
+| `world` on four nodes | 62,664 / 62,050 / 59,282 | **63** / **108** / **141** | 1.28 / 1.38 / 1.19, or 1.50 / 1.60 / 1.41 over the row above | 3 |
+| `market` | 23,686 / 23,458 / 22,772 | 44 / 45 / 48 | 1.11 / 1.16 / 1.11 | 2 |
+| `arena` | 22,080 / 20,370 / 20,286 | 45 / 47 / 45 | 0.96 / 1.12 / 1.09 | 1.8 |
+| `key-check` | 167,009 / 157,695 / 155,798 | 16 / 17 / 17 | 1.23 / 1.28 / 1.14 | 2 |
