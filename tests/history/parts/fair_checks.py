@@ -370,10 +370,10 @@ def replies_run_once(h):
 def kept_emits_are_fed_once(h):
     yield h.fed == h.end.feed[: len(h.fed)], "what was read of the feed under faults is not how it begins at the end"
     for w in h.at_rest:
-        yield (
-            [it["number"] for it in w.feed] == list(range(1, len(w.feed) + 1)),
-            f"in {w.name}, the feed's numbers skip",
-        )
+        numbers = [0] + [it["number"] for it in w.feed]
+        skips = [later - earlier for earlier, later in zip(numbers, numbers[1:]) if later != earlier + 1]
+        is_restores_leap = w is h.copy and len(skips) == 1 and skips[0] > h.end.feed[-1]["number"]
+        yield not skips or is_restores_leap, f"in {w.name}, the feed's numbers skip by {skips}"
         entries = grouped(w.feed, lambda it: it["id"])
         for id in w.named("crier"):
             fed, cried = [it["data"] for it in entries[id]], w.objects[id]["state"]["n"]

@@ -2,6 +2,7 @@
 
 use lanternfall_client::Call;
 use lanternfall_client::session::{Event, RegionUpdate};
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::messages::feed_id;
 use lanternfall_model::presence::{Placing, Regions};
@@ -20,6 +21,7 @@ const FAN: &str = "
     return {
         cry = function(_, event) world.emit('news', event.args) end,
         keep = function(_, event) world.emit('news', event.args, { keep = true }) end,
+        whisper = function() world.emit('psst', nil, { to = 'ada' }) end,
         _init = function(self) if self.state.heard then world.listen('stage:crier', 'news', '_hear') end end,
         _hear = function(self, event) self.state.heard ..= event.args.data end,
         _missed = function(self) self.state.heard ..= '?' end,
@@ -207,4 +209,35 @@ fn a_send_with_a_reply_is_refused_rather_than_passed_in_a_full_line() {
     cluster.run_for(5 * SECOND);
     let trails = ["hall:clerk", "yard:guest"].map(|id| cluster.get(id).unwrap().state.to_json()["trail"].clone());
     assert_eq!(trails, ["123456789", "overloaded"]);
+}
+
+#[test]
+fn an_emit_for_an_avatar_that_meets_a_full_outbox_is_heard_or_missed() {
+    let mut cluster = stage(Capacities { queued_messages: 4, ..Capacities::default() });
+    let taken = ["ada", "stage:crier"].map(|id| cluster.owner_of(id));
+    let mut regions = (0..).map(|number| format!("pier{number}"));
+    let region = regions.find(|region| !taken.contains(&cluster.owner_of(region))).unwrap();
+    cluster.create("ada", None, json!({}), &[]).unwrap();
+    cluster.call("ada", Op::Place(Box::new(Placing::to(&region)))).unwrap();
+    cluster.follow_region(0, 1, &region);
+    cluster.run_for(SECOND);
+    let (shard, before) = (cluster.map().shard_of(&region).id, cluster.followed(0).len());
+    cluster.intercept(move |packet| {
+        let is_for_region = |it: &PeerMessage| matches!(it, PeerMessage::Letters(letters) if letters.to == shard);
+        if packet.is_between_nodes() && packet.messages().iter().any(is_for_region) { Fate::Hold } else { Fate::Pass }
+    });
+    for _ in 0..6 {
+        cluster.event("stage:crier", "whisper", json!(null)).unwrap();
+        cluster.run_for(20 * MS);
+    }
+    cluster.stop_intercepting();
+    cluster.release_held();
+    cluster.run_for(5 * SECOND);
+    let count = |is_wanted: fn(&RegionUpdate) -> bool| {
+        let events = cluster.followed(0)[before..].iter();
+        events.filter(|(_, event)| matches!(event, Event::Region { update: Ok(it), .. } if is_wanted(it))).count()
+    };
+    let heard = count(|it| matches!(it, RegionUpdate::Emit(_)));
+    let gaps = count(|it| matches!(it, RegionUpdate::Missed { .. }));
+    known_bug(847, "it heard 4", || assert!(heard == 6 || gaps > 0, "it heard {heard}"));
 }
