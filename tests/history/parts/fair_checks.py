@@ -371,7 +371,7 @@ def kept_emits_are_fed_once(h):
     yield h.fed == h.end.feed[: len(h.fed)], "what was read of the feed under faults is not how it begins at the end"
     for w in h.at_rest:
         numbers = [0] + [it["number"] for it in w.feed]
-        skips = [later - earlier for earlier, later in zip(numbers, numbers[1:]) if later != earlier + 1]
+        skips = [later - earlier for earlier, later in itertools.pairwise(numbers) if later != earlier + 1]
         is_restores_leap = w is h.copy and len(skips) == 1 and skips[0] > h.end.feed[-1]["number"]
         yield not skips or is_restores_leap, f"in {w.name}, the feed's numbers skip by {skips}"
         entries = grouped(w.feed, lambda it: it["id"])
