@@ -84,3 +84,6 @@ At half that load the p99s were 53 to 81, against 54 to 62. Packets did not rise
 ## The rolling restart again, for 8679b98f
 
 A stopping node now spreads its shards, and a throttle lets go sooner. Does the same restart of 16 machines fail no request, and does it at 280,000 a second, which is 70% of the most that they have answered?
+
+**No.** It cost 2 core-hours. At 224,000 a second, 15,664 requests got `overloaded`, or 0.06%. At 280,000, 3,278 did, or 0.01%. No answer was wrong, and the longest wait was 831 ms.
+Most bursts now end within a second or two, but there are more of them. A handover delays its shard by about 0.3 s on such a machine, and a queue refuses work once it is 0.1 s old, which is the likely cause.
