@@ -77,6 +77,20 @@ A window's creator can still delay a withdrawal, or have it refused, by overload
 Over HTTP, one at a time, the medians were 1.9 ms to place an offer and 2.0 to withdraw it, beside 1.8 for a plain event. Placing took 1.3 ms among 1,000 offers, and 2.2 with 512 kinds.
 A trade on one, two and eight offers took 3.2, 3.8 and 4.4 ms.
 
+### An offer and the next avatar of its name
+
+An offer that named no stay outlived its avatar: `cy` offered 10 coins, was deleted and made again, and the new `cy` paid.
+
+| Option | Verdict |
+|---|---|
+| Ask the avatar's shard for its life when the offer is placed | Not built. Each offer would cost a round trip, and wait for that shard's failover. |
+| Compare the times of the offer and of the avatar's making | Not built. A wrong wall clock would move items. |
+| Refuse for ten minutes after a deletion | Safe, but longer than short offers need. |
+| Refuse for the offer's own `lasts_ms` after a deletion, and a second more | Chosen (`ledger/departed.rs`). |
+
+The price is that the new avatar's own offers are denied for as long, unless they name a stay. The error says so. An offer that is placed after the deletion counts as made for whoever has the name next.
+A shard keeps each deleted name for 10 to 20 minutes, outside its account of memory. Only the operator can delete avatars.
+
 ## Checks
 
 The simulator's *fair* has two windows and four traders with scarce goods, in a third of the stormy seeds. `deals` derives every inventory from the windows' books, and looks for a linearization of each trader's offer.

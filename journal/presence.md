@@ -31,6 +31,17 @@ An `avatar` on an event with no offer is not checked, since that would cost each
 
 A third of the seeds have two careless servers (`workload/border.rs`). With the number ignored for writes and handovers, the `stays` checker's seeds failed 28 of 40. With it ignored for offers, also 28 of 40. Without a mistake, none did.
 
-## Open
+## Avatars and regions share their names
 
-An attachment is any object whose region has a placed avatar's name. So an avatar that is named like a region gives its server that region's objects. The manual tells login services to keep the names apart.
+At first an attachment was any object whose region had a placed avatar's name. A player who signed up as `south` and went to `north` gave that server all of the region `south`.
+And a token for `north-*` reached the attachments of an avatar `north-x`, wherever it was.
+
+| Option | Verdict |
+|---|---|
+| Refuse the name of a region in use | It misses empty regions, and later ones. It is kept to make [bug 830](bugs/830-an-avatar-named-like-a-region.md) rare. |
+| Let no pattern cover an avatar's name | Not built. A player could lock a server out of its region by signing up, and replicas do not know who is an avatar. |
+| Register regions | Not built. It is one more thing to operate, and players would own the names of future regions. |
+| Mark attachments' ids, as in `ada:worn.hud` | Chosen. The id alone decides, so owners, replicas and streams agree, whatever is made later. |
+
+Only tokens with regions, stays and avatars' parts of streams look at the mark, and no release had those. An unmarked `ada:hud` is an object of the region `ada`.
+`stories/namesakes.rs` has the tests.

@@ -43,6 +43,15 @@ pub fn is_bare(id: &str) -> bool {
     region_of(id).len() == id.len()
 }
 
+/// Whether the id is an avatar's, or that of an attachment such as `ada:worn.hat`. Any other is of a region.
+///
+/// An avatar and a region may have one name, so only that mark says whose game server reaches the object.
+#[inline]
+pub fn is_of_avatar(id: &str) -> bool {
+    let rest = &id[region_of(id).len()..];
+    rest.is_empty() || rest.starts_with(":worn.")
+}
+
 #[inline]
 pub fn slot_of(id: &str) -> Slot {
     (xxhash_rust::xxh3::xxh3_64(region_of(id).as_bytes()) >> 32) as Slot
@@ -196,7 +205,7 @@ impl Principal {
 
     /// For a follow, or a read through a replica. Neither knows where an avatar is, so only the id can give the right.
     pub fn check_follow(&self, id: &str) -> Result<(), Error> {
-        let is_in_reach = self.regions.is_unscoped() || (!is_bare(id) && self.regions.covers(region_of(id)));
+        let is_in_reach = self.regions.is_unscoped() || (!is_of_avatar(id) && self.regions.covers(region_of(id)));
         match self.role {
             Role::Login => Err(Code::Denied.because("a login token cannot watch")),
             _ if is_in_reach => Ok(()),

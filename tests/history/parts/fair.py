@@ -75,7 +75,7 @@ class Fair(Recorder):
             for script in ("smith", "gate", "crier", "asker", "till"):
                 make(f"{region}:{script}", script)
             make(f"{region}:window", "window", "bob")
-            make(f"{self.walkers[at]}:hud", "till")
+            make(f"{self.walkers[at]}:worn.hud", "till")
             for step, creator in enumerate(["alice", "alice", "bob", "bob"]):
                 crier = f"{self.regions[at - min(step, 2)]}:crier"
                 make(f"{region}:listener{step}", "listener", creator, crier=crier, reads=step % 2 == 1)
@@ -253,7 +253,7 @@ class Fair(Recorder):
     def acts(self, avatar, region, stay):
         return [
             lambda: self.write(avatar, region, add={"n": 1}, stay=stay),
-            lambda: self.event(f"{avatar}:hud", "tally", region, {"stay": stay}),
+            lambda: self.event(f"{avatar}:worn.hud", "tally", region, {"stay": stay}),
             lambda: self.sell(f"{region}:smith", region, avatar=avatar, stay=stay),
         ]
 
@@ -275,7 +275,7 @@ class Fair(Recorder):
             if moved["code"]:
                 continue
             await must("GET", f"/v1/objects/{avatar}/transfers?limit=1")  # It waits for the trades that hold items.
-            view, hud = [await must("GET", f"/v1/objects/{id}") for id in (avatar, f"{avatar}:hud")]
+            view, hud = [await must("GET", f"/v1/objects/{id}") for id in (avatar, f"{avatar}:worn.hud")]
             seen = {"write": view["state"].get("n", 0), "tally": hud["state"]["n"]}
             seen["sell"] = sum("#" in name for name in view["items"])
             self.record["handovers"].append({"id": avatar, "stay": stay, "t1": moved["t1"], "seen": seen, "to": other})

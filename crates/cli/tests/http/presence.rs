@@ -25,7 +25,7 @@ fn start() -> (Cluster, [String; 2]) {
         cluster.ok(1, "PUT", &format!("/v1/objects/{side}-1:stall"), stall);
         scoped_token(&cluster, side)
     });
-    cluster.ok(1, "PUT", "/v1/objects/ann:hud", json!({ "script": "door" }));
+    cluster.ok(1, "PUT", "/v1/objects/ann:worn.hud", json!({ "script": "door" }));
     (cluster, tokens)
 }
 
@@ -38,7 +38,7 @@ fn requests_of_stay(here: &str, there: &str, stay: &Value) -> [(String, Value); 
     [
         (WRITE.into(), json!({ "add": { "steps": 1 }, "stay": stay })),
         (format!("POST /v1/objects/{here}:stall/events/buy"), purchase(stay)),
-        ("POST /v1/objects/ann:hud/events/touch".into(), json!({ "avatar": "ann", "stay": stay })),
+        ("POST /v1/objects/ann:worn.hud/events/touch".into(), json!({ "avatar": "ann", "stay": stay })),
         (PLACE.into(), json!({ "region": there, "from": here, "stay": stay })),
     ]
 }
@@ -77,7 +77,7 @@ fn nothing_from_an_ended_stay_applies_as_an_avatar_goes_back_and_forth_and_owner
     let ann = cluster.ok(1, "GET", "/v1/objects/ann", "");
     assert_eq!(ann["state"], json!({ "steps": STAYS }));
     assert_eq!(ann["items"], json!({ "coins": 1000 - 10 * STAYS, "apple": STAYS, "key": 1 }));
-    assert_eq!(cluster.ok(1, "GET", "/v1/objects/ann:hud", "")["state"]["opened"], STAYS);
+    assert_eq!(cluster.ok(1, "GET", "/v1/objects/ann:worn.hud", "")["state"]["opened"], STAYS);
 }
 
 #[test]

@@ -101,7 +101,7 @@ fn a_creator_has_only_a_few_streams_of_a_shard() {
 #[test]
 fn an_avatar_and_its_attachments_go_from_stream_to_stream_as_it_is_handed_over() {
     let cluster = start();
-    cluster.ok(1, "PUT", "/v1/objects/ann:pack", json!({ "script": "rocket" }));
+    cluster.ok(1, "PUT", "/v1/objects/ann:worn.pack", json!({ "script": "rocket" }));
     cluster.ok(1, "PUT", "/v1/objects/sea", "");
     let place = |region: &str| cluster.ok(1, "PUT", "/v1/avatars/ann/region", json!({ "region": region }));
     place("sky");
@@ -109,16 +109,16 @@ fn an_avatar_and_its_attachments_go_from_stream_to_stream_as_it_is_handed_over()
         let made = cluster.ok(1, "POST", "/v1/tokens", json!({ "role": "game", "name": region, "regions": [region] }));
         Visitor::holding(&cluster, 2, made["token"].as_str().unwrap()).watch(&format!("/v1/regions/{region}/watch"))
     });
-    sky.names_until(|data| data["id"] == "ann:pack");
+    sky.names_until(|data| data["id"] == "ann:worn.pack");
     sky.names_until(|data| data["region"] == "ann");
     assert_eq!(sea.names_until(|data| data["region"] == "sea"), ["synced"]);
     assert_eq!(cluster.ok(1, "GET", "/v1/regions/sky/objects", "")["ids"], json!(["sky:pad"]));
 
     place("sea");
-    assert_eq!([sky.next("delete"), sky.next("delete")], [json!({ "id": "ann" }), json!({ "id": "ann:pack" })]);
+    assert_eq!([sky.next("delete"), sky.next("delete")], [json!({ "id": "ann" }), json!({ "id": "ann:worn.pack" })]);
     assert_eq!(sea.names_until(|data| data["region"] == "ann"), ["spawn", "spawn", "synced"]);
-    cluster.ok(1, "POST", "/v1/objects/ann:pack/events/burst", "");
-    assert_eq!(sea.names_until(|data| *data == json!({ "id": "ann:pack" })), ["emit", "delete"]);
+    cluster.ok(1, "POST", "/v1/objects/ann:worn.pack/events/burst", "");
+    assert_eq!(sea.names_until(|data| *data == json!({ "id": "ann:worn.pack" })), ["emit", "delete"]);
     cluster.ok(1, "PUT", "/v1/objects/sky:cloud", "");
     assert!(!sky.names_until(|data| data["id"] == "sky:cloud").contains(&"emit".into()));
 }

@@ -57,7 +57,7 @@ impl Squares {
         let ends = ["a:crier", "b:crier", "a:bench", "c:bench", "c:porch", "d:bench"];
         let ids = ends.map(|end| format_name!("{ID_START}{}{end}", scenario.seed % 100)).to_vec();
         let guest = format_name!("{ID_START}{}-guest", scenario.seed % 100);
-        let rover = ["", ":hat"].map(|end| format_name!("{ID_START}{}-rover{end}", scenario.seed % 100));
+        let rover = ["", ":worn.hat"].map(|end| format_name!("{ID_START}{}-rover{end}", scenario.seed % 100));
         for id in ids.iter().chain([&guest]).chain(&rover) {
             cluster.run_for(250 * MS);
             cluster.call(id, create_op(Some("square"), json!({ "cried": 0, "guest": guest }), &[]))?;

@@ -3,6 +3,8 @@
 use crate::restore::restored;
 use crate::strangers::code;
 use crate::world::{World, world_of};
+use lanternfall_client::Call;
+use lanternfall_model::presence::Placing;
 use lanternfall_model::protocol::{Op, Reply, Transfer};
 use lanternfall_model::{Code, Items, MS, Name, NodeId, Offer, SECOND, limits};
 use lanternfall_sim::cluster::event_op;
@@ -253,4 +255,34 @@ fn a_trade_that_needs_two_busy_parties_is_not_starved_by_small_ones() {
         cluster.run_for(10 * MS);
     }
     assert_eq!(code(cluster.wait(large.unwrap())), None);
+}
+
+#[test]
+fn an_offer_does_not_bind_a_later_avatar_of_the_same_name() {
+    let longest = limits::OFFER_LASTS_MS;
+    for (age_s, wait_s, fails_over) in [(0, 0, false), (0, 0, true), (300, 590, false)] {
+        let (mut cluster, window, ada) = fair();
+        cluster.run_for(age_s * SECOND);
+        let cy = cluster.object_on(2, "cy", &[]);
+        for avatar in [&cy, &ada] {
+            cluster.call(&window, with_offer("stand", Json::Null, avatar, longest)).unwrap();
+        }
+        cluster.call(&cy, Op::Delete).unwrap();
+        cluster.create(&cy, None, json!({}), &[("coins", 50)]).unwrap();
+        if fails_over {
+            cluster.fail_over(&cy);
+        }
+        cluster.run_for(wait_s * SECOND);
+        assert_eq!(cluster.event(&window, "trade", take(&cy)).unwrap_err().code, Code::Denied);
+        cluster.event(&window, "trade", take(&ada)).unwrap();
+
+        // This one is too short to be the earlier avatar's.
+        cluster.run_for(5 * SECOND);
+        cluster.call(&window, with_offer("trade", take(&cy), &cy, 2_000)).unwrap();
+        let Ok(Reply::Stay(Some(stay))) = cluster.call(&cy, Op::Place(Box::new(Placing::to("fair")))) else { panic!() };
+        let in_stay = Call::new(window, with_offer("trade", take(&cy), &cy, longest)).stay(Some(stay.number));
+        let request = cluster.submit(0, in_stay);
+        cluster.wait(request).unwrap();
+        assert_eq!(cluster.count(&cy, "coins"), 30);
+    }
 }

@@ -10,11 +10,15 @@ use crate::owner::Owner;
 use crate::owner::schedule::queue::{Caller, Job};
 use lanternfall_model::presence::{Placing, Regions, Stay, Warrant};
 use lanternfall_model::protocol::{Op, Outcome, Reply};
-use lanternfall_model::{Code, Error, Name, is_bare, region_of};
+use lanternfall_model::{Code, Error, Name, is_of_avatar, region_of};
 use std::{num::NonZeroU64, sync::Arc};
 
 fn needs_stay(avatar: &str) -> Error {
     Code::Invalid.because(format!("a token with regions must give the `stay` of {avatar}, which placing it returns"))
+}
+
+fn out_of_reach(id: &str) -> Error {
+    Code::Denied.because(format!("{id} is not in this token's regions"))
 }
 
 fn other_stay(avatar: &str, named: u64) -> Error {
@@ -50,13 +54,14 @@ impl Owner {
     fn check_stay(&self, regions: &Regions, named: Option<u64>, id: &str, op: &Op) -> Result<(), Error> {
         let avatar = Name::from(region_of(id));
         let (present, is_scoped) = (self.books.stay_of(&avatar), !regions.is_unscoped());
-        let is_avatar = is_bare(id) && !matches!(op, Op::List { .. });
-        let is_attachment = if is_scoped { !regions.covers(&avatar) } else { present.is_some() };
-        if !(is_avatar || is_attachment) || matches!(op, Op::Stay) {
+        if matches!(op, Op::Stay) {
             return Ok(());
         }
+        if !is_of_avatar(id) || matches!(op, Op::List { .. }) {
+            return if regions.covers(region_of(id)) { Ok(()) } else { Err(out_of_reach(id)) };
+        }
         if is_scoped && !present.is_some_and(|stay| regions.covers(&stay.region)) {
-            return Err(Code::Denied.because(format!("{id} is not in this token's regions")));
+            return Err(out_of_reach(id));
         }
         // The stay is then that of the avatar who buys here.
         let is_anothers_offer = matches!(op, Op::Event { avatar: Some(buyer), offer: Some(_), .. } if *buyer != avatar);
@@ -72,7 +77,7 @@ impl Owner {
     #[inline]
     pub(in crate::owner) fn stay_of_event(&self, caller: &Caller, id: &str) -> Option<NonZeroU64> {
         let Caller::Client(_, Some(terms)) = caller else { return None };
-        NonZeroU64::new(terms.stay?).filter(|stay| self.check_stay_lasts(id, *stay).is_ok())
+        NonZeroU64::new(terms.stay?).filter(|stay| is_of_avatar(id) && self.check_stay_lasts(id, *stay).is_ok())
     }
 
     /// An event's first turn may wait for a read or a rival, so this is asked again as it ends.

@@ -16,7 +16,9 @@ use lanternfall_model::items::SentInventories;
 use lanternfall_model::messages::region_of_roster;
 use lanternfall_model::protocol::ToClient;
 use lanternfall_model::streams::{Ask, Emit, News, Part, Round};
-use lanternfall_model::{Code, Error, Map, Micros, Name, Principal, Role, Seeded, Set, format_name, limits, region_of};
+use lanternfall_model::{
+    Code, Error, Map, Micros, Name, Principal, Role, Seeded, Set, format_name, is_of_avatar, limits, region_of,
+};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::Excluded;
 
@@ -107,9 +109,9 @@ impl Stream {
         self.holder.role != Role::Creator && self.within.is_none()
     }
 
-    /// A token with regions has no right to an avatar for having a region's name.
+    /// Where an avatar and a region have one name, the right to either gives none to the other.
     fn may_show(&self, id: &str) -> bool {
-        self.within.is_some() || self.holder.regions.is_unscoped() || *id != *self.region
+        if self.within.is_some() { is_of_avatar(id) } else { self.holder.regions.is_unscoped() || !is_of_avatar(id) }
     }
 
     fn is_showing(&self) -> bool {

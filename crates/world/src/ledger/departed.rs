@@ -1,0 +1,43 @@
+//! When avatars were deleted, for as long as an offer of theirs may stand.
+//!
+//! An offer stands in another shard, which does not know one avatar from the next of its name. But a trade commits only while
+//! its offer stands. So if the name was last freed longer ago than the offer lasts, the offer was made since. That compares two
+//! spans, and needs no two clocks to agree on the time.
+
+use crate::table::Table;
+use lanternfall_model::{Name, limits};
+use serde::{Deserialize, Serialize};
+
+/// For clocks that run at different rates, and for an effect that is later than its entry's time.
+const SLACK_MS: u64 = 1_000;
+const PERIOD_MS: u64 = limits::OFFER_LASTS_MS as u64 + SLACK_MS;
+
+/// Times on the shard's clock. Each is kept for the rest of its period, and all of the next.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Departed {
+    this_period: Table<Name, u64>,
+    last_period: Table<Name, u64>,
+}
+
+impl Departed {
+    pub(super) fn note(&mut self, avatar: &Name, now_ms: u64) {
+        self.this_period.insert(avatar.clone(), now_ms);
+    }
+
+    #[inline]
+    pub(super) fn age(&mut self, from_ms: u64, to_ms: u64) {
+        if to_ms / PERIOD_MS > from_ms / PERIOD_MS {
+            self.last_period = std::mem::take(&mut self.this_period);
+        }
+    }
+
+    /// Whether an offer of that length, which stands now, may be from an earlier avatar of this name.
+    pub fn may_have_offered(&self, avatar: &Name, lasts_ms: u32, now_ms: u64) -> bool {
+        let deleted_ms = self.this_period.get(avatar).or_else(|| self.last_period.get(avatar));
+        deleted_ms.is_some_and(|deleted_ms| now_ms < deleted_ms + u64::from(lasts_ms) + SLACK_MS)
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = (&Name, &u64)> {
+        self.this_period.iter().chain(self.last_period.iter())
+    }
+}
