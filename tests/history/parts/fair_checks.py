@@ -384,6 +384,13 @@ def kept_emits_are_fed_once(h):
             yield not wrong, f"in {w.name}, the feed has {wrong} more than {id} sold"
 
 
+@check(lambda r: r["restored"]["feed"][-1].update(number=1))
+def restored_feeds_reuse_no_number(h):
+    first = {it["number"]: it for it in h.end.feed}
+    for it in h.copy.feed:
+        yield first.get(it["number"], it) == it, f"{it} has the number of {first.get(it['number'])}"
+
+
 @check(lambda r: r.update(posted=[it for it in r["posted"] if it["number"] != 2]))
 def the_feed_reaches_its_service(h):
     taken = [entry for entry, _ in itertools.groupby(h.posted)]

@@ -83,7 +83,6 @@ CRIER = """
 function script.cry(self, event)
     self.state.n += 1
     world.emit("news", self.state.n)
-    world.emit("cried", self.state.n)
     world.emit("cried", self.state.n, { keep = true })
     assert(not event.args.fails, "hoarse")
     marks:set(event.args.op, self.state.n)
