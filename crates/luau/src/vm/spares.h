@@ -63,7 +63,7 @@ LuaTable* luaH_new(lua_State* L, int elements, int fields)
     t->metatable = nullptr;
     t->tmcache = cast_byte(~0);
     t->readonly = t->safeenv = 0;
-    t->lastfree = fields;
+    t->lastfree = fields > 0 ? sizenode(t) : 0;
     size_t bytes = contentBytes(t);
     void* contents = fields > 0 ? (void*)t->node : t->array;
     // Only the engine closes a nursery, and its VMs have this callback.

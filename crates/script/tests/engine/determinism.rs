@@ -202,3 +202,26 @@ fn a_long_replay_runs_in_slices() {
     let endless = compile("s", &crate::rig::handler("while true do end")).unwrap();
     assert_error(rig.replay(&endless, &notes).map(drop), Code::Limit, "CPU");
 }
+
+#[test]
+fn a_handler_cannot_tell_whether_others_have_used_its_tables() {
+    let body = "local map, lengths = event.args, {}
+        for _, at in { 2, 4, 1, 8, 3, 7 } do map[at] = true; table.insert(lengths, #map) end
+        return lengths";
+    let mut random = fastrand::Rng::with_seed(1);
+    for fields in (1..=9).cycle().take(90) {
+        let args = serde_json::Map::from_iter((0..fields).map(|_| (format!("k{}", random.u16(..)), json!(1))));
+        let [new, used] = ["nil", "{ 1, 2, 3, 4, 5, 6, 7, 8 }"].map(|sizes| {
+            let litter = format!(
+                "for _, size in {sizes} or {{}} do local map = {{}}; for at = 1, size do map[at + 0.5] = true end end"
+            );
+            let source = format!("return {{ litter = function() {litter} end, go = function(_, event) {body} end }}");
+            let mut rig = Rig::module(&source, json!({}));
+            rig.event.name = "litter".into();
+            (0..3).for_each(|_| _ = rig.run().unwrap());
+            (rig.event.name, rig.event.args) = ("go".into(), packed(args.clone().into()));
+            (rig.run().unwrap(), rig.slice_costs.pop())
+        });
+        assert_eq!(new, used, "{args:?}");
+    }
+}
