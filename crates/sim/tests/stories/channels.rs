@@ -417,3 +417,25 @@ fn a_flood_that_is_spread_over_many_slow_objects_holds_up_no_other_send() {
     assert!(ids.iter().all(|id| it.cluster.field(id, "trail") == trail(8)));
     assert_eq!(early, trail(1), "it waited behind them");
 }
+
+#[test]
+fn a_call_to_a_caller_that_has_let_go_stays_behind_deferred_sends() {
+    let source = "return {
+        note = function(self, event) self.state.trail = `{self.state.trail or ''}{event.args} ` end,
+        ask = function(_, event) world.call(event.args.to, 'answer', event.args.ms, { hold = false }) end,
+        answer = function(_, event)
+            for n = 1, 60 do world.send(event.from, 'note', n) end
+            world.sleep(event.args)
+            world.call(event.from, 'note', 61, { timeout_ms = 60000 })
+        end,
+    }";
+    for ms in [1, 30, 60, 90] {
+        let (mut it, slow) = flooded(0);
+        for script in ["slow", "thing"] {
+            it.cluster.deploy(script, source).unwrap();
+        }
+        let _ = it.cluster.begin_event(&slow, "ask", json!({ "to": it.teller, "ms": ms }));
+        it.cluster.run_for(10 * SECOND);
+        assert_eq!(it.cluster.field(&slow, "trail"), trail(61), "after {ms} ms");
+    }
+}

@@ -133,6 +133,12 @@ impl Owner {
         gate.is_some_and(|(_, gate)| self.caller_among(gate.holders.running(), callers).is_some())
     }
 
+    /// Whether it would once the holders above its caller had left.
+    pub(in crate::owner) fn is_awaited_by_holder(&self, id: &Name, callers: Option<&Callers>) -> bool {
+        let gate = callers.and_then(|_| self.gate_at(id));
+        gate.is_some_and(|(_, gate)| self.caller_among(gate.holders.iter().map(|it| it.handler), callers).is_some())
+    }
+
     /// The holder that a handler runs inside. That may have stopped waiting for it since it came in.
     pub(in crate::owner) fn caller_of(
         &self,

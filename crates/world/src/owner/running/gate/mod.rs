@@ -36,7 +36,7 @@ mod waiting;
 mod want;
 mod writes;
 
-pub use callers::{Mark, may_include};
+pub use callers::Mark;
 pub use ruling::{Ruling, Stop};
 pub use uses::is_awaited;
 pub use waiting::Seat;
