@@ -64,7 +64,7 @@ Changes over HTTP went from 19,700 to 21,800 for each core, in one run each on t
 | Decoding events and writes by hand (48218ffe) | About 150 instructions | No |
 | [Stacks of freed blocks](allocator.md) for the HTTP thread (0d9fdfd6) | 1.01 and 1.06, side by side, with the rows above | Yes |
 
-With all four, and more new features, the counts were 26,570 and 45,460. Luau had 130 more in `world`, after spare tables got a bound for each shape and ceased to count as heap.
+With all four, and more new features, the counts were 26,570 and 45,460. Luau had 130 more in `world`, after spare tables got a bound for each shape and ceased to count as heap. A review then found that a spare map counted only as many free nodes as were asked for, so it grew earlier than a new one, and one handler cost 2,029 in place of 1,886.
 
 ## What was not built
 

@@ -30,6 +30,8 @@ A letter's rank is now in its claim. A restore numbers handlers by their first r
 
 The host was heavily loaded, so only the ratio means anything. On virtual time, with an event every 6 ms at one referee, the last waited 980 to 1,470 ms before, and 19 to 31 at 7cc21189. A variant with no vector ahead took 27 to 41 with followers.
 
+A review found that the gate knew its sharers by their use of *some* of the object, which one that had read only `self.version` lacked. A holder then came in before it had ended, and failed with `conflict`. Every turn now has that use.
+
 ## The model
 
 `crates/rule` got followers first, and the reader's guess. Each has planted mistakes that fail a case. The specification lets a sharer end in the middle of another's first turn, so it allows a follower an older time.

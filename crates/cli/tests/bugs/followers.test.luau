@@ -59,3 +59,24 @@ test("a write does not pass the send of a handler that counts as earlier", funct
     sim.advance(100)
     expect({ sim.get("hall:judge").state.is_open, sim.get("near:sign").state.text }, { true, "open" })
 end)
+
+test("a holder waits for a sharer that has read only its version", function()
+    set_up()
+    sim.deploy("stamp", [[return {
+        stamp = function(self)
+            world.write("near:act", { set = { seen = self.version } })
+            self.state.n += 1
+        end,
+        double = function(self)
+            local n = self.state.n
+            for _ = 1, 2 do world.write("far:act", { add = { round = 1 } }) end
+            self.state.n = 2 * n
+        end }]])
+    sim.spawn("hall:stamp", { script = "stamp", state = { n = 1 } })
+    sim.slow("near:act", 20)
+    local stamp = sim.start("hall:stamp", "stamp", { avatar = "ada" })
+    sim.advance(5)
+    sim.send("hall:stamp", "double", { avatar = "bo" })
+    sim.wait(stamp)
+    expect(sim.get("hall:stamp").state.n, 4)
+end)

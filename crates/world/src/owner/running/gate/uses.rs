@@ -35,7 +35,10 @@ pub fn of_turn(
     (actions, has_failed): (&Actions, bool),
     trades: &Trades,
 ) -> Footprint {
-    let mut used = Footprint::of(Part::Object, if looks.at_version { Mode::Reads } else { Mode::ReadsSome });
+    let mut used = Footprint::of(Part::Object, Mode::ReadsSome);
+    if looks.at_version {
+        used.add(Part::Object, Mode::Reads);
+    }
     add_reads(&mut used, looks, actions);
     patch.iter().flat_map(|it| it.fields()).for_each(|(field, _)| used.add(Part::Field(field), Mode::Changes));
     if !has_failed {
