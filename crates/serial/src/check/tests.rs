@@ -310,6 +310,18 @@ fn an_order_is_found_behind_many_writes_in_doubt() {
 }
 
 #[test]
+fn a_view_of_oneself_reads_the_fields_again_and_no_key_of_a_store() {
+    let history = |place: &'static str, value: i64| {
+        let sleeper = [Load(0, place), Sleep { ms: 1, holds: false }, LoadOwnView(1, "busy"), store(place, Some(0), 1)];
+        History::of(&[&sleeper, &[store(place, None, 1), store(place, None, value)]])
+            .ask(Route::Event, Err(Code::Conflict))
+            .note(0, "0", &format!("0={value};1?0;1=0;2?0;"))
+            .visit(&format!("0=1;1={value};"))
+    };
+    only_the_first_is_right(history("scores.pot", 0), history("stock", 6), "no cause");
+}
+
+#[test]
 fn a_conflict_needs_a_circle() {
     let history = |code| History::of(&[&[TELL]]).ask(Route::Event, Err(code));
     only_the_first_is_right(history(Code::Refused), history(Code::Conflict), "no cause");
