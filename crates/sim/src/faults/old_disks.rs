@@ -72,10 +72,6 @@ impl Faults {
 
     /// `earlier` has the commit indexes of a look at which all was well too.
     fn await_survivors(&mut self, cluster: &mut Cluster, plot: Plot, earlier: Option<Map<ShardId, u64>>) {
-        // No election need succeed while packets keep stalling, and such weather can outlast the storm.
-        if cluster.now() > plot.storm_ends + LATENESS / 2 {
-            cluster.network.weather = Default::default();
-        }
         assert!(cluster.now() < plot.storm_ends + LATENESS, "the shards of node {} do not recover", plot.absent);
         if cluster.now() > plot.storm_ends {
             // One that found its disk full would stay down until all heals.
