@@ -1,7 +1,7 @@
 //! Who waits behind a paused handler, and for how long.
 
 use crate::strangers::code;
-use crate::world::{World, world_of};
+use crate::world::{World, world, world_of};
 use lanternfall_client::Call;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Key, Op, Supply, Transfer, Write};
@@ -387,4 +387,49 @@ fn a_create_that_is_given_up_while_its_script_is_fetched_leaves_its_id_free() {
     hall.cluster.let_go();
     assert_eq!(hall.cluster.get(&id).unwrap_err().code, Code::NotFound);
     hall.cluster.call(&id, create()).unwrap();
+}
+
+const NAPPER: &str = r#"
+return {
+    nap = function(self)
+        local n = self.state.n
+        world.sleep(200, { hold = false })
+        self.state.n = n + 1
+    end,
+    count = function(self) self.state.n += 1 end,
+    pay = function(self, event)
+        self.state.n += 1
+        world.call(event.args, "dawdle")
+    end,
+    dawdle = function(self)
+        world.sleep(1500)
+        world.call(self.id, "count")
+    end,
+}"#;
+
+#[test]
+fn a_sleeper_that_starts_again_keeps_back_no_write_of_its_client() {
+    let mut cluster = world();
+    cluster.deploy("napper", NAPPER).unwrap();
+    let [shop, bank] = [1, 2].map(|node| cluster.id_on(node, "napper"));
+    for id in [&shop, &bank] {
+        cluster.create(id, Some("napper"), json!({ "n": 0 }), &[]).unwrap();
+    }
+    let rival = cluster.add_client(Principal::operator(), false);
+    cluster.hold(|message| matches!(message, PeerMessage::Question(_)));
+    let events = ["nap", "pay"].map(|name| cluster.begin(&shop, event_op(name, json!(bank), None, None)));
+    let sign = Write { set: Packed::from_json(&json!({ "sign": "open" })), ..Write::default() };
+    // The second joins the line only when the first has left it, and so behind the sleeper.
+    let [_, write] = [sign.clone(), sign].map(|write| cluster.begin(&shop, Op::Write(write)));
+    cluster.run_for(20 * MS);
+    let count = cluster.submit(rival, Call::new(shop.clone(), event_op("count", json!(null), None, None)));
+    cluster.wait(count).unwrap();
+    cluster.run_for(300 * MS);
+    assert_eq!(cluster.outcome(events[0]), None, "it has started again");
+    assert_eq!(cluster.outcome(write), None, "it stays behind the event that asks");
+    cluster.let_go();
+    cluster.run_for(100 * MS);
+    assert!(matches!(cluster.outcome(write), Some(Ok(_))), "it clashes with no holder");
+    events.into_iter().for_each(|event| _ = cluster.wait(event).unwrap());
+    assert_eq!(cluster.field(&shop, "n"), json!(3));
 }

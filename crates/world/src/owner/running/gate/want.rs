@@ -79,9 +79,10 @@ pub struct Asker<'a> {
 }
 
 impl Handler {
-    /// Only a first turn keeps its client's order, and one that has the gate is ahead of all.
+    /// Only a first turn keeps its client's order, and one that has the gate is ahead of all. A sleeper that starts
+    /// again has had its place, and keeps no one back.
     pub(super) fn client_in_order(&self) -> Option<Client> {
-        let session = self.session.filter(|_| self.notes.is_empty() && !self.has_gate())?;
+        let session = self.session.filter(|_| self.notes.is_empty() && !self.precedence.is_over && !self.has_gate())?;
         Some(Client { session, is_for_avatar: self.start.event.avatar.is_some() })
     }
 }
