@@ -106,6 +106,10 @@ impl History<'_> {
             Action::Write { .. } | Action::Call { .. } if it.error.is_none() && is_read && carried == Carried::Time => {
                 Some(it.began + SCRIPT_TICK)
             }
+            // A first trade does not, so a run that is undone at the next read takes the trade with it.
+            Action::Trade { .. } if it.error.is_none() && is_read && carried == Carried::Time => {
+                Some(self.first_asked_at(it.tag, it.began))
+            }
             Action::Write { .. } | Action::Call { .. } | Action::Trade { .. } if it.error.is_none() => {
                 Some(if is_read { began } else { it.began })
             }
@@ -129,7 +133,7 @@ mod tests {
             ticket: 0,
             unix_ms: *at,
             call: None,
-            knocks: false,
+            inquiry: None,
         };
         let asks = nodes.map(|times| times.iter().map(ask).collect::<Vec<_>>());
         let nodes = (1..).zip(&asks).map(|(node, asks)| (node, asks.iter().collect())).collect();

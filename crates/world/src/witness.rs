@@ -15,8 +15,16 @@ pub struct WitnessedCall {
     pub unix_ms: u64,
     /// `None` stands for the moment at which the run was undone.
     pub call: Option<Call>,
-    /// The run was undone to knock, so its handler holds the gate until its next run.
-    pub knocks: bool,
+    pub inquiry: Option<Inquiry>,
+}
+
+/// What a run was undone to send to another object's owner.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Inquiry {
+    /// Its handler holds the gate until its next run.
+    Knock,
+    /// Its client's later events and writes stay behind it.
+    Question,
 }
 
 pub struct WitnessedMove {
@@ -37,18 +45,31 @@ pub struct Witness(Option<(Vec<WitnessedCall>, Vec<WitnessedMove>)>);
 impl Witness {
     #[inline]
     pub fn note(&mut self, event: &Invocation, ticket: Ticket, call: &Call, unix_ms: u64) {
-        self.keep(event, ticket, Some(call), false, unix_ms);
+        self.keep(event, ticket, Some(call), None, unix_ms);
     }
 
     #[inline]
-    fn keep(&mut self, event: &Invocation, ticket: Ticket, call: Option<&Call>, knocks: bool, unix_ms: u64) {
+    fn keep(
+        &mut self,
+        event: &Invocation,
+        ticket: Ticket,
+        call: Option<&Call>,
+        inquiry: Option<Inquiry>,
+        unix_ms: u64,
+    ) {
         let Some((calls, _)) = &mut self.0 else { return };
         let (object, args) = (event.object.clone(), event.args.clone());
-        calls.push(WitnessedCall { object, args, ticket, unix_ms, call: call.cloned(), knocks });
+        calls.push(WitnessedCall { object, args, ticket, unix_ms, call: call.cloned(), inquiry });
     }
 
-    pub fn note_undone(&mut self, handler: ((ShardId, Reign), u64), start: &Start, knocks: bool, unix_ms: u64) {
-        self.keep(&start.event, Ticket::MAX, None, knocks, unix_ms);
+    pub fn note_undone(
+        &mut self,
+        handler: ((ShardId, Reign), u64),
+        start: &Start,
+        inquiry: Option<Inquiry>,
+        unix_ms: u64,
+    ) {
+        self.keep(&start.event, Ticket::MAX, None, inquiry, unix_ms);
         let (Start { event, life, .. }, (reign, handler)) = (start, handler);
         let Some((_, moves)) = &mut self.0 else { return };
         let (object, args, event) = (event.object.clone(), event.args.clone(), event.name.clone());

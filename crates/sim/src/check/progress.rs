@@ -6,6 +6,7 @@ use crate::cluster::Cluster;
 use crate::faults::Faults;
 use crate::workload::{Plan, market};
 use lanternfall_client::Call;
+use lanternfall_log::GroupStatus;
 use lanternfall_model::deliveries::FailedOp;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Op, Reply};
@@ -22,6 +23,26 @@ pub const PLANNING: Micros = 3 * SECOND;
 
 pub fn await_founding(cluster: &mut Cluster) -> Verdict {
     cluster.found(RECOVERY).map_err(|missing| format!("no world is founded, and nodes {missing:?} are missing"))
+}
+
+/// A new world in three zones serves as soon as any other. But its nodes are ready only once every shard has its fifth
+/// voter, and the director adds a few with each map.
+pub fn await_service_in_zones(cluster: &mut Cluster) -> Verdict {
+    if cluster.poll_until(RECOVERY, Cluster::is_ready) {
+        return Ok(());
+    }
+    let serves = |node: NodeId| {
+        let is_led = |group: &GroupStatus| !group.voters.contains(&node) || group.leader.is_some();
+        cluster.host(node).status().is_some_and(|it| it.why_not_serving.is_none() && it.groups.iter().all(is_led))
+    };
+    require!(cluster.nodes().into_iter().all(serves), "the cluster does not serve: {}", groups(cluster));
+    let end = cluster.now() + DRAINING;
+    while !cluster.is_ready() {
+        let version = cluster.map().version;
+        let goes_on = cluster.poll_until(PLANNING, |cluster| cluster.is_ready() || cluster.map().version > version);
+        require!(goes_on && cluster.now() < end, "shards do not take their fifth voters: {}", groups(cluster));
+    }
+    Ok(())
 }
 
 pub fn await_ready(cluster: &mut Cluster) -> Verdict {

@@ -9,7 +9,7 @@ use crate::history::{History, SCRIPT_TICK, number_in};
 use crate::workload::{Action, Tag};
 use lanternfall_model::{MS, Map, Micros, Name, Reign, ShardId, limits};
 use lanternfall_script::Call;
-use lanternfall_world::WitnessedCall;
+use lanternfall_world::{Inquiry, WitnessedCall};
 
 /// From and until.
 pub type Span = (Micros, Micros);
@@ -95,9 +95,16 @@ impl<'h> Course<'h> {
         times(&self.begins, step).min()
     }
 
-    /// A reader whose letter is refused starts again, and keeps its place until then.
-    pub fn last_began_at(&self, handler: Tag) -> Option<Micros> {
-        times(&self.begins, handler).max()
+    /// When a run of the handler was last undone to ask another object's owner a question.
+    pub fn last_question_at(&self, handler: Tag) -> Option<Micros> {
+        let questions = self.witnessed(handler).filter(|it| it.inquiry == Some(Inquiry::Question));
+        questions.map(|it| true_time_of(it.unix_ms)).max()
+    }
+
+    /// When an event last stopped keeping back its client's later requests. A reader that starts again may ask only then.
+    pub fn made_way_at(&self, event: Tag) -> Option<Micros> {
+        let asked_at = self.last_question_at(event).unwrap_or(0);
+        times(&self.begins, event).filter(|at| *at >= asked_at).min().or(self.began_at(event))
     }
 
     pub fn ended_at(&self, step: Tag) -> Option<Micros> {
@@ -215,9 +222,11 @@ impl<'h> Course<'h> {
             let letter = self.steps_of(handler).find(|step| is_made_by(call, *step, plan.action(*step)))?;
             let at = true_time_of(calls[index].unix_ms);
             let later = calls[index + 1..].iter().map(|it| true_time_of(it.unix_ms)).filter(|next| *next >= at);
-            Some((letter, (at, later.fold(at + LONGEST_CALL, Micros::min))))
+            // The next run may end before it makes any call.
+            let counted = self.turns(handler).filter(|turn| *turn > at);
+            Some((letter, (at, later.chain(counted).fold(at + LONGEST_CALL, Micros::min))))
         };
-        (0..calls.len()).filter(|index| calls[*index].knocks).filter_map(knock).collect()
+        (0..calls.len()).filter(|index| calls[*index].inquiry == Some(Inquiry::Knock)).filter_map(knock).collect()
     }
 
     /// When the handler first took the gate, if it had to stand in line for that. A call back does not.

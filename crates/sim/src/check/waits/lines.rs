@@ -91,21 +91,18 @@ pub fn overtaker(course: &Course, event: &Attempt, since: Micros) -> Option<Tag>
     let paused_until = course.pauses(event.tag).into_iter().map(|(_, until)| until).max();
     // Or it let its avatar's earlier events go first, in the session of whichever copy the others have joined.
     let (plan, avatar) = (course.history.plan, course.history.plan.avatar_of(event.tag));
-    // An event for no avatar also follows any of its client's events that may have had to ask about a letter's target.
-    let has_letter = |handler: Tag| {
-        course.steps_of(handler).any(|step| matches!(plan.action(step), Action::Write { .. } | Action::Call { .. }))
-    };
-    let earlier = (course.history.attempts[event.tag].iter().filter(|copy| copy.began <= event.ended))
+    let copies = || course.history.attempts[event.tag].iter().filter(|copy| copy.began <= event.ended);
+    let earlier = copies()
         .flat_map(|copy| companions(course.history, copy, copy.began))
         .filter(|it| it.tag != event.tag)
-        .filter(|it| plan.handler(it.tag).is_some())
-        .filter(|it| plan.avatar_of(it.tag) == avatar || (avatar.is_none() && has_letter(it.tag)));
+        .filter(|it| plan.handler(it.tag).is_some() && plan.avatar_of(it.tag) == avatar);
     let cleared_at = earlier.map(|it| course.began_at(it.tag).unwrap_or(last_seen(it)));
+    let cleared_at = cleared_at.chain(copies().filter_map(|copy| behind_askers_until(course, copy)));
     let in_line_at = cleared_at.chain(paused_until).fold(since.max(undone_at), Micros::max);
     let too_late = event.ended - course.history.scenario.unhindered();
     let reign = course.reign_at(event.tag, undone_at);
     // One that waits for its letter's target lets others by.
-    if has_letter(event.tag) {
+    if course.steps_of(event.tag).any(|step| matches!(plan.action(step), Action::Write { .. } | Action::Call { .. })) {
         return None;
     }
     let keeps_to_line = |other: &Tag| match plan.steps[*other].parent.map(|cause| plan.action(cause)) {
@@ -121,6 +118,26 @@ pub fn overtaker(course: &Course, event: &Attempt, since: Micros) -> Option<Tag>
                 && course.served_at(other).is_some_and(|at| at < too_late && course.reign_at(other, at) == reign)
         });
     overtakers.next()
+}
+
+/// An event stays behind its client's earlier ones that have asked a question, and those that came behind them.
+/// Events for two avatars are not excused, since they pass each other.
+fn behind_askers_until(course: &Course, event: &Attempt) -> Option<Micros> {
+    let plan = course.history.plan;
+    let is_event = |it: &&Attempt| it.tag != event.tag && plan.handler(it.tag).is_some();
+    let mut earlier = Vec::from_iter(companions(course.history, event, event.began).filter(is_event));
+    earlier.sort_by_key(|it| it.began);
+    let (mut barred_until, mut until) = (None, None);
+    for other in earlier {
+        if course.last_question_at(other.tag).is_some() || Some(other.began) <= barred_until {
+            let made_way_at = Some(course.made_way_at(other.tag).unwrap_or(last_seen(other)));
+            barred_until = barred_until.max(made_way_at);
+            if plan.avatar_of(other.tag).zip(plan.avatar_of(event.tag)).is_none_or(|(its, own)| its == own) {
+                until = until.max(made_way_at);
+            }
+        }
+    }
+    until
 }
 
 /// An event that becomes the first of its avatar's lane runs at once, before the line moves.

@@ -144,7 +144,7 @@ fn clients_earlier_events(course: &Course, write: &Attempt) -> Vec<Span> {
     for event in events {
         let follows_one = spans.iter().any(|(_, until)| *until >= event.began);
         if follows_one || course.steps_of(event.tag).any(is_letter) {
-            spans.push((event.began, course.last_began_at(event.tag).unwrap_or(event.ended + LINGERS)));
+            spans.push((event.began, course.made_way_at(event.tag).unwrap_or(event.ended + LINGERS)));
         }
     }
     spans
@@ -198,15 +198,17 @@ fn last_writes(course: &Course, host: &Name, action: &Action) -> Vec<Span> {
         .collect()
 }
 
-/// A rival that is undone to wait for a receipt keeps its place, until that letter is overdue.
+/// A rival that is undone to wait for a receipt keeps its place, until that comes or is overdue.
 pub fn of_rivals(course: &Course, handler: Tag) -> Vec<Span> {
     let (plan, mut spans) = (course.history.plan, Vec::new());
     let host = &plan.steps[handler].host;
     for rival in course.handlers_of(host).filter(|rival| *rival != handler) {
         let letters =
             Vec::from_iter(course.steps_of(rival).flat_map(|step| last_writes(course, host, plan.action(step))));
-        let undoings = course.undoings(rival).filter(|at| letters.iter().any(|letter| meet(*letter, (*at, *at))));
-        spans.extend(undoings.map(|at| (at, at + OVERDUE)));
+        for at in course.undoings(rival) {
+            let open = letters.iter().filter(|letter| meet(**letter, (at, at)));
+            spans.extend(open.map(|(_, answered)| (at, at.max(*answered).min(at + OVERDUE))));
+        }
     }
     spans
 }

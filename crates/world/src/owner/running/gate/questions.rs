@@ -18,7 +18,7 @@ use crate::owner::Owner;
 use crate::owner::books::outputs::Outgoing;
 use crate::owner::running::handlers::Handler;
 use crate::resends::Sent;
-use crate::{PeerMessage, Question, Topic, Word};
+use crate::{Inquiry, PeerMessage, Question, Topic, Word};
 use lanternfall_model::{MS, Map, Micros, Name, NodeId, ShardId};
 use lanternfall_script::Engine;
 
@@ -51,6 +51,10 @@ pub struct Presences(Map<ShardId, Option<Micros>>);
 impl Handler {
     pub(super) fn is_asking(&self) -> bool {
         self.asking().is_some_and(|asking| asking.open.is_some())
+    }
+
+    pub fn inquiry(&self) -> Option<Inquiry> {
+        self.is_asking().then_some(Inquiry::Question).or(self.open_knock().map(|_| Inquiry::Knock))
     }
 
     pub(super) fn question_overdue_at_ms(&self) -> Option<u64> {
