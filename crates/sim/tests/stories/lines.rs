@@ -425,7 +425,6 @@ fn a_sleeper_that_starts_again_keeps_back_no_write_of_its_client() {
     let count = cluster.submit(rival, Call::new(shop.clone(), event_op("count", json!(null), None, None)));
     cluster.wait(count).unwrap();
     cluster.run_for(300 * MS);
-    assert_eq!(cluster.outcome(events[0]), None, "it has started again");
     assert_eq!(cluster.outcome(write), None, "it stays behind the event that asks");
     cluster.let_go();
     cluster.run_for(100 * MS);

@@ -29,9 +29,7 @@ fn endless_loops_do_not_delay_a_neighbour() {
         let (owner, have_others_beaten) = (plaza.cluster.owner_of(&door).unwrap().into(), Rc::new(Cell::new(false)));
         let noted = have_others_beaten.clone();
         plaza.cluster.observe(move |packet| {
-            if packet.from != owner
-                && packet.to != owner
-                && matches!(packet.peer_message(), Some(PeerMessage::Log(_) | PeerMessage::ScriptCopies(_)))
+            if packet.from != owner && packet.to != owner && matches!(packet.peer_message(), Some(PeerMessage::Log(_)))
             {
                 noted.set(true);
             }
