@@ -4,6 +4,41 @@ A fix may not weaken the test that it has to pass. So independent reviews, which
 They judged by reading, except where [a fault was planted](#planted-faults).
 Each verdict speaks of the bugs as they were then. Many have since been fixed, and [their list](bugs/README.md) says which.
 
+## Since ffeeafc5
+
+The reader wrote none of these changes, and went through every removed or altered line of the tests and checkers. No existing workload changed. New constructors and removed marks are left out.
+
+### Rejected or tightened
+
+| Change | What it let through | Now |
+|---|---|---|
+| `isolation` let a write wait until its client's event last began | A needless wait behind a sleeper that starts again, in seed 43000660 | The product is fixed. A later start counts only after a witnessed question |
+| `line` let an event wait behind any of its client's events with a write or call | Starving behind one that had asked nothing | The question must be witnessed. As [a client's order](../docs/promises.md#a-clients-order) says, an avatar's event may then also wait behind one for none |
+| A witnessed knock lasted until its handler's next call | 2 s of idleness, if the next run made none | It also ends when a turn counts |
+| A rival that waits for a receipt excused 250 ms | That time, however soon the receipt came | It ends with the letter's answer |
+| `old_disks.rs` ended all weather 22 s after the storm | A fault was cut short to pass seed 45001687 | Restored |
+| `serial` counted a store's page as a read | Nothing, as it already did. Its seed still failed | A view of oneself reads no store |
+| `shares.rs` gave a ping 14 ms beside a heartbeat of scripts' copies | 4 ms more for such a ping | Restored, and it passes |
+
+### Standing
+
+| Change | Why |
+|---|---|
+| A call waits for its callee's obstacles, an event for the holders at a slow write's target, and a turn or a guarded write for a receipt | Each is a row of [what needs a failed server](../docs/promises.md#what-needs-a-failed-server) |
+| `line` allows a tick. An avatar's line is measured whole | Runs are timed to the millisecond. A refusal must still be explained by those ahead |
+| `serial` gives a transfer a step and a half | Less strict. A step allows for three commits, and a transfer has four |
+| `serial`'s search restarts, prunes, and leaves out unseen writes in doubt | The model still checks every order that it accepts, and giving up still fails the seed |
+| In `serial`, a refused assignment is no read, and counts land late only behind a leaf | Both follow [Turns](../docs/script-api.md#turns). The second is stricter |
+| The rule's model lets handlers follow each other | [Where overlap shows](../docs/promises.md#where-overlap-shows) has that row, and its clauses have planted mistakes |
+| The model no longer holds a callee's trade to `Rule::Alone` | Less strict. Others' trades move items at any wait, and the written rule still applies |
+| `very-large-footprints` reads 2,000 short names | Footprints widen by count now. With the old 80 a rival passes and counts as earlier, which is right |
+| `beat.rs` wants half the beats of a full machine, and its first probe after 300 to 420 ms | The period was doubled on purpose, so a client there notices a failed owner about 150 ms later |
+| `budget.rs`, `hold_sums`, an offer's welcome, `plain.rs`, `modules.rs`, the beacons' last millisecond, two texts of calls | Each asserts as exactly what was changed on purpose |
+| `slow_lines.rs` asserts the two failures of bug 17 | The loads and outcomes are the same. They are now a documented limit, and not fixed |
+| A restored feed's numbers leap once, and a kept emit is private | Changed on purpose. Any other gap still fails |
+| `script_copies.rs`, `script_homes.rs`, the losses of `channels.rs`, the console's waits for a deploy | Stricter |
+| The promise of timers adds the delay between members to its half second | No reading of another's clock can be surer than that. `phase` is unchanged, since seed 186's second would excuse most of its period |
+
 ## Since release 7cc21189
 
 Each verdict is by a reader who wrote neither the change nor its code. Tests that only lost a mark, or gained a step such as `found`, are left out.

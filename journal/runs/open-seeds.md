@@ -224,13 +224,29 @@ and would have held its object for ten minutes. A callee's later tries now get t
 | Seed | Build | Cause |
 |---|---|---|
 | 470169 | ffeeafc5 | **The product's.** A read timed out at once. The time that an undone run had waited was charged to whichever call next had its ticket, even one to another object. A test shows that; the seed was not replayed with the fix. It may also explain 32748281 and 914049. |
-| 43000660 | Before followers | `isolation` missed that a reader which starts again keeps its client's writes behind it. Mended, and not replayed. |
-| 45001639 | With followers | `service` did not know the read with which a guarded write begins. Mended, and not replayed. |
-| 45001687 | The same | The set-up wanted elections while a tenth of all packets stalled, for 99 s. It now ends such weather first. Not replayed. |
-| 4608121 | About 9efadb2c | `serial` did not take a store's page for a read of its keys. Mended, and not replayed. |
-| 4601258 | The same | **Open.** `serial`'s search was too long, and proves nothing. |
-| 46771, 4442195 | The same | **Open.** `line`: each event seems to have waited behind a client's earlier request. Not traced. |
+| 43000660 | 391c5ba4, with the tighter `isolation` | **The product's.** A sleeper started again behind its client's event that had asked a question, and then kept that client's write back for 2.8 s. Fixed. It was first taken for a reader's right wait, and excused. |
+| 45001639 | With followers | `service` did not know the read with which a guarded write begins. Mended, and it passes on 391c5ba4. |
+| 45001687 | The same | **Open.** The set-up wanted elections within 45 s while a tenth of all packets stalled, for 99 s. Cutting that weather short was [rejected](../changed-tests.md#since-ffeeafc5). It passes on ffeeafc5 and three later builds, so it was not traced again. |
+| 4608121 | 391c5ba4 | `serial` took a view of oneself for a new read of a store's key, and so saw no cause for a right `conflict`. Mended, with the same digest. The first guess, a store's page, changed nothing. |
+| 4601258 | About 9efadb2c | **Open.** `serial`'s search was too long, and proves nothing. It passes on 391c5ba4 and two builds before, with other schedules. |
+| 4442195 | 391c5ba4 | `line`: the event stayed behind its client's reader, which had started again and then asked a question. Questions are now witnessed, and it passes with the same digest. |
+| 46771 | About 9efadb2c | `line`: an avatar's event stayed behind its client's event for none, which had asked a question. The same mend covers that, but the seed already passed on 391c5ba4. |
+| 4601281 | ffeeafc5 | `progress` gave a first map 10 s, while three zones were still taking fifth voters with a new map every 2 s. It now wants service in those 10 s, and then a map every 3 s until all are ready. The seed already passed on 391c5ba4. |
+| 186 | 0faaea6a | **Open.** `phase`: two members were 273 times as slow, so their clocks' readings were a second uncertain, and the next owner's leap fell 1,085 ms short. Ticks are late, never early. It passes on 6038816b by its schedule. |
 
 With followers, two of 3,000 seeds from 45000000 failed, and none of 1,200 on 32f68db5's changes. The goal of 50,000 without a failure has not been tried.
 
-Seed 4601281 fails `progress` on ffeeafc5 before any request. Its three zones are still taking their fifth voters, with a new map every 2 s, when the checker's 10 s for a first map end. That is not mended.
+## With goods, offers, presence and messages
+
+| Build | Seeds | Failed |
+|---|---|---|
+| 391c5ba4 | At least 2,000, from 51000000, until a time limit | 3 |
+| The same, with the tighter checkers of waits | 1,500, from 51100000 | 0 |
+| 8679b98f, with those and the sleeper's fix | 3,200, from 51200000 | 0 |
+| 3d3fdf8e, with the same | 200, from 1 | 0 |
+
+| Seed | Checker | Cause |
+|---|---|---|
+| 51000672 | `messages` | **The product's, and open.** An acknowledged emit for one avatar is dropped if its creator's outbox is full at the avatar's shard. The creator's log says so, but the region's stream gets no `missed`. Making the letter wait could deadlock two full outboxes. |
+| 51000835 | `service` | A callee's read of its caller spent its 4 ms on a question. The checker forgot undone runs after a trade, though a first trade is undone with them. Mended, with the same digest. |
+| 51002032 | `service` | **Open.** Both tries of a call ran out of their 96 ms before they were made, 600 ms after the event came. The clock moved within that turn, so the checker looks for no earlier wait of the second try. That it had one was not shown. |
