@@ -7,6 +7,7 @@ Each verdict speaks of the bugs as they were then. Many have since been fixed, a
 ## Since ffeeafc5
 
 The reader wrote none of these changes, and went through every removed or altered line of the tests and checkers. No existing workload changed. New constructors and removed marks are left out.
+The reader's own mends for [seeds](runs/open-seeds.md#since) 4608121, 4442195, 4601281 and 51000835 have had no second reader.
 
 ### Rejected or tightened
 
@@ -35,7 +36,8 @@ The reader wrote none of these changes, and went through every removed or altere
 | `beat.rs` wants half the beats of a full machine, and its first probe after 300 to 420 ms | The period was doubled on purpose, so a client there notices a failed owner about 150 ms later |
 | `budget.rs`, `hold_sums`, an offer's welcome, `plain.rs`, `modules.rs`, the beacons' last millisecond, two texts of calls | Each asserts as exactly what was changed on purpose |
 | `slow_lines.rs` asserts the two failures of bug 17 | The loads and outcomes are the same. They are now a documented limit, and not fixed |
-| A restored feed's numbers leap once, and a kept emit is private | Changed on purpose. Any other gap still fails |
+| In `messages` and the history check, a restored feed's numbers leap once, and a kept emit is private | Changed on purpose. Any other gap still fails |
+| Attachments' ids have `worn.` | The rule changed on purpose, and the assertions are the same |
 | `script_copies.rs`, `script_homes.rs`, the losses of `channels.rs`, the console's waits for a deploy | Stricter |
 | The promise of timers adds the delay between members to its half second | No reading of another's clock can be surer than that. `phase` is unchanged, since seed 186's second would excuse most of its period |
 

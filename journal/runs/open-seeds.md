@@ -243,10 +243,11 @@ With followers, two of 3,000 seeds from 45000000 failed, and none of 1,200 on 32
 | 391c5ba4 | At least 2,000, from 51000000, until a time limit | 3 |
 | The same, with the tighter checkers of waits | 1,500, from 51100000 | 0 |
 | 8679b98f, with those and the sleeper's fix | 3,200, from 51200000 | 0 |
-| 3d3fdf8e, with the same | 200, from 1 | 0 |
+| 3d3fdf8e, with the same | 200 from 1, and 600 from 51300000 | 1 |
 
 | Seed | Checker | Cause |
 |---|---|---|
-| 51000672 | `messages` | **The product's, and open.** An acknowledged emit for one avatar is dropped if its creator's outbox is full at the avatar's shard. The creator's log says so, but the region's stream gets no `missed`. Making the letter wait could deadlock two full outboxes. |
+| 51000672 | `messages` | **The product's, and open as bug 847.** An acknowledged emit for one avatar is dropped if its creator's outbox is full at the avatar's shard. The creator's log says so, but the region's stream gets no `missed`. Making the letter wait could deadlock two full outboxes. |
 | 51000835 | `service` | A callee's read of its caller spent its 4 ms on a question. The checker forgot undone runs after a trade, though a first trade is undone with them. Mended, with the same digest. |
 | 51002032 | `service` | **Open.** Both tries of a call ran out of their 96 ms before they were made, 600 ms after the event came. The clock moved within that turn, so the checker looks for no earlier wait of the second try. That it had one was not shown. |
+| 51300448 | `isolation` | **Open.** A client's read with a bound of 304 ms got `stale` after 384 ms. It was answered together with a fetch that waited for a trade's verdict, so it seems to have waited for that too. `service` knows that wait, and `isolation` does not. Why the verdict was slow was not traced. |
