@@ -26,6 +26,7 @@ While a channel is held up, one frame goes again every 50 ms. Before, every open
 - The first build failed three stories, whose window of 16 letters took over a second to carry a flood of 400 ahead of the letter that they time. The chain had skipped the flood.
   The window counted each letter as 2 KiB at least, though it only exists to bound bytes. It now counts true bytes, with the same bound. A letter still waits for an earlier flood to cross the wire once, which is four round trips for a full outbox.
 - A call that was only behind its own object's send told its creator to refuse new work, and under half of a story's buyers were served. That word now waits until a retry has failed too.
+- The receiver kept the sender's guess at what is a call back. So a call to a caller that had said `hold = false` passed 56 earlier sends, as a review showed. It now asks its own gate.
 
 ## The cost
 

@@ -71,6 +71,9 @@ The rule above left a wait of 25 ms, and the whole failover if a follower was do
 | A lookup needs every follower | It needs two of three, or three of four | A follower is now silent as soon as its log *holds* a later term or change of members, and not only once that is committed. A quorum has logged either before it takes effect. |
 | Copies lapse after 7 s, and a deploy is answered after 8 whatever they say | A deploy waits for two followers, as its commit does | No answer rested on the lapse, except that late one |
 
+A review found one hole. A follower covered a deploy, restarted, and then took a late copy of its old stream. With one that had missed the deploy, it made two of three, and a first use got the old code.
+A stream must now repeat a number that the follower has drawn since it last forgot, which costs a takeover's copies one round trip.
+
 A lookup costs seven small messages more, and a shard's first use of a script gets its code from each follower too.
 
 **What is left** is a matter of memory. A node follows twelve shards, and keeps one budget of their code: 260 MiB on a node of 8 GiB, or 20 MiB for each shard. To keep all code it would need twelve budgets,

@@ -243,3 +243,42 @@ fn first_uses_get_the_last_answered_change_through_faults_and_splits() {
     let served: usize = (0..3).map(first_uses_under_faults).sum();
     assert!(served >= 24, "only {served} of 36 were served");
 }
+
+#[test]
+fn a_follower_that_has_restarted_takes_no_old_stream_again() {
+    let mut cluster = world();
+    let (name, id) = deployed(&mut cluster);
+    let followers = Vec::from_iter(cluster.map().shard_of(&id).members.iter().copied().filter(|node| *node != 3));
+    let (forgetful, behind) = (followers[0], followers[1]);
+    let shard = cluster.map().shard_of(&id).id;
+    let restart_with_copies = |cluster: &mut Cluster, fate: fn() -> Fate| {
+        cluster.intercept(move |packet| match packet.peer_message() {
+            Some(PeerMessage::ScriptCopies(_)) if packet.to == Address::Node(behind) => Fate::Drop,
+            Some(PeerMessage::ScriptCopies(it)) if it.shard == shard && packet.to == Address::Node(forgetful) => fate(),
+            Some(message) if is_from_home(&message) && packet.from == Address::Node(3) => Fate::Drop,
+            _ => Fate::Pass,
+        });
+        cluster.crash(forgetful, Crash::Kill);
+        cluster.start(forgetful);
+        cluster.run_for(5 * SECOND);
+    };
+    restart_with_copies(&mut cluster, || Fate::PassAndHold);
+    let old_stream = cluster.take_held();
+    assert!(!old_stream.is_empty());
+    cluster.deploy(&name, &edition(2)).unwrap();
+    restart_with_copies(&mut cluster, || Fate::Drop);
+    old_stream.into_iter().for_each(|packet| cluster.deliver(packet));
+    cluster.run_for(100 * MS);
+    let outsider = (1..=5).find(|node| *node != 3 && !followers.contains(node)).unwrap();
+    let user = cluster.id_on(outsider, "first");
+    cluster.intercept(move |packet| match packet.peer_message() {
+        Some(PeerMessage::CopyAnswer { .. }) if packet.from == Address::Node(followers[2]) => Fate::Drop,
+        Some(PeerMessage::ScriptCopies(_)) => Fate::Drop,
+        Some(message) if is_from_home(&message) => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    match cluster.create(&user, Some(&name), json!({}), &[]) {
+        Ok(_) => assert_eq!(cluster.event(&user, "which", json!(null)), Ok(json!(2))),
+        Err(error) => assert!(matches!(error.code, Code::Refused | Code::Timeout), "{error}"),
+    }
+}
