@@ -93,3 +93,11 @@ for another 280 ms.
 We first had the deposed owner name a successor, as it does when it retires. That failed: the old owner has the longest log and the
 heir has voted for itself, so no one else can get three votes. The owner now gives up its lease, frees its followers from their
 promises (`Resign`), and campaigns at once. In the story for this, the first answer after the heal took 462 ms, and now comes within 400.
+
+## An election that the old owner spoils
+
+A story allows 400 ms after a cut that heals in mid-election. It turned red with an unrelated change, and on 40 other seeds it missed that bound in 24, by up to 71 ms. So it had passed by luck.
+A vote does not count if its member has heard the old owner since the trial. The candidate could then never win, and sat out its 200 ms.
+
+The first guess was a lost canvass. Sending it again when the old owner resigned changed almost nothing, since the new votes did not count either.
+The candidate now begins a new trial at that moment. The story runs on all 41 seeds, and the longest wait is 285 ms.

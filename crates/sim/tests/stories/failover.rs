@@ -5,7 +5,7 @@ use lanternfall_log::Disk;
 use lanternfall_model::protocol::{Create, Op};
 use lanternfall_model::{Code, MS, SECOND};
 use lanternfall_sim::Setup;
-use lanternfall_sim::cluster::Crash;
+use lanternfall_sim::cluster::{Cluster, Crash};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
 
@@ -79,7 +79,11 @@ fn a_handler_suspended_in_each_kind_of_call_finishes_once_after_its_owner_crashe
 
 #[test]
 fn a_cut_that_heals_during_the_election_does_not_start_the_wait_again() {
-    let mut cluster = world();
+    heal_during_the_election(world());
+    (0..40).for_each(|seed| heal_during_the_election(world_of(Setup { seed, ..Setup::new(5, 1) })));
+}
+
+fn heal_during_the_election(mut cluster: Cluster) {
     cluster.network.delay = 20 * MS;
     let counter = cluster.object_on(1, "counter", &[]);
     cluster.network.cut(&[1], &[2, 3, 4, 5]);
