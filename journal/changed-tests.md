@@ -7,7 +7,7 @@ Each verdict speaks of the bugs as they were then. Many have since been fixed, a
 ## Since ffeeafc5
 
 The reader wrote none of these changes, and went through every removed or altered line of the tests and checkers. No existing workload changed. New constructors and removed marks are left out.
-The reader's own mends for [seeds](runs/open-seeds.md#since) 4608121, 4442195, 4601281 and 51000835 have had no second reader.
+The reader's own mends for [seeds](runs/open-seeds.md#since) 4608121, 4442195, 4601281 and 51000835 had [a second reader](#the-last-mends).
 
 ### Rejected or tightened
 
@@ -40,6 +40,33 @@ The reader's own mends for [seeds](runs/open-seeds.md#since) 4608121, 4442195, 4
 | Attachments' ids have `worn.` | The rule changed on purpose, and the assertions are the same |
 | `script_copies.rs`, `script_homes.rs`, the losses of `channels.rs`, the console's waits for a deploy | Stricter |
 | The promise of timers adds the delay between members to its half second | No reading of another's clock can be surer than that. `phase` is unchanged, since seed 186's second would excuse most of its period |
+
+### The last mends
+
+A second reader, who wrote none of these, judged them on 8e678386. None hides a loss or a wrong answer. The checkers were judged by reading, with no planted fault.
+
+| Change | Verdict | Why |
+|---|---|---|
+| In `serial`, a view of oneself reads no store (2d8274ff) | As strict | A view shows no store. A `conflict` still needs a use of the key, a wait and a rival's change. Its unit test refuses the same history for a field |
+| `line` excuses a wait behind a witnessed question (69497723) | Stricter in part, and stands, but wider than the manual | [A client's order](../docs/promises.md#a-clients-order) lets only the asker keep others back. The gate and the checker also let those that came behind it, and the manual should say so. Only time is at stake |
+| A write's wait ends by `made_way_at` (69497723) | Stricter | A later start now needs a question. Until an event's first start, any write or call in its plan [still excuses](#two-allowances-of-the-simulators-checkers) the wait |
+| Knocks and waits for receipts end sooner (69497723) | Stricter | Each span can only shrink |
+| `service` times a read after a trade from an undone run (69497723) | Less strict, and stands | The witness must show an undone ask of that query, and the timeout still needs a cause. Ages keep their old start. It covers every trade, though only a first one needs it |
+| `progress`, for a new world in zones (69497723) | Less strict, and stands | Every node must still serve in 10 s, with an owner for each of its shards. Fifth voters then have 120 s, and the promises give them no time. Any new map counts as progress |
+| `old_disks.rs` and `shares.rs` (9162bc9c, e818edb1) | Stricter | Both allowances are gone |
+| `a_sleeper_that_starts_again…` lost an assertion of its premise (e818edb1) | Stands | It still fails with its fix taken out |
+| `a_cut_that_heals…` (8e678386) | Stricter | It keeps its seed and bound, and has 40 more seeds. It fails with the fix taken out |
+| `modules.rs` and the console's waits | As above | A parent's path is valid on purpose, and has a test. The waits match less |
+
+### The last two fixes
+
+The same reader found no way for either to lose a change or give a wrong answer. Each one's story passes, and fails with the fix taken out.
+
+**The nonce in streams of scripts' copies** (f9328ef4) comes from a generator that each boot seeds at random, and is drawn again whenever a follower forgets a shard.
+So a stream that has it began after the forgetting, and reads the ledger anew. An answer that reports a gap still counts as covering a deploy. That is safe, since the follower then answers no lookup until a later stream is whole.
+
+**The new trial after a resignation** (8e678386) only brings a timer forward. Promises and the guards of votes still apply, and a trial raises no term.
+By reading, it can cost time in two ways. A late `Resign` ends an election that might have won. And if the candidate's own vote is not yet saved, `run_election` doubles its wait and begins no trial. Neither was reproduced.
 
 ## Since release 7cc21189
 

@@ -226,7 +226,7 @@ and would have held its object for ten minutes. A callee's later tries now get t
 | 470169 | ffeeafc5 | **The product's.** A read timed out at once. The time that an undone run had waited was charged to whichever call next had its ticket, even one to another object. A test shows that; the seed was not replayed with the fix. It may also explain 32748281 and 914049. |
 | 43000660 | 391c5ba4, with the tighter `isolation` | **The product's.** A sleeper started again behind its client's event that had asked a question, and then kept that client's write back for 2.8 s. Fixed. It was first taken for a reader's right wait, and excused. |
 | 45001639 | With followers | `service` did not know the read with which a guarded write begins. Mended, and it passes on 391c5ba4. |
-| 45001687 | The same | **Open.** The set-up wanted elections within 45 s while a tenth of all packets stalled, for 99 s. Cutting that weather short was [rejected](../changed-tests.md#since-ffeeafc5). It passes on ffeeafc5 and three later builds, so it was not traced again. |
+| 45001687 | The same | **Open.** The set-up wanted elections within 45 s while a tenth of all packets stalled, for 99 s. Cutting that weather short was [rejected](../changed-tests.md#since-ffeeafc5). It passes on ffeeafc5 and four later builds, the last 8e678386. That one does not draw the long stall, so it proves nothing. |
 | 4608121 | 391c5ba4 | `serial` took a view of oneself for a new read of a store's key, and so saw no cause for a right `conflict`. Mended, with the same digest. The first guess, a store's page, changed nothing. |
 | 4601258 | About 9efadb2c | **Open.** `serial`'s search was too long, and proves nothing. It passes on 391c5ba4 and two builds before, with other schedules. |
 | 4442195 | 391c5ba4 | `line`: the event stayed behind its client's reader, which had started again and then asked a question. Questions are now witnessed, and it passes with the same digest. |
@@ -249,5 +249,5 @@ With followers, two of 3,000 seeds from 45000000 failed, and none of 1,200 on 32
 |---|---|---|
 | 51000672 | `messages` | **The product's, and open as bug 847.** An acknowledged emit for one avatar is dropped if its creator's outbox is full at the avatar's shard. The creator's log says so, but the region's stream gets no `missed`. Making the letter wait could deadlock two full outboxes. |
 | 51000835 | `service` | A callee's read of its caller spent its 4 ms on a question. The checker forgot undone runs after a trade, though a first trade is undone with them. Mended, with the same digest. |
-| 51002032 | `service` | **Open.** Both tries of a call ran out of their 96 ms before they were made, 600 ms after the event came. The clock moved within that turn, so the checker looks for no earlier wait of the second try. That it had one was not shown. |
-| 51300448 | `isolation` | **Open.** A client's read with a bound of 304 ms got `stale` after 384 ms. It was answered together with a fetch that waited for a trade's verdict, so it seems to have waited for that too. `service` knows that wait, and `isolation` does not. Why the verdict was slow was not traced. |
+| 51002032 | `service` | **The checker's, and not mended.** Both tries of a call ran out of their 96 ms before they were made. A replay with prints and the same digest shows that they spent 96 and 99 ms on knocks at a busy target, so both timeouts are right. The checker looks for the second try's wait only after the first's reported end, which the last run gave. It also fails on 8e678386. |
+| 51300448 | `isolation` | **The checker's, and not mended.** A read of items with a bound of 304 ms got `stale` after 384 ms. Two trades of a busy, healthy object had holds there, and were aborted 270 ms after their votes, which fits a vote's life of 250 ms and one trip. The manual lets such a read wait for verdicts. `service` knows that, and `isolation` does not. It passes on 8e678386 by its schedule. |
