@@ -251,3 +251,14 @@ With followers, two of 3,000 seeds from 45000000 failed, and none of 1,200 on 32
 | 51000835 | `service` | A callee's read of its caller spent its 4 ms on a question. The checker forgot undone runs after a trade, though a first trade is undone with them. Mended, with the same digest. |
 | 51002032 | `service` | **The checker's, and not mended.** Both tries of a call ran out of their 96 ms before they were made. A replay with prints and the same digest shows that they spent 96 and 99 ms on knocks at a busy target, so both timeouts are right. The checker looks for the second try's wait only after the first's reported end, which the last run gave. It also fails on 8e678386. |
 | 51300448 | `isolation` | **The checker's, and not mended.** A read of items with a bound of 304 ms got `stale` after 384 ms. Two trades of a busy, healthy object had holds there, and were aborted 270 ms after their votes, which fits a vote's life of 250 ms and one trip. The manual lets such a read wait for verdicts. `service` knows that, and `isolation` does not. It passes on 8e678386 by its schedule. |
+
+## On 8e678386
+
+Four of the 11,000 seeds from 52010000 failed. None shows a loss or a wrong answer, and each passes every other checker. Their checkers are not mended.
+
+| Seed | Checker | Cause |
+|---|---|---|
+| 52010823 | `isolation` | A script's write timed out behind its own send to that target. The send waited because the target's state was newer than its script, and both went in after the next deploy. The manual has both waits, and `Events::time_allowed` has neither. |
+| 52015152 | `isolation` | As in 51300448, a read of items got `stale` behind a trade that was aborted 260 ms after its vote. Its bound was 255 ms. `kept_votes` excuses only counts. |
+| 52017779 | `isolation` | A script's write took 667 ms behind its own call to that target, which had timed out and waited there for `_upgrade`. It went in when that wait ended. The manual has this wait, but `earlier_letters` leaves out calls. The write then passed that call, which began 2.4 s later. Only sends are promised an order. |
+| 52020751 | A panic in `upkeep`'s set-up | As in 4601281, a new world in zones was not ready in 10 s, this time in `Cluster::ready`. It also fails on ffeeafc5. With `await_service_in_zones` there, it is ready at 10.3 s and the whole seed passes. |
