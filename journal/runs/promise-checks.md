@@ -523,3 +523,39 @@ The fault harness held too, though its `carries-on` judged nothing.
 | 6842495b, 20905 | `rivals-near`, with a blackout, a rolling restart, a split and a kill | Held |
 
 The study's inputs for a late link, a slow disk and a backup in a rolling restart passed on 6842495b.
+
+## Every part, on 8e678386
+
+An independent run of all fourteen parts, once each, made 2,131,507 requests through 399 faults. Nothing was lost, doubled or wrong, and nothing panicked. Every check objected to its doctored record.
+**The verdict is FAIL,** by the delays below, which broke 3 of the 114 checks.
+
+Three parts ran at a time, each on five or six cores where the check wants seven. The first three shared theirs with other runs. The nodes' folders were in memory.
+
+| Part | Seed | Result |
+|---|---|---|
+| `fair-near`, `fair-cuts` | 31001, 31002 | Held |
+| `zones` | 31003 | **13 of 14,100 bystanders were slow** |
+| `rivals-near`, `-cuts`, `-far`, `-lone`, `-long` | 31004, 31005, 31007, 31011, 31014 | Held |
+| `grid` | 31006 | **6 of 47,339 were slow** |
+| `near` | 31008 | **8 of 9,745 were slow** |
+| `cuts` | 31009 | **5 of 10,392 were slow** |
+| `far` | 31010 | **8 of 11,921 were slow, and five pushes tried again,** which broke `bystanders-get-no-error` and `healed-cluster-serves` |
+| `scenes`, `long` | 31012, 31013 | Held |
+| One round of the harness | 31015 | Held over 241,614 more requests. Its `carries-on` judged nothing. |
+
+The record does not show who has the gate, so these causes are those that fit its times.
+
+- **37 of the 40 slow bystanders fit [bug 380](../bugs/380-question-delays-its-client.md).** Each was an event at a relay, behind an earlier call there that needed a failed node. They took 220 to 394 ms, and 525 to 744 ms in `far`.
+- **The rest of `far` fits [the contested `compare`](#still-failing).** A plain write took 675 ms. Five pushes took 669 to 941 ms with one retry each, three of them after healing. Each overlapped at least two `compare`s of its cell.
+  Two of the pushes were resent and got the same outcome, so the checks count seven. The README has no row for this wait.
+
+### The inputs of earlier bugs
+
+| Inputs | Commits | Result |
+|---|---|---|
+| Wrong answers | 8679b98f, 8e678386 | 21 were right, and 8 show deliberate changes, all as on ffeeafc5 |
+| Saved data | Both | 22 were right. `restore-lists-event-as-timer` cannot finish, as on ffeeafc5, since it retries a listed event, which is refused by design. |
+| The other groups | 8679b98f, and the 27 for security and callers on 8e678386 too | 64 were right. Three show the waits of bugs 86 and 94, which are now the rule, as on ffeeafc5. |
+
+Some set-ups were fitted to deliberate changes, and no verdict was touched. They now run `found` and build an offer with `Offer::new`. `two-old-disks-lose-changes` starts all four nodes after its power cut, and then kills one.
+The 14 patches and the input that needs 76422ca were not run.
