@@ -56,3 +56,15 @@ b339762e, with [a beat of up to 5 ms](beat-by-the-waits.md), had ratios of media
 | `market` | 23,686 / 23,458 / 22,772 | 44 / 45 / 48 | 1.11 / 1.16 / 1.11 | 2 |
 | `arena` | 22,080 / 20,370 / 20,286 | 45 / 47 / 45 | 0.96 / 1.12 / 1.09 | 1.8 |
 | `key-check` | 167,009 / 157,695 / 155,798 | 16 / 17 / 17 | 1.23 / 1.28 / 1.14 | 2 |
+
+Do the new capabilities cost the mix anything? 8e678386 took turns with ffeeafc5, which has none of them, in two comparisons of 5 and 4 core-hours.
+
+| Pair | `world`, new over old | `forge` at 20,000 a second and 40 ms: errors; p99, ms | Its CPU over `hot-stall`'s |
+|---|---|---|---|
+| 1 | 1.12 | None; 204 | 1.55 |
+| 2 and 3, while the host withheld 130 to 330 s of CPU from each run | 0.79, with 29% errors; 1.02 | 29%; 5.6% | |
+| 4 | 0.94 | None; **266** | 1.55 |
+| 5 | 1.07 | None; 185 | 1.51 |
+| 6 | 0.96 | None; 242 | 1.56 |
+
+So the mix is level, within this host's drift of 7%. What [the request's path](counting-a-request.md) saved does not show either. These runs gave 54,000 to 58,000 for each core, against the 61,000 to 67,000 of the comparison above.
