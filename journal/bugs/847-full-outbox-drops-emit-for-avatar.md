@@ -1,6 +1,6 @@
 # Bug 847: a full outbox drops an emit for one avatar
 
-**Open.** `an_emit_for_an_avatar_that_meets_a_full_outbox_is_heard_or_missed`, in `stories/messages.rs`, is marked as expected to fail.
+**Fixed.** The tests are the last two about full outboxes in `stories/messages.rs`.
 
 ## How it showed
 
@@ -8,15 +8,17 @@ In seed 51000672, whose outboxes are tiny, a stream lacked an acknowledged emit 
 
 ## Cause
 
-The avatar's shard passes such an emit on to the region as another letter of its creator's. It refuses if that creator has no room left there for letters, as with 20,000 undelivered to the region's shard.
+The avatar's shard passes such an emit on to the region as another letter of its creator's. It refused if that creator had no room left there for letters, as with 20,000 undelivered to the region's shard.
 Kept emits take one letter, and are not affected.
 
-## Why it is open
+## The cure
 
-None of these was built.
-
-| Cure | Its price |
+| Option | Judgement |
 |---|---|
 | Pass it on in any case | A failed region would take unbounded memory in other shards. |
-| Defer the first letter | Two full outboxes could wait for each other. |
 | Give the stream a `missed` | That lists the whole region again, so one overloaded creator could keep a game server busy. |
+| Defer the first letter while the outbox is full | Two full outboxes wait for each other, as the second test shows. |
+| **Defer it only while the way on also holds a letter for a roster** | Chosen |
+
+A letter for a roster leads to no further letter, so it always ends, and then one more emit may go. The wait is the one that [every letter has](../deferred-letters.md), with its order.
+The sender's outbox fills in turn, and `world.emit` then raises `overloaded`. Room is judged when a letter arrives, so an outbox can pass its bound by one queue of them.

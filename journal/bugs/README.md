@@ -281,5 +281,5 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [802](802-a-write-passes-a-send-at-a-closed-object.md) | A script's write passed its earlier send at an object that was starting or being restored | Fixed |
 | [801](801-store-scan-blames-a-builtin.md) | A scan of a store fails with a builtin's limit | Fixed |
 | [810](810-restore-shuffles-overdue-timers.md) | A restore fired overdue timers in the order of their setting | Fixed |
-| [847](847-full-outbox-drops-emit-for-avatar.md) | A full outbox drops an emit for one avatar, and its stream is not told | Open |
+| [847](847-full-outbox-drops-emit-for-avatar.md) | A full outbox drops an emit for one avatar, and its stream is not told | Fixed |
 | [830](830-an-avatar-named-like-a-region.md) | A region's stream and listing mistake an avatar of the same name | Open |

@@ -2,7 +2,6 @@
 
 use lanternfall_client::Call;
 use lanternfall_client::session::{Event, RegionUpdate};
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::messages::feed_id;
 use lanternfall_model::presence::{Placing, Regions};
@@ -21,7 +20,7 @@ const FAN: &str = "
     return {
         cry = function(_, event) world.emit('news', event.args) end,
         keep = function(_, event) world.emit('news', event.args, { keep = true }) end,
-        whisper = function() world.emit('psst', nil, { to = 'ada' }) end,
+        whisper = function(self, event) world.emit('psst', event.args, { to = self.state.to or 'ada' }) end,
         _init = function(self) if self.state.heard then world.listen('stage:crier', 'news', '_hear') end end,
         _hear = function(self, event) self.state.heard ..= event.args.data end,
         _missed = function(self) self.state.heard ..= '?' end,
@@ -212,7 +211,7 @@ fn a_send_with_a_reply_is_refused_rather_than_passed_in_a_full_line() {
 }
 
 #[test]
-fn an_emit_for_an_avatar_that_meets_a_full_outbox_is_heard_or_missed() {
+fn an_emit_for_an_avatar_that_meets_a_full_outbox_waits_with_its_sender() {
     let mut cluster = stage(Capacities { queued_messages: 4, ..Capacities::default() });
     let taken = ["ada", "stage:crier"].map(|id| cluster.owner_of(id));
     let mut regions = (0..).map(|number| format!("pier{number}"));
@@ -221,23 +220,59 @@ fn an_emit_for_an_avatar_that_meets_a_full_outbox_is_heard_or_missed() {
     cluster.call("ada", Op::Place(Box::new(Placing::to(&region)))).unwrap();
     cluster.follow_region(0, 1, &region);
     cluster.run_for(SECOND);
-    let (shard, before) = (cluster.map().shard_of(&region).id, cluster.followed(0).len());
+    let shard = cluster.map().shard_of(&region).id;
     cluster.intercept(move |packet| {
         let is_for_region = |it: &PeerMessage| matches!(it, PeerMessage::Letters(letters) if letters.to == shard);
         if packet.is_between_nodes() && packet.messages().iter().any(is_for_region) { Fate::Hold } else { Fate::Pass }
     });
-    for _ in 0..6 {
-        cluster.event("stage:crier", "whisper", json!(null)).unwrap();
+    for number in 0..6 {
+        cluster.event("stage:crier", "whisper", json!(number)).unwrap();
         cluster.run_for(20 * MS);
+    }
+    let queued = taken.map(|node| cluster.host(node.unwrap()).status().unwrap().gauges.queued_messages);
+    assert_eq!(queued, [4, 2]);
+    cluster.stop_intercepting();
+    cluster.release_held();
+    cluster.run_for(5 * SECOND);
+    assert_eq!(emits_heard(&mut cluster), [0, 1, 2, 3, 4, 5]);
+}
+
+fn emits_heard(cluster: &mut Cluster) -> Vec<serde_json::Value> {
+    let data = |event: &Event| match event {
+        Event::Region { update: Ok(RegionUpdate::Emit(emit)), .. } => Some(emit.data.to_json()),
+        _ => None,
+    };
+    cluster.followed(0).iter().filter_map(|(_, event)| data(event)).collect()
+}
+
+#[test]
+fn two_outboxes_that_are_full_of_emits_for_each_others_avatars_both_drain() {
+    let mut cluster = stage(Capacities { queued_messages: 4, ..Capacities::default() });
+    let name_beside = |cluster: &Cluster, id: &str, is_near: bool| {
+        let shard = |id: &str| cluster.map().shard_of(id).id;
+        (0..).map(|number| format!("{id}{number}")).find(|name| (shard(name) == shard(id)) == is_near).unwrap()
+    };
+    let far = name_beside(&cluster, "ada", false);
+    // Each avatar stays in a region of the other's shard, so its emits must go back the way that the other's come.
+    let stays = [("ada", name_beside(&cluster, &far, true)), (&far, name_beside(&cluster, "ada", true))];
+    for (stream, (avatar, region)) in (1..).zip(&stays) {
+        cluster.create(avatar, None, json!({}), &[]).unwrap();
+        cluster.call(avatar, Op::Place(Box::new(Placing::to(region)))).unwrap();
+        cluster.create(&format!("{region}:crier"), Some("fan"), json!({ "to": avatar }), &[]).unwrap();
+        cluster.follow_region(0, stream, region);
+    }
+    cluster.run_for(SECOND);
+    cluster.intercept(|packet| {
+        let has_letters = || packet.messages().iter().any(|it| matches!(it, PeerMessage::Letters(_)));
+        if packet.is_between_nodes() && has_letters() { Fate::Hold } else { Fate::Pass }
+    });
+    for (_, region) in &stays {
+        let mut whisper = || cluster.event(&format!("{region}:crier"), "whisper", json!(1));
+        (0..4).for_each(|_| drop(whisper().unwrap()));
+        assert_eq!(whisper().unwrap_err().code, Code::Overloaded);
     }
     cluster.stop_intercepting();
     cluster.release_held();
     cluster.run_for(5 * SECOND);
-    let count = |is_wanted: fn(&RegionUpdate) -> bool| {
-        let events = cluster.followed(0)[before..].iter();
-        events.filter(|(_, event)| matches!(event, Event::Region { update: Ok(it), .. } if is_wanted(it))).count()
-    };
-    let heard = count(|it| matches!(it, RegionUpdate::Emit(_)));
-    let gaps = count(|it| matches!(it, RegionUpdate::Missed { .. }));
-    known_bug(847, "it heard 4", || assert!(heard == 6 || gaps > 0, "it heard {heard}"));
+    assert_eq!(emits_heard(&mut cluster), [1; 8]);
 }

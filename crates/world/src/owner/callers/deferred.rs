@@ -5,7 +5,7 @@
 //! that it wants again, so those may come late, twice or never. A new owner knows of none, and gets the whole channel again.
 
 use crate::Letter;
-use lanternfall_model::{Map, Name};
+use lanternfall_model::{Map, Name, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What a letter waits for.
@@ -14,6 +14,8 @@ pub enum Lack {
     Memory,
     /// Room in the queue at this position, which is that of its object's creator.
     Room(Option<usize>),
+    /// Room in this shard's own outbox, to be passed on to that shard.
+    Outbox(ShardId),
 }
 
 /// Letters that will find room at the same time, and so take it oldest first.

@@ -6,7 +6,8 @@
 //! Only an avatar's own shard knows where it is. That passes each emit on to the region's shard, whose streams show it to
 //! game servers. So a server hears it as soon as the avatar has been placed, even before a frame lists that avatar.
 
-use crate::context::Context;
+use crate::Letter;
+use crate::context::{Context, Link};
 use crate::ledger::Effect;
 use crate::owner::Owner;
 use crate::owner::books::outputs::Outgoing;
@@ -15,7 +16,7 @@ use lanternfall_model::messages::{FeedEntry, FeedPage, Purpose, creator_of_feed,
 use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::stores::{Store, entry_bytes};
 use lanternfall_model::streams::Emit;
-use lanternfall_model::{Code, Error, Map, Name, OPERATOR, Packed, Value, format_name, limits, region_of};
+use lanternfall_model::{Code, Error, Map, Name, OPERATOR, Packed, ShardId, Value, format_name, limits, region_of};
 
 const ENTRIES: Name = Name::new_static("_entries");
 /// A store and its one key, which has the number of the last entry that was dropped.
@@ -98,6 +99,19 @@ impl Owner {
         self.books.end_turns();
     }
 
+    /// For an emit that must stay in its sender's outbox: the shard to which this one has no room to pass it on.
+    ///
+    /// It waits only while the way there holds a letter for a roster, so two full outboxes never wait for each other.
+    #[inline]
+    pub(super) fn full_way_on(&self, letter: &Letter, link: &Link) -> Option<ShardId> {
+        let (None, Op::Event { name, args, .. }) = (letter.waiter, &letter.op) else { return None };
+        let Some((_, Purpose::ToAvatar)) = Purpose::split(name) else { return None };
+        let (creator, roster) = (&letter.sender.creator, roster_id(&self.books.stay_of(&letter.to)?.region));
+        let room = self.check_outbox(creator, &roster, link).and(self.check_reserve(creator, args.bytes().len()));
+        let shard = link.routes.shard_of(&roster);
+        (room.is_err() && self.letters.outbox.has_letters_for_rosters(creator, shard)).then_some(shard)
+    }
+
     /// An avatar that is logged out has no one to show it to.
     fn pass_to_region(&mut self, avatar: &Name, creator: &Name, args: &Packed, cx: &mut Context) -> Result<(), Error> {
         let Some(roster) = self.books.stay_of(avatar).map(|stay| roster_id(&stay.region)) else { return Ok(()) };
@@ -107,8 +121,6 @@ impl Owner {
         if count.emits > most && creator != OPERATOR {
             return Err(Code::Limit.because(format!("a creator may send an avatar {most} emits a second")));
         }
-        self.check_outbox(creator, &roster, &cx.link)?;
-        self.check_reserve(creator, args.bytes().len())?;
         // A shard knows its sessions of letters by its kinds.
         self.kind(creator, &None, cx);
         self.post_send((avatar.clone(), creator.clone()), roster, Purpose::ToRegion.mark(&name), args.clone(), cx);
