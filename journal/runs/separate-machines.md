@@ -87,3 +87,8 @@ A stopping node now spreads its shards, and a throttle lets go sooner. Does the 
 
 **No.** It cost 2 core-hours. At 224,000 a second, 15,664 requests got `overloaded`, or 0.06%. At 280,000, 3,278 did, or 0.01%. No answer was wrong, and the longest wait was 831 ms.
 Most bursts now end within a second or two, but there are more of them. A handover delays its shard by about 0.3 s on such a machine, and a queue refuses work once it is 0.1 s old, which is the likely cause.
+
+## Questions before the test bed, for ffb4cc93
+
+Past 400 machines the grid has a third dimension. One host can found such a world, but has no cores left to load it, and the simulator only guesses at what a packet costs.
+On 405 one-core machines, the fewest of that shape: does the world found, does each machine serve the test bed's 10,500 events a second, and if not, what fails first?
