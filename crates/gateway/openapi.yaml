@@ -1083,6 +1083,12 @@ components:
         object: { type: string }
         is_error: { type: boolean }
         text: { type: string }
+    Build:
+      type: object
+      required: [version, commit]
+      properties:
+        version: { type: string }
+        commit: { type: string }
     Node:
       type: object
       description: Counts are totals since the node started.
@@ -1098,6 +1104,7 @@ components:
         machine: { type: string }
         zone: { type: string }
         cell: { type: integer }
+        build: { $ref: "#/components/schemas/Build" }
         ready: { type: boolean }
         why_unready: { type: [string, "null"] }
         owned: { type: integer, description: Shards. }

@@ -13,8 +13,12 @@ mod terminal;
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
 
+/// `build.rs` finds it.
+const COMMIT: &str = env!("LANTERNFALL_COMMIT");
+const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("LANTERNFALL_COMMIT"), ")");
+
 #[derive(Parser)]
-#[command(name = "lanternfall", version, about)]
+#[command(name = "lanternfall", version = VERSION, about)]
 struct Cli {
     #[command(subcommand)]
     command: Command,

@@ -3,7 +3,7 @@
 use crate::caller::Caller;
 use crate::failure::Answer;
 use crate::gather::{NODES_ASKED_DIRECTLY, Question};
-use crate::{Gateway, Shared, lost, machines, metrics};
+use crate::{Build, Gateway, Shared, lost, machines, metrics};
 use axum::Json;
 use axum::extract::{Path, State};
 use lanternfall_model::protocol::{Admin, Op};
@@ -23,6 +23,7 @@ const RETURN_PATIENCE: Duration = Duration::from_secs(10);
 #[derive(Serialize, Deserialize)]
 pub struct NodeLoad {
     id: NodeId,
+    build: Build,
     ready: bool,
     why_unready: Option<String>,
     /// How many shards it owns.
@@ -57,6 +58,7 @@ impl NodeLoad {
         let counters = &status.counters;
         NodeLoad {
             id: status.node,
+            build: gateway.config.build.clone(),
             ready: status.ready,
             why_unready: status.why_unready.clone(),
             owned: status.owned.len(),

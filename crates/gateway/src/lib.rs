@@ -4,6 +4,7 @@
 //! owners whose request each one is, so the core alone decides who may do what to an object.
 
 mod avatars;
+mod builds;
 mod bulk;
 mod caller;
 mod cluster;
@@ -36,6 +37,7 @@ mod uploads;
 mod views;
 mod watch;
 
+pub use builds::Build;
 pub use gather::Inquiry;
 pub use log_ring::LogRing;
 pub use lost::Awaited;
@@ -64,6 +66,7 @@ pub trait LocalNode: Send + Sync + 'static {
 
 pub struct Config {
     pub node: NodeId,
+    pub build: Build,
     /// Its machine's binary address, an operator token and the cluster's authority.
     pub cluster: ClusterFile,
     pub tokens: Arc<Tokens>,

@@ -2,7 +2,7 @@
 
 use super::Common;
 use crate::terminal::{say, say_json, say_table};
-use lanternfall_gateway::{Awaited, MachineLoad};
+use lanternfall_gateway::{Awaited, Build, MachineLoad};
 use lanternfall_model::Code;
 use lanternfall_world::{BareNames, ScriptUse};
 use serde::Deserialize;
@@ -30,6 +30,7 @@ pub struct Args {
 struct Node {
     id: u32,
     up: bool,
+    build: Option<Build>,
     ready: bool,
     why_unready: Option<String>,
     restoring: bool,
@@ -115,8 +116,19 @@ fn show_nodes(mut nodes: Vec<Node>, machines: &[MachineLoad], mut risks: Vec<Str
     mention_the_rest(risks.len(), rows);
     say("");
     nodes.sort_by_key(|node| (node.up, node.ready, node.id));
-    let heading =
-        ["NODE", "STATE", "ADDRESS", "SHARDS", "OBJECTS", "REQUESTS", "HANDLERS", "TAKEOVERS", "CPU", "MEMORY"];
+    let heading = [
+        "NODE",
+        "STATE",
+        "ADDRESS",
+        "SHARDS",
+        "OBJECTS",
+        "REQUESTS",
+        "HANDLERS",
+        "TAKEOVERS",
+        "CPU",
+        "MEMORY",
+        "VERSION",
+    ];
     let row = |node: &Node| {
         let state = if !node.up {
             "down"
@@ -145,6 +157,7 @@ fn show_nodes(mut nodes: Vec<Node>, machines: &[MachineLoad], mut risks: Vec<Str
             takeovers,
             cpu,
             memory,
+            node.build.as_ref().map_or("-".into(), Build::to_string),
         ]
     };
     say_table(heading, nodes.iter().take(rows).map(row));

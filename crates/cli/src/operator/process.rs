@@ -2,6 +2,7 @@
 
 use super::settings::{Distance, Security};
 use anyhow::{Context, Result};
+use lanternfall_gateway::Build;
 use lanternfall_server::{credentials::Credentials, switch};
 use std::io::{self, IsTerminal};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -71,6 +72,7 @@ impl Process {
 
     pub fn switch(&self, host: &str, port: u16, security: &Security, distance: &Distance) -> Result<switch::Config> {
         Ok(switch::Config {
+            build: Build::of(crate::COMMIT),
             address: format!("{host}:{port}"),
             credentials: Credentials::read(&security.credentials)?,
             tls: !security.plaintext,

@@ -18,6 +18,7 @@ mod turns;
 use crate::credentials::{Credentials, Tls};
 use crate::door::Door;
 use anyhow::{Context, Result, ensure};
+use lanternfall_gateway::Build;
 use lanternfall_model::Micros;
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use socket2::Socket;
@@ -30,6 +31,7 @@ const STOPPING_TIME_MAX: Duration = Duration::from_secs(5);
 const STOPPING_POLL: Duration = Duration::from_millis(20);
 
 pub struct Config {
+    pub build: Build,
     /// `host:port`, as the map has it.
     pub address: String,
     pub listen: SocketAddr,
@@ -88,7 +90,8 @@ pub fn run(config: Config) -> Result<()> {
     let mut signals = signal_hook::iterator::Signals::new([SIGINT, SIGTERM, SIGXFSZ])?;
     let mut turns = Turns::new(&config, config.bind()?, Housing::OwnProcess)?;
     crate::spawn_essential("switch", move || turns.run().expect("the switch's poller failed"))?;
-    tracing::info!(cluster = config.credentials.cluster_id(), address = config.address, listen = %config.listen, "started");
+    let cluster = config.credentials.cluster_id();
+    tracing::info!(build = %config.build, cluster, address = config.address, listen = %config.listen, "started");
     crate::announce_ready();
 
     signals.forever().find(|signal| *signal != SIGXFSZ);

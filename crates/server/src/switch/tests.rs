@@ -35,7 +35,7 @@ impl Machine {
         let network = crate::listen(([127, 0, 0, 1], 0).into()).unwrap();
         let (listen, credentials) = (network.local_addr().unwrap(), Credentials::read(keys.path()).unwrap());
         let (address, (via, round_trip)) = (format!("{host}:{}", listen.port()), Default::default());
-        let config = Config { address, listen, credentials, tls, via, round_trip };
+        let config = Config { build: Build::of("test"), address, listen, credentials, tls, via, round_trip };
         let listeners = Listeners { network: network.into(), door: config.door().listen().unwrap() };
         let turns = Turns::new(&config, listeners, Housing::InNode).unwrap();
         Machine { config, turns, skipped: 0, node: None, read: Vec::new(), unwritten: Vec::new() }
