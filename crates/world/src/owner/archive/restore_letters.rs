@@ -1,20 +1,18 @@
 //! Puts a backup's letters on their way again, and joins each write and call to the handlers at its two ends.
 
+use crate::backup::frame::UNLINKED;
 use crate::context::Context;
 use crate::ledger::{KeyClaim, Origin};
 use crate::owner::Owner;
-use crate::owner::callers::access::event_for;
 use crate::owner::callers::keys::Claim;
-use crate::owner::schedule::queue::{Caller, new_job};
-use crate::owner::triggers::replies::NO_HANDLER;
+use crate::request::access::event_for;
+use crate::request::{Caller, new_job};
+use crate::tickets::NO_HANDLER;
 use crate::{Letter, Sender};
 use lanternfall_model::backup::{Body, require};
 use lanternfall_model::protocol::{Key, Op, Outcome, Relay, Reply};
 use lanternfall_model::{Error, Map, Name, Set, backup};
 use lanternfall_script::Ticket;
-
-/// Marks the number of a dormant handler's letter as the one in the backup, until the letter is posted again.
-pub const UNLINKED: u64 = 1 << 63;
 
 fn sender_and_op(letter: &backup::Letter) -> (Sender, Op) {
     let op = match letter.body.clone() {

@@ -3,7 +3,7 @@
 use crate::context::Context;
 use crate::ledger::Origin;
 use crate::owner::Owner;
-use crate::owner::schedule::queue::Job;
+use crate::request::Job;
 use lanternfall_model::{Code, Error};
 
 pub fn too_late() -> Error {

@@ -7,11 +7,12 @@
 use crate::context::Context;
 use crate::ledger::Effect;
 use crate::owner::Owner;
-use crate::owner::schedule::queue::{Caller, Job};
+use crate::request::{Caller, Job};
 use lanternfall_model::presence::{Placing, Regions, Stay, Warrant};
 use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::{Code, Error, Name, is_of_avatar, region_of};
-use std::{num::NonZeroU64, sync::Arc};
+use std::num::NonZeroU64;
+use std::sync::Arc;
 
 fn needs_stay(avatar: &str) -> Error {
     Code::Invalid.because(format!("a token with regions must give the `stay` of {avatar}, which placing it returns"))

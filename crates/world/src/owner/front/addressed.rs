@@ -11,7 +11,7 @@ use crate::context::{Context, Link};
 use crate::ledger::Effect;
 use crate::owner::Owner;
 use crate::owner::books::outputs::Outgoing;
-use crate::owner::schedule::queue::{Caller, Job, JobFields};
+use crate::request::{Caller, Job, JobFields};
 use lanternfall_model::messages::{FeedEntry, FeedPage, Purpose, creator_of_feed, region_of_roster, roster_id};
 use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::stores::{Store, entry_bytes};

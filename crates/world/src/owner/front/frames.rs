@@ -2,7 +2,7 @@
 
 use crate::context::Context;
 use crate::owner::Owner;
-use crate::owner::schedule::queue::{Caller, Job};
+use crate::request::{Caller, Job};
 use lanternfall_model::messages::roster_id;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::space::Frame;

@@ -10,7 +10,8 @@ use crate::owner::Owner;
 use crate::owner::callers::refusing::too_late;
 use crate::owner::schedule::lanes::LaneId;
 use crate::owner::schedule::lines::Line;
-use crate::owner::schedule::queue::{Caller, Job, Queue, Work};
+use crate::owner::schedule::queue::{Queue, Work};
+use crate::request::{Caller, Job};
 use lanternfall_model::{MS, Set};
 
 const TOO_MUCH_PARKED: &str = "too much is waiting for this creator's objects to start";

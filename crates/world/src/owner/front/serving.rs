@@ -1,9 +1,10 @@
 //! Gives the queues their turns at the core, a piece of work at a time, and charges each piece to its creator.
 
 use crate::context::Context;
+use crate::load::account::{MESSAGE_BYTES, PREPAID_BYTES};
 use crate::owner::Owner;
-use crate::owner::schedule::account::{MESSAGE_BYTES, PREPAID_BYTES};
-use crate::owner::schedule::queue::{Caller, Job, Next, QUANTUM, Work};
+use crate::owner::schedule::queue::{Next, QUANTUM, Work};
+use crate::request::{Caller, Job};
 use lanternfall_model::Micros;
 use lanternfall_script::Engine;
 

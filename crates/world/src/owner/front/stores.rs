@@ -1,8 +1,8 @@
 //! Clients' reads of an object's stores.
 
+use crate::owner::Owner;
 use crate::owner::running::keyed::SEARCH_COST;
-use crate::owner::schedule::queue::Caller;
-use crate::owner::{Owner, no_such_object};
+use crate::request::{Caller, no_such_object};
 use lanternfall_model::protocol::{Outcome, Reply};
 use lanternfall_model::stores::{Found, Store, StoreQuery};
 use lanternfall_model::{Error, Name, Packed, is_private};

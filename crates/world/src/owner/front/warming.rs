@@ -6,7 +6,8 @@
 use crate::context::Context;
 use crate::ledger::Object;
 use crate::owner::Owner;
-use crate::owner::schedule::queue::{JobFields, Work};
+use crate::owner::schedule::queue::Work;
+use crate::request::JobFields;
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Name, prefetch};
 

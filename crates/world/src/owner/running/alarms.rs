@@ -4,12 +4,12 @@
 //! Only clients' requests are dropped at a deadline. A script's write or call is itself an effect of its handler, and still
 //! goes. Nothing runs past its deadline, since each piece of work looks first. The alarm only frees what still waits.
 
+use crate::alarms::Alarms;
 use crate::context::Context;
 use crate::owner::Owner;
 use crate::owner::callers::refusing::too_late;
 use crate::owner::running::handlers::Handler;
-use crate::owner::running::waits::RUN_AGAIN;
-use crate::owner::schedule::alarms::Alarms;
+use crate::tickets::RUN_AGAIN;
 
 /// How often a handler is looked at that has outlived its deadline, in a long turn or for a resend under its key.
 const OVERDUE_CHECK_MS: u64 = 50;

@@ -2,13 +2,14 @@
 
 use crate::context::Context;
 use crate::ledger::{Awaited, Progress, Receipt, Wait};
+use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::{Frame, Handler, Preempted};
 use crate::owner::running::recall::Opening;
 use crate::owner::running::turn::{Actions, Waiting};
 use crate::owner::running::undoing::Reason;
-use crate::owner::running::waits::{RUN_AGAIN, START_AGAIN};
-use crate::owner::{Owner, no_such_object};
+use crate::request::no_such_object;
+use crate::tickets::{RUN_AGAIN, START_AGAIN};
 use lanternfall_script::{self as script, Answer, Engine, Ticket};
 
 impl Owner {

@@ -4,9 +4,9 @@
 //! still make calls.
 
 use crate::owner::Owner;
-use crate::owner::front::requests::no_such_object;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::{Actions, NOTHING};
+use crate::request::no_such_object;
 use lanternfall_model::Packed;
 use lanternfall_script::{Answer, Call};
 

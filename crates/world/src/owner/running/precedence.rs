@@ -6,11 +6,11 @@
 use crate::context::Context;
 use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
-use crate::owner::running::gate::Mark;
 use crate::owner::running::handlers::Handler;
-use crate::owner::running::waits::RUN_AGAIN;
 use crate::owner::schedule::lanes::{Bar, Drafts, Followers, LaneId, Source};
 use crate::owner::triggers::timers::is_timer;
+use crate::request::marks::Mark;
+use crate::tickets::RUN_AGAIN;
 use lanternfall_model::{Code, Error, MS};
 use std::collections::hash_map::Entry;
 

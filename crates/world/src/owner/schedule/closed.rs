@@ -7,7 +7,8 @@
 //! deleted object, or of one that is about to be made.
 
 use crate::owner::Owner;
-use crate::owner::schedule::queue::{Caller, Job, JobFields, Work};
+use crate::owner::schedule::queue::Work;
+use crate::request::{Caller, Job, JobFields};
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Map, Micros, Name, Set};
 
@@ -31,10 +32,6 @@ impl JobFields {
             Caller::Script { sender, .. } => (0, Some(sender.object.clone())),
             Caller::Client(..) => (self.origin.session, None),
         }
-    }
-
-    pub fn is_event(&self) -> bool {
-        matches!(self.op, Op::Event { .. })
     }
 
     /// A script's write is not, since it follows its object's sends.

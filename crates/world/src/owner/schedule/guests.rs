@@ -3,7 +3,7 @@
 //! They wait apart from the host's own work, in a line for each guest, so a flood fills only its sender's line.
 //! A guest is in turn at only a few hosts at once, so a flood to thousands of them does not lengthen their round.
 
-use crate::owner::schedule::queue::{Caller, Job};
+use crate::request::Job;
 use lanternfall_model::{Map, Name};
 use std::collections::VecDeque;
 
@@ -14,22 +14,6 @@ pub struct Guests {
     lines: Map<Name, VecDeque<Job>>,
     /// Those who have a line and are not busy at other hosts, in the order of their turns.
     turns: VecDeque<Name>,
-}
-
-impl Caller {
-    /// From the shard's budget.
-    pub fn is_exempt(&self) -> bool {
-        matches!(self, Caller::Script { sender, .. } if sender.is_exempt)
-    }
-
-    /// The creator who asks. Operators and game servers are no one's guests.
-    #[inline]
-    pub fn creator(&self) -> Option<&Name> {
-        match self {
-            Caller::Client(holder, _) => holder.as_creator(),
-            Caller::Script { sender, .. } => Some(&sender.creator),
-        }
-    }
 }
 
 impl Guests {

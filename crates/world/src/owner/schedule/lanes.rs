@@ -14,16 +14,17 @@
 //! votes as they asked for them. `running::precedence` undoes one that would end early. A request that cannot be a draft,
 //! or that would only be outdated, does not start at all. It is parked until the lane has no *bar*.
 
+use crate::alarms::Alarms;
+use crate::load::pace::Pace;
 use crate::owner::Owner;
-use crate::owner::schedule::alarms::Alarms;
-use crate::owner::schedule::pace::Pace;
-use crate::owner::schedule::queue::{Caller, Job, JobFields, Work};
+use crate::owner::schedule::queue::Work;
+use crate::request::{Caller, Job, JobFields};
 use lanternfall_model::deliveries::{Kind, Stage};
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{MS, Map, Micros, Name, Seeded};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 
 /// A secret hash of the object and the sender, so that no one can aim at another's lane.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -1,9 +1,11 @@
 //! Work that has left its queue to wait for something. It is *parked* in a line, which goes back to the queue's head as a whole.
 
 use crate::owner::schedule::lanes::LaneId;
-use crate::owner::schedule::queue::{Caller, JobFields, Work};
+use crate::owner::schedule::queue::Work;
 use crate::pool::Charge;
+use crate::request::{Caller, JobFields};
 use lanternfall_model::{Map, Name, wire};
+use std::hash::Hash;
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Line {

@@ -6,13 +6,11 @@
 use crate::context::Context;
 use crate::ledger::Timer;
 use crate::owner::Owner;
+use crate::tickets::NO_HANDLER;
 use lanternfall_model::messages::Purpose;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::{Code, Error, Name, Packed, limits};
-use lanternfall_script::{Call, Ticket};
-
-/// The waiter of such a call, and of a restored one whose handler has ended. No handler has this id.
-pub const NO_HANDLER: (u64, Ticket) = (0, 0);
+use lanternfall_script::Call;
 
 fn args_of(outcome: Result<Packed, Error>, context: Packed) -> Packed {
     let outcome = match outcome {

@@ -8,6 +8,7 @@ use crate::context::Context;
 use crate::ledger::{Awaited, Footprint, Progress, Role};
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
+use crate::request::marks::Mark;
 use lanternfall_model::backup::Callers;
 use lanternfall_model::{Items, Name, limits};
 use std::sync::Arc;
@@ -16,34 +17,8 @@ use xxhash_rust::xxh3::xxh3_64;
 /// A token's lowest bits are a hash of its handler's object.
 const OBJECT_BITS: u64 = (1 << 16) - 1;
 
-/// What a letter says by the last of its causes, whose token no real one has.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Mark {
-    /// Only earlier releases sent the first three. This one means nothing now, and the next two must run nothing.
-    OneTurn,
-    Question,
-    Tracer,
-    /// The call is declared, so its handler must be a leaf.
-    Leaf,
-}
-
 /// Among a call's causes, says that a start waits for it. No real one has this token either.
 const FOR_START: (u64, u32) = (limits::COUNT_END, u32::MAX);
-
-impl Mark {
-    #[inline]
-    pub fn of(callers: &Option<Arc<Callers>>) -> Option<Mark> {
-        Mark::of_cause(*callers.as_ref()?.claims.last()?)
-    }
-
-    fn of_cause(cause: (u64, u32)) -> Option<Mark> {
-        [Mark::OneTurn, Mark::Question, Mark::Tracer, Mark::Leaf].into_iter().find(|mark| mark.as_cause() == cause)
-    }
-
-    fn as_cause(self) -> (u64, u32) {
-        (limits::COUNT_END, self as u32)
-    }
-}
 
 pub fn new_token(object: &Name, cx: &mut Context) -> u64 {
     (cx.link.random.u64(..limits::COUNT_END) & !OBJECT_BITS) | (xxh3_64(object.as_bytes()) & OBJECT_BITS)

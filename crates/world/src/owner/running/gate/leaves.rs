@@ -5,13 +5,13 @@
 //! starts again. Any other caller cannot start again once its turn stands, so it first asks. The answer is no for a leaf
 //! that may wait for its own object's letters, since a circle could refuse that call.
 
-use super::callers::Mark;
 use super::questions::{Query, send_question};
 use crate::context::Context;
 use crate::ledger::Role;
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::Actions;
+use crate::request::marks::Mark;
 use crate::{Topic, Word};
 use lanternfall_model::protocol::{Op, Reply};
 use lanternfall_model::{Code, Error, Map, Name, Set};

@@ -9,8 +9,8 @@
 
 use super::index::Index;
 use super::want::{Keeps, Need};
-use crate::owner::schedule::pace::Pace;
-use crate::owner::schedule::queue::Job;
+use crate::load::pace::Pace;
+use crate::request::Job;
 use lanternfall_model::Micros;
 use std::collections::{BTreeMap, BTreeSet};
 

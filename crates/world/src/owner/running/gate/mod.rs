@@ -36,16 +36,15 @@ mod waiting;
 mod want;
 mod writes;
 
-pub use callers::Mark;
 pub use ruling::{Ruling, Stop};
 pub use uses::is_awaited;
 pub use waiting::Seat;
 pub use want::Want;
 
+use crate::alarms::Alarms;
 use crate::ledger::{Claim, Role, Start};
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
-use crate::owner::schedule::alarms::Alarms;
 use holders::Holders;
 use lanternfall_model::{Name, Seeded};
 use leaves::Leaves;

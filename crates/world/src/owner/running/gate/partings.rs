@@ -13,7 +13,7 @@ use crate::ledger::{Awaited, Footprint};
 use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::Handler;
-use crate::owner::schedule::queue::Caller;
+use crate::request::Caller;
 use crate::{Parting, TracedLetter};
 use lanternfall_model::backup::Callers;
 use lanternfall_model::protocol::Reply;

@@ -1,6 +1,6 @@
 //! Judges each turn that has paused or ended: it stands, or it is undone and waits.
 
-use super::callers::{Mark, may_include, new_token};
+use super::callers::{may_include, new_token};
 use super::questions::Query;
 use super::uses::{self, Ahead, is_awaited};
 use super::want::{Asker, CallId, Keeps, Need, Want};
@@ -9,11 +9,12 @@ use crate::Topic;
 use crate::context::Context;
 use crate::ledger::{Awaited, Claim, Footprint, Part, Role, Wait};
 use crate::owner::Owner;
-use crate::owner::front::requests::no_such_object;
 use crate::owner::running::actions::lets_others_in;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::{Actions, TurnHost};
 use crate::owner::running::undoing::Reason;
+use crate::request::marks::Mark;
+use crate::request::no_such_object;
 use lanternfall_model::{Code, Error, Name, Packed};
 use lanternfall_script::{self as script, Call, Engine, Looks, Ticket, TurnEnd};
 use std::sync::Arc;

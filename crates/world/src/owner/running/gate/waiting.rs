@@ -6,12 +6,13 @@ use super::questions::Asking;
 use super::want::{Asker, Blocker, CallId, Keeps, Need, Want};
 use super::{Key, LOOK_COST, key};
 use crate::context::Context;
+use crate::load::pace::Pace;
 use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::Handler;
-use crate::owner::running::waits::{RUN_AGAIN, timeout_of};
+use crate::owner::running::waits::timeout_of;
 use crate::owner::schedule::lanes::Bar;
-use crate::owner::schedule::pace::Pace;
+use crate::tickets::RUN_AGAIN;
 use lanternfall_model::{Code, Error, MS, Micros, Name};
 use lanternfall_script::{Call, Ticket};
 

@@ -3,28 +3,17 @@
 //! A delete is a write of everything. It waits for half of its time at most, and then gets `conflict`. A handler that runs
 //! away must not keep its object for ever, so a delete passes a holder that has turned one down a minute before.
 
-use super::callers::Mark;
 use super::line::{Client, Shelf, Who};
 use super::want::{Asker, Need};
 use crate::context::Context;
 use crate::ledger::{Footprint, Mode, Part};
 use crate::owner::Owner;
-use crate::owner::schedule::queue::{Caller, Job, JobFields};
+use crate::request::{Caller, Job};
 use lanternfall_model::backup::Callers;
 use lanternfall_model::protocol::{Op, Write};
 use lanternfall_model::{Error, Name};
 
 const SPARED_MS: u64 = 60_000;
-
-impl JobFields {
-    pub fn is_declared_call(&self) -> bool {
-        matches!(&self.caller, Caller::Script { sender, .. } if Mark::of(&sender.callers) == Some(Mark::Leaf))
-    }
-
-    pub fn callers(&self) -> Option<&Callers> {
-        if let Caller::Script { sender, .. } = &self.caller { sender.callers.as_deref() } else { None }
-    }
-}
 
 impl Asker<'_> {
     pub fn of_write(job: &Job) -> Asker<'_> {

@@ -9,10 +9,10 @@
 //! | One creator's large requests | They hold their share of memory |
 
 use super::{Caller, Job, LONG_QUEUE, Queue, Queues};
+use crate::load::pressure::PATIENCE;
+use crate::load::throttle::Backlog;
 use crate::owner::Owner;
-use crate::owner::callers::deferred::Lack;
-use crate::owner::schedule::pressure::PATIENCE;
-use crate::owner::schedule::throttle::Backlog;
+use crate::sessions::deferred::Lack;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Code, Error, Micros, Name};

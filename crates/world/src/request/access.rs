@@ -1,7 +1,6 @@
 //! Who may ask for what, and whether the request is well formed. Scripts' arguments were checked by the engine.
 
-use crate::owner::running::handlers::Handler;
-use crate::owner::schedule::queue::Caller;
+use crate::request::Caller;
 use lanternfall_model::backup::split_avatar_mark;
 use lanternfall_model::items::is_goods;
 use lanternfall_model::messages::{check_stored_id, creator_of_feed};
@@ -15,7 +14,7 @@ use lanternfall_model::{
 pub use lanternfall_model::is_bare;
 
 /// Stands for a game server, and is no creator's name.
-static OUTSIDER: Name = Name::new_static("$game");
+pub static OUTSIDER: Name = Name::new_static("$game");
 
 fn allow(is_allowed: bool, rule: &str) -> Result<(), Error> {
     if is_allowed { Ok(()) } else { Err(Code::Denied.because(rule)) }
@@ -250,12 +249,6 @@ pub fn asker_of(caller: &Caller) -> Option<&Name> {
         Caller::Client(Principal { role: Role::Game | Role::Login, .. }, _) => Some(&OUTSIDER),
         _ => caller.creator(),
     }
-}
-
-/// The same for a handler. A client's role is not saved, so after a takeover it counts as a game server.
-pub fn asker_of_handler(handler: &Handler) -> Option<&Name> {
-    let is_outsiders = handler.start.origin.is_some() && !handler.client_controls_object;
-    handler.start.event.from.as_ref().map(|from| &from.1).or(is_outsiders.then_some(&OUTSIDER))
 }
 
 /// The checks that need the object's creator.

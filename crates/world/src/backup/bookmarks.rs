@@ -1,11 +1,8 @@
 //! Stores in a backup. They come after a capture's other pages, in parts that a restore may send in any order.
 
-use crate::context::Context;
 use crate::ledger::Ledger;
-use crate::owner::Owner;
 use crate::table::PARTS;
 use lanternfall_model::backup::{Page, StorePart};
-use lanternfall_model::protocol::{Outcome, Reply};
 use lanternfall_model::stores::entry_bytes;
 use lanternfall_model::{Code, Error, Name};
 
@@ -33,7 +30,7 @@ impl Bookmarks {
         let number = (at - FIRST_STORE_PAGE) as usize;
         let from = number.checked_sub(1).map_or(Some(Bookmark::default()), |at| self.0.get(at).cloned());
         let from = from.ok_or_else(|| Code::Invalid.because("the capture has no such page"))?;
-        let mut page = crate::owner::archive::export::blank_page(ledger);
+        let mut page = crate::backup::export::blank_page(ledger);
         let Some(next) = fill(&mut page, ledger, &from) else { return Ok((page, None)) };
         self.0.extend((number == self.0.len()).then_some(next));
         Ok((page, Some(at + 1)))
@@ -63,14 +60,4 @@ fn fill(page: &mut Page, ledger: &Ledger, from: &Bookmark) -> Option<Bookmark> {
         }
     }
     None
-}
-
-impl Owner {
-    pub(super) fn restore_store(&mut self, id: &Name, part: &StorePart, cx: &Context) -> Outcome {
-        self.books.dormant_kind(id)?;
-        for (key, value) in part.entries.iter().cloned() {
-            self.set_key(id, part.store.clone(), key, value, cx);
-        }
-        Ok(Reply::Version(0))
-    }
 }

@@ -1,24 +1,21 @@
 //! What an owner remembers of each sender's requests, and when it may forget them.
 
-use crate::context::Context;
+pub mod accounts;
+pub mod deferred;
+pub mod unheard;
+
+use crate::ClientId;
 use crate::ledger::{Effect, Ledger, Origin};
-use crate::owner::Owner;
-use crate::owner::callers::accounts::{Account, Accounts};
-use crate::owner::callers::deferred::Deferred;
-use crate::owner::callers::unheard::{ObjectHash, Taken, Unheard};
-use crate::{ClientId, PeerMessage};
+use crate::sessions::accounts::{Account, Accounts};
+use crate::sessions::deferred::Deferred;
+use crate::sessions::unheard::{ObjectHash, Taken, Unheard};
 use lanternfall_model::limits::Capacities;
-use lanternfall_model::protocol::{AlsoHeard, Outcome, Relay};
+use lanternfall_model::protocol::{AlsoHeard, Outcome};
 use lanternfall_model::{Code, Error, Map, Name, NodeId, Seeded, ShardId, Slot};
 use std::collections::VecDeque;
 
-/// Sessions expire in whole minutes, so one housekeeping forgets only this many steps' worth of their outcomes.
-const STEPS_OF_EXPIRY: usize = 20;
 /// The expiry of a session of letters.
 pub const NEVER: u64 = u64::MAX;
-
-/// Outcomes that take less than this part of a session's room are freed only in order, which costs no record.
-const SHARE_KEPT: usize = 64;
 
 #[derive(Clone, Copy, Default)]
 pub enum Address {
@@ -44,7 +41,7 @@ pub struct Session {
     pub address: Address,
     pub heard: u64,
     /// The ledger has it only for letters. A client's late copy names its reign, so no later owner takes that.
-    also_heard: Option<Box<AlsoHeard>>,
+    pub also_heard: Option<Box<AlsoHeard>>,
     pub expires_ms: u64,
     /// What the log has of those two, if it knows the session.
     pub logged: Option<(u64, u64)>,
@@ -63,7 +60,7 @@ pub struct Session {
     /// These are free to leave. The buffer is used again, since nearly every step has a few.
     pub answers: VecDeque<(u64, Outcome)>,
     /// For a creator's client.
-    account: Option<Box<Account>>,
+    pub account: Option<Box<Account>>,
     /// For letters: the slots that may still send some, and whether any have come since the last housekeeping.
     pub sender: Option<(Slot, Slot)>,
     pub is_active: bool,
@@ -249,98 +246,4 @@ pub fn is_overloaded(outcome: &Outcome) -> bool {
 
 pub fn was_shed() -> Error {
     Code::Overloaded.because("the shard was too busy")
-}
-
-impl Owner {
-    /// Lets the backups, too, drop the outcomes that a session has heard.
-    pub(in crate::owner) fn free_heard(&mut self, id: u64, cx: &Context) {
-        let session = self.callers.sessions.by_id.get_mut(&id).expect("the batch opened it");
-        session.unheard.shrink();
-        session.answers.shrink_to_fit();
-        let is_worth_logging = session.logged.is_some_and(|(heard, _)| heard <= session.has_logged_outcomes_up_to);
-        if let Some(update) = is_worth_logging.then(|| session.update(id)).flatten() {
-            self.record(update, cx);
-        }
-    }
-
-    /// Frees the outcomes that were heard behind an open request, once they take a share of the session's room.
-    #[inline]
-    pub(in crate::owner) fn hear_also(&mut self, id: u64, heard: Option<Box<AlsoHeard>>, cx: &Context) {
-        let Some(mut heard) = heard else { return };
-        let (session, most) =
-            (self.callers.sessions.by_id.get_mut(&id).expect("the batch opened it"), &self.books.capacities);
-        let is_worth_it = session.unheard.len() > most.unheard_requests / SHARE_KEPT
-            || session.unheard.outcome_bytes() > most.unheard_bytes / SHARE_KEPT;
-        let is_news = session.also_heard.as_ref().is_none_or(|known| heard.says_more_than(known));
-        if !is_worth_it || !is_news || !session.unheard.forget(|seq| heard.covers(seq)) {
-            return;
-        }
-        session.also_heard = Some(heard.clone());
-        session.settle(&mut self.callers.sessions.accounts);
-        // There is room now for what was dropped.
-        session.full_at = session.full_at.map(|_| 0);
-        if session.expires_ms != NEVER {
-            if session.logged.is_none() {
-                return;
-            }
-            heard.except = session.unheard.iter().map(|taken| taken.seq).collect();
-        }
-        session.update(id).into_iter().for_each(|update| self.record(update, cx));
-        self.record(Effect::AlsoHeard { session: id, heard }, cx);
-    }
-
-    /// At a takeover: the log says that this request is still running.
-    pub(in crate::owner) fn restore_origin(&mut self, origin: &Origin) {
-        if let Some(session) =
-            self.callers.sessions.by_id.get_mut(&origin.session).filter(|it| !it.has_heard(origin.seq))
-            && let Err(at) = session.unheard.position(origin.seq)
-        {
-            session.unheard.insert(at, Taken::new(origin.seq, None, false));
-        }
-        self.callers.keys.mark_running(origin, false, Relay::None);
-    }
-
-    /// A shard's last report of what it has heard may be lost with a frame, with either owner, or in a split.
-    pub(in crate::owner) fn remind_senders(&mut self, cx: &mut Context) {
-        for (id, session) in &mut self.callers.sessions.by_id {
-            let keeps_any = session.unheard.len() > 0 || session.deferred.is_some();
-            let is_quiet = !std::mem::take(&mut session.is_active) && keeps_any;
-            if let Some((slot, _)) = session.sender.filter(|_| is_quiet) {
-                let shard = cx.link.routes.map().shard_at(slot).id;
-                cx.link.send_to_shard(shard, PeerMessage::Remind { slot, to: self.books.shard, session: *id });
-                cx.link.probe(shard);
-            }
-        }
-    }
-
-    /// These slots will never send another letter in the session. Once none of its slots will, all has been heard.
-    pub fn handle_retired(&mut self, id: u64, slots: (Slot, Slot), cx: &mut Context) {
-        let Some(session) = self.callers.sessions.by_id.get_mut(&id) else { return };
-        let Some((_, last)) = session.sender.filter(|(first, _)| (slots.0..=slots.1).contains(first)) else { return };
-        if slots.1 >= last {
-            session.hear(u64::MAX);
-            return self.free_heard(id, cx);
-        }
-        let slot = slots.1 + 1;
-        session.sender = Some((slot, last));
-        let shard = cx.link.routes.map().shard_at(slot).id;
-        cx.link.send_to_shard(shard, PeerMessage::Remind { slot, to: self.books.shard, session: id });
-    }
-
-    pub(in crate::owner) fn expire_sessions(&mut self, cx: &mut Context) {
-        let (clock_ms, most, mut rows) = (self.books.now_ms, STEPS_OF_EXPIRY * self.books.capacities.due_per_step, 0);
-        let is_next = |_: &u64, session: &mut Session| {
-            let is_next = rows < most && session.expires_ms < clock_ms;
-            rows += usize::from(is_next) * (1 + session.unheard.len());
-            is_next
-        };
-        let expired: Vec<_> = self.callers.sessions.by_id.extract_if(is_next).collect();
-        cx.rows_walked += rows as u64;
-        for (id, mut session) in expired {
-            session.account.iter_mut().for_each(|account| self.callers.sessions.accounts.settle(account, 0));
-            if session.logged.is_some() {
-                self.record(Effect::ForgetSession(id), cx);
-            }
-        }
-    }
 }

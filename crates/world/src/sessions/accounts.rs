@@ -1,6 +1,6 @@
 //! The memory that each creator's clients pin in a shard, over all their sessions, by not hearing their answers.
 
-use crate::owner::schedule::queue::Caller;
+use crate::request::Caller;
 use lanternfall_model::{Code, Error, Map, Name};
 
 /// Past this, requests are refused. Refusals must be kept too, so at twice as much the connection is closed.

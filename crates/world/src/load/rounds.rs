@@ -7,7 +7,7 @@
 //! turn, and otherwise *heavy*. The two rounds alternate, and the heavy one stops when it has had as much time as the
 //! light one took. A full heavy round refuses only heavy creators, and a full light one refuses all.
 
-use crate::owner::schedule::pressure::Pressure;
+use crate::load::pressure::Pressure;
 use lanternfall_model::Micros;
 use std::collections::VecDeque;
 

@@ -1,15 +1,16 @@
 //! Turns a captured ledger into a backup's pages.
 
 use crate::Letter;
+use crate::backup::DORMANT_UNTIL_MS;
+use crate::backup::frame::HandlerFrame;
 use crate::directory::MAP_ID;
 use crate::ledger::{
     Hold, INIT_TIMER, KeyClaim, Ledger, Object, SavedHandler, SavedKey, Timer, TimerSet, Verdict, Watch,
     is_start_timer, outcome_bytes,
 };
-use crate::owner::archive::restore::{DORMANT_UNTIL_MS, HandlerFrame};
-use crate::owner::code::versions::versions_in;
-use crate::owner::front::requests::no_such_object;
+use crate::request::no_such_object;
 use crate::table::{Key, PARTS, Table};
+use crate::versions::versions_in;
 use lanternfall_model::backup::{Answer, Body, LetterId, PAGE_BYTES, Page, Row};
 use lanternfall_model::messages::creator_of_feed;
 use lanternfall_model::protocol::{Op, Outcome, Reply};

@@ -12,11 +12,8 @@
 //! for as long as the delay is too high or too low.
 
 use crate::ClientId;
-use crate::context::Context;
 use crate::intake::{Intake, LATE, WINDOW};
-use crate::owner::Owner;
-use crate::owner::schedule::pressure::{GRACE, PATIENCE};
-use lanternfall_model::protocol::ToClient;
+use crate::load::pressure::{GRACE, PATIENCE};
 use lanternfall_model::{Allowance, Code, Error, MS, Map, Micros, Name, SECOND};
 
 /// This much more delay cuts the limit by a factor of e.
@@ -51,7 +48,7 @@ pub struct Backlog {
 
 impl Backlog {
     /// It is kept short enough that the queues stop refusing.
-    fn as_delay(self) -> Micros {
+    pub fn as_delay(self) -> Micros {
         2 * self.wait
     }
 }
@@ -112,7 +109,7 @@ impl Default for Throttle {
 }
 
 impl Throttle {
-    fn is_limiting(&self) -> bool {
+    pub fn is_limiting(&self) -> bool {
         self.limit.is_some()
     }
 
@@ -150,7 +147,7 @@ impl Throttle {
     }
 
     #[inline]
-    fn is_due(&self, now: Micros, intake: &Intake) -> bool {
+    pub fn is_due(&self, now: Micros, intake: &Intake) -> bool {
         now >= self.window_began + if intake.judged_at() > self.window_began { WINDOW / 2 } else { 2 * WINDOW }
     }
 
@@ -178,7 +175,7 @@ impl Throttle {
     }
 
     /// Ends a window, and has `tell` give each client that was heard in it its rate, if there is a limit.
-    fn adjust(&mut self, now: Micros, backlog: Backlog, intake: &mut Intake, mut tell: impl FnMut(ClientId, f64)) {
+    pub fn adjust(&mut self, now: Micros, backlog: Backlog, intake: &mut Intake, mut tell: impl FnMut(ClientId, f64)) {
         let span = now - std::mem::replace(&mut self.window_began, now);
         let Some(since) = self.since else { return self.since = Some(now) };
         let delay = intake.lateness().max(backlog.as_delay());
@@ -261,39 +258,6 @@ impl Limit {
             }
             left -= want;
         }
-    }
-}
-
-impl Owner {
-    pub(in crate::owner) fn adjust_throttle(&mut self, cx: &mut Context) {
-        let (shard, reign, now, was_limiting) =
-            (self.books.shard, self.books.reign, cx.link.now, self.schedule.throttle.is_limiting());
-        if !self.schedule.throttle.is_due(now, &cx.intake) {
-            return;
-        }
-        let backlog = self.schedule.queues.backlog();
-        self.schedule.throttle.adjust(now, backlog, &mut cx.intake, |client, per_second| {
-            cx.link.send_to_client(client, &ToClient::Busy { shard, reign, per_second: per_second as f32 })
-        });
-        if self.schedule.throttle.is_limiting() != was_limiting {
-            let lateness = cx.intake.lateness();
-            cx.link.incidents.note(now, "throttle", || match was_limiting {
-                true => format!("shard {shard} no longer holds its clients back"),
-                false if lateness > backlog.as_delay() => {
-                    format!(
-                        "shard {shard} holds its clients back, because most nodes' frames come {} ms late",
-                        lateness / MS
-                    )
-                }
-                false => {
-                    format!("shard {shard} holds its clients back, because its work waits {} ms", backlog.wait / MS)
-                }
-            });
-        }
-    }
-
-    pub fn is_throttled(&self) -> bool {
-        self.schedule.throttle.is_limiting()
     }
 }
 

@@ -1,0 +1,106 @@
+//! A request as an owner holds it, and the rules that need nothing but the request and its object.
+//!
+//! `access` says who may ask for what, `marks` what a letter says of itself, and `write` what a write sets.
+
+pub mod access;
+pub mod marks;
+pub mod write;
+
+use crate::Sender;
+use crate::ledger::Origin;
+use crate::pool::Charge;
+use crate::request::marks::Mark;
+use crate::table::Hint;
+use lanternfall_model::backup::Callers;
+use lanternfall_model::protocol::Op;
+use lanternfall_model::{Code, Error, Micros, Name, Principal};
+
+/// What few requests have. `Extra` explains each.
+pub struct Terms {
+    pub timeout_ms: Option<u32>,
+    pub stay: Option<u64>,
+}
+
+pub enum Caller {
+    Client(Principal, Option<Box<Terms>>),
+    Script { sender: Box<Sender>, is_send: bool },
+}
+
+/// A request stays where its admission has put it, and only its address passes through queues and lines.
+pub type Job = Box<JobFields>;
+
+pub struct JobFields {
+    pub origin: Origin,
+    pub object: Name,
+    pub op: Op,
+    pub caller: Caller,
+    /// A client's own requests to an object start in order. A gateway's come from callers who know nothing of each other.
+    pub is_ordered: bool,
+    /// When its caller gives up, on the shard's clock.
+    pub due_ms: Option<u64>,
+    /// Its part of the room for large requests.
+    pub bulk: Option<Box<Charge>>,
+    /// When it first left its queue, to wait for verdicts or for news of its script. `Micros::MAX` until then.
+    pub waited_since: Micros,
+    /// Where admission has found its object.
+    pub row: Hint,
+}
+
+#[inline(always)]
+pub fn new_job(origin: Origin, object: Name, op: Op, caller: Caller) -> Job {
+    // With the block at hand first, the fields are not built on the stack and then copied.
+    let (block, waited_since, row) = (Box::new_uninit(), Micros::MAX, Hint::default());
+    Box::write(
+        block,
+        JobFields { origin, object, op, caller, is_ordered: false, due_ms: None, bulk: None, waited_since, row },
+    )
+}
+
+impl JobFields {
+    #[inline]
+    pub fn is_send(&self) -> bool {
+        matches!(self.caller, Caller::Script { is_send: true, .. })
+    }
+
+    /// A send with a reply comes as a call that no handler has made.
+    #[inline]
+    pub fn wants_reply(&self) -> bool {
+        matches!(&self.caller, Caller::Script { sender, is_send: false } if sender.depth == 0)
+    }
+
+    pub fn sender(&self) -> Option<&Name> {
+        if let Caller::Script { sender, .. } = &self.caller { Some(&sender.object) } else { None }
+    }
+
+    pub fn is_event(&self) -> bool {
+        matches!(self.op, Op::Event { .. })
+    }
+
+    pub fn is_declared_call(&self) -> bool {
+        matches!(&self.caller, Caller::Script { sender, .. } if Mark::of(&sender.callers) == Some(Mark::Leaf))
+    }
+
+    pub fn callers(&self) -> Option<&Callers> {
+        if let Caller::Script { sender, .. } = &self.caller { sender.callers.as_deref() } else { None }
+    }
+}
+
+impl Caller {
+    /// From the shard's budget.
+    pub fn is_exempt(&self) -> bool {
+        matches!(self, Caller::Script { sender, .. } if sender.is_exempt)
+    }
+
+    /// The creator who asks. Operators and game servers are no one's guests.
+    #[inline]
+    pub fn creator(&self) -> Option<&Name> {
+        match self {
+            Caller::Client(holder, _) => holder.as_creator(),
+            Caller::Script { sender, .. } => Some(&sender.creator),
+        }
+    }
+}
+
+pub fn no_such_object(id: &str) -> Error {
+    Code::NotFound.because(format!("there is no object {id}"))
+}

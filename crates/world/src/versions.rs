@@ -1,0 +1,96 @@
+//! How a script's object stores its versions, and which state a version can take over.
+
+use lanternfall_model::source::DELETED_SOURCE;
+use lanternfall_model::{Code, Error, Name, Packed, Value, format_name, limits, wire};
+use lanternfall_script::Script;
+use std::cmp::Ordering;
+
+pub const CURRENT: &str = "_current";
+
+/// Marks a deleted script's object, so that a listing need not decode it.
+pub const DELETED: &str = "_deleted";
+
+pub const INIT: Name = Name::new_static("_init");
+
+pub const UPGRADE: Name = Name::new_static("_upgrade");
+
+/// In the order in which they were last current. The first two are the fields of 76422ca.
+pub const FIELDS: [&str; limits::SCRIPT_VERSIONS] =
+    [CURRENT, "_previous", "_older1", "_older2", "_older3", "_older4", "_older5", "_older6"];
+
+const NUMBERS: &str = "_numbers";
+
+pub struct Version {
+    /// A later deploy has a higher one. A rollback changes none.
+    pub number: u64,
+    pub script: Script,
+}
+
+impl Version {
+    pub fn hash(&self) -> Name {
+        hash_of(&self.script)
+    }
+}
+
+pub fn hash_of(script: &Script) -> Name {
+    format_name!("{:032x}", script.hash)
+}
+
+pub fn text(bytes: &[u8]) -> Packed {
+    Packed::build(|writer| writer.text(bytes))
+}
+
+/// The current one first, and then the previous one.
+pub fn versions_in(state: &Packed) -> Vec<Version> {
+    let numbers: Vec<u64> = match Value::read(state.field(NUMBERS.as_bytes())) {
+        Value::Text(bytes) => wire::decode(bytes).expect("the owner encoded this"),
+        _ => vec![2, 1],
+    };
+    let version = |(field, number): (&&str, u64)| Some(Version { number, script: stored(state, field)? });
+    FIELDS.iter().zip(numbers).map_while(version).collect()
+}
+
+pub fn state_of(versions: &[Version]) -> Packed {
+    let numbers = (NUMBERS, text(&wire::encode(&Vec::from_iter(versions.iter().map(|version| version.number)))));
+    let scripts = FIELDS.into_iter().zip(versions).map(|(field, it)| (field, text(&wire::encode(&it.script))));
+    let mark = is_deleted(&versions[0].script).then(|| (DELETED, Packed::number(1.0)));
+    Packed::map(scripts.chain([numbers]).chain(mark))
+}
+
+pub fn stored(state: &Packed, field: &str) -> Option<Script> {
+    match Value::read(state.field(field.as_bytes())) {
+        Value::Text(bytes) => wire::decode(bytes).ok(),
+        _ => None,
+    }
+}
+
+#[inline]
+pub fn is_deleted(script: &Script) -> bool {
+    script.source[..] == *DELETED_SOURCE.as_bytes()
+}
+
+pub fn is_live(state: &Packed) -> bool {
+    state.field(DELETED.as_bytes()).is_empty()
+}
+
+/// Checks that the script may be deployed in place of one of version `from`.
+pub fn check_upgradable(from: u32, script: &Script) -> Result<(), Error> {
+    let (to, name) = (script.state_version(), &script.name);
+    if from < to && !script.has_handler(&UPGRADE) {
+        let message = format!("{name} raises state_version from {from} to {to}, so it needs an `_upgrade` handler");
+        return Err(Code::Invalid.because(message));
+    }
+    Ok(())
+}
+
+/// Checks that the script can take an object whose state has this version, at once or after its `_upgrade`.
+pub fn check_fit(id: &Name, version: u32, script: &Script) -> Result<(), Error> {
+    let (name, own) = (&script.name, script.state_version());
+    let misfit = match version.cmp(&own) {
+        Ordering::Greater => format!("newer than script {name}"),
+        Ordering::Less if !script.has_handler(&UPGRADE) => format!("older than script {name}, which has no `_upgrade`"),
+        _ => return Ok(()),
+    };
+    let message = format!("the state of {id} is {misfit}: it has state_version {version}, and the script has {own}");
+    Err(Code::Conflict.because(message))
+}
