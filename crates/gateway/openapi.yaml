@@ -702,6 +702,54 @@ paths:
                       additionalProperties: { type: integer }
                   unreachable: { type: array, items: { type: integer } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/top:
+    get:
+      operationId: getTop
+      summary: The objects or creators that have lately cost most, in handlers, messages and logging. A creator gets only its own.
+      parameters:
+        - { name: by, in: query, schema: { enum: [object, creator], default: object } }
+        - { name: seconds, in: query, description: How far back to look., schema: { type: integer, minimum: 1, maximum: 60, default: 60 } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 20 } }
+        - $ref: "#/components/parameters/creator"
+      responses:
+        "200":
+          description: The costliest first, and the nodes that did not answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows, seconds, total_cpu_ms, unreachable]
+                properties:
+                  rows: { type: array, items: { $ref: "#/components/schemas/TopRow" } }
+                  seconds: { type: integer }
+                  total_cpu_ms: { type: number, description: "Of all rows, also those past the limit." }
+                  unreachable: { type: array, items: { type: integer } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/traces:
+    get:
+      operationId: getTraces
+      summary: The newest events whose handlers failed, or took 100 ms apart from sleeps. A creator gets only its own.
+      parameters:
+        - $ref: "#/components/parameters/creator"
+        - $ref: "#/components/parameters/script"
+        - $ref: "#/components/parameters/object"
+        - { name: handler, in: query, schema: { type: string } }
+        - { name: avatar, in: query, schema: { type: string } }
+        - { name: failed, in: query, description: "Only those that failed, or only those that did not.", schema: { type: boolean } }
+        - { name: until_ms, in: query, description: Only those that had ended by this Unix time., schema: { type: integer } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 100, default: 20 } }
+      responses:
+        "200":
+          description: The newest first, and the nodes that did not answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [traces, unreachable]
+                properties:
+                  traces: { type: array, items: { $ref: "#/components/schemas/Trace" } }
+                  unreachable: { type: array, items: { type: integer } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/tokens:
     get:
       operationId: listTokens
@@ -1089,6 +1137,57 @@ components:
       properties:
         version: { type: string }
         commit: { type: string }
+        handler: { type: string, description: Only a handler's failure has it. }
+        stack: { $ref: "#/components/schemas/Stack" }
+    Stack: { type: array, maxItems: 12, description: "Innermost first, as `door:12 in touch`.", items: { type: string } }
+    TopRow:
+      type: object
+      description: Totals over the seconds asked for, estimated from a sample. Among creators, a request to another's object counts for the sender, apart from its script.
+      required: [creator, object, cpu_ms, script_ms, turns, messages, logged_bytes]
+      properties:
+        creator: { type: string }
+        object: { type: [string, "null"] }
+        cpu_ms: { type: number, description: "On all servers. It is priced from counts, as on a busy cluster, and not timed." }
+        script_ms: { type: number, description: The part that ran Luau. }
+        turns: { type: integer, description: "Requests, timers, watches, and handlers' later turns." }
+        messages: { type: integer, description: "Sends, writes, calls, trades' messages, emits, and reads that ask another shard." }
+        logged_bytes: { type: integer }
+    Trace:
+      type: object
+      required: [node, unix_ms, creator, script, object, handler, avatar, sender, args, args_omitted, error, took_ms, script_ms, stack, waits, waits_omitted, inherited, skipped]
+      properties:
+        node: { type: integer }
+        unix_ms: { type: integer, description: When it ended. }
+        creator: { type: string }
+        script: { type: string }
+        object: { type: string }
+        handler: { type: string }
+        avatar: { type: [string, "null"] }
+        sender: { type: [string, "null"], description: The object that sent or called it. }
+        args: {}
+        args_omitted: { enum: [null, large, private], description: "They were over 2 KiB; or another creator sent them, and only operators see those." }
+        error: { oneOf: [{ type: "null" }, $ref: "#/components/schemas/Error"] }
+        took_ms: { type: number, description: From its arrival at the owner to its handler's end. Saving the last turn is not in it. }
+        script_ms: { type: number }
+        stack: { $ref: "#/components/schemas/Stack", description: "Of the failure, or else of a long wait. It may be empty." }
+        waits:
+          type: array
+          maxItems: 32
+          items:
+            type: object
+            required: [kind, target, handler, other_targets, start_ms, took_ms]
+            properties:
+              kind:
+                enum: [read, write, call, trade, lock, sleep, queue, rivals, order, upgrade, memory, retry]
+                description: "The last six wait for the first turn, other handlers of the object, the sender's earlier requests, new code, room in the shard, and the next try after an outage."
+              target: { type: [string, "null"], description: "An object, or a lock's name." }
+              handler: { type: [string, "null"], description: The one that was called. }
+              other_targets: { type: integer, description: How many more objects the same read or trade named. }
+              start_ms: { type: number }
+              took_ms: { type: number, description: Until the handler went on. }
+        waits_omitted: { type: integer, description: "Sleeps go first, and then the shortest." }
+        inherited: { type: boolean, description: "It began under an earlier owner, and the times count from the takeover." }
+        skipped: { type: integer, description: "A node traces 50 failures and 50 slow events of a script in a second. This many got no trace before this one." }
     Node:
       type: object
       description: Counts are totals since the node started.

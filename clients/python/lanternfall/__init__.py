@@ -1,6 +1,7 @@
 """A client for Lanternfall's HTTP API, with safe resends."""
 
 from .client import Client
+from .diagnosis import TimedWait, Top, TopRow, Trace, Traces
 from .values import (
     Delete,
     Delivery,
@@ -40,6 +41,11 @@ __all__ = [
     "Spawn",
     "Stay",
     "Synced",
+    "TimedWait",
+    "Top",
+    "TopRow",
+    "Trace",
+    "Traces",
     "Transfer",
     "View",
 ]

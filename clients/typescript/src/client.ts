@@ -1,5 +1,6 @@
 // One method for each route of the HTTP API.
 
+import type { Top, TopQuery, TraceQuery, Traces } from "./diagnosis.js";
 import { type Failure, LanternfallError, mayPass } from "./errors.js";
 import { byFetch, type Exchange } from "./exchange.js";
 import { withWholeItems } from "./inventories.js";
@@ -206,6 +207,16 @@ export class Client {
       yield* entries;
       after = entries[entries.length - 1].number;
     }
+  }
+
+  /** The objects or creators that have lately cost most. */
+  top(query: TopQuery = {}): Promise<Top> {
+    return this.read(route`/top`, { ...query });
+  }
+
+  /** The newest events that failed or were slow. */
+  traces(query: TraceQuery = {}): Promise<Traces> {
+    return this.read(route`/traces`, { ...query });
   }
 
   /** The ids of all the region's objects, in order. */

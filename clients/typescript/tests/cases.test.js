@@ -165,6 +165,22 @@ const CASES = {
     assert.deepEqual([entry.number, entry.name, entry.data], [1, "forged", sword]);
   },
 
+  async "a creator sees its own costs and failures"({ as, world }) {
+    const moss = await as(await world.makeToken("creator", "moss"));
+    await moss("create", ["m:shop"], { script: "shop" });
+    let [traces, rows] = [[], []];
+    // A node may be late, and `top` only samples.
+    while (traces.length === 0 || rows.length === 0) {
+      await assert.rejects(world.send("m:shop", "spill", { args: [7] }));
+      [{ traces }, { rows }] = [await moss("traces", [], { failed: true }), await moss("top", [], { by: "creator" })];
+    }
+    const [{ object, handler, args, stack, waits, error }] = traces;
+    assert.deepEqual([object, handler, args, stack], ["m:shop", "spill", [7], ["shop:14 in spill"]]);
+    assert.deepEqual([waits.at(-1).kind, error.had_effect, rows.map((row) => row.creator)], ["sleep", true, ["moss"]]);
+    await assert.rejects(moss("traces", [], { creator: "wren" }), { code: "denied" });
+    await assert.rejects(moss("top", [], { seconds: 61 }), { code: "limit" });
+  },
+
   // This one comes last, since it leaves the cluster short of a node.
   async "purchases and a watch come through the owner's death"({ ask, world, signal }) {
     await ask("create", ["z:shop"], { script: "shop", items: { apple: 20 } });

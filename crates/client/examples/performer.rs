@@ -75,6 +75,8 @@ impl Performer {
             }
             "transfer" => json!(client.transfer(id, text(1), parsed(&args[2]), Items::default()).await?),
             "transfers" => json!(client.transfers(id, parsed(&options["limit"])).await?),
+            "top" => json!(client.top(parsed(&options)).await?),
+            "traces" => json!(client.traces(parsed(&options)).await?),
             "withdraw" => json!(client.withdraw(id, text(1)).await?),
             "place" => json!(client.place(id, Placing { region: parsed(&args[1]), from: None }).await?),
             "stay" => json!(client.stay(id).await?),

@@ -3,11 +3,14 @@
 import { get, repeat } from "./api.js";
 import { card, clock, fill, h, note, objectLink, problem } from "./dom.js";
 
-/** @typedef {{ node: number, unix_ms: number, object: string, is_error: boolean, text: string }} LogLine */
+/** @typedef {{ handler?: string, stack?: string[] }} Place */
+/** @typedef {{ node: number, unix_ms: number, object: string, is_error: boolean, text: string } & Place} LogLine */
 
 /** @param {LogLine} line */
 function showLine(line) {
-  const text = h("span", { class: line.is_error ? "problem" : "" }, line.text);
+  const frames = (line.stack ?? []).map((frame) => `\n  at ${frame}`);
+  const place = line.handler !== undefined && h("span", { class: "note" }, ...frames, `\n  handling ${line.handler}`);
+  const text = h("span", { class: line.is_error ? "problem" : "" }, line.text, place);
   return h("li", {}, h("time", {}, clock(line.unix_ms)), objectLink(line.object), text);
 }
 

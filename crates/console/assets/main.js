@@ -8,6 +8,8 @@ import { receiveDrafts, unpackDrafts } from "./drafts.js";
 import { objectsPage } from "./objects.js";
 import { regionPage } from "./region.js";
 import { scriptsPage } from "./scripts.js";
+import { topPage } from "./top.js";
+import { tracesPage } from "./traces.js";
 import { worldPage } from "./world.js";
 
 /** @type {Map<string, (signal: AbortSignal, subject: string) => Element>} */
@@ -16,6 +18,8 @@ const PAGES = new Map([
   ["region", regionPage],
   ["objects", objectsPage],
   ["scripts", scriptsPage],
+  ["top", topPage],
+  ["traces", tracesPage],
   ["cluster", clusterPage],
 ]);
 const REFUSED = "That token was refused.";

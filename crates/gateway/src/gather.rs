@@ -1,14 +1,16 @@
-//! Asks every node about itself, for the cluster's overview, logs and usage.
+//! Asks every node about itself, for the cluster's overview, logs, costs and traces.
 //!
 //! Nothing is exchanged until someone asks, and the questions ride the grid, so none opens a connection. In a large
 //! cluster the nodes are split into about √N groups, and one member asks the rest of each and merges their answers, so
 //! that no node takes in more than about 2√N pages of a log.
 
 use crate::cluster::NodeLoad;
+use crate::cost_ring::Ranking;
 use crate::log_ring::{Cursor, Entry, Filter};
 use crate::{Gateway, reach};
 use futures_util::future::join_all;
-use lanternfall_model::{Code, Error, Name, NodeId, Role};
+use lanternfall_model::diagnosis::{TopQuery, Trace, TraceQuery};
+use lanternfall_model::{Code, Error, Name, NodeId, Principal, Role};
 use lanternfall_world::{Absence, ScriptUse};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -34,6 +36,11 @@ pub enum Question {
         filter: Filter,
         after: Option<Cursor>,
     },
+    Top(TopQuery),
+    Traces {
+        query: TraceQuery,
+        is_operator: bool,
+    },
 }
 
 /// Some nodes' answers, merged.
@@ -42,6 +49,8 @@ pub struct Gathered {
     pub loads: Vec<NodeLoad>,
     pub absences: Vec<Absence>,
     pub scripts: Vec<ScriptUse>,
+    pub ranking: Ranking,
+    pub traces: Vec<Trace>,
     pub lines: Vec<Entry>,
     /// Where each node's log ends.
     pub ends: Cursor,
@@ -57,6 +66,8 @@ impl Gathered {
             all.loads.extend(part.loads);
             all.absences.extend(part.absences);
             all.scripts.extend(part.scripts);
+            all.ranking.append(part.ranking);
+            all.traces.extend(part.traces);
             all.lines.extend(part.lines);
             all.ends.extend(part.ends);
             all.has_gap |= part.has_gap;
@@ -73,8 +84,14 @@ impl Gathered {
             }
             is_same
         });
-        if let Question::Logs { filter, after } = question {
-            filter.keep_page(&mut all.lines, after.is_some(), |entry| entry.seq);
+        match question {
+            Question::Logs { filter, after } => filter.keep_page(&mut all.lines, after.is_some(), |entry| entry.seq),
+            Question::Top(query) => all.ranking.merge_rows(query),
+            Question::Traces { query, .. } => {
+                all.traces.sort_by_key(|trace| std::cmp::Reverse(trace.unix_ms));
+                all.traces.truncate(query.limit as usize);
+            }
+            _ => {}
         }
         all
     }
@@ -86,8 +103,9 @@ struct Errand {
     nodes: Vec<NodeId>,
 }
 
-/// Another gateway's errand for this one, in JSON, as is the answer.
+/// A client's `Diagnosis` or another gateway's errand, in JSON, as is the answer.
 pub struct Inquiry {
+    pub holder: Principal,
     pub question: String,
     pub reply: Box<dyn FnOnce(Result<String, Error>) + Send>,
 }
@@ -103,9 +121,15 @@ impl Default for Gatherer {
 }
 
 pub async fn answer_inquiries(gateway: Arc<Gateway>, mut inquiries: mpsc::Receiver<Inquiry>) {
-    while let Some(Inquiry { question, reply }) = inquiries.recv().await {
+    while let Some(Inquiry { holder, question, reply }) = inquiries.recv().await {
         let gateway = gateway.clone();
         tokio::spawn(async move {
+            if let Ok(diagnosis) = serde_json::from_str(&question) {
+                return reply(gateway.diagnose(&holder, diagnosis).await);
+            }
+            if holder.role != Role::Operator {
+                return reply(Err(Code::Denied.because("only an operator can ask nodes about themselves")));
+            }
             reply(match serde_json::from_str(&question) {
                 Ok(Errand { question, nodes }) => Ok(to_json(&gateway.ask_each(&question, &nodes).await)),
                 Err(cause) => Err(Code::Invalid.because(format!("malformed question: {cause}"))),
@@ -114,7 +138,7 @@ pub async fn answer_inquiries(gateway: Arc<Gateway>, mut inquiries: mpsc::Receiv
     }
 }
 
-fn to_json(message: &impl Serialize) -> String {
+pub fn to_json(message: &impl Serialize) -> String {
     serde_json::to_string(message).expect("every key is a name or a number")
 }
 
@@ -168,6 +192,10 @@ impl Gateway {
             Question::Usage { creator } => {
                 own.scripts = self.status().await?.scripts;
                 own.scripts.retain(|script| creator.as_ref().is_none_or(|creator| *creator == script.creator));
+            }
+            Question::Top(query) => own.ranking = self.config.recordings.costs.rank(query, std::time::Instant::now()),
+            Question::Traces { query, is_operator } => {
+                own.traces = self.config.recordings.traces.select(query, *is_operator)
             }
             Question::Logs { filter, after } => {
                 let after = after.as_ref().map(|after| after.get(&node).copied().unwrap_or(0));

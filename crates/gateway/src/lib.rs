@@ -8,6 +8,8 @@ mod builds;
 mod bulk;
 mod caller;
 mod cluster;
+mod cost_ring;
+mod diagnosis;
 mod failed;
 mod failure;
 mod feed;
@@ -33,11 +35,13 @@ mod stores;
 mod streams;
 mod switch;
 mod tokens;
+mod trace_ring;
 mod uploads;
 mod views;
 mod watch;
 
 pub use builds::Build;
+pub use diagnosis::Recordings;
 pub use gather::Inquiry;
 pub use log_ring::LogRing;
 pub use lost::Awaited;
@@ -73,6 +77,7 @@ pub struct Config {
     pub local: Arc<dyn LocalNode>,
     /// The node pushes each `Output::Log` here.
     pub logs: Arc<LogRing>,
+    pub recordings: Arc<Recordings>,
     /// How many the limit on open files leaves room for.
     pub connections: usize,
     /// Makes the API HTTPS. It must not demand a client certificate.

@@ -48,7 +48,9 @@ struct Ring {
 }
 
 fn weight(line: &LogLine) -> usize {
-    size_of::<LogLine>() + line.text.len()
+    size_of::<LogLine>()
+        + line.text.len()
+        + line.stack.iter().map(|frame| size_of::<String>() + frame.len()).sum::<usize>()
 }
 
 impl Ring {
@@ -133,7 +135,14 @@ mod tests {
     use super::*;
 
     fn line(creator: &str, text: String) -> LogLine {
-        LogLine { unix_ms: 1, creator: creator.into(), script: "s".into(), object: "o".into(), is_error: false, text }
+        LogLine {
+            unix_ms: 1,
+            creator: creator.into(),
+            script: "s".into(),
+            object: "o".into(),
+            text,
+            ..LogLine::default()
+        }
     }
 
     #[test]

@@ -11,7 +11,7 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::extract::Query;
 use futures_util::{StreamExt, stream};
-use lanternfall_model::{Code, Error, Name, Role, limits};
+use lanternfall_model::{Code, Error, Name, Principal, Role, limits};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::time::Duration;
@@ -22,19 +22,25 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const STREAM_WEIGHT: usize = 1_000;
 
 /// The creator whose data the caller gets. Only an operator can have everyone's.
-fn creator_for(caller: &Caller, asked: Option<Name>) -> Result<Option<Name>, Error> {
-    caller.require(Role::Creator, "read scripts' logs or usage")?;
+pub fn creator_for(holder: &Principal, asked: Option<Name>) -> Result<Option<Name>, Error> {
     match asked {
-        Some(other) if !caller.holder.controls(&other) => {
-            Err(Code::Denied.because("a creator can see only their own scripts' logs and usage"))
+        _ if !matches!(holder.role, Role::Creator | Role::Operator) => {
+            Err(Code::Denied.because("only creators and operators can see logs, costs and traces"))
         }
-        None if caller.holder.role == Role::Creator => Ok(Some(caller.holder.name.clone())),
+        Some(other) if !holder.controls(&other) => {
+            Err(Code::Denied.because("a creator can see only their own logs, costs and traces"))
+        }
+        None if holder.role == Role::Creator => Ok(Some(holder.name.clone())),
         asked => Ok(asked),
     }
 }
 
 fn checked(caller: &Caller, filter: Filter) -> Result<Filter, Error> {
-    Ok(Filter { creator: creator_for(caller, filter.creator)?, limit: Some(page_size(filter.limit, LINES)?), ..filter })
+    Ok(Filter {
+        creator: creator_for(&caller.holder, filter.creator)?,
+        limit: Some(page_size(filter.limit, LINES)?),
+        ..filter
+    })
 }
 
 #[derive(Deserialize)]
@@ -110,6 +116,7 @@ fn show(entry: Entry) -> Bytes {
 }
 
 pub async fn usage(caller: Caller, Query(filter): Query<Filter>) -> Answer<Json<Value>> {
-    let gathered = caller.gateway.gather(&Question::Usage { creator: creator_for(&caller, filter.creator)? }).await?;
+    let gathered =
+        caller.gateway.gather(&Question::Usage { creator: creator_for(&caller.holder, filter.creator)? }).await?;
     Ok(Json(json!({ "scripts": gathered.scripts, "unreachable": gathered.unreachable })))
 }

@@ -63,6 +63,8 @@ fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/logs", get(logs::recent))
         .route("/v1/logs/watch", get(logs::follow))
         .route("/v1/usage", get(logs::usage))
+        .route("/v1/top", get(crate::diagnosis::top))
+        .route("/v1/traces", get(crate::diagnosis::traces))
         .route("/v1/tokens", get(register::list).post(register::make))
         .route("/v1/tokens/{id}", delete(register::revoke))
         .route("/v1/tokens/{id}/rotate", post(register::rotate))

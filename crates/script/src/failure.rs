@@ -55,21 +55,22 @@ impl Causes {
 }
 
 /// Where a handler failed.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Blame {
     pub line: Option<u32>,
+    pub frames: Vec<String>,
     /// Whether `push_error` or Luau made the error, and not the script.
     pub is_from_runtime: bool,
 }
 
 impl Blame {
     /// For the error on top of the stack that it has ended.
-    pub fn of(stack: Stack) -> Blame {
+    pub fn of(stack: Stack, frames: Vec<String>) -> Blame {
         let is_from_runtime = match stack.at(-1).table() {
             Some(table) => is_error(stack, table),
             None => !stack.is_in_builtin(&[c"error", c"assert"]),
         };
-        Blame { line: stack.line(), is_from_runtime }
+        Blame { line: stack.line(), frames, is_from_runtime }
     }
 }
 

@@ -87,8 +87,12 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
 }
 
 fn show(line: &Line, common: &Common) {
-    let LogLine { unix_ms, object, is_error, text, .. } = &line.logged;
+    let LogLine { unix_ms, object, is_error, text, handler, stack, .. } = &line.logged;
     let text = escaped(&text.replace('\t', " "));
     let text = if *is_error { style(format!("error: {text}")).red() } else { style(text) };
-    common.answer(line, format_args!("{} {} {text}", style(time(*unix_ms)).dim(), style(escaped(object)).cyan()));
+    let places =
+        stack.iter().map(|frame| format!("at {frame}")).chain(handler.iter().map(|it| format!("handling {it}")));
+    let places = String::from_iter(places.map(|place| format!("\n    {}", style(escaped(&place)).dim())));
+    common
+        .answer(line, format_args!("{} {} {text}{places}", style(time(*unix_ms)).dim(), style(escaped(object)).cyan()));
 }

@@ -19,6 +19,8 @@ pub mod objects;
 mod scripts;
 mod status;
 mod tokens;
+mod top;
+mod trace;
 mod window;
 
 use crate::terminal::{self, escaped, say, say_json, warn};
@@ -76,6 +78,10 @@ pub enum Command {
     Load(With<load::Args>),
     /// Print scripts' prints and errors, from all nodes
     Logs(With<logs::Args>),
+    /// Print the objects or creators that have cost most in the last minute
+    Top(With<top::Args>),
+    /// Print the newest failed or slow events, with their stacks and waits
+    Trace(With<trace::Args>),
     /// Print the nodes' health, and each script's CPU, suspensions and errors
     Status(With<status::Args>),
     /// Make, list, rotate and revoke tokens
@@ -207,8 +213,8 @@ pub fn runtime() -> tokio::runtime::Runtime {
 }
 
 pub fn run(command: Command) -> ExitCode {
-    use Command::{Get, List, Logs, Status, Transfers, Watch};
-    if matches!(command, Get(_) | List(_) | Logs(_) | Status(_) | Transfers(_) | Watch(_)) {
+    use Command::{Get, List, Logs, Status, Top, Trace, Transfers, Watch};
+    if matches!(command, Get(_) | List(_) | Logs(_) | Status(_) | Top(_) | Trace(_) | Transfers(_) | Watch(_)) {
         terminal::note_only_reads();
     }
     match command {
@@ -231,6 +237,8 @@ pub fn run(command: Command) -> ExitCode {
         Command::Feed(with) => with.run(feed::run),
         Command::Load(with) => with.run(load::run),
         Command::Logs(with) => with.run(logs::run),
+        Command::Top(with) => with.run(top::run),
+        Command::Trace(with) => with.run(trace::run),
         Command::Status(with) => with.run(status::run),
         Command::Backup(with) => with.run(backup::take::run),
         Command::Restore(with) => with.run(backup::restore::run),

@@ -44,7 +44,9 @@ fn commands_leave_a_first_node_that_is_cut_off() {
     let cluster = start();
     cluster.ok(1, "PUT", "/v1/scripts/door", "return {}");
     signal(switch_of_first_node(&cluster), Signal::KILL);
-    for path in ["cluster", "logs", "usage", "scripts"].map(|route| format!("/v1/{route}?timeout_ms=100")) {
+    for path in
+        ["cluster", "logs", "usage", "top", "traces", "scripts"].map(|route| format!("/v1/{route}?timeout_ms=100"))
+    {
         assert_eq!(Visitor::operator(&cluster, 1).send(&format!("GET {path}"), "").failure(), (503, "refused"));
     }
     let is_cut_off = |node: &u32| cluster.node(*node).machine == cluster.node(1).machine;

@@ -13,6 +13,7 @@ mod crowding;
 mod cut_off;
 mod deploys;
 mod descriptors;
+mod diagnosis;
 mod doubts;
 mod failed;
 mod frames;

@@ -36,6 +36,14 @@ fn every_documented_operation_answers_as_documented() {
         wait_for("refusals", || Some(operator.get("/v1/objects/lost/failed")).filter(|it| it["failed"][2].is_object()));
     let [cleared, retried] = [(0, ""), (1, "/retry")]
         .map(|(at, verb)| format!("/v1/objects/lost/failed/{}{verb}", list["failed"][at]["number"]));
+    cluster.ok(
+        1,
+        "PUT",
+        "/v1/scripts/faulty",
+        "return { go = function() world.call('town:door', 'say') error('no') end }",
+    );
+    cluster.ok(1, "PUT", "/v1/objects/r:faulty", json!({ "script": "faulty" }));
+    assert_eq!(operator.send("POST /v1/objects/r:faulty/events/go", "{}").failure().1, "script_error");
     let examples = [
         ("get", "/v1/objects/{id}/failed", "/v1/objects/lost/failed", ""),
         ("delete", "/v1/objects/{id}/failed/{number}", cleared.as_str(), ""),
@@ -78,6 +86,9 @@ fn every_documented_operation_answers_as_documented() {
         ("get", "/v1/logs", "", ""),
         ("get", "/v1/logs/watch", "", ""),
         ("get", "/v1/usage", "", ""),
+        ("get", "/v1/top", "", ""),
+        ("get", "/v1/top", "/v1/top?by=creator", ""),
+        ("get", "/v1/traces", "", ""),
         ("post", "/v1/tokens", "", r#"{"role": "game", "name": "north"}"#),
         ("get", "/v1/tokens", "", ""),
         ("post", "/v1/tokens/{id}/rotate", "/v1/tokens/00000000000000fe/rotate", r#"{"role": "game", "name": "old"}"#),

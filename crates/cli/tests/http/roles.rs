@@ -115,6 +115,8 @@ fn operations(fresh: &str) -> Vec<Operation> {
     );
     row("oc", "GET /v1/logs?creator=cleo", json!({}), None);
     row("oc", "GET /v1/logs/watch?creator=cleo", json!({}), None);
+    row("oc", "GET /v1/top?creator=cleo", json!({}), None);
+    row("oc", "GET /v1/traces?creator=cleo", json!({}), None);
     row("oc", "GET /v1/usage?creator=cleo", json!({}), None);
     row("og", "POST /v1/regions/r/announce", json!({ "ids": ["ann"] }), None);
     row("o", "POST /v1/tokens", json!({ "role": "game", "name": "south" }), None);

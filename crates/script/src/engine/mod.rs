@@ -264,6 +264,11 @@ impl Engine {
         handler.0.run.catches(&self.store.heaps[self.store.modules[handler.0.module].heap], ticket)
     }
 
+    /// Where a handler waits for this call, or else where it was preempted, as in `Place::stack`.
+    pub fn stack_of(&self, handler: &Handler, ticket: Ticket) -> Vec<String> {
+        handler.0.run.frames_at(&self.store.heaps[self.store.modules[handler.0.module].heap], ticket)
+    }
+
     /// Whether a suspended handler returns the answer that it waits for, or else nothing, if that is all it has left to do.
     pub fn returns_after(&self, handler: &Handler) -> Option<bool> {
         handler.0.run.returns_after(&self.store.heaps[self.store.modules[handler.0.module].heap])
@@ -369,10 +374,12 @@ impl Engine {
                 TurnEnd::Finished { result, patch, is_foregone }
             }
             Err(error) => {
+                let stack = std::mem::take(&mut handler.0.run.frames);
                 let end = if stopped == Some(Stop::Restart) {
                     TurnEnd::Restart { slept: handler.0.run.slept() }
                 } else {
-                    let place = line.map(|line| format!("{}:{line}", handler.0.run.script));
+                    let line = line.map(|line| format!("{}:{line}", handler.0.run.script));
+                    let place = Some(Box::new(crate::Place { line, stack }));
                     TurnEnd::Failed { error, place, is_from_runtime }
                 };
                 self.retire(handler, false);

@@ -1,6 +1,7 @@
 //! Functions: loading them, and asking where they come from and what they hold.
 
 use super::{Slot, Stack};
+use lanternfall_model::limits::NAME_BYTES;
 use mlua::ffi;
 use std::ffi::{CStr, CString, c_int};
 use std::mem;
@@ -44,6 +45,25 @@ impl<'a> Stack<'a> {
     pub fn line(self) -> Option<u32> {
         let frames = (0..).map_while(|level| self.info(level, c"ls"));
         frames.filter(|info| module_of(info).is_none()).find_map(|info| info.currentline.try_into().ok())
+    }
+
+    /// The Luau functions that the thread is in, innermost first, as `door:12 in touch`.
+    /// `own_line` corrects the one that `line` would give.
+    pub fn frames(self, mut own_line: Option<u32>) -> impl Iterator<Item = String> {
+        let frames = (0..).map_while(move |level| self.info(level, c"lsn"));
+        frames.filter_map(move |info| {
+            let mut line = u32::try_from(info.currentline).ok()?;
+            if module_of(&info).is_none() {
+                line = own_line.take().unwrap_or(line);
+            }
+            let source = unsafe { CStr::from_ptr(info.source) }.to_string_lossy();
+            let file = source.trim_start_matches(['@', '=']);
+            if info.name.is_null() {
+                return Some(format!("{file}:{line}"));
+            }
+            let name = unsafe { CStr::from_ptr(info.name) }.to_bytes();
+            Some(format!("{file}:{line} in {}", String::from_utf8_lossy(&name[..name.len().min(NAME_BYTES)])))
+        })
     }
 
     /// Whether the innermost call is to a function of one of these names that is not written in Luau.

@@ -218,7 +218,7 @@ impl Rig {
                 }
                 TurnEnd::Suspended { handler, patch } => break (Step::Waits(handler), patch),
                 TurnEnd::Paused { handler, .. } => return Step::Waits(handler),
-                TurnEnd::Failed { error, place, .. } => return Step::Failed(error, place),
+                TurnEnd::Failed { error, place, .. } => return Step::Failed(error, place.and_then(|it| it.line)),
                 TurnEnd::Restart { .. } => return Step::Restart,
             }
         };

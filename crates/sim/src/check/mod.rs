@@ -46,6 +46,7 @@ pub mod stops;
 pub mod stores;
 mod survival;
 mod timers;
+mod traces;
 mod transfers;
 mod turns;
 pub mod upkeep;
@@ -58,7 +59,7 @@ pub type Verdict = Result<(), String>;
 type Checker = fn(&History) -> Verdict;
 
 /// Those that read a finished history. `saved`, `phase` and `progress` judge while the run goes on, and `stores`, `deals` and `messages` read their own objects.
-pub const CHECKERS: [(&str, Checker); 25] = [
+pub const CHECKERS: [(&str, Checker); 26] = [
     ("survival", survival::check),
     ("once", once::check),
     ("refusals", refusals::check),
@@ -82,6 +83,7 @@ pub const CHECKERS: [(&str, Checker); 25] = [
     ("access", access::check),
     ("backups", backups::check),
     ("errors", errors::check),
+    ("traces", traces::check),
     ("service", service::check),
     ("isolation", isolation::check),
 ];

@@ -213,6 +213,8 @@ pub struct Cluster {
     pub answered: Vec<RequestId>,
     /// The lines for creators' logs, from all nodes.
     pub logs: Vec<LogLine>,
+    pub traces: Vec<lanternfall_world::Traced>,
+    pub samples: Vec<lanternfall_world::Sample>,
     /// Every call that scripts have made on each node, in runs that were undone too.
     pub witnessed: BTreeMap<NodeId, Vec<WitnessedCall>>,
     pub witnessed_moves: Vec<WitnessedMove>,
@@ -248,6 +250,8 @@ impl Cluster {
             requests: Vec::new(),
             answered: Vec::new(),
             logs: Vec::new(),
+            traces: Vec::new(),
+            samples: Vec::new(),
             witnessed: BTreeMap::new(),
             witnessed_moves: Vec::new(),
             refused_frames: Vec::new(),

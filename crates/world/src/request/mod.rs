@@ -40,6 +40,8 @@ pub struct JobFields {
     pub due_ms: Option<u64>,
     /// Its part of the room for large requests.
     pub bulk: Option<Box<Charge>>,
+    /// When it was admitted.
+    pub arrived: Micros,
     /// When it first left its queue, to wait for verdicts or for news of its script. `Micros::MAX` until then.
     pub waited_since: Micros,
     /// Where admission has found its object.
@@ -52,7 +54,18 @@ pub fn new_job(origin: Origin, object: Name, op: Op, caller: Caller) -> Job {
     let (block, waited_since, row) = (Box::new_uninit(), Micros::MAX, Hint::default());
     Box::write(
         block,
-        JobFields { origin, object, op, caller, is_ordered: false, due_ms: None, bulk: None, waited_since, row },
+        JobFields {
+            origin,
+            object,
+            op,
+            caller,
+            is_ordered: false,
+            due_ms: None,
+            bulk: None,
+            arrived: 0,
+            waited_since,
+            row,
+        },
     )
 }
 

@@ -286,8 +286,10 @@ impl Cluster {
             }
             Output::Log(line) => {
                 self.trace(format_args!("node {node} logs for {}: {}", line.object, line.text));
-                self.logs.push(line);
+                self.logs.push(*line);
             }
+            Output::Trace(traced) => self.traces.push(*traced),
+            Output::Sample(sample) => self.samples.push(*sample),
             Output::Map(map) => {
                 self.host_mut(node).newest_map = map.clone();
                 if map.version > self.map.version && !self.host(node).is_stranger {

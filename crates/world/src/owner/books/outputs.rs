@@ -117,6 +117,12 @@ impl Outputs {
         self.answers.len() + self.others.len() + self.delayed.len()
     }
 
+    /// Those that are no answers.
+    #[inline]
+    pub fn messages(&self) -> usize {
+        self.others.len()
+    }
+
     pub fn deadline(&self) -> Micros {
         self.delayed.front().map_or(Micros::MAX, |(due, _)| *due)
     }

@@ -5,7 +5,8 @@ use crate::load::account::{MESSAGE_BYTES, PREPAID_BYTES};
 use crate::owner::Owner;
 use crate::owner::schedule::queue::{Next, QUANTUM, Work};
 use crate::request::{Caller, Job};
-use lanternfall_model::Micros;
+use crate::{Cost, Output, Sample};
+use lanternfall_model::{Micros, Name};
 use lanternfall_script::Engine;
 
 /// A turn in real time. The count of units does not see the copying of shared tables, nor a busy machine.
@@ -19,6 +20,7 @@ const UNITS_PER_BYTE: u64 = 4;
 struct Bill {
     payer: usize,
     prepaid: i64,
+    object: Name,
 }
 
 impl Owner {
@@ -61,17 +63,26 @@ impl Owner {
                 _ => {}
             }
             let (logged, traffic) = (self.books.unsaved_bytes(), share.map_or(0, |_| self.traffic(cx)));
-            let mut bill = Bill { payer: position, prepaid: 0 };
-            let mut cost = OVERHEAD + self.run_piece(position, next, &mut bill, engine, cx);
+            let mut bill = Bill { payer: position, prepaid: 0, object: Name::default() };
+            let messages = self.messages(cx);
+            let script_units = self.run_piece(position, next, &mut bill, engine, cx);
             (self.memory.budget.is_under_way, self.memory.budget.is_exempt) = (false, false);
             self.books.end_turns();
             if let Some(share) = share {
                 self.schedule.queues.charge_traffic(bill.payer, self.traffic(cx) - traffic - bill.prepaid, share, cx);
             }
-            cost += UNITS_PER_BYTE * self.books.unsaved_bytes().saturating_sub(logged) as u64;
-            cost += std::mem::take(&mut self.schedule.queues.charged);
-            self.schedule.queues.all[position].end_piece(next, cost);
-            spent += cost;
+            let logged_bytes = self.books.unsaved_bytes().saturating_sub(logged) as u64;
+            let charged = std::mem::take(&mut self.schedule.queues.charged);
+            let units = OVERHEAD + script_units + UNITS_PER_BYTE * logged_bytes + charged;
+            self.schedule.queues.all[position].end_piece(next, units);
+            spent += units;
+            let cost = Cost { units, script_units, messages: self.messages(cx).saturating_sub(messages), logged_bytes };
+            let weight = cx.sampler.draw(cost.cpu_ns());
+            if let Some(weight) = weight.filter(|_| !bill.object.is_empty()) {
+                let [creator, payer] = [position, bill.payer].map(|it| self.schedule.queues.all[it].creator.clone());
+                let sample = Sample { object: bill.object, creator, payer, cost, weight };
+                cx.link.outputs.push_back(Output::Sample(Box::new(sample)));
+            }
             self.books.end_piece();
             self.move_lines(cx);
         }
@@ -83,6 +94,14 @@ impl Owner {
         let messages = cx.link.counters.messages_sent as i64 + self.books.outputs().len() as i64;
         let bytes = self.books.unsaved_bytes() as u64 + self.schedule.queues.charged / UNITS_PER_BYTE;
         bytes as i64 + MESSAGE_BYTES * messages
+    }
+
+    /// A count that each piece raises by its letters, emits, trades' messages and reads of other shards.
+    #[inline]
+    fn messages(&self, cx: &Context) -> u64 {
+        let counters = &cx.link.counters;
+        let held = self.letters.outbox.posted + self.books.outputs().messages() as u64;
+        held + counters.messages_sent + counters.replica_misses
     }
 
     #[inline]
@@ -99,6 +118,7 @@ impl Owner {
         match next {
             Next::Preempted => {
                 let turn = queue.preempted.take().expect(FOUND);
+                bill.object = self.running.handlers.object_id(turn.handler);
                 self.proceed(*turn, engine, cx)
             }
             Next::Cure => {
@@ -107,6 +127,7 @@ impl Owner {
             }
             Next::Resume => {
                 let (handler, ticket) = queue.resumes.pop_front().expect(FOUND);
+                bill.object = self.running.handlers.object_id(handler);
                 self.resume(handler, ticket, engine, cx)
             }
             Next::Guest => {
@@ -116,13 +137,13 @@ impl Owner {
             }
             Next::Watch => {
                 let (object, target) = queue.watches.pop_front().expect(FOUND);
-                self.run_trigger(Work::Watch { object, target }, engine, cx)
+                self.run_trigger(Work::Watch { object, target }, bill, engine, cx)
             }
             Next::Work => {
                 queue.count_served(cx.link.now);
                 match queue.works.pop_front().expect(FOUND) {
                     (_, Work::Request(job)) => self.run_request(job, bill, engine, cx),
-                    (_, trigger) => self.run_trigger(trigger, engine, cx),
+                    (_, trigger) => self.run_trigger(trigger, bill, engine, cx),
                 }
             }
         }
@@ -131,6 +152,7 @@ impl Owner {
     #[inline]
     fn run_request(&mut self, job: Job, bill: &mut Bill, engine: &mut Engine, cx: &mut Context) -> u64 {
         self.books.objects.take_hint(&job.row);
+        bill.object = job.object.clone();
         if let Caller::Client(..) = job.caller {
             bill.prepaid = PREPAID_BYTES;
         }
@@ -141,7 +163,14 @@ impl Owner {
     }
 
     #[inline(never)]
-    fn run_trigger(&mut self, work: Work, engine: &mut Engine, cx: &mut Context) -> u64 {
+    fn run_trigger(&mut self, work: Work, bill: &mut Bill, engine: &mut Engine, cx: &mut Context) -> u64 {
+        if let Work::Timer { object, .. }
+        | Work::Watch { object, .. }
+        | Work::Retry { object, .. }
+        | Work::Sweep { region: object } = &work
+        {
+            bill.object = object.clone();
+        }
         let handler = match work {
             Work::Request(_) => unreachable!("a request is no trigger"),
             Work::Timer { object, .. } | Work::Watch { object, .. } if self.books.is_closing(&object) => None,

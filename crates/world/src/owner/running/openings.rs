@@ -25,6 +25,9 @@ impl Owner {
 
     fn start_in_place(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> u64 {
         (handler.id, handler.is_exempt) = (self.running.handlers.next_id(), self.memory.budget.is_exempt);
+        if handler.timeline.arrived == 0 {
+            handler.timeline.arrived = cx.link.now;
+        }
         if handler.mark().is_some() && self.turn_away(handler, engine, cx) {
             return 0;
         }
@@ -87,6 +90,7 @@ impl Owner {
 
     #[inline]
     fn answer_call(&mut self, handler: &mut Handler, ticket: Ticket, engine: &mut Engine, cx: &mut Context) {
+        self.note_stack(handler, ticket, engine, cx);
         let (frame, before) = (handler.take_frame(), self.books.revision);
         let mut paused = handler.draft.as_mut().and_then(|draft| draft.paused.take());
         if paused.is_some() {
@@ -210,6 +214,7 @@ impl Owner {
     ) -> u64 {
         let object = self.running.handlers.by_id[&handler].start.event.object.clone();
         let cost = self.work_on(handler, |owner, handler| {
+            owner.note_stack(handler, RUN_AGAIN, engine, cx);
             let frame = handler.take_frame();
             let turn = engine.proceed(frame, &mut owner.host(handler, &mut actions, cx).0);
             owner.close_turn(handler, turn, &mut actions, engine, cx);
