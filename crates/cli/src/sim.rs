@@ -47,7 +47,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         for sender in vec![sender; jobs] {
             let offsets = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
             let seeds = offsets.take_while(|offset| *offset < args.seeds).map(|offset| args.seed.wrapping_add(offset));
-            scope.spawn(move || seeds.into_iter().try_for_each(|seed| sender.send(run_seed(seed, options)).ok()));
+            scope.spawn(move || {
+                crate::memory::keep_freed_blocks();
+                seeds.into_iter().try_for_each(|seed| sender.send(run_seed(seed, options)).ok())
+            });
         }
         for report in reports {
             tally.add(&report.tally);

@@ -56,8 +56,8 @@ fn compile(purpose: Purpose, name: Name, source: String) -> Result<Script, Error
     type Compiled = Map<(Purpose, Name, String), Result<Script, Error>>;
     thread_local!(static COMPILED: RefCell<Compiled> = RefCell::default());
     COMPILED.with_borrow_mut(|compiled| {
-        // Seeds bring scripts of their own.
-        if compiled.len() > 100 {
+        // Seeds bring scripts of their own. Those that all seeds share take as long to compile as a seed takes to run.
+        if compiled.len() > 1_000 {
             compiled.clear();
         }
         compiled
