@@ -20,5 +20,5 @@ mod scenario;
 mod workload;
 
 pub use cluster::{Cluster, Setup};
-pub use report::{Report, Tally, Violation};
+pub use report::{RareFaults, Report, Tally, Violation};
 pub use run::{Options, run_seed};

@@ -13,6 +13,18 @@ pub struct Violation {
     pub message: String,
 }
 
+/// How often the faults came that only few seeds draw.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RareFaults {
+    /// Of the whole cluster, for two seconds or more, with timers that must make it up.
+    pub stops: u64,
+    pub wrong_wall_clocks: u64,
+    /// A shard had two old disks, and another member that never came back.
+    pub old_disks_with_a_loss: u64,
+    /// Every founder was blank, and the world had joiners, who were all away.
+    pub blank_founders: u64,
+}
+
 /// How much the checkers had to judge. A run that passes with little here has shown little.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tally {
@@ -26,6 +38,7 @@ pub struct Tally {
     pub denied: u64,
     pub backups: u64,
     pub mishaps: Mishaps,
+    pub rare_faults: RareFaults,
     /// Runs whose one victim was a machine that served others as a hop or a way in, and owned none of their actors.
     pub bystanders: u64,
     pub simulated: Micros,
@@ -58,6 +71,7 @@ impl Tally {
             denied: count(Code::Denied),
             backups: history.ending.backups.len() as u64,
             mishaps: history.cluster.mishaps,
+            rare_faults: history.cluster.rare_faults,
             bystanders: history.victim.iter().filter(|victim| victim.is_bystander).count() as u64,
             simulated: history.cluster.now(),
         }
@@ -75,6 +89,10 @@ impl Tally {
         self.mishaps.frames_lost += other.mishaps.frames_lost;
         self.mishaps.frames_late += other.mishaps.frames_late;
         self.mishaps.gaps += other.mishaps.gaps;
+        self.rare_faults.stops += other.rare_faults.stops;
+        self.rare_faults.wrong_wall_clocks += other.rare_faults.wrong_wall_clocks;
+        self.rare_faults.old_disks_with_a_loss += other.rare_faults.old_disks_with_a_loss;
+        self.rare_faults.blank_founders += other.rare_faults.blank_founders;
         self.bystanders += other.bystanders;
         self.simulated += other.simulated;
     }
@@ -107,6 +125,12 @@ impl fmt::Display for Tally {
         write!(
             f,
             "; {frames_lost} frames lost, {frames_late} late, {gaps} gaps in the grid, {bystanders} bystanders failed"
+        )?;
+        let RareFaults { stops, wrong_wall_clocks, old_disks_with_a_loss, blank_founders } = self.rare_faults;
+        write!(f, "; {stops} whole stops, {wrong_wall_clocks} wrong wall clocks, ")?;
+        write!(
+            f,
+            "{old_disks_with_a_loss} members lost beside two old disks, {blank_founders} starts of blank founders"
         )
     }
 }

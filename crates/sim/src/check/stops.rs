@@ -44,6 +44,8 @@ pub fn run(cluster: &mut Cluster, slack: Micros, rng: &mut Rng) -> Result<bool, 
     nodes.iter().for_each(|node| cluster.crash(*node, Crash::PowerLoss));
     cluster.machine_mut(wrong).clock.set_wall_error(error_after);
     cluster.run_for(stop);
+    cluster.rare_faults.stops += 1;
+    cluster.rare_faults.wrong_wall_clocks += u64::from([error_before, error_after] != [0, 0]);
     nodes.iter().for_each(|node| cluster.start(*node));
     progress::await_ready(cluster)?;
     let (back_at, members) = (cluster.now(), &cluster.map().shard_of(id).members);

@@ -136,6 +136,7 @@ fn start_all_founders_blank(cluster: &mut Cluster, ids: &[Name]) -> Verdict {
     let nodes = cluster.nodes();
     let founders = Vec::from_iter(nodes.iter().copied().filter(|node| cluster.setup.map.node(*node).is_some()));
     cluster.tell("every founder starts on an empty folder".into());
+    cluster.rare_faults.blank_founders += u64::from(!founders.is_empty() && founders.len() < nodes.len());
     nodes.iter().for_each(|node| cluster.crash(*node, Crash::PowerLoss));
     let folders = Vec::from_iter(founders.iter().map(|node| cluster.host_mut(*node).unmount_folder()));
     founders.iter().for_each(|node| cluster.start(*node));

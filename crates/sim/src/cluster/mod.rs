@@ -223,6 +223,7 @@ pub struct Cluster {
     /// Faults and changes of owner, with their true times.
     pub story: Vec<(Micros, String)>,
     pub mishaps: Mishaps,
+    pub(crate) rare_faults: crate::report::RareFaults,
     pub(crate) freezes: Vec<crate::faults::Freeze>,
     pub(crate) clock_checks: Vec<checks_of_clocks::ClockCheck>,
     now: Micros,
@@ -257,6 +258,7 @@ impl Cluster {
             refused_frames: Vec::new(),
             story: Vec::new(),
             mishaps: Mishaps::default(),
+            rare_faults: Default::default(),
             freezes: Vec::new(),
             clock_checks: Vec::new(),
             now: setup.begins_at,

@@ -391,6 +391,7 @@ impl Faults {
         if others == 0 || others + cluster.machine(machine).nodes.len() < 3 {
             wrong.insert(machine);
             self.has_wall_jumped = true;
+            cluster.rare_faults.wrong_wall_clocks += u64::from(steps != 0);
             cluster.tell(format!("node {node}'s wall clock jumps"));
             cluster.machine_mut(machine).clock.set_wall_error(steps);
         }

@@ -86,6 +86,7 @@ impl Faults {
             && now.iter().all(|(shard, (least, _))| earlier.get(shard).is_some_and(|most| least >= most))
         {
             self.black_out(cluster, plot.old_disks);
+            cluster.rare_faults.old_disks_with_a_loss += 1;
             return self.declare_lost(cluster, plot.absent, plot.operator, cluster.now() + OPERATORS_PATIENCE);
         }
         let most = commits.map(|it| Map::from_iter(it.into_iter().map(|(shard, (_, most))| (shard, most))));
