@@ -2,7 +2,7 @@
 //!
 //! They take minutes of virtual time, which a storm does not have.
 
-use super::Verdict;
+use super::{Verdict, progress};
 use crate::cluster::{Cluster, Crash, Setup, Space, create_op};
 use fastrand::Rng;
 use lanternfall_model::{Code, MS, Name, NodeId, SECOND, Set, VOTERS};
@@ -157,7 +157,12 @@ fn bring_back_an_earlier_worlds_folder(cluster: &mut Cluster, rng: &mut Rng) -> 
     let Some(node) = rng.choice(Vec::from_iter(cluster.nodes().into_iter().filter(|it| founders.contains(it)))) else {
         return Ok(());
     };
-    let mut earlier = Cluster::ready(Setup { seed: rng.u64(..), ..Setup::with_map((*cluster.setup.map).clone()) });
+    let mut earlier = Cluster::new(Setup { seed: rng.u64(..), ..Setup::with_map((*cluster.setup.map).clone()) });
+    progress::await_founding(&mut earlier)?;
+    if earlier.map().nodes.iter().any(|node| !node.zone.is_empty()) {
+        progress::await_service_in_zones(&mut earlier)?;
+    }
+    progress::await_ready(&mut earlier)?;
     replace_every_disk(&mut earlier, rng)?;
     let version = cluster.map().version;
     cluster.crash(node, Crash::Kill);
