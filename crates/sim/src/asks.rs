@@ -89,12 +89,25 @@ impl History<'_> {
         self.asks.get(&handler).and_then(|nodes| first_undone_ask(nodes, earlier, asked_at)).unwrap_or(began)
     }
 
+    /// When a run first asked for the step a second time.
+    fn first_retry(&self, handler: Tag, tag: Tag) -> Option<Micros> {
+        let is_try = |ask: &&WitnessedCall| {
+            let letter = ask.call.as_ref().filter(|call| matches!(call, Call::Write { .. } | Call::Call { .. }));
+            letter.is_some_and(|call| is_made_by(call, tag, self.plan.action(tag)))
+        };
+        let pairs = self.asks.get(&handler)?.values().flat_map(|asks| asks.windows(2));
+        pairs.filter(|pair| pair.iter().all(is_try)).map(|pair| true_time_of(pair[1].unix_ms)).min()
+    }
+
     /// Nothing that was asked before a sleep or a lock will do after it, and no read will once there has been an effect.
     fn reusable_since(&self, handler: Tag, tag: Tag, began: Micros, carried: Carried) -> Micros {
         let plan = self.plan;
         // A letter names its step, so only its own earlier tries could be taken for it.
         if matches!(plan.action(tag), Action::Write { .. } | Action::Call { .. }) {
-            return self.attempts[tag].iter().filter(|it| it.began < began).map(|it| it.ended).max().unwrap_or(0);
+            let since = self.attempts[tag].iter().filter(|it| it.began < began).map(|it| it.ended).max().unwrap_or(0);
+            // A first try that ran out of time before it was made ends no turn, so an undone run may have begun the second.
+            let retried_at = self.first_retry(handler, tag).filter(|_| carried == Carried::Time);
+            return since.min(retried_at.unwrap_or(since));
         }
         let is_read = matches!(plan.action(tag), Action::Read { .. });
         // Another branch of a `world.all` may be in the same turn, whatever it has done.

@@ -6,7 +6,7 @@ use super::isolation::never_queues;
 use super::waits::{self, lines};
 use crate::history::{Attempt, History, Party};
 use crate::scenario::Trouble;
-use crate::workload::{Action, Bound, Part, market};
+use crate::workload::{Action, Bound, market};
 use lanternfall_model::{Code, MS, Micros, limits};
 
 pub fn check(history: &History) -> Verdict {
@@ -37,14 +37,14 @@ fn is_excused(history: &History, attempt: &Attempt) -> bool {
     if let Some(write) = plan.handler(attempt.tag).filter(|handler| handler.passes).map(|handler| handler.steps[0]) {
         let took_its_time = attempt.ended - attempt.began >= u64::from(limits::DEFAULT_TIMEOUT_MS) * MS * 98 / 100;
         let write = Attempt { tag: write, by: Party::Object(step.host.clone()), ..attempt.clone() };
-        if attempt.code() == Some(Code::Timeout) && took_its_time && waits::holds_up(history, &write) {
+        if attempt.code() == Some(Code::Timeout) && took_its_time && waits::explain_failure(history, &write) {
             return true;
         }
     }
     let is_demanding = matches!(step.action, Action::Read { bound: Bound::Ms(ms), .. }
         if ms < limits::DEFAULT_MAX_AGE_MS && u64::from(ms) * MS < unhindered);
     if attempt.code() == Some(Code::Stale) {
-        return is_demanding || waited_for_verdicts(history, attempt);
+        return is_demanding || waits::explain_failure(history, attempt);
     }
     // A line refuses early those whom it would not serve in time.
     if attempt.code() == Some(Code::Overloaded) {
@@ -55,17 +55,7 @@ fn is_excused(history: &History, attempt: &Attempt) -> bool {
     let is_slow = inside.any(|it| matches!(it, Action::Lock { .. } | Action::Sleep { .. } | Action::Bump { .. }));
     let is_in_line = step.timeout_ms.is_some() && attempt.ended < first_in_line_at(history, attempt) + unhindered;
     let has_cause = is_hurried || is_in_line || is_demanding || is_slow;
-    (has_cause || waits::holds_up(history, attempt)) && history.ran_out_of_time(attempt)
-}
-
-/// A read of items may wait for the verdicts of their object's trades, until its view is past its bound.
-fn waited_for_verdicts(history: &History, attempt: &Attempt) -> bool {
-    let Action::Read { ids, part, bound } = history.plan.action(attempt.tag) else { return false };
-    let waited = attempt.ended - history.first_asked_at(attempt.tag, attempt.began);
-    let is_traded = history.plan.steps.iter().any(
-        |step| matches!(&step.action, Action::Trade { with, .. } if ids.contains(with) || ids.contains(&step.host)),
-    );
-    *part != Part::State && is_traded && bound.ms().is_some_and(|ms| waited > u64::from(ms) * MS)
+    (has_cause || waits::explain_failure(history, attempt)) && history.ran_out_of_time(attempt)
 }
 
 /// A client's request keeps its place behind that client's earlier burns and deletes, but only briefly.

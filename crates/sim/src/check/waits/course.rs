@@ -9,7 +9,7 @@ use crate::history::{History, SCRIPT_TICK, number_in};
 use crate::workload::{Action, Tag};
 use lanternfall_model::{MS, Map, Micros, Name, Reign, ShardId, limits};
 use lanternfall_script::Call;
-use lanternfall_world::{Inquiry, WitnessedCall};
+use lanternfall_world::{Inquiry, LogLine, WitnessedCall};
 
 /// From and until.
 pub type Span = (Micros, Micros);
@@ -36,6 +36,11 @@ pub fn joined(spans: impl IntoIterator<Item = Span>, gap: Micros) -> Vec<Span> {
         meets
     });
     spans
+}
+
+/// How much of the time from `from` until `until` lies in any of the spans.
+pub fn time_covered(spans: impl IntoIterator<Item = Span>, (from, until): Span) -> Micros {
+    joined(spans, 0).into_iter().map(|span| span.1.min(until).saturating_sub(span.0.max(from))).sum()
 }
 
 fn times(of: &Map<Tag, Vec<Micros>>, tag: Tag) -> impl Iterator<Item = Micros> {
@@ -126,7 +131,7 @@ impl<'h> Course<'h> {
         self.steps_of(handler).flat_map(|step| times(&self.begins, step).chain(times(&self.ends, step)))
     }
 
-    fn witnessed(&self, handler: Tag) -> impl Iterator<Item = &WitnessedCall> {
+    pub fn witnessed(&self, handler: Tag) -> impl Iterator<Item = &WitnessedCall> {
         self.history.asks.get(&handler).into_iter().flat_map(|nodes| nodes.values().flatten().copied())
     }
 
@@ -245,6 +250,16 @@ impl<'h> Course<'h> {
         calls.filter_map(move |it| {
             let (at, Some(Call::Sleep { ms, .. })) = (true_time_of(it.unix_ms), &it.call) else { return None };
             (at < upgraded_at).then(|| (at, upgraded_at.min(at + ms * MS * 102 / 100)))
+        })
+    }
+
+    /// From each line in which the owner logs that the object's state is newer than its script, until a handler begins there.
+    pub fn misfits(&self, object: &Name) -> impl Iterator<Item = Span> {
+        let is_misfit = move |line: &&LogLine| line.object == *object && line.text.contains("is newer than script");
+        self.history.cluster.logs.iter().filter(is_misfit).filter_map(|line| {
+            let at = true_time_of(line.unix_ms);
+            let begins = self.handlers_of(object).filter_map(|handler| self.began_at(handler));
+            Some((at, begins.filter(|began| *began > at).min()?))
         })
     }
 

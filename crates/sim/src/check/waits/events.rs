@@ -3,7 +3,7 @@
 //! An actor's code is opaque, so it may wait for any handler of its object that is under way, and each for its callees
 //! and for the holders that its writes clash with. The event takes no longer than all of those would, one after the other.
 
-use super::course::{Course, LONGEST_CALL, Span};
+use super::course::{Course, LONGEST_CALL, Span, time_covered};
 use super::obstacles;
 use crate::history::{Attempt, History};
 use crate::workload::{Action, Step, Tag};
@@ -60,6 +60,16 @@ impl<'h> Events<'h> {
             between.all(|it| matches!(it, Action::Handler(_) | Action::Call { .. } | Action::All { .. }))
         };
         plan.inside(callee).filter(is_awaited).filter_map(lock_of).any(|lock| held.contains(&lock))
+    }
+
+    /// How long the group's writes and calls stood behind their objects' earlier letters, while the event lasted.
+    pub fn time_behind_letters(&self, group: &[Tag], event: &Attempt) -> Micros {
+        let waits = self.steps(group).filter_map(|step| Some((step, self.0.waited(step)?)));
+        let spans = waits.flat_map(|(step, (made, heard))| {
+            let held = obstacles::behind_held_letters(&self.0, step).into_iter();
+            held.map(move |(from, until)| (from.max(made), until.min(heard))).filter(|(from, until)| from < until)
+        });
+        time_covered(spans, (event.began, event.ended))
     }
 
     /// Each wait may come twice, since a turn may run again.

@@ -10,10 +10,12 @@ pub mod lines;
 pub mod obstacles;
 mod shops;
 
+use crate::cluster::true_time_of;
 use crate::history::{Attempt, History, Party, SCRIPT_TICK};
 use crate::workload::{Action, Step, Tag};
-use course::{Course, Span};
-use lanternfall_model::{MS, Name};
+use course::{Course, Span, time_covered};
+use lanternfall_model::{Code, MS, Name};
+use lanternfall_world::WitnessedCall;
 
 /// Whether a write, call or lock that raised `conflict` can have been part of a circle, and has done nothing.
 ///
@@ -51,9 +53,26 @@ pub fn is_lock_taken_for_call_back(history: &History, attempt: &Attempt) -> bool
     course.causes(attempt.tag).filter(is_call).any(|call| plan.steps[call].host == *host) && plan.tags().any(is_rival)
 }
 
+/// Whether a wait that the manual states explains why the step was not served. `isolation` and `service` both ask this.
+pub fn explain_failure(history: &History, attempt: &Attempt) -> bool {
+    match attempt.code() {
+        Some(Code::Stale) => outwaited_bound(history, attempt),
+        _ => holds_up(history, attempt),
+    }
+}
+
+/// A read of items waits for the verdicts of their trades, and its view ages meanwhile.
+fn outwaited_bound(history: &History, attempt: &Attempt) -> bool {
+    let Action::Read { bound, .. } = history.plan.action(attempt.tag) else { return false };
+    let Some(bound) = bound.ms().map(|ms| u64::from(ms) * MS) else { return false };
+    let span = (history.first_asked_at(attempt.tag, attempt.began), attempt.ended);
+    let for_verdicts = time_covered(obstacles::undecided_trades(&Course::of(history), attempt.tag), span);
+    span.1 - span.0 > bound && for_verdicts > bound.saturating_sub(history.scenario.unhindered())
+}
+
 /// Whether the rule let the step wait for someone else at some moment. A call also waits for whatever holds up
 /// its callee.
-pub fn holds_up(history: &History, attempt: &Attempt) -> bool {
+fn holds_up(history: &History, attempt: &Attempt) -> bool {
     let (course, span) = (Course::of(history), (history.first_asked_at(attempt.tag, attempt.began), attempt.ended));
     let callee = if let Action::Call { handler } = history.plan.action(attempt.tag) { Some(*handler) } else { None };
     let inside = callee.into_iter().flat_map(|callee| course.steps_of(callee).skip(1));
@@ -81,7 +100,12 @@ pub fn describe_company(history: &History, attempt: &Attempt) -> String {
     };
     let timeout_ms = plan.steps[attempt.tag].timeout_ms;
     let own = format!("\n  it was first asked for at {} ms, with a timeout of {timeout_ms:?}", span.0 / MS);
-    [own].into_iter().chain(history.all_attempts().filter(is_near).take(60).map(line)).collect()
+    let asks = plan.handler_of(attempt.tag).into_iter().flat_map(|handler| course.witnessed(handler)).take(60);
+    let ask = |it: &WitnessedCall| {
+        let what = it.call.as_ref().map_or(format!("is undone, for {:?}", it.inquiry), |call| format!("{call:?}"));
+        format!("\n  at {} ms its handler has ticket {}: {what:.100}", true_time_of(it.unix_ms) / MS, it.ticket)
+    };
+    [own].into_iter().chain(asks.map(ask)).chain(history.all_attempts().filter(is_near).take(60).map(line)).collect()
 }
 
 fn meet(one: Span, other: Span) -> bool {

@@ -1,6 +1,6 @@
 //! The spans in which the rule lets one request or step wait for someone else. Each of those is judged in its own turn.
 
-use super::course::{Course, Span, joined};
+use super::course::{Course, Span, time_covered};
 use super::{meet, target_of};
 use crate::history::{Attempt, History, Party};
 use crate::workload::{Action, Part, Step, Tag};
@@ -15,8 +15,7 @@ const OVERDUE: Micros = 250 * MS;
 pub fn time_unexplained(history: &History, attempt: &Attempt, since: Micros) -> Micros {
     let lag = history.scenario.unhindered();
     let spans = of(&Course::of(history), attempt).into_iter().map(|(from, until)| (from, until.saturating_add(lag)));
-    let within = |(from, until): Span| until.min(attempt.ended).saturating_sub(from.max(since));
-    attempt.ended.saturating_sub(since) - joined(spans, 0).into_iter().map(within).sum::<Micros>()
+    attempt.ended.saturating_sub(since) - time_covered(spans, (since, attempt.ended))
 }
 
 pub fn of(course: &Course, attempt: &Attempt) -> Vec<Span> {
@@ -26,7 +25,9 @@ pub fn of(course: &Course, attempt: &Attempt) -> Vec<Span> {
         Action::Handler(_) => holders(course, target, step),
         Action::Call { handler } => holders(course, target, handler),
         Action::Write { .. } | Action::Delete => holders_against(course, step),
-        Action::Read { ref ids, part: Part::Count(ref item), .. } => kept_votes(course, &ids[0], item),
+        Action::Read { ref ids, part: Part::Count(ref item), .. } => {
+            trades_of(history, &ids[0], Some(item)).flat_map(|trade| kept_votes(course, trade)).collect()
+        }
         _ => Vec::new(),
     };
     match attempt.by {
@@ -35,7 +36,7 @@ pub fn of(course: &Course, attempt: &Attempt) -> Vec<Span> {
             spans.extend(clients_earlier_events(course, attempt));
         }
         _ => {
-            spans.extend(earlier_letters(course, attempt, target));
+            spans.extend(earlier_letters(course, attempt));
             spans.extend(last_writes(course, host, action));
             spans.extend(calls_back(course, step));
         }
@@ -94,20 +95,40 @@ pub fn rivals_of_write(course: &Course, write: Tag) -> Vec<Tag> {
     course.handlers_of(object).filter(is_in_the_way).collect()
 }
 
-/// A count waits for the verdicts of trades. One whose turn was undone to wait at its gate keeps its vote for a while.
-fn kept_votes(course: &Course, object: &Name, item: &Name) -> Vec<Span> {
-    let (plan, lag) = (course.history.plan, course.history.scenario.unhindered());
-    let reserves = |step: &Tag| {
-        let Step { host, action: Action::Trade { with, give, take }, .. } = &plan.steps[*step] else { return false };
-        (host == object || with == object) && give.plus(take).count(item.as_bytes()) > 0
+/// The trades that reserve that item of the object, or any.
+fn trades_of<'h>(history: &'h History, object: &'h Name, item: Option<&'h Name>) -> impl Iterator<Item = Tag> {
+    history.plan.tags().filter(move |step| {
+        let Step { host, action: Action::Trade { with, give, take }, .. } = &history.plan.steps[*step] else {
+            return false;
+        };
+        (host == object || with == object) && item.is_none_or(|item| give.plus(take).count(item.as_bytes()) > 0)
+    })
+}
+
+/// A trade whose turn was undone to wait at its gate keeps its vote for a while.
+fn kept_votes(course: &Course, trade: Tag) -> Vec<Span> {
+    let Some(trader) = course.history.plan.handler_of(trade) else { return Vec::new() };
+    let pauses = course.trade_pauses(trader).into_iter().filter(|pause| course.was_undone_during(trader, *pause));
+    pauses.map(|(asked, undone)| (asked, undone + VOTE_KEPT + course.history.scenario.unhindered())).collect()
+}
+
+/// When trades of what the step reads were on record as under way, until their verdicts can have arrived.
+pub fn undecided_trades(course: &Course, read: Tag) -> Vec<Span> {
+    let (history, lag) = (course.history, course.history.scenario.unhindered());
+    let (object, item) = match history.plan.action(read) {
+        Action::Read { ids, part: Part::Count(item), .. } => (&ids[0], Some(item)),
+        Action::Read { ids, part: Part::Items | Part::Whole, .. } => (&ids[0], None),
+        _ => return Vec::new(),
     };
-    let traders = plan.tags().filter(reserves).filter_map(|step| plan.handler_of(step));
-    let kept = |trader| {
-        let pauses =
-            course.trade_pauses(trader).into_iter().filter(move |pause| course.was_undone_during(trader, *pause));
-        pauses.map(move |(asked, undone)| (asked, undone + VOTE_KEPT + lag))
+    let spans_of = |trade: Tag| {
+        let mut spans = match history.plan.handler_of(trade) {
+            Some(trader) => course.trade_pauses(trader),
+            None => Vec::from_iter(history.attempts[trade].iter().map(|it| (it.began, it.ended))),
+        };
+        spans.extend(course.waited(trade));
+        spans.into_iter().map(move |(from, until)| (from, until + lag)).chain(kept_votes(course, trade))
     };
-    traders.flat_map(kept).collect()
+    trades_of(history, object, item).flat_map(spans_of).collect()
 }
 
 /// A client's requests to one object start in order, so they stay behind its write that waits.
@@ -158,26 +179,45 @@ fn while_in_line(course: &Course, write: &Attempt) -> impl Iterator<Item = Span>
     spans.map(move |(from, until)| (from, until.min(stay.1)))
 }
 
-/// A write or call follows its object's earlier sends and writes to the same target.
-fn earlier_letters(course: &Course, letter: &Attempt, target: &Name) -> Vec<Span> {
-    let (history, plan) = (course.history, course.history.plan);
-    if !matches!(plan.action(letter.tag), Action::Write { .. } | Action::Call { .. }) {
-        return Vec::new();
-    }
-    let has_same_way = |step: &Tag| {
+/// The other steps of a write's or call's object that have the same target.
+fn on_same_way(history: &History, letter: Tag) -> impl Iterator<Item = Tag> {
+    let (plan, target) = (history.plan, target_of(history, letter));
+    let is_letter = matches!(plan.action(letter), Action::Write { .. } | Action::Call { .. });
+    plan.tags().filter(move |step| {
         let Step { host, parent, .. } = &plan.steps[*step];
-        *step != letter.tag
+        is_letter
+            && *step != letter
             && parent.is_some()
-            && *host == plan.steps[letter.tag].host
+            && *host == plan.steps[letter].host
             && target_of(history, *step) == target
-    };
+    })
+}
+
+/// A write or call follows its object's earlier letters to the same target.
+fn earlier_letters(course: &Course, letter: &Attempt) -> Vec<Span> {
+    let plan = course.history.plan;
     let spans_of = |step: Tag| match (plan.action(step), course.began_at(step).filter(|at| *at <= letter.ended)) {
         (Action::Send { handler }, Some(sent)) => vec![(sent, course.began_at(*handler).unwrap_or(letter.ended))],
         // A letter that no one waits for any more has no deadline.
         (Action::Write { .. }, sent) if sent.is_some() || course.only_writes(step) => holders_against(course, step),
         _ => Vec::new(),
     };
-    plan.tags().filter(has_same_way).flat_map(spans_of).collect()
+    on_same_way(course.history, letter.tag).flat_map(spans_of).chain(behind_held_letters(course, letter.tag)).collect()
+}
+
+/// When a send or call that was made before the letter had yet to have its first turn, and its target is on record as held,
+/// draining or closed. A call that has timed out still stands there.
+pub fn behind_held_letters(course: &Course, letter: Tag) -> Vec<Span> {
+    let (history, target, mut spans) = (course.history, target_of(course.history, letter), Vec::new());
+    for step in on_same_way(history, letter) {
+        let (Action::Send { handler } | Action::Call { handler }) = *history.plan.action(step) else { continue };
+        let Some((sent, served)) = course.began_at(step).zip(course.began_at(handler)) else { continue };
+        if course.began_at(letter).is_some_and(|made| (sent..served).contains(&made)) {
+            let held = holders(course, target, handler).into_iter().chain(course.misfits(target));
+            spans.extend(held.map(|(from, until)| (from.max(sent), until.min(served))).filter(|it| it.0 < it.1));
+        }
+    }
+    spans
 }
 
 /// A handler that only writes and returns has let go. Views of its target, trades with that and all calls wait for its receipt.
