@@ -11,13 +11,17 @@ type Theme = &'static str;
 const DRAFTS: Theme = "ggppssvvfffnnttiuxw";
 const CALLS: Theme = "ggppsscccwwfozl";
 const TIMERS: Theme = "ggpsaabbqftczw";
-const ANYTHING: Theme = "ggppsvfnttiuxwcczaqoebl";
+const ANYTHING: Theme = "ggppsvfnttiuxwcczaqoeblmkyj";
+const GOODS: Theme = "gpmmmkkkffttiuxwc";
+const REPLIES: Theme = "ggpsvvfyyyjawc";
 /// A handler of this theme ends in a letter.
 const BELLS: Theme = "ggpsvvfitwwcc";
 const SENDS: Theme = "ggpsfeeewccx";
 /// A handler of these two mostly has a letter in the middle.
 const SHARERS: Theme = "gggppsddvnftiwc";
 const PLAIN: Theme = "gggppssddddiuxnaqe";
+const THEMES: [Theme; 13] =
+    [DRAFTS, CALLS, TIMERS, ANYTHING, BELLS, SENDS, GOODS, REPLIES, SHARERS, SHARERS, SHARERS, PLAIN, PLAIN];
 
 /// Returns the strictest rule that the scenario must keep. Every sixth must keep `Rule::Alone`, which chance gives seldom.
 pub fn generate(seed: u64) -> (Scenario, Rule) {
@@ -47,14 +51,17 @@ fn hides_overlap(scenario: &Scenario) -> bool {
     };
     let looks = |op: &Op| matches!(op, View(_) | Fresh(_) | Now | Sleep);
     let is_witness = |op: &Op| match *op {
-        Send(..) | Open(..) | Both(..) | After(_) | Also(_) => true,
+        Send(..) | Open(..) | Both(..) | After(_) | Also(_) | Inquire(..) => true,
         // A passer may find the purse emptied by the holder's callee.
         Call(_, callee) if scenario.programs[callee].contains(&Trade) => true,
         Call(_, callee) => scenario.is_leaf(callee) && scenario.programs[callee].iter().any(looks),
         _ => false,
     };
-    let is_troubled =
-        scenario.is_redeployed || scenario.is_misproved || scenario.timeouts > 0 || scenario.watch.is_some();
+    let is_troubled = scenario.is_redeployed
+        || scenario.is_misproved
+        || scenario.timeouts > 0
+        || scenario.watch.is_some()
+        || scenario.start.is_some();
     let shows = ops().any(is_witness) || (scenario.is_plain && scenario.programs.iter().any(lands_late));
     !is_troubled && !shows && asks().all(|ask| matches!(ask, Ask::Run(A, _) | Ask::Write(A, ..)))
 }
@@ -97,6 +104,10 @@ impl Author {
             b'z' => Sleep,
             b'w' => Write(other, field, value),
             b'q' => Cancel,
+            b'm' => Mint,
+            b'k' => Burn,
+            b'j' => CancelReplies,
+            b'y' if depth == 0 => Inquire(other, program_at(other), program_at(object)),
             b'a' if depth == 0 => After(program_at(object)),
             b'b' if depth == 0 => Also(program_at(object)),
             b'l' if depth == 0 => Both(program_at((object + 1) % OBJECTS), program_at((object + 2) % OBJECTS)),
@@ -140,14 +151,13 @@ impl Author {
             0 | 1 => Ask::Write(B, self.pick(&[X, X, Y]), 4),
             2 => Ask::Write(A, self.pick(&[X, Y]), 5),
             3 | 4 => Ask::Read(self.pick(&[A, B])),
-            5 => Ask::Mint,
+            5 => Ask::Fund,
             _ => Ask::Tick,
         }
     }
 
     fn scenario(&mut self) -> Scenario {
-        let theme =
-            self.pick(&[DRAFTS, CALLS, TIMERS, ANYTHING, BELLS, SENDS, SHARERS, SHARERS, SHARERS, PLAIN, PLAIN]);
+        let theme = self.pick(&THEMES);
         let is_for_sharers = matches!(theme, SHARERS | PLAIN);
         let mut scenario = Scenario {
             coins: self.rng.u8(..3),
@@ -173,6 +183,15 @@ impl Author {
             }
             _ => {}
         }
+        if theme == GOODS && self.rng.bool() {
+            scenario.clients.push(vec![Ask::Discard(A)]);
+        }
+        if self.one_in(8) {
+            let object = self.pick(&[A, B, B]);
+            scenario.start = Some((object, self.program(object, 1, CALLS)));
+        }
+        scenario.unknown = self.one_in(3).then_some(B);
+        scenario.has_no_avatar = scenario.is_piped && self.one_in(3);
         Scenario { programs: std::mem::take(&mut self.programs), ..scenario }
     }
 

@@ -23,6 +23,9 @@ pub fn of_timer(object: usize, count: u8) -> Id {
     FIRST_TIMER + object as Id * 10 + Id::from(count)
 }
 
+/// A start runs from a timer.
+pub const START: Id = FIRST_SEND - 1;
+
 /// A send has no causes, so it is never a call back.
 pub fn of_send(object: usize, count: u8) -> Id {
     FIRST_SEND + object as Id * 20 + Id::from(count)

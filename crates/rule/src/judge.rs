@@ -1,6 +1,7 @@
 //! Compares the two interpreters on one scenario.
 
 use crate::explore::explore;
+use crate::ids;
 use crate::mechanism::{Mistake, Setting, World};
 use crate::program::{B, CONFLICT, Outcome, Scenario};
 use crate::spec::{Rule, Spec};
@@ -49,11 +50,12 @@ pub fn judge(scenario: &Scenario, mistake: Mistake, rule: Rule, most: usize) -> 
     Some(Verdict { fault, states: exploration.states, ..verdict })
 }
 
-/// Whether the second client is always answered while B is cut off.
+/// Whether the second client, or else a piped client's second request, is always answered while B is cut off.
 pub fn is_served_beside_a_failure(scenario: &Scenario, mistake: Mistake) -> bool {
     let setting = Setting { scenario: &Scenario { cut_off: Some(B), ..scenario.clone() }, mistake };
     let mut is_served = true;
-    let end = |world: &World| is_served &= world.has_answered(1);
+    let request = if scenario.is_piped { ids::PIPED.1 } else { ids::of_client(1, 0) };
+    let end = |world: &World| is_served &= world.has_answered(request);
     let exploration = explore(World::new(setting), usize::MAX, |world| world.steps(setting), end);
     exploration.is_some_and(|it| it.can_always_end) && is_served
 }

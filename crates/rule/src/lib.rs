@@ -5,8 +5,8 @@
 //!
 //! - `spec` is the rule for creators, read naively. Each line runs once. Handlers may overlap, and a history in which two
 //!   of them clashed is thrown away afterwards, so the specification needs no foresight.
-//! - `mechanism` is what an owner does: the gate, lanes, drafts, sharing, knocks and tracers, above a log that may lag
-//!   and an owner that may fail.
+//! - `mechanism` is what an owner does: the gate, lanes, drafts, sharing, questions, starts, knocks and tracers, above a
+//!   log that may lag and an owner that may fail.
 //!
 //! [`judge`] tries every interleaving of both. Each outcome of the mechanism must be one of the specification's, and from
 //! each of its states an end must be within reach.
@@ -22,8 +22,8 @@
 //!
 //! The model is not the code, and it leaves much out. Two fields stand for all fields and keys. The whitelist is an
 //! oracle, as is the tracer outside the cases of circles.
-//! Requests are served in any order, so it says nothing of fairness. It has no listings, locks, emits,
-//! spawns, starts or callees' gifts. `lanternfall-serial` and the simulator judge the real thing.
+//! Requests are served in any order, so it says nothing of fairness. A start never fails. It has no listings, locks,
+//! emits, spawns or callees' gifts. `lanternfall-serial` and the simulator judge the real thing.
 
 pub mod cases;
 mod explore;

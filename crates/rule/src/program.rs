@@ -13,6 +13,8 @@ pub const Y: usize = 1;
 pub const OFFER: usize = Y;
 /// Every trade is with this object, which has the only purse.
 pub const PURSE_AT: usize = C;
+/// An awaited reply is a timer of a third kind, after `Op::After`'s and `Op::Also`'s.
+pub const REPLY: usize = 2;
 
 /// A handler sees one of these in place of an answer.
 pub const TIMEOUT: i8 = -1;
@@ -49,6 +51,10 @@ pub enum Op {
     Trade,
     /// The same under the standing offer, which it uses up. It sees `DENIED` if there is none.
     Redeem,
+    /// Adds one to the object's own goods.
+    Mint,
+    /// Tries to destroy one of them, and sees 1 or 0.
+    Burn,
     /// The object, the field and the value.
     Write(usize, usize, i8),
     /// The object and the program.
@@ -58,6 +64,9 @@ pub enum Op {
     /// A `world.all` that calls the two other objects, with a program for each.
     Both(usize, usize),
     Send(usize, usize),
+    /// A send with a reply. The last is the reply's program, which first sees what the send's handler saw last.
+    Inquire(usize, usize, usize),
+    CancelReplies,
     Sleep,
 }
 
@@ -77,6 +86,11 @@ impl Op {
     fn uses_its_object(self) -> bool {
         use Op::*;
         matches!(self, Get(_) | Put(_) | Set(..) | Add(_) | After(_) | Also(_) | Cancel | Send(..))
+            || matches!(self, Inquire(..) | CancelReplies)
+    }
+
+    fn is_plain(self) -> bool {
+        self.suits_a_leaf() && !matches!(self, Op::Sleep | Op::Mint | Op::Burn)
     }
 
     /// What the line's letter asks, and what the second letter of a `world.all` does.
@@ -100,8 +114,10 @@ pub enum Ask {
     Read(usize),
     /// Ends the object's standing offer, whoever holds the object, and says what stood.
     Withdraw(usize),
+    /// Burns one of the object's goods, whoever holds the object, and says whether there was one.
+    Discard(usize),
     /// Puts a coin in the purse.
-    Mint,
+    Fund,
     /// Moves the clock on.
     Tick,
 }
@@ -110,7 +126,8 @@ impl Ask {
     pub fn target(self) -> Option<usize> {
         match self {
             Ask::Run(object, _) | Ask::Write(object, ..) | Ask::Read(object) | Ask::Withdraw(object) => Some(object),
-            Ask::Mint | Ask::Tick => None,
+            Ask::Discard(object) => Some(object),
+            Ask::Fund | Ask::Tick => None,
         }
     }
 }
@@ -120,8 +137,13 @@ pub struct Scenario {
     pub programs: Vec<Vec<Op>>,
     /// A client sends each request once the one before is answered.
     pub clients: Vec<Vec<Ask>>,
-    /// The first client sends its first two requests at once, for one avatar.
+    /// The first client sends its first two requests at once. They are for one avatar, unless `has_no_avatar`.
     pub is_piped: bool,
+    pub has_no_avatar: bool,
+    /// A caller must ask this object which of its handlers are leaves. It has heard that of all others.
+    pub unknown: Option<usize>,
+    /// This object takes no event until it has run this program, which is its `_init` or `_upgrade`.
+    pub start: Option<(usize, usize)>,
     pub coins: u8,
     /// The owners that run ahead of their logs.
     pub lagging: Vec<usize>,
@@ -150,6 +172,11 @@ pub struct Scenario {
 }
 
 impl Scenario {
+    /// Whether the first client's two requests share a lane.
+    pub fn has_avatars_lane(&self) -> bool {
+        self.is_piped && !self.has_no_avatar
+    }
+
     pub fn is_leaf(&self, program: usize) -> bool {
         self.programs[program].iter().all(|op| op.suits_a_leaf())
     }
@@ -158,6 +185,7 @@ impl Scenario {
     pub fn has_letters(&self, object: usize) -> bool {
         let mut asks = self.clients.concat();
         asks.extend(self.watch.map(|program| Ask::Run(A, program)));
+        asks.extend(self.start.map(|(object, program)| Ask::Run(object, program)));
         let mut runs = Vec::new();
         while let Some(ask) = asks.pop() {
             let Ask::Run(at, program) = ask else { continue };
@@ -169,6 +197,7 @@ impl Scenario {
                 let (first, second) = match *op {
                     Op::After(program) | Op::Also(program) => (Some(Ask::Run(at, program)), None),
                     Op::Send(other, program) => (Some(Ask::Run(other, program)), None),
+                    Op::Inquire(other, program, reply) => (Some(Ask::Run(other, program)), Some(Ask::Run(at, reply))),
                     op => op.letters(at),
                 };
                 asks.extend(first.into_iter().chain(second));
@@ -185,7 +214,7 @@ impl Scenario {
     /// Whether the whitelist accepts what follows a letter: code with no wait, or reads that leave the object alone.
     pub fn accepts(&self, rest: &[Op]) -> bool {
         let is_mixed = rest.iter().any(|op| op.is_read()) && rest.iter().any(|op| op.uses_its_object());
-        rest.is_empty() || (self.is_plain && !is_mixed && rest.iter().all(|op| op.suits_a_leaf() && *op != Op::Sleep))
+        rest.is_empty() || (self.is_plain && !is_mixed && rest.iter().all(|op| op.is_plain()))
     }
 }
 
@@ -194,9 +223,10 @@ impl Scenario {
 pub struct Outcome {
     /// Of clients' requests.
     pub answers: Vec<(Id, Vec<i8>)>,
-    /// For each object, what its timers, watches and sends returned.
+    /// For each object, what its start, timers, replies, watches and sends returned.
     pub fired: Vec<Vec<Vec<i8>>>,
     pub fields: Vec<[i8; 2]>,
+    pub goods: Vec<u8>,
     pub coins: u8,
 }
 

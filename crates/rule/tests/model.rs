@@ -40,7 +40,13 @@ fn a_crowd_waits_side_by_side() {
     for Case { name, mistake, scenario } in cases::crowds() {
         let Verdict { was_held, overlap, .. } = sound(name, &scenario, Rule::AsWritten);
         assert_eq!((was_held, overlap), (false, 3), "{name}");
-        let is_slower = |it: Verdict| if mistake == Mistake::NoOneFollows { it.overlap < 3 } else { it.was_held };
+        let is_slower = |it: Verdict| {
+            if matches!(mistake, Mistake::NoOneFollows | Mistake::NoOneFollowsASender) {
+                it.overlap < 3
+            } else {
+                it.was_held
+            }
+        };
         assert!(mistake == Mistake::None || is_slower(verdict(&scenario, mistake, Rule::AsWritten)), "{mistake:?}");
     }
 }
@@ -52,6 +58,38 @@ fn a_rival_whose_callee_is_cut_off_is_passed() {
         assert!(is_served_beside_a_failure(&scenario, Mistake::None), "{name}");
         assert!(mistake == Mistake::None || !is_served_beside_a_failure(&scenario, mistake), "{name}: {mistake:?}");
     }
+}
+
+/// Whether the client's first event always draws the first number.
+fn keeps_order(verdict: &Verdict) -> bool {
+    verdict.outcomes.iter().all(|outcome| outcome.answers[0].1[0] == 1)
+}
+
+#[test]
+fn a_question_keeps_its_clients_order() {
+    for Case { name, mistake, scenario } in cases::in_a_clients_order() {
+        assert!(keeps_order(&sound(name, &scenario, Rule::AsWritten)), "{name}");
+        assert!(!keeps_order(&verdict(&scenario, mistake, Rule::AsWritten)), "even with {mistake:?}, never: {name}");
+    }
+}
+
+/// While a callee is silent, its caller cannot tell whether it will call back. So a way to spare the wait must suit both.
+#[test]
+fn each_way_past_a_question_to_a_silent_callee_costs_a_right_answer() {
+    let [leaf, calls_back] = [false, true].map(cases::behind_a_question);
+    assert!(!is_served_beside_a_failure(&leaf, Mistake::None));
+    let waiting = sound("the next event waits", &calls_back, Rule::AsWritten);
+    assert!(keeps_order(&waiting) && !waiting.can_conflict());
+
+    assert!(is_served_beside_a_failure(&leaf, Mistake::QuestionIsPassed));
+    assert!(!keeps_order(&verdict(&leaf, Mistake::QuestionIsPassed, Rule::AsWritten)));
+
+    // The caller takes the callee for a leaf. A call back is then either refused, or finds the next event's number.
+    let unasked = |scenario: &Scenario, is_redeployed| Scenario { unknown: None, is_redeployed, ..scenario.clone() };
+    assert!(is_served_beside_a_failure(&unasked(&leaf, true), Mistake::None));
+    assert!(verdict(&unasked(&calls_back, true), Mistake::None, Rule::AsWritten).can_conflict());
+    assert!(is_served_beside_a_failure(&unasked(&leaf, false), Mistake::AnyCalleeIsALeaf));
+    assert!(verdict(&unasked(&calls_back, false), Mistake::AnyCalleeIsALeaf, Rule::AsWritten).fault.is_some());
 }
 
 #[test]

@@ -63,7 +63,18 @@ pub fn served_circles() -> Vec<Case> {
         &[&[Run(A, 0)], &[Run(B, 1)], &[Run(C, 2)]],
     );
     let after_send = once(&[&[Get(Y), Send(B, 1), Call(B, 2), MORE], &[Call(A, 2), MORE], RECEIVE]);
+    let parent = |start: &[Op]| {
+        let parent = [Write(C, X, 1), Get(X), Call(B, 2), Get(X)];
+        once(&[&parent, start, RECEIVE, &[Add(X)], &[Call(A, 3), MORE]]).starting(B, 1)
+    };
     vec![
+        case(
+            "a parent calls its child, whose start calls the parent",
+            CausesAreNotLent,
+            parent(&[Call(A, 3)]).failing_at(A),
+        ),
+        case("the same start writes to the parent", CausesAreNotLent, parent(&[Write(A, X, 5)])),
+        case("the same start has a third call the parent", CausesAreNotLent, parent(&[Call(C, 4)])),
         case("both read, call and record", None, mutual(|to| vec![Get(Y), Call(to, 2), Put(X)], receive)),
         case("both call one that views them, and count", None, duel),
         case("both pay and call", None, mutual(pay, receive)),

@@ -2,7 +2,7 @@
 
 use super::{Case, MORE, case, of, once, peers, rivals, rivals_after, twice};
 use crate::Mistake::*;
-use crate::program::Ask::{self, Mint, Run, Tick};
+use crate::program::Ask::{self, Fund, Run, Tick};
 use crate::program::Op::{self, *};
 use crate::program::{A, B, C, OFFER, Scenario, X, Y};
 
@@ -14,6 +14,7 @@ const RAISE: Ask = Ask::Write(B, X, 1);
 pub fn mistakes() -> Vec<Case> {
     [of_the_gate(), of_passing(), of_lanes(), of_drafts(), of_declared_letters(), of_sharing(), of_circles()]
         .into_iter()
+        .chain([of_goods(), of_replies(), of_starts()])
         .flatten()
         .collect()
 }
@@ -112,7 +113,7 @@ fn of_drafts() -> Vec<Case> {
     let by_call = rivals(&[&[Fresh(B), Put(X)], &[Call(C, 2), Set(X, 2)], &[Write(B, X, 1)]]);
     let copy: &[Op] = &[Fresh(B), Put(X)];
     let flags = peers(&[&[Set(X, 1), Sleep, Fresh(B)], &[Set(X, 1), Sleep, Fresh(A)]]);
-    let refusal = rivals_after(&[&[Get(X), Trade, Put(Y)], &[Set(X, 1)]], &[Mint]);
+    let refusal = rivals_after(&[&[Get(X), Trade, Put(Y)], &[Set(X, 1)]], &[Fund]);
     let cancel = of(&[&[After(1)], &[Fresh(B), Set(X, 1)], &[Cancel, Get(X)]], &[&[Run(A, 0), Run(A, 2)]]);
     let light = of(&[&[View(B), Fresh(C), Get(X)], &[View(B), Put(X)]], &[&[RAISE, Run(A, 1)]]);
     let in_line = rivals(&[&[Trade], &[Write(B, X, 1), Trade]]);
@@ -124,6 +125,11 @@ fn of_drafts() -> Vec<Case> {
     let reward = twice(&[&[Fresh(B), StopIf, Write(B, X, 1)]]);
     vec![
         case("an older view overwrites a newer", OnlyFieldsOutdateADraft, older_view),
+        case(
+            "an audit finds one coin on both sides",
+            OnlyDraftsWithChangesAreOutdated,
+            rivals(&[&[Get(X), Fresh(B)], &[Set(X, 1), Write(B, X, 1)]]),
+        ),
         case("a bid lands after the auction", OnlyFieldsOutdateADraft, bid),
         case("a fresh view is older than the time before it", FreshAnswerIgnoresClockAndViews, after_time),
         case("a fresh view is older than the view before it", FreshAnswerIgnoresClockAndViews, after_view),
@@ -226,5 +232,45 @@ fn of_circles() -> Vec<Case> {
         ),
         case("a call back's write is stuck in its lane", TracerIgnoresLanes, behind_a_letter(Write(B, X, 2))),
         case("two sharers wait for each other", TracerIgnoresSharers, sharers),
+    ]
+}
+
+fn of_goods() -> Vec<Case> {
+    let mint: &[Op] = &[Mint];
+    let deposit = rivals(&[&[Mint, WAIT, Burn], &[Burn]]);
+    let discarded = of(&[&[Mint, WAIT, Burn, Trade]], &[&[Run(A, 0)], &[Ask::Discard(A)]]).with_coins(1);
+    vec![
+        case("a passer burns what a holder has minted", GoodsAreNoPart, deposit.failing_at(A)),
+        case("one item is burned twice", HolderChecksItsBurnOnce, discarded),
+        case(
+            "a fresh view is older than the ticket burned before it",
+            FreshAnswerIgnoresGoods,
+            rivals_after(&[&[Burn, Fresh(B)], mint], &[RAISE]),
+        ),
+    ]
+}
+
+fn of_replies() -> Vec<Case> {
+    let ask = Inquire(B, 2, 3);
+    let passed = rivals(&[&[ask, WAIT, Get(Y), Set(X, 1)], &[CancelReplies, Set(Y, 1), Get(X)], &[], &[]]);
+    let cancelled = of(&[&[ask], &[CancelReplies, Get(X)], &[], &[Fresh(C), Set(X, 1)]], &[&[Run(A, 0), Run(A, 1)]]);
+    let viewed = once(&[&[ask], &[], &[Set(X, 1)], &[View(B)]]);
+    vec![
+        case("a passer cancels a holder's reply", RepliesAreNoPart, passed),
+        case("a cancelled reply takes effect", CancelledReplyRuns, cancelled.with_timeout()),
+        case("a reply's view lacks what its send has done", ReplyRaisesNoFloor, viewed.failing_at(A)),
+    ]
+}
+
+fn of_starts() -> Vec<Case> {
+    let asleep = once(&[&[Get(X)], &[Sleep, Set(X, 1)]]).starting(A, 1);
+    let parcel = once(&[&[Send(B, 1), Write(B, X, 1)], &[Get(X)], &[Fresh(C)]]).starting(B, 2);
+    // The holder's write waits for the start only behind its send.
+    let stranger =
+        of(&[&[WAIT, Get(X), Send(B, 3), Write(B, Y, 1), Get(X)], &[Call(A, 2)], &[Set(X, 1)], &[]], &[&[Run(A, 0)]]);
+    vec![
+        case("an event finds its object half made", EventsPassAStart, asleep),
+        case("a write passes its own send at a closed object", WritePassesSendsAtAStart, parcel.failing_at(B)),
+        case("a start runs inside a holder that has not called it", AnyHolderLends, stranger.starting(B, 1)),
     ]
 }

@@ -3,10 +3,12 @@
 mod circles;
 mod mistakes;
 mod overlap;
+mod questions;
 
 pub use circles::{circles_that_conflict, payments, served_circles};
 pub use mistakes::mistakes;
 pub use overlap::{beside_a_failure, crowds, older_than_the_line, prizes, visible_overlaps};
+pub use questions::{behind_a_question, in_a_clients_order};
 
 use crate::Mistake;
 use crate::program::{A, Ask, B, Op, Scenario};
@@ -63,6 +65,10 @@ impl Scenario {
 
     fn piped(self) -> Scenario {
         Scenario { is_piped: true, ..self }
+    }
+
+    fn starting(self, object: usize, program: usize) -> Scenario {
+        Scenario { start: Some((object, program)), ..self }
     }
 
     fn redeployed(self) -> Scenario {

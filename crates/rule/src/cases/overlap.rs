@@ -2,7 +2,7 @@
 
 use super::{Case, MORE, case, of, rivals, rivals_after, twice};
 use crate::Mistake::{self, *};
-use crate::program::Ask::{self, Mint, Read, Run, Tick};
+use crate::program::Ask::{self, Fund, Read, Run, Tick};
 use crate::program::Op::{self, *};
 use crate::program::{A, B, C, Scenario, X, Y};
 
@@ -31,6 +31,12 @@ pub fn crowds() -> Vec<Case> {
             "a judge that views, calls and records",
             NoOneFollows,
             crowd(&[View(B), Call(C, 1), Get(X), Put(X)]).plain(),
+        ),
+        case("a smith that mints what it sells", None, crowd(&[Mint, Trade, Burn, Add(X)])),
+        case(
+            "a bell that takes the time, writes and sends",
+            NoOneFollowsASender,
+            crowd(&[Now, Write(C, Y, 1), Send(C, 1)]).plain(),
         ),
         case("a toll that views a price, calls and counts", None, crowd(&[View(B), Call(C, 1), Add(X)]).plain()),
     ]
@@ -107,6 +113,6 @@ pub fn visible_overlaps() -> Vec<Case> {
 pub fn older_than_the_line() -> Vec<Case> {
     vec![
         case("a fresh view", None, rivals_after(&[&[Fresh(B), Put(X)], &[Set(X, 2)]], &[Ask::Write(B, X, 1)])),
-        case("a refusal that changes nothing", None, rivals_after(&[&[Get(X), Trade], &[Set(X, 1)]], &[Mint])),
+        case("a refusal that changes nothing", None, rivals_after(&[&[Get(X), Trade], &[Set(X, 1)]], &[Fund])),
     ]
 }

@@ -7,7 +7,7 @@ use super::handler::{Handler, Reply, Wait};
 use super::owner::Owner;
 use super::{Mistake, Setting, World};
 use crate::ids::{self, Id};
-use crate::program::CONFLICT;
+use crate::program::{Ask, CONFLICT};
 
 /// What creators see of a parting, best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -52,7 +52,10 @@ impl World {
         let ahead = self.ahead_in_lane(object, id, setting).filter(|_| mistake != Mistake::TracerIgnoresLanes);
         let Some(handler) = owner.handler(id) else {
             let letter = letter?;
-            return ahead
+            let is_parked = matches!(letter.ask, Ask::Run(..)) && self.is_closed_to(object, id, setting.scenario);
+            return is_parked
+                .then_some(ids::START)
+                .or(ahead)
                 .or_else(|| self.keeper(letter, mistake).filter(|_| self.begin_request(letter, setting).is_none()));
         };
         let holds = owner.gate.contains(&id);
@@ -60,7 +63,7 @@ impl World {
             _ if holds && owner.top() != Some(id) => owner.top(),
             (Wait::Letter(letter), _) => owner.sharer_before(handler, true, mistake).or(Some(letter)),
             (Wait::Knock(letter), _) if self.keeper(letter, mistake).is_some() => self.keeper(letter, mistake),
-            (Wait::Fetch(..) | Wait::Vote, _) => None,
+            (Wait::Fetch(..) | Wait::Vote | Wait::Question(_), _) => None,
             _ if handler.is_outside => None,
             (Wait::Declared, Some(declared)) => match mistake {
                 Mistake::TracerIgnoresDeclared => None,
@@ -77,7 +80,8 @@ impl World {
     pub(super) fn partings(&self, id: Id, setting: Setting) -> impl Iterator<Item = (Cost, World)> {
         let let_go = self.let_go(id, setting).map(|world| (Cost::Nothing, world));
         let waiver = self.waive_knock(id).filter(|_| setting.mistake != Mistake::KnocksAreNeverWaived);
-        [let_go, waiver.map(|world| (Cost::Waiver, world)), self.refuse(id, setting)].into_iter().flatten()
+        let loan = self.lend_causes(id, setting).map(|world| (Cost::Nothing, world));
+        [let_go, loan, waiver.map(|world| (Cost::Waiver, world)), self.refuse(id, setting)].into_iter().flatten()
     }
 
     fn waive_knock(&self, id: Id) -> Option<World> {
@@ -99,15 +103,16 @@ impl World {
         (holder.is_outdated, holder.setbacks, holder.has_knocked) = (true, 0, false);
         owner.gate.clear();
         // The circle's letter may come from this send's sender, and would wait behind the send for ever.
-        if matches!(wait, Wait::Knock(_)) && ids::is_send(id) && setting.mistake != Mistake::SendKeepsItsLane {
+        let is_tried_again = ids::is_send(id) && !self.letter(id).is_some_and(|send| send.wants_reply);
+        if matches!(wait, Wait::Knock(_)) && is_tried_again && setting.mistake != Mistake::SendKeepsItsLane {
             owner.note_restart(id);
         }
         if setting.mistake == Mistake::HolderComesStraightBack { world.run(object, id, setting) } else { Some(world) }
     }
 
-    /// Refuses a letter whose handler has ended no turn.
+    /// Refuses a letter or a send with a reply, if its handler has ended no turn.
     fn refuse(&self, id: Id, setting: Setting) -> Option<(Cost, World)> {
-        let letter = self.letter(id).filter(|_| !ids::is_send(id))?;
+        let letter = self.letter(id).filter(|letter| !ids::is_send(id) || letter.wants_reply)?;
         let waits = |caller: &&Handler| caller.wait == Wait::Letter(id) || caller.second == Some(id);
         let caller = self.owners[letter.from?].handlers.iter().find(waits);
         if self.owners[letter.target()].handler(id).is_some_and(|callee| callee.is_logged) {

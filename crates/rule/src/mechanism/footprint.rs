@@ -1,22 +1,23 @@
 //! The parts of an object that a stretch has used, or will use.
 
 use super::Mistake;
-use crate::program::{OFFER, Op};
+use crate::program::{OFFER, Op, REPLY};
 
 /// The numbers of the parts, after the two fields.
 pub const TIMERS: usize = 2;
-const ITEMS: usize = 4;
-const SENDS: usize = 5;
+const ITEMS: usize = 5;
+const GOODS: usize = 6;
+const SENDS: usize = 7;
 /// A sharer counts this if it will take the time.
-const CLOCK: usize = 7;
+const CLOCK: usize = 8;
 
 /// Each set has a bit for each part.
 #[derive(Clone, Copy, Default, Hash, PartialEq)]
 pub struct Footprint {
-    pub reads: u8,
-    pub changes: u8,
+    pub reads: u16,
+    pub changes: u16,
     /// What a sharer will only add to.
-    pub counts: u8,
+    pub counts: u16,
 }
 
 impl Footprint {
@@ -41,6 +42,11 @@ impl Footprint {
             Op::Redeem if mistake == Mistake::OffersAreNoPart => Footprint::change(ITEMS),
             Op::Redeem => Footprint::change(ITEMS).with(Footprint::change(OFFER)),
             Op::Send(..) if mistake != Mistake::SendsAreNoPart => Footprint::change(SENDS),
+            Op::Mint | Op::Burn if mistake != Mistake::GoodsAreNoPart => Footprint::change(GOODS),
+            Op::CancelReplies if mistake != Mistake::RepliesAreNoPart => Footprint::change(TIMERS + REPLY),
+            Op::Inquire(other, program, _) => {
+                Footprint::of(Op::Send(other, program), mistake).with(Footprint::of(Op::CancelReplies, mistake))
+            }
             _ => Footprint::NONE,
         }
     }
@@ -53,15 +59,14 @@ impl Footprint {
             let is_count = match op {
                 Op::Add(_) => ahead.reads & used.changes == 0 && mistake != Mistake::NothingIsACount,
                 Op::Send(..) => !has_looked || mistake == Mistake::SendsAlwaysCount,
+                Op::Inquire(..) => !has_looked,
                 _ => mistake == Mistake::AnyChangeIsACount,
             };
             // Reading back what it has just counted is part of the count.
             ahead.reads |= used.reads & !ahead.counts;
-            if is_count {
-                ahead.counts |= used.changes;
-            } else {
-                ahead.changes |= used.changes;
-            }
+            let counts = if is_count { used.changes & !(1 << (TIMERS + REPLY)) } else { 0 };
+            ahead.counts |= counts;
+            ahead.changes |= used.changes & !counts;
         }
         if !ahead.is_empty() && lines.contains(&Op::Now) {
             ahead.counts |= 1 << CLOCK;
@@ -69,10 +74,13 @@ impl Footprint {
         ahead
     }
 
-    /// Whether a later sharer's first turn could tell that this sharer has yet to end, though it uses none of its parts.
-    pub fn would_show_late(self, has_looked: bool, mistake: Mistake) -> bool {
-        (self.clashes(Footprint::LETTER) && mistake != Mistake::FollowerPassesASend)
-            || (has_looked && self.counts & 1 << CLOCK != 0 && mistake != Mistake::FollowerHasAnOlderTime)
+    pub fn takes_the_time(self) -> bool {
+        self.counts & 1 << CLOCK != 0
+    }
+
+    pub fn without_sends(self) -> Footprint {
+        let others = !(1 << SENDS);
+        Footprint { reads: self.reads & others, changes: self.changes & others, counts: self.counts & others }
     }
 
     pub fn with(self, other: Footprint) -> Footprint {
@@ -84,7 +92,7 @@ impl Footprint {
         self == Footprint::NONE
     }
 
-    fn parts(self) -> u8 {
+    fn parts(self) -> u16 {
         self.reads | self.changes | self.counts
     }
 

@@ -14,15 +14,17 @@ pub struct Request {
     pub is_declared: bool,
     /// Its sender is a reader that has only guessed so, and the callee's owner will find that wrong.
     pub is_wrong_guess: bool,
+    /// It is a send with a reply.
+    pub wants_reply: bool,
 }
 
 impl Request {
     pub fn new(id: Id, ask: Ask, from: Option<usize>) -> Request {
-        Request { id, ask, from, is_declared: false, is_wrong_guess: false }
+        Request { id, ask, from, is_declared: false, is_wrong_guess: false, wants_reply: false }
     }
 
     pub fn target(self) -> usize {
-        self.ask.target().expect("only a client mints or ticks")
+        self.ask.target().expect("only a client funds the purse or ticks")
     }
 }
 
@@ -39,8 +41,16 @@ pub enum Reply {
 pub struct Changes {
     pub fields: [Option<i8>; 2],
     pub timers: [Option<Option<usize>>; 2],
-    pub sends: Vec<Ask>,
+    /// Each may have the program of its reply.
+    pub sends: Vec<(Ask, Option<usize>)>,
+    /// Those of earlier turns.
+    pub cancels_replies: bool,
+    pub minted: u8,
+    pub burned: u8,
 }
+
+/// Among a turn's inputs, the object's goods count as a third field.
+pub const GOODS_INPUT: u8 = 1 << 2;
 
 /// All that a turn has been given so far.
 #[derive(Clone, Default, Hash, PartialEq)]
@@ -106,6 +116,10 @@ pub enum Wait {
     Vote,
     Letter(Id),
     Lane,
+    /// The gate has turned it away.
+    Line,
+    /// Until this object says whether the callee is a leaf.
+    Question(usize),
     /// For the receipts of the handlers in `met`.
     Declared,
     /// Until the target would admit this letter.
@@ -124,6 +138,8 @@ pub struct Handler {
     pub wait: Wait,
     /// The second call of its `world.all`, while it waits for the first.
     pub second: Option<Id>,
+    /// The start's letters to which its call has been lent as a cause.
+    pub borrowers: Vec<Id>,
     pub is_logged: bool,
     /// The log says that it holds the gate.
     pub keeps_gate: bool,
@@ -152,6 +168,7 @@ pub struct Handler {
     /// It has only read, so it can start again if its letter is refused.
     pub can_restart: bool,
     pub has_knocked: bool,
+    pub has_asked: bool,
 }
 
 impl Handler {
@@ -166,7 +183,7 @@ impl Handler {
     /// Whether it waits for a call that has led to this request.
     pub fn waits_for(&self, request: Id) -> bool {
         let Wait::Letter(letter) = self.wait else { return false };
-        [letter].into_iter().chain(self.second).any(|call| ids::stems_from(request, call))
+        [letter].iter().chain(&self.second).chain(&self.borrowers).any(|call| ids::stems_from(request, *call))
     }
 
     /// The count stops at two, which is as many as matter, so that the states stay finite.

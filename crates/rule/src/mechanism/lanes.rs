@@ -3,7 +3,7 @@
 use super::handler::Request;
 use super::{Mistake, Setting, World};
 use crate::ids::{self, Id};
-use crate::program::Ask;
+use crate::program::{Ask, REPLY};
 
 impl World {
     /// The first request that must stand before this one may.
@@ -13,9 +13,15 @@ impl World {
         if !is_open(&id) {
             None
         } else if scenario.is_piped && id == ids::PIPED.1 {
-            Some(ids::PIPED.0).filter(|first| is_open(first) && mistake != Mistake::NoLanes)
+            let leads =
+                if scenario.has_no_avatar { self.has_first_asked(mistake) } else { mistake != Mistake::NoLanes };
+            Some(ids::PIPED.0).filter(|first| is_open(first) && leads)
+        } else if owner.timers.iter().any(|timer| timer.id == id && timer.which == REPLY) {
+            // A reply falls due when its receipt comes, which may be before or after any timer.
+            None
         } else if ids::is_timer(id) {
-            let mut earlier = owner.timers.iter().map(|timer| timer.id).take_while(|other| *other != id);
+            let timers = owner.timers.iter().filter(|timer| timer.which != REPLY);
+            let mut earlier = timers.map(|timer| timer.id).take_while(|other| *other != id);
             earlier.find(is_open).filter(|_| mistake != Mistake::TimersPassEachOther)
         } else {
             let earlier = self.saved(self.sender_of(id)?).outbox.iter().take_while(|letter| letter.id != id);

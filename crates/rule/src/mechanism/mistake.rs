@@ -17,6 +17,9 @@ pub enum Mistake {
     ItemsAreNoPart,
     OffersAreNoPart,
     HolderChecksItsOfferOnce,
+    GoodsAreNoPart,
+    HolderChecksItsBurnOnce,
+    RepliesAreNoPart,
     CalleeViewsAReplica,
     CalleesViewJoinsNothing,
     CalleesViewIsNotLogged,
@@ -45,8 +48,20 @@ pub enum Mistake {
     DeclaredPassEachOther,
     TimersPassEachOther,
 
+    // Questions.
+    QuestionIsPassed,
+    AnsweredCallerPassesTheLine,
+
+    // Starts.
+    EventsPassAStart,
+    WritePassesSendsAtAStart,
+    CausesAreNotLent,
+    AnyHolderLends,
+
     // Drafts.
     OnlyFieldsOutdateADraft,
+    OnlyDraftsWithChangesAreOutdated,
+    FreshAnswerIgnoresGoods,
     FreshAnswerComparesValues,
     FreshAnswerIgnoresClockAndViews,
     FreshAnswerOutlivesAReceipt,
@@ -56,6 +71,8 @@ pub enum Mistake {
     FreshReadSeesOnlyWhatIsSaved,
     RefusalIsAlwaysReused,
     CancelledTimerRuns,
+    CancelledReplyRuns,
+    ReplyRaisesNoFloor,
     WatchKeepsItsView,
     VotesNeverLapse,
     VotesOutwaitDeclared,
@@ -95,6 +112,7 @@ pub enum Mistake {
     NoOneFollows,
     FollowerEndsFirst,
     FollowerPassesASend,
+    NoOneFollowsASender,
     FollowerHasAnOlderTime,
 
     // Circles.

@@ -14,7 +14,9 @@ mod handler;
 mod lanes;
 mod mistake;
 mod owner;
+mod questions;
 mod requests;
+mod starts;
 mod tracer;
 mod turn;
 mod waits;
@@ -37,9 +39,9 @@ pub struct World {
     owners: [Owner; OBJECTS],
     /// What is saved of those that run ahead of their logs.
     logs: [Option<Owner>; OBJECTS],
-    minted: u8,
+    funds: u8,
     clock: i8,
-    /// The mints and ticks that have been served.
+    /// The fundings and ticks that have been served.
     done: Vec<Id>,
     timeouts_left: u8,
     /// The object whose owner may still fail.
@@ -53,8 +55,8 @@ impl World {
             std::array::from_fn(|object| Owner { object, versions: vec![0], ..Owner::default() });
         let logs =
             std::array::from_fn(|object| scenario.lagging.contains(&object).then(|| owners[object].logged(mistake)));
-        let &Scenario { coins: minted, timeouts: timeouts_left, failover, .. } = scenario;
-        World { owners, logs, minted, timeouts_left, failover, ..World::default() }
+        let &Scenario { coins: funds, timeouts: timeouts_left, failover, .. } = scenario;
+        World { owners, logs, funds, timeouts_left, failover, ..World::default() }
     }
 
     pub fn steps(&self, setting: Setting) -> Vec<World> {
@@ -65,12 +67,14 @@ impl World {
             for handler in &owner.handlers {
                 self.resume(object, handler, setting, &mut next);
             }
-            let due = owner.timers.iter().filter(|timer| owner.find(timer.id).is_none());
-            next.extend(due.filter_map(|timer| self.begin(object, Handler::new(timer.id, timer.program), setting)));
+            let due = owner.timers.iter().filter(|timer| timer.awaits.is_none() && owner.find(timer.id).is_none());
+            next.extend(due.filter_map(|timer| self.begin(object, timer.handler(), setting)));
+            self.hear_replies(object, setting.mistake, &mut next);
             next.extend((0..OBJECTS).filter_map(|other| self.update_replica(object, other, setting.scenario)));
             next.extend(self.save(object, setting.mistake));
         }
         next.extend(self.fire_watch(setting));
+        next.extend(self.begin_start(setting));
         if setting.scenario.is_traced {
             self.trace(setting, &mut next);
         } else if setting.mistake != Mistake::CirclesAreNotParted {
@@ -98,7 +102,8 @@ impl World {
             answers,
             fired: self.owners.iter().map(|owner| owner.fired.clone()).collect(),
             fields: self.owners.iter().map(|owner| owner.fields).collect(),
-            coins: self.minted - self.owners.iter().map(|owner| owner.coins).sum::<u8>(),
+            goods: self.owners.iter().map(|owner| owner.goods).collect(),
+            coins: self.funds - self.owners.iter().map(|owner| owner.coins).sum::<u8>(),
         })
     }
 
@@ -112,9 +117,9 @@ impl World {
         !self.owners[A].gate.is_empty()
     }
 
-    /// Whether A has answered this client's first request.
-    pub fn has_answered(&self, client: usize) -> bool {
-        self.owners[A].reply(ids::of_client(client, 0)).is_some()
+    /// Whether A has answered this request.
+    pub fn has_answered(&self, id: Id) -> bool {
+        self.owners[A].reply(id).is_some()
     }
 
     /// The object as others may know it.

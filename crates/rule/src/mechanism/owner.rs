@@ -2,9 +2,9 @@
 
 use super::Mistake;
 use super::footprint::Footprint;
-use super::handler::{Changes, Handler, Reply, Request, Run, Wait};
+use super::handler::{Changes, GOODS_INPUT, Handler, Reply, Request, Run, Wait};
 use crate::ids::{self, Id};
-use crate::program::{Ask, FAILED, OBJECTS, Op, picture, successor};
+use crate::program::{Ask, FAILED, OBJECTS, Op, REPLY, picture, successor};
 
 #[derive(Clone, Copy, Hash, PartialEq)]
 pub struct Timer {
@@ -12,6 +12,20 @@ pub struct Timer {
     pub program: usize,
     /// Its handler's.
     pub id: Id,
+    /// A reply is not due while it awaits this send's receipt.
+    pub awaits: Option<Id>,
+    /// What it has heard since.
+    pub heard: Option<i8>,
+}
+
+impl Timer {
+    pub fn handler(self) -> Handler {
+        let mut run = Run::default();
+        if let Some(value) = self.heard {
+            run.see(value);
+        }
+        Handler { base: run.clone(), run, ..Handler::new(self.id, self.program) }
+    }
 }
 
 #[derive(Clone, Default, Hash, PartialEq)]
@@ -20,7 +34,7 @@ pub struct Owner {
     pub fields: [i8; 2],
     /// What a view of each version gives.
     pub versions: Vec<i8>,
-    /// In the order in which they fall due.
+    /// In the order in which they fall due, but for the replies.
     pub timers: Vec<Timer>,
     pub timers_set: u8,
     pub watch_runs: u8,
@@ -29,6 +43,7 @@ pub struct Owner {
     pub fired: Vec<Vec<i8>>,
     /// How many coins it has taken.
     pub coins: u8,
+    pub goods: u8,
     /// The holders. Only the last may run.
     pub gate: Vec<Id>,
     /// By id, so that equal states are equal values.
@@ -178,12 +193,19 @@ impl Owner {
     }
 
     /// Whether a new sharer may count as later than all the others, and so wait for them after its letter and not before.
-    pub fn may_follow(&self, run: &Run, mistake: Mistake) -> bool {
+    pub fn may_follow(&self, run: &Run, keeps: Footprint, mistake: Mistake) -> bool {
+        // A send may land late, but not behind the letter of one whom the object itself shows to have come later.
+        let minds_sends = match mistake {
+            Mistake::FollowerPassesASend => false,
+            Mistake::NoOneFollowsASender => true,
+            _ => self.handlers.iter().any(|sharer| keeps.without_sends().clashes(sharer.kept)),
+        };
+        let minds_time = run.has_looked() && mistake != Mistake::FollowerHasAnOlderTime;
         let is_earlier = |sharer: &Handler| {
             // Anyone may still come before counts that are not kept, with a newer view than the follower's.
-            let has_no_place =
-                sharer.kept.counts != 0 && !sharer.keeps_counts && mistake != Mistake::FollowerHasAnOlderTime;
-            let shows = sharer.kept.would_show_late(run.has_looked(), mistake) || (has_no_place && run.has_looked());
+            let has_no_place = sharer.kept.counts != 0 && !sharer.keeps_counts;
+            let shows = (minds_sends && sharer.kept.clashes(Footprint::LETTER))
+                || (minds_time && (has_no_place || sharer.kept.takes_the_time()));
             !shows && !run.used.clashes(sharer.kept)
         };
         mistake != Mistake::NoOneFollows && self.handlers.iter().all(is_earlier)
@@ -235,7 +257,22 @@ impl Owner {
             Op::After(program) => run.changes.timers[0] = Some(Some(program)),
             Op::Also(program) => run.changes.timers[1] = Some(Some(program)),
             Op::Cancel => run.changes.timers[0] = Some(None),
-            Op::Send(other, program) => run.changes.sends.push(Ask::Run(other, program)),
+            Op::Send(other, program) => run.changes.sends.push((Ask::Run(other, program), None)),
+            Op::Inquire(other, program, reply) => run.changes.sends.push((Ask::Run(other, program), Some(reply))),
+            Op::CancelReplies => {
+                run.changes.cancels_replies = true;
+                run.changes.sends.iter_mut().for_each(|(_, reply)| *reply = None);
+            }
+            Op::Mint => run.changes.minted += 1,
+            Op::Burn => {
+                let has_one = self.goods + run.changes.minted > run.changes.burned;
+                if mistake != Mistake::FreshAnswerIgnoresGoods {
+                    run.inputs.fields |= GOODS_INPUT;
+                    run.inputs.values.push(has_one.into());
+                }
+                run.changes.burned += u8::from(has_one);
+                run.see(has_one.into());
+            }
             Op::Fail => {
                 (run.changes, run.has_traded) = (Changes::default(), false);
                 run.result.push(FAILED);
@@ -248,7 +285,11 @@ impl Owner {
     /// Makes every draft run again, and spoils the answers that were asked for after reading a field in `changed`.
     pub fn outdate(&mut self, changed: u8, mistake: Mistake) {
         for handler in &mut self.handlers {
-            let matters = mistake != Mistake::OnlyFieldsOutdateADraft || handler.run.inputs.fields & changed != 0;
+            let matters = match mistake {
+                Mistake::OnlyFieldsOutdateADraft => handler.run.inputs.fields & changed != 0,
+                Mistake::OnlyDraftsWithChangesAreOutdated => handler.run.has_changes(),
+                _ => true,
+            };
             handler.is_outdated |= matters && !self.gate.contains(&handler.id);
             for memo in &mut handler.memos {
                 memo.is_spoilt |= memo.inputs.fields & changed != 0 && mistake != Mistake::FreshAnswerComparesValues;
@@ -267,11 +308,23 @@ impl Owner {
         for (which, program) in (0..2).filter_map(|which| Some((which, changes.timers[which]?))) {
             self.set_timer(which, program, mistake);
         }
-        for ask in changes.sends {
-            let sent = self.outbox.iter().filter(|letter| ids::is_send(letter.id)).count();
-            self.outbox.push(Request::new(ids::of_send(self.object, sent as u8), ask, Some(self.object)));
+        if changes.cancels_replies {
+            for reply in self.timers.extract_if(.., |timer| timer.which == REPLY) {
+                self.handlers.retain(|draft| draft.id != reply.id || mistake == Mistake::CancelledReplyRuns);
+            }
         }
-        self.outdate((0..2).map(|field| u8::from(self.fields[field] != old[field]) << field).sum(), mistake);
+        for (ask, reply) in changes.sends {
+            let sent = self.outbox.iter().filter(|letter| ids::is_send(letter.id)).count();
+            let id = ids::of_send(self.object, sent as u8);
+            self.outbox.push(Request { wants_reply: reply.is_some(), ..Request::new(id, ask, Some(self.object)) });
+            if let Some(program) = reply {
+                self.add_timer(REPLY, program, Some(id));
+            }
+        }
+        // Only a mistake burns what is not there.
+        self.goods = (self.goods + changes.minted).saturating_sub(changes.burned);
+        let fields: u8 = (0..2).map(|field| u8::from(self.fields[field] != old[field]) << field).sum();
+        self.outdate(fields | if changes.minted == changes.burned { 0 } else { GOODS_INPUT }, mistake);
     }
 
     fn set_timer(&mut self, which: usize, program: Option<usize>, mistake: Mistake) {
@@ -279,9 +332,15 @@ impl Owner {
             let old = self.timers.remove(at);
             self.handlers.retain(|draft| draft.id != old.id || mistake == Mistake::CancelledTimerRuns);
         }
+        if let Some(program) = program {
+            self.add_timer(which, program, None);
+        }
+    }
+
+    fn add_timer(&mut self, which: usize, program: usize, awaits: Option<Id>) {
         self.timers_set += 1;
         let id = ids::of_timer(self.object, self.timers_set);
-        self.timers.extend(program.map(|program| Timer { which, program, id }));
+        self.timers.push(Timer { which, program, id, awaits, heard: None });
     }
 
     /// What a new owner would find in the log.

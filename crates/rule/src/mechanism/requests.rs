@@ -1,6 +1,6 @@
 //! What an owner does with a request that has reached it.
 //!
-//! The model keeps no line. A request that cannot be served now is simply tried again at every later step.
+//! Outside `questions`, the model keeps no line. A request that cannot be served now is tried again at every later step.
 
 use super::footprint::Footprint;
 use super::handler::{Changes, Handler, Reply, Request, Wait};
@@ -11,7 +11,7 @@ use crate::program::{Ask, OFFER, only, picture};
 impl World {
     pub(super) fn serve(&self, request: Request, setting: Setting) -> Option<World> {
         let (Request { id, ask, .. }, mistake) = (request, setting.mistake);
-        let Some(object) = ask.target() else { return Some(self.with(|world| world.mint_or_tick(request))) };
+        let Some(object) = ask.target() else { return Some(self.with(|world| world.fund_or_tick(request))) };
         let owner = &self.owners[object];
         if setting.scenario.cut_off == Some(object) || self.has_begun(object, id) || self.is_held_back(request, setting)
         {
@@ -32,20 +32,25 @@ impl World {
                 world.owners[object].apply(id, Changes { fields: only(OFFER, 0), ..Changes::default() }, mistake);
                 world.owners[object].answer(id, Reply::Done(vec![owner.fields[OFFER]], 0));
             })),
+            Ask::Discard(_) => Some(self.with(|world| {
+                let burned = owner.goods.min(1);
+                world.owners[object].apply(id, Changes { burned, ..Changes::default() }, mistake);
+                world.owners[object].answer(id, Reply::Done(vec![burned as i8], 0));
+            })),
             _ => Some(self.with(|world| world.owners[object].answer(id, Reply::Done(vec![picture(owner.fields)], 0)))),
         }
     }
 
-    fn mint_or_tick(&mut self, request: Request) {
+    fn fund_or_tick(&mut self, request: Request) {
         self.done.push(request.id);
         self.done.sort_unstable();
         match request.ask {
-            Ask::Mint => self.minted += 1,
+            Ask::Fund => self.funds += 1,
             _ => self.clock += 1,
         }
     }
 
-    fn has_begun(&self, object: usize, id: Id) -> bool {
+    pub(super) fn has_begun(&self, object: usize, id: Id) -> bool {
         self.owners[object].reply(id).is_some() || self.owners[object].find(id).is_some()
     }
 
@@ -54,7 +59,10 @@ impl World {
         let (object, is_handler) = (request.target(), matches!(request.ask, Ask::Run(..)));
         let owner = &self.owners[object];
         if request.from.is_some() {
-            return !(is_handler && owner.gate.is_empty()) && self.ahead_in_lane(object, request.id, setting).is_some();
+            let passes_start = setting.mistake == Mistake::WritePassesSendsAtAStart
+                && self.is_closed_to(object, request.id, setting.scenario);
+            let may_begin = if is_handler { owner.gate.is_empty() } else { passes_start };
+            return !may_begin && self.ahead_in_lane(object, request.id, setting).is_some();
         }
         let (first, second) = ids::PIPED;
         if !setting.scenario.is_piped || request.id != second || setting.mistake == Mistake::WritePassesItsClientsEvent
@@ -97,6 +105,10 @@ impl World {
 
     pub(super) fn begin(&self, object: usize, handler: Handler, setting: Setting) -> Option<World> {
         let id = handler.id;
-        self.with(|world| world.owners[object].keep(handler)).run(object, id, setting)
+        if self.is_closed_to(object, id, setting.scenario) && setting.mistake != Mistake::EventsPassAStart {
+            return None;
+        }
+        let begun = self.with(|world| world.owners[object].keep(handler.clone())).run(object, id, setting);
+        begun.or_else(|| self.join_line(handler, setting))
     }
 }

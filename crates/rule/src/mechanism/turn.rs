@@ -1,7 +1,7 @@
 //! Runs a handler until it waits or ends: as a draft, as a holder, or in an attempt to pass one.
 
 use super::footprint::{Footprint, TIMERS};
-use super::handler::{Handler, Inputs, Memo, Reply, Request, Run, Wait};
+use super::handler::{Changes, Handler, Inputs, Memo, Reply, Request, Run, Wait};
 use super::owner::Owner;
 use super::{Mistake, Setting, World};
 use crate::ids::{self, Id};
@@ -22,6 +22,8 @@ struct Turn<'a> {
     is_passing: bool,
     /// Another is ahead in its lane, so no turn of it may end yet.
     is_behind: bool,
+    /// An earlier waiter is about to run, so it may post no letter yet.
+    is_behind_waiter: bool,
 }
 
 /// Why a run has stopped.
@@ -57,6 +59,7 @@ impl World {
             pictures: std::array::from_fn(|other| self.owners[other].versions.clone()),
             callers: letters.filter_map(|letter| self.sender_of(letter)).filter(|it| *it != object).collect(),
             clock: self.clock,
+            is_behind_waiter: self.is_behind_waiter(id, mistake),
             handler: self.owners[object].take(id),
             owner: &mut self.owners[object],
             holds,
@@ -117,7 +120,11 @@ impl Turn<'_> {
             handler.run = handler.base.clone();
         }
         // A turn that has knocked runs again. Only a withdrawal can make that differ, since it passes any holder.
-        if handler.has_knocked && handler.run.has_traded {
+        let must_check_offer = handler.has_knocked && handler.run.has_traded;
+        // So does a client's burn, which may have taken what the turn has burned.
+        let Changes { minted, burned, .. } = handler.run.changes;
+        let lacks_goods = burned > self.owner.goods + minted && self.mistake != Mistake::HolderChecksItsBurnOnce;
+        if must_check_offer || lacks_goods {
             handler.run = Run { used: handler.run.used, ..handler.base.clone() };
         }
         (handler.is_outdated, handler.is_barred) = (false, false);
@@ -154,6 +161,15 @@ impl Turn<'_> {
                 op.is_read() && (run.has_traded || (run.has_effect && (run.has_changes() || !self.handler.keeps_gate)))
             }
         };
+        if let Some(Op::Call(other, _)) = op
+            && self.must_ask(other)
+        {
+            (self.handler.has_asked, self.handler.is_outdated) = (true, true);
+            return Some(Stop::Waits(Wait::Question(other)));
+        }
+        if self.is_behind_waiter && self.letters(op).0.is_some() {
+            return Some(Stop::CannotPass);
+        }
         if self.is_passing && !self.may_pass_with(op, ends_turn) {
             return Some(Stop::CannotPass);
         }
@@ -163,7 +179,7 @@ impl Turn<'_> {
         }
         let has_only_views_left =
             ends_turn && self.scenario.only_views(&self.lines()[run.line.min(self.lines().len())..]);
-        if has_only_views_left {
+        if has_only_views_left && !self.is_for_start() {
             return self.try_to_end(op, Plan { is_declared: true, keeps: Footprint::NONE });
         }
         let plan = self.plan(op);
@@ -197,6 +213,15 @@ impl Turn<'_> {
         }
     }
 
+    fn must_ask(&self, callee: usize) -> bool {
+        self.scenario.unknown == Some(callee) && !self.handler.has_asked && !self.holds && !self.guesses()
+    }
+
+    /// A start and its callees never let go, knock or start again.
+    fn is_for_start(&self) -> bool {
+        ids::stems_from(self.handler.id, ids::START)
+    }
+
     fn has_restarted(&self) -> bool {
         self.owner.restarts.contains(&self.handler.id)
     }
@@ -212,6 +237,7 @@ impl Turn<'_> {
         let may_share = !self.holds && !run.has_effect && !self.has_restarted() && is_harmless;
         let is_to_itself = self.letters(op).0.and_then(Ask::target) == Some(self.owner.object);
         let is_plain = scenario.accepts(rest)
+            && !self.is_for_start()
             && (ahead.is_empty() || may_share)
             && (!is_to_itself || *mistake == Mistake::LetterToItselfLetsGo);
         let is_declared = match op {
@@ -242,7 +268,7 @@ impl Turn<'_> {
     fn is_reader(&self) -> bool {
         let Handler { id, run, .. } = &self.handler;
         let has_only_read = !run.has_effect && (!run.has_changes() || self.mistake == Mistake::RestartAfterAChange);
-        has_only_read && !ids::is_timer(*id) && !ids::is_send(*id) && !self.has_restarted()
+        has_only_read && !ids::is_timer(*id) && !ids::is_send(*id) && !self.has_restarted() && !self.is_for_start()
     }
 
     fn guesses(&self) -> bool {
@@ -363,7 +389,7 @@ impl Turn<'_> {
             return Some(Stop::Waits(Wait::Lane));
         }
         let used = if mistake == Mistake::DraftsPassSharers { Footprint::NONE } else { handler.run.used };
-        let follows = plan.is_declared && self.owner.may_follow(&handler.run, mistake);
+        let follows = plan.is_declared && self.owner.may_follow(&handler.run, plan.keeps, mistake);
         let keeps = if follows || mistake == Mistake::SharersIgnoreCounts { Footprint::NONE } else { plan.keeps };
         let sharers = self.owner.sharers_against(used, keeps);
         if !self.holds && !self.is_passing && !sharers.is_empty() {
@@ -376,6 +402,7 @@ impl Turn<'_> {
             from: Some(self.owner.object),
             is_declared: plan.is_declared,
             is_wrong_guess: plan.is_declared && matches!(ask, Ask::Run(_, callee) if !self.passes_for_leaf(callee)),
+            wants_reply: false,
         });
         self.prepare_for_circle(op, plan, letter).or_else(|| self.end(op, plan, letter))
     }
@@ -391,7 +418,7 @@ impl Turn<'_> {
         let may_be_refused = is_guess
             || !plan.keeps.is_empty()
             || matches!(op, Some(Op::Call(other, callee)) if self.may_await_letters(other, callee));
-        let must_knock = is_first && !is_reader && !has_knocked && mistake != Mistake::NoKnock;
+        let must_knock = is_first && !is_reader && !has_knocked && !self.is_for_start() && mistake != Mistake::NoKnock;
         self.handler.can_restart = is_reader && (is_first || (plan.is_declared && may_be_refused));
         let is_to_another =
             |letter: &Request| letter.target() != self.owner.object || mistake == Mistake::KnocksAtItself;

@@ -28,7 +28,9 @@ impl World {
             next.extend(self.let_go(id, setting));
         }
         match handler.wait {
-            Wait::Ready => next.extend(self.run_or_lapse(object, handler, false, setting)),
+            Wait::Ready | Wait::Line => next.extend(self.run_or_lapse(object, handler, false, setting)),
+            Wait::Question(other) if setting.scenario.cut_off == Some(other) => {}
+            Wait::Question(_) => next.push(self.with(|world| world.owners[object].handler_mut(id).wait = Wait::Ready)),
             Wait::Lane => {
                 let is_behind = self.ahead_in_lane(object, id, setting).is_some();
                 next.extend(self.run_or_lapse(object, handler, is_behind, setting));
@@ -112,21 +114,43 @@ impl World {
     /// The purse reserves a free coin. It refuses only when every coin is gone for good, and otherwise waits.
     fn vote(&self, object: usize, id: Id) -> Option<World> {
         let reserved = self.owners.iter().flat_map(|owner| &owner.handlers).filter(|it| it.has_vote).count() as u8;
-        if self.minted > reserved + self.owners.iter().map(|owner| owner.coins).sum::<u8>() {
+        if self.funds > reserved + self.owners.iter().map(|owner| owner.coins).sum::<u8>() {
             return Some(self.with(|world| {
                 let handler = world.owners[object].handler_mut(id);
                 handler.memos.pop();
                 (handler.has_vote, handler.wait) = (true, Wait::Ready);
             }));
         }
-        let is_empty = self.minted == (0..OBJECTS).map(|other| self.saved(other).coins).sum::<u8>();
+        let is_empty = self.funds == (0..OBJECTS).map(|other| self.saved(other).coins).sum::<u8>();
         is_empty.then(|| self.with(|world| world.owners[object].handler_mut(id).hear(0)))
+    }
+
+    /// A reply falls due with its send's receipt, or else with a timeout.
+    pub(super) fn hear_replies(&self, object: usize, mistake: Mistake, next: &mut Vec<World>) {
+        for (at, timer) in self.owners[object].timers.iter().enumerate() {
+            let Some(send) = timer.awaits.map(|id| self.owners[object].posted(id)) else { continue };
+            let hear = |value: i8, version: u8| {
+                self.with(|world| {
+                    let owner = &mut world.owners[object];
+                    (owner.timers[at].awaits, owner.timers[at].heard) = (None, Some(value));
+                    if mistake != Mistake::ReplyRaisesNoFloor {
+                        owner.floors[send.target()] = owner.floors[send.target()].max(version);
+                    }
+                })
+            };
+            if let Some(Reply::Done(result, version)) = self.saved(send.target()).reply(send.id) {
+                next.push(hear(result.last().copied().unwrap_or(0), *version));
+            }
+            next.extend(
+                self.timeouts_left.checked_sub(1).map(|timeouts_left| World { timeouts_left, ..hear(TIMEOUT, 0) }),
+            );
+        }
     }
 
     /// Ends a handler's wait for its letter. No reply means a timeout.
     pub(super) fn take_receipt(mut self, object: usize, id: Id, reply: Option<&Reply>, setting: Setting) -> World {
         let (owner, mistake) = (&mut self.owners[object], setting.mistake);
-        let mut handler = owner.take(id);
+        let mut handler = Handler { borrowers: Vec::new(), ..owner.take(id) };
         let Wait::Letter(letter) = handler.wait else { unreachable!("it waits for a letter") };
         let letter = owner.posted(letter);
         match reply {

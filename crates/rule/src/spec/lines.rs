@@ -1,15 +1,23 @@
 //! What each line of a handler may do or see.
 
-use super::{CHANGED, Handler, ITEMS, Moment, PURSE, READ, Request, Rule, SENDS, Spec, TIMERS, Timer, UNUSED, later};
+use super::replies::Awaited;
+use super::{
+    CHANGED, GOODS, Handler, ITEMS, Moment, PURSE, READ, Request, Rule, SENDS, Spec, TIMERS, Timer, UNUSED, later,
+};
 use crate::ids;
-use crate::program::{Ask, DENIED, FAILED, OFFER, Op, PURSE_AT, Scenario, TIMEOUT, X, Y, successor};
+use crate::program::{Ask, DENIED, FAILED, OFFER, Op, PURSE_AT, REPLY, Scenario, TIMEOUT, X, Y, successor};
 
 impl Handler {
     fn has_changes(&self) -> bool {
-        self.fields != [None; 2] || self.timers != [None; 2] || !self.sends.is_empty() || self.has_coin
+        self.fields != [None; 2]
+            || self.timers != [None; 2]
+            || !self.sends.is_empty()
+            || self.has_coin
+            || self.cancels_replies
+            || self.minted + self.burned > 0
     }
 
-    fn see(&mut self, value: i8, from: Moment) {
+    pub(super) fn see(&mut self, value: i8, from: Moment) {
         (self.last, self.known) = (value, later(self.known, from));
         self.result.push(value);
     }
@@ -72,6 +80,9 @@ impl Spec {
             Op::After(_) | Op::Cancel => self.note_own(at, TIMERS, CHANGED),
             Op::Also(_) => self.note_own(at, TIMERS + 1, CHANGED),
             Op::Send(..) => self.note_own(at, SENDS, CHANGED),
+            Op::Inquire(..) => [SENDS, TIMERS + REPLY].into_iter().for_each(|part| self.note_own(at, part, CHANGED)),
+            Op::CancelReplies => self.note_own(at, TIMERS + REPLY, CHANGED),
+            Op::Mint | Op::Burn => self.note_own(at, GOODS, CHANGED),
             _ => {}
         }
         let handler = &mut self.handlers[at];
@@ -97,10 +108,23 @@ impl Spec {
             Op::After(program) => handler.timers[0] = Some(Some(program)),
             Op::Also(program) => handler.timers[1] = Some(Some(program)),
             Op::Cancel => handler.timers[0] = Some(None),
-            Op::Send(other, program) => handler.sends.push(Ask::Run(other, program)),
+            Op::Send(other, program) => handler.sends.push((Ask::Run(other, program), None)),
+            Op::Inquire(other, program, reply) => handler.sends.push((Ask::Run(other, program), Some(reply))),
+            Op::CancelReplies => {
+                handler.cancels_replies = true;
+                handler.sends.iter_mut().for_each(|(_, reply)| *reply = None);
+            }
+            Op::Mint => handler.minted += 1,
+            Op::Burn => {
+                let (goods, since) = object.goods;
+                let has_one = goods + handler.minted > handler.burned;
+                handler.burned += u8::from(has_one);
+                handler.see(has_one.into(), since);
+            }
             Op::Fail => {
                 (handler.fields, handler.timers, handler.sends, handler.has_coin, handler.has_redeemed) =
                     Default::default();
+                (handler.cancels_replies, handler.minted, handler.burned) = Default::default();
                 handler.line = lines.len();
                 handler.result.push(FAILED);
             }
@@ -122,7 +146,7 @@ impl Spec {
         };
         oldest = oldest.max(self.objects[handler.object].seen[other]);
         // A callee that views a caller sees what the caller would, and the fields are then held as if the caller had read them.
-        if other != handler.object && self.objects[other].inside.iter().any(|it| self.waits_for(*it, handler.id)) {
+        if other != handler.object && self.objects[other].inside.iter().any(|it| self.has_caused(*it, handler.id)) {
             let caller = &mut self.objects[other];
             oldest = oldest.max(handler.called[other]).max(caller.passed);
             for field in [X, Y] {
@@ -231,6 +255,7 @@ impl Spec {
         let (handler, now, mut spec) = (&self.handlers[at], self.now(), self.clone());
         let (letter, target) = spec.handlers[at].awaits.remove(0);
         spec.handlers[at].arrived = now;
+        spec.handlers[at].guests.clear();
         let mut go_on = |spec: Spec| match handler.let_go_for {
             Some(_) => spec.come_back(at, scenario, next),
             None => next.push(spec),
@@ -265,6 +290,11 @@ impl Spec {
         let (fields, timers) = (std::mem::take(&mut handler.fields), std::mem::take(&mut handler.timers));
         let (sends, has_coin) = (std::mem::take(&mut handler.sends), std::mem::take(&mut handler.has_coin));
         (handler.has_effect, handler.has_redeemed) = (true, false);
+        let (minted, burned) = (std::mem::take(&mut handler.minted), std::mem::take(&mut handler.burned));
+        if handler.cancels_replies {
+            handler.cancels_replies = false;
+            self.objects[object].replies.clear();
+        }
         if has_coin {
             self.record(PURSE, self.coins() - 1);
         }
@@ -274,8 +304,15 @@ impl Spec {
             own.timers.retain(|timer| timer.which != which);
             own.timers.extend(program.map(|program| Timer { which, program, set_at: now }));
         }
-        for ask in sends {
-            self.requests.push(Request::new(ids::of_send(object, own.sends), ask, Some(object), now));
+        if minted != burned {
+            own.goods = (own.goods.0 + minted - burned, now);
+        }
+        for (ask, reply) in sends {
+            let send = ids::of_send(object, own.sends);
+            self.requests.push(Request { wants_reply: reply.is_some(), ..Request::new(send, ask, Some(object), now) });
+            if let Some((program, target)) = reply.zip(ask.target()) {
+                own.replies.push(Awaited { send, target, program, answer: None, since: now, version: 0 });
+            }
             own.sends += 1;
         }
     }
@@ -285,6 +322,7 @@ impl Spec {
         self.leave(at);
         let Handler { id, object, result, .. } = self.handlers.remove(at);
         if ids::is_timer(id) || ids::is_send(id) {
+            self.answer_send(id, result.last().copied().unwrap_or(0), self.now()[object]);
             self.objects[object].fired.push(result);
             self.objects[object].fired.sort();
         } else {

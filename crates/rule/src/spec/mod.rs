@@ -6,7 +6,9 @@
 
 mod lines;
 mod overlap;
+mod replies;
 mod requests;
+mod starts;
 
 use crate::ids::{self, Id};
 use crate::program::{A, Ask, B, OBJECTS, Outcome, Scenario, picture};
@@ -31,11 +33,12 @@ fn later(one: Moment, other: Moment) -> Moment {
 }
 
 /// How each part of an object was used. The two fields come first.
-type Uses = [u8; 6];
+type Uses = [u8; 8];
 const TIMERS: usize = 2;
-const ITEMS: usize = 4;
-const SENDS: usize = 5;
-const UNUSED: Uses = [0; 6];
+const ITEMS: usize = 5;
+const GOODS: usize = 6;
+const SENDS: usize = 7;
+const UNUSED: Uses = [0; 8];
 const READ: u8 = 1;
 const CHANGED: u8 = 2;
 
@@ -47,6 +50,8 @@ fn clash(one: Uses, other: Uses) -> bool {
 struct Object {
     fields: [i8; 2],
     changed_at: [Moment; 2],
+    /// How many it has, and since when.
+    goods: (u8, Moment),
     /// The holder, and then the calls back inside it.
     inside: Vec<Id>,
     /// By all who have been inside since it was last empty.
@@ -59,6 +64,7 @@ struct Object {
     acted_at: Moment,
     /// In the order in which they fall due.
     timers: Vec<Timer>,
+    replies: Vec<replies::Awaited>,
     sends: u8,
     firings: u8,
     fired: Vec<Vec<i8>>,
@@ -83,10 +89,14 @@ struct Handler {
     line: usize,
     last: i8,
     result: Vec<i8>,
-    /// These four are the changes of its present turn.
+    /// These, up to `has_coin`, are the changes of its present turn.
     fields: [Option<i8>; 2],
     timers: [Option<Option<usize>>; 2],
-    sends: Vec<Ask>,
+    /// Each may have the program of its reply.
+    sends: Vec<(Ask, Option<usize>)>,
+    cancels_replies: bool,
+    minted: u8,
+    burned: u8,
     has_coin: bool,
     /// That coin came by the standing offer.
     has_redeemed: bool,
@@ -94,6 +104,8 @@ struct Handler {
     has_looked: bool,
     /// Its letters that have no answer yet, with their targets.
     awaits: Vec<(Id, usize)>,
+    /// The start's letters that run inside it.
+    guests: Vec<Id>,
     /// The latest moment that anything it has seen comes from.
     known: Moment,
     /// When its turn could first have begun.
@@ -124,11 +136,12 @@ struct Request {
     is_declared: bool,
     /// Its caller has had `timeout`, or it is a send whose first try ended in a circle.
     is_given_up: bool,
+    wants_reply: bool,
 }
 
 impl Request {
     fn new(id: Id, ask: Ask, from: Option<usize>, sent_at: Moment) -> Request {
-        Request { id, ask, from, sent_at, is_declared: false, is_given_up: false }
+        Request { id, ask, from, sent_at, is_declared: false, is_given_up: false, wants_reply: false }
     }
 }
 
@@ -157,6 +170,9 @@ impl Spec {
         let opening = |of| vec![(if of == PURSE { scenario.coins as i8 } else { 0 }, Moment::default())];
         let (past, sent) = (std::array::from_fn(opening), vec![0; scenario.clients.len()]);
         let mut spec = Spec { rule, past, sent, timeouts_left: scenario.timeouts, ..Spec::default() };
+        if let Some((object, program)) = scenario.start {
+            spec.begin(ids::START, object, program, Moment::default());
+        }
         spec.send_clients_requests(scenario);
         spec
     }
@@ -171,6 +187,8 @@ impl Spec {
         }
         next.extend((0..OBJECTS).filter_map(|object| self.fire_timer(object)));
         next.extend(self.fire_watch(scenario));
+        (0..OBJECTS).for_each(|object| self.run_replies(object, &mut next));
+        self.invite_start(&mut next);
         for spec in &mut next {
             spec.send_clients_requests(scenario);
         }
@@ -184,6 +202,7 @@ impl Spec {
             answers: answers.map(|(id, result, _)| (*id, result.clone())).collect(),
             fired: self.objects.iter().map(|object| object.fired.clone()).collect(),
             fields: self.objects.iter().map(|object| object.fields).collect(),
+            goods: self.objects.iter().map(|object| object.goods.0).collect(),
             coins: self.coins() as u8,
         })
     }
@@ -208,25 +227,28 @@ impl Spec {
     }
 
     fn fire_timer(&self, object: usize) -> Option<Spec> {
-        let own = &self.objects[object];
-        let timer = own.timers.first().filter(|_| own.inside.is_empty())?;
+        let timer = self.objects[object].timers.first().filter(|_| self.is_idle(object))?;
         let mut spec = self.clone();
         spec.objects[object].timers.remove(0);
         spec.objects[object].firings += 1;
-        let at = spec.begin(ids::of_timer(object, own.firings), object, timer.program, timer.set_at);
+        let at = spec.begin(ids::of_timer(object, spec.objects[object].firings), object, timer.program, timer.set_at);
         spec.enter(at);
         spec.note_own(at, TIMERS + timer.which, CHANGED);
         Some(spec)
     }
 
     fn fire_watch(&self, scenario: &Scenario) -> Option<Spec> {
-        let is_idle = self.objects[A].inside.is_empty() && !self.handlers.iter().any(|it| ids::is_watch(it.id));
+        let is_idle = self.is_idle(A) && !self.handlers.iter().any(|it| ids::is_watch(it.id));
         let is_due = self.watch_runs < ids::WATCH_RUNS && self.watch_floor <= self.now()[B];
         let program = scenario.watch.filter(|_| is_idle && is_due)?;
         let mut spec = Spec { watch_runs: self.watch_runs + 1, ..self.clone() };
         let at = spec.begin(ids::of_watch(self.watch_runs), A, program, Moment::default());
         spec.enter(at);
         Some(spec)
+    }
+
+    fn is_idle(&self, object: usize) -> bool {
+        self.objects[object].inside.is_empty() && !self.is_starting(object)
     }
 
     fn now(&self) -> Moment {
@@ -278,9 +300,15 @@ impl Spec {
     }
 
     /// Whether this handler waits for a call that has led to the request.
-    fn waits_for(&self, handler: Id, request: Id) -> bool {
+    fn has_caused(&self, handler: Id, request: Id) -> bool {
         let mut calls = self.find(handler).into_iter().flat_map(|at| &self.handlers[at].awaits);
         calls.any(|(call, _)| ids::stems_from(request, *call))
+    }
+
+    /// The same, or it waits for a start that has.
+    fn waits_for(&self, handler: Id, request: Id) -> bool {
+        let mut guests = self.find(handler).into_iter().flat_map(|at| &self.handlers[at].guests);
+        self.has_caused(handler, request) || guests.any(|guest| ids::stems_from(request, *guest))
     }
 
     /// An empty object is open to all. Otherwise it is open to the innermost handler's calls back.

@@ -17,7 +17,7 @@ impl Spec {
             op => op.is_none_or(|op| op.suits_a_leaf() && !op.is_read() && *op != Op::Sleep),
         };
         let bars = |holder: &Handler| {
-            let is_same_avatar = scenario.is_piped && (holder.id, id) == ids::PIPED;
+            let is_same_avatar = scenario.has_avatars_lane() && (holder.id, id) == ids::PIPED;
             let is_same_sender = holder.from.is_some() && holder.from == handler.from;
             let has_only_looked = holder.id == object.inside[0] && holder.has_looked && !holder.has_effect;
             is_same_avatar || is_same_sender || has_only_looked
@@ -83,11 +83,12 @@ impl Spec {
             if other.object != before.object || other.let_go_for.is_none() {
                 continue;
             }
-            let shows_late = |op: &Op| matches!(op, Op::Send(..)) || (*op == Op::Now && other.has_looked);
-            let follows = other.elders.contains(&before.id) && !rest.iter().any(shows_late);
+            let follows = other.elders.contains(&before.id) && !(other.has_looked && rest.contains(&Op::Now));
+            // The other's letter has passed these sends. They have then landed late, and are earlier only than its sends.
+            let sends = rest.iter().any(|op| matches!(op, Op::Send(..) | Op::Inquire(..)));
             other.elders.retain(|elder| *elder != before.id);
             for part in 0..counts.len() {
-                if follows && other.used[part] + used[part] <= CHANGED {
+                if follows && (part == SENDS || !sends) && other.used[part] + used[part] <= CHANGED {
                     other.missed[part] = missed[part];
                 } else if counts[part] == CHANGED {
                     (other.missed[part], other.missed_counts[part]) = (missed[part], CHANGED);

@@ -27,7 +27,7 @@ impl Spec {
         // A plain request may pass its client's event that waits at a held gate.
         let may_pass =
             !matches!(ask, Ask::Run(..)) && !self.objects[A].inside.is_empty() && self.find(ids::PIPED.0).is_none();
-        if scenario.is_piped && id == ids::PIPED.1 && !self.has_stood(ids::PIPED.0) && !may_pass {
+        if scenario.has_avatars_lane() && id == ids::PIPED.1 && !self.has_stood(ids::PIPED.0) && !may_pass {
             return;
         }
         // A letter that has timed out need never apply.
@@ -46,15 +46,21 @@ impl Spec {
             spec.requests[at].is_given_up = true;
             next.push(spec);
         }
-        let is_busy = !is_open || ask.target().is_some_and(|object| self.let_go_for(object).next().is_some());
+        let is_busy = !is_open
+            || ask.target().is_some_and(|object| self.is_starting(object) || self.let_go_for(object).next().is_some());
         let is_no_leaf = request.is_declared && !lines.iter().all(|op| op.suits_a_leaf());
         if ids::is_letter(id) && (is_busy || may_close_circle || is_no_leaf || (is_call_back && is_behind)) {
             let mut spec = spec.clone();
             spec.answer(id, vec![CONFLICT], 0);
             next.push(spec);
         }
+        if request.wants_reply && (is_busy || may_close_circle) {
+            let mut spec = spec.clone();
+            spec.answer_send(id, CONFLICT, 0);
+            next.push(spec);
+        }
         match ask {
-            _ if is_behind => return,
+            _ if is_behind || self.waits_for_start(&request) => return,
             Ask::Run(object, program) => {
                 let at = spec.begin(id, object, program, request.sent_at);
                 (spec.handlers[at].is_leaf, spec.handlers[at].from) = (request.is_declared, request.from);
@@ -63,7 +69,12 @@ impl Spec {
                 }
                 spec.enter(at);
             }
-            Ask::Write(object, field, _) if !is_open && self.objects[object].used[field] > 0 => return,
+            // Any write passes a start, since it may be what mends it.
+            Ask::Write(object, field, _)
+                if !is_open && self.objects[object].used[field] > 0 && !self.is_starting(object) =>
+            {
+                return;
+            }
             Ask::Write(object, field, value) => {
                 spec.note(object, id, is_call_back, field, CHANGED);
                 spec.change(object, only(field, value), !is_open);
@@ -76,7 +87,17 @@ impl Spec {
                 spec.change(object, only(OFFER, 0), !is_open);
                 spec.answer(id, vec![self.objects[object].fields[OFFER]], 0);
             }
-            Ask::Mint => {
+            Ask::Discard(object) if self.objects[object].goods.0 == 0 => spec.answer(id, vec![0], 0),
+            Ask::Discard(object) => {
+                // Either a turn's burn comes first, or the client's.
+                let left = self.objects[object].goods.0 - 1;
+                if self.handlers.iter().any(|it| it.object == object && it.burned > left + it.minted) {
+                    return;
+                }
+                spec.objects[object].goods = (left, self.now());
+                spec.answer(id, vec![1], 0);
+            }
+            Ask::Fund => {
                 spec.record(PURSE, self.coins() + 1);
                 spec.answer(id, Vec::new(), 0);
             }
