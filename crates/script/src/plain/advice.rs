@@ -234,6 +234,20 @@ impl<'a> Rehearsal<'a> {
         })
     }
 
+    /// A view or the time gives a run its place in the order, which its sends, emits and spawns must then keep.
+    fn obstacle_after_look(&self, ahead: &[(Reach, Access)]) -> Option<String> {
+        let has = |wanted: Reach| ahead.iter().any(|(part, _)| *part == wanted);
+        let rest = if has(Reach::Spawns) {
+            "spawns after it; spawn in another handler, by world.send"
+        } else if has(Reach::Clock) && (has(Reach::Sends) || has(Reach::Emits)) {
+            "takes the time after it, for a send or emit; take that before the wait too"
+        } else {
+            return None;
+        };
+        let has_looked = self.walk.reads_others || self.walk.takes_time;
+        has_looked.then(|| format!("it takes a view or the time before the wait, and {rest}"))
+    }
+
     /// Why two runs of the handler cannot both wait at the innermost call, and the remedy.
     fn obstacle(&self) -> Option<String> {
         let mut walk = Walk::guessing(self.heap, self.walk.run, SOME_NAME);
@@ -265,11 +279,12 @@ impl<'a> Rehearsal<'a> {
         if self.may_follow_itself(&ahead) {
             return None;
         }
+        let after_look = self.obstacle_after_look(&ahead);
         ahead.into_iter().for_each(|(part, access)| walk.note(part, access));
         self.walk.uses.iter().for_each(|(part, access)| walk.note(part.clone(), access.unwrap_or(Access::Reads)));
         let is_listed = |store: &Name| walk.uses.iter().any(|(part, _)| *part == Reach::Store(store.clone()));
         let mut changed = walk.uses.iter().filter(|(_, access)| *access == Some(Access::Changes));
-        changed.find_map(|(part, _)| match part {
+        let clash = changed.find_map(|(part, _)| match part {
             Reach::Field(field) => Some(format!(
                 "each run uses and changes self.state.{field}; only add to it with +=, or give each a key of its own in a store"
             )),
@@ -278,6 +293,7 @@ impl<'a> Rehearsal<'a> {
             }
             Reach::Timer(_) | Reach::Timers => Some("each run then sets or cancels a timer; use world.send".into()),
             _ => None,
-        })
+        });
+        clash.or(after_look)
     }
 }

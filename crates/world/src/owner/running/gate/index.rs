@@ -57,6 +57,10 @@ impl Index {
         self.users.get(&used)
     }
 
+    pub fn has_rival_of(&self, used: Use) -> bool {
+        used.rivals().any(|rival| self.users.contains_key(&rival))
+    }
+
     /// For each way of clashing with the footprint, those who do.
     fn clashes<'a>(&'a self, footprint: &'a Footprint) -> impl Iterator<Item = &'a VecDeque<u64>> {
         footprint.iter().take_while(|_| !self.is_empty()).flat_map(Use::rivals).filter_map(|rival| self.users_of(rival))

@@ -125,7 +125,7 @@ impl Sharing {
 
     /// The same for a turn that would go on to keep `all`, unless it may follow.
     pub fn first_against_sharer(&self, used: &Footprint, all: &Footprint, has_looked: bool) -> Option<Rank> {
-        self.first_clash(all).filter(|_| !self.may_follow(used, has_looked))
+        self.first_clash(all).filter(|_| !self.may_follow(used, all, has_looked))
     }
 
     fn first_clash(&self, footprint: &Footprint) -> Option<Rank> {
@@ -133,10 +133,14 @@ impl Sharing {
     }
 
     /// Whether a first turn could as well have run after all the sharers had ended.
-    fn may_follow(&self, used: &Footprint, has_looked: bool) -> bool {
-        // Its letter would pass their sends, and miss their spawns.
-        let mut tells = Footprint::of(Part::Sends, Mode::Reads);
-        tells.add(Part::Spawns, Mode::Reads);
+    fn may_follow(&self, used: &Footprint, all: &Footprint, has_looked: bool) -> bool {
+        // Its letter would miss their spawns, and pass their sends. A send may land late, but not behind the letter of
+        // one whom the object itself shows to have come later.
+        let mut tells = Footprint::of(Part::Spawns, Mode::Reads);
+        let mut own_parts = all.iter().filter(|it| !it.is_of(Part::Sends) && !it.is_of(Part::Emits));
+        if own_parts.any(|it| self.footprints.has_rival_of(it) || self.counts.has_rival_of(it)) {
+            tells.add(Part::Sends, Mode::Reads);
+        }
         if has_looked {
             tells.add(Part::Clock, Mode::Changes);
         }
