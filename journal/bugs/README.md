@@ -279,6 +279,8 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [702](702-a-success-is-listed.md) | An event that succeeded is on its object's list of failures | Fixed |
 | [800](800-an-answered-caller-passes-the-line.md) | A caller whose question was answered passed its client's earlier events | Fixed |
 | [802](802-a-write-passes-a-send-at-a-closed-object.md) | A script's write passed its earlier send at an object that was starting or being restored | Fixed |
+| [860](860-a-reply-views-an-older-target.md) | A reply's handler viewed its target from before the send | Fixed |
+| [861](861-a-fresh-view-older-than-a-burn.md) | A fresh view was older than what a burn had found | Fixed |
 | [801](801-store-scan-blames-a-builtin.md) | A scan of a store fails with a builtin's limit | Fixed |
 | [810](810-restore-shuffles-overdue-timers.md) | A restore fired overdue timers in the order of their setting | Fixed |
 | [847](847-full-outbox-drops-emit-for-avatar.md) | A full outbox drops an emit for one avatar, and its stream is not told | Fixed |

@@ -27,6 +27,12 @@ impl Actions {
             _ => None,
         })
     }
+
+    /// A burn, a destroy and a trade that lacks items all tell the script something of what its object holds.
+    pub fn has_tested_items(&self) -> bool {
+        let has_burned = self.supply().is_some_and(|(_, burned)| !burned.is_empty());
+        has_burned || self.items.is_some() || !self.lacked.is_empty() || self.destroys()
+    }
 }
 
 impl Running {

@@ -24,6 +24,10 @@ fn args_of(outcome: Result<Packed, Error>, context: Packed) -> Packed {
     Packed::map([outcome, ("context", context)].into_iter().filter(|(_, value)| !value.is_nil()))
 }
 
+fn version_after(outcome: &Outcome) -> Option<u64> {
+    if let Ok(Reply::Result { version, .. } | Reply::Drawn { version, .. }) = outcome { Some(*version) } else { None }
+}
+
 fn timed_out(context: Packed) -> Packed {
     args_of(Err(Code::Timeout.because("no reply came within a minute")), context)
 }
@@ -51,6 +55,8 @@ impl Owner {
         match &letter.op {
             Op::Event { name, .. } if let Some((_, Purpose::Ask(timer))) = Purpose::split(name) => {
                 let (id, timer) = (letter.sender.object.clone(), timer.into());
+                // The reply's views must show what the send has done.
+                cx.replicas.raise(&id, &letter.to, version_after(&outcome), cx.link.now);
                 self.bring_reply_forward(&id, timer, outcome, cx);
                 self.remove_letter(number, cx);
             }
