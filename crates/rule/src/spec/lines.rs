@@ -311,7 +311,7 @@ impl Spec {
             let send = ids::of_send(object, own.sends);
             self.requests.push(Request { wants_reply: reply.is_some(), ..Request::new(send, ask, Some(object), now) });
             if let Some((program, target)) = reply.zip(ask.target()) {
-                own.replies.push(Awaited { send, target, program, answer: None, since: now, version: 0 });
+                own.replies.push(Awaited { send, target, program, answer: None, sent_at: now, version: 0 });
             }
             own.sends += 1;
         }
