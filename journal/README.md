@@ -83,6 +83,7 @@ One page for each design decision: the problem, the options with their numbers, 
 
 - [Bare names are the operator's](bare-names.md)
 - [HTTP keys](http-keys.md) and [uploads](http-uploads.md)
+- [Suspending a creator](bans.md): refuse what someone waits for, and keep the rest
 - [The register of tokens](token-register.md), and [tokens after a restore](restored-tokens.md)
 - [Clients that are forked, and buttons that are pressed again](callers-repeats.md)
 - [Hashes that strangers can aim at](hash-seeds.md)

@@ -806,6 +806,59 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Token" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/creators:
+    get:
+      operationId: listSuspended
+      summary: The suspended creators, in order. Operators only.
+      parameters:
+        - { name: after, in: query, description: The previous page's `next`., schema: { type: string } }
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: One page. `next` is null on the last.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [suspended, next]
+                properties: { suspended: { type: array, items: { type: string } }, next: { type: [string, "null"] } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/creators/{name}:
+    put:
+      operationId: setSuspended
+      summary: Suspend or resume a creator. Operators only.
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [suspended], properties: { suspended: { type: boolean } } } } }
+      responses:
+        "200":
+          description: Most nodes have saved it.
+          content:
+            application/json:
+              schema: { type: object, required: [name, suspended], properties: { name: { type: string }, suspended: { type: boolean } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/creators/{name}/objects:
+    get:
+      operationId: listObjectsOf
+      summary: The ids of a creator's objects, region by region. For that creator and operators.
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string } }
+        - { name: after, in: query, description: The previous page's `next`., schema: { type: string } }
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: One page, of fewer than 2,000 ids. It may be empty, and `next` is null only on the last.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ids, next]
+                properties: { ids: { type: array, items: { type: string } }, next: { type: [string, "null"] } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/whoami:
     get:
       operationId: whoAmI
@@ -1058,7 +1111,7 @@ components:
           const: true
           description: The handler had an effect before it failed, and that stands. Absent otherwise.
         cause:
-          description: "`kept` if a key keeps this transient code as the outcome, `revoked` for a dead token, or `cut_off` from a node that cannot hear the others. Ignore any other value."
+          description: "`kept` if a key keeps this transient code as the outcome, `revoked` for a dead token or a suspended creator's, `suspended` from such a creator's object, or `cut_off` from a node that cannot hear the others. Ignore any other value."
     Items: { type: object, additionalProperties: { type: integer, minimum: 0, maximum: 9007199254740991 } }
     Delivery:
       type: object

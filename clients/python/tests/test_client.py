@@ -254,6 +254,14 @@ class HealthyCluster(unittest.TestCase):
             with self.assertRaisesRegex(LanternfallError, "^denied: "):
                 game.write(buyer, mint={"coins": 1})
 
+    def test_a_creator_is_suspended_and_resumed(self) -> None:
+        self.client.create("den:till", creator="rook")
+        self.client.set_suspended("rook", True)
+        self.assertEqual(list(self.client.suspended()), ["rook"])
+        self.assertEqual(list(self.client.objects_of("rook")), ["den:till"])
+        self.client.set_suspended("rook", False)
+        self.assertEqual(list(self.client.suspended()), [])
+
     def test_a_purchase_whose_answers_are_lost_charges_once(self) -> None:
         stall, buyer = open_market(self.client, "lossy")
         with (

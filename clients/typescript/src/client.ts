@@ -221,11 +221,12 @@ export class Client {
 
   /** The ids of all the region's objects, in order. */
   async *listRegion(region: string): AsyncGenerator<string> {
-    let page: { ids: string[]; next?: string | null } = { ids: [] };
-    while (page.next !== null) {
-      page = await this.read(route`/regions/${region}/objects`, { after: page.next });
-      yield* page.ids;
-    }
+    yield* this.pages(route`/regions/${region}/objects`, "ids");
+  }
+
+  /** The ids of all the creator's objects, region by region. */
+  async *objectsOf(creator: string): AsyncGenerator<string> {
+    yield* this.pages(route`/creators/${creator}/objects`, "ids");
   }
 
   /** Says that the region's scripts will soon read these objects, so that its owner fetches them ahead. */
@@ -364,6 +365,25 @@ export class Client {
   ): Promise<string> {
     const request = { method: "POST", path: route`/tokens`, body: encode({ role, name, ...rest }), key };
     return (await this.change<{ token: string }>(request)).token;
+  }
+
+  /** For operators. Suspends or resumes a creator. */
+  async setSuspended(creator: string, suspended: boolean, { key }: Keyed = {}): Promise<void> {
+    await this.change({ method: "PUT", path: route`/creators/${creator}`, body: encode({ suspended }), key });
+  }
+
+  /** For operators. The suspended creators, in order. */
+  suspended(): AsyncGenerator<string> {
+    return this.pages(route`/creators`, "suspended");
+  }
+
+  private async *pages(path: string, field: "ids" | "suspended"): AsyncGenerator<string> {
+    let after: string | null = "";
+    while (after !== null) {
+      const page: Record<typeof field, string[]> & { next: string | null } = await this.read(path, { after });
+      yield* page[field];
+      after = page.next;
+    }
   }
 
   private read<Answer>(path: string, query?: Query): Promise<Answer> {

@@ -163,3 +163,12 @@ test("a cluster file sets up TLS", async (scope) => {
   assert.equal((await secure.world.scripts().next()).value[1], "sign");
   await assert.rejects(new Client([secure.nodes[0].http], secure.token).versions("sign"));
 });
+
+test("a creator is suspended and resumed", async () => {
+  await world.create("den:till", { creator: "rook" });
+  await world.setSuspended("rook", true);
+  assert.equal((await world.suspended().next()).value, "rook");
+  assert.equal((await world.objectsOf("rook").next()).value, "den:till");
+  await world.setSuspended("rook", false);
+  assert.ok((await world.suspended().next()).done);
+});

@@ -110,3 +110,8 @@ fn the_guide_can_be_followed() {
 fn the_command_line_page_can_be_followed() {
     follow("docs/cli.md");
 }
+
+#[test]
+fn the_security_page_can_be_followed() {
+    follow("docs/security.md");
+}

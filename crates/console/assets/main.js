@@ -2,6 +2,7 @@
 
 import { ApiError, get, receiveUnsettled, session, setToken, sleep, token } from "./api.js";
 import { clusterPage } from "./cluster.js";
+import { creatorsPage } from "./creators.js";
 import { keepContact } from "./contact.js";
 import { card, fill, form, h, input, note, problem } from "./dom.js";
 import { receiveDrafts, unpackDrafts } from "./drafts.js";
@@ -21,6 +22,7 @@ const PAGES = new Map([
   ["top", topPage],
   ["traces", tracesPage],
   ["cluster", clusterPage],
+  ["creators", creatorsPage],
 ]);
 const REFUSED = "That token was refused.";
 const RETRY_MS = 1000;

@@ -10,7 +10,7 @@ use axum::http::{HeaderMap, StatusCode, Uri, header, request::Parts};
 use axum::response::IntoResponse;
 use lanternfall_client::{Call, Client};
 use lanternfall_model::protocol::{Admin, Extra, Key, Op, Reply};
-use lanternfall_model::tokens::{TokenHolder, TokenId};
+use lanternfall_model::tokens::{Bearer, TokenHolder, TokenId};
 use lanternfall_model::{Code, Error, Principal, Role, limits};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::json;
@@ -28,6 +28,7 @@ pub struct Caller {
     pub gateway: Arc<Gateway>,
     pub holder: Principal,
     pub token_id: TokenId,
+    pub bearer: Option<Bearer>,
     pub asker: Option<TokenId>,
     pub key: Option<Key>,
     stay: Option<u64>,
@@ -106,6 +107,7 @@ impl Caller {
         let key = headers.get(keys::HEADER).map(|key| keys::parse(key.as_bytes())).transpose()?;
         Ok(Caller {
             gateway: gateway.clone(),
+            bearer: gateway.config.tokens.bearer(grant.id, grant.marks),
             asker: grant.asker(),
             holder: grant.holder,
             token_id: grant.id,
@@ -142,7 +144,7 @@ impl Caller {
 
     /// For a request that has been open for a while.
     pub fn check_token(&self) -> Result<(), Error> {
-        self.gateway.config.tokens.check_unrevoked(self.token_id)
+        self.gateway.config.tokens.check_bearer(self.bearer)
     }
 
     /// Reads a JSON object, whatever the `Content-Type` says. An empty body is an empty object.
@@ -167,7 +169,7 @@ impl Caller {
         let timeout_ms = self.timeout_ms.map(|ms| ms - ms / 10);
         // The register checks its asker itself, after the key. So a token that has ended itself still hears the outcome.
         let is_checked = matches!(&op, Op::Admin(admin) if matches!(&**admin, Admin::Tokens(it) if it.has_asker()));
-        let bearer = self.gateway.config.tokens.bearer(self.token_id).filter(|_| !is_checked);
+        let bearer = self.bearer.filter(|_| !is_checked);
         let acting_for = Some(self.holder.clone());
         let extra = Extra { acting_for, bearer, timeout_ms, stay: self.stay, ..Extra::default() };
         Call { object: object.into(), op, extra: Some(Box::new(extra)), timeout_ms: self.timeout_ms() }

@@ -9,6 +9,7 @@ mod bulk;
 mod caller;
 mod cluster;
 mod cost_ring;
+mod creators;
 mod diagnosis;
 mod failed;
 mod failure;

@@ -4,8 +4,8 @@ use crate::caller::{Caller, identify_by_old_list};
 use crate::failure::Failure;
 use crate::objects::Id;
 use crate::{
-    Gateway, avatars, bulk, cluster, failed, founding, frames, keys, logs, lost, metrics, objects, register, scripts,
-    stores, watch,
+    Gateway, avatars, bulk, cluster, creators, failed, founding, frames, keys, logs, lost, metrics, objects, register,
+    scripts, stores, watch,
 };
 use axum::Router;
 use axum::body::Body;
@@ -68,6 +68,9 @@ fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/tokens", get(register::list).post(register::make))
         .route("/v1/tokens/{id}", delete(register::revoke))
         .route("/v1/tokens/{id}/rotate", post(register::rotate))
+        .route("/v1/creators", get(creators::suspended))
+        .route("/v1/creators/{name}", put(creators::set))
+        .route("/v1/creators/{name}/objects", get(creators::objects))
         .route("/v1/whoami", get(register::whoami))
         .route("/v1/nodes", get(cluster::nodes))
         .route("/v1/cluster", get(cluster::overview))

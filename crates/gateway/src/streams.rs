@@ -121,10 +121,10 @@ pub fn event(name: &str, data: &impl Serialize) -> Bytes {
     text.into()
 }
 
-/// Sends `events` until the caller leaves, its token is revoked or the node is cut off.
+/// Sends `events` until the caller leaves, its token is refused or the node is cut off.
 pub fn respond(caller: &Caller, place: Place, events: impl Stream<Item = Bytes> + Send + 'static) -> Response {
-    let (gateway, token_id) = (caller.gateway.clone(), caller.token_id);
-    let is_sound = move || !gateway.config.tokens.is_revoked(token_id) && gateway.reach.check().is_ok();
+    let (gateway, bearer) = (caller.gateway.clone(), caller.bearer);
+    let is_sound = move || gateway.config.tokens.check_bearer(bearer).is_ok() && gateway.reach.check().is_ok();
     let events = stream::unfold((Box::pin(events), place, None), async |(mut events, place, resume_at)| {
         let next = async {
             if let Some(at) = resume_at {

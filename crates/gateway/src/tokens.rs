@@ -3,10 +3,9 @@
 //! A token's regions follow its name and a `~`. They are in base64, since a shell would expand a `*`.
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use lanternfall_model::creators::BanMarks;
 use lanternfall_model::presence::Regions;
-use lanternfall_model::tokens::{
-    Bearer, ERAS, RETIRED, TokenHolder, TokenId, TokenRole, UNLISTED_TOKENS, revoked_error,
-};
+use lanternfall_model::tokens::{Bearer, ERAS, RETIRED, TokenHolder, TokenId, TokenRole, UNLISTED_TOKENS};
 use lanternfall_model::{Cause, Code, Error, Map, OPERATOR, Principal, Set};
 use ring::hmac;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -26,12 +25,18 @@ const VERIFIED_TOKENS: usize = 4_096;
 pub struct Grant {
     pub holder: Principal,
     pub id: TokenId,
+    pub marks: Option<BanMarks>,
+}
+
+fn marks_of(holder: &TokenHolder) -> Option<BanMarks> {
+    (holder.role == TokenRole::Creator).then(|| BanMarks::of(&holder.name))
 }
 
 impl Grant {
-    pub(crate) fn new(TokenHolder { role, name, regions }: TokenHolder, id: TokenId) -> Result<Grant, Error> {
+    pub(crate) fn new(holder: TokenHolder, id: TokenId) -> Result<Grant, Error> {
+        let (marks, TokenHolder { role, name, regions }) = (marks_of(&holder), holder);
         let role = role.in_world().ok_or_else(|| Code::Denied.because("a metrics token can only read /metrics"))?;
-        Ok(Grant { holder: Principal { role, name, regions }, id })
+        Ok(Grant { holder: Principal { role, name, regions }, id, marks })
     }
 
     /// The token as the register knows it. What the nodes' own token makes has no maker.
@@ -81,8 +86,8 @@ impl Tokens {
     }
 
     /// What an owner needs to check the token again. The nodes' own needs no check.
-    pub(crate) fn bearer(&self, id: TokenId) -> Option<Bearer> {
-        (id.number != NODES).then_some(Bearer { id, signer: self.signer })
+    pub(crate) fn bearer(&self, id: TokenId, marks: Option<BanMarks>) -> Option<Bearer> {
+        (id.number != NODES).then_some(Bearer { id, signer: self.signer, marks })
     }
 
     /// Names the secret. It is also the root token's number, so that a backup which revokes one cluster's root token
@@ -150,7 +155,7 @@ impl Tokens {
 
     fn identify_if(&self, has_list: bool, token: &str) -> Result<(TokenHolder, TokenId), Error> {
         let (holder, id) = self.read(token)?;
-        self.check_unrevoked(id)?;
+        self.check_bearer(self.bearer(id, marks_of(&holder)))?;
         if !has_list && id.number != NODES {
             let why = "this node has just started or is cut off, or waits for `lanternfall found`, and cannot tell which tokens are revoked";
             return Err(Code::Refused.because(why).caused_by(Cause::CutOff));
@@ -158,8 +163,14 @@ impl Tokens {
         Ok((holder, id))
     }
 
-    pub(crate) fn check_unrevoked(&self, id: TokenId) -> Result<(), Error> {
-        if self.is_revoked(id) { Err(revoked_error()) } else { Ok(()) }
+    pub(crate) fn check_bearer(&self, bearer: Option<Bearer>) -> Result<(), Error> {
+        let revoked = self.revoked.read().expect("no holder of the lock panics");
+        bearer.map_or(Ok(()), |bearer| bearer.check(|number| revoked.contains(number)))
+    }
+
+    /// Fails if the token has been revoked since, or its creator banned.
+    pub fn check_again(&self, grant: &Grant) -> Result<(), Error> {
+        self.check_bearer(self.bearer(grant.id, grant.marks))
     }
 
     fn read(&self, token: &str) -> Result<(TokenHolder, TokenId), Error> {
@@ -177,9 +188,8 @@ impl Tokens {
         Ok((holder, id))
     }
 
-    pub fn is_revoked(&self, id: TokenId) -> bool {
-        let revoked = self.revoked.read().expect("no holder of the lock panics");
-        id.number != NODES && id.is_dead(self.signer, |number| revoked.contains(number))
+    pub(crate) fn is_revoked(&self, id: TokenId) -> bool {
+        self.check_bearer(self.bearer(id, None)).is_err()
     }
 
     /// Refuses these tokens from now on, on this node.
@@ -255,7 +265,10 @@ mod tests {
         let tokens = Tokens::new(b"secret");
         let token = tokens.token_of(&TokenHolder::new(TokenRole::Creator, "ann.b".into()), 77);
         let holder = Principal::new(Role::Creator, "ann.b".into());
-        assert_eq!(tokens.check(&token), Ok(Grant { holder, id: TokenId::listed(77) }));
+        assert_eq!(
+            tokens.check(&token),
+            Ok(Grant { holder, id: TokenId::listed(77), marks: Some(BanMarks::of("ann.b")) })
+        );
         assert!(tokens.check(&token.replace("creator", "operator")).is_err());
         assert!(tokens.check(&format!("{LISTED}{token}")).is_err());
         assert!(Tokens::new(b"another").check(&token).is_err());

@@ -3,7 +3,7 @@
 //! A restore must end tokens that no one has a list of. It does so with marks in the list of revoked numbers, which
 //! every node already has: one of [`ERAS`], with which each later token's number begins, and then [`RETIRED`].
 
-use crate::directory::Revocations;
+use crate::creators::BanMarks;
 use crate::presence::Regions;
 use crate::{Cause, Code, Error, Name, Role, format_name};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -47,16 +47,24 @@ impl TokenId {
     }
 }
 
-/// The token that a gateway was shown, so that an owner can check it against its own node's list.
+/// All that a list of revoked numbers can hold against a token. A gateway passes it on, for the owner to check against its own.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Bearer {
     pub id: TokenId,
     pub signer: u64,
+    /// Only a creator's token has these.
+    pub marks: Option<BanMarks>,
 }
 
 impl Bearer {
-    pub fn is_dead(self, revoked: &Revocations) -> bool {
-        self.id.is_dead(self.signer, |number| revoked.contains(number))
+    pub fn check(self, has: impl Fn(&u64) -> bool) -> Result<(), Error> {
+        if self.id.is_dead(self.signer, &has) {
+            return Err(revoked_error());
+        }
+        if self.marks.is_some_and(|marks| marks.counted(has).is_banned()) {
+            return Err(revoked_error().reworded("an operator has suspended this token's creator"));
+        }
+        Ok(())
     }
 }
 

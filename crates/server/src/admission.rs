@@ -87,7 +87,7 @@ impl Admission {
 
     pub fn revoke(&mut self, numbers: &[u64], core: &mut Node) {
         self.tokens.revoke(numbers.iter().copied());
-        let revoked = self.open.extract_if(|_, (_, grant)| self.tokens.is_revoked(grant.id));
+        let revoked = self.open.extract_if(|_, (_, grant)| self.tokens.check_again(grant).is_err());
         revoked.for_each(|(client, _)| core.close_client(client));
     }
 }

@@ -5,6 +5,7 @@
 
 mod avatars;
 mod backup;
+mod creators;
 mod deploy;
 mod doubt;
 mod drain;
@@ -86,6 +87,8 @@ pub enum Command {
     Status(With<status::Args>),
     /// Make, list, rotate and revoke tokens
     Token(With<tokens::Args>),
+    /// Suspend or resume a creator, or print its objects
+    Creator(With<creators::Args>),
     /// Begin a world on running nodes whose folders are all empty; an existing world only gets its id, if it lacks one
     Found(With<found::Args>),
     /// Move a node's copies to other nodes, and take it out of the cluster
@@ -243,6 +246,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::Backup(with) => with.run(backup::take::run),
         Command::Restore(with) => with.run(backup::restore::run),
         Command::Token(with) => with.change(|it| &it.once, tokens::run),
+        Command::Creator(with) => with.run(creators::run),
         Command::Found(with) => with.run(found::run),
         Command::Drain(with) => with.change(|it| &it.once, drain::run),
     }

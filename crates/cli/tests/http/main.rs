@@ -9,6 +9,7 @@ mod builds;
 mod bulk;
 mod commands;
 mod crashes;
+mod creators;
 mod crowding;
 mod cut_off;
 mod deploys;

@@ -30,6 +30,8 @@ pub struct Header {
     /// Names the cluster's credentials.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub signer: Option<u64>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub suspended_creators: Vec<Name>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -87,12 +87,14 @@ pub enum Cause {
     NoRoom(Name),
     /// This object is in no state to do what was asked. The message names nothing else, so any caller may read it.
     Object(Name),
-    /// The token is dead.
+    /// The token is dead, or its creator is banned.
     Revoked,
     /// The node that answers cannot hear the others.
     CutOff,
     /// A read's bound is tighter than the default, so even a healthy cluster may never meet it.
     TightBound,
+    /// The object is a banned creator's.
+    Suspended,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

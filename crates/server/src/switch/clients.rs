@@ -107,9 +107,9 @@ impl Clients {
     }
 
     pub fn close_revoked(&mut self, tokens: &Tokens) {
-        let revoked = self.pool.iter().filter(|(_, member)| tokens.is_revoked(member.tag.grant.id));
+        let revoked = self.pool.iter().filter(|(_, member)| tokens.check_again(&member.tag.grant).is_err());
         for link in revoked.map(|(link, _)| link).collect::<Vec<_>>() {
-            self.pool.fail(link, "the token has been revoked");
+            self.pool.fail(link, "the token has been revoked, or its creator suspended");
         }
     }
 }

@@ -16,6 +16,7 @@ macro_rules! require {
 mod access;
 mod age;
 mod backups;
+pub mod bans;
 pub mod deals;
 mod emits;
 mod errors;

@@ -11,6 +11,7 @@ mod flood;
 mod generate;
 pub mod market;
 mod passes;
+pub mod racket;
 pub mod registry;
 mod render;
 mod roles;

@@ -107,7 +107,11 @@ impl Export<'_> {
         let kind = ledger.kind_of(object);
         page.bytes += id.len() + object.state.bytes().len() + object.items.0.bytes().len();
         if id.starts_with('$') && creator_of_feed(id).is_none() {
-            let mut versions = if *id == MAP_ID { Vec::new() } else { versions_in(&object.state) };
+            let mut versions = if lanternfall_model::region_of(id) == MAP_ID.as_str() {
+                Vec::new()
+            } else {
+                versions_in(&object.state)
+            };
             let Some(current) = versions.first().map(|current| &current.script) else { return };
             let (creator, name, source) = (kind.creator.clone(), current.name.clone(), text(&current.source));
             let previous = versions.get(1).map(|previous| text(&previous.script.source));

@@ -4,6 +4,7 @@
 //! the director. The map says only what *should* be: each shard's owner splits it or changes its voters to match, and
 //! reports what is. No event and no failover waits for any of this, so with the directory down only changes stall.
 
+mod bans;
 mod layout;
 mod planner;
 mod register;
@@ -14,6 +15,7 @@ mod stored;
 #[cfg(test)]
 mod tests;
 
+pub use bans::{BANS_ID, BanChange, Bans};
 pub use layout::{drain, is_doubled_without, is_zone_awaited, join, known_at, relocate, shards_bound_for, stand_ins};
 pub use register::{Register, TOKENS_ID};
 pub use rows::deal as deal_rows;

@@ -37,7 +37,7 @@ pub struct Saving {
 }
 
 impl Saving {
-    /// `Admin::Revoke` is the one order whose answer names no node.
+    /// `Admin::Revoke` and `Admin::Ban` are the orders whose answers name no node.
     #[inline]
     pub fn tells_of_revocation(outcome: &Outcome) -> bool {
         match outcome {

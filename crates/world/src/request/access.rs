@@ -159,6 +159,7 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
             query.creator.as_ref().map_or(is_operator, |creator| holder.controls(creator)),
             "a creator can list only their own scripts",
         ),
+        Op::Objects(query) => allow(holder.controls(&query.creator), "a creator can list only their own objects"),
         Op::Feed { .. } => allow(
             creator_of_feed(id).is_some_and(|creator| holder.controls(creator)),
             "only its creator or an operator can read a feed",

@@ -4,7 +4,7 @@ use super::unexpected;
 use lanternfall_client::{Call, Client};
 use lanternfall_model::protocol::{Admin, Op, Reply};
 use lanternfall_model::tokens::{TokenRecord, TokenRequest};
-use lanternfall_model::{Error, MAP_OBJECT, limits};
+use lanternfall_model::{Error, MAP_OBJECT, Name, limits};
 
 fn call(admin: Admin) -> Call {
     Call::new(MAP_OBJECT, Op::Admin(Box::new(admin))).timeout_ms(limits::TIMEOUT_MS)
@@ -24,6 +24,10 @@ pub async fn read(client: &Client) -> Result<Vec<TokenRecord>, Error> {
 
 pub fn revoke(number: u64) -> Call {
     call(Admin::Revoke(number))
+}
+
+pub fn ban(creator: Name) -> Call {
+    call(Admin::Ban { creator, is_banned: true })
 }
 
 pub fn restore(records: &[TokenRecord], revoked: &[u64]) -> Vec<Call> {

@@ -1,7 +1,7 @@
 //! Restoring a backup. The file is read whole before the cluster is touched, and no script runs until the world is whole.
 
 use super::sending::{TIMEOUT_MS, call_of, send_all};
-use super::{aside, count, progress, tokens};
+use super::{aside, count, progress, register, tokens};
 use crate::everyday::{Common, load};
 use anyhow::Context;
 use lanternfall_client::Client;
@@ -40,9 +40,13 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         tell_every_shard(&client, |map| restore.beginning(map)).await?;
         let tokens::Settlement { client, calls, advice } =
             tokens::settle(&restore.header, args.keep_tokens, client, common).await?;
-        let progress = progress(calls.len() as u64 + restore.plan(&client.map()));
-        if let Some((_, Err(error))) = send_all(&client, calls.into_iter().map(Ok), &progress).await?.pop() {
-            return Err(error.into());
+        // The backup's own marks could lift a ban that the operator has just made in the new cluster.
+        let banned = [client.suspended().await?, restore.header.suspended_creators.clone()].concat();
+        let progress = progress((calls.len() + banned.len()) as u64 + restore.plan(&client.map()));
+        for calls in [calls, banned.into_iter().map(register::ban).collect()] {
+            if let Some((_, Err(error))) = send_all(&client, calls.into_iter().map(Ok), &progress).await?.pop() {
+                return Err(error.into());
+            }
         }
         loop {
             let Some(stage) = restore.next_stage(&client.map()) else { break };

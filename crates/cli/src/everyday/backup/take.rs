@@ -94,7 +94,8 @@ async fn save(
     let revoked = cut.captures.iter().find_map(|it| it.directory.clone()).unwrap_or_default().revoked;
     let (unix_ms, tokens) =
         (jiff::Timestamp::now().as_millisecond(), patiently(PATIENCE, async || register::read(client).await).await?);
-    let header = Header { unix_ms, revoked_tokens: revoked.into(), tokens, ..header };
+    let suspended_creators = patiently(PATIENCE, async || client.suspended().await).await?;
+    let header = Header { unix_ms, revoked_tokens: revoked.into(), tokens, suspended_creators, ..header };
     let unwritable = || format!("cannot write {}", path.display());
     let mut writer = Writer::begin(partial.output()?, header).with_context(unwritable)?;
     writer.summary.trades_paused_ms = frozen_for.as_millis() as u64;

@@ -1,11 +1,13 @@
 //! Gives the queues their turns at the core, a piece of work at a time, and charges each piece to its creator.
 
 use crate::context::Context;
+use crate::ledger::is_start_timer;
 use crate::load::account::{MESSAGE_BYTES, PREPAID_BYTES};
 use crate::owner::Owner;
 use crate::owner::schedule::queue::{Next, QUANTUM, Work};
 use crate::request::{Caller, Job};
 use crate::{Cost, Output, Sample};
+use lanternfall_model::directory::Revocations;
 use lanternfall_model::{Micros, Name};
 use lanternfall_script::Engine;
 
@@ -25,9 +27,10 @@ struct Bill {
 
 impl Owner {
     /// Gives the shard its turn, which many queues may share if they need little, and returns what that cost.
-    pub fn run_queue(&mut self, engine: &mut Engine, cx: &mut Context) -> u64 {
+    pub fn run_queue(&mut self, revoked: &Revocations, engine: &mut Engine, cx: &mut Context) -> u64 {
         let (mut spent, is_late) = (0, cx.time_limit(QUANTUM_TIME));
         while let Some(position) = self.schedule.queues.begin_turn() {
+            self.schedule.queues.follow_bans(revoked);
             if self.books.is_catching_up(cx.link.now) {
                 self.schedule.queues.all[position].sort_backlog(cx.link.now);
             }
@@ -174,9 +177,18 @@ impl Owner {
         let handler = match work {
             Work::Request(_) => unreachable!("a request is no trigger"),
             Work::Timer { object, .. } | Work::Watch { object, .. } if self.books.is_closing(&object) => None,
+            Work::Sweep { region } => self.sweep_sensors(region, cx),
+            work if self.schedule.queues.is_serving_banned() => {
+                if let Work::Timer { object, name, .. } = &work
+                    && is_start_timer(name)
+                {
+                    self.schedule.queues.recall_parked(object);
+                }
+                self.schedule.queues.pause(work);
+                None
+            }
             Work::Timer { object, name, due_ms } => self.take_timer(object, name, due_ms, cx),
             Work::Watch { object, target } => self.take_watch(object, target, cx),
-            Work::Sweep { region } => self.sweep_sensors(region, cx),
             Work::Retry { object, lane } => self.take_retry(object, lane, cx),
         };
         handler.map_or(0, |handler| self.start(handler, engine, cx))

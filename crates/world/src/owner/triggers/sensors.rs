@@ -5,7 +5,7 @@
 //!
 //! A report is the difference from whom the ledger has as inside. The entry that logs it also takes it as a send from the object to
 //! itself, which runs once and in order. So reports alternate for each avatar whichever frames are skipped: in a failover,
-//! by a creator who is far behind, or for want of room.
+//! by a creator who is far behind or banned, or for want of room.
 //!
 //! A new owner may be sent frames that the last one has swept, if their answers were lost. So for a second from its first frame, a
 //! sensor ignores the numbers up to that of its last report. It would otherwise report one visit twice.
@@ -193,6 +193,9 @@ impl Owner {
         let (queue, mut cost) = (self.schedule.queues.serving.expect("a sweep comes from a queue"), 0);
         // Its sensors may all have ended since it was queued.
         let group = self.triggers.sensors.group(&region, queue)?;
+        if self.schedule.queues.is_banned(queue) {
+            (group.backlog, group.swept_up_to) = Default::default();
+        }
         let frame = group.backlog.front()?.clone();
         let changed = group.sweep(&frame, &mut cost);
         self.schedule.queues.charge(cost as usize);

@@ -1,0 +1,84 @@
+//! `lanternfall creator`.
+
+use super::Common;
+use crate::terminal::{note_only_reads, warn};
+use lanternfall_client::Client;
+use lanternfall_model::creators::{Cursor, ObjectPage};
+use lanternfall_model::{Error, Name, check_name};
+use serde_json::json;
+use std::time::{Duration, Instant};
+
+const PAUSE_BETWEEN_TRIES: Duration = Duration::from_millis(100);
+/// How long `suspend` looks for a sign that the name is right.
+const SEARCH_TIME: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Refuse a creator's tokens and new handlers, and pause its timers, watches and sends
+    Suspend { name: Name },
+    /// End a suspension, and run what has waited
+    Resume { name: Name },
+    /// Print the creators who are suspended
+    Suspended,
+    /// Print the ids of a creator's objects, region by region
+    Objects { name: Name },
+}
+
+pub async fn run(Args { action }: Args, common: &Common) -> anyhow::Result<()> {
+    let client = common.client().await?;
+    match action {
+        Action::Suspend { name } => {
+            client.set_suspended(&name, true).await?;
+            common.answer(json!({ "name": name, "suspended": true }), format_args!("suspended {name}"));
+            if let Ok(Ok(false)) = tokio::time::timeout(SEARCH_TIME, has_objects(&client, &name)).await {
+                warn(format_args!("warning: {name} has no objects; if the name is wrong, resume it"));
+            }
+        }
+        Action::Resume { name } => {
+            client.set_suspended(&name, false).await?;
+            common.answer(json!({ "name": name, "suspended": false }), format_args!("resumed {name}"));
+        }
+        Action::Suspended => {
+            note_only_reads();
+            client.suspended().await?.iter().for_each(|name| common.answer(name, name));
+        }
+        Action::Objects { name } => {
+            check_name("creator", &name)?;
+            note_only_reads();
+            let mut next = Some(Cursor::default());
+            while let Some(after) = next {
+                let page = patient_page(&client, &name, after, common.timeout()).await?;
+                page.ids.iter().for_each(|id| common.answer(id, id));
+                next = page.next;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// A long listing must outlast a shard that splits, or is busy for a moment.
+async fn patient_page(client: &Client, creator: &str, after: Cursor, patience: Duration) -> Result<ObjectPage, Error> {
+    let began = Instant::now();
+    loop {
+        match client.objects_of(creator, after.clone()).await {
+            Err(error) if error.code.is_turned_away() && began.elapsed() < patience => {
+                tokio::time::sleep(PAUSE_BETWEEN_TRIES).await
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+async fn has_objects(client: &Client, creator: &str) -> Result<bool, Error> {
+    let mut page = client.objects_of(creator, Cursor::default()).await?;
+    while let Some(next) = page.next.filter(|_| page.ids.is_empty()) {
+        page = client.objects_of(creator, next).await?;
+    }
+    Ok(!page.ids.is_empty())
+}
