@@ -1,34 +1,49 @@
-//! A room of `owner/` may use only the methods and fields of rooms on lower floors. `upward.txt` lists the exceptions.
+//! A room of `owner/` may use only rooms on lower floors: their methods and fields of `Owner`, and their modules.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-/// Each room, its floor, and its field of `Owner`. The files of `owner/` itself stand above them all.
-const ROOMS: [(&str, u8, &str); 14] = [
-    ("books", 0, "books"),
-    ("memory", 1, "memory"),
-    ("regions", 1, "regions"),
-    ("callers", 2, "callers"),
-    ("schedule", 3, "schedule"),
-    ("code", 4, "code"),
-    ("trading", 4, "trades"),
-    ("letters", 4, "letters"),
-    ("reading", 4, "readers"),
-    ("triggers", 5, "triggers"),
-    ("running", 6, "running"),
-    ("lifecycle", 7, "lifecycle"),
-    ("archive", 8, "backups"),
-    ("front", 9, "front"),
+/// Lowest first. The files of `owner/` itself stand above them all.
+const FLOORS: &[&[&str]] = &[
+    &["books"],
+    &["schedule", "regions"],
+    &["memory"],
+    &["callers"],
+    &["code", "trading", "letters", "reading"],
+    &["triggers"],
+    &["objects"],
+    &["running"],
+    &["lifecycle"],
+    &["archive"],
+    &["front"],
 ];
 
-fn code_under(folder: &Path) -> String {
-    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
-    paths.map(|path| if path.is_dir() { code_under(&path) } else { fs::read_to_string(path).unwrap() }).collect()
+fn rooms() -> impl Iterator<Item = &'static str> {
+    FLOORS.iter().flat_map(|rooms| rooms.iter().copied())
 }
 
-fn owners_methods(code: &str) -> String {
-    code.split("\nimpl Owner {").skip(1).map(|rest| rest.split("\n}").next().unwrap()).collect()
+fn floor_of(room: &str) -> usize {
+    FLOORS.iter().position(|rooms| rooms.contains(&room)).unwrap_or(FLOORS.len())
+}
+
+fn owner() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("src/owner")
+}
+
+fn paths_in(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path())
+}
+
+fn code_under(folder: &Path) -> String {
+    paths_in(folder)
+        .map(|path| if path.is_dir() { code_under(&path) } else { fs::read_to_string(path).unwrap() })
+        .collect()
+}
+
+/// The insides of the top-level blocks that open in this way.
+fn blocks(code: &str, opening: &str) -> String {
+    code.split(opening).skip(1).map(|rest| rest.split("\n}").next().unwrap()).collect()
 }
 
 /// Each name that follows `prefix`, with a `(` if it has one.
@@ -39,39 +54,44 @@ fn names_after<'a>(code: &'a str, prefix: &'a str) -> impl Iterator<Item = &'a s
     })
 }
 
-fn upward_uses() -> BTreeSet<String> {
-    let owner = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/owner");
-    let rooms = ROOMS.map(|(room, floor, field)| (room, floor, field, code_under(&owner.join(room))));
+/// The room of each method and field of `Owner`. A field belongs to the room that its type names.
+fn homes() -> BTreeMap<String, &'static str> {
     let mut homes = BTreeMap::new();
-    let mut settle = |code: &str, home| {
-        for method in names_after(&owners_methods(code), "fn ") {
+    for (home, folder) in [("owner", owner())].into_iter().chain(rooms().map(|room| (room, owner().join(room)))) {
+        for method in names_after(&blocks(&code_under(&folder), "\nimpl Owner {"), "fn ") {
             homes.insert(format!("{}(", method.trim_end_matches('(')), home);
         }
-    };
-    settle(&code_under(&owner), ("owner", u8::MAX));
-    for (room, floor, _, code) in &rooms {
-        settle(code, (room, *floor));
     }
-    homes.extend(ROOMS.map(|(room, floor, field)| (field.to_owned(), (room, floor))));
-
-    let mut found = BTreeSet::new();
-    for (room, floor, _, code) in &rooms {
-        let [methods, code] =
-            [owners_methods(code), code.clone()].map(|it| it.lines().map(str::trim).collect::<String>());
-        for name in names_after(&methods, "self.").chain(names_after(&code, "owner.")) {
-            if let Some((home, _)) = homes.get(name).filter(|(home, above)| home != room && above >= floor) {
-                found.insert(format!("{room} uses {home}: {}", name.replace('(', "()")));
-            }
-        }
+    let fields = blocks(&fs::read_to_string(owner().join("mod.rs")).unwrap(), "\npub struct Owner {");
+    for (field, its_type) in fields.lines().filter_map(|line| line.trim().trim_start_matches("pub ").split_once(": ")) {
+        homes.insert(field.to_owned(), rooms().find(|room| its_type.starts_with(room)).unwrap_or("owner"));
     }
-    found
+    homes
 }
 
 #[test]
-fn the_list_of_upward_uses_only_shrinks() {
-    let listed: BTreeSet<_> = include_str!("upward.txt").lines().map(String::from).collect();
-    let found = upward_uses();
-    let (new, gone) = (Vec::from_iter(found.difference(&listed)), Vec::from_iter(listed.difference(&found)));
-    assert!(new.is_empty(), "return a value or push work, in place of these: {new:#?}");
-    assert!(gone.is_empty(), "remove these from upward.txt: {gone:#?}");
+fn every_room_has_a_floor() {
+    let folders = BTreeSet::from_iter(paths_in(&owner()).filter(|path| path.is_dir()));
+    assert_eq!(folders, rooms().map(|room| owner().join(room)).collect());
+}
+
+#[test]
+fn a_room_uses_only_the_rooms_below_it() {
+    let (homes, mut upward) = (homes(), BTreeSet::new());
+    for room in rooms() {
+        let code = code_under(&owner().join(room));
+        let is_code = |line: &&str| !line.starts_with("//");
+        let [methods, code] = [blocks(&code, "\nimpl Owner {"), code]
+            .map(|it| it.lines().map(str::trim).filter(is_code).collect::<String>());
+        let members = names_after(&methods, "self.").chain(names_after(&code, "owner."));
+        let members = members.filter_map(|name| Some((*homes.get(name)?, name)));
+        let modules =
+            names_after(&code, "crate::owner::").filter(|name| *name != "Owner").map(|name| (name, "its items"));
+        for (home, name) in members.chain(modules) {
+            if home != room && floor_of(home) >= floor_of(room) {
+                upward.insert(format!("{room} uses {home}: {}", name.replace('(', "()")));
+            }
+        }
+    }
+    assert!(upward.is_empty(), "return what has happened, or push work, in place of these: {upward:#?}");
 }

@@ -5,6 +5,7 @@
 //! makes a step cheap for a shard with nothing due. A room with many times keeps them in `schedule::alarms`.
 
 use crate::context::Context;
+use crate::ledger::Effect;
 use crate::owner::Owner;
 use lanternfall_model::{Micros, SECOND};
 
@@ -37,22 +38,22 @@ fn at_once(is_due: bool) -> Option<Micros> {
 /// In the order in which they are done. One may make a later one due in the same step.
 const CHORES: &[Chore] = &[
     lazy(|it| Some(it.schedule.throttle.earliest_adjustment()), |it, cx| it.adjust_throttle(cx)),
-    lazy(|it| Some(it.memory.budget.next_measure), |it, cx| it.review_budget(cx)),
+    lazy(|it| Some(it.memory.budget.next_measure), |it, cx| it.review_budget(it.callers.memory_use(), cx)),
     punctual(|it| it.on_shard_clock(it.next_timer_ms()), |it, cx| it.fire_timers(cx)),
     punctual(|it| it.on_shard_clock(it.triggers.redelivery.next_ms()), |it, cx| it.fire_retries(cx)),
     punctual(|it| it.on_shard_clock(it.running.handlers.next_ms()), |it, cx| it.expire_waits(cx)),
-    punctual(|it| at_once(!it.lifecycle.ended.is_empty()), |it, cx| it.wake_ended(cx)),
-    punctual(|it| at_once(it.triggers.timers.hurrying.has_work()), |it, cx| it.continue_hurrying(cx)),
+    punctual(|it| at_once(!it.running.ended.is_empty()), |it, cx| it.wake_ended(cx)),
+    punctual(|it| at_once(it.has_starts_to_hurry()), |it, cx| it.continue_hurrying(cx)),
     punctual(|it| at_once(it.front.listing.has_work()), |it, cx| it.continue_listings(cx)),
     lazy(|it| at_once(it.triggers.watches.deadline().is_some()), |it, cx| it.weigh_watches(cx)),
     punctual(|it| it.on_shard_clock(it.triggers.watches.next_ms()), |it, cx| it.check_watches(cx)),
     punctual(|it| it.triggers.watches.deadline(), |it, cx| it.check_watches(cx)),
     punctual(|it| it.triggers.listens.deadline(), |it, cx| it.ask_for_topics(cx)),
-    punctual(|it| it.code.scripts.deadline(), |it, cx| it.check_scripts(cx)),
-    punctual(|it| Some(it.code.copies.next_check), |it, cx| it.send_copies(cx)),
+    punctual(|it| it.code.lookups.deadline(), |it, cx| it.check_scripts(cx)),
+    punctual(|it| Some(it.next_copies_at()), |it, cx| it.send_copies(cx)),
     punctual(|it| it.backups.deadline(), |it, cx| it.check_backups(cx)),
     punctual(|it| it.next_trade_work(), |it, cx| it.retry_trades(cx)),
-    punctual(|it| at_once(it.readers.may_wake()), |it, cx| it.wake_settled(cx)),
+    punctual(|it| at_once(!it.readers.unsettled.released.is_empty()), |it, cx| it.wake_settled(cx)),
     punctual(|it| it.on_shard_clock(it.running.handlers.gates.next_ms()), |it, cx| it.move_lines(cx)),
     punctual(|it| it.schedule.queues.resting.next(), |it, _| it.schedule.queues.end_rests()),
     punctual(|it| it.schedule.lanes.deadline(), |it, cx| it.hurry_lanes(cx)),
@@ -97,13 +98,16 @@ impl Owner {
         self.next_housekeeping = (cx.link.now + 1).next_multiple_of(HOUSEKEEPING_INTERVAL);
         self.expire_sessions(cx);
         self.remind_senders(cx);
-        self.letters.shortcuts.expire(cx.link.now);
+        self.callers.shortcuts.expire(cx.link.now);
         self.regions.expire(cx.link.now);
         self.expire_keys(cx);
-        self.forget_old_scripts(cx);
-        self.running.waiting.forget_old_code();
+        let running = self.running.handlers.by_id.values().map(|handler| handler.start.script);
+        for hash in self.code.scripts.take_unused(&self.books, running) {
+            self.record(Effect::ForgetScript(hash), cx);
+        }
+        self.memory.waiting.forget_old_code();
+        self.readers.expire(cx.link.now);
         self.expire_settling(cx);
-        self.readers.audiences.expire(cx.link.now);
         self.front.addressed.age();
         self.sweep_lines(cx);
         self.sweep_offers(cx);

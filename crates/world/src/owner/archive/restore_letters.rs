@@ -57,7 +57,7 @@ impl Owner {
 
     pub(super) fn restore_letters(&mut self, id: &Name, letters: &[backup::Letter], cx: &mut Context) -> Outcome {
         require(letters.iter().all(|letter| letter.from == *id), "a letter is another object's")?;
-        let dormant = self.backups.dormant.get(id).into_iter().flatten().map(|id| &self.running.handlers.by_id[id]);
+        let dormant = self.running.dormant.get(id).into_iter().flatten().map(|id| &self.running.handlers.by_id[id]);
         let waiters: Map<u64, (u64, Ticket)> = dormant
             .flat_map(|it| it.progress.waits.iter().filter_map(|wait| Some((wait.letter?, (it.id, wait.ticket)))))
             .collect();

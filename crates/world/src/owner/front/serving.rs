@@ -1,11 +1,11 @@
 //! Gives the queues their turns at the core, a piece of work at a time, and charges each piece to its creator.
 
 use crate::context::Context;
-use crate::ledger::is_start_timer;
 use crate::load::account::{MESSAGE_BYTES, PREPAID_BYTES};
 use crate::owner::Owner;
 use crate::owner::schedule::queue::{Next, QUANTUM, Work};
 use crate::request::{Caller, Job};
+use crate::tickets::START_AGAIN;
 use crate::{Cost, Output, Sample};
 use lanternfall_model::directory::Revocations;
 use lanternfall_model::{Micros, Name};
@@ -120,9 +120,12 @@ impl Owner {
         let queue = &mut self.schedule.queues.all[position];
         match next {
             Next::Preempted => {
-                let turn = queue.preempted.take().expect(FOUND);
-                bill.object = self.running.handlers.object_id(turn.handler);
-                self.proceed(*turn, engine, cx)
+                let handler = queue.preempted.take().expect(FOUND);
+                bill.object = self.running.handlers.object_id(handler);
+                let cost = self.proceed(handler, engine, cx);
+                self.wake_settled_on(&bill.object, cx);
+                self.stir_line_of(&bill.object);
+                cost
             }
             Next::Cure => {
                 let job = queue.cures.pop_front().expect(FOUND);
@@ -131,7 +134,10 @@ impl Owner {
             Next::Resume => {
                 let (handler, ticket) = queue.resumes.pop_front().expect(FOUND);
                 bill.object = self.running.handlers.object_id(handler);
-                self.resume(handler, ticket, engine, cx)
+                match ticket {
+                    START_AGAIN => self.work_on(handler, |owner, handler| owner.unshelve(handler, engine, cx)),
+                    _ => self.resume(handler, ticket, engine, cx),
+                }
             }
             Next::Guest => {
                 let job = self.schedule.queues.pop_guest(position);
@@ -174,23 +180,10 @@ impl Owner {
         {
             bill.object = object.clone();
         }
-        let handler = match work {
-            Work::Request(_) => unreachable!("a request is no trigger"),
-            Work::Timer { object, .. } | Work::Watch { object, .. } if self.books.is_closing(&object) => None,
-            Work::Sweep { region } => self.sweep_sensors(region, cx),
-            work if self.schedule.queues.is_serving_banned() => {
-                if let Work::Timer { object, name, .. } = &work
-                    && is_start_timer(name)
-                {
-                    self.schedule.queues.recall_parked(object);
-                }
-                self.schedule.queues.pause(work);
-                None
-            }
-            Work::Timer { object, name, due_ms } => self.take_timer(object, name, due_ms, cx),
-            Work::Watch { object, target } => self.take_watch(object, target, cx),
-            Work::Retry { object, lane } => self.take_retry(object, lane, cx),
-        };
-        handler.map_or(0, |handler| self.start(handler, engine, cx))
+        self.fire(work, cx).map_or(0, |handler| self.start(handler, engine, cx))
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.schedule.queues.rounds.is_empty() && !self.books.is_log_full() && !self.front.is_emitting
     }
 }

@@ -4,9 +4,12 @@ pub mod budget;
 pub mod bulk;
 pub mod quotas;
 pub mod shortage;
+pub mod waiting;
 
 #[derive(Default)]
 pub struct Memory {
     pub budget: budget::Budget,
+    pub waiting: waiting::Waiting,
+    pub letters: waiting::LetterBytes,
     pub bulk: crate::pool::Pool,
 }

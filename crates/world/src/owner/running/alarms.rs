@@ -56,8 +56,8 @@ impl Owner {
     /// Acts on one deadline that has passed.
     fn ring_alarm(&mut self, id: u64, cx: &mut Context) {
         let (handler, now_ms) = (&self.running.handlers.by_id[&id], self.books.now_ms);
-        let running = &self.schedule.queues.all[self.queue_of_handler(handler)].preempted;
-        if self.is_given_up(handler) && running.as_ref().is_none_or(|turn| turn.handler != id) {
+        let running = self.schedule.queues.all[self.queue_of_handler(handler)].preempted;
+        if self.is_given_up(handler) && running != Some(id) {
             self.work_on(id, |owner, handler| owner.drop_given_up(handler, cx));
             return;
         }
@@ -78,12 +78,12 @@ impl Owner {
 
     /// Whether the handler has had no effect, and its caller waits no longer.
     #[inline]
-    pub(super) fn is_given_up(&self, handler: &Handler) -> bool {
+    pub(in crate::owner) fn is_given_up(&self, handler: &Handler) -> bool {
         handler.start.origin.as_ref().is_some_and(|origin| self.is_overdue(handler.dropped_at_ms(), origin))
     }
 
     #[cold]
-    pub(super) fn drop_given_up(&mut self, handler: &mut Handler, cx: &mut Context) {
+    pub(in crate::owner) fn drop_given_up(&mut self, handler: &mut Handler, cx: &mut Context) {
         let error = self.free_key(handler.start.origin.as_mut().expect("it had a caller"), too_late(), cx);
         handler.drop_frame(cx);
         self.end(handler, Err(error), cx);

@@ -9,7 +9,7 @@
 //! since the buyer's hold has the first run's.
 
 use crate::context::{Context, Link};
-use crate::ledger::{Awaited, Effect, inventory_bytes};
+use crate::ledger::{Awaited, inventory_bytes};
 use crate::owner::Owner;
 use crate::owner::books::Books;
 use crate::owner::running::Running;
@@ -156,12 +156,6 @@ impl Owner {
             self.commit_trade(number, cx);
         }
         self.record_supply(id, &Items::NONE, burned, cx);
-    }
-
-    pub(in crate::owner) fn record_supply(&mut self, id: &Name, minted: &Items, burned: &Items, cx: &Context) {
-        if !minted.is_empty() || !burned.is_empty() {
-            self.record(Effect::Supply { id: id.clone(), minted: minted.clone(), burned: burned.clone() }, cx);
-        }
     }
 
     /// A count of a turn's own object shows the turn's mints and burns.

@@ -4,13 +4,13 @@
 //! event's other effects, and an error or a second run undoes it. Using one up is an action too.
 
 use crate::context::Context;
-use crate::ledger::{Awaited, Start};
+use crate::ledger::Awaited;
 use crate::owner::Owner;
 use crate::owner::running::turn::{Actions, TurnHost};
 use crate::owner::trading::offers::{End, Standing};
 use crate::tickets::NO_TICKET;
 use lanternfall_model::stores::OFFERS;
-use lanternfall_model::{Code, Error, Leg, Legs, Name, Offer, Packed, limits};
+use lanternfall_model::{Code, Error, Leg, Legs, Name, Packed, limits};
 use lanternfall_script::{Call, Ticket};
 
 /// A full object frees so many ended offers at once, so that not every new one pays for the search.
@@ -20,26 +20,6 @@ const ROW_COST: u64 = 50;
 
 fn removal(avatar: Name) -> (Ticket, Call) {
     (NO_TICKET, Call::Set { store: OFFERS, key: avatar, value: Packed::NIL })
-}
-
-impl Start {
-    /// Whose items the event's offer is of.
-    pub fn offerer(&self) -> Option<&Name> {
-        self.event.offer.as_ref()?;
-        self.event.from.as_ref().map(|from| &from.0).or(self.event.avatar.as_ref())
-    }
-
-    /// The offer that this party has made to this handler alone. If there is one, no standing offer counts.
-    #[inline]
-    pub fn own_offer(&self, party: &Name) -> Option<&Offer> {
-        self.event.offer.as_ref().filter(|offer| offer.lasts_ms.is_none() && self.offerer() == Some(party))
-    }
-
-    /// Whether a trade uses up the event's offer.
-    #[inline]
-    pub fn uses_offer(&self, legs: &Legs) -> bool {
-        self.offerer().is_some_and(|offerer| legs.takes_from(offerer))
-    }
 }
 
 impl TurnHost<'_> {

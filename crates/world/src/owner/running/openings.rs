@@ -4,12 +4,12 @@ use crate::context::Context;
 use crate::ledger::{Awaited, Progress, Receipt, Wait};
 use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
-use crate::owner::running::handlers::{Frame, Handler, Preempted};
+use crate::owner::running::handlers::{Frame, Handler};
 use crate::owner::running::recall::Opening;
 use crate::owner::running::turn::{Actions, Waiting};
 use crate::owner::running::undoing::Reason;
 use crate::request::no_such_object;
-use crate::tickets::{RUN_AGAIN, START_AGAIN};
+use crate::tickets::RUN_AGAIN;
 use lanternfall_script::{self as script, Answer, Engine, Ticket};
 
 impl Owner {
@@ -68,7 +68,6 @@ impl Owner {
     pub(in crate::owner) fn resume(&mut self, id: u64, ticket: Ticket, engine: &mut Engine, cx: &mut Context) -> u64 {
         self.work_on(id, |owner, handler| match ticket {
             _ if owner.is_given_up(handler) => owner.drop_given_up(handler, cx),
-            START_AGAIN => owner.unshelve(handler, engine, cx),
             RUN_AGAIN => owner.pass_obstacle(handler, engine, cx),
             // Its other branches are woken when the undone turn has had its run.
             _ if matches!(handler.obstacle(), Some(Obstacle::Gate | Obstacle::Room)) => {}
@@ -206,22 +205,15 @@ impl Owner {
         Actions::new(waiting, locks.len())
     }
 
-    pub(in crate::owner) fn proceed(
-        &mut self,
-        Preempted { handler, mut actions }: Preempted,
-        engine: &mut Engine,
-        cx: &mut Context,
-    ) -> u64 {
-        let object = self.running.handlers.by_id[&handler].start.event.object.clone();
-        let cost = self.work_on(handler, |owner, handler| {
+    /// Gives a preempted turn its next slice, and returns the cost.
+    pub(in crate::owner) fn proceed(&mut self, id: u64, engine: &mut Engine, cx: &mut Context) -> u64 {
+        self.work_on(id, |owner, handler| {
             owner.note_stack(handler, RUN_AGAIN, engine, cx);
-            let frame = handler.take_frame();
+            let (frame, mut actions) =
+                (handler.take_frame(), handler.preempted.take().expect("its queue has named it"));
             let turn = engine.proceed(frame, &mut owner.host(handler, &mut actions, cx).0);
             owner.close_turn(handler, turn, &mut actions, engine, cx);
-        });
-        self.wake_settled_on(&object, cx);
-        self.stir_line_of(&object);
-        cost
+        })
     }
 
     /// Gives a turn its object as it is now, or fails the handler if that is gone.

@@ -242,7 +242,7 @@ impl Owner {
         // its handler was first, and a steady load would outrun the lane.
         let trades = |it: &&Handler| it.precedence.has_lost_vote || it.recall.has_live_trade();
         let behind = followers.handlers.iter().take_while(|_| next.precedence.has_lost_vote);
-        let (queue, queues) = (self.code.scripts.kinds[next.start.kind as usize].queue, &mut self.schedule.queues);
+        let (queue, queues) = (self.schedule.queues.of_kind(next.start.kind), &mut self.schedule.queues);
         behind.filter_map(undone).filter(trades).for_each(|it| queues.push_resume(queue, it.id, RUN_AGAIN));
         // It goes before later ones that have their answers, which would otherwise end early.
         queues.push_resume_first(queue, next.id, RUN_AGAIN);

@@ -6,13 +6,14 @@
 //! each such change leaves the ledger's revision here.
 
 use crate::owner::Owner;
+use crate::owner::books::Books;
 use crate::owner::running::handlers::Handler;
 use lanternfall_model::items::kind_of;
 use lanternfall_model::{Items, Map, Name, Packed};
 use lanternfall_script::{Looks, Ticket};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 
 /// An object keeps so many changes at least. All older ones count as changes of everything.
 const CHANGES_KEPT: usize = 2_048;
@@ -154,6 +155,20 @@ impl Scenes {
         let changed_at = |input| *changes.get(&changes.hasher().hash_one(input)).unwrap_or(forgotten_up_to);
         inputs.map(changed_at).max().unwrap_or(0)
     }
+
+    #[inline]
+    fn with_drafts_at(&mut self, id: &Name, books: &Books) -> Option<&mut Scene> {
+        if self.0.is_empty() { None } else { self.with_drafts(books.life_of(id)?) }
+    }
+
+    /// `revision` is that of the trade's record.
+    #[inline]
+    pub(super) fn note_trade(&mut self, own: &Name, other: &Name, sides: [&Items; 2], revision: u64, books: &Books) {
+        if let Some(scene) = self.with_drafts_at(own, books).filter(|scene| scene.has_counts) {
+            let items = sides.into_iter().flat_map(Items::iter).map(|(item, _)| Some(kind_of(item))).chain([None]);
+            scene.note_changes(items.map(|item| Input::Goods(other, item)), revision);
+        }
+    }
 }
 
 /// What a turn's reads of its own object depend on.
@@ -166,12 +181,6 @@ pub(super) fn inputs_of(reads: &Looks) -> impl Iterator<Item = Input<'_>> {
 
 /// Each of these follows the record of its change.
 impl Owner {
-    #[inline]
-    fn scene_with_drafts(&mut self, id: &Name) -> Option<&mut Scene> {
-        let scenes = Some(&mut self.running.handlers.scenes).filter(|scenes| !scenes.0.is_empty())?;
-        scenes.with_drafts(self.books.life_of(id)?)
-    }
-
     /// `by` is the handler whose turn this is. A lone draft has no one to tell.
     #[inline]
     pub(in crate::owner) fn note_patch(&mut self, life: u32, patch: &Packed, by: Option<&Handler>) {
@@ -185,7 +194,7 @@ impl Owner {
     #[inline]
     pub(super) fn note_key(&mut self, id: &Name, store: &Name, key: &Name) {
         let revision = self.books.revision;
-        if let Some(scene) = self.scene_with_drafts(id) {
+        if let Some(scene) = self.running.handlers.scenes.with_drafts_at(id, &self.books) {
             scene.note_changes([Input::Key(store, key), Input::Store(store)], revision);
         }
     }
@@ -195,16 +204,6 @@ impl Owner {
         if let Some(scene) = self.running.handlers.scenes.with_drafts(life) {
             scene.turns += 1;
             scene.note_changes([Input::Receipt(declared_to)], self.books.revision);
-        }
-    }
-
-    /// Unlike the others, this comes just before its record.
-    #[inline]
-    pub(in crate::owner) fn note_trade(&mut self, own: &Name, other: &Name, sides: [&Items; 2]) {
-        let revision = self.books.revision + 1;
-        if let Some(scene) = self.scene_with_drafts(own).filter(|scene| scene.has_counts) {
-            let items = sides.into_iter().flat_map(Items::iter).map(|(item, _)| Some(kind_of(item))).chain([None]);
-            scene.note_changes(items.map(|item| Input::Goods(other, item)), revision);
         }
     }
 }

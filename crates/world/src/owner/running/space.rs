@@ -2,8 +2,8 @@
 
 use crate::ledger::SENSOR_BYTES;
 use crate::owner::running::actions::limit;
+use crate::owner::running::plans::count_after;
 use crate::owner::running::turn::TurnHost;
-use crate::owner::triggers::plans::count_after;
 use lanternfall_model::space::Sphere;
 use lanternfall_model::{Error, Name, limits, region_of};
 use lanternfall_script::{Answer, Answered, Call};

@@ -23,7 +23,7 @@
 use crate::context::Context;
 use crate::ledger::{Awaited, Receipt, SPENT, Wait};
 use crate::owner::Owner;
-use crate::owner::lifecycle::init::timer_for;
+use crate::owner::objects::starts::timer_for;
 use crate::owner::running::backoff::is_outage;
 use crate::owner::running::handlers::{Frame, Handler};
 use crate::owner::running::turn::{Actions, Waiting};

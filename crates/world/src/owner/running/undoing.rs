@@ -116,7 +116,8 @@ impl Owner {
     /// Runs the turn that `set_aside` has undone, or the first of a handler that has been wound back.
     pub(in crate::owner) fn run_again(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) {
         let is_first = handler.notes.is_empty();
-        let has_view = !is_first || (!self.is_loss_outdated(handler) && self.renew_view(&mut handler.start, cx));
+        let has_view = !is_first
+            || (!self.is_loss_outdated(&handler.start, handler.is_detached) && self.renew_view(&mut handler.start, cx));
         handler.runs += 1;
         if !has_view {
             self.end(handler, Err(Code::Stale.because("the watch has no view to give")), cx);

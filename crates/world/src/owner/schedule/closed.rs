@@ -14,7 +14,7 @@ use lanternfall_model::{Map, Micros, Name, Set};
 
 /// For objects that do not exist: the queue that may hold requests for them, and when the last joined it.
 #[derive(Default)]
-pub struct Orphans(Map<Name, (usize, Micros)>);
+pub struct Orphans(pub Map<Name, (usize, Micros)>);
 
 /// Gathers each sender's requests, by their numbers, at the place of its first.
 pub fn restore_order<T>(works: &mut [T], job_of: fn(&T) -> Option<&Job>) {
@@ -68,11 +68,7 @@ impl Owner {
 
     /// Whether the request must stay behind one of its sender's that waits for the object to start.
     pub(in crate::owner) fn is_behind_parked(&self, job: &Job) -> bool {
-        let has_code = self
-            .books
-            .objects
-            .get(&job.object)
-            .is_some_and(|it| self.code.scripts.kinds[it.kind as usize].script.is_some());
+        let has_code = self.books.objects.get(&job.object).is_some_and(|it| self.books.kind_of(it).code.is_some());
         let has_begun =
             has_code && self.books.start_timer(&job.object).is_none_or(|timer| timer.due_ms > self.books.timer_ms());
         let mut is_behind = false;
@@ -108,15 +104,6 @@ impl Owner {
         if self.schedule.queues.all[queue].oldest().is_some() && self.books.objects.get(id).is_none() {
             self.schedule.orphans.0.insert(id.clone(), (queue, now));
         }
-    }
-
-    /// For a request whose object does not exist: the queue that holds its client's earlier one.
-    pub(super) fn queue_of_orphans(&mut self, job: &Job, now: Micros) -> Option<usize> {
-        let (queue, joined) = self.schedule.orphans.0.get_mut(&job.object).filter(|_| job.is_ordered)?;
-        self.callers.sessions.has_unanswered_before(&job.origin, &job.object).then(|| {
-            *joined = now;
-            *queue
-        })
     }
 
     pub(in crate::owner) fn forget_old_orphans(&mut self) {

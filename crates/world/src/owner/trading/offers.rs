@@ -8,12 +8,12 @@
 //! leave it out: a restore must not bring back one that was withdrawn.
 
 use crate::context::Context;
-use crate::ledger::Effect;
+use crate::ledger::{Effect, Start};
 use crate::owner::Owner;
 use crate::owner::books::Books;
 use crate::table::PARTS;
 use lanternfall_model::stores::{OFFERS, Store};
-use lanternfall_model::{Code, Error, Leg, Name, Offer, Packed, Value, wire};
+use lanternfall_model::{Code, Error, Leg, Legs, Name, Offer, Packed, Value, wire};
 use lanternfall_script::{Call, Ticket};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -90,6 +90,26 @@ impl Books {
         let has_ended = |row: &Packed| read_row(row).is_none_or(|end| self.has_come(&end, cx));
         let first = Name::default();
         offers.entries_after(&first).filter(|(_, row)| has_ended(row)).map(|(avatar, _)| avatar).take(most).collect()
+    }
+}
+
+impl Start {
+    /// Whose items the event's offer is of.
+    pub fn offerer(&self) -> Option<&Name> {
+        self.event.offer.as_ref()?;
+        self.event.from.as_ref().map(|from| &from.0).or(self.event.avatar.as_ref())
+    }
+
+    /// The offer that this party has made to this handler alone. If there is one, no standing offer counts.
+    #[inline]
+    pub fn own_offer(&self, party: &Name) -> Option<&Offer> {
+        self.event.offer.as_ref().filter(|offer| offer.lasts_ms.is_none() && self.offerer() == Some(party))
+    }
+
+    /// Whether a trade uses up the event's offer.
+    #[inline]
+    pub fn uses_offer(&self, legs: &Legs) -> bool {
+        self.offerer().is_some_and(|offerer| legs.takes_from(offerer))
     }
 }
 

@@ -52,7 +52,10 @@ impl Owner {
         (!owed.is_empty() || !self.books.committed.is_empty()).then_some(*next_sweep)
     }
 
-    pub(super) fn settle(&mut self, cx: &mut Context) {
+    pub(in crate::owner) fn settle_if_due(&mut self, cx: &mut Context) {
+        if self.next_settlement().is_none_or(|due| due > cx.link.now) {
+            return;
+        }
         self.trades.settlements.next_sweep = (cx.link.now + 1).next_multiple_of(SWEEP_INTERVAL);
         self.send_settlements();
         let heard = std::mem::take(&mut self.trades.settlements.heard);

@@ -38,7 +38,7 @@ impl Owner {
         self.trades.unapplied.push((cx.link.sent(), to, trade));
     }
 
-    pub(super) fn resend_commits(&mut self, cx: &mut Context) {
+    pub(in crate::owner) fn resend_commits(&mut self, cx: &mut Context) {
         self.trades.unapplied.retain(|(.., trade)| self.books.verdicts.get(trade).is_some());
         let lost = self.trades.unapplied.extract_if(.., |(sent, to, _)| cx.link.is_lost(*to, *sent));
         for (.., trade) in Vec::from_iter(lost) {

@@ -88,10 +88,6 @@ impl Listens {
         self.topics.contains_key(topic)
     }
 
-    pub fn queue_of(&self, id: &Name, topic: &Name) -> Option<usize> {
-        Some(self.topics.get(topic)?.listeners.get(id)?.queue)
-    }
-
     #[inline]
     pub fn deadline(&self) -> Option<Micros> {
         if self.topics.is_empty() {
@@ -99,6 +95,10 @@ impl Listens {
         }
         let next_retry = if self.unanswered.is_empty() { Micros::MAX } else { self.next_retry };
         Some(if self.unasked.is_empty() { next_retry.min(self.next_renewal) } else { 0 })
+    }
+
+    pub fn has_listener(&self, id: &Name, topic: &Name) -> bool {
+        self.topics.get(topic).is_some_and(|topic| topic.listeners.contains_key(id))
     }
 }
 
@@ -125,13 +125,13 @@ impl Owner {
         } else {
             self.triggers.listens.unasked.push(name.clone());
         }
-        self.triggers.watches.count_made(maker, 1);
+        self.schedule.queues.all[maker].watched += 1;
         let topic = Topic { backlog, listeners: IndexMap::default(), maker, has_failure: false };
         self.triggers.listens.topics.insert(name.clone(), topic);
     }
 
     /// Says whether there was such a listener.
-    pub(super) fn remove_listener(&mut self, id: &Name, name: &Name) -> bool {
+    pub(in crate::owner) fn remove_listener(&mut self, id: &Name, name: &Name) -> bool {
         let Listens { topics, backlog_bytes, unanswered, .. } = &mut self.triggers.listens;
         let Some(topic) = topics.get_mut(name) else { return false };
         let Some(listener) = topic.listeners.swap_remove(id) else { return false };
@@ -139,7 +139,7 @@ impl Owner {
         topic.backlog.remove_cursor(listener.cursor);
         *backlog_bytes -= before - topic.backlog.bytes();
         if topic.listeners.is_empty() {
-            self.triggers.watches.count_made(topic.maker, -1);
+            self.schedule.queues.all[topic.maker].watched -= 1;
             topics.remove(name);
             unanswered.remove(name);
         }

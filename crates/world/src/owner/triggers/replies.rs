@@ -6,9 +6,8 @@
 use crate::context::Context;
 use crate::ledger::Timer;
 use crate::owner::Owner;
-use crate::tickets::NO_HANDLER;
 use lanternfall_model::messages::Purpose;
-use lanternfall_model::protocol::{Op, Outcome, Reply};
+use lanternfall_model::protocol::{Outcome, Reply};
 use lanternfall_model::{Code, Error, Name, Packed, limits};
 use lanternfall_script::Call;
 
@@ -22,10 +21,6 @@ fn args_of(outcome: Result<Packed, Error>, context: Packed) -> Packed {
         }
     };
     Packed::map([outcome, ("context", context)].into_iter().filter(|(_, value)| !value.is_nil()))
-}
-
-fn version_after(outcome: &Outcome) -> Option<u64> {
-    if let Ok(Reply::Result { version, .. } | Reply::Drawn { version, .. }) = outcome { Some(*version) } else { None }
 }
 
 fn timed_out(context: Packed) -> Packed {
@@ -46,26 +41,8 @@ impl Owner {
         name
     }
 
-    /// Hands any letter's receipt to whatever waits for it.
-    #[inline]
-    pub fn take_receipt(&mut self, number: u64, outcome: Outcome, cx: &mut Context) {
-        let Some(letter) = self.books.outbox.get(&number).filter(|letter| letter.waiter == Some(NO_HANDLER)) else {
-            return self.handle_receipt(number, outcome, cx);
-        };
-        match &letter.op {
-            Op::Event { name, .. } if let Some((_, Purpose::Ask(timer))) = Purpose::split(name) => {
-                let (id, timer) = (letter.sender.object.clone(), timer.into());
-                // The reply's views must show what the send has done.
-                cx.replicas.raise(&id, &letter.to, version_after(&outcome), cx.link.now);
-                self.bring_reply_forward(&id, timer, outcome, cx);
-                self.remove_letter(number, cx);
-            }
-            _ => self.handle_receipt(number, outcome, cx),
-        }
-    }
-
     /// The timer is gone if it has fired, has been cancelled or was an earlier object's.
-    fn bring_reply_forward(&mut self, id: &Name, name: Name, outcome: Outcome, cx: &Context) {
+    pub(in crate::owner) fn bring_reply_forward(&mut self, id: &Name, name: Name, outcome: Outcome, cx: &Context) {
         let Some(timer) = self.books.timer(id, &name) else { return };
         let kept_bytes = self.books.plans.get(id).map_or(0, |plans| plans.timers.args_bytes());
         let outcome = match outcome {

@@ -14,12 +14,12 @@ use crate::context::Context;
 use crate::ledger::{Effect, Report, inside_bytes};
 use crate::owner::Owner;
 use crate::owner::regions::{Arrived, ORDER_SPAN};
-use crate::owner::running::handlers::Handler;
 use crate::owner::schedule::queue::{QUANTUM, Work};
 use crate::owner::triggers::redelivery::untried;
 use lanternfall_model::deliveries::Kind;
 use lanternfall_model::space::Sphere;
 use lanternfall_model::{Error, Map, Micros, Name, Packed, limits, region_of};
+use lanternfall_script::Invocation;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::rc::Rc;
@@ -57,6 +57,21 @@ struct Group {
     /// The sweep of the first goes on after this one.
     swept_up_to: Option<SensorId>,
     first_frame_at: Option<Micros>,
+}
+
+/// A sensor whose digest a frame has changed.
+pub struct Change {
+    pub sensor: SensorId,
+    digest: u64,
+    frame: u64,
+    /// Who has entered, and who has left.
+    avatars: [Vec<Name>; 2],
+}
+
+impl Change {
+    pub fn has_report(&self) -> bool {
+        self.avatars.iter().any(|avatars| !avatars.is_empty())
+    }
 }
 
 /// By region, and then by their creators' queues.
@@ -187,9 +202,9 @@ impl Owner {
         }
     }
 
-    /// Goes on with the oldest sweep up to its next report, and gives that report's handler if it can start now.
+    /// Goes on with the oldest sweep up to its next change.
     #[inline(never)]
-    pub(in crate::owner) fn sweep_sensors(&mut self, region: Name, cx: &mut Context) -> Option<Handler> {
+    pub(in crate::owner) fn sweep_sensors(&mut self, region: Name, cx: &mut Context) -> Option<Change> {
         let (queue, mut cost) = (self.schedule.queues.serving.expect("a sweep comes from a queue"), 0);
         // Its sensors may all have ended since it was queued.
         let group = self.triggers.sensors.group(&region, queue)?;
@@ -207,8 +222,23 @@ impl Owner {
         if self.code.scripts.is_deleted(kind) || self.books.is_dormant(&sensor.0) || self.books.is_closing(&sensor.0) {
             return None;
         }
-        let reported = self.report_changes(&sensor, kind, &frame, cx);
-        let armed = self.triggers.sensors.group(&region, queue).and_then(|group| group.sensors.get_mut(&sensor));
+        let kept = self.books.sensor(&sensor.0, &sensor.1).expect("only the ledger's sensors are armed");
+        let avatars = frame.snapshot.entered_and_left(kept.sphere, &kept.inside);
+        Some(Change { sensor, digest, frame: frame.snapshot.frame.number, avatars })
+    }
+
+    /// Logs the change's reports, and gives the last one's event if that can start now.
+    pub(in crate::owner) fn report_change(
+        &mut self,
+        change: Change,
+        kind: u32,
+        has_code: bool,
+        cx: &mut Context,
+    ) -> Option<Invocation> {
+        let (sensor, digest, queue) = (change.sensor.clone(), change.digest, self.schedule.queues.of_kind(kind));
+        let reported = self.log_reports(change, kind, has_code, cx);
+        let armed =
+            self.triggers.sensors.group(region_of(&sensor.0), queue).and_then(|group| group.sensors.get_mut(&sensor));
         let armed = armed.expect("no handler has run since the sweep");
         let was_held_up = std::mem::replace(&mut armed.is_held_up, reported.is_err());
         armed.digest = reported.is_ok().then_some(digest);
@@ -218,25 +248,23 @@ impl Owner {
         reported.ok().flatten()
     }
 
-    fn report_changes(
+    fn log_reports(
         &mut self,
-        (id, name): &SensorId,
+        mut change: Change,
         kind: u32,
-        frame: &Arrived,
+        has_code: bool,
         cx: &mut Context,
-    ) -> Result<Option<Handler>, Error> {
-        let sensor = self.books.sensor(id, name).expect("only the ledger's sensors are armed");
-        let (mut changes, mut handler) = (frame.snapshot.entered_and_left(sensor.sphere, &sensor.inside), None);
-        while let Some(report) = next_report(&mut changes) {
+    ) -> Result<Option<Invocation>, Error> {
+        let ((id, name), mut event) = (&change.sensor, None);
+        while let Some(report) = next_report(&mut change.avatars) {
             let creator = self.books.kinds[kind as usize].creator.clone();
             self.check_growth(&creator, inside_bytes(&report.entered).saturating_sub(inside_bytes(&report.left)))?;
             let send = untried((Kind::Send, id.clone()), creator, name, args_of(&report), cx.link.unix_ms);
-            let is_last = changes.iter().all(Vec::is_empty);
-            handler = self.take_own_send(id, send, is_last, cx)?;
-            let (frame, report) = (Some(frame.snapshot.frame.number), Box::new(report));
+            event = self.take_own_send(id, send, has_code && !change.has_report(), cx)?;
+            let (frame, report) = (Some(change.frame), Box::new(report));
             self.record(Effect::Sensed { id: id.clone(), name: name.clone(), frame, report }, cx);
         }
-        Ok(handler)
+        Ok(event)
     }
 }
 

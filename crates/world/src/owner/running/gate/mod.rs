@@ -61,7 +61,7 @@ const SPARE_GATES: usize = 64;
 
 /// An object and its life.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-struct Key(Name, u32);
+pub struct Key(Name, u32);
 
 /// Finds a `Key` with no copy of the name.
 struct KeyOf<'a>(&'a Start);

@@ -12,6 +12,7 @@ use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::waits::timeout_of;
 use crate::owner::schedule::lanes::Bar;
+use crate::request::Job;
 use crate::tickets::RUN_AGAIN;
 use lanternfall_model::{Code, Error, MS, Micros, Name};
 use lanternfall_script::{Call, Ticket};
@@ -137,15 +138,8 @@ impl Owner {
         if is_too_long { Err(too_many(&handler.start.event.object)) } else { Ok(()) }
     }
 
-    /// Moves the lines that a piece of work or the time may have freed, before any new work can come first.
-    #[inline]
-    pub(in crate::owner) fn move_lines(&mut self, cx: &mut Context) {
-        if self.gates().next_ms().is_some_and(|ms| ms <= self.books.now_ms) {
-            self.move_stirred_lines(cx);
-        }
-    }
-
-    fn move_stirred_lines(&mut self, cx: &mut Context) {
+    /// Does what is due at all gates, and returns those whose lines may move.
+    pub(in crate::owner) fn take_stirred_lines(&mut self, cx: &mut Context) -> Vec<Key> {
         while let Some((_, (place, key))) = self.running.handlers.gates.alarms.pop_due(self.books.now_ms) {
             self.test_again(key, place);
         }
@@ -153,13 +147,18 @@ impl Owner {
         self.answer_knocks(cx);
         let mut stirred = std::mem::take(&mut self.gates_mut().stirred);
         stirred.dedup();
-        // The end of a preempted turn stirs its gate again.
-        for key in stirred {
-            while let Some(place) = self.next_to_test(&key) {
-                self.schedule.queues.charge(LOOK_COST);
-                self.test(&key, place, cx);
+        stirred
+    }
+
+    /// Moves a line up to its next write that may go, and returns that. The end of a preempted turn stirs its gate again.
+    pub(in crate::owner) fn move_line(&mut self, key: &Key, cx: &mut Context) -> Option<Job> {
+        while let Some(place) = self.next_to_test(key) {
+            self.schedule.queues.charge(LOOK_COST);
+            if let Some(write) = self.test(key, place, cx) {
+                return Some(write);
             }
         }
+        None
     }
 
     /// A preempted turn has ended, so its object's line may move again.
@@ -183,7 +182,7 @@ impl Owner {
     }
 
     /// Lets a waiter go, or files it under the one that it now waits for.
-    fn test(&mut self, key: &Key, place: u64, cx: &mut Context) {
+    fn test(&mut self, key: &Key, place: u64, cx: &mut Context) -> Option<Job> {
         let (gate, now_ms) = (&self.gates().by_object[key], self.books.now_ms);
         let Waiter { who, need, .. } = gate.line.get(place).expect("it is in the line");
         let (asker, due_ms) = match who {
@@ -191,7 +190,7 @@ impl Owner {
             Who::Write(job) => (Asker::of_write(job), self.due_ms_of_write(job)),
         };
         let handler = asker.handler;
-        let Some(blocker) = self.blocker(gate, place, &asker, need) else { return self.let_in(key, place, cx) };
+        let Some(blocker) = self.blocker(gate, place, &asker, need) else { return self.let_in(key, place) };
         let shelf = match (blocker, need) {
             (Blocker::Holder(top), Need::Write(_) | Need::Turn { keeps: Keeps::NothingAndPasses, .. }) => {
                 Shelf::Handler(top)
@@ -230,12 +229,13 @@ impl Owner {
             self.running.handlers.by_id.insert(id, handler);
         }
         if alarms[0].is_some_and(|ms| ms <= now_ms) {
-            return self.let_in(key, place, cx);
+            return self.let_in(key, place);
         }
         self.set_alarm(key, place, alarms.into_iter().flatten().min());
         let line = &mut self.gate_mut(key).line;
         line.file(place, Some(shelf));
         line.set_bars(place, !is_overdue);
+        None
     }
 
     fn set_alarm(&mut self, key: &Key, place: u64, alarm_ms: Option<u64>) {
@@ -256,18 +256,19 @@ impl Owner {
         Some(waiter)
     }
 
-    /// A waiter's way is free, or its time is up.
-    fn let_in(&mut self, key: &Key, place: u64, cx: &mut Context) {
+    /// A waiter's way is free, or its time is up. A handler is woken, and a write is returned.
+    fn let_in(&mut self, key: &Key, place: u64) -> Option<Job> {
         let line = &mut self.gate_mut(key).line;
         if let Who::Handler(id) = line.get(place).expect("it is in the line").who {
             line.file(place, None);
             line.woken = Some(place);
-            return self.wake(id, RUN_AGAIN);
+            self.wake(id, RUN_AGAIN);
+            return None;
         }
         let Some(Waiter { who: Who::Write(job), .. }) = self.take_from_line(key, place) else {
             unreachable!("just seen")
         };
-        self.apply_waiting_write(job, cx);
+        Some(job)
     }
 
     /// Has a handler in the line run again, whatever it waits for.

@@ -73,7 +73,7 @@ impl Owner {
         refused_ms.is_some_and(|ms| ms + SPARED_MS <= self.books.now_ms)
     }
 
-    fn refuse_delete(&mut self, job: Job, cx: &mut Context) {
+    pub(in crate::owner) fn refuse_delete(&mut self, job: Job, cx: &mut Context) {
         let ((key, _), now_ms) = (self.gate_at(&job.object).expect("a handler is in its way"), self.books.now_ms);
         self.gates_mut().open(key).holders.note_refused_delete(now_ms);
         let advice = "try again, and after a minute a delete will end the same one";
@@ -105,22 +105,6 @@ impl Owner {
     pub(super) fn due_ms_of_write(&self, job: &Job) -> Option<u64> {
         let resent_ms = if matches!(job.op, Op::Delete) { 0 } else { self.callers.keys.awaited_until(&job.origin) };
         job.due_ms.map(|due_ms| due_ms.max(resent_ms))
-    }
-
-    pub(super) fn apply_waiting_write(&mut self, mut job: Job, cx: &mut Context) {
-        // A delete has at least half of its time left.
-        if let Op::Delete = job.op {
-            job.due_ms = None;
-        }
-        if self.is_version_in_doubt(&job) {
-            self.unbar_lane(&job);
-            self.refuse_version_in_doubt(job, cx);
-        } else if matches!(job.op, Op::Delete) && self.must_write_wait(&job) {
-            self.refuse_delete(job, cx);
-        } else {
-            self.perform_settled(job, cx.link.now, cx);
-        }
-        self.books.end_piece();
     }
 
     /// A plain write is about to apply. If it is a call back, its fields join its caller's footprint.

@@ -8,25 +8,16 @@
 //! | Heavy creators, and then all | Their round's `pressure` says so |
 //! | One creator's large requests | They hold their share of memory |
 
-use super::{Caller, Job, LONG_QUEUE, Queue, Queues};
+use super::{LONG_QUEUE, Queue, Queues};
 use crate::load::pressure::PATIENCE;
 use crate::load::throttle::Backlog;
 use crate::owner::Owner;
 use crate::sessions::deferred::Lack;
 use lanternfall_model::limits::Capacities;
-use lanternfall_model::protocol::Op;
 use lanternfall_model::{Code, Error, Micros, Name};
 
 /// One creator's large changes can keep the log full, so each queue may have this many works waiting for it.
 const WORKS_BEHIND_LOG: usize = 64;
-/// How many cures a full queue takes at a time.
-const CURES: usize = 256;
-
-/// Where a request joins its queue.
-pub enum Entrance {
-    Back,
-    Front,
-}
 
 /// What a letter finds at its receiver.
 #[derive(Clone, Copy, PartialEq)]
@@ -101,43 +92,14 @@ impl Queues {
 }
 
 impl Owner {
-    /// Charges a request for its room in the queue at `position`, or refuses it.
-    #[inline]
-    pub(in crate::owner) fn find_entrance(
-        &mut self,
-        job: &mut Job,
-        position: Option<usize>,
-        now: Micros,
-    ) -> Result<Entrance, Error> {
-        let load = if let Caller::Client(..) = job.caller { job.op.load() } else { 0 };
-        let entrance = match self.take_room(job, position, load, now) {
-            Ok(()) => Entrance::Back,
-            // A freeze can itself fill the log's room, and must still be ended.
-            Err(_) if matches!(&job.op, Op::Backup(request) if request.is_urgent()) => Entrance::Front,
-            Err(_) if self.may_cure(job, position) => Entrance::Front,
-            Err(error) => return Err(error),
-        };
-        self.schedule.throttle.count_taken(load, now);
-        Ok(entrance)
-    }
-
-    #[inline]
-    fn take_room(&mut self, job: &mut Job, position: Option<usize>, load: u32, now: Micros) -> Result<(), Error> {
-        if load > 0 {
-            self.schedule.throttle.check_room(now)?;
-        }
-        // A script's request is work already taken, and has waited for room before it came here.
-        if let Caller::Client(holder, _) = &job.caller {
-            self.check_room(position, holder.as_creator(), now)?;
-        }
-        let payer = job.caller.creator().filter(|_| !job.caller.is_exempt());
-        job.bulk = self.charge_bulk(payer, &job.object, &job.op)?;
-        Ok(())
-    }
-
     /// Says whether the queue at `position` can take a request. `asker` is its creator, if any.
     #[inline]
-    fn check_room(&mut self, position: Option<usize>, asker: Option<&Name>, now: Micros) -> Result<(), Error> {
+    pub(in crate::owner) fn check_room(
+        &mut self,
+        position: Option<usize>,
+        asker: Option<&Name>,
+        now: Micros,
+    ) -> Result<(), Error> {
         if self.is_log_behind(position) {
             return Err(Code::Overloaded.because("the shard's log is behind"));
         }
@@ -176,16 +138,6 @@ impl Owner {
             None if queue.oldest().is_some_and(|oldest| now - oldest >= 2 * PATIENCE) => Room::Crowded,
             None => Room::Free,
         }
-    }
-
-    /// Whether the request may go to the head of a queue that has no room: it is the operator's or the creator's own
-    /// way out, and it would pass no request of its client's to the same object.
-    fn may_cure(&mut self, job: &Job, position: Option<usize>) -> bool {
-        let Caller::Client(holder, _) = &job.caller else { return false };
-        let has_place = |queue: &Queue| holder.controls(&queue.creator) && queue.cures.len() < CURES;
-        job.op.is_cure()
-            && position.is_none_or(|position| has_place(&self.schedule.queues.all[position]))
-            && !(job.is_ordered && self.callers.sessions.has_unanswered_before(&job.origin, &job.object))
     }
 
     /// As `check_room`, for the queue of the object's creator.

@@ -9,9 +9,7 @@
 use crate::context::Context;
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
-use crate::owner::schedule::queue::Work;
-use crate::request::Job;
-use lanternfall_model::protocol::Reply;
+use lanternfall_model::{Name, Set};
 
 impl Owner {
     /// A turn that has called `world.destroy` stands.
@@ -22,7 +20,7 @@ impl Owner {
             return;
         }
         self.books.closing.insert(id);
-        self.lifecycle.ended.note(handler.start.life);
+        self.running.ended.note(handler.start.life);
         if first == handler.id {
             (handler.progress.is_closing, handler.progress.had_effect) = (true, true);
             handler.progress.trace = crate::ledger::Trace::Stands;
@@ -41,18 +39,25 @@ impl Owner {
         }
     }
 
-    /// A client's delete has no handler in its way.
-    pub(in crate::owner) fn perform_delete(&mut self, job: Job, cx: &mut Context) {
-        let id = &job.object;
-        if let Err(error) = self.check_removable(id, None, None) {
-            return self.answer(job.origin, Err(error), Some(self.books.revision), cx);
+    /// Those of the object's handlers that only it could wake learn that it is going.
+    pub(in crate::owner) fn delete(&mut self, id: &Name, cx: &mut Context) {
+        self.books.closing.remove(id);
+        // A start that is running may be in mid-turn, and finds out by itself.
+        if self.books.start_timer(id).is_some() && !self.books.is_dormant(id) {
+            self.abandon_start(id, cx);
         }
-        if self.has_too_many_sends(id) {
-            self.return_slice(id, cx);
-            let queue = self.queue_of(id).expect("it is removable");
-            return self.schedule.queues.put_back(queue, vec![Work::Request(job)], cx.link.now);
+        if self.schedule.queues.is_parked(id) || self.running.upgrades.is_put_off(id) {
+            self.wake_shelved(id);
         }
-        self.delete(id, cx);
-        self.answer_logged(job.origin, Ok(Reply::Version(self.books.revision)), cx);
+        self.running.upgrades.forget(id);
+        self.running.ended.note(self.books.life_of(id).expect("the caller found it"));
+        // A try that waits has had no effect, and can now only fail. A try that is not among those is destroying the object.
+        let handlers = self.books.undelivered_of(id).into_iter().flat_map(|_| self.handlers_of(id));
+        let tries = Vec::from_iter(handlers.filter(|it| it.is_kept_for_retry()).map(|it| it.id));
+        let mut doomed = Set::default();
+        for handler in tries {
+            doomed.extend(self.running.handlers.get_mut(handler).retry.as_mut().map(|retry| retry.note_returned()));
+        }
+        self.remove_object(id, &doomed, cx);
     }
 }

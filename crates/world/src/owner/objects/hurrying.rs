@@ -7,25 +7,14 @@ use lanternfall_model::{Name, Set};
 
 #[derive(Default)]
 pub struct Hurrying {
-    /// The kinds whose objects are being looked for among `parked`, and those that wait for the next search.
+    /// The kinds whose objects are being looked for among `parked`.
     kinds: Set<u32>,
-    later_kinds: Set<u32>,
     parked: Vec<Name>,
-}
-
-impl Hurrying {
-    pub fn note(&mut self, kind: u32) {
-        self.later_kinds.insert(kind);
-    }
-
-    pub fn has_work(&self) -> bool {
-        !self.parked.is_empty() || !self.later_kinds.is_empty()
-    }
 }
 
 impl Owner {
     pub(in crate::owner) fn continue_hurrying(&mut self, cx: &mut Context) {
-        let Hurrying { kinds, later_kinds, parked } = &mut self.triggers.timers.hurrying;
+        let (Hurrying { kinds, parked }, later_kinds) = (&mut self.objects.hurrying, &mut self.code.scripts.rebound);
         if parked.is_empty() && !later_kinds.is_empty() {
             let waiting = self
                 .schedule
@@ -38,16 +27,15 @@ impl Owner {
         }
         for id in parked.split_off(parked.len().saturating_sub(self.books.capacities.due_per_step)) {
             cx.rows_walked += 1;
-            if self
-                .books
-                .objects
-                .get(&id)
-                .is_some_and(|object| self.triggers.timers.hurrying.kinds.contains(&object.kind))
-            {
+            if self.books.objects.get(&id).is_some_and(|object| self.objects.hurrying.kinds.contains(&object.kind)) {
                 self.hurry_start(&id, cx);
                 self.wake_scriptless(&id, cx);
                 self.books.end_piece();
             }
         }
+    }
+
+    pub(in crate::owner) fn has_starts_to_hurry(&self) -> bool {
+        !self.objects.hurrying.parked.is_empty() || !self.code.scripts.rebound.is_empty()
     }
 }

@@ -24,9 +24,9 @@ impl Ended {
 impl Owner {
     pub(in crate::owner) fn wake_ended(&mut self, cx: &mut Context) {
         for _ in 0..self.books.capacities.due_per_step {
-            let Some((life, first)) = self.lifecycle.ended.0.pop_first() else { return };
+            let Some((life, first)) = self.running.ended.0.pop_first() else { return };
             let Some(handler) = self.running.handlers.next_of_life(life, first) else { continue };
-            self.lifecycle.ended.0.insert(life, handler.id + 1);
+            self.running.ended.0.insert(life, handler.id + 1);
             cx.rows_walked += 1;
             // Another object may have a life of the same number.
             if self.object_of(handler).is_some() {

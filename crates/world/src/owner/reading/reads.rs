@@ -1,10 +1,9 @@
 //! A script's reads. Objects of the same shard are read in place, and all others through the node's replicas.
 
 use crate::context::Context;
-use crate::ledger::{Awaited, Object, Row, Wait};
+use crate::ledger::{Object, Row};
 use crate::owner::Owner;
 use crate::owner::books::outputs::Outgoing;
-use crate::owner::running::recall::Basis;
 use crate::replica::{Miss, Need, Part, Waiter};
 use crate::request::access::{check_avatar, is_bare};
 use crate::request::no_such_object;
@@ -35,9 +34,9 @@ pub struct ReadAttempt {
     /// When the youngest replica that it has found too old was vouched for.
     refused: Micros,
     /// If it has been asked anew while it waited: the question whose deadline it still has.
-    earlier: Option<Box<ReadAttempt>>,
+    pub earlier: Option<Box<ReadAttempt>>,
     /// When it last looked for its answer. Its fetch may have had to wait until the earlier question's had come.
-    looked_at: Micros,
+    pub looked_at: Micros,
 }
 
 impl ReadAttempt {
@@ -85,7 +84,7 @@ pub enum Unready {
 }
 
 #[inline]
-fn part_of(query: &Query) -> Part<'_> {
+pub fn part_of(query: &Query) -> Part<'_> {
     query.counted().map_or(Part::State, |(_, item)| item.map_or(Part::Items, |item| Part::Item(item)))
 }
 
@@ -97,18 +96,19 @@ fn select(part: Part, state: &Packed, items: &Items, is_own_creator: bool) -> Pa
     }
 }
 
-impl crate::owner::running::handlers::Handler {
-    /// That of the client whose request has begun it, until one of its turns has ended.
-    pub fn client_session(&self) -> Option<u64> {
-        let is_clients_turn = self.start.event.from.is_none() && self.notes.is_empty();
-        self.start.origin.as_ref().filter(|_| is_clients_turn).map(|origin| origin.session)
-    }
-}
-
 impl Seen {
     pub fn into_view(self, id: &Name) -> View {
         View { id: id.clone(), creator: self.creator, state: self.part, version: self.version, age_ms: self.age_ms }
     }
+}
+
+/// What a script knew when it asked. A fresh answer or a refusal is newer than all of that, but perhaps not than more.
+#[derive(Clone, Copy, Default)]
+pub struct Basis {
+    /// A hash of the times and versions that it had been given.
+    pub learnt: u64,
+    /// The ledger's.
+    pub revision: u64,
 }
 
 impl Owner {
@@ -309,37 +309,5 @@ impl Owner {
         let spent = u8::from(is_new || attempt.refused > refused_before);
         attempt.rounds = if max_age_ms.is_some() && !awaits_change { attempt.rounds + spent } else { 1 };
         answer.transpose()
-    }
-
-    /// A wait is due. If that was the deadline of an earlier question, which has had its answer, the read gets its own.
-    /// So a silent owner ends it on time however often it is asked anew, and a slow one has all its time for each answer.
-    pub(super) fn extend_read(&mut self, id: u64, ticket: Ticket, cx: &mut Context) -> bool {
-        let handler = self.running.handlers.get_mut(id);
-        let (reader, kind) = (handler.start.event.object.clone(), handler.start.kind);
-        let Some(Wait { on: Awaited::Read { query, attempt, .. }, timeout_ms, .. }) = handler.wait(ticket) else {
-            return false;
-        };
-        let Some(earlier) = attempt.earlier.take() else { return false };
-        let (query, left_ms) = (query.clone(), timeout_ms.saturating_sub((cx.link.now - attempt.looked_at) / MS));
-        let (part, since) = (part_of(&query), earlier.asked);
-        let need =
-            Need { reader: Some((&reader, since)), part, max_age_ms: None, since, is_new: false, is_fresh: true };
-        if !query.ids().iter().all(|id| self.look(id, need, kind, &earlier, &mut 0, cx).is_ok()) {
-            return false;
-        }
-        let wait = self.running.handlers.get_mut(id).wait(ticket).expect("just seen");
-        (wait.due_ms, wait.is_timed) = (self.books.due_in(left_ms), true);
-        true
-    }
-
-    /// One of the things that a read waits for has come.
-    pub fn handle_read_ready(&mut self, id: u64, ticket: Ticket) {
-        let wait = self.running.handlers.by_id.get_mut(&id).and_then(|handler| handler.wait(ticket));
-        if let Some(Awaited::Read { attempt, .. }) = wait.map(|wait| &mut wait.on) {
-            attempt.missing = attempt.missing.saturating_sub(1);
-            if attempt.missing == 0 {
-                self.wake(id, ticket);
-            }
-        }
     }
 }

@@ -1,12 +1,15 @@
-//! Making and deleting an object.
+//! An object's creation, its changes of state and items, and its removal.
 
 use crate::context::Context;
-use crate::ledger::Effect;
+use crate::ledger::{Effect, object_bytes};
 use crate::owner::Owner;
 use crate::request::no_such_object;
 use crate::versions::is_deleted;
 use lanternfall_model::protocol::Create;
-use lanternfall_model::{Error, Items, Name, Packed};
+use lanternfall_model::{Code, Error, Items, Name, Packed, Set, limits};
+
+/// Handling a value this small is part of any work's usual cost.
+const SMALL_BYTES: usize = 256;
 
 impl Owner {
     /// Returns the new object's version.
@@ -31,13 +34,12 @@ impl Owner {
         version
     }
 
-    pub(in crate::owner) fn delete(&mut self, id: &Name, cx: &mut Context) {
+    /// `doomed` is as for `return_waiting_sends`.
+    pub(in crate::owner) fn remove_object(&mut self, id: &Name, doomed: &Set<u64>, cx: &mut Context) {
         let creator = self.books.kind_of(self.books.objects.get(id).expect("the caller found it")).creator.clone();
-        self.books.closing.remove(id);
-        self.wake_held_back(id, cx);
-        self.lifecycle.ended.note(self.books.life_of(id).expect("the caller found it"));
-        self.return_waiting_sends(id, cx);
+        self.return_waiting_sends(id, doomed, cx);
         self.wake_scriptless(id, cx);
+        self.objects.retries.forget(id);
         self.drop_timers(id);
         self.drop_watches(id, cx);
         self.tell_rosters(id, self.region_of_avatar(id), None, cx);
@@ -45,17 +47,6 @@ impl Owner {
         cx.discarded.extend(self.books.share_large_stores(id));
         self.record(Effect::Delete { id: id.clone() }, cx);
         self.unpark(id, &creator, cx.link.now);
-    }
-
-    /// The object is going, and those of its handlers that only it could wake must learn so.
-    fn wake_held_back(&mut self, id: &Name, cx: &mut Context) {
-        // A start that is running may be in mid-turn, and finds out by itself.
-        if self.books.start_timer(id).is_some() && !self.books.is_dormant(id) {
-            self.abandon_start(id, cx);
-        }
-        if self.schedule.queues.is_parked(id) || self.lifecycle.upgrades.is_put_off(id) {
-            self.wake_shelved(id);
-        }
     }
 
     /// `trade` will commit with the removal, and so will the mints and burns of `supply`.
@@ -75,5 +66,42 @@ impl Owner {
             return Err(Error::conflict_at(id, "is part of a trade that is under way"));
         }
         Ok(())
+    }
+
+    /// Checks a new object, which comes after `earlier` others, and `growth` bytes, that are not yet recorded.
+    pub(in crate::owner) fn check_creation(
+        &self,
+        creator: &Name,
+        script: &Option<Name>,
+        state: &Packed,
+        (earlier, growth): (usize, usize),
+    ) -> Result<(), Error> {
+        self.check_script_name(creator, script, earlier)?;
+        self.check_growth(creator, growth + object_bytes(state))
+    }
+
+    /// Checks an object's next state, and charges the work for copying it and sending it to followers.
+    #[inline]
+    pub(in crate::owner) fn check_state(
+        &mut self,
+        id: &Name,
+        kind: u32,
+        old: usize,
+        state: &Packed,
+    ) -> Result<(), Error> {
+        let new = state.bytes().len();
+        if new > SMALL_BYTES {
+            self.charge_for_sending(id, new);
+            if new > limits::VALUE_BYTES {
+                return Err(Code::Limit.because(format!("an object's state may have {} bytes", limits::VALUE_BYTES)));
+            }
+        }
+        self.check_growth(&self.books.kinds[kind as usize].creator, new.saturating_sub(old))
+    }
+
+    pub(in crate::owner) fn record_supply(&mut self, id: &Name, minted: &Items, burned: &Items, cx: &Context) {
+        if !minted.is_empty() || !burned.is_empty() {
+            self.record(Effect::Supply { id: id.clone(), minted: minted.clone(), burned: burned.clone() }, cx);
+        }
     }
 }

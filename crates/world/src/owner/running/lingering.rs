@@ -74,13 +74,13 @@ impl Handler {
 
 impl Owner {
     /// The earlier code, if it serves the object for now. It is a holder's, since the ledger keeps no other.
-    pub(super) fn lingering_code(&self, id: &Name) -> Option<Arc<Script>> {
-        self.lifecycle.upgrades.put_off.get(id)?;
+    pub(in crate::owner) fn lingering_code(&self, id: &Name) -> Option<Arc<Script>> {
+        self.running.upgrades.put_off.get(id)?;
         self.holding_up_upgrade(id).next().map(|holder| holder.script.clone())
     }
 
     /// The upgrade's timer has fired, and there are holders.
-    pub(super) fn wait_for_holders(&mut self, id: &Name, kind: u32, cx: &mut Context) {
+    pub(in crate::owner) fn wait_for_holders(&mut self, id: &Name, kind: u32, cx: &mut Context) {
         let (now_ms, parked) = (self.books.now_ms, self.schedule.queues.park(id));
         let patience = |work: &Work| match work {
             Work::Request(job) if let Caller::Script { is_send: false, .. } = job.caller => {
@@ -91,7 +91,7 @@ impl Owner {
         };
         let (soonest_ms, looks) = (parked.iter().filter_map(patience).min().unwrap_or(u64::MAX), parked.len());
         self.schedule.queues.charge(LOOK_COST * looks);
-        let until_ms = self.lifecycle.upgrades.waiting.entry(id.clone()).or_insert(now_ms + PATIENCE_MS);
+        let until_ms = self.running.upgrades.waiting.entry(id.clone()).or_insert(now_ms + PATIENCE_MS);
         *until_ms = soonest_ms.min(*until_ms);
         let until_ms = *until_ms;
         let lingers = |holder: &&Handler| now_ms >= until_ms || holder.sleeps_past(until_ms);
@@ -101,7 +101,7 @@ impl Owner {
         let name = handler_of(&holder.start.event.name);
         let text = format!("_upgrade waits for a run of {name} to end, and until then the earlier code serves {id}");
         self.books.log_line(kind, id, true, text, cx);
-        self.lifecycle.upgrades.put_off.insert(id.clone(), Stage::Lingering { holder: holder.id });
+        self.running.upgrades.put_off.insert(id.clone(), Stage::Lingering { holder: holder.id });
         self.open_object(id, cx);
     }
 
@@ -113,13 +113,13 @@ impl Owner {
             if self.holding_up_upgrade(id).next().is_none() && self.books.timer(id, &UPGRADE_TIMER).is_some() {
                 self.hurry_start(id, cx);
             }
-        } else if !self.lifecycle.upgrades.put_off.is_empty() {
+        } else if !self.running.upgrades.put_off.is_empty() {
             self.advance_upgrade(id, cx);
         }
     }
 
     pub(in crate::owner) fn advance_upgrades(&mut self, cx: &Context) {
-        let mut ids = Vec::from_iter(self.lifecycle.upgrades.put_off.keys().cloned());
+        let mut ids = Vec::from_iter(self.running.upgrades.put_off.keys().cloned());
         ids.sort_unstable();
         for id in ids {
             if !self.schedule.queues.is_parked(&id) && !self.is_mid_turn(&id) {
@@ -130,11 +130,11 @@ impl Owner {
     }
 
     fn advance_upgrade(&mut self, id: &Name, cx: &Context) {
-        let Some(stage) = self.lifecycle.upgrades.put_off.get(id).copied() else { return };
+        let Some(stage) = self.running.upgrades.put_off.get(id).copied() else { return };
         let kind = self.books.objects.get(id).expect("it is forgotten with its object").kind;
         let first = self.holding_up_upgrade(id).next().filter(|_| self.has_other_version(id, kind));
         let Some(first) = first.map(|holder| holder.id) else {
-            self.lifecycle.upgrades.forget(id);
+            self.running.upgrades.forget(id);
             // The next event would plan it anyway, but those that are held have already come.
             if self.handlers_of(id).any(|handler| handler.obstacle() == Some(Obstacle::Upgrade)) {
                 self.plan_start(id, UPGRADE_TIMER, cx);
@@ -154,7 +154,7 @@ impl Owner {
                 outlasting.map_or(Stage::Draining { until_ms }, |holder| Stage::Lingering { holder: holder.id })
             }
         };
-        self.lifecycle.upgrades.put_off.insert(id.clone(), stage);
+        self.running.upgrades.put_off.insert(id.clone(), stage);
     }
 
     /// Whether a first turn that has ended must wait for the new code: it could become a holder, or only that has its handler.
@@ -162,7 +162,7 @@ impl Owner {
     pub(in crate::owner) fn is_for_new_code(&self, handler: &Handler, end: &TurnEnd) -> bool {
         let id = &handler.start.event.object;
         let put_off =
-            (!self.lifecycle.upgrades.put_off.is_empty()).then(|| self.lifecycle.upgrades.put_off.get(id)).flatten();
+            (!self.running.upgrades.put_off.is_empty()).then(|| self.running.upgrades.put_off.get(id)).flatten();
         let Some(put_off) = put_off.filter(|_| handler.notes.is_empty() && !handler.start.is_init) else {
             return false;
         };
@@ -186,5 +186,12 @@ impl Owner {
         for handler in crate::owner::running::handlers::in_order_of_arrival(held) {
             self.wake(handler, RUN_AGAIN);
         }
+    }
+
+    /// The handlers that must finish on the state as it is.
+    pub(in crate::owner) fn holding_up_upgrade(&self, id: &Name) -> impl Iterator<Item = &Handler> {
+        let version = self.books.state_version_of(id);
+        let must_finish = |handler: &&Handler| handler.progress.had_effect && !handler.start.is_init;
+        self.handlers_of(id).filter(must_finish).filter(move |handler| handler.script.state_version() == version)
     }
 }

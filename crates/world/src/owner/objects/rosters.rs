@@ -10,7 +10,7 @@ use crate::owner::Owner;
 use crate::owner::books::outputs::Outgoing;
 use lanternfall_model::messages::{Purpose, roster_id};
 use lanternfall_model::streams::News;
-use lanternfall_model::{Items, Name, OPERATOR, Packed, limits, region_of};
+use lanternfall_model::{Name, OPERATOR, Packed, limits, region_of};
 
 const AVATARS: Name = Name::new_static("_avatars");
 
@@ -38,8 +38,7 @@ impl Owner {
     /// `value` is nil if the avatar has gone.
     pub(in crate::owner) fn amend_roster(&mut self, id: &Name, avatar: &Name, value: Packed, cx: &mut Context) {
         if self.books.objects.get(id).is_none() {
-            let kind = self.kind(&OPERATOR.into(), &None, cx);
-            self.record(Effect::Create { id: id.clone(), kind, state: Packed::EMPTY_MAP, items: Items::NONE }, cx);
+            self.create_hidden(id, &OPERATOR.into(), Packed::EMPTY_MAP, cx);
         }
         let news = if value.is_nil() { News::Went(avatar.clone()) } else { News::Came(avatar.clone()) };
         self.record(Effect::Stored { id: id.clone(), store: AVATARS, key: avatar.clone(), value }, cx);

@@ -3,13 +3,17 @@
 //! A `world.after` with arguments and no id is *unnamed*. It replaces nothing, and gets a name of its own when it is set.
 
 use crate::context::Context;
-use crate::ledger::{Timer, TimerSet, Watch, timer_bytes};
+use crate::ledger::{Effect, Timer, TimerSet, Watch, timer_bytes};
 use crate::owner::Owner;
 use crate::owner::running::actions::limit;
+use crate::owner::running::lingering::LOOK_COST;
 use crate::owner::running::turn::TurnHost;
+use crate::owner::triggers::timers::timer_of;
 use crate::request::access::is_bare;
 use lanternfall_model::backup::with_avatar_mark;
-use lanternfall_model::{Error, Map, Name, Packed, handler_of, is_unnamed_timer_of, limits, unnamed_timer};
+use lanternfall_model::messages::topic_of_run;
+use lanternfall_model::protocol::Reply;
+use lanternfall_model::{Error, Map, Name, Packed, handler_of, is_unnamed_timer_of, limits};
 use lanternfall_script::{Call, Invocation};
 
 fn is_unnamed(name: &Name, repeats: bool, args: &Packed) -> bool {
@@ -120,9 +124,56 @@ impl Owner {
         }
     }
 
-    pub(super) fn free_timer_name(&self, own: &Name, handler: &str) -> Name {
-        // A restored timer has its number from another shard.
-        let mut names = (self.books.revision..).map(|number| unnamed_timer(handler, number));
-        names.find(|name| self.books.timer(own, name).is_none()).expect("an object has only so many timers")
+    /// The object's handlers that timers started, each with its timer's name.
+    pub(super) fn runs_of_timers(&mut self, id: &Name) -> Vec<(u64, Name)> {
+        self.schedule.queues.charge(LOOK_COST * self.handlers_of(id).count());
+        self.handlers_of(id).filter_map(|it| timer_of(&it.start).map(|(.., name)| (it.id, name))).collect()
+    }
+
+    /// The names of this handler's unnamed timers that have fired, and whose runs have not ended.
+    pub(super) fn unnamed_runs(&mut self, id: &Name, handler: &Name) -> Vec<Name> {
+        let has_any = self.books.life_of(id).is_some_and(|life| self.triggers.timers.unnamed.has(id, life, handler));
+        let runs = if has_any { self.runs_of_timers(id) } else { Vec::new() };
+        runs.into_iter().map(|(_, name)| name).filter(|name| is_unnamed_timer_of(name, handler)).collect()
+    }
+
+    /// A script sets a timer again or cancels it. A run counts only when its first turn ends, so a draft must not run at
+    /// all: a door would otherwise close just after the touch that put off its closing. Other runs are not tried again.
+    #[inline]
+    pub(in crate::owner) fn replace_runs(&mut self, id: &Name, name: &Name, is_due_at_once: bool, cx: &mut Context) {
+        let mut setbacks = self.triggers.timers.take_setbacks(id, name);
+        let is_running = self.books.life_of(id).is_some_and(|life| self.is_timer_running(id, life, name));
+        let runs = if is_running { self.runs_of_timers(id) } else { Vec::new() };
+        // A run that sets its own timer is not in the table.
+        for (run, _) in runs.into_iter().filter(|(_, timer)| timer == name) {
+            let handler = self.running.handlers.by_id.get_mut(&run).expect("just found");
+            let was_replaced = std::mem::replace(&mut handler.progress.is_replaced, true);
+            if !handler.precedence.is_over && !handler.progress.had_effect {
+                setbacks = handler.recall.setbacks.saturating_add(1);
+                self.work_on(run, |owner, handler| {
+                    handler.drop_frame(cx);
+                    owner.end(handler, Ok(Reply::Version(0)), cx);
+                });
+            } else if !was_replaced && handler.logged.is_there {
+                self.amend_progress(run, |progress| progress.is_replaced = true, cx);
+            }
+        }
+        self.drop_retries_of_timer(id, name, cx);
+        // A timer that each event sets to fire at once would otherwise never get to its end.
+        if is_due_at_once && setbacks > 0 {
+            self.triggers.timers.setbacks.insert((id.clone(), name.clone()), setbacks);
+        }
+    }
+
+    pub(in crate::owner) fn unwatch(&mut self, id: &Name, target: &Name, cx: &mut Context) {
+        let (was_watching, was_listening) =
+            (self.remove_watcher(id, target, cx).is_some(), self.remove_listener(id, target));
+        if was_listening {
+            let runs = self.runs_of_timers(id).into_iter().filter(|(_, run)| topic_of_run(run) == Some(target));
+            runs.for_each(|(_, run)| self.replace_runs(id, &run, false, cx));
+        }
+        if was_watching || was_listening {
+            self.record(Effect::Unwatch { id: id.clone(), target: target.clone() }, cx);
+        }
     }
 }

@@ -1,0 +1,106 @@
+//! Makes the handler of a timer, a watch, a sensor or a retry whose turn has come.
+//!
+//! `triggers` says whether the work still applies, and gives its event. In between, `cast` finds the code that is to run it.
+
+use crate::context::Context;
+use crate::ledger::{Lane, Object, Start, is_start_timer};
+use crate::owner::Owner;
+use crate::owner::running::handlers::Handler;
+use crate::owner::schedule::queue::Work;
+use lanternfall_model::Name;
+use lanternfall_script::{Invocation, Script};
+use std::sync::Arc;
+
+/// An object's life and kind, and the code that serves it now.
+struct Cast {
+    life: u32,
+    kind: u32,
+    script: Arc<Script>,
+}
+
+impl Owner {
+    pub(super) fn fire(&mut self, work: Work, cx: &mut Context) -> Option<Handler> {
+        match work {
+            Work::Request(_) => unreachable!("a request is no trigger"),
+            Work::Timer { object, .. } | Work::Watch { object, .. } if self.books.is_closing(&object) => None,
+            Work::Sweep { region } => self.fire_sensor(region, cx),
+            work if self.schedule.queues.is_serving_banned() => {
+                if let Work::Timer { object, name, .. } = &work
+                    && is_start_timer(name)
+                {
+                    self.schedule.queues.recall_parked(object);
+                }
+                self.schedule.queues.pause(work);
+                None
+            }
+            Work::Timer { object, name, due_ms } => self.fire_timer(object, name, due_ms, cx),
+            Work::Watch { object, target } => self.fire_watch(object, target, cx),
+            Work::Retry { object, lane } => self.fire_retry(object, lane, cx),
+        }
+    }
+
+    /// Parks the work instead, if the object is closed or has no code. A start runs at a closed object, on the newest code.
+    fn cast(&mut self, id: &Name, is_start: bool, work: impl FnOnce() -> Work, cx: &mut Context) -> Option<Cast> {
+        let &Object { life, kind, .. } = self.books.objects.get(id).filter(|object| self.is_turn_of(object.kind))?;
+        let earlier = if is_start { None } else { self.earlier_code(id, kind, 0, cx) };
+        match earlier.or_else(|| self.code.scripts.kinds[kind as usize].script.clone()) {
+            _ if !is_start && self.schedule.queues.is_parked(id) => self.schedule.queues.park(id).push(work()),
+            None => self.need_script(id, kind, work(), cx),
+            Some(script) => return Some(Cast { life, kind, script }),
+        }
+        None
+    }
+
+    fn triggered(&mut self, event: Invocation, Cast { life, kind, script }: Cast, is_init: bool) -> Handler {
+        let start = Start { event, life, kind, script: script.hash, origin: None, depth: 0, is_init };
+        self.timer_began(&start);
+        Handler::new(start, script, true)
+    }
+
+    /// It may have been replaced or cancelled since it was queued.
+    fn fire_timer(&mut self, id: Name, name: Name, due_ms: u64, cx: &mut Context) -> Option<Handler> {
+        let timer = self.books.timer(&id, &name).filter(|timer| timer.due_ms == due_ms)?.clone();
+        let is_start = is_start_timer(&name);
+        let cast = self.cast(&id, is_start, || Work::Timer { object: id.clone(), name, due_ms }, cx)?;
+        let runs = self.take_timer(&id, (cast.life, cast.kind), &timer, cx);
+        if !runs {
+            return None;
+        }
+        let (name, args) =
+            if is_start { self.begin_start(&id, &timer.name, &cast.script, cx)? } else { (timer.name, timer.args) };
+        let setbacks = self.triggers.timers.take_setbacks(&id, &name);
+        let mut handler =
+            self.triggered(Invocation { object: id, name, args, ..Invocation::default() }, cast, is_start);
+        handler.recall.setbacks = setbacks;
+        Some(handler)
+    }
+
+    fn fire_watch(&mut self, id: Name, target: Name, cx: &mut Context) -> Option<Handler> {
+        let found = self.find_watcher(&id, &target)?;
+        let cast = self.cast(&id, false, || Work::Watch { object: id.clone(), target: target.clone() }, cx)?;
+        let event = self.take_watch((id, target), found, (cast.life, cast.kind), &cast.script, cx)?;
+        let mut handler = self.triggered(event, cast, false);
+        // A new owner would run the watch again by itself.
+        handler.is_detached = false;
+        Some(handler)
+    }
+
+    fn fire_sensor(&mut self, region: Name, cx: &mut Context) -> Option<Handler> {
+        let change = self.sweep_sensors(region, cx)?;
+        let id = &change.sensor.0;
+        let &Object { life, kind, .. } = self.books.objects.get(id).expect("sensors go with their object");
+        let earlier = if change.has_report() { self.earlier_code(id, kind, 0, cx) } else { None };
+        let script = earlier.or_else(|| self.code.scripts.kinds[kind as usize].script.clone());
+        let event = self.report_change(change, kind, script.is_some(), cx)?;
+        Some(self.triggered(event, Cast { life, kind, script: script.expect("it has code") }, false))
+    }
+
+    fn fire_retry(&mut self, id: Name, lane: Lane, cx: &mut Context) -> Option<Handler> {
+        let delivery = self.due_retry(&id, &lane)?;
+        let cast = self.cast(&id, false, || Work::Retry { object: id.clone(), lane }, cx)?;
+        let (event, retry) = self.take_retry(&id, cast.life, delivery, cx)?;
+        let mut handler = self.triggered(event, cast, false);
+        handler.retry = Some(retry);
+        Some(handler)
+    }
+}

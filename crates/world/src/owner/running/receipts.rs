@@ -1,0 +1,119 @@
+//! Gives each letter's receipt to the handler or the reply that waits for it.
+
+use crate::Shortcut;
+use crate::context::Context;
+use crate::ledger::{Awaited, Receipt, Trace, Wait};
+use crate::owner::Owner;
+use crate::owner::running::handlers::Handler;
+use crate::owner::running::refusals::for_good;
+use crate::sessions::Address;
+use crate::tickets::{NO_HANDLER, NO_TICKET};
+use lanternfall_model::messages::Purpose;
+use lanternfall_model::protocol::{Op, Outcome, Reply};
+use lanternfall_model::{Code, Error, Packed};
+use lanternfall_script::{self as script, Answered, Engine};
+
+/// How long a client may take a shortcut. `callers::shortcuts` says why.
+const SHORTCUT_MS_MAX: u64 = 1_250;
+
+fn version_after(outcome: &Outcome) -> Option<u64> {
+    if let Ok(Reply::Result { version, .. } | Reply::Drawn { version, .. }) = outcome { Some(*version) } else { None }
+}
+
+impl Owner {
+    /// Hands any letter's receipt to whatever waits for it.
+    #[inline]
+    pub fn take_receipt(&mut self, number: u64, outcome: Outcome, cx: &mut Context) {
+        let Some(letter) = self.books.outbox.get(&number).filter(|letter| letter.waiter == Some(NO_HANDLER)) else {
+            return self.handle_receipt(number, outcome, cx);
+        };
+        match &letter.op {
+            Op::Event { name, .. } if let Some((_, Purpose::Ask(timer))) = Purpose::split(name) => {
+                let (id, timer) = (letter.sender.object.clone(), timer.into());
+                // The reply's views must show what the send has done.
+                cx.replicas.raise(&id, &letter.to, version_after(&outcome), cx.link.now);
+                self.bring_reply_forward(&id, timer, outcome, cx);
+                self.remove_letter(number, cx);
+            }
+            _ => self.handle_receipt(number, outcome, cx),
+        }
+    }
+
+    pub fn handle_receipt(&mut self, number: u64, outcome: Outcome, cx: &mut Context) {
+        let Some(letter) = self.books.outbox.get(&number).cloned() else { return };
+        let Some((handler, ticket)) = letter.waiter else {
+            if let Err(error) = outcome {
+                self.report_undelivered(&letter, &error, cx);
+                self.add_refused_send(&letter, &error, cx);
+            }
+            return self.remove_letter(number, cx);
+        };
+        // It is a question or a tracer that an earlier release has left.
+        if ticket == NO_TICKET {
+            return self.remove_letter(number, cx);
+        }
+        // A restore has yet to wake the handler. The letter will go again, and get the same receipt.
+        if self.running.dormant.contains_key(&letter.sender.object) {
+            return;
+        }
+        let (receipt, answer) = match outcome {
+            Ok(Reply::Result { result, version }) => (Receipt::Done(version), Ok(Answered::Value(result))),
+            Ok(Reply::Drawn { result, version }) => (Receipt::Done(version), Ok(Answered::Drawn(result))),
+            Ok(Reply::Version(version)) => {
+                (Receipt::Done(version), Ok(Answered::Value(Packed::number(version as f64))))
+            }
+            // Earlier releases said so only by this code.
+            Ok(Reply::FailedAfterEffect(error)) | Err(error @ Error { code: Code::Partial, .. }) => {
+                (Receipt::FailedAfterEffect, Err(error.with_effect(true)))
+            }
+            Ok(Reply::Unmade(error)) => (Receipt::Unmade, Err(error)),
+            Ok(_) => unreachable!("scripts only write, call and send"),
+            Err(error) => (Receipt::NotDone, Err(error)),
+        };
+        let Some(waiter) = self.running.handlers.by_id.get_mut(&handler) else { return self.remove_letter(number, cx) };
+        let (may_stall, is_opening) = (waiter.may_stall(), waiter.recall.opening_letter() == Some(number));
+        let may_repeat = receipt.has_done_nothing() && waiter.progress.trace != Trace::Nothing;
+        let answer = if may_repeat { answer } else { answer.map_err(for_good) };
+        // A start has no offer, and its errors are logged without passing through the script.
+        let answer = answer.map_err(|error| if waiter.start.is_init { error.with_draw(false) } else { error });
+        match waiter.wait(ticket).filter(|wait| wait.letter == Some(number)) {
+            Some(Wait { on: Awaited::Turn(heard), receipt: none @ None, .. }) if may_stall => {
+                (*heard, *none) = (answer, Some(receipt));
+            }
+            Some(Wait { on: Awaited::Turn(_), .. }) => {}
+            Some(wait) => {
+                wait.receipt = Some(receipt);
+                self.end_wait(handler, ticket, answer);
+            }
+            // If that turn fails, the letter goes again and gets the same receipt.
+            None if is_opening => {}
+            None => self.remove_letter(number, cx),
+        }
+    }
+
+    /// A handler's turn has been recorded, and has left its object at `version`.
+    #[inline]
+    pub(in crate::owner) fn offer_shortcut(
+        &mut self,
+        handler: &Handler,
+        frame: &script::Handler,
+        version: u64,
+        engine: &Engine,
+    ) {
+        let progress = &handler.progress;
+        let ([wait], Some(origin), Some(_)) = (&progress.waits[..], &handler.start.origin, handler.session) else {
+            return;
+        };
+        // A key could keep another outcome, and the client's next event must not find this handler in its way.
+        let is_free = origin.key.is_none() && handler.is_all_in_its_letter() && progress.locks.is_empty();
+        let Some(number) = wait.letter.filter(|_| is_free) else { return };
+        let Some(returns_answer) = engine.returns_after(frame) else { return };
+        let address = self.callers.sessions.by_id.get(&origin.session).map(|session| session.address);
+        if let Some(Address::Client(client)) = address {
+            let (shard, seq, within_ms) =
+                (self.books.shard, origin.seq, SHORTCUT_MS_MAX.min(wait.timeout_ms / 2) as u32);
+            let shortcut = Shortcut { client, shard, seq, version, within_ms, returns_answer };
+            self.letters.shortcuts.insert(number, shortcut);
+        }
+    }
+}

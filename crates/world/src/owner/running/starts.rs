@@ -1,0 +1,106 @@
+//! The end of an `_init` or an `_upgrade`, which opens its object or keeps it closed.
+//!
+//! Drafts of the earlier code have been *shelved* meanwhile: undone, to start again on the new. They share the parked events' fate.
+
+use crate::context::Context;
+use crate::ledger::{INIT_TIMER, Start};
+use crate::owner::Owner;
+use crate::owner::objects::starts::timer_for;
+use crate::owner::running::handlers::{Frame, Handler, in_order_of_arrival};
+use crate::tickets::START_AGAIN;
+use crate::versions::{INIT, UPGRADE};
+use lanternfall_model::{Code, Error, Name};
+
+impl Handler {
+    fn is_shelved(&self) -> bool {
+        let is_in_turn = self.draft.is_some() || matches!(self.frame, Frame::Suspended(_));
+        self.progress.waits.is_empty() && !is_in_turn && !self.start.is_init
+    }
+}
+
+impl Owner {
+    /// This is in the same log entry as the handler's last turn.
+    pub(in crate::owner) fn end_start(&mut self, start: &Start, error: Option<&Error>, cx: &mut Context) {
+        let id = &start.event.object;
+        if let Some(error) = error {
+            return self.start_failed(id, timer_for(start), error, cx);
+        }
+        let script = self.books.scripts.get(&start.script).expect("a handler's code is kept");
+        self.set_state_version(id, script.state_version(), cx);
+        self.open_object(id, cx);
+    }
+
+    pub(in crate::owner) fn start_failed(&mut self, id: &Name, name: Name, error: &Error, cx: &mut Context) {
+        let handler = if name == INIT_TIMER { INIT } else { UPGRADE };
+        let creator = self.books.creator_of(id);
+        self.close_object(id, name, error.code, cx, |asker| {
+            // The message may repeat private fields.
+            let is_foreign = asker.is_some_and(|asker| *asker != creator);
+            let why = if is_foreign { "its creator's log says why" } else { &error.message };
+            format!("the {handler} of {id} failed: {why}")
+        });
+    }
+
+    /// The object has no start to wait for any more.
+    pub(in crate::owner) fn open_object(&mut self, id: &Name, cx: &Context) {
+        self.running.upgrades.stop_waiting(id);
+        self.wake_shelved(id);
+        self.let_events_in(id, cx);
+    }
+
+    /// `message` gives the error's words for each asker.
+    pub(in crate::owner) fn close_object(
+        &mut self,
+        id: &Name,
+        timer: Name,
+        code: Code,
+        cx: &mut Context,
+        message: impl Fn(Option<&Name>) -> String,
+    ) {
+        // It is the start that has had an effect, and not those who wait for it.
+        let code = if code == Code::Partial { Code::Refused } else { code };
+        self.refuse_shelved(id, |asker| code.because(message(asker)), cx);
+        self.turn_events_away(id, timer, code, cx, message);
+    }
+
+    pub(in crate::owner) fn shelve_drafts(&mut self, id: &Name, cx: &mut Context) {
+        self.running.upgrades.forget(id);
+        self.shelve_those(id, |handler| !handler.progress.had_effect && !handler.is_shelved(), cx);
+    }
+
+    pub(in crate::owner) fn shelve_those(&mut self, id: &Name, is_meant: fn(&Handler) -> bool, cx: &mut Context) {
+        let drafts = self.handlers_of(id).filter(|handler| is_meant(handler));
+        for draft in in_order_of_arrival(drafts) {
+            self.work_on(draft, |owner, handler| owner.shelve(handler, cx));
+        }
+    }
+
+    /// Undoes all of a handler that has had no effect.
+    fn shelve(&mut self, handler: &mut Handler, cx: &mut Context) {
+        handler.drop_frame(cx);
+        self.wind_back(handler, cx);
+        handler.first_id = None;
+        self.log_start(handler, cx);
+        // One that has slept takes its place again as a new one would.
+        handler.precedence.is_over = false;
+    }
+
+    pub(super) fn wake_shelved(&mut self, id: &Name) {
+        self.wake_held(id);
+        for handler in self.handlers_of(id).filter(|it| it.is_shelved()).map(|it| it.id).collect::<Vec<_>>() {
+            self.wake(handler, START_AGAIN);
+        }
+    }
+
+    /// Answers the shelved handlers that someone waits for.
+    pub(super) fn refuse_shelved(&mut self, id: &Name, error: impl Fn(Option<&Name>) -> Error, cx: &mut Context) {
+        let awaited = self.handlers_of(id).filter(|handler| handler.is_shelved() && handler.start.origin.is_some());
+        for handler in awaited.map(|handler| handler.id).collect::<Vec<_>>() {
+            self.work_on(handler, |owner, handler| {
+                let error = error(crate::owner::running::handlers::asker_of_handler(handler));
+                let error = owner.free_key(handler.start.origin.as_mut().expect("it is awaited"), error, cx);
+                owner.end(handler, Err(error), cx);
+            });
+        }
+    }
+}
