@@ -1,4 +1,8 @@
 //! Who has asked what, so that each request applies once and gets one outcome.
+//!
+//! A request is known by its number in one of the `crate::sessions`, and perhaps by one of the `keys`. `answers` logs its
+//! outcome with its effects, and `forgetting` frees that once the sender has heard it. `refusing` turns away a request
+//! that has done nothing. Two kinds of answer take another way out: those of `deploys`, and `shortcuts`.
 
 pub mod answers;
 pub mod deploys;

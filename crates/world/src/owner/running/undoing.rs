@@ -143,7 +143,7 @@ impl Owner {
         (handler.id, handler.progress.offer_used, handler.patience_ends_ms) = (id, false, None);
     }
 
-    /// See `lifecycle::lingering`.
+    /// See `lingering`.
     fn hold_for_new_code(&mut self, handler: &mut Handler, cx: &mut Context) -> Obstacle {
         self.drop_calls(handler, cx);
         self.step_aside(handler, cx);
