@@ -19,6 +19,19 @@ fn the_manual_lists_just_the_series_that_are_served_and_each_has_help() {
 }
 
 #[test]
+fn the_dashboard_and_the_alerts_name_only_series_that_are_served() {
+    let page = Visitor::operator(&world::start(), 1).get("/metrics");
+    let served = BTreeSet::from_iter(page.as_str().unwrap().lines().filter_map(|line| line.split([' ', '{']).next()));
+    for file in [include_str!("../../../../deploy/dashboard.json"), include_str!("../../../../deploy/alerts.yml")] {
+        let words = file.split(|it: char| !it.is_alphanumeric() && it != '_');
+        let named =
+            BTreeSet::from_iter(words.filter(|it| it.starts_with("lanternfall_") || it.starts_with("process_")));
+        assert!(!named.is_empty());
+        assert_eq!(Vec::from_iter(named.difference(&served)), [&""; 0]);
+    }
+}
+
+#[test]
 fn errors_timeouts_and_syncs_are_counted() {
     let cluster = world::start();
     let operator = Visitor::operator(&cluster, 1);
