@@ -22,3 +22,10 @@ Five more faults were seen in Chromium. These were decided by reasoning, and `cr
 | A second Roll back brought the bad code back | Making a plain rollback go further back, which changes a released call and is unsafe to repeat | A script keeps eight versions in the order of their deploys, and a rollback names one. They are fields of the script's object, so replicas carry them, and 512 KiB bounds them. |
 | One tab overwrote another's deploy | Reading just before the deploy, which only narrows the gap. Naming the object's version, which makes a repeat fail against its own first try | The deploy names the hash that it replaces, and the owner checks it after compiling. |
 | Edits stayed at a dead node's origin | Only asking, which still loses the work. Keeping drafts on the server, which is what has just failed | The link's fragment carries them. Anyone can write such a link, so the editor says where they came from, and they replace no other edits unasked. |
+
+## Smaller faults
+
+A later pass in Chromium found eight that cost only patience. Most had one cause: a poll replaced what the user was in the middle of. `handling.test.js` holds them. Two needed a choice:
+
+- A failover bore the time at which the page noticed it. Nodes now report their last takeover's time, so every node's page agrees. A full list on each node was not worth a new record, since its log has one.
+- A link to another node still asks for the token. Carrying it in the link would hand it to whoever is sent a copy.

@@ -1269,6 +1269,7 @@ components:
         overloaded: { type: integer }
         handlers_run: { type: integer }
         takeovers: { type: integer }
+        last_takeover_unix_ms: { type: [integer, "null"] }
         replica_hits: { type: integer }
         replica_misses: { type: integer }
         cpu_s: { type: number }

@@ -92,3 +92,14 @@ Most bursts now end within a second or two, but there are more of them. A handov
 
 Past 400 machines the grid has a third dimension. One host can found such a world, but has no cores left to load it, and the simulator only guesses at what a packet costs.
 On 405 one-core machines, the fewest of that shape: does the world found, does each machine serve the test bed's 10,500 events a second, and if not, what fails first?
+
+It cost 50 core-hours, with one node on each machine, 2.1 million objects, and one run of 8 s for each step. Founding, loading and all three steps took about 70 s. No answer was wrong.
+
+| Events a second for each machine | Errors, % | µs an event | Packets a second for each machine | Worst p50; p99, ms | Takeovers |
+|---|---|---|---|---|---|
+| 100 | 0 | 1,530 | 2,609 | 77; 172 | 4 |
+| 5,000 | 0.02 | 62 | 1,964 | 177; 373 | 60 |
+| 10,500 | 1.4 | 37 | 1,621 | 277 | 59 |
+
+Nodes used only 38% of their cores in the last step. Admission failed first: shards throttled their clients at waits that are usual on a path of three 32 ms beats, and clients made six refusals in seven.
+The 64 cores of the drivers were also too few, and fell 2 s behind.

@@ -69,8 +69,11 @@ export class Unsettled extends ApiError {
  */
 export const hasCode = (error, ...codes) => error instanceof ApiError && codes.includes(error.code);
 
-/** @param {string} id */
-export const isId = (id) => id.length <= 128 && /^[\w.-]+(:[\w.-]+)?$/.test(id);
+/**
+ * A browser takes `.` and `..` for steps of the path, so it cannot ask for those.
+ * @param {string} id
+ */
+export const isId = (id) => id.length <= 128 && /^(?!\.\.?$)[\w.-]+(:[\w.-]+)?$/.test(id);
 
 /**
  * A template tag that keeps each value inside its own part of the URL.
@@ -106,7 +109,13 @@ export async function request(path, options) {
  * @param {string} path
  * @returns {Promise<any>}
  */
-export const get = async (path) => (await request(path, {})).json();
+export async function get(path) {
+  try {
+    return await (await request(path, {})).json();
+  } catch (error) {
+    throw hasCode(error, "timeout") ? new ApiError({ code: "timeout", message: "Could not be read in time" }) : error;
+  }
+}
 
 /** @param {object | string} [body] */
 const textOf = (body) => (typeof body === "object" ? JSON.stringify(body) : body);

@@ -7,7 +7,7 @@ import { card, clock, count, fill, h, input, note, problem, svg, table } from ".
 
 /**
  * What a node reports. Counts are totals since it started, and a node that is down has none.
- * @typedef {{ id: number, up: boolean, ready?: boolean, waiting?: number, isOld?: boolean, http: string, zone: string } & Partial<Record<Figure, number>>} Report
+ * @typedef {{ id: number, up: boolean, ready?: boolean, waiting?: number, isOld?: boolean, last_takeover_unix_ms?: number | null, http: string, zone: string } & Partial<Record<Figure, number>>} Report
  * @typedef {"owned" | "objects" | "requests" | "handlers_run" | "takeovers" | "replica_hits" | "replica_misses" | "cpu_s" | "memory_bytes" | "p50_ms" | "p99_ms"} Figure
  * @typedef {Report & Partial<Record<"requestRate" | "handlerRate" | "cpuPercent" | "memoryMb", number>>} NodeRow
  */
@@ -17,7 +17,7 @@ const HISTORY_POINTS = 60;
 const EVENT_LINES = 50;
 const LISTED_SHARDS = 40;
 
-/** @typedef {Exclude<keyof NodeRow, "up" | "ready" | "isOld" | "http" | "zone">} Column */
+/** @typedef {Exclude<keyof NodeRow, "up" | "ready" | "isOld" | "last_takeover_unix_ms" | "http" | "zone">} Column */
 
 /** @type {[string, Column][]} */
 const COLUMNS = [
@@ -81,13 +81,18 @@ function describeWaiting(waiting, shards) {
 /**
  * @param {Report} now
  * @param {Report | undefined} before
- * @returns {[tone: string, tag: string, text: string] | null}
+ * @returns {Generator<[unixMs: number, tone: string, tag: string, text: string]>}
  */
-function change(now, before) {
-  if (!before) return null;
-  if (now.up !== before.up) return now.up ? ["good", "up", "answers again"] : ["bad", "down", "stopped answering"];
-  const taken = (now.takeovers ?? 0) - (before.takeovers ?? 0);
-  return taken > 0 ? ["warn", "failover", `took over ${taken} ${taken === 1 ? "shard" : "shards"}`] : null;
+function* changes(now, before) {
+  if (before && now.up !== before.up) {
+    yield now.up ? [Date.now(), "good", "up", "answers again"] : [Date.now(), "bad", "down", "stopped answering"];
+  }
+  const takenAt = now.last_takeover_unix_ms;
+  if (!takenAt || takenAt === before?.last_takeover_unix_ms) return;
+  const taken = (now.takeovers ?? NaN) - (before?.takeovers ?? NaN);
+  yield taken > 0
+    ? [takenAt, "warn", "failover", `took over ${taken} ${taken === 1 ? "shard" : "shards"}`]
+    : [takenAt, "", "owner", "last became a shard's owner"];
 }
 
 /** @param {number[]} points */
@@ -119,7 +124,8 @@ export function clusterPage(signal) {
     h("div", { class: "map" }),
   ];
   const [rows, events] = [h("div"), h("ol", { class: "feed log" })];
-  const calm = note("No node has failed or taken over a shard since this page opened.");
+  /** Newest first. @type {{ unixMs: number, line: Element }[]} */
+  let happenings = [];
   const filter = input("Filter nodes", "id, zone or address", { input: showRows });
 
   /** @param {Column} key */
@@ -176,6 +182,7 @@ export function clusterPage(signal) {
     /** @param {NodeRow} node */
     const rank = (node) => (order === "id" ? node.id : -(node[order] ?? 0));
     const found = [...nodes.values()].filter(matches).sort((a, b) => Number(a.up) - Number(b.up) || rank(a) - rank(b));
+    const focused = rows.querySelector(".sort:focus")?.textContent;
     /** @param {[string, Column]} column */
     function heading([title, key]) {
       const click = () => ((order = key), showRows());
@@ -189,30 +196,24 @@ export function clusterPage(signal) {
         node.http,
         ...COLUMNS.map(([, key]) => node[key] ?? "–"),
       ]);
-    const headings = [heading(["Node", "id"]), "State", "Address", ...COLUMNS.map(heading)];
+    const [byId, byFigure] = [heading(["Node", "id"]), COLUMNS.map(heading)];
     const rest =
       found.length > TABLE_ROWS &&
       note(`The first ${TABLE_ROWS} of ${count(found.length)}. Sort or filter for others.`);
-    fill(rows, table(headings, cells, "No node matches."), rest);
+    fill(rows, table([byId, "State", "Address", ...byFigure], cells, "No node matches."), rest);
+    [byId, ...byFigure].find((button) => button.textContent === focused)?.focus({ preventScroll: true });
   }
 
   /** @param {NodeRow[]} reports */
   function showReports(reports) {
-    for (const node of reports) {
-      const [tone, tag, text] = change(node, nodes.get(node.id)) ?? [];
-      if (!tag) continue;
-      calm.remove();
-      events.prepend(
-        h(
-          "li",
-          {},
-          h("time", {}, clock(Date.now())),
-          h("span", { class: `tag ${tone}` }, tag),
-          `node ${node.id} ${text}`,
-        ),
-      );
-      events.children[EVENT_LINES]?.remove();
-    }
+    const news = reports.flatMap((node) =>
+      [...changes(node, nodes.get(node.id))].map(([unixMs, tone, tag, text]) => {
+        const mark = h("span", { class: `tag ${tone}` }, tag);
+        return { unixMs, line: h("li", {}, h("time", {}, clock(unixMs)), mark, `node ${node.id} ${text}`) };
+      }),
+    );
+    happenings = [...news, ...happenings].sort((a, b) => b.unixMs - a.unixMs).slice(0, EVENT_LINES);
+    if (news.length > 0) fill(events, ...happenings.map(({ line }) => line));
     nodes = new Map(reports.map((node) => [node.id, node]));
     showTiles();
     showMap();
@@ -221,7 +222,8 @@ export function clusterPage(signal) {
 
   // With the serving node gone, nothing is known of the others.
   function markOld() {
-    showReports([...nodes.values()].map((node) => ({ ...node, up: node.up && node.id !== contact.node, isOld: true })));
+    const blamed = navigator.onLine && contact.node;
+    showReports([...nodes.values()].map((node) => ({ ...node, up: node.up && node.id !== blamed, isOld: true })));
   }
   addEventListener("contact-lost", markOld, { signal });
 
@@ -241,7 +243,7 @@ export function clusterPage(signal) {
     showRows();
   });
   void repeat(signal, refresh, (error) => fill(banner, !contact.isLost && problem(error)));
-  const middle = [card("Load", note("brighter is more CPU, red is down"), map), card("Failovers", null, calm, events)];
+  const middle = [card("Load", note("brighter is more CPU, red is down"), map), card("Failovers", null, events)];
   const content = [tiles, h("div", { class: "columns wide-left" }, ...middle), card("Nodes", filter, rows)];
   return h("div", {}, banner, h("div", { class: "stack" }, ...content));
 }

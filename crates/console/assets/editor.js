@@ -30,6 +30,8 @@ export function editor(signal, name, creator, isInUse, onChange) {
   const text = h("textarea", { "aria-label": "Source", spellcheck: "false", wrap: "off", disabled: true });
   const gutter = h("div", { class: "gutter", "aria-hidden": "true" });
   const [standing, outcome] = [h("div"), h("div")];
+  const theirs = h("pre");
+  const comparison = h("details", { hidden: true }, h("summary", {}, "The code that is deployed now"), theirs);
   const stored = draftOf(`${creator}/${name}`);
   let draft = stored.read();
   /** @type {string | null} */
@@ -79,6 +81,8 @@ export function editor(signal, name, creator, isInUse, onChange) {
       text.value = source;
       numberLines();
     }
+    comparison.hidden = !isOutdated() || deployed === null;
+    if (theirs.textContent !== deployed) theirs.textContent = deployed;
     const [tone, tag, meaning] = isOutdated()
       ? ["bad", "outdated", "The deployed code has changed since you began these edits."]
       : draft?.isCarried
@@ -146,6 +150,7 @@ export function editor(signal, name, creator, isInUse, onChange) {
       } catch (error) {
         fill(outcome, problem(error));
         numberLines(Number(/:(\d+):/.exec(String(error))?.[1]));
+        gutter.querySelector(".bad")?.scrollIntoView({ block: "nearest" });
       }
       changes += 1;
       onChange();
@@ -205,6 +210,7 @@ export function editor(signal, name, creator, isInUse, onChange) {
       return null;
     await revise("DELETE", path + query, (found) => found === null);
     await refresh(true);
+    keep(draft && { ...draft, base: null });
     return "Deleted.";
   }
 
@@ -237,8 +243,9 @@ export function editor(signal, name, creator, isInUse, onChange) {
       void attempt("Deploying…", deploy);
     } else if (event.key === "Tab" && !event.shiftKey) {
       event.preventDefault();
-      text.setRangeText("    ", text.selectionStart, text.selectionStart, "end");
-      edited();
+      text.selectionEnd = text.selectionStart;
+      // No newer call leaves the browser's history of edits whole.
+      document.execCommand("insertText", false, "    ");
     }
   });
   /** @param {StorageEvent} event */
@@ -254,5 +261,6 @@ export function editor(signal, name, creator, isInUse, onChange) {
     buttons,
     h("div", { class: "editor" }, gutter, text),
     h("div", { role: "status" }, standing, outcome),
+    comparison,
   );
 }

@@ -3,7 +3,7 @@
 import { ApiError, get, receiveUnsettled, session, setToken, sleep, token } from "./api.js";
 import { clusterPage } from "./cluster.js";
 import { creatorsPage } from "./creators.js";
-import { keepContact } from "./contact.js";
+import { keepContact, linksToOthers } from "./contact.js";
 import { card, fill, form, h, input, note, problem } from "./dom.js";
 import { receiveDrafts, unpackDrafts } from "./drafts.js";
 import { objectsPage } from "./objects.js";
@@ -36,6 +36,7 @@ let [shown, signedIn] = [new AbortController(), new AbortController()];
 function signInPage(refusal) {
   const field = input("Token", "Token", { type: "password", required: true });
   function signIn() {
+    if (!field.value.trim()) throw new Error("That is only spaces. Paste a token.");
     setToken(field.value.trim());
     void show();
     return null;
@@ -43,7 +44,7 @@ function signInPage(refusal) {
   const hint = note(
     "The operator's token is in cluster.json. For a creator, make one with ",
     h("code", {}, "lanternfall token"),
-    ".",
+    ". Each node asks for it once, and then shows the page that you came for.",
   );
   const content = [hint, form(signIn, field, h("button", {}, "Sign in")), refusal !== "" && problem(refusal)];
   return h("div", { class: "narrow" }, card("Sign in", null, ...content));
@@ -68,7 +69,7 @@ async function identify(signal) {
     } catch (error) {
       if (signal.aborted) return;
       if (error instanceof ApiError && error.code !== "refused") return forgetToken(`${REFUSED} ${error.reason}`);
-      fill(main, problem(error));
+      fill(main, problem(error), h("p", { class: "row" }, ...linksToOthers()));
       await sleep(RETRY_MS);
     }
   }

@@ -12,7 +12,7 @@ import { watch } from "./watch.js";
 
 const PAGE_IDS = 200;
 const EMIT_LINES = 8;
-const ID_RULE = "An id is region:name or a bare name, in up to 128 letters, digits and _ . -";
+const ID_RULE = "An id is region:name or a bare name, in up to 128 letters, digits and _ . -, but not just . or ..";
 const AVATAR_RULE =
   "An avatar or an offer needs a game server's or an operator's token. " +
   "As a creator, try an offer in a .test.luau file, with `lanternfall test`.";
@@ -156,7 +156,9 @@ function transfersCard(signal, id) {
       itemChips(one.gave),
       itemChips(one.got),
     ]);
-    fill(body, table(["Time", "With", "Gave", "Got"], rows, "None yet."));
+    const next = table(["Time", "With", "Gave", "Got"], rows, "None yet.");
+    // Replacing it would end a selection of its text.
+    if (!next.isEqualNode(body.firstChild)) fill(body, next);
     return 2000;
   }
   const hidden = note("Only the object's creator and operators can see these.");
@@ -248,7 +250,8 @@ export function objectsPage(signal, id) {
     return null;
   }
   const region = h("div");
-  const listRegion = () => void fill(region, isId(id) && regionList(id.split(":")[0]));
+  const [regionName] = id.split(":");
+  const listRegion = () => void fill(region, isId(id) && isId(regionName) && regionList(regionName));
   listRegion();
   const finder = card("Find", null, form(open, field, h("button", {}, "Open")), region);
   const hint = note("Type an object's id, such as ", objectLink("market:stall"), ", or a region's name to list it.");

@@ -17,5 +17,6 @@ inBrowser("a node that is cut off says so of itself, and blames no other", async
   assert.doesNotMatch(String(await page.locator("main").textContent()), /shards wait/);
   await page.reload();
   await see(page, "main .problem", "cut off");
+  await see(page, "main a", /node [2-8]/);
   assert.doesNotMatch(String(await page.locator("main").textContent()), /token was refused/);
 });

@@ -3,8 +3,11 @@
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-pub const LATENCY_BOUNDS_MS: [f64; 20] =
-    [0.1, 0.2, 0.3, 0.5, 1., 2., 3., 5., 10., 20., 30., 50., 100., 200., 300., 500., 1e3, 2e3, 5e3, 6e4];
+/// Requests that run out of the default 5 s end just past it, so a bound follows closely.
+pub const LATENCY_BOUNDS_MS: [f64; 24] = [
+    0.1, 0.2, 0.3, 0.5, 1., 2., 3., 5., 10., 20., 30., 50., 100., 200., 300., 500., 1e3, 2e3, 3e3, 5e3, 6e3, 1e4, 2e4,
+    6e4,
+];
 /// Recent latency is that of the present window and the one before.
 const WINDOW: Duration = Duration::from_secs(15);
 
