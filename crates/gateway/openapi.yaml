@@ -983,6 +983,22 @@ paths:
                   nodes: { type: integer }
                   missing: { type: array, items: { type: integer }, description: "The nodes that have not answered, or in a world are not ready." }
         default: { $ref: "#/components/responses/Error" }
+  /v1/cluster/upgrade:
+    get:
+      operationId: getUpgrade
+      summary: The format in use, and the build of each node and switch. Operators only.
+      responses:
+        "200": { $ref: "#/components/responses/Upgrade" }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: finishUpgrade
+      summary: Put the world in the newest format, for good. Safe to repeat. Operators only.
+      description: It is a `conflict`, and changes nothing, while any node is old or absent.
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200": { $ref: "#/components/responses/Upgrade" }
+        default: { $ref: "#/components/responses/Error" }
   /v1/cluster/nodes/{node}/lost:
     post:
       operationId: declareNodeLost
@@ -1064,6 +1080,28 @@ components:
     since: { name: since_ms, in: query, description: Unix time., schema: { type: integer } }
   responses:
     Done: { description: Done., content: { application/json: { schema: { type: object, maxProperties: 0 } } } }
+    Upgrade:
+      description: How far a rolling upgrade has come.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [format, newest_format, nodes, old, absent]
+            properties:
+              format: { type: integer, description: The one that the world is in. }
+              newest_format: { type: integer, description: The newest that any node or switch speaks. }
+              nodes:
+                type: array
+                items:
+                  type: object
+                  required: [id, format, build, switch]
+                  properties:
+                    id: { type: integer }
+                    format: { type: integer, description: The one that it writes. }
+                    build: { $ref: "#/components/schemas/Build" }
+                    switch: { $ref: "#/components/schemas/Build" }
+              old: { type: array, items: { type: integer }, description: "The nodes that do not speak the newest format, or whose switches do not." }
+              absent: { type: array, items: { type: integer } }
     Token:
       description: The token, and an id that names it without giving it away.
       content:
@@ -1184,14 +1222,15 @@ components:
         object: { type: string }
         is_error: { type: boolean }
         text: { type: string }
+        handler: { type: string, description: Only a handler's failure has it. }
+        stack: { $ref: "#/components/schemas/Stack" }
     Build:
       type: object
-      required: [version, commit]
+      required: [version, commit, formats]
       properties:
         version: { type: string }
         commit: { type: string }
-        handler: { type: string, description: Only a handler's failure has it. }
-        stack: { $ref: "#/components/schemas/Stack" }
+        formats: { type: object, required: [oldest, newest], properties: { oldest: { type: integer }, newest: { type: integer } } }
     Stack: { type: array, maxItems: 12, description: "Innermost first, as `door:12 in touch`.", items: { type: string } }
     TopRow:
       type: object

@@ -2,10 +2,10 @@
 //!
 //! A connection, inside TLS if the cluster has an authority, carries frames: a little-endian `u32` length and that
 //! many bytes. The caller's first frame is a [`Hello`]. The switch's first frame is a [`Welcome`], or an error after
-//! which it closes. Both start with the magic and the wire version, so that a mismatch gets a clear message.
+//! which it closes. Both start with the magic and the formats that their build speaks, of which the two must share one.
 //! Every later frame is a packet of the grid.
 
-use lanternfall_model::{Code, Error, Principal, ShardMap, wire};
+use lanternfall_model::{Code, Error, Format, Formats, Principal, ShardMap, wire};
 use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{io, sync::Arc, time::Duration};
@@ -69,20 +69,25 @@ pub fn take_frame<'a>(stream: &mut &'a [u8], bytes_max: usize) -> Result<Option<
 
 /// The frame, without its length, for a `Hello` or a `Result<Welcome, Error>`.
 pub fn encode_opening(message: &impl Serialize) -> Vec<u8> {
-    let mut frame = [&MAGIC[..], &wire::VERSION.to_le_bytes()].concat();
+    let Formats { oldest, newest } = Formats::OF_THIS_BUILD;
+    // Releases up to 7cc21189 read the first two bytes as one number, and name it as they refuse.
+    let mut frame = [&MAGIC[..], &[newest.0, 0, oldest.0]].concat();
     wire::put(&mut frame, message);
     frame
 }
 
 pub fn decode_opening<T: DeserializeOwned>(frame: &[u8]) -> Result<T, Error> {
-    let Some((version, message)) = frame.strip_prefix(&MAGIC).and_then(<[u8]>::split_first_chunk) else {
+    let Some((&[newest, _, oldest], message)) = frame.strip_prefix(&MAGIC).and_then(<[u8]>::split_first_chunk) else {
         return Err(Code::Invalid.because("the other side does not speak Lanternfall's binary protocol"));
     };
-    match u16::from_le_bytes(*version) {
-        wire::VERSION => wire::decode(message),
-        other => Err(Code::Invalid
-            .because(format!("the other side speaks protocol version {other}, and this side {}", wire::VERSION))),
+    let (ours, newest) = (Formats::OF_THIS_BUILD, Format(newest));
+    let theirs = Formats { oldest: if newest < ours.oldest { newest } else { Format(oldest) }, newest };
+    if !ours.overlap(theirs) {
+        return Err(
+            Code::Invalid.because(format!("the other side speaks protocol version {theirs}, and this side {ours}"))
+        );
     }
+    wire::decode(message)
 }
 
 /// The cryptography under every TLS connection, on both sides.
@@ -151,11 +156,14 @@ mod tests {
     }
 
     #[test]
-    fn another_version_is_named() {
+    fn a_later_build_is_understood_while_it_speaks_this_format_and_is_named_otherwise() {
         let hello = Hello::Client { token: "t".into(), nonce: 7, wants_map: true };
         let mut frame = encode_opening(&hello);
+        assert_eq!(decode_opening(&frame), Ok(hello.clone()));
+        frame[MAGIC.len()..][..3].copy_from_slice(&[99, 0, Formats::OF_THIS_BUILD.newest.0]);
+        frame.extend(b"a later build's field");
         assert_eq!(decode_opening(&frame), Ok(hello));
-        frame[MAGIC.len()] = 99;
+        frame[MAGIC.len() + 2] = 99;
         assert!(decode_opening::<Hello>(&frame).unwrap_err().message.contains("version 99"));
         assert!(decode_opening::<Hello>(b"GET / HTTP/1.1").is_err());
     }

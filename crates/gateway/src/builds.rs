@@ -1,5 +1,6 @@
 //! Which program a node or a switch runs.
 
+use lanternfall_model::Formats;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -7,12 +8,13 @@ use std::fmt;
 pub struct Build {
     pub version: String,
     pub commit: String,
+    pub formats: Formats,
 }
 
 impl Build {
     /// This program, which was built from `commit`.
     pub fn of(commit: &str) -> Build {
-        Build { version: env!("CARGO_PKG_VERSION").into(), commit: commit.into() }
+        Build { version: env!("CARGO_PKG_VERSION").into(), commit: commit.into(), formats: Formats::OF_THIS_BUILD }
     }
 }
 

@@ -7,6 +7,7 @@
 use crate::cluster::NodeLoad;
 use crate::cost_ring::Ranking;
 use crate::log_ring::{Cursor, Entry, Filter};
+use crate::upgrade::NodeBuild;
 use crate::{Gateway, reach};
 use futures_util::future::join_all;
 use lanternfall_model::diagnosis::{TopQuery, Trace, TraceQuery};
@@ -28,6 +29,7 @@ pub enum Question {
     /// Any answer will do.
     Presence,
     Load,
+    Build,
     AbsenceOf(NodeId),
     Usage {
         creator: Option<Name>,
@@ -47,6 +49,7 @@ pub enum Question {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Gathered {
     pub loads: Vec<NodeLoad>,
+    pub builds: Vec<NodeBuild>,
     pub absences: Vec<Absence>,
     pub scripts: Vec<ScriptUse>,
     pub ranking: Ranking,
@@ -64,6 +67,7 @@ impl Gathered {
         let mut all = Gathered::default();
         for part in parts {
             all.loads.extend(part.loads);
+            all.builds.extend(part.builds);
             all.absences.extend(part.absences);
             all.scripts.extend(part.scripts);
             all.ranking.append(part.ranking);
@@ -186,6 +190,7 @@ impl Gateway {
         match question {
             Question::Presence => {}
             Question::Load => own.loads.push(NodeLoad::of(self, &self.status().await?)),
+            Question::Build => own.builds.push(NodeBuild::of(self).await?),
             &Question::AbsenceOf(absent) => {
                 own.absences.push(self.ask_core(move |core| core.absence_of(absent)).await?)
             }

@@ -37,6 +37,7 @@ mod streams;
 mod switch;
 mod tokens;
 mod trace_ring;
+mod upgrade;
 mod uploads;
 mod views;
 mod watch;
@@ -50,6 +51,7 @@ pub use machines::MachineLoad;
 pub use metrics::note_sync;
 pub use switch::{ProcessUse, SwitchGauges, SwitchStatus};
 pub use tokens::{Grant, Tokens, claims_of};
+pub use upgrade::{NodeBuild, Upgrade};
 
 use lanternfall_client::{ClusterFile, Options};
 use lanternfall_model::{Code, Error, Map, NodeId, ShardMap};

@@ -1,10 +1,11 @@
 //! What a machine's switch tells its nodes about itself, for their metrics.
 
-use crate::{Gateway, metrics};
+use crate::{Build, Gateway, metrics};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
 pub struct SwitchStatus {
+    pub build: Build,
     pub counters: lanternfall_grid::Counters,
     pub gauges: SwitchGauges,
     /// Unless it runs in a node's process, whose figures then include it.

@@ -1,8 +1,9 @@
-//! Which founding a disk belongs to.
+//! Which founding a disk belongs to, and which format that world is in.
 //!
 //! Two worlds can have the same credentials, node ids, seats and terms, as before and after a restore. Only this tells
 //! their disks apart.
 
+use lanternfall_model::Format;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -20,6 +21,9 @@ pub struct World {
     /// It has a record of its own.
     #[serde(skip)]
     pub late_id: LateId,
+    /// It has a record of its own too, which the log holds before anything that is in this format.
+    #[serde(skip)]
+    pub format: Format,
 }
 
 /// The id of a world that was founded before worlds had ids. Its `World::id` stays `UNNAMED`, which its clients hold.
@@ -44,6 +48,11 @@ impl World {
     /// A world whose groups have yet to be founded.
     pub fn with_id(id: WorldId) -> World {
         World { id, ..World::default() }
+    }
+
+    /// Gives a format to a world that is new, or that a release up to 7cc21189 has left.
+    pub(crate) fn or_in(self, format: Format) -> World {
+        if self.format == Format::NONE && !self.is_blank() { World { format, ..self } } else { self }
     }
 
     pub fn is_blank(self) -> bool {
@@ -75,11 +84,18 @@ impl World {
         if other.is_blank() || self.is_strange_to(other) {
             return self;
         }
-        World { id: other.id, is_whole: self.is_whole || other.is_whole, late_id: self.late_id.max(other.late_id) }
+        World {
+            id: other.id,
+            is_whole: self.is_whole || other.is_whole,
+            late_id: self.late_id.max(other.late_id),
+            format: self.format.max(other.format),
+        }
     }
 
-    /// Ends a frame between nodes with the world. Only an unnamed one takes more than four bytes.
+    /// Ends a frame between nodes with the world. Only an unnamed one takes more than six bytes.
     pub fn append_tag(self, frame: &mut Vec<u8>) {
+        // A garbled format could stop a node or finish an upgrade, so its complement checks it.
+        frame.extend([self.format.0, !self.format.0]);
         if self.id == World::UNNAMED {
             frame.extend(match self.late_id {
                 LateId::Missing => tag(0, false),
@@ -94,16 +110,18 @@ impl World {
     #[inline]
     pub fn split_tag(frame: &[u8]) -> Option<(&[u8], World)> {
         let (frame, id, is_whole) = split_last_tag(frame)?;
-        if id != World::UNNAMED {
-            return Some((frame, World { id, is_whole, late_id: LateId::Missing }));
-        }
-        let (frame, late_id) = match split_last_tag(frame)? {
-            (frame, 0, _) => (frame, LateId::Missing),
-            (frame, late_id, false) => (frame, LateId::Proposed(late_id)),
-            (frame, late_id, true) => (frame, LateId::Settled(late_id)),
-        };
-        Some((frame, World { id, is_whole, late_id }))
+        let (frame, late_id) = if id == World::UNNAMED { split_late_id(frame)? } else { (frame, LateId::Missing) };
+        let (frame, &[format, _]) = frame.split_last_chunk().filter(|(_, [format, check])| *format == !check)?;
+        Some((frame, World { id, is_whole, late_id, format: Format(format) }))
     }
+}
+
+fn split_late_id(frame: &[u8]) -> Option<(&[u8], LateId)> {
+    Some(match split_last_tag(frame)? {
+        (frame, 0, _) => (frame, LateId::Missing),
+        (frame, late_id, false) => (frame, LateId::Proposed(late_id)),
+        (frame, late_id, true) => (frame, LateId::Settled(late_id)),
+    })
 }
 
 fn tag(id: WorldId, flag: bool) -> [u8; 4] {

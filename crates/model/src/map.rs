@@ -1,6 +1,6 @@
 //! The shard map: which nodes there are, and which of them keep each stretch of the hash line.
 
-use crate::{Map, NodeId, ShardId, Slot, slot_of};
+use crate::{Format, Map, NodeId, ShardId, Slot, slot_of};
 use serde::{Deserialize, Serialize};
 
 /// A shard's usual number of voters, and its least.
@@ -43,6 +43,8 @@ pub struct ShardMap {
     /// In order of first slot. The first starts at 0.
     pub shards: Vec<ShardInfo>,
     pub plan: Plan,
+    /// The one in use. Builds must agree on the founding map, so that has none until a node puts in its world's.
+    pub format: Format,
 }
 
 /// What the directory is working towards. With an empty ring it changes nothing.
@@ -92,7 +94,7 @@ impl ShardMap {
             shards_per_node: shards_per_node as u32,
             ..Plan::default()
         };
-        ShardMap { version: 1, nodes, shards, plan }
+        ShardMap { version: 1, nodes, shards, plan, format: Format::NONE }
     }
 
     fn position(&self, slot: Slot) -> usize {

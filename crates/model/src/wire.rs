@@ -3,9 +3,6 @@
 use crate::{Code, Error};
 use serde::{Deserialize, Serialize};
 
-/// Exchanged when a connection opens. Raise it with any change to a message's encoding.
-pub const VERSION: u16 = 5;
-
 /// Appends one message to a frame.
 #[inline]
 pub fn put<T: Serialize + ?Sized>(frame: &mut Vec<u8>, message: &T) {

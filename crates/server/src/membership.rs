@@ -13,7 +13,7 @@ use lanternfall_client::{Call, Client, ClusterFile, Options};
 use lanternfall_log::Disk;
 use lanternfall_model::directory::{Bulletin, Directory};
 use lanternfall_model::protocol::{Admin, Op, Reply};
-use lanternfall_model::{Code, Error, MAP_OBJECT, Map, NodeId, NodeInfo, ShardMap, wire};
+use lanternfall_model::{Code, Error, Formats, MAP_OBJECT, Map, NodeId, NodeInfo, ShardMap, wire};
 use lanternfall_world::known_at;
 use std::sync::{Arc, mpsc};
 use std::{io, thread, time::Duration};
@@ -60,6 +60,7 @@ impl Membership {
         let first_map = Arc::new(founding);
         let directory =
             read_map(folder).unwrap_or_else(|| Directory { map: first_map.clone(), ..Directory::default() });
+        Formats::OF_THIS_BUILD.admit(directory.map.format)?;
         check_addresses(&first_map, &directory.map)?;
         Ok(Membership { node, first_map, directory, layout })
     }
@@ -75,6 +76,7 @@ impl Membership {
         };
         folder.claim(&format!("node-{node}{suffix}"))?;
         let directory = read_map(folder).map_or_else(|| seeds.directory_since_joining(node), Ok)?;
+        Formats::OF_THIS_BUILD.admit(directory.map.format)?;
         if let Some(known) = directory.map.node(node) {
             let address = &known.address;
             ensure!(*address == place.address, "the data folder belongs to node {node}, at {address}: {OWN_LINES}");
@@ -126,6 +128,8 @@ impl Seeds {
     fn join(&self, place: &NodeInfo) -> Result<NodeId> {
         let join = Call::new(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(place.clone()))));
         self.ask(async |client| {
+            // A build that cannot run here must not leave a node in the map.
+            Formats::OF_THIS_BUILD.admit(client.map().format)?;
             if let Some(node) = known_at(&client.map(), place)? {
                 return Ok(Some(node));
             }
@@ -158,12 +162,12 @@ fn read_map(folder: &mut Folder) -> Option<Directory> {
     let bytes = has_map(folder).ok()?.then(|| folder.read(MAP_FILE).ok())??;
     let (body, checksum) = bytes.split_last_chunk()?;
     let encoded = body.strip_prefix(&MAP_VERSION.to_le_bytes())?;
-    (xxh3_64(body) == u64::from_le_bytes(*checksum)).then(|| wire::decode(encoded).ok())?
+    (xxh3_64(body) == u64::from_le_bytes(*checksum)).then(|| Directory::from_stored(encoded).ok())?
 }
 
 pub fn write_map(folder: &mut Folder, directory: &Directory) -> io::Result<()> {
     let mut bytes = MAP_VERSION.to_le_bytes().to_vec();
-    wire::put(&mut bytes, directory);
+    bytes.extend(directory.to_stored());
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     folder.remove(MAP_DRAFT)?;
     folder.write_at(MAP_DRAFT, 0, &bytes)?;

@@ -14,6 +14,7 @@ mod history;
 mod load;
 mod report;
 mod reshaping;
+pub mod rolling;
 mod run;
 pub mod scale;
 mod scenario;

@@ -60,6 +60,8 @@ pub struct Scenario {
     pub has_heat: bool,
     /// Whether a blackout leaves a shard with two old disks, and another member away for long or for good.
     pub has_old_disks: bool,
+    /// Whether the cluster is upgraded during the storm.
+    pub has_upgrade: bool,
     pub backups: usize,
     /// Whether one timer repeats from before the storm until after it.
     pub has_beat: bool,
@@ -122,6 +124,7 @@ impl Scenario {
         // Heat takes thousands of requests at once.
         let is_cramped = is_stormy && !has_heat && rng.u8(..3) == 0;
         let backups = if is_stormy && rng.u8(..4) == 0 { rng.usize(1..6) } else { 0 };
+        let has_old_disks = trouble == Trouble::Storm && seed % 11 == 5;
         Scenario {
             seed,
             trouble,
@@ -144,7 +147,8 @@ impl Scenario {
             has_roles: rng.u8(..4) == 0,
             has_flood: is_stormy && rng.u8(..6) == 0,
             has_heat,
-            has_old_disks: trouble == Trouble::Storm && seed % 11 == 5,
+            has_old_disks,
+            has_upgrade: matches!(trouble, Trouble::Storm | Trouble::Reshaping) && !has_old_disks && seed % 7 == 3,
             backups,
             has_beat: backups == 0 && trouble != Trouble::LongStorm && rng.u8(..5) == 0,
             capacities: if is_cramped { small_capacities(rng) } else { Capacities::default() },
@@ -185,6 +189,7 @@ impl Scenario {
             step_delay,
             capacities,
             has_stopwatch,
+            formats: if self.has_upgrade { crate::rolling::OLDER } else { founding.formats },
             witnesses_calls: true,
             trace,
             ..founding

@@ -22,6 +22,7 @@ mod status;
 mod tokens;
 mod top;
 mod trace;
+mod upgrade;
 mod window;
 
 use crate::terminal::{self, escaped, say, say_json, warn};
@@ -93,6 +94,8 @@ pub enum Command {
     Found(With<found::Args>),
     /// Move a node's copies to other nodes, and take it out of the cluster
     Drain(With<drain::Args>),
+    /// Print how far a rolling upgrade has come, or finish it
+    Upgrade(With<upgrade::Args>),
     /// Save a running world to a file, with no transfer in half
     Backup(With<backup::take::Args>),
     /// Fill an empty cluster, of any size, from a backup
@@ -247,6 +250,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::Restore(with) => with.run(backup::restore::run),
         Command::Token(with) => with.change(|it| &it.once, tokens::run),
         Command::Creator(with) => with.run(creators::run),
+        Command::Upgrade(with) => with.run(upgrade::run),
         Command::Found(with) => with.run(found::run),
         Command::Drain(with) => with.change(|it| &it.once, drain::run),
     }

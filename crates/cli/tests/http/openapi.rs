@@ -103,6 +103,8 @@ fn every_documented_operation_answers_as_documented() {
         ("get", "/v1/nodes", "", ""),
         ("get", "/v1/cluster", "", ""),
         ("post", "/v1/cluster/found", "", r#"{"world": 7}"#),
+        ("get", "/v1/cluster/upgrade", "", ""),
+        ("post", "/v1/cluster/upgrade", "", ""),
         ("get", "/metrics", "", ""),
         ("get", "/healthz", "", ""),
         ("get", "/servingz", "", ""),

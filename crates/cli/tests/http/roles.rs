@@ -124,6 +124,8 @@ fn operations(fresh: &str) -> Vec<Operation> {
     let list = Admin::Tokens(lanternfall_model::tokens::TokenRequest::List { after: 0 });
     row("o", "GET /v1/tokens", json!({}), on(MAP_OBJECT, Op::Admin(Box::new(list))));
     row("o", "GET /v1/cluster", json!({}), None);
+    row("o", "GET /v1/cluster/upgrade", json!({}), None);
+    row("o", "POST /v1/cluster/upgrade", json!({}), None);
     row("o", "GET /metrics", json!({}), None);
     table
 }

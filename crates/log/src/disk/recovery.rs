@@ -183,6 +183,9 @@ pub fn recover<M: Machine>(config: &Config, disk: &mut dyn Disk) -> io::Result<R
     let Replay { mut logs, mut tombstones, next_sequence, world, .. } = replay;
     let is_used = !logs.is_empty() || !tombstones.is_empty();
     let world = world.unwrap_or(World::with_id(if is_used { World::UNNAMED } else { World::BLANK }));
+    config.formats.admit(world.format).map_err(|refusal| unsupported(refusal.message.to_string()))?;
+    // A folder from before formats takes the oldest, so that it cannot finish an upgrade by turning up.
+    let world = world.or_in(config.formats.oldest);
     let first_segment = match &span {
         Some(span) => SegmentId { number: span.newest.number + 1, ..span.newest },
         None => SegmentId { disk: xxh3_64_with_seed(&config.boot.to_le_bytes(), config.node.into()), number: 1 },
@@ -307,14 +310,20 @@ impl Replay {
             }
             Record::World(world) => self.world = Some(world),
             Record::LateId(late_id) => self.world = self.world.map(|world| World { late_id, ..world }),
+            Record::Format(format) => self.world = self.world.map(|world| World { format, ..world }),
             Record::Checkpoint { .. } => {}
         }
     }
 }
 
-/// Each with where it lies in `payload`.
+fn unsupported(reason: String) -> io::Error {
+    io::Error::new(io::ErrorKind::Unsupported, reason)
+}
+
+/// Each with where it lies in `payload`. The frame's checksum was right, so a record that cannot be read is not damage.
 fn decode_records(name: &str, payload: &[u8]) -> Result<Vec<(Record, Range<usize>)>, Failure> {
-    let (mut rest, unreadable) = (payload, |_| Failure::Damage(format!("unreadable records in {name}")));
+    let unreadable = |_| unsupported(format!("{name} has records of a later format. Start the newer build"));
+    let mut rest = payload;
     let count: usize = wire::take(&mut rest).map_err(unreadable)?;
     let next = |_| {
         let start = payload.len() - rest.len();

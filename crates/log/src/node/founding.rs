@@ -50,7 +50,7 @@ impl<M: Machine> Log<M> {
 
     /// A blank disk enters `world`, and one that is in it learns what is new of it.
     pub fn enter_world(&mut self, world: World) {
-        let world = self.cx.world.joined_with(world);
+        let world = self.cx.world.joined_with(world).or_in(self.newest_format);
         if world != self.cx.world {
             self.cx.world = world;
             for record in Record::of_world(world) {

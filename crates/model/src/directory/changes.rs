@@ -1,6 +1,6 @@
 //! The difference between two versions of the map. The map of 2,000 nodes has 300 KB, and a move changes 20 bytes of it.
 
-use crate::{NodeId, NodeInfo, Plan, Set, ShardInfo, ShardMap};
+use crate::{Format, NodeId, NodeInfo, Plan, Set, ShardInfo, ShardMap};
 use serde::{Deserialize, Serialize};
 use std::{hash::Hash, sync::Arc};
 
@@ -25,6 +25,8 @@ pub struct MapChange {
     down: Edits<NodeId>,
     last_node: NodeId,
     shards_per_node: u32,
+    /// It comes last, since releases up to 7cc21189 stored none.
+    format: Format,
 }
 
 /// Each with how many entries of the old list stay before it. The rest of the list stays too.
@@ -73,6 +75,7 @@ impl MapChange {
             down: of_nodes(|plan| &plan.down),
             last_node: new.plan.last_node,
             shards_per_node: new.plan.shards_per_node,
+            format: new.format,
         }
     }
 
@@ -87,7 +90,8 @@ impl MapChange {
             shards_per_node: self.shards_per_node,
         };
         let (nodes, shards) = (self.nodes.apply(old.nodes)?, self.shards.apply(old.shards)?);
-        (old.version == self.from_version).then_some(ShardMap { version: self.version, nodes, shards, plan })
+        let format = self.format.max(old.format);
+        (old.version == self.from_version).then_some(ShardMap { version: self.version, nodes, shards, plan, format })
     }
 
     /// How many nodes and shards it names.

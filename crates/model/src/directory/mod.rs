@@ -6,7 +6,7 @@ mod revocations;
 pub use changes::{MapChange, MapNews};
 pub use revocations::{Revocations, Tally};
 
-use crate::ShardMap;
+use crate::{Error, Format, ShardMap, wire};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -40,6 +40,18 @@ impl Bulletin {
 }
 
 impl Directory {
+    /// The format comes last, since releases up to 7cc21189 stored none.
+    pub fn to_stored(&self) -> Vec<u8> {
+        let ShardMap { version, nodes, shards, plan, format } = &*self.map;
+        wire::encode(&(version, nodes, shards, plan, &self.revoked, format))
+    }
+
+    pub fn from_stored(mut bytes: &[u8]) -> Result<Directory, Error> {
+        let (version, nodes, shards, plan, revoked) = wire::take(&mut bytes)?;
+        let format = if bytes.is_empty() { Format::NONE } else { wire::take(&mut bytes)? };
+        Ok(Directory { map: ShardMap { version, nodes, shards, plan, format }.into(), revoked })
+    }
+
     /// All of it, for one who has nothing. Revocations come first, since a switch takes callers once it has a map.
     pub fn bulletins(&self) -> [Bulletin; 2] {
         [Bulletin::Revoked(self.revoked.numbers().to_vec()), Bulletin::Map(MapNews::Whole(self.map.clone()))]

@@ -89,7 +89,11 @@ pub fn run(config: Config) -> Result<()> {
     // Catching SIGXFSZ keeps a log that cannot grow from ending the process.
     let mut signals = signal_hook::iterator::Signals::new([SIGINT, SIGTERM, SIGXFSZ])?;
     let mut turns = Turns::new(&config, config.bind()?, Housing::OwnProcess)?;
-    crate::spawn_essential("switch", move || turns.run().expect("the switch's poller failed"))?;
+    crate::spawn_essential("switch", move || {
+        let Err(error) = turns.run();
+        tracing::error!("{error:#}");
+        std::process::exit(1)
+    })?;
     let cluster = config.credentials.cluster_id();
     tracing::info!(build = %config.build, cluster, address = config.address, listen = %config.listen, "started");
     crate::announce_ready();

@@ -41,7 +41,7 @@ use fastrand::Rng;
 use lanternfall_grid::{Cores, LinkId, Settings, StationId};
 use lanternfall_log::Lane;
 use lanternfall_model::limits::Capacities;
-use lanternfall_model::{Error, MS, Map, Micros, NodeId, NodeInfo, Principal, ShardMap, repeat_hashes_from};
+use lanternfall_model::{Error, Formats, MS, Map, Micros, NodeId, NodeInfo, Principal, ShardMap, repeat_hashes_from};
 use lanternfall_script::Script;
 use lanternfall_world::{LogLine, WitnessedCall, WitnessedMove};
 use packet::Flow;
@@ -56,6 +56,8 @@ pub struct Setup {
     /// The true time at the start.
     pub begins_at: Micros,
     pub map: Arc<ShardMap>,
+    /// What the build of each new node speaks.
+    pub formats: Formats,
     pub founding_wait: Micros,
     pub snapshot_after_bytes: u64,
     pub capacities: Capacities,
@@ -128,6 +130,7 @@ impl Setup {
             seed: 0,
             begins_at: 0,
             map: Arc::new(map),
+            formats: Formats::OF_THIS_BUILD,
             founding_wait: 0,
             snapshot_after_bytes: 64 << 10,
             capacities: Capacities::default(),

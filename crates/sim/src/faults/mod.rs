@@ -176,6 +176,9 @@ impl Faults {
             let mut rng = faults.rng.fork();
             reshaping::plan(&mut faults, scenario, cluster, &mut rng);
         }
+        if scenario.has_upgrade {
+            crate::rolling::plan(&mut faults, scenario, cluster);
+        }
         if scenario.has_old_disks {
             faults.plan_old_disks(scenario, cluster);
         }
@@ -246,6 +249,10 @@ impl Faults {
     pub fn keep_down(&mut self, cluster: &mut Cluster, node: NodeId, span: Micros) {
         self.crash(cluster, node, cluster.now() + span);
         self.kept_down.insert(node, cluster.now() + span);
+    }
+
+    pub fn restart(&mut self, cluster: &mut Cluster, node: NodeId, down_for: Micros) {
+        self.crash(cluster, node, cluster.now() + down_for);
     }
 
     pub fn at(&mut self, time: Micros, deed: impl FnOnce(&mut Faults, &mut Cluster) + 'static) {

@@ -5,7 +5,9 @@ use fastrand::Rng;
 use lanternfall_client::Call;
 use lanternfall_log::{Disk, Machine};
 use lanternfall_model::protocol::*;
-use lanternfall_model::{Code, Items, MS, Name, Offer, Packed, Principal, Role, SECOND, script_object_id, wire};
+use lanternfall_model::{
+    Code, Formats, Items, MS, Name, Offer, Packed, Principal, Role, SECOND, script_object_id, wire,
+};
 use lanternfall_sim::cluster::{Address, Crash, Fate, create_op};
 use lanternfall_world::{Config, Ledger, Node, PeerMessage};
 use serde_json::json;
@@ -270,6 +272,7 @@ fn damaged_files_and_snapshots_are_read_without_a_panic() {
                 makes_bare_names: false,
                 node: 1,
                 boot: 1,
+                formats: Formats::OF_THIS_BUILD,
                 founding,
                 snapshot_after_bytes: 32 << 10,
                 capacities: Default::default(),

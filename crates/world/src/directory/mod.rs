@@ -14,6 +14,7 @@ mod saving;
 mod stored;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 
 pub use bans::{BANS_ID, BanChange, Bans};
 pub use layout::{drain, is_doubled_without, is_zone_awaited, join, known_at, relocate, shards_bound_for, stand_ins};
@@ -21,6 +22,7 @@ pub use register::{Register, TOKENS_ID};
 pub use rows::deal as deal_rows;
 pub use saving::{HeldAnswer, Saving, lists_to_read};
 pub use stored::{Change, decode, encode};
+pub use upgrade::upgrade;
 
 use crate::{DiskState, Report, ShardReport, Strain};
 use lanternfall_model::directory::Directory;

@@ -4,7 +4,7 @@
 
 use crate::ledger::Delta;
 use lanternfall_model::directory::{Directory, MapChange};
-use lanternfall_model::{Packed, ShardMap, Value, wire};
+use lanternfall_model::{Format, Packed, ShardMap, Value, wire};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -25,17 +25,23 @@ fn field(position: usize, bytes: &[u8]) -> Packed {
     Packed::map([(format!("{position:08}").as_str(), text(bytes))])
 }
 
-fn read<'a, T: Deserialize<'a>>(value: Value<'a>) -> T {
+fn bytes_of(value: Value<'_>) -> &[u8] {
     let Value::Text(bytes) = value else { unreachable!("the map's object holds encoded parts") };
-    wire::decode(bytes).expect("the director encoded this")
+    bytes
+}
+
+fn read_change(value: Value) -> Change {
+    // A change of the map ends with its format, which releases up to 7cc21189 left out.
+    wire::decode(&[bytes_of(value), &[Format::NONE.0]].concat()).expect("the director encoded this")
 }
 
 pub fn decode(state: &Packed) -> Directory {
     let mut values = state.fields().map(|(_, value)| Value::read(value));
     // Commit 76422ca stored the first field's value as the whole state.
-    let Directory { map, mut revoked } = read(values.next().unwrap_or(state.value()));
+    let first = bytes_of(values.next().unwrap_or(state.value()));
+    let Directory { map, mut revoked } = Directory::from_stored(first).expect("the director encoded this");
     let mut map: ShardMap = Arc::unwrap_or_clone(map);
-    for change in values.map(read) {
+    for change in values.map(read_change) {
         match change {
             Change::Map(change) => map = change.apply(map).expect("the changes are stored in order"),
             Change::Revoked(numbers) => drop(revoked.add(&numbers)),
@@ -52,7 +58,7 @@ pub fn encode(state: Option<&Packed>, change: &Change, changed: &Directory) -> D
         Some((whole, later)) if later.iter().sum::<usize>() + change.len() < *whole => {
             Delta::Patch(field(sizes.len(), &change), None)
         }
-        _ => Delta::Whole(field(0, &wire::encode(changed))),
+        _ => Delta::Whole(field(0, &changed.to_stored())),
     }
 }
 

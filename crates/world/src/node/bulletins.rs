@@ -101,6 +101,7 @@ impl Node {
     fn take_map(&mut self, news: MapNews) {
         let old = self.map().clone();
         let Some(mut map) = news.applied_to(&old) else { return };
+        self.share_format_with(&mut map);
         let is_relocated = self.first_map.version == 1 && directory::relocate(&mut map, &self.first_map);
         let kept = &mut self.bulletins.changes;
         match &news {

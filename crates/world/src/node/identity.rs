@@ -46,6 +46,9 @@ impl Node {
                 self.refuse_stranger(from, theirs);
                 return false;
             }
+            if !self.admit_format(theirs.format) {
+                return false;
+            }
             // A folder that may be of another world must not get this one's id.
             let is_unfit = ours.lacks_id() && ours.late_id == LateId::Missing && !self.is_map_proven;
             self.enter_world(if is_unfit { World { late_id: ours.late_id, ..theirs } } else { theirs });
@@ -98,6 +101,7 @@ impl Node {
 
     /// At every turn. The log's ticks bring those often enough.
     pub(super) fn tend_identity(&mut self) {
+        self.follow_saved_format();
         let world = self.world_for_switch();
         if world != self.identity.announced {
             if self.is_being_founded() {

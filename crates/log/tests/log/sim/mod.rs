@@ -6,7 +6,7 @@ mod node;
 
 pub use disk::MemoryDisk;
 use lanternfall_log::{Config, DiskId, Founding, GroupStatus, Lane, Log, World};
-use lanternfall_model::{MS, Micros, NodeId, SECOND, ShardId, wire};
+use lanternfall_model::{Formats, MS, Micros, NodeId, SECOND, ShardId, wire};
 pub use node::{Chain, SPLIT};
 use node::{History, Node, Process};
 use std::{
@@ -158,7 +158,12 @@ impl Sim {
             machine: Chain::new(shard.into(), &self.setup),
         });
         let boot = self.random.below(u64::MAX);
-        let config = Config { node: id, boot, snapshot_after_bytes: self.setup.snapshot_after_bytes };
+        let config = Config {
+            node: id,
+            boot,
+            formats: Formats::OF_THIS_BUILD,
+            snapshot_after_bytes: self.setup.snapshot_after_bytes,
+        };
         let node = &mut self.nodes[id as usize];
         (node.clock_offset, node.clock_rate) = (self.random.below(10 * SECOND), self.random.pick(&[990, 1000, 1010]));
         let clock = node.clock(self.now);

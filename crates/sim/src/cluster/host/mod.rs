@@ -7,7 +7,7 @@ use super::packet::Flow;
 use super::{ClientIndex, Cluster, Event, MachineNumber, SimDisk, machine, stopwatch};
 use lanternfall_grid::{Beat, Commands};
 use lanternfall_model::directory::{Bulletin, MapNews, Tally};
-use lanternfall_model::{Error, MS, Micros, NodeId, SECOND, Set, ShardMap};
+use lanternfall_model::{Error, Formats, MS, Micros, NodeId, SECOND, Set, ShardMap};
 use lanternfall_script::Script;
 use lanternfall_world::{Config, DiskDone, DiskJob, Node, Output, Status};
 use std::collections::VecDeque;
@@ -54,6 +54,8 @@ pub struct Host {
     /// The most bytes that one step has put out, and the most rows that one has walked.
     pub largest_step: (usize, u64),
     pub machine: MachineNumber,
+    /// What the build speaks that it starts next.
+    pub formats: Formats,
     pub disk: SimDisk,
     /// Added to every disk job that starts.
     pub disk_slowness: Micros,
@@ -177,6 +179,7 @@ impl Cluster {
                 frames: Frames::default(),
                 largest_step: (0, 0),
                 machine,
+                formats: self.setup.formats,
                 disk,
                 disk_slowness: 0,
                 disk_stuck_until: 0,
@@ -199,6 +202,7 @@ impl Cluster {
         let config = Config {
             node: id,
             boot: self.rng.u64(1..),
+            formats: self.host(id).formats,
             founding: self.setup.map.clone(),
             founding_wait: self.setup.founding_wait,
             snapshot_after_bytes: self.setup.snapshot_after_bytes,
@@ -217,6 +221,9 @@ impl Cluster {
             Ok(node) => node,
             Err(error) if error.kind() == ErrorKind::StorageFull => {
                 return self.tell(format!("node {id} cannot start on a full disk"));
+            }
+            Err(error) if error.kind() == ErrorKind::Unsupported => {
+                return self.tell(format!("node {id} does not start: {error}"));
             }
             Err(error) => panic!("node {id} cannot open its disk: {error}"),
         };
