@@ -27,7 +27,7 @@ pub struct Formats {
 }
 
 impl Formats {
-    pub const OF_THIS_BUILD: Formats = Formats { oldest: Format(6), newest: Format(6) };
+    pub const OF_THIS_BUILD: Formats = Formats { oldest: Format(6), newest: Format(7) };
 
     pub fn overlap(self, others: Formats) -> bool {
         self.oldest <= others.newest && others.oldest <= self.newest

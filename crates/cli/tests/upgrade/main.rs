@@ -229,6 +229,26 @@ fn found_only_adds_the_id_that_a_released_world_lacks_and_its_clients_go_on() {
 }
 
 #[test]
+fn the_last_releases_world_stays_in_the_older_format_until_the_finish_and_a_power_cut_then_loses_nothing() {
+    let (folder, _) = releases().last().unwrap();
+    let (mut cluster, formats) = (Cluster::start_in(folder, &[]), lanternfall_model::Formats::OF_THIS_BUILD);
+    let formats_after = |cluster: &Cluster, method| {
+        wait_for("every node to answer", || {
+            let (_, upgrade) = cluster.request(1, method, "/v1/cluster/upgrade", &[], "");
+            let formats = Vec::from_iter(upgrade["nodes"].as_array()?.iter().map(|node| node["format"].clone()));
+            (formats == vec![upgrade["format"].clone(); 4]).then(|| upgrade["format"].clone())
+        })
+    };
+    assert_eq!(formats_after(&cluster, "GET"), formats.oldest.0);
+    find_everything(&cluster, "early");
+    assert_eq!(formats_after(&cluster, "POST"), formats.newest.0);
+    cluster.kill_all_and_restart();
+    assert_eq!(formats_after(&cluster, "GET"), formats.newest.0);
+    find_everything(&cluster, "late");
+    assert_eq!((token_status(&cluster, "kept"), token_status(&cluster, "revoked")), (200, 401));
+}
+
+#[test]
 fn every_released_versions_backup_restores_with_everything_in_it() {
     let folders: Vec<_> = releases().filter(|(folder, _)| folder.path().join(BACKUP).exists()).collect();
     assert!(!folders.is_empty());

@@ -1,0 +1,36 @@
+//! An entry's outcomes come in runs, since a client sends its requests in batches. Only the first of a run names its session.
+
+use super::Effect;
+
+/// The session and number of the last outcome in the entry that is being written or read.
+#[derive(Default)]
+pub struct LastOutcome(Option<(u64, u64)>);
+
+impl LastOutcome {
+    /// The effect as it is logged.
+    #[inline]
+    pub fn shorten(&self, effect: Effect) -> Effect {
+        match (effect, self.0) {
+            (Effect::Outcome { session, seq, outcome }, Some((last_session, last_seq)))
+                if session == last_session && seq > last_seq =>
+            {
+                Effect::NextOutcome { ahead: seq - last_seq, outcome }
+            }
+            (effect, _) => effect,
+        }
+    }
+
+    /// The effect as it is applied. Each of the entry's effects passes here, in order.
+    #[inline]
+    pub fn expand(&mut self, effect: Effect) -> Effect {
+        let (session, seq, outcome) = match (effect, self.0) {
+            (Effect::Outcome { session, seq, outcome }, _) => (session, seq, outcome),
+            (Effect::NextOutcome { ahead, outcome }, Some((session, seq))) => {
+                (session, seq.wrapping_add(ahead), outcome)
+            }
+            (effect, _) => return effect,
+        };
+        self.0 = Some((session, seq));
+        Effect::Outcome { session, seq, outcome }
+    }
+}
