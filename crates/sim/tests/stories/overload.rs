@@ -99,6 +99,40 @@ fn overload_by_slow_events_of_several_creators_is_refused() {
     three_times_the_peak(20, 100_000, 40);
 }
 
+/// How many requests are refused if `upset` comes under a steady load of so many percent of the peak. It is told that peak.
+fn refusals_around(percent: u64, upset: impl FnOnce(&mut Plaza, &mut Load, u64)) -> usize {
+    let mut plaza = Plaza::new();
+    let ids = shops(&mut plaza, 1);
+    let mut load = Load::new(&ids, 5_000);
+    let peak = load.peak(&mut plaza, 5_000);
+    load.offer(&mut plaza, peak * percent / 100, 2 * SECOND);
+    upset(&mut plaza, &mut load, peak);
+    load.offer(&mut plaza, peak * percent / 100, 2 * SECOND);
+    load.times(&mut plaza, Some(Code::Overloaded)).len()
+}
+
+#[test]
+fn the_backlog_of_stalls_in_a_row_is_served_whole() {
+    let stalls = |plaza: &mut Plaza, load: &mut Load, peak| {
+        for _ in 0..4 {
+            plaza.cluster.pause(1, 200 * MS);
+            load.offer(plaza, peak * 7 / 10, 400 * MS);
+        }
+    };
+    assert_eq!(refusals_around(70, stalls), 0);
+}
+
+#[test]
+fn a_brief_crowd_is_served_whole() {
+    assert_eq!(refusals_around(70, |plaza, load, peak| load.offer(plaza, peak * 13 / 10, 2 * SECOND)), 0);
+}
+
+#[test]
+fn a_new_owner_that_only_just_keeps_up_serves_its_backlog_whole() {
+    // Its short steps leave it a quarter of the peak for a second.
+    assert_eq!(refusals_around(28, |plaza, _, _| plaza.cluster.crash(1, Crash::Kill)), 0);
+}
+
 /// Pings a door every 100 ms while `flood` goes on.
 fn assert_door_is_prompt(plaza: &mut Plaza, door: &str, mut flood: impl FnMut(&mut Plaza)) {
     for _ in 0..10 {
@@ -116,9 +150,11 @@ fn a_crowd_of_greedy_creators_gets_no_modest_one_refused() {
     let (door, ids) = (plaza.object("alice", "door", json!({})), shops(&mut plaza, 200));
     let mut load = Load::new(&ids, 100_000);
     load.peak(&mut plaza, 200);
-    assert_door_is_prompt(&mut plaza, &door, |plaza| load.offer(plaza, 2_000, 100 * MS));
+    for _second in 0..3 {
+        assert_door_is_prompt(&mut plaza, &door, |plaza| load.offer(plaza, 2_000, 100 * MS));
+    }
     let refused = load.requests.iter().filter(|request| code(plaza.cluster.wait(**request)) == Some(Code::Overloaded));
-    assert!(refused.count() > 500);
+    assert!(refused.count() > 3 * 500);
 }
 
 #[test]

@@ -1,65 +1,82 @@
-//! When a line is too long to join. A length means nothing without a cost, so this goes by how long its oldest has waited.
+//! When a line is too long to join: when a newcomer would wait for longer than the line's *patience*.
+//!
+//! A stall, a failover or a burst leaves a backlog that passes by itself, and its requests would rather wait than fail. So the
+//! patience begins at half of the usual deadline. Lasting overload must not keep everyone waiting that long, so each refusal
+//! wears the patience down, by half of the time that the request would have taken. A backlog that only touches the limit
+//! then loses little, and a flood soon finds a short line. Calm restores the patience.
 
-use lanternfall_model::{MS, Micros, SECOND};
+use lanternfall_model::{MS, Micros, SECOND, limits};
 
-/// A long line is full once its oldest has waited this long, and any line is after a second.
-pub const PATIENCE: Micros = 100 * MS;
-/// From then until it has calmed down, it holds only as much as it has lately served in this time.
-const SHORT_WAIT: Micros = 40 * MS;
-/// But a stall or a failover leaves a backlog that passes by itself. One that is served in this time gets a `GRACE` to do so.
-const PASSING_WAIT: Micros = 500 * MS;
-pub const GRACE: Micros = SECOND;
-/// A line that was full this lately gets none.
-const RELAPSE: Micros = 3 * SECOND;
+const LONGEST_WAIT: Micros = limits::DEFAULT_TIMEOUT_MS as Micros * MS / 2;
+/// What is left of the patience under lasting overload.
+pub const SHORT_WAIT: Micros = 100 * MS;
+/// So long without a refusal ends an overload.
+const CALM: Micros = 3 * SECOND;
+/// The pace is measured this often, so that it is known before a line has waited for `SHORT_WAIT`.
+const SAMPLE: Micros = 80 * MS;
 
 #[derive(Default)]
 pub struct Pressure {
-    /// Served since `counted_from`, and in the spell before.
-    served: usize,
-    served_before: usize,
+    served: u64,
     counted_from: Micros,
-    /// Served in about the last second, which a stall hardly changes.
-    served_per_second: u64,
-    /// When it was last found short of `PATIENCE`, or first judged.
-    punctual_at: Option<Micros>,
-    strained_until: Micros,
-    suspect_until: Micros,
+    /// Served in a second: in the last sample, and over about the last second. Idle time lowers both, so the higher counts.
+    latest_pace: f32,
+    mean_pace: f32,
+    overload: Overload,
+}
+
+#[derive(Default)]
+struct Overload {
+    ends_at: Micros,
+    patience: Micros,
+    /// The shortest wait that a newcomer has faced since it began.
+    shortest: Micros,
 }
 
 impl Pressure {
     #[inline]
     pub fn count_served(&mut self, now: Micros) {
-        if now >= self.counted_from + SHORT_WAIT {
-            let (served, span) = (self.served as u64, now - self.counted_from);
-            self.served_per_second = (self.served_per_second + served) * SECOND / (SECOND + span);
-            (self.served, self.served_before, self.counted_from) = (0, (served * SHORT_WAIT / span) as usize, now);
+        if now >= self.counted_from + SAMPLE {
+            let (served, seconds) = (self.served as f32, (now - self.counted_from) as f32 / SECOND as f32);
+            (self.latest_pace, self.mean_pace) = (served / seconds, (self.mean_pace + served) / (1.0 + seconds));
+            (self.served, self.counted_from) = (0, now);
         }
         self.served += 1;
     }
 
-    #[inline]
-    pub fn has_room(&mut self, oldest: Micros, length: usize, is_long: bool, now: Micros) -> bool {
-        let is_late = now - oldest >= PATIENCE;
-        // Timers join unjudged, so a line may have used up its grace before anyone asks.
-        let first_judged = if now - oldest < GRACE { now } else { oldest };
-        let punctual_at = *self.punctual_at.insert(self.punctual_at.filter(|_| is_late).unwrap_or(first_judged));
-        if !is_long {
-            return now - oldest < SECOND;
-        }
-        let is_full = if now < self.strained_until {
-            is_late || length >= self.served.max(self.served_before)
-        } else {
-            is_late && !((self.suspect_until..punctual_at + GRACE).contains(&now) && self.may_pass(length))
-        };
-        if is_full {
-            (self.strained_until, self.suspect_until) = (now + PATIENCE, now + RELAPSE);
-        }
-        !is_full
+    /// How long a line of this length would take to serve.
+    pub fn time_for(&self, length: usize) -> Micros {
+        (length as f32 * SECOND as f32 / self.latest_pace.max(self.mean_pace)) as Micros
     }
 
-    fn may_pass(&self, length: usize) -> bool {
-        let per_second = self.served_per_second.max(self.served_before as u64 * SECOND / SHORT_WAIT);
-        (length as u64) < per_second * PASSING_WAIT / SECOND
+    /// `oldest` is when the first in line joined it. The pace of a line that is not `is_long` says too little to go by.
+    #[inline]
+    pub fn admits(&mut self, oldest: Micros, length: usize, is_long: bool, now: Micros) -> bool {
+        let (waited, is_calm) = (now - oldest, now >= self.overload.ends_at);
+        if is_calm && (!is_long || waited < SHORT_WAIT) {
+            return waited < LONGEST_WAIT;
+        }
+        if is_calm {
+            self.overload = Overload { ends_at: 0, patience: LONGEST_WAIT, shortest: LONGEST_WAIT };
+        }
+        let (wait, wear) = (self.time_for(length), self.time_for(1) / 2);
+        let Overload { ends_at, patience, shortest } = &mut self.overload;
+        *shortest = wait.clamp(SHORT_WAIT, *shortest);
+        let has_room = waited < LONGEST_WAIT && (!is_long || wait < *patience);
+        if !has_room {
+            (*ends_at, *patience) = (now + CALM, patience.saturating_sub(wear).max(SHORT_WAIT));
+        }
+        has_room
+    }
+
+    /// Whether a full line has gone on growing, which only work that cannot be refused makes it do.
+    pub fn is_overrun(&self, length: usize, now: Micros) -> bool {
+        now >= self.overload.ends_at || self.time_for(length) >= self.overload.shortest + SHORT_WAIT
+    }
+
+    /// Whether overload has lasted for long enough to use up the patience.
+    pub fn is_swamped(&self, now: Micros) -> bool {
+        now < self.overload.ends_at && self.overload.patience == SHORT_WAIT
     }
 }
 
@@ -74,6 +91,7 @@ mod tests {
         pressure: Pressure,
         waiting: VecDeque<Micros>,
         now: Micros,
+        longest_wait: Micros,
     }
 
     impl Line {
@@ -82,11 +100,12 @@ mod tests {
             self.now += span;
             let refused = (0..arrivals).filter(|_| {
                 let (oldest, length) = (self.waiting.front().copied().unwrap_or(self.now), self.waiting.len());
-                let has_room = self.pressure.has_room(oldest, length, length >= 256, self.now);
+                let has_room = self.pressure.admits(oldest, length, length >= 256, self.now);
                 self.waiting.extend(has_room.then_some(self.now));
                 !has_room
             });
             let refused = refused.count() as u64;
+            self.longest_wait = self.longest_wait.max(self.wait());
             self.waiting.drain(..capacity.min(self.waiting.len())).for_each(|_| self.pressure.count_served(self.now));
             refused
         }
@@ -101,11 +120,28 @@ mod tests {
     }
 
     #[test]
-    fn the_backlog_of_a_stall_is_served_whole() {
+    fn the_backlogs_of_stalls_are_served_whole() {
         let mut line = Line::default();
         line.offer(7, 3 * SECOND);
-        let refused = line.step(MS, 7, 0) + line.step(300 * MS, 7 * 300, 10) + line.offer(7, 2 * SECOND);
-        assert_eq!((refused, line.wait()), (0, 0));
+        for stall_ms in [300, 550, 300] {
+            let refused = line.step(MS, 7, 0) + line.step(stall_ms * MS, 7 * stall_ms, 10) + line.offer(7, 2 * SECOND);
+            assert_eq!((refused, line.wait()), (0, 0), "{stall_ms}");
+        }
+    }
+
+    #[test]
+    fn a_few_seconds_of_slight_overload_are_served_whole() {
+        let mut line = Line::default();
+        line.offer(7, 3 * SECOND);
+        assert_eq!((line.offer(12, 4 * SECOND) + line.offer(7, 3 * SECOND), line.wait()), (0, 0));
+    }
+
+    #[test]
+    fn a_backlog_that_outgrows_the_limit_loses_at_most_twice_its_excess() {
+        let mut line = Line::default();
+        line.offer(7, 3 * SECOND);
+        let refused = line.offer(12, 5_500 * MS) + line.offer(7, 4 * SECOND);
+        assert!((900..2_100).contains(&refused), "{refused}");
     }
 
     #[test]
@@ -113,21 +149,22 @@ mod tests {
         for (waited, has_room) in [(400 * MS, true), (1_500 * MS, false)] {
             let mut pressure = Pressure::default();
             (0..30_000).for_each(|tick| pressure.count_served(tick * 100));
-            assert_eq!(pressure.has_room(3 * SECOND, 300, true, 3 * SECOND + waited), has_room);
+            assert_eq!(pressure.admits(3 * SECOND, 300, true, 3 * SECOND + waited), has_room);
         }
     }
 
     #[test]
     fn lasting_overload_is_refused_and_the_line_made_short() {
-        for (per_ms, within) in [(100, 200 * MS), (30, 300 * MS), (11, 2_200 * MS)] {
+        for (per_ms, refused_within, short_within) in [(100, 200, 2_000), (30, 550, 2_000), (11, 10_100, 10_000)] {
             let mut line = Line::default();
             line.offer(7, 3 * SECOND);
-            assert!(line.offer(per_ms, within) > 0, "{per_ms}");
-            line.offer(per_ms, 2 * SECOND);
+            assert!(line.offer(per_ms, refused_within * MS) > 0, "{per_ms}");
+            line.offer(per_ms, short_within * MS);
             for _ in 0..500 {
                 line.offer(per_ms, 10 * MS);
-                assert!(line.wait() <= PATIENCE + 20 * MS, "{per_ms}");
+                assert!(line.wait() <= SHORT_WAIT + 20 * MS && line.pressure.is_swamped(line.now), "{per_ms}");
             }
+            assert!(line.longest_wait <= LONGEST_WAIT + 20 * MS, "{per_ms}: {}", line.longest_wait);
         }
     }
 }

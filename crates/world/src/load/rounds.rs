@@ -12,6 +12,8 @@ use lanternfall_model::Micros;
 use std::collections::VecDeque;
 
 const LONG_ROUND: usize = 64;
+/// A request that joins a listed queue lengthens the round unseen, so each queue counts for this many turns.
+const TURNS_AHEAD: usize = 2;
 
 #[derive(Default)]
 struct Round {
@@ -66,16 +68,16 @@ impl Rounds {
         self.allowance += if self.is_light_now { spent as i64 } else { -(spent as i64) };
     }
 
-    /// Since when the first queue of the light round has waited, if that is long enough to refuse everyone.
-    pub fn oldest_of_all(&self) -> Option<Micros> {
-        let [_, Round { listed, .. }] = &self.rounds;
-        (listed.len() >= LONG_ROUND).then(|| listed[0].0)
+    /// The light round, if it is long enough to refuse everyone: since when its first has waited, its length and its pressure.
+    pub fn line_of_all(&self) -> Option<(Micros, usize, &Pressure)> {
+        let [_, Round { listed, pressure }] = &self.rounds;
+        (listed.len() >= LONG_ROUND).then(|| (listed[0].0, listed.len(), pressure))
     }
 
     #[inline]
     pub fn has_room(&mut self, is_light: bool) -> bool {
         self.rounds[usize::from(is_light)..].iter_mut().all(|Round { listed, pressure }| {
-            listed.len() < LONG_ROUND || pressure.has_room(listed[0].0, listed.len(), true, self.now)
+            listed.len() < LONG_ROUND || pressure.admits(listed[0].0, TURNS_AHEAD * listed.len(), true, self.now)
         })
     }
 }

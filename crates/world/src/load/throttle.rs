@@ -1,6 +1,6 @@
 //! How many new requests a shard takes from clients while everyone's work is held up.
 //!
-//! That is so while the node's `intake` is congested, or while the shard's queues refuse whoever asks. Refusing a request
+//! That is so while the node's `intake` is congested, or while a line that every request must join is swamped. Refusing a request
 //! after it has crossed the grid costs much of what is short, and the refusal is as late as everything else. So the
 //! throttle tells each client a rate, and the client refuses the rest itself. All are told the same, so a light client
 //! loses nothing. What comes beyond the limit all the same, from clients that have not heard, is refused here.
@@ -13,7 +13,6 @@
 
 use crate::ClientId;
 use crate::intake::{Intake, LATE, WINDOW};
-use crate::load::pressure::{GRACE, PATIENCE};
 use lanternfall_model::{Allowance, Code, Error, MS, Map, Micros, Name, SECOND};
 
 /// This much more delay cuts the limit by a factor of e.
@@ -23,7 +22,7 @@ const DRIFT: f64 = 0.25;
 /// The same while there is hardly any delay, and the shard has lately taken more with ease.
 const SLACK_DRIFT: f64 = 5.0;
 const SLACK: Micros = LATE / 3;
-/// Queues protect themselves, so they must refuse for this many windows in a row, which the wake of a stall does not.
+/// A swamped line protects itself, and gets this many windows in which to become short.
 const SWAMPED_WINDOWS: u32 = 4;
 /// Frames may be this much over `LATE` for a second, or half as much for two. At `HARMFUL`, leases and replicas suffer.
 const BORNE_LATENESS: Micros = 100 * MS;
@@ -37,13 +36,15 @@ const LEEWAY: f64 = 1.5;
 const BURST: Micros = 300 * MS;
 /// The limit ends once no client has come near its rate for this long.
 const CALM: Micros = 500 * MS;
+/// An owner counts as new for this long.
+const NEW_OWNER: Micros = SECOND;
 
 /// What holds the shard's work up.
 #[derive(Clone, Copy, Default)]
 pub struct Backlog {
     /// How long the work waits that any request would join, whoever's it is.
     pub wait: Micros,
-    pub is_refusing: bool,
+    pub is_swamped: bool,
 }
 
 impl Backlog {
@@ -76,7 +77,7 @@ pub struct Throttle {
     since: Option<Micros>,
     window_began: Micros,
     last_delay: Micros,
-    refusing_windows: u32,
+    swamped_windows: u32,
     /// The load taken in this window, and in a second while there was lately no delay.
     taken: u64,
     easy_per_second: f64,
@@ -96,7 +97,7 @@ impl Default for Throttle {
             since: None,
             window_began: 0,
             last_delay: 0,
-            refusing_windows: 0,
+            swamped_windows: 0,
             taken: 0,
             easy_per_second: 0.0,
             surplus: 0.0,
@@ -160,7 +161,7 @@ impl Throttle {
         }
     }
 
-    fn needs_limit(&mut self, span: Micros, offered: f64, backlog: Backlog, intake: &mut Intake) -> bool {
+    fn needs_limit(&mut self, span: Micros, offered: f64, intake: &mut Intake) -> bool {
         let lateness = intake.lateness();
         self.borne = (self.borne + (lateness as f64 - LATE as f64) * seconds(span)).max(0.0);
         // The usual load is not measured while frames are late, so alone it would be blamed long after it had gone.
@@ -169,9 +170,7 @@ impl Throttle {
         }
         let has_surged = self.surplus > SURGE * self.easy_per_second;
         let is_unbearable = lateness >= HARMFUL || self.borne > BORNE_LATENESS as f64;
-        self.refusing_windows >= SWAMPED_WINDOWS
-            || (has_surged && backlog.wait >= PATIENCE)
-            || (intake.is_congested() && (has_surged || is_unbearable))
+        self.swamped_windows >= SWAMPED_WINDOWS || (intake.is_congested() && (has_surged || is_unbearable))
     }
 
     /// Ends a window, and has `tell` give each client that was heard in it its rate, if there is a limit.
@@ -180,16 +179,16 @@ impl Throttle {
         let Some(since) = self.since else { return self.since = Some(now) };
         let delay = intake.lateness().max(backlog.as_delay());
         let last_delay = std::mem::replace(&mut self.last_delay, delay);
-        let is_refusing = backlog.is_refusing && backlog.as_delay() > LATE;
-        self.refusing_windows = if is_refusing { self.refusing_windows + 1 } else { 0 };
+        let is_swamped = backlog.is_swamped && backlog.as_delay() > LATE;
+        self.swamped_windows = if is_swamped { self.swamped_windows + 1 } else { 0 };
         let taken = std::mem::take(&mut self.taken) as f64 / seconds(span);
-        self.note_load(taken, span, delay, now < since + GRACE);
+        self.note_load(taken, span, delay, now < since + NEW_OWNER);
         for flow in self.flows.values_mut() {
             let latest = flow.sent as f64 / seconds(span);
             flow.per_second = if flow.per_second == 0.0 { latest } else { (3.0 * flow.per_second + latest) / 4.0 };
         }
         let offered: f64 = self.flows.values().map(|flow| flow.per_second).sum();
-        if self.limit.is_none() && self.needs_limit(span, offered, backlog, intake) && offered > RATE_MIN {
+        if self.limit.is_none() && self.needs_limit(span, offered, intake) && offered > RATE_MIN {
             self.borne = 0.0;
             // A delay grows by the share of the load that is too much.
             let level = offered * (1.0 - delay.saturating_sub(last_delay) as f64 / span as f64).max(0.5);
@@ -197,7 +196,7 @@ impl Throttle {
             let level = level.max(self.easy_per_second);
             let allowance = Allowance::new(level, BURST, now);
             // A new owner has had no calm in which to learn its usual load, so it takes what is offered for that.
-            let usual = if now < since + GRACE { offered.max(self.easy_per_second) } else { self.easy_per_second };
+            let usual = if now < since + NEW_OWNER { offered.max(self.easy_per_second) } else { self.easy_per_second };
             self.limit =
                 Some(Limit { level, usual, per_client: f64::INFINITY, allowance, crossed_at: now, needed_at: now });
         }
@@ -208,7 +207,7 @@ impl Throttle {
             limit.crossed_at = now;
         }
         let sent = self.flows.values().map(|flow| flow.sent).sum::<u64>() as f64 / seconds(span);
-        if is_refusing && taken < 0.95 * sent {
+        if is_swamped && taken < 0.95 * sent {
             // Refusals keep the delay from showing how far the level is above capacity.
             limit.level = taken.clamp(0.85 * limit.level, limit.level);
         }
@@ -310,7 +309,7 @@ mod tests {
                     let due = |at: Micros| (rate.map_or(*demand, |(rate, _)| rate.min(*demand)) * seconds(at)) as u64;
                     self.throttle.note_batch(client, || due(now) - due(now - STEP));
                     for request in due(now - STEP)..due(now) {
-                        if self.throttle.is_full(now) || (self.backlog.is_refusing && request % 4 > 0) {
+                        if self.throttle.is_full(now) || (self.backlog.is_swamped && request % 4 > 0) {
                             seen.refused_here += 1;
                             continue;
                         }
@@ -386,7 +385,7 @@ mod tests {
     #[test]
     fn a_limit_lets_go_soon_after_a_new_owners_backlog_has_gone() {
         let (bench, demand) = (&mut Bench::default(), 0.3 * CAPACITY);
-        bench.backlog = Backlog { wait: 400 * MS, is_refusing: true };
+        bench.backlog = Backlog { wait: 400 * MS, is_swamped: true };
         bench.offer(700 * MS, &[demand]);
         assert!(bench.throttle.is_limiting());
         bench.backlog = Backlog::default();

@@ -2,7 +2,7 @@
 //!
 //! On a busy machine they get what the beat leaves, which `cadence` says.
 //!
-//! A commit takes about six steps, on three nodes. So when one shard's backlog makes a node's steps long, every shard
+//! With no beat, a commit takes about six steps, on three nodes. So when one shard's backlog makes a node's steps long, every shard
 //! that the node owns or backs waits that much longer six times over. A takeover brings such a backlog to a node
 //! with time to spare, so for a second after one, steps are short unless those would not keep up. At other times a
 //! backlog means that the node is near saturation, and cannot spare the fixed cost of more steps.
@@ -47,8 +47,8 @@ impl TimeShares {
     pub fn for_scripts(&mut self, real_time: Micros, left_by_beat: Option<Micros>) -> Allowance {
         let input_time = real_time - self.step_began;
         let flood_time = std::mem::replace(&mut self.last_input_time, input_time).min(input_time);
-        let usual = left_by_beat.map_or(SCRIPT_TIME_MAX, |left| left.saturating_sub(input_time));
-        let least = if self.is_in_wake { usual.min(SCRIPT_TIME_MIN) } else { usual };
+        let without_beat = if self.is_in_wake { SCRIPT_TIME_MIN } else { SCRIPT_TIME_MAX };
+        let least = left_by_beat.map_or(without_beat, |left| left.saturating_sub(input_time));
         Allowance::of(flood_time.min(SCRIPT_TIME_MAX).max(least))
     }
 }
@@ -93,6 +93,7 @@ mod tests {
     #[test]
     fn scripts_get_what_the_beat_leaves_unless_input_floods_the_node() {
         let mut shares = TimeShares::default();
+        shares.note_takeover(SECOND);
         let times = [400, 3 * MS, 3 * MS].map(|input_time| {
             shares.begin_step(SECOND, 0);
             shares.for_scripts(input_time, Some(1_500)).time

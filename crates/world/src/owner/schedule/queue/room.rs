@@ -9,7 +9,7 @@
 //! | One creator's large requests | They hold their share of memory |
 
 use super::{LONG_QUEUE, Queue, Queues};
-use crate::load::pressure::PATIENCE;
+use crate::load::pressure::SHORT_WAIT;
 use crate::load::throttle::Backlog;
 use crate::owner::Owner;
 use crate::sessions::deferred::Lack;
@@ -36,7 +36,12 @@ impl Queue {
         let Some((oldest, _)) = self.works.front() else { return true };
         let length = self.works.len();
         let is_long = length >= LONG_QUEUE || self.account.would_take_long(length * rivals);
-        length < most && self.pressure.has_room(*oldest, length, is_long, now)
+        length < most && self.pressure.admits(*oldest, length, is_long, now)
+    }
+
+    fn is_overrun(&self, now: Micros) -> bool {
+        self.oldest().is_some_and(|oldest| now - oldest >= 2 * SHORT_WAIT)
+            && self.pressure.is_overrun(self.works.len(), now)
     }
 }
 
@@ -75,7 +80,7 @@ impl Queues {
 
     #[inline]
     fn refuse(&mut self, why: Name, now: Micros) -> Result<(), Error> {
-        self.refusing_until = now + PATIENCE;
+        self.refusing_until = now + SHORT_WAIT;
         Err(Code::Overloaded.because(why))
     }
 
@@ -86,8 +91,14 @@ impl Queues {
 
     /// One creator's long queue counts only if there is no other creator whom it could wrong.
     pub fn backlog(&self) -> Backlog {
-        let oldest = if let [only] = &self.all[..] { only.oldest() } else { self.rounds.oldest_of_all() };
-        Backlog { wait: oldest.map_or(0, |oldest| self.rounds.now - oldest), is_refusing: self.is_refusing() }
+        let line = match &self.all[..] {
+            [only] => only.oldest().map(|oldest| (oldest, only.works.len(), &only.pressure)),
+            _ => self.rounds.line_of_all(),
+        };
+        let (Some((oldest, length, pressure)), now) = (line, self.rounds.now) else { return Backlog::default() };
+        // The first in a line that has since been cut short has waited for longer than a newcomer will.
+        let wait = pressure.time_for(length).min(now - oldest);
+        Backlog { wait, is_swamped: self.is_refusing() && pressure.is_swamped(now) }
     }
 }
 
@@ -105,7 +116,7 @@ impl Owner {
         }
         let Some(position) = position else { return Ok(()) };
         let queue = &self.schedule.queues.all[position];
-        if self.books.is_catching_up(now)
+        if !self.books.knows_its_pace(now)
             && queue.guest(asker).is_none()
             && queue.works.len() < self.books.capacities.backlog_length
         {
@@ -134,8 +145,7 @@ impl Owner {
             Some(guest) if queue.guests.has_room(guest, most.guest_line) => Room::Free,
             Some(_) => full,
             None if queue.works.len() >= most.queue_length => full,
-            // Clients alone keep a long queue near `PATIENCE`, so a wait of twice that is the letters' doing.
-            None if queue.oldest().is_some_and(|oldest| now - oldest >= 2 * PATIENCE) => Room::Crowded,
+            None if queue.is_overrun(now) => Room::Crowded,
             None => Room::Free,
         }
     }
@@ -149,7 +159,7 @@ impl Owner {
         now: Micros,
     ) -> Result<(), Error> {
         // Among thousands of creators, finding the queue is most of what a refusal would cost.
-        if !self.books.is_catching_up(now) {
+        if self.books.knows_its_pace(now) {
             self.schedule.queues.check_round(true, now)?;
         }
         self.check_room(self.queue_of(id), asker, now)
