@@ -5,6 +5,9 @@
 //! second, and the slow machine stays a follower, which no commit waits for. Its three partners would each have a third more
 //! to do, so they pass some of their own shards on to theirs.
 //!
+//! A loan must not swamp its borrower. A machine that waits because it does more than others shows what is too much for them
+//! too, so it lends only what leaves the borrower with less than it had. One that is slow in itself may load a borrower further.
+//!
 //! A machine that has lent its shards is calm whether or not it is still slow, and only its work can tell. So it gets them
 //! back a few at a time, and waits twice as long after each relapse.
 
@@ -33,6 +36,10 @@ const HOLD_MAX: Micros = 32 * FIRST_HOLD;
 const PART: usize = 8;
 /// With fewer requests a second than this, moving a machine's shards would help no one.
 const LOAD_MIN: u64 = 100;
+/// A machine that does this much of the usual work, in percent, is busy and not slow.
+const BUSY_PERCENT: u64 = 115;
+/// No loan takes a borrower past this much of the usual load.
+const BORROWER_PERCENT: u64 = 150;
 
 #[derive(Default)]
 pub struct Reliefs {
@@ -69,6 +76,8 @@ struct Machine {
     is_pressed: bool,
     /// Requests a second, to the shards that it owns or is home to.
     load: u64,
+    /// Those that it serves or is about to, with the shards of a partner that is away.
+    carried: u64,
     /// Positions in the map of the shards that it should own now, and of those that it is home to.
     owned: Vec<usize>,
     homed: Vec<usize>,
@@ -90,6 +99,8 @@ struct Survey<'a> {
     map: &'a ShardMap,
     machines: BTreeMap<&'a str, Machine>,
     usual: Strain,
+    /// The mean of what they carry.
+    usual_load: u64,
 }
 
 impl Survey<'_> {
@@ -105,6 +116,13 @@ impl Survey<'_> {
     fn is_slow(&self, machine: &Machine) -> bool {
         let limit = if machine.is_short() || machine.is_pressed { self.calm_delay() } else { self.slow_delay() };
         machine.strain.delay > limit && machine.load >= LOAD_MIN
+    }
+
+    /// The most that one who borrows from `lender` may then carry.
+    fn most_for_borrower(&self, lender: &Machine) -> u64 {
+        let most = self.usual_load * BORROWER_PERCENT / 100 + LOAD_MIN;
+        let is_busy = 100 * lender.strain.work_per_s > BUSY_PERCENT * self.usual.work_per_s;
+        if is_busy { most.min(lender.carried - lender.carried / 32) } else { most }
     }
 
     /// How many shards a slow machine should lend.
@@ -201,6 +219,7 @@ impl Director {
             strain: middle(strains),
             is_pressed: 4 * strains.iter().filter(|strain| strain.is_full).count() >= strains.len(),
             load: 0,
+            carried: 0,
             owned: Vec::new(),
             homed: Vec::new(),
         };
@@ -210,6 +229,10 @@ impl Director {
             let owner = if self.reliefs.lent.contains_key(&shard.id) { shard.members[0] } else { home };
             machines.get_mut(machine_of(map, owner)).into_iter().for_each(|it| it.owned.push(at));
             machines.get_mut(machine_of(map, home)).into_iter().for_each(|it| it.homed.push(at));
+            let observed = self.shards.get(&shard.id).filter(|_| owner == home);
+            if let Some(carrier) = machines.get_mut(machine_of(map, observed.map_or(owner, |it| it.by))) {
+                carrier.carried += self.load_of(shard.id);
+            }
         }
         for Machine { load, owned, homed, .. } in machines.values_mut() {
             let observed = |at: &usize| self.shards.get(&map.shards[*at].id);
@@ -219,7 +242,13 @@ impl Director {
             *load = u64::max(of(owned), of(homed));
         }
         let strains = Vec::from_iter(machines.values().map(|machine| machine.strain));
-        (machines.len() >= MACHINES_MIN).then(|| Survey { map, machines, usual: middle(&strains) })
+        let usual_load = machines.values().map(|machine| machine.carried).sum::<u64>() / machines.len().max(1) as u64;
+        (machines.len() >= MACHINES_MIN).then(|| Survey { map, machines, usual: middle(&strains), usual_load })
+    }
+
+    /// Requests a second. A new owner's first report has none, so the smoothed figure stands in.
+    fn load_of(&self, shard: ShardId) -> u64 {
+        self.shards.get(&shard).map_or(0, |it| u64::from(it.report.requests_per_s).max(it.load as u64))
     }
 
     /// Says how many of `count` shards found a borrower.
@@ -235,8 +264,12 @@ impl Director {
             } else {
                 self.reliefs.lent.insert(shard.id, home)
             };
-            survey.machines.get_mut(name).expect("it lends").owned.retain(|owned| *owned != at);
-            survey.machines.get_mut(machine_of(survey.map, heir)).expect("it has room").owned.push(at);
+            let (lender, load) = (survey.machines.get_mut(name).expect("it lends"), self.load_of(shard.id));
+            lender.owned.retain(|owned| *owned != at);
+            lender.carried = lender.carried.saturating_sub(load);
+            let borrower = survey.machines.get_mut(machine_of(survey.map, heir)).expect("it has room");
+            borrower.owned.push(at);
+            borrower.carried += load;
         }
         count
     }
@@ -259,7 +292,8 @@ impl Director {
         let movable = lender.owned.iter().filter(is_movable);
         let loans = movable.flat_map(|at| old.shards[*at].members[1..].iter().map(move |heir| (*at, *heir)));
         let ranked = loans.filter_map(|(at, heir)| {
-            let borrower = with_room(heir)?;
+            let load = self.load_of(old.shards[at].id);
+            let borrower = with_room(heir).filter(|it| it.carried + load <= survey.most_for_borrower(lender))?;
             let burden = borrower.share(1) * (borrower.strain.delay + survey.calm_delay());
             let kept = owned_by(old.shards[at].members[0], lender);
             Some(((burden, std::cmp::Reverse(kept), owned_by(heir, borrower)), at, heir))

@@ -153,6 +153,8 @@ struct Fleet {
     /// By machine, in shards. Each is home to 16.
     capacities: [f64; 16],
     requests_per_s: u32,
+    /// Shard 5 has the load of this many.
+    heat: usize,
     moves: usize,
     random: fastrand::Rng,
 }
@@ -162,11 +164,16 @@ impl Fleet {
         let map =
             ShardMap::founding((0..64).map(|at| NodeInfo { id: at + 1, ..sibling(at % 16, at / 16) }).collect(), 4);
         let (director, random) = (Director::default(), fastrand::Rng::with_seed(1));
-        Fleet { map, director, now: 0, capacities: [capacity; 16], requests_per_s: 2_000, moves: 0, random }
+        Fleet { map, director, now: 0, capacities: [capacity; 16], requests_per_s: 2_000, heat: 1, moves: 0, random }
+    }
+
+    fn weight(&self, shard: ShardId) -> usize {
+        if shard == 5 { self.heat } else { 1 }
     }
 
     fn owned(&self, machine: usize) -> usize {
-        self.map.shards.iter().filter(|shard| (shard.members[0] as usize - 1) % 16 == machine).count()
+        let own = self.map.shards.iter().filter(|shard| (shard.members[0] as usize - 1) % 16 == machine);
+        own.map(|shard| self.weight(shard.id)).sum()
     }
 
     fn busiest(&self) -> f64 {
@@ -187,7 +194,9 @@ impl Fleet {
             let work_per_s = (1e6 * owned.min(capacity)) as u64;
             let strain = Strain { delay: delay as Micros, work_per_s, is_full: owned > capacity };
             let own = self.map.shards.iter().filter(|shard| shard.members[0] == node);
-            let shards = own.map(|shard| settled(&self.map, shard, self.requests_per_s)).collect();
+            let shards = own
+                .map(|shard| settled(&self.map, shard, self.requests_per_s * self.weight(shard.id) as u32))
+                .collect();
             self.director.handle_report(node, Report { shards, strain, ..Report::default() }, self.now);
         }
         if let Some(new) = self.director.plan(&self.map, self.now, &mut Default::default()) {
@@ -236,6 +245,19 @@ fn a_slow_machine_lends_shards_at_once_seldom_tries_for_more_and_gets_them_back_
     fleet.capacities[5] = 24.0;
     fleet.run(2_100);
     assert_eq!(owned(&fleet.map, |_| 1), [4; 64]);
+}
+
+#[test]
+fn a_hot_shard_swamps_no_borrower() {
+    for heat in [8, 12, 30] {
+        let mut fleet = Fleet { heat, ..Fleet::of(22.0) };
+        let home = (0..16).max_by_key(|machine| fleet.owned(*machine)).unwrap();
+        for second in 0..50 {
+            fleet.run(1);
+            assert!((0..16).all(|machine| machine == home || fleet.owned(machine) < 22), "{heat}, after {second} s");
+        }
+        assert!(heat > 22 || fleet.busiest() < 1.0, "its neighbours were not lent");
+    }
 }
 
 #[test]
