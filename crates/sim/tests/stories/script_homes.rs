@@ -2,7 +2,6 @@
 
 use crate::world::{World, world, world_of};
 use lanternfall_client::Call;
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{
@@ -191,15 +190,38 @@ fn followers_get_their_copies_again_after_a_restart_or_a_failover() {
 }
 
 #[test]
-fn followers_keep_no_more_code_than_their_share_and_none_that_is_old() {
+fn followers_keep_all_code_that_is_deployed_and_none_that_is_old() {
     let capacities = Capacities { shard_bytes: 480_000, ..Capacities::default() };
     let mut cluster = world_of(Setup { capacities, ..Setup::new(5, 1) });
     let name = kept_on(&cluster, 3, OPERATOR, 1).remove(0);
     cluster.deploy(&name, &edition(1)).unwrap();
     cluster.deploy(&name, &format!("--{}\n{}", "x".repeat(50_000), edition(2))).unwrap();
-    let (got, is_prompt) = first_use(&mut cluster, 3, &name);
-    assert_eq!(got, Ok(json!(2)));
-    known_bug(92, "it waited for the script's home", || assert!(is_prompt, "it waited for the script's home"));
+    assert_eq!(first_use(&mut cluster, 3, &name), (Ok(json!(2)), true));
+}
+
+#[test]
+fn a_creator_gets_only_its_share_of_the_followers_room_for_code() {
+    let capacities = Capacities { shard_bytes: 2_000_000, ..Capacities::default() };
+    let mut cluster = world_of(Setup { capacities, ..Setup::new(5, 1) });
+    let deploy = |cluster: &mut Cluster, creator: &str, number: usize, padding: usize| {
+        let is_in_shard = |name: &String| cluster.map().shard_of(&script_object_id(creator, name)).id == 2;
+        let name = (0..).map(|n| format!("flower{n}")).filter(is_in_shard).nth(number).unwrap();
+        let source = format!("--{}\n{}", "x".repeat(padding), edition(1));
+        let client = cluster.add_client(Principal::new(Role::Creator, creator.into()), false);
+        let request = cluster.submit(
+            client,
+            Call::new(&*script_object_id(creator, &name), Op::Deploy { source: source.as_str().into() }),
+        );
+        cluster.wait(request).map(drop).map_err(|error| error.code)
+    };
+    (0..7).for_each(|number| deploy(&mut cluster, "mara", number, 50_000).unwrap());
+    assert_eq!(deploy(&mut cluster, "mara", 7, 50_000), Err(Code::Limit));
+    cluster.crash(cluster.map().shards.iter().find(|shard| shard.id == 2).unwrap().members[0], Crash::Kill);
+    cluster.run_for(2 * SECOND);
+    // The large version is kept for a rollback, so this makes no room.
+    assert_eq!(deploy(&mut cluster, "mara", 0, 10), Ok(()));
+    assert_eq!(deploy(&mut cluster, "mara", 7, 50_000), Err(Code::Limit));
+    assert_eq!(deploy(&mut cluster, "ann", 0, 50_000), Ok(()));
 }
 
 #[test]
