@@ -1,6 +1,6 @@
 //! Reads through a node's replica. Any node can serve them, and they change nothing, so one that meets silence
-//! or a reset is asked again elsewhere. The first time, that is after a few of its usual round trips, so that a paused home
-//! holds no one up. The first node to answer becomes the home.
+//! or a reset is asked again elsewhere. The first time, that is as soon as it is later than a healthy home's answers
+//! have been, so that a paused home holds no one up. The first node to answer becomes the home.
 
 use super::outbox::Outbox;
 use crate::Peek;
@@ -9,8 +9,9 @@ use lanternfall_model::{MS, Micros, NodeId, ShardId, ShardMap};
 use std::collections::BTreeMap;
 
 const SILENCE: Micros = 300 * MS;
-const LATE_MIN: Micros = 20 * MS;
-const LATE_ROUND_TRIPS: u64 = 2;
+/// The bounds on how much later than the mean an answer may be.
+const SLACK_MIN: Micros = 2 * MS;
+const SLACK_MAX: Micros = 20 * MS;
 const SWEEP_INTERVAL: Micros = 5 * MS;
 
 pub struct Asked {
@@ -18,15 +19,15 @@ pub struct Asked {
     pub peek: Peek,
     shard: ShardId,
     deadline: Micros,
-    /// The node that was asked first, and when.
-    first: (NodeId, Micros),
+    /// When it was first asked.
+    since: Micros,
     node: NodeId,
     resend_at: Micros,
 }
 
 impl Asked {
     pub fn since(&self) -> Micros {
-        self.first.1
+        self.since
     }
 
     pub fn left_ms(&self, now: Micros) -> u32 {
@@ -50,11 +51,28 @@ pub fn next_elsewhere(map: &ShardMap, node: NodeId) -> NodeId {
     elsewhere.or(others.next()).expect("a cluster has nodes").id
 }
 
+/// How long the home takes to answer: a running mean and deviation, as TCP keeps them.
+#[derive(Default)]
+struct RoundTrips {
+    mean: Option<Micros>,
+    deviation: Micros,
+}
+
+impl RoundTrips {
+    fn note(&mut self, took: Micros) {
+        let mean = self.mean.unwrap_or(took);
+        (self.mean, self.deviation) = (Some((7 * mean + took) / 8), (7 * self.deviation + mean.abs_diff(took)) / 8);
+    }
+
+    fn late_after(&self) -> Micros {
+        self.mean.map_or(SLACK_MAX, |mean| mean + (4 * self.deviation).clamp(SLACK_MIN, SLACK_MAX.max(mean)))
+    }
+}
+
 pub struct Peeks {
     home: NodeId,
     is_pinned: bool,
-    /// A running mean.
-    round_trip: Micros,
+    round_trips: RoundTrips,
     last_number: u64,
     asked: BTreeMap<u64, Asked>,
     counts: BTreeMap<ShardId, usize>,
@@ -63,8 +81,8 @@ pub struct Peeks {
 
 impl Peeks {
     pub fn new(home: NodeId, is_pinned: bool) -> Peeks {
-        let (asked, counts) = Default::default();
-        Peeks { home, is_pinned, round_trip: LATE_MIN, last_number: 0, asked, counts, next_sweep: Micros::MAX }
+        let (round_trips, asked, counts) = Default::default();
+        Peeks { home, is_pinned, round_trips, last_number: 0, asked, counts, next_sweep: Micros::MAX }
     }
 
     /// How many are for objects of the shard.
@@ -85,8 +103,8 @@ impl Peeks {
         self.last_number += 1;
         *self.counts.entry(shard).or_default() += 1;
         let deadline = now + u64::from(peek.timeout_ms) * MS;
-        let resend_at = self.resend_at(now, (LATE_ROUND_TRIPS * self.round_trip).clamp(LATE_MIN, SILENCE));
-        let asked = Asked { tag, peek, shard, deadline, first: (self.home, now), node: self.home, resend_at };
+        let resend_at = self.resend_at(now, self.round_trips.late_after().min(SILENCE));
+        let asked = Asked { tag, peek, shard, deadline, since: now, node: self.home, resend_at };
         asked.send(self.last_number, now, !self.is_pinned, outbox);
         self.next_sweep = self.deadline().min(deadline).min(asked.resend_at);
         self.asked.insert(self.last_number, asked);
@@ -97,9 +115,8 @@ impl Peeks {
         let asked = self.asked.remove(&number)?;
         self.uncount(&asked);
         if is_ok {
-            if asked.first.0 == from {
-                self.round_trip = (7 * self.round_trip + (now - asked.first.1).min(SILENCE)) / 8;
-            }
+            // If another node has answered, the home would have taken at least this long.
+            self.round_trips.note((now - asked.since).min(SILENCE));
             self.prefer(from);
         }
         Some(asked)

@@ -3,7 +3,6 @@
 use crate::world::{World, buy, world, world_of};
 use lanternfall_client::session::Options;
 use lanternfall_client::{Call, Peek};
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::protocol::{Key, ObjectView, Op, Reply, Write};
 use lanternfall_model::{Code, MS, Name, Packed, Principal, Role, SECOND};
 use lanternfall_sim::Setup;
@@ -67,7 +66,7 @@ fn the_first_peek_after_its_home_has_paused_does_not_wait_for_it() {
         cluster.now() - began
     };
     let longest = world().nodes().into_iter().map(wait_with).max();
-    known_bug(89, "it waited", || assert!(longest < Some(10 * MS), "it waited"));
+    assert!(longest < Some(10 * MS), "{longest:?}");
 }
 
 /// If it `is_doomed`, its ways into the grid are machines 7 and 8. Otherwise one at least is another.
