@@ -5,8 +5,8 @@
 //! throttle tells each client a rate, and the client refuses the rest itself. All are told the same, so a light client
 //! loses nothing. What comes beyond the limit all the same, from clients that have not heard, is refused here.
 //!
-//! A limit begins only when waiting would not do. Under its usual load a shard's delays are the wake of some stall or
-//! failure, or those of a slow machine, which the director relieves. They get time to pass, the more the milder they are.
+//! A limit begins only when waiting would not do. Most delays are the wake of some stall, failure or
+//! cold start, or those of a slow machine, which the director relieves. They get time to pass, the more the milder they are.
 //!
 //! The limit follows the *delay*, which it keeps near `LATE`: it falls at once as the delay rises, and its level drifts
 //! for as long as the delay is too high or too low.
@@ -27,8 +27,6 @@ const SWAMPED_WINDOWS: u32 = 4;
 /// Frames may be this much over `LATE` for a second, or half as much for two. At `HARMFUL`, leases and replicas suffer.
 const BORNE_LATENESS: Micros = 100 * MS;
 const HARMFUL: Micros = 4 * LATE;
-/// The load has surged once the shard has lately taken this much more than usual, in seconds of the usual.
-const SURGE: f64 = 0.3;
 /// Requests a second. So few cannot be the cause.
 const RATE_MIN: f64 = 100.0;
 /// Clients hear of a cut late, so the shard itself takes this much more.
@@ -81,8 +79,6 @@ pub struct Throttle {
     /// The load taken in this window, and in a second while there was lately no delay.
     taken: u64,
     easy_per_second: f64,
-    /// What it has taken beyond that in about the last second. A stall takes as much away as its wake adds.
-    surplus: f64,
     /// How much of `BORNE_LATENESS` is used up. Calm gives it back.
     borne: f64,
     /// Kept only while there is a limit, or soon may be.
@@ -100,7 +96,6 @@ impl Default for Throttle {
             swamped_windows: 0,
             taken: 0,
             easy_per_second: 0.0,
-            surplus: 0.0,
             borne: 0.0,
             flows: Map::default(),
             limit: None,
@@ -153,9 +148,7 @@ impl Throttle {
     }
 
     /// A new owner does not yet know its usual load, and begins with a backlog.
-    fn note_load(&mut self, per_second: f64, span: Micros, delay: Micros, is_new_owner: bool) {
-        let surplus = self.surplus + (per_second - self.easy_per_second) * seconds(span);
-        self.surplus = if is_new_owner { 0.0 } else { surplus / (1.0 + seconds(span)) };
+    fn note_load(&mut self, per_second: f64, delay: Micros, is_new_owner: bool) {
         if delay <= if self.is_limiting() { SLACK } else { LATE } {
             self.easy_per_second += (per_second - self.easy_per_second) / if is_new_owner { 4.0 } else { 16.0 };
         }
@@ -168,9 +161,8 @@ impl Throttle {
         if lateness > LATE && self.easy_per_second.min(offered) > RATE_MIN {
             intake.blame_load();
         }
-        let has_surged = self.surplus > SURGE * self.easy_per_second;
         let is_unbearable = lateness >= HARMFUL || self.borne > BORNE_LATENESS as f64;
-        self.swamped_windows >= SWAMPED_WINDOWS || (intake.is_congested() && (has_surged || is_unbearable))
+        self.swamped_windows >= SWAMPED_WINDOWS || (intake.is_congested() && is_unbearable)
     }
 
     /// Ends a window, and has `tell` give each client that was heard in it its rate, if there is a limit.
@@ -182,7 +174,7 @@ impl Throttle {
         let is_swamped = backlog.is_swamped && backlog.as_delay() > LATE;
         self.swamped_windows = if is_swamped { self.swamped_windows + 1 } else { 0 };
         let taken = std::mem::take(&mut self.taken) as f64 / seconds(span);
-        self.note_load(taken, span, delay, now < since + NEW_OWNER);
+        self.note_load(taken, delay, now < since + NEW_OWNER);
         for flow in self.flows.values_mut() {
             let latest = flow.sent as f64 / seconds(span);
             flow.per_second = if flow.per_second == 0.0 { latest } else { (3.0 * flow.per_second + latest) / 4.0 };
