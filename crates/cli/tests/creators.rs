@@ -161,6 +161,24 @@ fn notes_fail_neither_check_nor_deploy() {
 }
 
 #[test]
+fn check_reads_a_folders_lua_files_too() {
+    let folder = tempfile::tempdir().unwrap();
+    save(folder.path(), &[("good", "return {}")]);
+    std::fs::write(folder.path().join("bad.lua"), "return +").unwrap();
+    let (lines, is_clean) = run(folder.path(), "check .");
+    assert!(!is_clean && lines[0]["problems"][0]["file"] == "./bad.lua", "{lines:?}");
+}
+
+#[test]
+fn a_circle_among_a_tests_modules_is_named() {
+    let folder = tempfile::tempdir().unwrap();
+    let test = "test('t', function() require('./a') end)";
+    save(folder.path(), &[("a", "return require('./b')"), ("b", "return require('./a')"), ("s.test", test)]);
+    let (lines, succeeded) = run(folder.path(), "test s.test.luau");
+    assert!(!succeeded && lines[0].to_string().contains("require each other in a circle"), "{lines:?}");
+}
+
+#[test]
 fn deploy_and_test_refuse_what_check_refuses() {
     let cluster = Cluster::start(4);
     for (mistake, named) in [

@@ -34,7 +34,7 @@ pub fn files_in(paths: &[PathBuf], wanted: impl Fn(&Path) -> bool) -> anyhow::Re
             continue;
         }
         let mut found = path.read_dir()?.map(|entry| Ok(entry?.path())).collect::<std::io::Result<Vec<_>>>()?;
-        found.retain(|file| file.extension().is_some_and(|ending| ending == "luau") && wanted(file));
+        found.retain(|file| file.extension().is_some_and(|ending| ending == "luau" || ending == "lua") && wanted(file));
         found.sort();
         files.extend(found);
     }

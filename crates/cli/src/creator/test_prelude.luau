@@ -95,11 +95,17 @@ function _G.print(...: any)
 end
 
 local modules: { [string]: any } = {}
+local loading: { [string]: boolean } = {}
 local function require_in(asker: string?): (path: string) -> any
     return function(path: string): any
         local name = assert(resolve(asker, path), 'write require("./name")') :: string
         if modules[name] == nil then
-            modules[name] = load_module(name, setmetatable({ require = require_in(name) }, { __index = _G, __newindex = _G }))()
+            assert(not loading[name], `cannot require {path}: modules may not require each other in a circle`)
+            local module = load_module(name, setmetatable({ require = require_in(name) }, { __index = _G, __newindex = _G }))
+            loading[name] = true
+            local ok, value = pcall(module)
+            loading[name] = false
+            modules[name] = if ok then value else error(value, 0)
         end
         return modules[name]
     end

@@ -38,6 +38,10 @@ pub fn check_module_name(module: &str) -> Result<(), Error> {
     if module.len() > PATH_BYTES {
         return Err(Code::Limit.because(format!("a module's path is longer than {PATH_BYTES} bytes")));
     }
+    // Under a second name it would load twice, and its own paths would start from the wrong folder.
+    if module.ends_with("/init") {
+        return Err(Code::Invalid.because("an init file is its folder's module, so require the folder"));
+    }
     module.split('/').try_for_each(|part| check_name("module", part))
 }
 

@@ -90,6 +90,7 @@ fn a_fault_in_a_module_is_refused_with_its_place() {
         ("return require('./m')", "m:1: cannot require ./m: modules may not require each other in a circle"),
         ("return require('./a b')", "m:1: module name"),
         ("return require('.//etc/up')", "m:1: module name"),
+        ("return require('./lib/init')", "m:1: an init file is its folder's module"),
         ("return require('./lib/../m')", "in a circle"),
         ("return 0x0110_0001_0000_0001", "m:1: 0x0110_0001_0000_0001 is beyond 2^53"),
         ("\nreturn 76561198000000001", "m:2: 76561198000000001 is beyond 2^53"),
