@@ -22,6 +22,10 @@ pub const BOOTH: &str = "booth";
 pub const REGULAR: &str = "regular";
 /// Swaps a few scarce items with its like, in both directions at once.
 pub const BARTERER: &str = "barterer";
+/// Mints a unique sword for each sale to its knight, and pays its affiliate a share. It burns those that come back.
+pub const SMITH: &str = "smith";
+pub const KNIGHT: &str = "knight";
+pub const AFFILIATE: &str = "affiliate";
 /// Spawns objects that soon destroy themselves.
 pub const NURSERY: &str = "nursery";
 /// A shop with generated handlers, or its book or buyer. `serial` judges their items and errors.
@@ -34,7 +38,7 @@ pub const ATTIC: &str = "attic";
 pub const SEEDLING: &str = "seedling";
 pub const PLOT: &str = "plot";
 
-/// The one item that is minted and burnt during a run.
+/// The one item that the operator mints and burns during a run.
 pub const SUPPLIED: &str = "gold";
 pub const PRICE: u64 = 3;
 /// More of an item than any run uses.
@@ -51,6 +55,11 @@ pub fn kind_of(id: &str) -> &str {
 /// Registers are deleted, and shops destroy themselves.
 pub fn may_vanish(id: &str) -> bool {
     matches!(kind_of(id), REGISTER | MARKET)
+}
+
+/// `goods` judges the items of these.
+pub fn deals_in_swords(id: &str) -> bool {
+    matches!(kind_of(id), SMITH | KNIGHT | AFFILIATE)
 }
 
 /// The object of another kind with the same number.

@@ -45,6 +45,7 @@ impl Http {
         let (method, path, mut body) = match op {
             Op::Get { .. } => return self.to(node, Method::GET, &object).query(&bound),
             Op::Delete => return self.to(node, Method::DELETE, &object),
+            Op::Withdraw { avatar } => return self.to(node, Method::DELETE, &format!("{object}/offers/{avatar}")),
             Op::Create(create) => (Method::PUT, object, json!(create)),
             Op::SetScript { script, init } => {
                 (Method::PUT, format!("{object}/script"), json!({"script": script, "init": init}))
@@ -138,6 +139,7 @@ fn parse(op: &Op, succeeded: bool, body: Json) -> Option<Outcome> {
     Some(Ok(match op {
         Op::Get { .. } => Reply::Object(serde_json::from_value(body).ok()?),
         Op::Delete => Reply::Version(0),
+        Op::Withdraw { .. } => Reply::Count(body["withdrawn"].as_bool()?.into()),
         Op::Event { .. } => Reply::Result { result: Packed::from_json(&body["result"]), version: number("version")? },
         Op::Transfer(_) => {
             Reply::Transferred { from_version: number("from_version")?, to_version: number("to_version")? }

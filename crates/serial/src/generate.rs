@@ -54,10 +54,16 @@ enum Race {
     Timers,
     /// A callee's view of its caller, which the caller writes back
     Appraisal,
+    /// Apples that are minted and burned around trades and other waits, and rivals who count, sell or burn them
+    Supply,
+    /// Replies that are awaited and cancelled while handlers wait, and that view the book
+    Replies,
+    /// Offers that are placed, replaced and withdrawn while other handlers look at them and trade on them
+    StandingOffers,
 }
 
 /// Those about overlap come several times, since only the right shapes overlap at all.
-const RACES: [Race; 18] = {
+const RACES: [Race; 24] = {
     use Race::*;
     [
         Cheque,
@@ -78,8 +84,21 @@ const RACES: [Race; 18] = {
         Sharing,
         Sharing,
         Sharing,
+        Supply,
+        Supply,
+        Replies,
+        Replies,
+        StandingOffers,
+        StandingOffers,
     ]
 };
+
+impl Race {
+    fn is_for_overlap(self) -> bool {
+        use Race::*;
+        matches!(self, Sharing | Passing | Timers | Appraisal | Supply | Replies | StandingOffers)
+    }
+}
 
 impl Market {
     /// `name` gives the id of an object from its part and a number.
@@ -95,7 +114,7 @@ impl Market {
         let all = FIELDS.into_iter().chain(KEYS);
         let places = [2, 3, FIELDS.len() + KEYS.len()][rng.usize(..3)];
         let (places, disguise) = (rng.choose_multiple(all, places), [0.0, 0.1, 0.4][rng.usize(..3)]);
-        let is_for_overlap = matches!(race, Some(Race::Sharing | Race::Passing | Race::Timers | Race::Appraisal));
+        let is_for_overlap = race.is_some_and(Race::is_for_overlap);
         // A destroyed shop's keys are gone.
         let keyed = match rng.usize(..3) {
             _ if is_doomed => 0.0,
@@ -116,11 +135,23 @@ impl Market {
             // Only a shop that holds nothing can be destroyed.
             let is_bare = is_doomed && rng.u8(..4) > 0;
             let mut goods = |most: [u64; 3]| most.map(|most| rng.u64(..=most) >> rng.u8(..3));
-            let stock = goods(if is_bare { [0, 2, 0] } else { [100, 12, 60] });
+            let apples = if race == Some(Race::Supply) { 2 } else { 12 };
+            let stock = goods(if is_bare { [0, 2, 0] } else { [100, apples, 60] });
             Shop::new(&name, index, stock, WHO.map(|_| goods([60, 12, 0])))
         };
         let shops = (0..2).map(shop).collect();
-        Market { handlers, entries, has_wares, is_hasty, written, timer_ms, shops, ..Market::default() }
+        let has_standing_offers = race == Some(Race::StandingOffers);
+        Market {
+            handlers,
+            entries,
+            has_wares,
+            has_standing_offers,
+            is_hasty,
+            written,
+            timer_ms,
+            shops,
+            ..Market::default()
+        }
     }
 
     /// A market of drafts whose items change while they wait. One counts its pearls and then its buyer's: if it runs again
@@ -161,6 +192,8 @@ impl Market {
         let visit = if is_transfer { Visit { handler: 1, route: Route::Transfer, ..visit } } else { visit };
         let is_write = self.written.is_some() && rng.u8(..6) == 0;
         let visit = if is_write { Visit { route: Route::Write, ..visit } } else { visit };
+        let is_withdrawal = self.has_standing_offers && rng.u8(..8) == 0;
+        let visit = if is_withdrawal { Visit { route: Route::Withdrawal, ..visit } } else { visit };
         match (rival_of, rng.u8(..8)) {
             (None, _) => visit,
             (Some(last), _) if self.has_transfers => Visit { shop: last.shop, buyer: last.buyer, ..visit },
@@ -237,10 +270,11 @@ impl Author<'_> {
             _ => self.shape(),
         };
         let mut lines = lines(shape);
+        let places_offer = self.race == Some(Race::StandingOffers) && !self.is_called && index.is_multiple_of(2);
         let is_spared = self.is_for_overlap && self.rng.u8(..4) > 0;
         let extra = if lines.is_empty() { self.rng.usize(2..9) } else { self.rng.usize(..6).saturating_sub(2) };
         if is_spared && !lines.is_empty() {
-            return self.complete(lines);
+            return self.complete(lines, places_offer);
         }
         for _ in 0..extra {
             let (at, act) = (self.rng.usize(..=lines.len()), self.any_act());
@@ -252,10 +286,13 @@ impl Author<'_> {
         for _ in 0..self.rng.usize(..5).saturating_sub(1) {
             self.enclose_some(&mut lines);
         }
-        self.complete(lines)
+        self.complete(lines, places_offer)
     }
 
-    fn complete(&mut self, mut lines: Vec<Line>) -> Handler {
+    fn complete(&mut self, mut lines: Vec<Line>, places_offer: bool) -> Handler {
+        if places_offer {
+            lines.insert(0, line(PlaceOffer));
+        }
         self.finish(&mut lines, &mut Past { has_used_offer: self.is_called, ..Past::default() });
         // A branch that rewrote the whole trail could overwrite its sibling's note.
         let forks = flatten(&lines).iter().any(|line| matches!(line.act, All(_)));
@@ -267,7 +304,10 @@ impl Author<'_> {
         let look = self.rng.bool().then(|| Try(lines([self.look()])));
         let (read, change) = (Load(0, self.place()), self.change());
         self.is_called = true;
-        self.complete(lines([read].into_iter().chain(look).chain([change])))
+        let reply = [HearReply, Try(lines([Sight { of: Other::Book, is_fresh: false }]))];
+        let reply = reply.into_iter().filter(|_| self.race == Some(Race::Replies));
+        let lines = lines(reply.chain([read]).chain(look).chain([change]));
+        self.complete(lines, false)
     }
 
     fn enclose_some(&mut self, lines: &mut Vec<Line>) {
@@ -279,7 +319,7 @@ impl Author<'_> {
         // A run is named after the line that called it.
         let is_single = has(|act| match act {
             Trade(deal, _) => deal.needs_offer(),
-            act => matches!(act, Invoke { .. } | SetTimer(_) | Add { across: Some(_), .. } | Twice(_)),
+            act => matches!(act, Invoke { .. } | SetTimer(_) | Inquire | Add { across: Some(_), .. } | Twice(_)),
         });
         let block = match self.rng.u8(..6) {
             0..3 if !returns => Try(inner),
@@ -300,6 +340,8 @@ impl Author<'_> {
                 line.style = Style::Computed;
             }
             match &mut line.act {
+                // Any handler may use a standing offer, and a second try must be denied.
+                Trade(..) if self.race == Some(Race::StandingOffers) => {}
                 Trade(deal, _) if deal.needs_offer() && past.has_used_offer => *deal = self.pick(&GIFTS),
                 Trade(deal, _) => past.has_used_offer |= deal.needs_offer(),
                 // After an effect a read ends the turn, and the table goes with it.
@@ -413,8 +455,45 @@ impl Author<'_> {
                 vec![self.use_of_shop(), self.timer(), self.timer(), wait, self.timer()].split_off(self.rng.usize(..4))
             }
             Race::Timers => vec![self.use_of_shop(), self.timer()],
+            Race::Supply => self.smith(is_first),
+            Race::Replies if is_first => {
+                let (wait, last) = (if is_plain { tell } else { self.wait() }, self.inquiry());
+                vec![self.use_of_shop(), Inquire, wait, last].split_off(self.rng.usize(..4))
+            }
+            Race::Replies => vec![self.use_of_shop(), Sight { of: Other::Book, is_fresh: false }, self.inquiry()]
+                .split_off(self.rng.usize(..3)),
+            Race::StandingOffers if is_first && is_plain => vec![self.use_of_shop()],
+            Race::StandingOffers => self.window(),
             Race::Sharing | Race::Passing => self.one_turn(),
         }
+    }
+
+    /// The first side mints what it sells, or burns what it has bought or minted. The other takes one turn.
+    fn smith(&mut self, is_first: bool) -> Vec<Act> {
+        let (sell, wait) = (Trade(self.pick(&[Deal::Sell, Deal::Consign, Deal::GiveApple]), 0), self.wait());
+        match self.rng.u8(..5) + if is_first { 0 } else { 5 } {
+            0 => vec![Mint, sell, self.change()],
+            1 => vec![Mint, Try(lines([sell])), Burn],
+            2 => vec![Mint, wait, Burn, CountItems(0, APPLES)],
+            3 => vec![Trade(Deal::Restock, 0), Burn, Burn],
+            4 => vec![wait, Burn, Mint, sell],
+            5 | 6 => vec![Burn, self.use_of_shop()],
+            7 => vec![Mint, self.use_of_shop()],
+            8 => vec![Mint, CountItems(0, APPLES), Burn],
+            _ => vec![Burn, sell],
+        }
+    }
+
+    /// It trades on an offer that it may have looked at, before or after a wait.
+    fn window(&mut self) -> Vec<Act> {
+        let sale = Trade(self.pick(&[Deal::Sell, Deal::Consign, Deal::Restock]), 1);
+        let acts = [LookAtOffer(1), self.wait(), LookAtOffer(1)].into_iter().filter(|_| self.rng.bool());
+        let acts = Vec::from_iter(acts.chain([Try(lines([sale])), LookAtOffer(1)]));
+        [acts, vec![self.change()]].concat()
+    }
+
+    fn inquiry(&mut self) -> Act {
+        if self.rng.bool() { Inquire } else { CancelReplies }
     }
 
     /// It may look and check, writes or calls once, and then records, counts, reads on or just returns.

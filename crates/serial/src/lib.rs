@@ -8,8 +8,9 @@
 //!
 //! [`check`] cuts the trails into *stretches*, at the waits that let others in. It then looks for an order of whole
 //! stretches in which a plain model gives every value that was seen, and ends as the shop did. The model has the shop's
-//! fields, stores, items and timers, how many sends it has made, and the newest views and time that it has seen. So a lost
-//! update, an older view, a cancelled timer that fires and a send out of turn all leave no order that fits.
+//! fields, stores, items, timers, awaited replies and standing offers, how many sends it has made, and the newest views and
+//! time that it has seen. So a lost update, an older view, an item that is burned twice, a cancelled timer or reply that
+//! runs, an offer that pays twice and a send out of turn all leave no order that fits.
 //!
 //! [`check_waits`] judges the other half of the rule: who may be kept waiting by whom.
 

@@ -18,8 +18,11 @@ pub const TRAILS: &str = "trails";
 pub const TALLIES: [Place; 2] = ["sold", "tolls"];
 /// A shop has two timers, which both run the market's last handler.
 pub const TIMERS: [&str; 2] = ["dawn", "dusk"];
+/// Replies run that handler too. This stands for any of them among the timers.
+pub const REPLY: usize = TIMERS.len();
 
 pub const COINS: &str = "coins";
+/// Shops may mint and burn them.
 pub const APPLES: &str = "apples";
 /// They only ever leave a shop, so a count of them says how many trades it shows.
 pub const PEARLS: &str = "pearls";
@@ -31,6 +34,8 @@ pub const WARES: [&str; 2] = [SWORDS, TOKENS];
 /// How many tokens a shop begins with, and how many swords its book does.
 pub const PLENTY: i64 = 10_000;
 pub const HIGHEST_PRICE: i64 = 3;
+/// A standing offer gives a number of these that tells it from all others. No one has any.
+pub const MARKS: &str = "marks";
 
 #[derive(Clone, Debug)]
 pub struct Handler {
@@ -111,6 +116,19 @@ pub enum Act {
     CancelTimer(usize),
     /// A send to the book.
     Post,
+    /// The same with a reply. It changes the book, but leaves no note there.
+    Inquire,
+    CancelReplies,
+    /// In a reply, the least version that its send can have given the book. Otherwise 0.
+    HearReply,
+    /// Makes an apple.
+    Mint,
+    /// Destroys one. It logs 1 if it has, 0 if the shop had none, and -1 for any other error.
+    Burn,
+    /// The marks of its event's own offer, which stands with this turn. It is a handler's first line.
+    PlaceOffer,
+    /// The marks of the buyer's standing offer, or 0.
+    LookAtOffer(Local),
     /// The price depends on a local, so a second run may make another trade.
     Trade(Deal, Local),
     /// Gives the book a sword. It logs 1 if it has, 0 if it had none, and -1 for any other error.
@@ -304,7 +322,7 @@ impl Act {
     }
 
     pub fn is_look(&self) -> bool {
-        self.is_read() || matches!(self, Act::Now)
+        self.is_read() || matches!(self, Act::Now | Act::LookAtOffer(_))
     }
 
     pub fn is_letter(&self) -> bool {

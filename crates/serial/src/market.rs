@@ -1,7 +1,7 @@
 //! A market's objects, and the requests that make and visit them.
 
 use crate::lines::{
-    APPLES, COINS, GOODS, HIGHEST_PRICE, Handler, PEARLS, PLENTY, Place, QUEUE, SWORDS, TALLIES, TOKENS,
+    APPLES, Act, COINS, GOODS, HIGHEST_PRICE, Handler, MARKS, PEARLS, PLENTY, Place, QUEUE, SWORDS, TALLIES, TOKENS,
 };
 use lanternfall_model::protocol::{Create, Op, Transfer, Write};
 use lanternfall_model::{Error, Items, Name, Offer, Packed, limits};
@@ -11,6 +11,8 @@ use serde_json::{Value as Json, json};
 pub const WHO: [&str; 3] = ["ada", "bo", "cy"];
 /// A bound that a slow network cannot meet.
 pub const TIGHT_BOUND_MS: u64 = 60;
+/// Longer than any run.
+const OFFER_MS: u32 = 600_000;
 
 #[derive(Clone, Debug, Default)]
 pub struct Market {
@@ -21,6 +23,8 @@ pub struct Market {
     pub(crate) has_transfers: bool,
     /// Whether its shops deal in swords with their books.
     pub(crate) has_wares: bool,
+    /// Whether its offers stand. An event then carries one only if its handler has `Act::PlaceOffer`.
+    pub(crate) has_standing_offers: bool,
     /// Most of its visits give up on their calls soon.
     pub(crate) is_hasty: bool,
     /// The field that clients set with plain writes, if they do.
@@ -53,6 +57,8 @@ pub enum Route {
     Transfer,
     /// No handler runs. A plain write sets a field to a number that tells it from all others.
     Write,
+    /// No handler runs. The buyer withdraws its standing offer.
+    Withdrawal,
 }
 
 /// A client's request for one handler.
@@ -68,6 +74,12 @@ pub struct Visit {
     pub bound_ms: u64,
     /// The timeout of their calls to each other. A short one leaves calls back running beside their callers.
     pub patience_ms: u32,
+}
+
+impl Route {
+    pub(crate) fn runs_handler(self) -> bool {
+        matches!(self, Route::Event | Route::Send | Route::Timer)
+    }
 }
 
 impl Shop {
@@ -111,14 +123,13 @@ pub fn opening_state() -> Json {
     })
 }
 
-fn event(name: &str, args: Json, offerer: Option<&Name>) -> Op {
-    let offer = Offer::new(Items::of([(COINS, HIGHEST_PRICE as u64), (APPLES, 1)]), Items::NONE);
-    Op::Event {
-        name: name.into(),
-        args: Packed::from_json(&args),
-        avatar: offerer.cloned(),
-        offer: offerer.map(|_| offer),
-    }
+/// Of the standing offer that comes with this visit.
+pub fn marks_of(tag: usize) -> i64 {
+    1 + tag as i64
+}
+
+fn event(name: &str, args: Json) -> Op {
+    Op::Event { name: name.into(), args: Packed::from_json(&args), avatar: None, offer: None }
 }
 
 impl Market {
@@ -155,7 +166,7 @@ impl Market {
     pub fn entrance(&self, visit: &Visit) -> &Name {
         let shop = &self.shops[visit.shop];
         match visit.route {
-            Route::Event | Route::Timer | Route::Write => &shop.id,
+            Route::Event | Route::Timer | Route::Write | Route::Withdrawal => &shop.id,
             Route::Send => &shop.book,
             Route::Transfer => &shop.buyers[visit.buyer],
         }
@@ -179,9 +190,15 @@ impl Market {
             },
         });
         match visit.route {
-            Route::Event => event(&name, args, Some(&here.buyers[visit.buyer])),
-            Route::Send => event("forward", args, None),
-            Route::Timer => event("put_off", args, None),
+            Route::Event => Op::Event {
+                name: name.into(),
+                args: Packed::from_json(&args),
+                avatar: Some(here.buyers[visit.buyer].clone()),
+                offer: self.offer(visit, tag),
+            },
+            Route::Withdrawal => Op::Withdraw { avatar: here.buyers[visit.buyer].clone() },
+            Route::Send => event("forward", args),
+            Route::Timer => event("put_off", args),
             Route::Write => {
                 let set = Packed::from_json(&json!({ self.written.unwrap_or_default(): value_written_by(tag) }));
                 Op::Write(Write { set, ..Write::default() })
@@ -194,6 +211,23 @@ impl Market {
         }
     }
 
+    fn offer(&self, visit: &Visit, tag: usize) -> Option<Offer> {
+        let give = Items::of([(COINS, HIGHEST_PRICE as u64), (APPLES, 1)]);
+        if !self.has_standing_offers {
+            return Some(Offer::new(give, Items::NONE));
+        }
+        let marked = Offer::new(give.plus(&Items::of([(MARKS, marks_of(tag) as u64)])), Items::NONE);
+        let is_placed = self.handlers[visit.handler].has(|act| matches!(act, Act::PlaceOffer));
+        is_placed.then_some(Offer { lasts_ms: Some(OFFER_MS), ..marked })
+    }
+
+    /// Those of the items that its handlers neither mint nor burn.
+    pub fn conserved(&self, items: &Items) -> Items {
+        let is_supplied = self.handlers.iter().any(|handler| handler.has(|act| matches!(act, Act::Mint | Act::Burn)));
+        let apples = Some((APPLES, items.count(APPLES.as_bytes()))).filter(|(_, count)| is_supplied && *count > 0);
+        items.minus(&Items::of(apples))
+    }
+
     /// The tag of the visit that this write is.
     pub fn tag_of(&self, write: &Write) -> Option<usize> {
         let value = write.set.to_json()[self.written?].as_i64()?;
@@ -202,6 +236,6 @@ impl Market {
 
     /// Asks a shop for all that its stores hold.
     pub fn list_stores() -> Op {
-        event("list_stores", Json::Null, None)
+        event("list_stores", Json::Null)
     }
 }

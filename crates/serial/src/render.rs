@@ -4,8 +4,8 @@
 //! cannot see into, so no handler would be plain.
 
 use crate::lines::{
-    Act, CARDS, COINS, Deal, GOODS, HIGHEST_PRICE, LOCALS, Letter, Line, Other, Place, QUEUE, SCORES, Style, Sum,
-    TALLIES, TIMERS, Test, Voice, Way, flatten,
+    APPLES, Act, CARDS, COINS, Deal, GOODS, HIGHEST_PRICE, LOCALS, Letter, Line, MARKS, Other, Place, QUEUE, SCORES,
+    Style, Sum, TALLIES, TIMERS, Test, Voice, Way, flatten,
 };
 use crate::market::Market;
 
@@ -18,6 +18,8 @@ const NOTE: &str = r#"if acts then noting = true; world.send(book, "write_down",
 const KEYED_NOTE: &str = "if acts then noting = true; trails:set(visit.run, news); noting = false end";
 /// Sends `more` in place of `news`, which stays as it is if that fails.
 const NOTE_MORE: &str = r#"world.send(book, "write_down", "<" .. visit.run .. " " .. #told .. " " .. #more .. ":" .. more .. ">"); told, news = told .. more, """#;
+/// Of a `pcall` that needs one of the shop's items.
+const OUTCOME: &str = r#"got = if ok then 1 elseif why.code == "insufficient" then 0 else -1; acts = acts or ok"#;
 const PROBLEM: &str = r#"(got.code or "script_error") .. " " .. (got.message or got)"#;
 
 struct Writer<'a> {
@@ -43,7 +45,10 @@ impl Market {
         let note = if own.voice == Voice::Book { NOTE } else { KEYED_NOTE };
         let (helpers, text, depth, is_in_try, is_in_branch) = Default::default();
         let mut writer = Writer { market: self, handler, note, helpers, text, depth, is_in_try, is_in_branch };
-        for code in ["local visit = event.args", CAST, TRAIL] {
+        let is_reply = own.has(|act| matches!(act, Act::HearReply));
+        let visit =
+            if is_reply { "local visit = event.args.context or event.args" } else { "local visit = event.args" };
+        for code in [visit, CAST, TRAIL] {
             writer.put(code);
         }
         for line in &own.lines {
@@ -306,6 +311,26 @@ impl Writer<'_> {
                 let send = format!("world.send(book, \"write_down\", \"<\" .. visit.run .. \"+{id} 0 0:>\")");
                 format!("{}; acts = true; {done}", self.styled(line, send))
             }
+            Act::Inquire => {
+                let context = format!("{{ run = visit.run .. \"/{id}\", here = visit.here, common = common }}");
+                let reply = format!("{{ reply = \"h{}\", context = {context} }}", self.market.ringer());
+                let send = format!("world.send(book, \"stamp\", nil, {reply})");
+                format!("{}; acts = true; {done}", self.styled(line, send))
+            }
+            Act::CancelReplies => {
+                let cancel = format!("world.cancel(\"h{}\")", self.market.ringer());
+                format!("{}; acts = true; {done}", self.styled(line, cancel))
+            }
+            Act::HearReply => format!("got = event.args.result or 0; {done}"),
+            Act::Mint => format!("{}; acts = true; {done}", self.styled(line, format!("world.mint(\"{APPLES}\")"))),
+            Act::Burn => format!("local ok, why = pcall(world.burn, \"{APPLES}\"); {OUTCOME}; {done}"),
+            Act::PlaceOffer => {
+                format!("got = if event.offer then event.offer.give.{MARKS} else 0; acts = true; {done}")
+            }
+            Act::LookAtOffer(local) => {
+                let look = format!("local offer = world.offer(buyer); got = if offer then offer.give.{MARKS} else 0");
+                format!("{}; {}", self.styled(line, look), keep(local))
+            }
             Act::Tell(letter) => {
                 // With no note before its letter, a handler may be one that has only read.
                 let is_terse = self.market.handlers[self.handler].voice == Voice::Key && line.act.wares().is_none();
@@ -317,8 +342,7 @@ impl Writer<'_> {
             }
             Act::HandBack => {
                 let trade = "local ok, why = pcall(world.trade, { with = book, give = { swords = 1 } })";
-                let got = "got = if ok then 1 elseif why.code == \"insufficient\" then 0 else -1";
-                format!("{begin}; {trade}; {got}; acts = acts or ok; {done}")
+                format!("{begin}; {trade}; {OUTCOME}; {done}")
             }
             Act::Sleep { ms, holds } => {
                 format!("{begin}; {}; {done}", self.styled(line, format!("world.sleep({ms}, {{ hold = {holds} }})")))

@@ -16,6 +16,11 @@ function shop.agree(self: Self): number
     return self.state.sends
 end
 
+function shop.stamp(self: Self): number
+    self.state.stamps = (self.state.stamps or 0) + 1
+    return self.version + 1
+end
+
 function shop.decline()
     error({ code = "refused", message = "declined" })
 end

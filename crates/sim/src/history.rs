@@ -359,7 +359,7 @@ impl<'a> History<'a> {
                     self.client_sight(tag, request.client, view, *part == Part::Whole, (began, ended), Some(*bound));
                 self.sights.push(Sight { served_by: request.answered_by, ..sight });
             }
-            (Ok(Reply::Deployed { .. }), _) | (Ok(Reply::Transferred { .. }), Action::Visit(_)) => {}
+            (Ok(Reply::Deployed { .. }), _) | (Ok(Reply::Transferred { .. } | Reply::Count(_)), Action::Visit(_)) => {}
             (Ok(reply), _) => panic!("{} was answered with {reply:?}", self.name(tag)),
         }
         self.attempts[tag].push(attempt);

@@ -3,7 +3,7 @@
 
 use super::reads::{high_waters, mark, sightings};
 use super::{Fate, Findings, History};
-use crate::cast::{MARKET, SUPPLIED, kind_of, may_vanish};
+use crate::cast::{MARKET, SUPPLIED, deals_in_swords, kind_of, may_vanish};
 use crate::load::shops::Round;
 use crate::record::{Backup, Entry};
 use lanternfall_model::protocol::Op;
@@ -48,7 +48,9 @@ pub fn whole(history: &History, findings: &mut Findings) {
                 claim!(findings, saved, "the backup of {began} has {id} at {version}, past its end:{end}");
             }
             let at_first = made.get(id.as_str()).map(|(_, items)| (*items, -1));
-            for (items, sign) in at_first.into_iter().chain([(items, 1)]).filter(|_| kind_of(id) != MARKET) {
+            for (items, sign) in
+                at_first.into_iter().chain([(items, 1)]).filter(|_| kind_of(id) != MARKET && !deals_in_swords(id))
+            {
                 items.iter().for_each(|(item, count)| *surplus.entry(item).or_default() += sign * i128::from(count));
             }
         }
@@ -95,7 +97,8 @@ fn markets_balance(history: &History, began: Micros, objects: &[(Name, u64, Item
         let Some(given) = market.ids().try_fold(Items::NONE, |sum, id| Some(sum.plus(given(id)?))) else { continue };
         let held =
             objects.iter().filter(|(id, ..)| market.has(id)).fold(Items::NONE, |sum, (.., items)| sum.plus(items));
-        let (shop, [held, given]) = (&market.shops[0].id, [held, given].map(|items| items.0.to_json()));
+        let (shop, [held, given]) =
+            (&market.shops[0].id, [held, given].map(|items| market.conserved(&items).0.to_json()));
         claim!(findings, held == given, "in the backup of {began}, the market of {shop} has {held}, of {given}");
     }
 }

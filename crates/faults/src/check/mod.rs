@@ -17,6 +17,7 @@ macro_rules! claim {
 mod backups;
 mod books;
 mod extras;
+mod goods;
 mod handlers;
 mod history;
 mod linearizable;
@@ -71,8 +72,12 @@ const CHECKERS: [(&str, Checker); 27] = [
 ];
 
 /// A report names one of these only if the run had its load.
-const EXTRA_CHECKERS: [(&str, Checker); 3] =
-    [("values", extras::values), ("starts", extras::starts), ("fair-shares", extras::fair_shares)];
+const EXTRA_CHECKERS: [(&str, Checker); 4] = [
+    ("goods", goods::minted_once),
+    ("values", extras::values),
+    ("starts", extras::starts),
+    ("fair-shares", extras::fair_shares),
+];
 
 pub struct Report(pub Vec<(&'static str, Findings)>);
 

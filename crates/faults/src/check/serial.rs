@@ -5,7 +5,7 @@ use crate::load::shops::Round;
 use crate::record::Call;
 use lanternfall_model::protocol::{Op, Reply};
 use lanternfall_model::{Code, Name};
-use lanternfall_serial::{Market, Remains, Sent, Try};
+use lanternfall_serial::{Market, Remains, Route, Sent, Try};
 use std::collections::BTreeSet;
 
 pub fn one_at_a_time(history: &History, findings: &mut Findings) {
@@ -31,6 +31,11 @@ fn sent(round: &Round, request: &Request) -> Option<Sent> {
     let tag: usize = match request.op {
         // Transfers to one object are all alike.
         Op::Transfer(_) => round.visits.iter().position(|it| round.market.entrance(it) == request.object)?,
+        // So are one buyer's withdrawals.
+        Op::Withdraw { avatar } => round
+            .visits
+            .iter()
+            .position(|it| it.route == Route::Withdrawal && round.market.shops[it.shop].buyers[it.buyer] == *avatar)?,
         Op::Write(write) => round.market.tag_of(write)?,
         _ => request.args()["run"].as_str()?.parse().ok()?,
     };

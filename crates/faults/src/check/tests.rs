@@ -1,6 +1,7 @@
 //! Each checker passes an honest record, and fails it once it has been doctored.
 
 mod extras;
+mod goods;
 
 use super::check;
 use crate::cast::{PLENTY, PRICE};

@@ -3,7 +3,7 @@
 use super::history::HighWater;
 use super::reads::{high_waters, sightings};
 use super::{Fate, Findings, History, Request};
-use crate::cast::{BOOTH, DEPOT, ERRAND, PLENTY, PRICE, REGULAR, STALL, kind_of, partner};
+use crate::cast::{BOOTH, DEPOT, ERRAND, PLENTY, PRICE, REGULAR, STALL, deals_in_swords, kind_of, partner};
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Items, Map, Name, Set};
 use std::collections::BTreeMap;
@@ -69,7 +69,9 @@ pub fn all_or_nothing(history: &History, findings: &mut Findings) {
         }
     }
     // The errands' parcels are counted by `finish_once`.
-    for object in history.objects().filter(|object| !matches!(kind_of(object), ERRAND | DEPOT)) {
+    for object in
+        history.objects().filter(|object| !matches!(kind_of(object), ERRAND | DEPOT) && !deals_in_swords(object))
+    {
         let Some(view) = history.at_rest(object) else { continue };
         let mut gained = BTreeMap::<Name, i64>::new();
         let allowed = gains.remove(object).unwrap_or_default();
@@ -142,7 +144,7 @@ pub fn never_in_half(history: &History, findings: &mut Findings) {
 
 pub fn conserved(history: &History, findings: &mut Findings) {
     let mut surplus = BTreeMap::<Name, i64>::new();
-    for object in history.objects() {
+    for object in history.objects().filter(|object| !deals_in_swords(object)) {
         let held = history.at_rest(object).into_iter().flat_map(|view| counts(&view.items, 1));
         for (item, change) in held.chain(minted(history, object).map(|(item, count)| (item, -count))) {
             *surplus.entry(item).or_default() += change;

@@ -12,6 +12,7 @@ mod market;
 mod objects;
 mod seedlings;
 pub mod shops;
+mod smiths;
 pub mod throng;
 
 use crate::cast;
@@ -30,7 +31,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 use tokio::time::sleep;
 
-const SCRIPTS: [(&str, &str); 10] = [
+const SCRIPTS: [(&str, &str); 11] = [
     (cast::REGISTER, include_str!("../../scripts/register.luau")),
     (cast::OBSERVER, include_str!("../../scripts/observer.luau")),
     (cast::WATCHER, include_str!("../../scripts/watcher.luau")),
@@ -39,6 +40,7 @@ const SCRIPTS: [(&str, &str); 10] = [
     (cast::COUNTER, include_str!("../../scripts/counter.luau")),
     (cast::ALARM, include_str!("../../scripts/alarm.luau")),
     (cast::STALL, include_str!("../../scripts/stall.luau")),
+    (cast::SMITH, include_str!("../../scripts/smith.luau")),
     (cast::NURSERY, include_str!("../../scripts/nursery.luau")),
     (cast::FURNACE, include_str!("../../scripts/furnace.luau")),
 ];
@@ -192,6 +194,7 @@ impl Lane {
         if mix == Mix::Everything {
             objects::start(self).await?;
             shops::start(self).await?;
+            smiths::start(self).await?;
             self.spawn(redeploy);
             self.spawn(resend_made_keys);
         }

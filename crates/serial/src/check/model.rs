@@ -1,12 +1,12 @@
 //! A shop and its buyers' items as plain values, on which stretches run one at a time.
 
-use super::Verdict;
 use super::runs::Site;
-use crate::lines::{GOODS, PEARLS, PLENTY, QUEUE, TIMERS, WARES};
+use super::{Verdict, offers};
+use crate::lines::{APPLES, GOODS, PEARLS, PLENTY, QUEUE, TIMERS, WARES};
 use crate::market::{Shop, WHO, opening_state};
 use lanternfall_model::{Name, format_name};
 use serde_json::Value as Json;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// What a line did or found.
 #[derive(Clone, Debug, PartialEq)]
@@ -24,6 +24,8 @@ pub enum Use {
     Audit(usize, i64),
     /// What the shop gained from a buyer.
     Trade(usize, [i64; 3]),
+    /// How many apples it minted. A burn is below 0.
+    Supply(i64),
     /// What the shop gained of the wares.
     Gains([i64; 2]),
     /// It had at least the first number of one of them, and at most the second.
@@ -39,6 +41,10 @@ pub enum Use {
     /// The line at this site set a timer. With no site, the timer was cancelled.
     SetTimer(usize, Option<Site>),
     Fires(usize, Site),
+    /// The line at this site asked for a reply.
+    AwaitsReply(Site),
+    CancelsReplies,
+    Replies(Site),
     /// The book had this many of the shop's sends before this one.
     Sends(usize),
     /// A turn that saw all this, and then left nothing.
@@ -73,6 +79,7 @@ pub struct State {
     pub is_gone: bool,
     pub seen: Gauges,
     pub timers: [Option<Site>; TIMERS.len()],
+    pub replies: BTreeSet<Site>,
     pub sends: usize,
 }
 
@@ -99,6 +106,7 @@ impl Use {
         match self {
             Maybe(it) => it.is_change(),
             AnyOrder(parts) => parts.iter().flatten().any(Use::is_change),
+            Supply(_) | AwaitsReply(_) | CancelsReplies | Replies(_) => true,
             it => {
                 matches!(it, Write(..) | Push(_) | Pop(_) | Trade(..) | Gains(_) | Destroy | SetTimer(..) | Fires(..))
             }
@@ -156,12 +164,14 @@ impl State {
         };
     }
 
-    /// What is compared with the shop at rest, when no timer is left.
+    /// What is compared with the shop at rest, when no timer or reply is left. Its offers are not read.
     pub fn remains(&self) -> State {
         if self.is_gone {
             State { purses: self.purses, is_gone: true, ..State::default() }
         } else {
-            State { wares: [0; 2], doubts: 0, seen: Gauges::default(), sends: 0, ..self.clone() }
+            let mut rest = State { wares: [0; 2], doubts: 0, seen: Gauges::default(), sends: 0, ..self.clone() };
+            rest.numbers.retain(|path, _| !offers::is_path(path));
+            rest
         }
     }
 
@@ -226,6 +236,10 @@ impl State {
                     self.purses[buyer][at] -= gain;
                 }
             }
+            Use::Supply(apples) => {
+                self.stock[place_of(APPLES)] += apples;
+                found(self.stock[place_of(APPLES)] >= 0, &self.stock)?
+            }
             Use::Gains(gains) => {
                 self.wares = [0, 1].map(|at| self.wares[at] + gains[at]);
                 found(self.wares[0] + self.doubts >= 0, &self.wares)?
@@ -252,6 +266,12 @@ impl State {
                 let is_first_due = self.timers.iter().flatten().all(|other| other.0 != run || other.1 >= event);
                 found(self.timers[which] == Some(site) && is_first_due, &self.timers)?;
                 self.timers[which] = None;
+            }
+            Use::AwaitsReply(site) => _ = self.replies.insert(site),
+            Use::CancelsReplies => self.replies.clear(),
+            Use::Replies(site) => {
+                found(self.replies.contains(&site), &self.replies)?;
+                self.replies.remove(&site);
             }
             Use::Sends(place) => {
                 found(place == self.sends, &self.sends)?;

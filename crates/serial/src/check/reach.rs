@@ -2,7 +2,7 @@
 
 use super::model::{State, Use, place_of};
 use super::stretches::Stretch;
-use crate::lines::PEARLS;
+use crate::lines::{APPLES, PEARLS};
 use lanternfall_model::Name;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -63,13 +63,16 @@ fn may_see_all(state: &State, uses: &[&Use]) -> bool {
     uses.iter().all(|it| match **it {
         Use::Read(ref path, seen) => state.number(path) == seen || written.contains(&(path, seen)),
         Use::Holds(item, seen) => {
-            is_sum_of_some(seen - state.stock[place_of(item)], gains(&uses, place_of(item)).map(|(_, gain, _)| gain))
+            let supply = |it: &&Use| if let (Use::Supply(apples), APPLES) = (it, item) { Some(*apples) } else { None };
+            let traded = gains(&uses, place_of(item)).map(|(_, gain, _)| gain);
+            is_sum_of_some(seen - state.stock[place_of(item)], traded.chain(uses.iter().filter_map(supply)))
         }
         Use::Audit(buyer, seen) => state.purses[buyer][place_of(PEARLS)] <= seen,
         Use::Sees(gauge, value) => state.seen[gauge] <= value,
         Use::Fires(which, site) => {
             state.timers[which] == Some(site) || uses.contains(&&Use::SetTimer(which, Some(site)))
         }
+        Use::Replies(site) => state.replies.contains(&site) || uses.contains(&&Use::AwaitsReply(site)),
         Use::Exists(exists) => !(exists && state.is_gone),
         _ => true,
     })

@@ -2,7 +2,7 @@
 
 use super::trail::{self, Event, Report, What};
 use super::{Sent, Verdict};
-use crate::lines::{Act, Handler, Line, Voice, Way, flatten, is_in_store};
+use crate::lines::{Act, Handler, Line, REPLY, Voice, Way, flatten, is_in_store};
 use crate::market::{Market, Route, WHO};
 use lanternfall_model::{Code, Error, Map, Micros};
 
@@ -32,6 +32,8 @@ pub struct Run<'a> {
     pub is_noted: bool,
     /// How many of the events belong to turns that stand. The rest were undone, or changed nothing.
     pub standing: usize,
+    /// Nothing but a trade can have ended its buyer's standing offer before it ended.
+    pub has_lasting_offer: bool,
 }
 
 /// A run, and one of its events.
@@ -39,10 +41,10 @@ pub type Site = (usize, usize);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Origin {
-    /// With the visit's tag. A transfer or a write runs no handler, and has no trail.
+    /// With the visit's tag. One that runs no handler has no trail.
     Visit(Route, usize),
     Call(Site),
-    /// With which of the two timers it is. It has no trail unless it has fired.
+    /// With which of the two timers it is, or else `REPLY`. It has no trail unless it has fired.
     Timer(usize, Site),
 }
 
@@ -98,7 +100,7 @@ fn index(text: &str) -> Book<'_> {
 impl<'a> Run<'a> {
     fn new(market: &'a Market, name: String, origin: Origin, (shop, buyer): (usize, usize), handler: usize) -> Run<'a> {
         let (id, code) = (&*market.shops[shop].id, &market.handlers[handler]);
-        let is_plain = matches!(origin, Origin::Visit(Route::Transfer | Route::Write, _));
+        let is_plain = matches!(origin, Origin::Visit(route, _) if !route.runs_handler());
         let (lines, began, ended) = (if is_plain { Vec::new() } else { flatten(&code.lines) }, 0, Micros::MAX);
         let (answer, trail, events, sends, is_noted, standing) = Default::default();
         Run {
@@ -118,6 +120,7 @@ impl<'a> Run<'a> {
             sends,
             is_noted,
             standing,
+            has_lasting_offer: false,
         }
     }
 
@@ -144,6 +147,7 @@ impl<'a> Run<'a> {
                 (Origin::Call(site), if way == Way::Across { 1 - self.shop } else { self.shop }, handler)
             }
             (&Act::SetTimer(which), What::Got(_)) => (Origin::Timer(which, site), self.shop, market.ringer()),
+            (Act::Inquire, What::Got(_)) => (Origin::Timer(REPLY, site), self.shop, market.ringer()),
             _ => return None,
         };
         let answer = self.outcome_of(at).and_then(|outcome| match &self.events[outcome].what {
@@ -245,7 +249,8 @@ impl<'a> Run<'a> {
     fn is_deed(&self, event: usize) -> bool {
         match (self.act(event), &self.events[event].what) {
             (act @ Act::Tell(_), What::Began(_)) => self.code.voice == Voice::Book || act.wares().is_some(),
-            (Act::Invoke { .. }, What::Began(_)) | (Act::HandBack, What::Got(1)) => true,
+            (Act::Invoke { .. }, What::Began(_)) | (Act::HandBack | Act::Burn, What::Got(1)) => true,
+            (Act::Mint | Act::Inquire | Act::CancelReplies | Act::PlaceOffer, What::Got(_)) => true,
             (Act::Trade(..) | Act::Destroy | Act::SetTimer(_) | Act::CancelTimer(_) | Act::Post, What::Got(_)) => true,
             (act, what) => act.is_change() && matches!(what, What::Got(_)),
         }

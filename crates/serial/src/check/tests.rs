@@ -3,11 +3,11 @@
 use super::{Remains, Sent, Try, check, check_waits};
 use crate::generate::{lines, store};
 use crate::lines::Act::{self, *};
-use crate::lines::{Handler, Letter, Other, Voice, Way};
+use crate::lines::{APPLES, Deal, Handler, Letter, Other, Voice, Way};
 use crate::market::{Market, Route, Shop, Visit, opening_state, value_written_by};
 use fastrand::Rng;
 use lanternfall_model::protocol::{ObjectView, Op};
-use lanternfall_model::{Code, Micros, Packed, SECOND, format_name};
+use lanternfall_model::{Code, Items, Micros, Packed, SECOND, format_name};
 use serde_json::{Value as Json, json};
 
 const TELL: Act = Tell(Letter::Write(Other::Buyer));
@@ -21,6 +21,8 @@ struct History {
     /// By shop.
     keys: [Vec<Json>; 2],
     state: Json,
+    /// How many the shop has gained by the end, and how many of those came from the first buyer.
+    apples: (u64, u64),
 }
 
 fn report(run: &str, trail: &str) -> String {
@@ -30,9 +32,17 @@ fn report(run: &str, trail: &str) -> String {
 impl History {
     fn of(handlers: &[&[Act]]) -> History {
         let handlers = handlers.iter().map(|acts| Handler::new(lines(acts.to_vec()), Voice::Key)).collect();
-        let shop = |index| Shop::new(|name, index| format_name!("{name}{index}"), index, [0; 3], [[0; 3]; 3]);
+        let shop =
+            |index| Shop::new(|name, index| format_name!("{name}{index}"), index, [0; 3], [[0, 2, 0], [0; 3], [0; 3]]);
         let market = Market { handlers, shops: vec![shop(0), shop(1)], written: Some("stock"), ..Market::default() };
-        History { market, visits: Vec::new(), book: String::new(), keys: Default::default(), state: opening_state() }
+        History {
+            market,
+            visits: Vec::new(),
+            book: String::new(),
+            keys: Default::default(),
+            state: opening_state(),
+            apples: (0, 0),
+        }
     }
 
     fn ask(mut self, route: Route, answer: Result<String, Code>) -> History {
@@ -64,8 +74,21 @@ impl History {
         self
     }
 
+    /// Each visit ends before the next begins.
+    fn in_turn(mut self) -> History {
+        for (visit, began) in self.visits.iter_mut().zip((0..).step_by(2)) {
+            (visit.tries[0].began, visit.tries[0].ended) = (began, began + 1);
+        }
+        self
+    }
+
+    fn with_standing_offers(mut self) -> History {
+        self.market.has_standing_offers = true;
+        self
+    }
+
     fn remains(&self) -> Remains {
-        let mut remains = Remains::default();
+        let mut remains = Remains { have_offers_lasted: true, ..Remains::default() };
         let shop = &self.market.shops[0];
         for (id, op) in self.market.creations("shop") {
             let Op::Create(made) = op else { unreachable!() };
@@ -74,7 +97,13 @@ impl History {
                 id if *id == shop.book => Packed::from_json(&json!({ "lines": self.book })),
                 _ => made.state,
             };
-            let (script, creator, items) = (None, id.clone(), made.items);
+            let apples = |count| Items::of(Some((APPLES, count)).filter(|_| count > 0));
+            let items = match id {
+                id if *id == shop.id => made.items.plus(&apples(self.apples.0)),
+                id if *id == shop.buyers[0] => made.items.minus(&apples(self.apples.1)),
+                _ => made.items,
+            };
+            let (script, creator) = (None, id.clone());
             let view = ObjectView { id: id.clone(), script, creator, state, items, version: 1, age_ms: 0 };
             remains.objects.insert(id.clone(), view);
         }
@@ -102,6 +131,52 @@ fn an_update_is_not_lost_across_a_write() {
     let history =
         |second, left| History::of(&[withdraw, withdraw]).visit("0=6;1?0;1=2;2=5;").visit(second).ends("stock", left);
     only_the_first_is_right(history("0=5;1?0;1=3;2=4;", 4), history("0=6;1?0;1=3;2=5;", 5), "no order");
+}
+
+#[test]
+fn a_mint_stands_once_and_no_rival_burns_it_in_the_middle() {
+    let minted = |left| History { apples: (left, 0), ..History::of(&[&[Mint]]).visit("0=0;") };
+    only_the_first_is_right(minted(1), minted(2), "ends as");
+    only_the_first_is_right(minted(1), minted(0), "ends as");
+    let burned = |own, rivals| {
+        History::of(&[&[Mint, TELL, Burn], &[Burn]])
+            .visit(&format!("0=0;1?0;1=2;2={own};"))
+            .visit(&format!("0={rivals};"))
+    };
+    only_the_first_is_right(burned(1, 0), burned(0, 1), "no order");
+    only_the_first_is_right(burned(1, 0), burned(1, 1), "no order");
+}
+
+#[test]
+fn a_reply_runs_unless_it_is_cancelled_and_sees_what_its_send_has_done() {
+    let reply: &[Act] = &[HearReply, Sight { of: Other::Book, is_fresh: false }];
+    let asked = || History::of(&[&[Inquire], reply]).visit("0=0;");
+    let heard = |version| asked().note(0, "0/0", &format!("0=5;1?0;1={version};"));
+    only_the_first_is_right(heard(5), asked(), "ends as");
+    only_the_first_is_right(heard(5), heard(4), "Sees");
+    let cancelled = || History::of(&[&[Inquire, CancelReplies], reply]).visit("0=0;1=0;");
+    only_the_first_is_right(cancelled(), cancelled().note(0, "0/0", "0=5;1?0;1=5;"), "Replies");
+}
+
+#[test]
+fn a_standing_offer_covers_one_trade_until_it_is_withdrawn() {
+    let (restock, bought): (&[Act], _) = (&[Trade(Deal::Restock, 0)], "0?1;0=1;");
+    let placed = |handlers: [&[Act]; 2]| {
+        History::of(&[&[PlaceOffer], handlers[0], handlers[1]]).with_standing_offers().visit("0=1;")
+    };
+    let with_apples = |count, history: History| History { apples: (count, count), ..history.in_turn() };
+    let once = || placed([restock, restock]).visit(bought);
+    only_the_first_is_right(with_apples(1, once()), with_apples(2, once().visit(bought)), "no order");
+
+    let withdraw = |history: History| history.ask(Route::Withdrawal, Ok(String::new()));
+    let too_late = withdraw(placed([restock, restock])).visit(bought);
+    only_the_first_is_right(with_apples(1, withdraw(once())), with_apples(1, too_late), "withdrawn");
+
+    let look: &[Act] = &[LookAtOffer(0)];
+    let seen = |history: History, marks| history.visit(&format!("0={marks};")).in_turn();
+    only_the_first_is_right(seen(placed([look, look]), 1), seen(placed([look, look]), 0), "no order");
+    let withdrawn = || withdraw(placed([look, look]));
+    only_the_first_is_right(seen(withdrawn(), 0), seen(withdrawn(), 1), "withdrawn");
 }
 
 #[test]

@@ -1,10 +1,10 @@
 //! Says what each event of a trail did to its shop, or found there.
 
-use super::errors;
 use super::model::{BOOK, BOOKS_PURSE, CLOCK, FIRST_BUYER, Gauge, Use};
 use super::runs::{Origin, Run};
 use super::trail::What;
-use crate::lines::{Act, Deal, Letter, Other, PEARLS, Place, SCORES, SWORDS, WARES, root_of};
+use super::{errors, offers};
+use crate::lines::{APPLES, Act, Deal, Letter, Other, PEARLS, Place, SCORES, SWORDS, WARES, root_of};
 use crate::market::{Market, Route, value_written_by};
 use lanternfall_model::Name;
 use std::ops::Range;
@@ -20,17 +20,18 @@ pub fn look(run: &Run, at: usize) -> Option<Use> {
         Act::Now => Some(Use::Sees(CLOCK, got)),
         Act::Sight { of, .. } => Some(Use::Sees(gauge_of(run, of), got)),
         Act::Tell(Letter::Write(to)) => Some(Use::Made(gauge_of(run, to), got)),
+        Act::HearReply => Some(Use::Made(BOOK, got)),
         _ => None,
     }
 }
 
 /// `stretch` is the range of events that `at` is in, and `index` is the run's.
-pub fn of_event(run: &Run, index: usize, stretch: &Range<usize>, at: usize) -> Vec<Use> {
+pub fn of_event(market: &Market, run: &Run, index: usize, stretch: &Range<usize>, at: usize) -> Vec<Use> {
     let act = run.act(at);
     let got = match (&run.events[at].what, act) {
         (What::Got(got), _) => *got,
         (What::Began(price), Act::Trade(deal, _)) if at < run.standing && run.outcome_of(at).is_none() => {
-            return of_deal(run, *deal, *price).map(|leg| Use::Maybe(Box::new(leg))).collect();
+            return of_deal(market, run, *deal, *price).map(|leg| Use::Maybe(Box::new(leg))).collect();
         }
         (What::Failed(error), _) => return errors::caught_uses(run, at, error),
         _ => return Vec::new(),
@@ -52,22 +53,30 @@ pub fn of_event(run: &Run, index: usize, stretch: &Range<usize>, at: usize) -> V
         Act::Pop(_) => vec![Use::Pop(got)],
         Act::SetTimer(which) => vec![Use::SetTimer(which, Some((index, at)))],
         Act::CancelTimer(which) => vec![Use::SetTimer(which, None)],
+        Act::Inquire => vec![Use::AwaitsReply((index, at))],
+        Act::CancelReplies => vec![Use::CancelsReplies],
+        Act::Mint => vec![Use::Supply(1)],
+        Act::Burn if got == 0 => vec![Use::Lacks(APPLES, 1)],
+        Act::Burn if got == 1 => vec![Use::Supply(-1)],
+        Act::PlaceOffer if got > 0 => vec![Use::Write(offers::path_of(run.buyer), got)],
+        Act::LookAtOffer(_) if got > 0 || run.has_lasting_offer => vec![Use::Read(offers::path_of(run.buyer), got)],
         Act::HandBack if got < 0 => Vec::new(),
         Act::HandBack if got == 0 => vec![Use::HoldsWares(SWORDS, 0, 0)],
         Act::HandBack | Act::Tell(_) => Vec::from_iter(act.wares().map(Use::Gains)),
         Act::CountItems(_, item) if WARES.contains(&item) => vec![Use::HoldsWares(item, got, got)],
         Act::CountItems(_, item) => vec![Use::Holds(item, got)],
         Act::Audit if has_counted_pearls() => vec![Use::Audit(run.buyer, got)],
-        Act::Trade(deal, _) => of_deal(run, deal, got).collect(),
+        Act::Trade(deal, _) => of_deal(market, run, deal, got).collect(),
         Act::Destroy => vec![Use::Destroy],
         _ => Vec::new(),
     }
 }
 
-/// One use for each leg.
-fn of_deal(run: &Run, deal: Deal, price: i64) -> impl Iterator<Item = Use> {
+/// One use for each leg, and those of a standing offer.
+fn of_deal(market: &Market, run: &Run, deal: Deal, price: i64) -> impl Iterator<Item = Use> {
     let passed_on = (deal == Deal::Consign).then(|| Use::Trade(BOOKS_PURSE, Deal::PayOut.gains(price)));
-    [Use::Trade(run.buyer, deal.costs(price))].into_iter().chain(passed_on)
+    let offer = (market.has_standing_offers && deal.needs_offer()).then(|| offers::used_up(run.buyer));
+    [Use::Trade(run.buyer, deal.costs(price))].into_iter().chain(passed_on).chain(offer.into_iter().flatten())
 }
 
 /// What the run read at a place in an earlier stretch, if it has had nothing to do with that field or key since. Even with

@@ -96,7 +96,7 @@ fn may_wait(market: &Market, runs: &[Run], waiter: usize, other: usize) -> bool 
         return true;
     }
     let share_lock = [one, rival].iter().all(|run| run.has(|act| matches!(act, Act::Lock { .. })));
-    let is_in_the_way = clash(market, one, rival) || !must_pass(one, rival);
+    let is_in_the_way = clash(market, one, rival) || !must_pass(market, one, rival);
     are_rivals(one, rival)
         && (share_lock
             || share_lane(one, rival)
@@ -115,16 +115,22 @@ fn share_lane(one: &Run, other: &Run) -> bool {
 }
 
 /// Whether the rule lets the first go by while the second waits, if they do not clash.
-fn must_pass(one: &Run, rival: &Run) -> bool {
+fn must_pass(market: &Market, one: &Run, rival: &Run) -> bool {
     let trades = |run: &Run| run.lines.iter().filter(|line| line.act.is_trade()).count();
     let holds = |act: &Act| act.is_wait() && !act.is_read() && !act.is_trade();
     let takes_one_turn = |run: &Run| {
         trades(run) <= 1 && !run.has(|act| holds(act) || matches!(act, Act::Twice(_) | Act::All(_) | Act::Destroy))
     };
     let is_timer = matches!(one.origin, Origin::Timer(..) | Origin::Visit(Route::Timer, _));
-    let passes_holder = takes_one_turn(one) && !one.has(Act::is_look) && !is_timer;
+    // An offer ends with time, so to need one is to look at the clock.
+    let looks = one.has(|act| act.is_look() || uses_standing_offer(market, act));
+    let passes_holder = takes_one_turn(one) && !looks && !is_timer;
     let holds_little = |run: &Run| takes_one_turn(run) || is_plain(run);
     passes_holder || (holds_little(one) && holds_little(rival))
+}
+
+fn uses_standing_offer(market: &Market, act: &Act) -> bool {
+    market.has_standing_offers && matches!(act, Act::Trade(deal, _) if deal.needs_offer())
 }
 
 /// Whether the handler surely counts as plain code: straight lines that may look and check, tell one leaf, and record.
@@ -167,7 +173,9 @@ fn parts_of(market: &Market, run: &Run) -> Vec<Used> {
         Act::Destroy | Act::Invoke { .. } => Some(used("", true)),
         Act::LoadOwnView(..) | Act::LoadCallersView(_) => Some(used("", false)),
         Act::CountItems(..) => Some(used("items", false)),
-        Act::SetTimer(_) | Act::CancelTimer(_) => Some(used("timers", true)),
+        Act::SetTimer(_) | Act::CancelTimer(_) | Act::Inquire | Act::CancelReplies => Some(used("timers", true)),
+        Act::Mint | Act::Burn => Some(used("items", true)),
+        Act::LookAtOffer(_) => Some(used("offers", false)),
         Act::Post => Some(used("sends", true)),
         ref act if act.is_trade() || act.wares().is_some() => Some(used("items", true)),
         ref act => act.place().map(|place| used(&run.part(place), act.is_change())),
@@ -177,8 +185,11 @@ fn parts_of(market: &Market, run: &Run) -> Vec<Used> {
         Origin::Timer(..) => Some(used("timers", true)),
         _ => None,
     };
-    let notes = (run.code.voice == Voice::Book && !run.lines.is_empty()).then(|| used("sends", true));
-    run.lines.iter().filter_map(of_line).chain(own).chain(notes).collect()
+    let sends =
+        run.has(|act| run.code.voice == Voice::Book || matches!(act, Act::Inquire)).then(|| used("sends", true));
+    let offers =
+        run.has(|act| matches!(act, Act::PlaceOffer) || uses_standing_offer(market, act)).then(|| used("offers", true));
+    run.lines.iter().filter_map(of_line).chain(own).chain(sends).chain(offers).collect()
 }
 
 /// A trade waits for others' only if the shop may run short.

@@ -288,7 +288,9 @@ fn companions<'h>(history: &'h History, request: &'h Attempt, now: Micros) -> im
 fn of_same_avatar<'h>(history: &'h History, event: &'h Attempt, now: Micros) -> impl Iterator<Item = &'h Attempt> {
     let plan = history.plan;
     let avatar_of = |tag| match plan.action(tag) {
-        Action::Visit(it) if it.route == Route::Event => Some(plan.market.shops[it.shop].buyers[it.buyer].clone()),
+        Action::Visit(it) if matches!(it.route, Route::Event | Route::Withdrawal) => {
+            Some(plan.market.shops[it.shop].buyers[it.buyer].clone())
+        }
         _ => plan.avatar_of(tag),
     };
     let avatar = avatar_of(event.tag);
