@@ -103,3 +103,7 @@ It cost 50 core-hours, with one node on each machine, 2.1 million objects, and o
 
 Nodes used only 38% of their cores in the last step. Admission failed first: shards throttled their clients at waits that are usual on a path of three 32 ms beats, and clients made six refusals in seven.
 The 64 cores of the drivers were also too few, and fell 2 s behind.
+
+## Questions for a queue that lets a backlog drain
+
+Does the rolling restart of 16 machines now fail no request at 280,000 events a second? Do 64 serve 20,000 a second each with under 0.1% errors? One host has neither their slow handovers nor their hosts' bad moments.
