@@ -25,11 +25,17 @@ impl<K: Ord> Alarms<K> {
         self.all.insert((due, key));
     }
 
-    pub fn cancel(&mut self, due: u64, key: K) {
-        self.all.remove(&(due, key));
+    /// Says whether it was set.
+    pub fn cancel(&mut self, due: u64, key: K) -> bool {
+        let was_set = self.all.remove(&(due, key));
         if self.next == Some(due) {
             self.next = self.all.first().map(|(due, _)| *due);
         }
+        was_set
+    }
+
+    pub fn first(&self) -> Option<&(u64, K)> {
+        self.all.first()
     }
 
     /// So that many can be freed a slice at a time.

@@ -13,6 +13,8 @@ pub mod shortcuts;
 pub mod stays;
 
 use crate::owner::memory::budget::{CallersUse, ROW_BYTES};
+use lanternfall_model::Micros;
+use std::cell::Cell;
 
 #[derive(Default)]
 pub struct Callers {
@@ -21,12 +23,22 @@ pub struct Callers {
     pub deploys: deploys::Deploys,
     pub shortcuts: shortcuts::Shortcuts,
     /// The latest `rests_on` of any handler. An outcome that is logged only later may be one's.
-    pub outcomes_rest_on: lanternfall_model::Micros,
+    pub outcomes_rest_on: Micros,
 }
 
 impl Callers {
     pub fn memory_use(&self) -> CallersUse {
         let unheard = self.sessions.by_id.values().map(|it| it.unheard.outcome_bytes() + ROW_BYTES * it.unheard.len());
         CallersUse { unheard_bytes: unheard.sum(), has_running_keys: !self.keys.is_idle() }
+    }
+
+    /// A handler has been given an age at `at`, which is true only if this node's clock had lost no time by then. Its
+    /// client's `session` may have vouched for the clock already.
+    #[inline]
+    pub fn rest_on_clock(&mut self, session: Option<u64>, at: Micros, handler_rests_on: &Cell<Micros>) {
+        let session = session.and_then(|id| self.sessions.by_id.get(&id));
+        let rests_on = session.map_or(at, |session| session.unvouched_at.min(at));
+        handler_rests_on.set(handler_rests_on.get().max(rests_on));
+        self.outcomes_rest_on = self.outcomes_rest_on.max(rests_on);
     }
 }

@@ -6,7 +6,7 @@ use crate::owner::Owner;
 use crate::owner::code::scripts::{Ranked, homes, no_such_script};
 use crate::owner::schedule::lines::Line;
 use crate::owner::schedule::queue::Work;
-use crate::replica::{Need, Part};
+use crate::replica::Need;
 use crate::{CopyQuestion, CopySource, PeerMessage, ScriptCopy};
 use lanternfall_model::{Code, Error, MS, Map, Micros, Name, NodeId, QUORUM, SECOND};
 
@@ -108,7 +108,7 @@ impl Owner {
     /// What fresh reads have found, or else the followers. `None` while that is under way.
     fn look_up(&self, creator: &Name, script: &Name, lookup: &mut Lookup, cx: &mut Context) -> Option<Found> {
         let (now, since) = (cx.link.now, lookup.since);
-        let need = Need { reader: None, part: Part::State, max_age_ms: None, since, is_new: false, is_fresh: false };
+        let need = Need::of_state(None, since);
         let (mut is_known, asks_followers) = (true, now >= lookup.next_asking);
         if asks_followers {
             lookup.next_asking = now + ASKING_INTERVAL + cx.link.crowd_interval();

@@ -119,14 +119,8 @@ impl Owner {
             basis: Basis { learnt: 0, revision: self.books.revision },
             holds_up_to: self.books.revision,
             holds_as_of: cx.link.now,
-            settled: 0,
-            is_held: false,
-            missing: 0,
-            searched_bytes: 0,
-            rounds: 0,
-            refused: 0,
-            earlier: None,
             looked_at: cx.link.now,
+            ..ReadAttempt::default()
         }
     }
 
@@ -297,10 +291,7 @@ impl Owner {
         }
         self.schedule.queues.charge(bytes);
         if has_replica {
-            let session = reader.session.and_then(|id| self.callers.sessions.by_id.get(&id));
-            let rests_on = session.map_or(asked, |session| session.unvouched_at.min(asked));
-            reader.rests_on.set(reader.rests_on.get().max(rests_on));
-            self.callers.outcomes_rest_on = self.callers.outcomes_rest_on.max(rests_on);
+            self.callers.rest_on_clock(reader.session, asked, reader.rests_on);
             // The clock is then checked while the fetch is on its way.
             *self.books.wants_confirmation() |= is_new && matches!(answer, Ok(None));
         }

@@ -44,7 +44,13 @@ impl Owner {
         let Some((handler, ticket)) = letter.waiter else {
             if let Err(error) = outcome {
                 self.report_undelivered(&letter, &error, cx);
-                self.add_refused_send(&letter, &error, cx);
+                self.add_refused_send(
+                    (&letter.sender.object, &letter.sender.creator),
+                    &letter.to,
+                    &letter.op,
+                    &error,
+                    cx,
+                );
             }
             return self.remove_letter(number, cx);
         };
