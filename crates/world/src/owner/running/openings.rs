@@ -153,7 +153,7 @@ impl Owner {
         } else if let Awaited::Read { .. } = wait.on {
             handler.recall.note(wait.timeout_ms, wait.on, answer.as_ref().err(), false);
         }
-        let is_old_destroyer = frame.has_destroyed() && !is_rest && !handler.progress.is_closing;
+        let is_old_destroyer = !is_rest && handler.has_removed_its_object(&frame);
         let goes_on_alone = (actions.has_let_go || is_old_destroyer) && self.load_orphan(handler, &mut actions);
         if !goes_on_alone && !self.load_object(handler, &mut actions, cx) {
             engine.discard(frame);

@@ -5,22 +5,8 @@
 
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
-use crate::owner::running::turn::{Actions, NOTHING};
-use crate::request::no_such_object;
+use crate::owner::running::turn::Actions;
 use lanternfall_model::Packed;
-use lanternfall_script::{Answer, Call};
-
-/// There is none if the call needs no object.
-pub fn answer_for_orphan(call: &Call, id: &str) -> Option<Answer> {
-    match call {
-        Call::Read { .. } | Call::Write { .. } | Call::Call { offer: None, .. } => None,
-        Call::Send { .. } | Call::Spawn { .. } | Call::Near { .. } => None,
-        // These would have ended with the object.
-        Call::Emit { .. } | Call::Timer { .. } | Call::Cancel { .. } => Some(NOTHING),
-        Call::Watch { .. } | Call::Unwatch { .. } | Call::Sense { .. } => Some(NOTHING),
-        _ => Some(Err(no_such_object(id))),
-    }
-}
 
 impl Owner {
     /// Opens the turn as an orphan's if the object is gone, and says whether it is.

@@ -5,12 +5,13 @@ use crate::context::Context;
 use crate::ledger::{Awaited, Receipt, Trace, Wait};
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
+use crate::owner::running::inherited;
 use crate::owner::running::refusals::for_good;
 use crate::sessions::Address;
-use crate::tickets::{NO_HANDLER, NO_TICKET};
+use crate::tickets::NO_HANDLER;
+use lanternfall_model::Packed;
 use lanternfall_model::messages::Purpose;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
-use lanternfall_model::{Code, Error, Packed};
 use lanternfall_script::{self as script, Answered, Engine};
 
 /// How long a client may take a shortcut. `callers::shortcuts` says why.
@@ -54,24 +55,20 @@ impl Owner {
             }
             return self.remove_letter(number, cx);
         };
-        // It is a question or a tracer that an earlier release has left.
-        if ticket == NO_TICKET {
+        if inherited::is_for_no_call(ticket) {
             return self.remove_letter(number, cx);
         }
         // A restore has yet to wake the handler. The letter will go again, and get the same receipt.
         if self.running.dormant.contains_key(&letter.sender.object) {
             return;
         }
-        let (receipt, answer) = match outcome {
+        let (receipt, answer) = match inherited::as_outcome_of_today(outcome) {
             Ok(Reply::Result { result, version }) => (Receipt::Done(version), Ok(Answered::Value(result))),
             Ok(Reply::Drawn { result, version }) => (Receipt::Done(version), Ok(Answered::Drawn(result))),
             Ok(Reply::Version(version)) => {
                 (Receipt::Done(version), Ok(Answered::Value(Packed::number(version as f64))))
             }
-            // Earlier releases said so only by this code.
-            Ok(Reply::FailedAfterEffect(error)) | Err(error @ Error { code: Code::Partial, .. }) => {
-                (Receipt::FailedAfterEffect, Err(error.with_effect(true)))
-            }
+            Ok(Reply::FailedAfterEffect(error)) => (Receipt::FailedAfterEffect, Err(error.with_effect(true))),
             Ok(Reply::Unmade(error)) => (Receipt::Unmade, Err(error)),
             Ok(_) => unreachable!("scripts only write, call and send"),
             Err(error) => (Receipt::NotDone, Err(error)),

@@ -3,7 +3,7 @@
 use crate::ledger::{Awaited, Footprint, Mode, Part};
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::Actions;
-use crate::owner::trading::trades::Trades;
+use crate::owner::trading::live::Trades;
 use crate::owner::triggers::listens::listen_of;
 use crate::owner::triggers::timers::timer_of;
 use lanternfall_model::stores::OFFERS;
