@@ -95,3 +95,19 @@ fn a_room_uses_only_the_rooms_below_it() {
     }
     assert!(upward.is_empty(), "return what has happened, or push work, in place of these: {upward:#?}");
 }
+
+/// A room may add methods to a type that all rooms share, and a call of one shows in no import.
+#[test]
+fn no_room_calls_what_a_higher_one_adds_to_a_shared_type() {
+    let all = Vec::from_iter(rooms().map(|room| (room, code_under(&owner().join(room)))));
+    for (home, code) in &all {
+        let shared = ["Books", "Caller", "JobFields", "Queues", "Start", "Wait", "Work"];
+        let added = shared.iter().filter(|name| !code.contains(&format!("pub struct {name} ")));
+        let added: String = added.map(|name| blocks(code, &format!("\nimpl {name} {{"))).collect();
+        for (room, code) in all.iter().filter(|(room, _)| room != home && floor_of(room) <= floor_of(home)) {
+            for method in names_after(&added, "pub fn ").chain(names_after(&added, "owner) fn ")) {
+                assert!(!code.contains(&format!(".{method}")), "{room} uses {home}: {method})");
+            }
+        }
+    }
+}

@@ -82,3 +82,33 @@ impl Reservations {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn side(gems: u64, priority: u64) -> OwnSide {
+        OwnSide { id: "shop".into(), debit: Items::of([("gem", gems)]), credit: Items::NONE, priority }
+    }
+
+    #[test]
+    fn a_release_frees_only_its_own_trades_part() {
+        let (mut all, old, young) = (Reservations::default(), side(2, 10), side(3, 20));
+        let numbers = [all.reserve(1, &old, 0), all.reserve(2, &young, 0)];
+        let look = |all: &Reservations| all.get(&old.id).map(|it| (it.debit.count(b"gem"), it.has_older_trade(15)));
+        assert_eq!(look(&all), Some((5, true)));
+        all.release(numbers[0], &old);
+        assert_eq!(look(&all), Some((3, false)));
+        all.release(numbers[1], &young);
+        assert_eq!(look(&all), None);
+    }
+
+    #[test]
+    fn each_trade_is_contested_once() {
+        let (mut all, own) = (Reservations::default(), side(1, 0));
+        all.reserve(7, &own, 0);
+        assert_eq!(all.contest(&own.id), [7]);
+        all.reserve(8, &own, 0);
+        assert_eq!(all.contest(&own.id), [8]);
+    }
+}

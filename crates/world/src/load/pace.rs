@@ -23,3 +23,17 @@ impl Pace {
         (sum - slowest) / (self.0.len().max(2) as u64 - 1)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_slow_turn_does_not_set_the_pace() {
+        let mut pace = Pace::default();
+        [10, 5_000, 30].into_iter().for_each(|took| pace.note(took));
+        assert_eq!(pace.turn_time(), 20);
+        (0..TURNS_KEPT).for_each(|_| pace.note(70));
+        assert_eq!(pace.turn_time(), 70);
+    }
+}

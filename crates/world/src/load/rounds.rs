@@ -81,3 +81,24 @@ impl Rounds {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_heavy_queues_get_about_as_much_time_as_the_light_ones() {
+        let (mut rounds, mut spent) = (Rounds::default(), [0, 0]);
+        let is_light = |position: usize| position < 20;
+        (0..70).for_each(|position| rounds.push(position, is_light(position)));
+        for _ in 0..1_000 {
+            let position = rounds.pop().unwrap();
+            let cost = if is_light(position) { 100 } else { 500 };
+            spent[usize::from(is_light(position))] += cost;
+            rounds.charge(cost);
+            rounds.push(position, is_light(position));
+        }
+        let [heavy, light] = spent;
+        assert!(heavy > light / 2 && heavy < light * 3 / 2, "{heavy} against {light}");
+    }
+}

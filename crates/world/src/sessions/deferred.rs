@@ -127,3 +127,52 @@ impl Deferred {
         wanted
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Sender;
+    use lanternfall_model::protocol::Op;
+
+    const FULL: Lack = Lack::Room(Some(0));
+
+    fn send(to: &str) -> Letter {
+        let (object, creator) = ("town:a".into(), "ann".into());
+        let sender = Sender { object, creator, depth: 0, callers: None, is_exempt: false, may_retry: false };
+        Letter { session: 1, sender, to: to.into(), op: Op::Absence, key: None, waiter: None }
+    }
+
+    fn call(to: &str) -> Letter {
+        Letter { waiter: Some((1, 0)), ..send(to) }
+    }
+
+    #[test]
+    fn a_letter_waits_only_behind_earlier_ones_to_its_own_object() {
+        let mut deferred = Deferred::default();
+        deferred.insert(5, &send("b"), FULL, 2);
+        assert_eq!(deferred.lack_ahead(6, &call("b"), false), Some(FULL));
+        assert_eq!(deferred.lack_ahead(4, &call("b"), false), None);
+        assert_eq!(deferred.lack_ahead(6, &call("c"), false), None);
+        deferred.remove_below(6);
+        assert_eq!(deferred.lack_ahead(6, &call("b"), false), None);
+    }
+
+    #[test]
+    fn a_call_back_passes_sends_but_no_call() {
+        let mut deferred = Deferred::default();
+        deferred.insert(1, &send("b"), FULL, 2);
+        assert_eq!(deferred.lack_ahead(3, &call("b"), true), None);
+        deferred.insert(2, &call("b"), Lack::Memory, 2);
+        assert_eq!(deferred.lack_ahead(3, &call("b"), true), Some(Lack::Memory));
+    }
+
+    #[test]
+    fn a_call_makes_the_sends_ahead_of_it_awaited_unless_they_are_a_flood() {
+        for (sends, is_awaited) in [(2, true), (3, false)] {
+            let mut deferred = Deferred::default();
+            (1..=sends).for_each(|number| deferred.insert(number, &send("b"), FULL, 2));
+            deferred.insert(9, &call("b"), FULL, 2);
+            assert_eq!([1, sends, 9].map(|number| deferred.is_awaited(number)), [is_awaited; 3]);
+        }
+    }
+}
