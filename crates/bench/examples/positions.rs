@@ -1,4 +1,4 @@
-//! Measures positions a second for each server core, by the binary protocol, and the time of one `world.near`.
+//! Measures positions a second for each server core, by the binary protocol or with `http=1`, and the time of one `world.near`.
 //!
 //! `cargo run --release -p lanternfall-bench --example positions -- CLUSTER_FILE [regions=20] [avatars=5000] [speed=1.5] ...`
 //!
@@ -13,7 +13,9 @@ use lanternfall_model::space::{Frame, Point, Sphere};
 use lanternfall_model::{Name, Packed, format_name};
 use serde_json::json;
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
+use tokio::sync::oneshot;
 
 const SQUARE_METRES_EACH: f32 = 13.0;
 const RADIUS: f32 = 9.3;
@@ -43,6 +45,7 @@ struct Settings {
     hz: f32,
     seconds: f32,
     churn: f32,
+    http: f32,
 }
 
 struct Walker {
@@ -56,11 +59,37 @@ struct Region {
     side: f32,
     walkers: VecDeque<Walker>,
     sensors: Vec<(String, Sphere)>,
+    poster: Option<Poster>,
+}
+
+/// A thread that posts one region's frames in order, and tells for each how many positions were taken.
+struct Poster(mpsc::Sender<(Frame, oneshot::Sender<u64>)>);
+
+impl Poster {
+    /// Like a load balancer, it takes any node, which is seldom the region's owner.
+    fn start(cluster: &ClusterFile, region: &str) -> Poster {
+        let url =
+            format!("{}/v1/regions/{region}/frames", cluster.nodes[rand::random_range(..cluster.nodes.len())].http);
+        let (bearer, agent) =
+            (format!("Bearer {}", cluster.token), ureq::Agent::config_builder().proxy(None).build().new_agent());
+        let (sender, frames) = mpsc::channel::<(Frame, oneshot::Sender<u64>)>();
+        std::thread::spawn(move || {
+            for (frame, taken) in frames {
+                let answer = agent.post(&url).header("Authorization", &bearer).send(serde_json::to_vec(&frame)?);
+                let text = answer.and_then(|mut answer| answer.body_mut().read_to_string());
+                let is_taken = text.is_ok_and(|text| !text.contains("positions_error"));
+                _ = taken.send(if is_taken { frame.positions.len() as u64 } else { 0 });
+            }
+            anyhow::Ok(())
+        });
+        Poster(sender)
+    }
 }
 
 impl Settings {
     fn of(arguments: impl Iterator<Item = String>) -> Result<Settings> {
-        let mut settings = Settings { regions: 20.0, avatars: 5_000.0, speed: 1.5, hz: 30.0, seconds: 5.0, churn: 0.0 };
+        let mut settings =
+            Settings { regions: 20.0, avatars: 5_000.0, speed: 1.5, hz: 30.0, seconds: 5.0, churn: 0.0, http: 0.0 };
         for argument in arguments {
             let (name, value) = argument.split_once('=').context("a setting is NAME=NUMBER")?;
             let setting = match name {
@@ -70,7 +99,8 @@ impl Settings {
                 "hz" => &mut settings.hz,
                 "seconds" => &mut settings.seconds,
                 "churn" => &mut settings.churn,
-                _ => bail!("the settings are regions, avatars, speed, hz, seconds and churn"),
+                "http" => &mut settings.http,
+                _ => bail!("the settings are regions, avatars, speed, hz, seconds, churn and http"),
             };
             *setting = value.parse()?;
         }
@@ -103,7 +133,7 @@ impl Region {
         for made in Vec::from_iter(sensors.iter().map(create)) {
             made.await?;
         }
-        Ok(Region { name, side, walkers, sensors })
+        Ok(Region { name, side, walkers, sensors, poster: None })
     }
 
     fn next_frame(&mut self, number: u64, churn: usize) -> Frame {
@@ -146,16 +176,26 @@ fn cpu_seconds(cluster: &ClusterFile) -> Result<f64> {
 /// Sends these frames on time, whether or not earlier ones are answered. Returns how many positions were taken.
 async fn walk(client: &Client, regions: &mut [Region], numbers: std::ops::Range<u64>, settings: &Settings) -> u64 {
     let (mut ticks, mut sent) = (tokio::time::interval(Duration::from_secs_f32(1.0 / settings.hz)), Vec::new());
+    let mut posted = Vec::new();
     for number in numbers {
         ticks.tick().await;
         for region in &mut *regions {
             let frame = region.next_frame(number, settings.churn as usize);
-            sent.push(client.frame(&region.name, frame));
+            if let Some(Poster(poster)) = &region.poster {
+                let (taken, answer) = oneshot::channel();
+                poster.send((frame, taken)).expect("its thread outlives it");
+                posted.push(answer);
+            } else {
+                sent.push(client.frame(&region.name, frame));
+            }
             tokio::task::yield_now().await;
         }
     }
     let mut taken = 0;
     for answer in sent {
+        taken += answer.await.unwrap_or(0);
+    }
+    for answer in posted {
         taken += answer.await.unwrap_or(0);
     }
     taken
@@ -178,7 +218,8 @@ async fn main() -> Result<()> {
     client.deploy("sensor", SENSOR).await?;
     let mut regions = Vec::new();
     for _ in 0..settings.regions as usize {
-        regions.push(Region::found(&client, &settings).await?);
+        let region = Region::found(&client, &settings).await?;
+        regions.push(Region { poster: (settings.http > 0.0).then(|| Poster::start(&cluster, &region.name)), ..region });
     }
     walk(&client, &mut regions, 0..1, &settings).await;
     tokio::time::sleep(Duration::from_secs(1)).await;
