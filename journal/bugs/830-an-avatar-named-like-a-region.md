@@ -7,6 +7,7 @@ And wherever the avatar is, the region's listing has their ids. It shows nothing
 
 **How rare.** A login token cannot take the name of a region that has frames or avatars.
 
-**A fix** would key parts by name and kind, and leave avatars' ids out of a scoped token's pages.
+**The fix.** The avatar is in the region's own shard, so the region's part shows it while it is placed there. A scoped token's pages leave its ids out.
+A second part of the same name was the first plan. But `synced` and `missed` name only a region, so the avatar's `synced` would have passed for the region's. So this one avatar gets no `synced` of its own, and its emits are shown from its `spawn` on.
 
-**Tests.** The two marked ones in `crates/sim/tests/stories/namesakes.rs`.
+**Tests.** The last three in `crates/sim/tests/stories/namesakes.rs`.

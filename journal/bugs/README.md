@@ -284,4 +284,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [801](801-store-scan-blames-a-builtin.md) | A scan of a store fails with a builtin's limit | Fixed |
 | [810](810-restore-shuffles-overdue-timers.md) | A restore fired overdue timers in the order of their setting | Fixed |
 | [847](847-full-outbox-drops-emit-for-avatar.md) | A full outbox drops an emit for one avatar, and its stream is not told | Fixed |
-| [830](830-an-avatar-named-like-a-region.md) | A region's stream and listing mistake an avatar of the same name | Open |
+| [830](830-an-avatar-named-like-a-region.md) | A region's stream and listing mistake an avatar of the same name | Fixed |

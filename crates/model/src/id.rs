@@ -49,7 +49,7 @@ pub fn is_bare(id: &str) -> bool {
 #[inline]
 pub fn is_of_avatar(id: &str) -> bool {
     let rest = &id[region_of(id).len()..];
-    rest.is_empty() || rest.starts_with(":worn.")
+    rest.is_empty() || rest.starts_with(ATTACHMENT_MARK)
 }
 
 #[inline]
@@ -57,6 +57,8 @@ pub fn slot_of(id: &str) -> Slot {
     (xxhash_rust::xxh3::xxh3_64(region_of(id).as_bytes()) >> 32) as Slot
 }
 
+/// Follows an avatar's name in the ids of its attachments.
+pub const ATTACHMENT_MARK: &str = ":worn.";
 pub const SCRIPT_PREFIX: &str = "$script/";
 
 /// The object that holds a creator's script.

@@ -305,7 +305,7 @@ impl Session {
         }
     }
 
-    /// An avatar with the region's own name is in the region's part, wherever it is placed.
+    /// An avatar with the region's own name has no part, since the region's shows it.
     fn remove_avatar(&mut self, tag: u64, avatar: &Name) {
         let stream = self.streams.by_tag.get_mut(&tag).filter(|stream| stream.region != *avatar);
         let Some(number) = stream.and_then(|stream| stream.parts.remove(avatar)) else { return };

@@ -3,7 +3,6 @@
 use crate::strangers::code;
 use lanternfall_client::Call;
 use lanternfall_client::session::{Event, RegionUpdate};
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::presence::{Placing, Regions};
 use lanternfall_model::protocol::{Op, Reply};
 use lanternfall_model::{Code, Name, Principal, Role, SECOND};
@@ -16,7 +15,7 @@ const IDS: [&str; 3] = ["south", "south:worn.hud", "south:well"];
 /// The avatar `south` is in `region`, on the stay that this returns.
 fn namesakes(region: &str) -> (Cluster, u64) {
     let mut cluster = Cluster::ready(Setup::new(5, 4));
-    cluster.deploy("thing", "return { touch = function() end }").unwrap();
+    cluster.deploy("thing", "return { touch = function() end, beep = function() world.emit('beep') end }").unwrap();
     for id in IDS {
         cluster.create(id, Some("thing"), json!({}), &[]).unwrap();
     }
@@ -66,8 +65,26 @@ fn each_stream_shows_only_its_own_side_of_a_shared_name() {
 #[test]
 fn a_stream_shows_an_avatar_who_is_in_the_region_of_its_own_name() {
     let (mut cluster, _) = namesakes("south");
-    let shown = streamed(&mut cluster, "south");
-    known_bug(830, "it is missing", || assert_eq!(shown.len(), IDS.len(), "it is missing"));
+    assert_eq!(streamed(&mut cluster, "south"), ["south", "south:well", "south:worn.hud"]);
+}
+
+#[test]
+fn a_stream_follows_an_avatar_into_and_out_of_the_region_of_its_own_name() {
+    let (mut cluster, _) = namesakes("north");
+    let server = cluster.add_client(server_of("south"), false);
+    cluster.follow_region(server, 1, "south");
+    for region in ["north", "south", "north"] {
+        cluster.call("south", Op::Place(Box::new(Placing::to(region)))).unwrap();
+        cluster.event("south:worn.hud", "beep", Json::Null).unwrap();
+        cluster.run_for(SECOND);
+    }
+    let told = cluster.followed(server).iter().filter_map(|(_, event)| match event {
+        Event::Region { update: Ok(RegionUpdate::Spawn(view)), .. } => Some(format!("+{}", view.id)),
+        Event::Region { update: Ok(RegionUpdate::Delete { id }), .. } => Some(format!("-{id}")),
+        Event::Region { update: Ok(RegionUpdate::Emit(emit)), .. } => Some(emit.name.to_string()),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(told), ["+south:well", "+south", "+south:worn.hud", "beep", "-south", "-south:worn.hud"]);
 }
 
 #[test]
@@ -76,5 +93,5 @@ fn a_regions_listing_names_nothing_of_an_avatar_who_is_elsewhere() {
     let server = cluster.add_client(server_of("south"), false);
     let request = cluster.submit(server, Call::new("south", Op::List { after: Name::default(), limit: 10 }));
     let Ok(Reply::Ids(ids)) = cluster.wait(request) else { panic!() };
-    known_bug(830, "it is listed", || assert_eq!(ids, ["south:well"], "it is listed"));
+    assert_eq!(ids, ["south:well"]);
 }

@@ -25,7 +25,7 @@ impl Owner {
         Ok(Reply::Count(frame.positions.len() as u64))
     }
 
-    /// Players choose their own names, and one who took a region's would be missing from its stream (bug 830).
+    /// Players choose their own names, and one who took a region's would show in its stream and listing to tokens without regions.
     pub(super) fn check_player_name(&self, job: &Job, now: Micros) -> Result<(), Error> {
         let (Caller::Client(Principal { role: Role::Login, .. }, _), name) = (&job.caller, &job.object) else {
             return Ok(());

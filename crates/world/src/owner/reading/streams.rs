@@ -17,7 +17,8 @@ use lanternfall_model::messages::region_of_roster;
 use lanternfall_model::protocol::ToClient;
 use lanternfall_model::streams::{Ask, Emit, News, Part, Round};
 use lanternfall_model::{
-    Code, Error, Map, Micros, Name, Principal, Role, Seeded, Set, format_name, is_of_avatar, limits, region_of,
+    ATTACHMENT_MARK, Code, Error, Map, Micros, Name, Principal, Role, Seeded, Set, format_name, is_of_avatar, limits,
+    region_of,
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::Excluded;
@@ -40,6 +41,16 @@ enum Stage {
     Live,
 }
 
+/// The avatar with a stream's own name. Its ids are among the region's, so it has no part of its own, and the region's part shows
+/// it to a token with regions for as long as it is placed there.
+#[derive(Default)]
+struct Namesake {
+    is_there: bool,
+    /// It has come or gone, and that will count once this revision is saved.
+    moved_at: Option<u64>,
+    shown: BTreeSet<Name>,
+}
+
 struct Stream {
     client: ClientId,
     round: Round,
@@ -50,6 +61,7 @@ struct Stream {
     moved_at: Option<u64>,
     /// Emits of earlier spells may have a gap after them.
     spell: u64,
+    namesake: Namesake,
     stage: Stage,
     sent: SentInventories,
     marked: Set<Name>,
@@ -97,6 +109,12 @@ impl Index {
         let next = self.ids.range((Excluded(after), std::ops::Bound::Unbounded)).next();
         next.filter(|id| region_of(id) == &**region).cloned()
     }
+
+    /// The avatar and its attachments.
+    fn of_avatar<'a>(&'a self, avatar: &'a Name) -> impl Iterator<Item = &'a Name> {
+        let prefix = format_name!("{avatar}{ATTACHMENT_MARK}");
+        std::iter::once(avatar).chain(self.ids.range(prefix.clone()..).take_while(move |id| id.starts_with(&*prefix)))
+    }
 }
 
 impl Stream {
@@ -111,7 +129,35 @@ impl Stream {
 
     /// Where an avatar and a region have one name, the right to either gives none to the other.
     fn may_show(&self, id: &str) -> bool {
-        if self.within.is_some() { is_of_avatar(id) } else { self.holder.regions.is_unscoped() || !is_of_avatar(id) }
+        if self.within.is_some() {
+            return is_of_avatar(id);
+        }
+        self.holder.regions.is_unscoped() || self.namesake.is_there || !is_of_avatar(id)
+    }
+
+    fn mark(&mut self, id: &Name) {
+        if !self.marked.contains(id) {
+            self.marked.insert(id.clone());
+            self.marked_in_order.push_back(id.clone());
+        }
+    }
+
+    fn follow_namesake(&mut self, index: &Index, books: &Books) {
+        if self.within.is_some() || self.holder.regions.is_unscoped() {
+            return;
+        }
+        let (region, namesake) = (&self.region, &mut self.namesake);
+        let is_there = books.stay_of(region).is_some_and(|stay| stay.region == *region);
+        if is_there == namesake.is_there {
+            namesake.moved_at = None;
+            return;
+        }
+        let moved_at = *namesake.moved_at.get_or_insert_with(|| books.revision_of(region));
+        if moved_at <= books.saved_revision() {
+            let mut ids = std::mem::replace(namesake, Namesake { is_there, ..Namesake::default() }).shown;
+            ids.extend(index.of_avatar(region).filter(|_| is_there).cloned());
+            ids.iter().for_each(|id| self.mark(id));
+        }
     }
 
     fn is_showing(&self) -> bool {
@@ -141,13 +187,18 @@ impl Stream {
     /// Says whether there is such an object.
     fn show(&mut self, id: &Name, books: &Books, link: &mut Link) -> bool {
         if !self.may_show(id) {
+            self.sent.forget(id);
             return false;
         }
         let row = books.saved_row(id);
         let (Some(object), Some(mut view)) = (row.object, books.view_of(id, row).for_client(&self.holder, 0)) else {
             self.sent.forget(id);
+            self.namesake.shown.remove(id);
             return false;
         };
+        if self.namesake.is_there && is_of_avatar(id) {
+            self.namesake.shown.insert(id.clone());
+        }
         let items_since = self.sent.shorten(id, view.version, &mut view.items);
         self.tell(News::Object { life: object.life, items_since, view }, link);
         true
@@ -227,6 +278,7 @@ impl Streams {
                     within,
                     moved_at,
                     spell,
+                    namesake: Namesake::default(),
                     stage,
                     sent,
                     marked,
@@ -321,9 +373,8 @@ impl Streams {
             return;
         }
         self.for_each_of(region_of(id), |stream| {
-            if stream.is_showing() && stream.may_show(id) && !stream.marked.contains(id) {
-                stream.marked.insert(id.clone());
-                stream.marked_in_order.push_back(id.clone());
+            if stream.is_showing() && stream.may_show(id) {
+                stream.mark(id);
             }
         });
     }
@@ -377,6 +428,7 @@ impl Streams {
                 continue;
             }
             stream.follow_avatar(books, link);
+            stream.follow_namesake(&self.index, books);
             let before = link.client_bytes;
             let is_listing = stream.list(&self.index, listing_end, books, link);
             let is_behind = stream.show_marked(end, books, link);
@@ -385,7 +437,8 @@ impl Streams {
                 stream.tell(News::Synced, link);
             }
             has_more |= is_listing || is_behind;
-            if is_listing || is_behind || stream.moved_at.is_some() || matches!(stream.stage, Stage::Listed(_)) {
+            let awaits_move = stream.moved_at.or(stream.namesake.moved_at).is_some();
+            if is_listing || is_behind || awaits_move || matches!(stream.stage, Stage::Listed(_)) {
                 // Those that have found no room go first in the next step.
                 if link.client_bytes == before { _ = self.due.insert(key) } else { served.push(key) }
             }
