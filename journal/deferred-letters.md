@@ -30,6 +30,6 @@ While a channel is held up, one frame goes again every 50 ms. Before, every open
 
 ## The cost
 
-A receiver keeps a row for each deferred letter, of which a channel has 20,000 at most. Those rows are not charged to the shard's budget. A letter that is deferred once loses two round trips, since the sender first asks for the list.
+A receiver keeps a row for each deferred letter, of which a channel has 20,000 at most. Every shard may have such a channel, so the rows count in the budget and share a sixteenth of it. Past its share a channel stops at the first letter with no room, as all once did. A letter that is deferred once loses two round trips, since the sender first asks for the list.
 
 The tests are `channels.rs` and `waiting_letters.rs`, among the stories.

@@ -439,3 +439,24 @@ fn a_call_to_a_caller_that_has_let_go_stays_behind_deferred_sends() {
         assert_eq!(it.cluster.field(&slow, "trail"), trail(61), "after {ms} ms");
     }
 }
+
+#[test]
+fn deferred_letters_count_in_their_receivers_budget_and_take_only_a_part_of_it() {
+    const SENDS: u64 = 900;
+    let capacities = Capacities { guest_line: 4, shard_bytes: 2 << 20, ..Capacities::default() };
+    let mut it = Shards::of(Setup { capacities, step_gap: 20 * MS, ..Setup::new(5, 1) }, 1);
+    it.cluster.deploy("slow", SLOW).unwrap();
+    let create = Create { script: Some("slow".into()), creator: Some("mallory".into()), ..Create::default() };
+    let slow = format!("{}-slow", it.trap);
+    it.cluster.call(&slow, Op::Create(Box::new(create))).unwrap();
+    let bytes = |cluster: &mut Cluster| {
+        cluster.run_for(500 * MS);
+        cluster.host(3).status().unwrap().gauges.shard_bytes as usize
+    };
+    let before = bytes(&mut it.cluster);
+    it.cluster.event(&it.teller, "tell", json!({ "to": slow, "first": 1, "last": SENDS })).unwrap();
+    let growth = bytes(&mut it.cluster) - before;
+    assert!((capacities.shard_bytes / 32..capacities.shard_bytes / 16).contains(&growth), "{growth}");
+    it.cluster.run_for(120 * SECOND);
+    assert_eq!(it.cluster.field(&slow, "trail"), trail(SENDS));
+}

@@ -99,3 +99,17 @@ fn no_payment_is_cut_no_start_repeated_no_send_lost_and_no_code_meets_another_ve
     let payments = (first..end).map(run).sum::<u64>();
     assert!(payments > 3 * (end - first), "only {payments} payments were made");
 }
+
+#[test]
+fn the_names_of_deleted_avatars_count_in_the_budget_until_they_are_forgotten() {
+    let mut setup = Setup::new(5, 1);
+    setup.capacities.shard_bytes = 64 << 10;
+    let mut cluster = world_of(setup);
+    let come_and_go = |cluster: &mut Cluster, number: u32| {
+        let id = cluster.id_on(1, &format!("guest{number}-"));
+        cluster.create(&id, None, json!({}), &[]).map(|_| _ = cluster.call(&id, Op::Delete).unwrap())
+    };
+    assert_eq!((0..1_000).try_for_each(|number| come_and_go(&mut cluster, number)).unwrap_err().code, Code::Limit);
+    cluster.run_for(22 * 60 * SECOND);
+    come_and_go(&mut cluster, 1_000).unwrap();
+}

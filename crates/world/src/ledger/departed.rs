@@ -37,6 +37,10 @@ impl Departed {
         deleted_ms.is_some_and(|deleted_ms| now_ms < deleted_ms + u64::from(lasts_ms) + SLACK_MS)
     }
 
+    pub fn names(&self) -> usize {
+        self.this_period.len() + self.last_period.len()
+    }
+
     pub(super) fn iter(&self) -> impl Iterator<Item = (&Name, &u64)> {
         self.this_period.iter().chain(self.last_period.iter())
     }

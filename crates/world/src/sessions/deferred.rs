@@ -54,6 +54,10 @@ impl Deferred {
         self.letters.len()
     }
 
+    pub fn has(&self, number: u64) -> bool {
+        self.letters.contains_key(&number)
+    }
+
     pub fn is_awaited(&self, number: u64) -> bool {
         self.letters.get(&number).is_some_and(|(line, _)| line.is_awaited)
     }

@@ -29,7 +29,8 @@ pub struct Callers {
 impl Callers {
     pub fn memory_use(&self) -> CallersUse {
         let unheard = self.sessions.by_id.values().map(|it| it.unheard.outcome_bytes() + ROW_BYTES * it.unheard.len());
-        CallersUse { unheard_bytes: unheard.sum(), has_running_keys: !self.keys.is_idle() }
+        let deferred_letters = self.sessions.by_id.values().map(|it| it.deferred_letters()).sum();
+        CallersUse { unheard_bytes: unheard.sum(), deferred_letters, has_running_keys: !self.keys.is_idle() }
     }
 
     /// A handler has been given an age at `at`, which is true only if this node's clock had lost no time by then. Its

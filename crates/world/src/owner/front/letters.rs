@@ -45,6 +45,16 @@ impl Owner {
             if self.must_letter_wait((id, seq), &letter) {
                 return cx.link.send(from, gap);
             }
+            if let Room::Full(_) = room
+                && let session = &self.callers.sessions.by_id[&id]
+                && session.deferred.as_ref().is_none_or(|deferred| !deferred.has(seq))
+            {
+                // With no row to keep its place, no later letter may pass it.
+                if !self.has_memory_to_defer(session.deferred_letters()) {
+                    return cx.link.send(from, gap);
+                }
+                self.memory.budget.count_deferred();
+            }
             let session = self.callers.sessions.by_id.get_mut(&id).expect("the batch opened it");
             if let Room::Full(lack) = room {
                 let sends_max = self.books.capacities.letter_window / 2;
