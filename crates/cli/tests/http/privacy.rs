@@ -93,3 +93,16 @@ fn a_new_creator_of_an_id_sees_only_its_own_objects_transfers() {
     };
     assert_eq!((given(&mal), given(&cluster.file.token)), (vec![1], vec![1, 70]));
 }
+
+#[test]
+fn a_result_and_an_emit_show_whatever_their_script_has_put_in_them() {
+    let cluster = Cluster::start(4);
+    let ([game], tag) = (visitors(&cluster, [("game", "north")]), json!({ "_id": 7 }));
+    let source = "return { show = function(self) world.emit('tag', self.state.tag) return self.state.tag end }";
+    cluster.ok(1, "PUT", "/v1/scripts/sign", source);
+    cluster.ok(1, "PUT", "/v1/objects/r:sign", json!({ "script": "sign", "state": { "tag": tag } }));
+    let mut stream = game.watch("/v1/objects/r:sign/watch");
+    assert_eq!(stream.next("view")["state"]["tag"], json!({}));
+    assert_eq!(game.send("POST /v1/objects/r:sign/events/show", "").ok()["result"], tag);
+    assert_eq!(stream.next("emit")["data"], tag);
+}
