@@ -8,7 +8,7 @@ use axum::body::Body;
 use axum::extract::Path;
 use lanternfall_model::presence::{Placing, given};
 use lanternfall_model::protocol::{Op, Reply};
-use lanternfall_model::{Code, Name};
+use lanternfall_model::{Code, Name, whole};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -19,6 +19,7 @@ struct PlacingBody {
     region: Option<Option<Name>>,
     #[serde(deserialize_with = "given")]
     from: Option<Option<Name>>,
+    #[serde(deserialize_with = "whole::optional")]
     stay: Option<u64>,
 }
 

@@ -14,13 +14,14 @@ use lanternfall_client::Call;
 use lanternfall_model::presence::check_bare;
 use lanternfall_model::protocol::{Key, Op, Reply};
 use lanternfall_model::space::{Frame, Positions};
-use lanternfall_model::{Code, Error, Name, Offer, Packed, check_id, limits, region_of};
+use lanternfall_model::{Code, Error, Name, Offer, Packed, check_id, limits, region_of, whole};
 use serde::{Deserialize, Serialize};
 use std::time::Instant;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct FrameBody {
+    #[serde(deserialize_with = "whole::required")]
     number: u64,
     positions: Positions,
     #[serde(default)]
@@ -36,6 +37,7 @@ struct Event {
     #[serde(default)]
     args: Packed,
     offer: Option<Offer>,
+    #[serde(default, deserialize_with = "whole::optional")]
     stay: Option<u64>,
     key: Option<String>,
 }

@@ -9,7 +9,7 @@ use axum::extract::{Path, Query};
 use lanternfall_client::Peek;
 use lanternfall_model::protocol::{Create, ObjectView, Op, Reply, Supply, Transfer, Write};
 use lanternfall_model::{
-    Cause, Code, Error, Items, Name, Offer, Packed, Principal, Role, check_id, check_name, limits,
+    Cause, Code, Error, Items, Name, Offer, Packed, Principal, Role, check_id, check_name, limits, whole,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -99,9 +99,11 @@ pub async fn create(caller: Caller, Path(id): Path<Id>, body: Body) -> Answer {
 struct Patch {
     set: Packed,
     add: Packed,
+    #[serde(deserialize_with = "whole::optional")]
     if_version: Option<u64>,
     mint: Option<Items>,
     burn: Option<Items>,
+    #[serde(deserialize_with = "whole::optional")]
     stay: Option<u64>,
 }
 
@@ -141,6 +143,7 @@ struct EventBody {
     avatar: Option<Name>,
     args: Packed,
     offer: Option<Offer>,
+    #[serde(deserialize_with = "whole::optional")]
     stay: Option<u64>,
 }
 

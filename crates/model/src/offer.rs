@@ -19,7 +19,7 @@ const LONG_FORM_FIELDS: usize = 5;
 pub struct Offer {
     pub give: Items,
     pub want: Items,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "crate::whole::optional")]
     pub lasts_ms: Option<u32>,
     /// The owner that takes a client's event sets this, whatever the client has sent.
     #[serde(skip)]

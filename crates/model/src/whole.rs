@@ -5,6 +5,10 @@
 
 use crate::limits::COUNT_END;
 use crate::{Code, Error};
+use serde::de::{self, Deserialize, Deserializer};
+
+/// How many digits 2^53 has.
+const EXACT_DIGITS: usize = 16;
 
 pub fn too_large(number: impl std::fmt::Display) -> Error {
     Code::Invalid.because(format!(
@@ -17,7 +21,7 @@ fn is_too_large(number: &str) -> bool {
     let unsigned = number.trim_start_matches(['-', '+']);
     let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
     let is_digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
-    if whole.len() < 16 || !is_digits(whole) || !is_digits(fraction) {
+    if whole.len() < EXACT_DIGITS || !is_digits(whole) || !is_digits(fraction) {
         return false;
     }
     // JSON writers, ours too, give a float of up to 10^16 as its exact digits and `.0`.
@@ -34,8 +38,21 @@ pub fn loses_digits(number: &str) -> bool {
     is_too_large(number) && digits.parse::<f64>().is_ok_and(|held| held.is_finite() && held.to_string() != digits)
 }
 
+/// Whether there is a run of that many digits, other than a fraction. Any such run covers one of the bytes that this looks at.
+fn has_long_digits(text: &[u8]) -> bool {
+    let is_digit = |byte: &&u8| byte.is_ascii_digit();
+    (0..text.len()).step_by(EXACT_DIGITS).filter(|at| text[*at].is_ascii_digit()).any(|at| {
+        let start = at - text[..at].iter().rev().take(EXACT_DIGITS).take_while(is_digit).count();
+        let is_first = !matches!(text[..start].last(), Some(b'.' | b'0'..=b'9'));
+        is_first && text[start..].iter().take(EXACT_DIGITS).take_while(is_digit).count() == EXACT_DIGITS
+    })
+}
+
 /// The first number in JSON text that is too large. A parser cannot be asked, because it reads the longest of them as floats.
 pub fn too_large_in(json: &[u8]) -> Option<&str> {
+    if !has_long_digits(json) {
+        return None;
+    }
     let mut rest = json;
     while let Some((&first, after)) = rest.split_first() {
         let length = match first {
@@ -68,6 +85,28 @@ pub fn parse_json<T: serde::de::DeserializeOwned>(json: &[u8]) -> serde_json::Re
     too_large_in(json).map_or(Ok(parsed), |number| Err(serde::de::Error::custom(too_large(number).message)))
 }
 
+/// A field's whole number. Many languages have only floats, and write 1 as `1.0`.
+struct Whole<T>(T);
+
+impl<'de, T: TryFrom<u64>> Deserialize<'de> for Whole<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Whole<T>, D::Error> {
+        let number = serde_json::Number::deserialize(deserializer)?;
+        let is_exact = |float: &f64| float.fract() == 0.0 && (0.0..=COUNT_END as f64).contains(float);
+        let whole = number.as_u64().or_else(|| number.as_f64().filter(is_exact).map(|float| float as u64));
+        let fitting = whole.and_then(|whole| T::try_from(whole).ok()).map(Whole);
+        fitting.ok_or_else(|| de::Error::custom(format!("{number} is negative, too large or not whole")))
+    }
+}
+
+/// For `deserialize_with` on a field of JSON, as is `optional`.
+pub fn required<'de, D: Deserializer<'de>, T: TryFrom<u64>>(deserializer: D) -> Result<T, D::Error> {
+    Whole::deserialize(deserializer).map(|whole| whole.0)
+}
+
+pub fn optional<'de, D: Deserializer<'de>, T: TryFrom<u64>>(deserializer: D) -> Result<Option<T>, D::Error> {
+    Ok(Option::<Whole<T>>::deserialize(deserializer)?.map(|whole| whole.0))
+}
+
 /// None unless the sum is within 2^53.
 pub fn add(one: f64, other: f64) -> Option<f64> {
     let (sum, end) = (one + other, COUNT_END as f64);
@@ -87,7 +126,9 @@ mod tests {
             ["9007199254740993", "-9007199254740993", "76561198000000000", "76561198000000001.0", &"9".repeat(40)]
         {
             let json = format!(r#"{{"a\\": "\"", "b": [1, {number}]}}"#);
-            assert_eq!(too_large_in(json.as_bytes()), Some(number));
+            for indent in 0..EXACT_DIGITS {
+                assert_eq!(too_large_in((" ".repeat(indent) + &json).as_bytes()), Some(number));
+            }
         }
         let fine = r#"[9007199254740992, -9007199254740992, 1e300, 7.6561198e16, 9100000000000000.0, 0.12345678901234567890,
             "76561198000000001", "\"76561198000000001", {"76561198000000001": 1}]"#;

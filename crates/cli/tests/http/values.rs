@@ -91,3 +91,28 @@ fn a_private_name_is_hidden_at_any_depth_on_every_way_out() {
     let game = Visitor::holding(&cluster, 1, &world::token(&cluster, "game", "lobby"));
     assert_eq!(game.send("PATCH /v1/objects/ann", json!({ "set": { "bag": { "_gems": 9 } } })).failure().1, "denied");
 }
+
+#[test]
+fn a_field_that_takes_a_whole_number_takes_it_as_a_float_too() {
+    let cluster = world::start();
+    let operator = Visitor::operator(&cluster, 1);
+    let stay =
+        operator.send("PUT /v1/avatars/ann/region", json!({ "region": "market" })).ok()["stay"].as_f64().unwrap();
+    let version = operator.get("/v1/objects/ann")["version"].as_f64().unwrap();
+    let offer = json!({ "give": { "coins": 10.0 }, "lasts_ms": 6e4 });
+    let event = json!({ "object": "market:stall", "name": "buy", "avatar": "ann", "offer": offer, "stay": stay });
+    for (line, field, body) in [
+        ("PATCH /v1/objects/ann", "if_version", json!({ "set": { "a": 1 }, "if_version": version, "stay": stay })),
+        ("POST /v1/regions/market/frames", "number", json!({ "number": 1.0, "positions": {}, "events": [event] })),
+        ("POST /v1/objects/market:stall/events/buy", "stay", json!({ "avatar": "ann", "offer": offer, "stay": stay })),
+        ("PUT /v1/avatars/ann/region", "stay", json!({ "region": null, "stay": stay })),
+    ] {
+        for bad in [json!(1.5), json!(-1.0), json!(-1), json!(1e300), json!("1")] {
+            let mut body = body.clone();
+            body[field] = bad;
+            assert_eq!(operator.send(line, &body).failure(), (400, "invalid"), "{body}");
+        }
+        operator.send(line, body).ok();
+    }
+    assert_eq!(operator.get("/v1/objects/ann")["items"]["apple"], 2);
+}
