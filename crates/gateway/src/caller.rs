@@ -8,12 +8,14 @@ use axum::body::Body;
 use axum::extract::{FromRequestParts, Query};
 use axum::http::{HeaderMap, StatusCode, Uri, header, request::Parts};
 use axum::response::IntoResponse;
+use futures_util::future::poll_immediate;
 use lanternfall_client::{Call, Client};
 use lanternfall_model::protocol::{Admin, Extra, Key, Op, Reply};
 use lanternfall_model::tokens::{Bearer, TokenHolder, TokenId};
 use lanternfall_model::{Code, Error, Principal, Role, limits};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::json;
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -136,8 +138,12 @@ impl Caller {
     }
 
     pub async fn body(&self, body: Body) -> Result<Vec<u8>, Error> {
-        let read = tokio::time::timeout(BODY_TIMEOUT, self.gateway.uploads.read(&self.holder, body));
-        let (bytes, upload) = read.await.map_err(|_| broken_off())??;
+        let mut read = pin!(self.gateway.uploads.read(&self.holder, body));
+        // Most bodies have come with their heads, and need no timer.
+        let (bytes, upload) = match poll_immediate(&mut read).await {
+            Some(outcome) => outcome?,
+            None => Box::pin(tokio::time::timeout(BODY_TIMEOUT, read)).await.map_err(|_| broken_off())??,
+        };
         _ = upload.map(|upload| self.upload.set(upload));
         self.check_token().map(|()| bytes)
     }

@@ -7,7 +7,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use lanternfall_client::transport::Stream;
-use std::io::IoSlice;
+use std::io::{IoSlice, Write};
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
@@ -26,6 +26,8 @@ const HEAD_BYTES: usize = 80 << 10;
 /// A longer head enlarges the buffer too, and needs no token, so only some connections may have sent one.
 const SHORT_HEAD_BYTES: usize = 16 << 10;
 const LONG_HEADED_CONNECTIONS: usize = 512;
+/// A small answer's head and body are joined. A write of several parts takes the kernel's longer way, as if to a file.
+const JOINED_BYTES: usize = 1 << 10;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a caller may leave bytes untaken. Streams send some each second, so this finds a watcher that has vanished.
@@ -76,10 +78,8 @@ async fn converse(
     };
     let (is_serving, api) = (&AtomicBool::new(false), &*api);
     let mut metered = Metered { stream: stream.take(0), is_serving, head_bytes: 0, long_places, long_place: None };
-    let is_stranger = AtomicBool::new(true);
     let service = service_fn(|request| {
-        if is_stranger.load(Relaxed) && api.has_good_token(&request) {
-            is_stranger.store(false, Relaxed);
+        if !place.is_kept() && api.has_good_token(&request) {
             place.keep();
         }
         is_serving.store(true, Relaxed);
@@ -139,7 +139,12 @@ impl AsyncWrite for Metered<'_> {
         cx: &mut Context<'_>,
         parts: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.writer().poll_write_vectored(cx, parts)
+        if parts.iter().map(|part| part.len()).sum::<usize>() > JOINED_BYTES {
+            return self.writer().poll_write_vectored(cx, parts);
+        }
+        let mut joined = [0; JOINED_BYTES];
+        let len = (&mut joined[..]).write_vectored(parts)?;
+        self.writer().poll_write(cx, &joined[..len])
     }
 
     /// Otherwise hyper would copy a view that watchers share into each one's buffer.

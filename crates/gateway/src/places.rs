@@ -1,8 +1,9 @@
 //! The node's room for HTTP connections. When it is full, the oldest that has shown no token gives way.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
@@ -28,6 +29,7 @@ impl Strangers {
 pub struct Place {
     strangers: Arc<Strangers>,
     number: u64,
+    is_kept: AtomicBool,
     evicted: Arc<Notify>,
     _permit: OwnedSemaphorePermit,
 }
@@ -53,18 +55,26 @@ impl Places {
         self.last_number += 1;
         let (number, evicted) = (self.last_number, Arc::new(Notify::new()));
         self.strangers.all().insert(number, (Instant::now(), evicted.clone()));
-        Place { strangers: self.strangers.clone(), number, evicted, _permit: permit.expect("the semaphore stays open") }
+        let _permit = permit.expect("the semaphore stays open");
+        Place { strangers: self.strangers.clone(), number, is_kept: false.into(), evicted, _permit }
     }
 }
 
 impl Place {
     /// Its caller has shown a token.
     pub fn keep(&self) {
-        self.strangers.all().remove(&self.number);
+        let was_in_time = self.strangers.all().remove(&self.number).is_some();
+        self.is_kept.fetch_or(was_in_time, Relaxed);
     }
 
+    pub fn is_kept(&self) -> bool {
+        self.is_kept.load(Relaxed)
+    }
+
+    /// This is polled twice for each request, so it takes no lock once the place is kept.
     pub async fn evicted(&self) {
-        self.evicted.notified().await;
+        let mut notice = pin!(self.evicted.notified());
+        poll_fn(|cx| if self.is_kept() { Poll::Pending } else { notice.as_mut().poll(cx) }).await;
     }
 }
 

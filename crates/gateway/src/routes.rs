@@ -1,7 +1,7 @@
 //! The table of routes, and what is done for all of them. `openapi.yaml` describes each one.
 
 use crate::caller::{Caller, identify_by_old_list};
-use crate::failure::Failure;
+use crate::failure::{Answer, Failure};
 use crate::objects::Id;
 use crate::{
     Gateway, avatars, bulk, cluster, creators, failed, founding, frames, keys, logs, lost, metrics, objects, register,
@@ -15,7 +15,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post, put};
 use hyper::{body::Incoming, service::Service};
 use hyper_util::service::TowerToHyperService;
-use lanternfall_model::Code;
+use lanternfall_model::{Code, Name};
 use std::{sync::Arc, time::Instant};
 
 const OPENAPI: &str = include_str!("../openapi.yaml");
@@ -88,11 +88,11 @@ fn router(gateway: Arc<Gateway>) -> Router {
 }
 
 /// The object and the handler, if this is an event whose path needs no decoding.
-fn plain_event<'a>(method: &Method, path: &'a str) -> Option<(&'a str, &'a str)> {
+fn plain_event(method: &Method, path: &str) -> Option<(Id, Name)> {
     let (id, rest) = path.strip_prefix("/v1/objects/")?.split_once('/')?;
     let name = rest.strip_prefix("events/")?;
     let is_plain = |part: &str| !part.is_empty() && !part.bytes().any(|byte| matches!(byte, b'/' | b'%'));
-    (method == Method::POST && is_plain(id) && is_plain(name)).then_some((id, name))
+    (method == Method::POST && is_plain(id) && is_plain(name)).then(|| (Id(id.into()), name.into()))
 }
 
 pub struct Api {
@@ -111,20 +111,15 @@ impl Api {
 
     /// Also times and counts the request, gives every error the one shape, and returns the caller's key.
     pub async fn answer(&self, request: Request<Incoming>) -> Response {
-        let (started, method, uri) = (Instant::now(), request.method().clone(), request.uri().clone());
-        let (path, key) = (uri.path(), request.headers().get(keys::HEADER).cloned());
+        let (started, method, path) = (Instant::now(), request.method(), request.uri().path());
+        let key = request.headers().get(keys::HEADER).cloned();
         let is_from_page = request.headers().contains_key(header::ORIGIN) && path.starts_with("/v1/");
-        // Events are most of the traffic, and the router and its extractors cost as much as running one.
-        let mut response = match plain_event(&method, path) {
-            Some((id, name)) => match Caller::of(&uri, request.headers(), &self.gateway).await {
-                Ok(caller) => {
-                    let (path, body) = (Path((Id(id.into()), name.into())), Body::new(request.into_body()));
-                    objects::event(caller, path, body).await.into_response()
-                }
-                Err(failure) => failure.into_response(),
-            },
+        let is_timed = path.starts_with("/v1/objects/") || path == "/v1/transfers";
+        // A connection's own memory has left the caches since its last request. A new box reuses what another has just freed.
+        let mut response = match plain_event(method, path) {
+            Some(event) => Box::pin(self.event(event, request)).await.into_response(),
             None if is_from_page && method == Method::OPTIONS => (StatusCode::NO_CONTENT, PREFLIGHT).into_response(),
-            None => Box::pin(self.route(request, &method, path)).await,
+            None => Box::pin(self.route(request)).await,
         };
         response.extensions().get().into_iter().for_each(|code| self.gateway.errors.note(*code));
         if matches!(response.status(), StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
@@ -137,13 +132,21 @@ impl Api {
             response.headers_mut().insert(keys::HEADER, key);
         }
         response.headers_mut().insert(header::X_CONTENT_TYPE_OPTIONS, const { HeaderValue::from_static("nosniff") });
-        if path.starts_with("/v1/objects/") || path == "/v1/transfers" {
+        if is_timed {
             self.gateway.latency.record(started.elapsed());
         }
         response
     }
 
-    async fn route(&self, request: Request<Incoming>, method: &Method, path: &str) -> Response {
+    /// Events are most of the traffic, and the router and its extractors cost as much as running one.
+    async fn event(&self, event: (Id, Name), request: Request<Incoming>) -> Answer {
+        let caller = Caller::of(request.uri(), request.headers(), &self.gateway).await?;
+        objects::event(caller, Path(event), Body::new(request.into_body())).await
+    }
+
+    async fn route(&self, request: Request<Incoming>) -> Response {
+        let (method, uri) = (request.method().clone(), request.uri().clone());
+        let path = uri.path();
         let Ok(response) = self.router.call(request).await;
         let status = response.status();
         let is_json = response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == "application/json");
