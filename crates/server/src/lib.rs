@@ -14,6 +14,7 @@ mod door;
 mod event_loop;
 pub mod files;
 pub mod hosts;
+mod huge_pages;
 mod loads;
 mod mailbox;
 mod membership;
@@ -41,13 +42,6 @@ pub const READY_LINE: &str = "ready";
 pub fn raise_open_files() -> io::Result<()> {
     let open_files = getrlimit(Resource::Nofile);
     Ok(setrlimit(Resource::Nofile, Rlimit { current: open_files.maximum, ..open_files })?)
-}
-
-/// The allocator asks for huge pages. Finding and clearing those can stop a growing process for long enough to lose its shards.
-fn refuse_huge_pages() {
-    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
-        tracing::debug!(%error, "cannot turn huge pages off");
-    }
 }
 
 fn announce_ready() {

@@ -85,7 +85,7 @@ impl Config {
 pub fn run(config: Config) -> Result<()> {
     config.check_exposure(config.listen)?;
     crate::raise_open_files()?;
-    crate::refuse_huge_pages();
+    crate::huge_pages::refuse_at_faults();
     // Catching SIGXFSZ keeps a log that cannot grow from ending the process.
     let mut signals = signal_hook::iterator::Signals::new([SIGINT, SIGTERM, SIGXFSZ])?;
     let mut turns = Turns::new(&config, config.bind()?, Housing::OwnProcess)?;
