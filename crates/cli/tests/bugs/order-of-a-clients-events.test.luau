@@ -4,6 +4,7 @@ local known_bug = require("./known_bug")
 
 local RELAY = [[return {
     call = function(self, event) self.state.order ..= event.args; return world.call("far:relay", "nothing") end,
+    open = function(self, event) self.state.order ..= event.args; world.call("far:relay", "nothing", nil, { hold = false }) end,
     loop = function(self, event) self.state.order ..= event.args; return world.call("far:relay", "answer") end,
     write = function(self, event) self.state.order ..= event.args; return world.write("far:relay", { add = { n = 1 } }) end,
     set = function(self, event) self.state.order ..= event.args end,
@@ -85,6 +86,15 @@ test("an event for no avatar that uses something else does not wait for those", 
     expect(sim.now() - began < 2100, true)
     assert(sim.now() - began < 120, `it waited {sim.now() - began} ms`)
 end))
+
+test("a call with `hold = false` asks nothing, so it keeps its place and delays no one", function()
+    relays(0)
+    sim.cut("far:relay")
+    sim.start("near:relay", "open", { args = "first," })
+    local began = sim.now()
+    sim.send("near:relay", "set", { args = "second," })
+    expect({ sim.now() - began < 120, sim.get("near:relay").state.order }, { true, "first,second," })
+end)
 
 for _, ms in { 0, 40, 300 } do
     test(`plain requests keep their places among callers whose callee takes {ms} ms`, function()
