@@ -12,6 +12,8 @@ use lanternfall_model::Name;
 enum Fact<'a> {
     Number(&'a Name, i64),
     Timer(usize, Option<Site>),
+    /// The reply to this line's send is awaited, or else none is.
+    Reply(Option<Site>),
 }
 
 impl Fact<'_> {
@@ -19,13 +21,15 @@ impl Fact<'_> {
         match self {
             Fact::Number(path, value) => state.number(path) == value,
             Fact::Timer(which, site) => state.timers[which] == site,
+            Fact::Reply(site) => site.map_or(state.replies.is_empty(), |site| state.replies.contains(&site)),
         }
     }
 
-    fn is_about_same(self, other: Fact) -> bool {
+    fn replaces(self, other: Fact) -> bool {
         match (self, other) {
             (Fact::Number(one, _), Fact::Number(other, _)) => one == other,
             (Fact::Timer(one, _), Fact::Timer(other, _)) => one == other,
+            (Fact::Reply(None), Fact::Reply(_)) => true,
             _ => false,
         }
     }
@@ -59,6 +63,9 @@ impl<'a> Summary<'a> {
                 self.needs.push(Fact::Timer(*which, Some(*site)));
                 Fact::Timer(*which, None)
             }
+            Use::AwaitsReply(site) => Fact::Reply(Some(*site)),
+            Use::CancelsReplies => Fact::Reply(None),
+            Use::Replies(site) => return self.needs.push(Fact::Reply(Some(*site))),
             Use::Read(path, value) => return self.needs.push(Fact::Number(path, *value)),
             Use::Sees(gauge, value) => return self.ranks.push((Some(*gauge), *value)),
             Use::Sends(place) => return self.ranks.push((None, *place as i64)),
@@ -72,7 +79,7 @@ impl<'a> Summary<'a> {
     }
 
     fn overwrites(&self, fact: Fact) -> bool {
-        self.surely_makes.iter().any(|made| made.is_about_same(fact))
+        self.surely_makes.iter().any(|made| made.replaces(fact))
     }
 }
 

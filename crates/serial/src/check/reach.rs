@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 /// Whether these uses might lead from `state` to `last`.
 pub fn is_possible<'a>(state: &State, last: &State, uses: impl Iterator<Item = &'a Use>) -> bool {
     let uses = Vec::from_iter(uses.flat_map(Use::unfolded));
-    may_see_all(state, &uses) && may_move_goods(state, last, &uses) && (last.is_gone || may_end(state, last, &uses))
+    may_see_all(state, &uses)
+        && may_move_goods(state, last, &uses)
+        && (last.is_gone || (may_end(state, last, &uses) && may_end_replies(state, &uses)))
 }
 
 /// A stretch that finds a value and leaves another has used it up, so no two of those can find the same writing of it.
@@ -84,6 +86,13 @@ fn may_move_goods(state: &State, last: &State, uses: &[&Use]) -> bool {
         is_sum_of_some(state.purses[buyer][item] - last.purses[buyer][item] - moves(true).sum::<i64>(), moves(false))
     };
     (0..state.purses.len()).all(|buyer| (0..state.stock.len()).all(|item| may_move(buyer, item)))
+}
+
+/// Each reply must still run, or be cancelled.
+fn may_end_replies(state: &State, uses: &[&Use]) -> bool {
+    let later = uses.iter().filter_map(|it| if let Use::AwaitsReply(site) = it { Some(site) } else { None });
+    uses.contains(&&Use::CancelsReplies)
+        || state.replies.iter().chain(later).all(|site| uses.contains(&&Use::Replies(*site)))
 }
 
 fn may_end(state: &State, last: &State, uses: &[&Use]) -> bool {
