@@ -261,6 +261,16 @@ impl<K: Key, V: Clone> Table<K, V> {
         (0..self.end).filter_map(|row| self.entry(row)).take(self.len())
     }
 
+    /// Visits whole parts from `next_part` on, until it has seen `most` rows, and returns how many it has seen.
+    pub fn scan(&self, next_part: &mut usize, most: usize, mut visit: impl FnMut(&K, &V)) -> usize {
+        let mut rows = 0;
+        while *next_part < PARTS && rows < most {
+            rows += self.iter_part(*next_part).inspect(|(key, value)| visit(key, value)).count();
+            *next_part += 1;
+        }
+        rows
+    }
+
     pub fn iter_part(&self, part: usize) -> impl Iterator<Item = (&K, &V)> {
         rows_of(part, self.end).filter_map(|row| self.entry(row)).take(self.len())
     }

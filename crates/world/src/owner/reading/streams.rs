@@ -92,12 +92,9 @@ fn is_indexed(id: &str) -> bool {
 impl Index {
     /// Does one step's share of the scan, and says whether it has ended.
     fn build(&mut self, books: &Books, cx: &mut Context) -> bool {
-        let mut rows = 0;
-        while self.parts < PARTS && rows < books.capacities.due_per_step {
-            let ids = books.objects.iter_part(self.parts).map(|(id, _)| id).inspect(|_| rows += 1);
-            self.ids.extend(ids.filter(|id| is_indexed(id)).cloned());
-            self.parts += 1;
-        }
+        let rows = books.objects.scan(&mut self.parts, books.capacities.due_per_step, |id, _| {
+            self.ids.extend(is_indexed(id).then(|| id.clone()))
+        });
         cx.rows_walked += rows as u64;
         self.parts == PARTS
     }
