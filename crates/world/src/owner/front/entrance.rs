@@ -19,7 +19,7 @@ pub enum Entrance {
 impl Owner {
     /// The queue for a request. One that needs no other's object, or that scans, is charged to whoever asks.
     #[inline]
-    pub(in crate::owner) fn queue_for(&mut self, job: &Job, now: Micros) -> Option<usize> {
+    pub(super) fn queue_for(&mut self, job: &Job, now: Micros) -> Option<usize> {
         match (&job.op, &job.caller) {
             (Op::List { .. } | Op::Transfers { .. }, Caller::Client(holder, _)) => {
                 Some(self.schedule.queues.of_creator(&holder.name))
@@ -52,7 +52,7 @@ impl Owner {
 
     /// Charges a request for its room in the queue at `position`, or refuses it.
     #[inline]
-    pub(in crate::owner) fn find_entrance(
+    pub(super) fn find_entrance(
         &mut self,
         job: &mut Job,
         position: Option<usize>,

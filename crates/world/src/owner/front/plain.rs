@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 impl Owner {
     /// Does an allowed request that runs no script. Its items are known as of `age_ms` ago.
-    pub(in crate::owner) fn perform(&mut self, mut job: Job, age_ms: u32, cx: &mut Context) {
+    pub(super) fn perform(&mut self, mut job: Job, age_ms: u32, cx: &mut Context) {
         self.note_write(&job, cx);
         let (id, before) = (&job.object, self.books.revision);
         let outcome = match &job.op {
@@ -125,7 +125,7 @@ impl Owner {
     }
 
     /// A client's delete has no handler in its way.
-    pub(in crate::owner) fn perform_delete(&mut self, job: Job, cx: &mut Context) {
+    pub(super) fn perform_delete(&mut self, job: Job, cx: &mut Context) {
         let id = &job.object;
         if let Err(error) = self.check_removable(id, None, None) {
             return self.answer(job.origin, Err(error), Some(self.books.revision), cx);

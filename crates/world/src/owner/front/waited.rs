@@ -20,7 +20,7 @@ impl Owner {
     }
 
     /// A preempted turn has its object to itself, and calls this again when it ends.
-    pub(in crate::owner) fn wake_settled_on(&mut self, id: &Name, cx: &mut Context) {
+    pub(super) fn wake_settled_on(&mut self, id: &Name, cx: &mut Context) {
         if self.is_mid_turn(id) {
             return;
         }
@@ -51,7 +51,7 @@ impl Owner {
     }
 
     /// Does the session's burn, delete or guarded write without its verdicts. If it still needs one, it gets `conflict`.
-    pub(in crate::owner) fn stop_settling(&mut self, id: &Name, session: u64, cx: &mut Context) {
+    pub(super) fn stop_settling(&mut self, id: &Name, session: u64, cx: &mut Context) {
         if let Some((since, job)) = self.readers.unsettled.take_head_of_lane(id, session) {
             if self.is_version_in_doubt(&job) {
                 self.unbar_lane(&job);
@@ -63,7 +63,7 @@ impl Owner {
         }
     }
 
-    pub(in crate::owner) fn perform_settled(&mut self, job: Job, since: Micros, cx: &mut Context) {
+    pub(super) fn perform_settled(&mut self, job: Job, since: Micros, cx: &mut Context) {
         self.unbar_lane(&job);
         let Some(mut job) = self.unless_overdue(job, cx) else { return };
         if self.is_write_kept_out(&job) {

@@ -99,14 +99,7 @@ impl Owner {
         );
     }
 
-    pub(in crate::owner) fn wake_when_settled(
-        &mut self,
-        id: &Name,
-        goods: Goods,
-        handler: u64,
-        ticket: Ticket,
-        cx: &Context,
-    ) {
+    pub(super) fn wake_when_settled(&mut self, id: &Name, goods: Goods, handler: u64, ticket: Ticket, cx: &Context) {
         self.readers.unsettled.add(
             (id, goods),
             self.books.revision_of(id),

@@ -47,7 +47,7 @@ impl Owner {
     }
 
     #[inline]
-    pub(in crate::owner) fn has_patience(&self, handler: &Handler) -> bool {
+    pub(super) fn has_patience(&self, handler: &Handler) -> bool {
         handler.tries.as_ref().is_none_or(|tries| self.books.now_ms < tries.since_ms + PATIENCE_MS)
             || !self.holds_others_up(handler)
     }

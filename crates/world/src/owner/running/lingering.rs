@@ -107,7 +107,7 @@ impl Owner {
 
     /// A handler that is no start has ended, and an upgrade may have been waiting for it.
     #[inline]
-    pub(in crate::owner) fn let_upgrade_go(&mut self, Start { event, .. }: &Start, cx: &Context) {
+    pub(super) fn let_upgrade_go(&mut self, Start { event, .. }: &Start, cx: &Context) {
         let id = &event.object;
         if self.schedule.queues.is_parked(id) {
             if self.holding_up_upgrade(id).next().is_none() && self.books.timer(id, &UPGRADE_TIMER).is_some() {
@@ -159,7 +159,7 @@ impl Owner {
 
     /// Whether a first turn that has ended must wait for the new code: it could become a holder, or only that has its handler.
     #[inline]
-    pub(in crate::owner) fn is_for_new_code(&self, handler: &Handler, end: &TurnEnd) -> bool {
+    pub(super) fn is_for_new_code(&self, handler: &Handler, end: &TurnEnd) -> bool {
         let id = &handler.start.event.object;
         let put_off =
             (!self.running.upgrades.put_off.is_empty()).then(|| self.running.upgrades.put_off.get(id)).flatten();

@@ -92,7 +92,7 @@ impl TurnHost<'_> {
 }
 
 impl Owner {
-    pub(in crate::owner) fn do_plan(&mut self, event: &Invocation, call: Call, cx: &mut Context) {
+    pub(super) fn do_plan(&mut self, event: &Invocation, call: Call, cx: &mut Context) {
         let own = &event.object;
         match call {
             Call::Timer { mut name, ms, repeats, args } => {

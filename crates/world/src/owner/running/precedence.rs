@@ -77,7 +77,7 @@ impl Owner {
 
     /// The first of its lane, unless it is that itself.
     #[inline]
-    pub(in crate::owner) fn ahead_in_lane(&self, handler: &Handler) -> Option<u64> {
+    pub(super) fn ahead_in_lane(&self, handler: &Handler) -> Option<u64> {
         self.running.handlers.scenes.of(handler.start.life)?;
         let lane = self.lane_of(handler)?;
         let drafts = self.schedule.lanes.drafts.get(&lane)?;
@@ -92,7 +92,7 @@ impl Owner {
 
     /// The handler's first turn has paused or been undone, so others will run before it ends.
     #[inline]
-    pub(in crate::owner) fn join_lane(&mut self, handler: &mut Handler) {
+    pub(super) fn join_lane(&mut self, handler: &mut Handler) {
         let Some(lane) = self.lane_of(handler).filter(|_| handler.precedence.lane.is_none()) else { return };
         handler.precedence.lane = Some(lane);
         let passes_send = self.passes_send(handler, lane);
@@ -113,7 +113,7 @@ impl Owner {
     }
 
     /// Keeps the later requests of its lane from starting, since its changes would only outdate them.
-    pub(in crate::owner) fn keep_place(&mut self, handler: &mut Handler) {
+    pub(super) fn keep_place(&mut self, handler: &mut Handler) {
         self.join_lane(handler);
         let lane = handler.precedence.lane.filter(|_| !handler.precedence.bars_lane && !is_timer(&handler.start));
         if let Some(lane) = lane {
@@ -124,7 +124,7 @@ impl Owner {
 
     /// Says which of its client's later requests must wait, whatever their avatars.
     #[inline]
-    pub(in crate::owner) fn bar_client(&mut self, handler: &mut Handler, bar: Option<Bar>) {
+    pub(super) fn bar_client(&mut self, handler: &mut Handler, bar: Option<Bar>) {
         let bar = bar.filter(|_| !handler.precedence.is_over);
         let Some(session) = handler.session.filter(|_| bar != handler.precedence.bars_client) else { return };
         let object = &handler.start.event.object;
@@ -201,7 +201,7 @@ impl Owner {
 
     /// The handler's first turn stands for good, or the handler has ended.
     #[inline]
-    pub(in crate::owner) fn leave_lane(&mut self, handler: &mut Handler, cx: &Context) {
+    pub(super) fn leave_lane(&mut self, handler: &mut Handler, cx: &Context) {
         self.bar_client(handler, None);
         let was = std::mem::replace(&mut handler.precedence, Precedence { is_over: true, ..Precedence::default() });
         let Some(lane) = was.lane else { return };

@@ -96,13 +96,7 @@ impl Owner {
 
     /// A handler's turn has been recorded, and has left its object at `version`.
     #[inline]
-    pub(in crate::owner) fn offer_shortcut(
-        &mut self,
-        handler: &Handler,
-        frame: &script::Handler,
-        version: u64,
-        engine: &Engine,
-    ) {
+    pub(super) fn offer_shortcut(&mut self, handler: &Handler, frame: &script::Handler, version: u64, engine: &Engine) {
         let progress = &handler.progress;
         let ([wait], Some(origin), Some(_)) = (&progress.waits[..], &handler.start.origin, handler.session) else {
             return;

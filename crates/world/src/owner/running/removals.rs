@@ -31,7 +31,7 @@ impl Owner {
     }
 
     /// The handler for which the object was kept has left the gate.
-    pub(in crate::owner) fn end_closing(&mut self, handler: &mut Handler, cx: &mut Context) {
+    pub(super) fn end_closing(&mut self, handler: &mut Handler, cx: &mut Context) {
         handler.progress.is_closing = false;
         let id = &handler.start.event.object;
         if self.books.life_of(id) == Some(handler.start.life) {

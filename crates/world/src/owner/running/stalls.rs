@@ -70,7 +70,7 @@ impl Owner {
         self.handlers_of(id).find(|handler| handler.start.is_init).map(|handler| handler.id)
     }
 
-    pub(in crate::owner) fn must_go_on(&self, handler: &Handler) -> bool {
+    pub(super) fn must_go_on(&self, handler: &Handler) -> bool {
         handler.may_stall()
             && handler.progress.had_effect
             && self.object_of(handler).is_some()
@@ -83,7 +83,7 @@ impl Owner {
 
     /// The error for which this turn must not count, whatever its script has made of it.
     #[inline]
-    pub(in crate::owner) fn outage_to_sit_out(&self, handler: &Handler, actions: &Actions) -> Option<Error> {
+    pub(super) fn outage_to_sit_out(&self, handler: &Handler, actions: &Actions) -> Option<Error> {
         let error = actions.outage.as_deref()?;
         // Earlier releases did not say in the error that the callee had had an effect.
         let is_spent = handler.recall.opening.as_ref().is_some_and(|opening| opening.wait.letter == Some(SPENT));
@@ -94,7 +94,7 @@ impl Owner {
 
     /// Keeps a handler whose turn has failed for another try.
     #[cold]
-    pub(in crate::owner) fn stall(&mut self, handler: &mut Handler, error: &Error, cx: &mut Context) {
+    pub(super) fn stall(&mut self, handler: &mut Handler, error: &Error, cx: &mut Context) {
         if let Some(Renewal::Tried(notes)) = handler.renewal.take().map(|renewal| *renewal) {
             handler.notes = notes;
             return self.wake_all(handler);
@@ -147,7 +147,7 @@ impl Owner {
 
     /// Gives back the answer to a start's call, unless that is an error which would fail it.
     #[cold]
-    pub(in crate::owner) fn unless_stalling(
+    pub(super) fn unless_stalling(
         &mut self,
         handler: &mut Handler,
         frame: &script::Handler,
@@ -174,7 +174,7 @@ impl Owner {
 
     /// A handler that may stall has its frame, and is woken for a call. Says whether it may look at the answer.
     #[cold]
-    pub(in crate::owner) fn may_go_on(
+    pub(super) fn may_go_on(
         &mut self,
         handler: &mut Handler,
         ticket: Ticket,

@@ -20,7 +20,7 @@ impl Handler {
 
 impl Owner {
     /// This is in the same log entry as the handler's last turn.
-    pub(in crate::owner) fn end_start(&mut self, start: &Start, error: Option<&Error>, cx: &mut Context) {
+    pub(super) fn end_start(&mut self, start: &Start, error: Option<&Error>, cx: &mut Context) {
         let id = &start.event.object;
         if let Some(error) = error {
             return self.start_failed(id, timer_for(start), error, cx);
