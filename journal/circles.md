@@ -42,7 +42,7 @@ The first three went into the model first. It then found no counter-example in 7
 | The first turn after a sleep knocks too | "Sleep, pay, call" got `conflict`. |
 | A holder may declare its last call to a leaf | "Pay, write to a ledger, call the peer" got `conflict`, and 7cc21189 served it. |
 | A knock can be waived | A calls B, whose handler knocks at C, while C calls A. No one waits for B's gate, so its letting go frees no one, but its letter may pass. |
-| A tracer lends a waiting call's causes to the start that it waits for | A parent calls its new child, whose `_init` calls the parent. The model has no starts. |
+| A tracer lends a waiting call's causes to the start that it waits for | A parent calls its new child, whose `_init` calls the parent. |
 | The circle's letter goes first, and the holder that let go comes next | See below. |
 
 ## Wrong guesses

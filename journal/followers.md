@@ -43,8 +43,20 @@ The other kept the rule, and had been drawn for the stricter reading though a ca
 | Still not modelled | Why |
 |---|---|
 | Questions to overdue shards; the retry before a refusal | Each only undoes a turn and runs it later, and the model tries every request at every step |
-| The fix of bug 800 | It orders the line, and the model has none |
-| Lent causes; the fix of bug 802 | They bear on safety, but need starts, which the model lacks. Only stories and seeds judge them. |
+
+Lent causes and the fixes of bugs 800 and 802 [came later](model-of-the-rule.md#goods-replies-starts-and-questions).
+
+## Following a sharer that sends
+
+Ten events of "take the time or a view, write, send" took 512 ms, where 7cc21189 took 75. A look puts a sharer's sends in order, so any two clashed, and no one could follow a sharer with a send ahead.
+
+| Option | Verdict |
+|---|---|
+| Let anyone follow | The model refuses it. A shop closes and sends that to its sign, a follower writes to the sign and opens, and the sign says closed for good. |
+| Have the whitelist find the send's target | Not built. A target in the state, such as `self.state.log`, is not known ahead. |
+| Follow if only sends and emits clash | Built, in the model first. The object then shows no order between the two, and the send lands late, as it would have without the look. |
+
+The ten now take under 120 ms, and their sends keep their order (`sends-after-a-look.test.luau`). After a look, a spawn or a second reading of the clock still goes one at a time, and `check` says so.
 
 ## What a wait costs
 

@@ -133,6 +133,33 @@ The four that are not caught ran against every Luau test there and 153 stories, 
 
 Not tried: `_upgrade`'s place in line, a start's patience, the logging of a first sleep, and the footprints that a new owner rebuilds. Rules 1 and 4 each have a mistake that was caught only by a test of how many are served, or how soon.
 
+## Goods, replies and standing offers
+
+One drawn market in six is now about one of these. Both the simulator and the fault harness run them.
+
+| Question | Chosen | Over |
+|---|---|---|
+| What is minted? | Apples, which handlers also count, sell and run out of | A new item, which would meet no trade |
+| How is a reply judged? | As a timer whose run also sees the version that its send made | A send, which must arrive. One with a reply may fail. |
+| How is an offer told from the next? | It gives a number of marks that no one has, and the model keeps that like a field | A field beside it, which would make rivals clash whatever the gate knew of offers |
+| Where does a withdrawal go in the order? | Nowhere, since it passes holders. It is judged by true time. | A stretch of its own |
+
+| Mistake planted in the owner | Seeds with such a market that fail |
+|---|---|
+| A burn after a trade is dropped | 28 of 40 |
+| A trade does not use up its offer | 28 of 40 |
+| [Bug 860](bugs/860-a-reply-views-an-older-target.md) | 23 of 40 |
+| Mints and burns are no part | 3 of 40 |
+| An awaited reply is no part; a look at an offer is none | **None of 240 each** |
+
+`goods-offers-and-replies-of-holders.test.luau` fails for each of the last three.
+
+With no mistake, 1,300 seeds that all had such a market gave no wrong answer. In one the search ran out of patience, and found an order when it was given more. It now knows that a reply comes before each later cancel, and takes a second there.
+Another 2,000 then passed. Two of them used over half of the patience, so a large sweep may meet a search that proves nothing.
+
+The harness also has three smiths, who mint unique swords in sales of three parties and burn those that come back. `goods` judges them at rest, in each backup and after a restore.
+It held in one run of 13,796 requests, with four faults and a restore, and objects to each of seven doctored records.
+
 ## Wrong guesses and blind spots
 
 - The first `line` checker objected to one later handler that took the gate first. Some seeds did that with no cause that was found, once in about 200. The rule promises no order there, so it now objects to three.

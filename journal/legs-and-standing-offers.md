@@ -94,7 +94,7 @@ A shard keeps each deleted name for 10 to 20 minutes, outside its account of mem
 ## Checks
 
 The simulator's *fair* has two windows and four traders with scarce goods, in a third of the stormy seeds. `deals` derives every inventory from the windows' books, and looks for a linearization of each trader's offer.
-A sweep of 500 seeds from that third passed. Generated shops also sell in two legs, and `crates/rule` has an offer, its use and its withdrawal, with two mistakes that it finds. `serial` has no standing offers.
+A sweep of 500 seeds from that third passed. Generated shops also sell in two legs, and `crates/rule` has an offer, its use and its withdrawal, with two mistakes that it finds. `serial` [got them later](judging-the-gate.md#goods-replies-and-standing-offers).
 
 | Planted mistake | Seeds that failed, of 40 | Stories that failed |
 |---|---|---|

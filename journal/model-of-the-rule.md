@@ -37,7 +37,30 @@ At first the model saw each circle at a glance. The cases of circles now run wit
 No case hangs, breaks the rule or gains a `conflict`. Only one tracer is under way at a time, and drawn scenarios have none.
 
 Seed 42464 then broke the rule. The model refused a former leaf only at its first letter, after a sleep had saved a turn, where the code refuses it before it starts. With that mended, seeds 40,000 to 46,000 gave 7.3 million states and no counter-example.
-The model still has no reader's guess, no question to an overdue shard, no retry before a refusal and no lending of causes.
+
+## Goods, replies, starts and questions
+
+These had been built without the model, so they were added afterwards.
+
+| Added | Mistakes that fail a case |
+|---|---|
+| Mints and burns, and a client's burn that passes any holder | Goods are no part; a holder checks its burn only once; a fresh answer ignores what a burn found |
+| Sends with a reply, which may time out, be cancelled or be refused in a circle | Replies are no part; a cancelled one runs; its receipt does not raise what the object must see |
+| A start, which closes its object, and which every write passes | Events pass it; a write passes its object's send there ([bug 802](bugs/802-a-write-passes-a-send-at-a-closed-object.md)) |
+| Lent causes | None are lent, so a parent and its child get `conflict`; a holder that has not called the start lends too |
+| Questions, and a line for one client's two events | A question is passed; an answered caller passes the line ([bug 800](bugs/800-an-answered-caller-passes-the-line.md)) |
+
+Two of those mistakes were in the product: bugs [860](bugs/860-a-reply-views-an-older-target.md) and [861](bugs/861-a-fresh-view-older-than-a-burn.md). Both showed while the specification was being written, before any search had run.
+
+Seeds 0 to 6,000 then gave four counter-examples, all from one slip in the specification, which did not let a reply time out before a late answer. With that mended, seeds 0 to 14,000 gave 17.7 million states and none. 546 were too large to finish.
+
+The specification gives events for no avatar no order, since the promise lets a waiting one be passed. Two named cases assert it instead.
+The model's start never fails. It has no restore, which was the other cause of bug 802, no question to an overdue shard and no retry before a refusal.
+
+### A draft that only reads
+
+A handler that reads a busy field and then reads fresh takes the gate after two setbacks, and its rivals wait. The history check's `compare` does that for 600 ms at 40 ms. It changes nothing, so it might seem to need no second run.
+The model refuses that (`OnlyDraftsWithChangesAreOutdated`): an audit reads its own purse, a rival pays another, and the audit finds the coin in both. So the wait stays, as the rule says. Reading fresh first avoids it.
 
 ## What it missed
 

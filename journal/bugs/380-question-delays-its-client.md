@@ -32,4 +32,15 @@ Remembering a callee's answer, and using it only once the callee has been silent
 
 With [the gate](../gate.md), other avatars' events pass a question after 250 ms, and at once if its shard is known to be overdue. Events for no avatar still wait, since they keep their order.
 
+A fourth try put questions into [the model](../model-of-the-rule.md), and gave it each simpler rule. The caller cannot tell two silent callees apart, so one rule must suit a leaf and a callee that calls back.
+
+| Rule | The next event is answered while the callee is cut off | What the model finds |
+|---|---|---|
+| It waits, as today | No | Nothing wrong |
+| It passes the question, as it would a read | Yes | The client's two events change places |
+| No one asks, and a callee that is no leaf is refused | Yes | `conflict`, after the caller's change |
+| No one asks, and any callee runs | Yes | The call back finds the next event's change |
+
+So the wait stays. A creator can avoid it: a call with `{ hold = false }` asks nothing, and keeps its place.
+
 **Test.** `crates/cli/tests/bugs/questions-to-a-failed-callee.test.luau` has the bounds, and the cases of the table. `order-of-a-clients-events.test.luau` has the marked case.

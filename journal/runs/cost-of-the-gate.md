@@ -46,3 +46,33 @@ scripts/measure hot-object --variant stall --rtt-ms 40 --rate 5000 --seconds 2 -
 
 The limit is 250 ms here. Runs of one version differ by a round trip, probably by which machines the driver links to. All runs answered 5,000 a second with no error, but for the first of `check_write_record`,
 which answered 4,611 on the disturbed host. That shape is worse than in the release. Its tickets are drawn at random, so few should clash, and the cause has not been traced.
+
+## What the gate and goods set out to show
+
+All on 1d9d630d, without link-time optimisation, on a host whose other cores were full. Each figure is of one run, unless it says otherwise. No answer was wrong.
+
+| Aim | Result |
+|---|---|
+| Each shape answers 5,000 a second at 40 ms | Met, with no error. The p99s are below. |
+| Circles give no `conflict` | Met. 600 objects at 100 a second and 40 ms had no error, calm or with a node killed. |
+| The release's examples pass | Met: 29 of 29 tests |
+| The inputs of earlier wrong answers pass | 21 of 29 do. Six are now refused at deploy for their sleeps. One expects a `conflict` where both calls are now served. In one a watch waits for its object's holder, as the rule says. |
+| "Turns" has under 700 words | 683, without its example and the tables' rules. `wc` counts 768. |
+| `world` and `script` lose 5,000 lines | **Missed.** Their sources had 45,414 at 7cc21189, 46,796 at 5b2488e6, and over 56,000 with the later capabilities. |
+| One smith serves 20,000 sales a second at 40 ms, each for at most two purchases | Met in five runs of six. **The p99 was within 250 ms in four.** |
+
+| `hot-object` on four nodes and three cores | `stall` | `door` | `light` | `count_write` | `count_call` | `price_call_count` | `check_write_record` |
+|---|---|---|---|---|---|---|---|
+| p99, ms | 156 | 137 | 94 | **258** | **688 / 257 / 287** | **424** | **348**, on eight nodes and cores |
+| With 200,000 visitors in place of 5,000 | | | | | | 230 | **277** |
+| 7cc21189 | | | | | **332 / 324** | **385** | **338** |
+
+The first run of `count_call` had one second to warm up, and the others three. The last two shapes are slow for [a visitor who comes twice within a round trip](../waiting-handlers.md#what-stays-slow), and that was not mended.
+
+| `forge` at 20,000 a second, on eight cores | p99, ms | Server cores |
+|---|---|---|
+| ffb4cc93, five nodes | 181 / 182 | 1.81 / 1.64 |
+| ffb4cc93, eight nodes on four machines | **16% errors** / 177, under `perf` | 1.85 / 2.72 |
+| 1d9d630d, the same | **274** | 2.26, or 1.4 times `hot-stall`'s 1.61 |
+
+In the profiled run the smith's core was three quarters busy, so a host that slows by a quarter leaves it no room. That fits the bad runs, but they were not traced. The profile is flat: `memmove` has 8.5%, and no function of the project's has 3%.
