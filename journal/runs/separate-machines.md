@@ -110,3 +110,8 @@ Does the rolling restart of 16 machines now fail no request at 280,000 events a 
 
 They cost 8 core-hours, on 51c71061. **The restart failed nothing on two fleets of three.** On the third, clients refused 2,200 of 34 million requests, in two single seconds. The longest waits were 1,036, 721 and 975 ms.
 **The 64 machines** refused 0.10, 0.20 and 0.01%, and ffb4cc93 in turn with them 0.62, 1.7 and 0.41%. Takeovers fell from about 30 to about 7. The worst p99 was 465, 672 and 457 ms, since requests now wait where they were refused.
+
+## The test bed
+
+405 machines founded and served, and what failed first there is mended. Do 950 one-core servers hold five million objects, and serve ten million events a second beside the concert and 200,000 purchases?
+Is every answer right when ten of them lose power under that load? Are two nodes on each any worse than one? The rows are half as long again as among 405, and each machine hears from 2.3 times as many others.
