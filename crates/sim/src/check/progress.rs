@@ -209,6 +209,13 @@ pub fn await_idle(cluster: &mut Cluster, scripts: usize) -> Verdict {
     Ok(())
 }
 
+/// Sends and timers may keep an object's line long after the last request is answered.
+pub fn await_handlers(cluster: &mut Cluster) -> Verdict {
+    let have_ended = cluster.poll_until(DRAINING, |cluster| busy(cluster, |it| it.suspended_handlers > 0).is_empty());
+    require!(have_ended, "handlers do not end: {:?}", busy(cluster, is_working));
+    Ok(())
+}
+
 pub fn has_handlers_at_work(cluster: &Cluster) -> bool {
     !busy(cluster, |gauges| gauges.queued_tasks + gauges.suspended_handlers + gauges.unsaved_bytes > 0).is_empty()
 }
