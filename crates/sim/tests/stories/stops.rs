@@ -143,6 +143,21 @@ fn a_new_owner_whose_wall_clock_is_seconds_ahead_brings_no_tick_forward() {
 }
 
 #[test]
+fn a_stop_that_follows_breaking_links_is_made_up() {
+    for seed in 0..20 {
+        let (mut cluster, id) = with_clock(Cluster::ready(Setup { seed, ..Setup::new(4, 1) }));
+        cluster.network.delay = 10 * MS;
+        let due = set(&mut cluster, &id, &["after", "every", "sleep"], 15 * SECOND);
+        // The owner looks at the members' clocks once a second.
+        cluster.run_for(SECOND + seed * 50 * MS);
+        cluster.network.weather.breaks = 0.1;
+        cluster.run_for(SECOND);
+        stop_at_once(&mut cluster, 10 * SECOND, |cluster| cluster.network.heal());
+        assert_end_at(&mut cluster, &id, &["rang", "ticked", "woke"], due);
+    }
+}
+
+#[test]
 fn a_spell_with_no_quorum_is_made_up_too() {
     let (mut cluster, id) = with_clock(Cluster::ready(Setup::new(4, 1)));
     let due = set(&mut cluster, &id, &["after", "sleep"], 310 * SECOND);

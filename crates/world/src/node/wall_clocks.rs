@@ -44,7 +44,16 @@ impl Node {
 impl WallClocks {
     #[inline]
     pub fn note(&mut self, from: NodeId, unix_ms: u64, sent_after: Micros, now: Micros) {
+        let sent_after = if sent_after == 0 { self.date_by_last(from, unix_ms).min(now) } else { sent_after };
         self.readings.insert(from, Reading { unix_ms, sent_after, received_at: now });
+    }
+
+    /// The grid cannot date a link's first frames. Each could then be as old as this machine's start, and a stop that came
+    /// next would be made up short by that much. But it left as long after the last one as its sender's wall clock says.
+    #[cold]
+    fn date_by_last(&self, from: NodeId, unix_ms: u64) -> Micros {
+        let Some(last) = self.readings.get(&from) else { return 0 };
+        last.sent_after.saturating_add(shortest(unix_ms.saturating_sub(last.unix_ms).saturating_mul(MS)))
     }
 
     /// Nothing, unless three members have been heard lately, on two machines at least.
