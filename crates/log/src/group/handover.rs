@@ -9,7 +9,7 @@ use crate::{
     context::Context,
     membership::Replica,
     message::{Body, Health},
-    timing::{DISK_STALLED, DISK_STUCK, HANDOVER, PREPARED, RETIRING, RETURN_AFTER},
+    timing::{DISK_STALLED, DISK_STUCK, HANDOVER, MEMBER_MISSED, PREPARED, RETIRING, RETURN_AFTER},
 };
 use lanternfall_model::Micros;
 use raft::{
@@ -34,14 +34,25 @@ impl Group {
         self.fit_voters(cx, owner, health).min_by_key(|&voter| self.place_in_line(cx, voter))
     }
 
+    /// On busy machines some follower is always a tick behind. If that ruled it out, the quickest would inherit everything.
+    fn possible_heirs(&self, cx: &Context, owner: &Owner) -> impl Iterator<Item = Replica> {
+        self.membership.voters.iter().map(|member| member.replica).filter(move |&voter| {
+            let kept_up_at = owner.peer(voter).filter(|peer| peer.is_live(cx)).and_then(|peer| peer.kept_up_at);
+            kept_up_at.is_some_and(|at| cx.since(at) < MEMBER_MISSED) && cx.links.health(voter.node) >= Health::Working
+        })
+    }
+
     /// The lines of succession spread a node's own shards evenly, but not those that it has borrowed or inherited.
     fn choose_heir(&mut self, cx: &mut Context) {
         let Some(owner) = self.owner.as_ref().filter(|owner| owner.handover.is_none()) else { return };
-        if self.fit_voters(cx, owner, Health::Working).any(|voter| Some(voter) == owner.heir) {
+        if self.possible_heirs(cx, owner).any(|voter| Some(voter) == owner.heir) {
             return;
         }
+        if let Some(owned) = owner.heir.and_then(|former| cx.bequests.get_mut(&former.node)) {
+            *owned = owned.saturating_sub(1);
+        }
         let owned = |node| cx.bequests.get(&node).copied().unwrap_or(cx.links.condition(node).owned);
-        let fit = self.fit_voters(cx, owner, Health::Working);
+        let fit = self.possible_heirs(cx, owner);
         let heir = fit.min_by_key(|&voter| (cx.is_sick(voter.node), owned(voter.node), self.place_in_line(cx, voter)));
         let bequest = heir.map(|heir| (heir.node, owned(heir.node).saturating_add(1)));
         cx.bequests.extend(bequest);
@@ -56,10 +67,13 @@ impl Group {
         let stall = cx.disk_stall();
         if cx.is_retiring || stall >= DISK_STUCK {
             let cause = if cx.is_retiring { "this node is stopping" } else { "this node's disk is stuck" };
-            match owner.heir.or_else(|| self.successor(cx, owner, Health::Working)) {
+            let can_serve = owner.is_reigning && stall < DISK_STALLED;
+            let heir = owner.heir.filter(|&heir| can_serve || self.is_keeping_up(cx, owner, heir));
+            match heir.or_else(|| self.successor(cx, owner, Health::Working)) {
                 Some(successor) => {
-                    let can_serve = owner.is_reigning && stall < DISK_STALLED;
-                    if !can_serve || self.prepare(cx, successor, RETIRING) {
+                    let is_keeping_up = self.is_keeping_up(cx, owner, successor);
+                    let is_prepared = !can_serve || self.prepare(cx, successor, RETIRING);
+                    if is_keeping_up && is_prepared {
                         self.hand_over(cx, successor, cause);
                     }
                 }

@@ -183,6 +183,20 @@ fn idle_groups_share_their_packets() {
 }
 
 #[test]
+fn heirs_that_lag_for_moments_while_they_load_keep_their_shares() {
+    let mut sim = Sim::settled(1, Setup { nodes: 4, shards: 12, load_time: 700 * MS, ..Setup::default() });
+    sim.run_for(SECOND);
+    sim.process(0).log.retire();
+    for laggard in [1, 2] {
+        sim.run_for(100 * MS);
+        sim.node(laggard).paused_until = sim.now + 170 * MS;
+        sim.run_for(170 * MS);
+    }
+    sim.run_for(3 * SECOND);
+    assert_eq!([0, 1, 2, 3].map(|node| (0..12).filter(|shard| sim.owner(*shard) == Some(node)).count()), [0, 4, 4, 4]);
+}
+
+#[test]
 fn a_node_that_stops_gives_its_shards_to_the_members_that_own_fewest() {
     let mut sim = Sim::settled(1, Setup { nodes: 4, shards: 12, ..Setup::default() });
     // Node 0 has borrowed all that node 3 had, and node 1 is next in line for everything.
