@@ -77,7 +77,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [The core](core-speed.md), [the engine](engine-speed.md) with [its nursery and stubs](nursery-and-stubs.md), [the event loop](event-loop.md), [HTTP](http-speed.md) and [loading memory ahead](loading-ahead.md)
 - [A request's path through its owner](frame-to-answer.md), and [its instructions](counting-a-request.md)
 - [Flat rows](flat-rows.md), and [the allocator](allocator.md)
-- [Fair shares](fair-shares.md), [refusing work](overload.md), [letters that wait](waiting-letters.md) or [are deferred](deferred-letters.md), and why [load is not failure](load-is-not-failure.md)
+- [Fair shares](fair-shares.md), [refusing work](overload.md) and [bearing a backlog](patience.md), [letters that wait](waiting-letters.md) or [are deferred](deferred-letters.md), and why [load is not failure](load-is-not-failure.md)
 - [Every bound](bounds.md) of release 7cc21189
 
 ## Callers and security

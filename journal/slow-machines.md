@@ -54,7 +54,7 @@ In a rolling restart one machine then had twelve shards to hand over, a partner 
 
 A machine that refuses nothing, and is under 45 ms later than the middle one, must now look slow for 10 s, and not half a second. The price is that a lasting mild delay is borne for that long.
 
-One hot shard also swamped two borrowers in turn, since loans go by the number of shards and not by their load. That is not mended.
+One hot shard also swamped two borrowers in turn, since loans go by the number of shards and not by their load. That was [mended later](patience.md#loans).
 
 ## Rolling restarts
 

@@ -1,7 +1,6 @@
 # Bug 89: every peek of a client waited for one paused node
 
-**Partly fixed.** The first peeks still wait until their home is late. Only asking two nodes for every peek would spare that, at twice the work with no fault.
-`the_first_peek_after_its_home_has_paused_does_not_wait_for_it`, in `stories/peeks.rs`, is marked as expected to fail.
+**Fixed, but for the time that it takes to notice.** [The last section](#as-late-as-usual) describes today's rule.
 
 ## How it showed
 
@@ -40,3 +39,10 @@ Promise 5 says that a paused server delays *only* the scripts that need its obje
 The promises' assumptions excuse an HTTP caller's node, and no other. The Rust client's page also promises that a dead machine "delays only the calls to its objects".
 
 The harm is small, and the cure may cost more than it is worth. That ranks it last among the known issues, but does not keep the promise.
+
+## As late as usual
+
+The floor of 20 ms is gone. A client keeps the mean and the deviation of its peeks' times, as TCP does, and asks a second node after the mean and four deviations. That slack is 2 ms at least, and at most 20 ms or the mean.
+So a peek whose home has stalled takes as long as a slow peek with no fault, and one more. `the_first_peek_after_its_home_has_paused_does_not_wait_for_it` passes unchanged, with its limit of 10 ms.
+
+That is still a wait, which only asking two nodes every time would remove. A client's very first peek knows no usual time, and allows 20 ms. How many more peeks are now asked twice was not measured.

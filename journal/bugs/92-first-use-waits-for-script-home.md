@@ -1,6 +1,6 @@
 # Bug 92: a script's first use waited for the node that keeps it
 
-**Partly fixed.** A first use still waits if its home's followers have no room for the script, which a marked test shows. [The last section](#with-no-clock) describes today's rule.
+**Fixed.** [With no clock](#with-no-clock) and [the last section](#room-for-all-code) describe today's rule.
 
 **How it showed.** An object on a healthy node spawned one with a script that its shard had never used. The node that keeps that script was paused, and the
 spawn's first call waited for its failover: about 300 ms, against 40. Later uses in that shard did not wait, since the shard logs the code.
@@ -85,3 +85,11 @@ The design's promise 5 names a script's home, so this stays listed.
 **Still a bug.** A model that had no part in the fix judged it by the written promises, and ran nothing.
 Promise 5 covers the home of a script's source, and the manual's table of waits has no row for it. The deploy is accepted with no warning, and a handler that needs none of the failed server's objects then waits for its failover.
 It would be a limit if the deploy that does not fit were refused.
+
+## Room for all code
+
+Followers now keep every script. The bound has moved to the deploy, and is three times as high: creators' code may take a quarter of a shard's budget, and each creator three times what stays free of that.
+On nodes of 8 GiB, one creator may so have 49 MiB of code in each shard, and its scripts are spread over all shards by their names. A script counts as its largest kept version, so no rollback is refused.
+
+The operator's deploys, restores and what a release stored always pass, and are copied too. A node whose twelve followed shards are all full of creators' code spends a tenth of its memory on copies, where it spent a thirtieth.
+The budget was not lowered for that, and such a node was not tried.

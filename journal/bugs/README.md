@@ -95,10 +95,10 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [86](86-upgrade-spreads-a-pause.md) | After a deploy, all of an object's events waited for a failed server | A rule |
 | [87](87-paths-meet.md) | With uneven rows, a paused machine stalled those who only passed through it | Fixed |
 | [88](88-count-waits-for-other-item.md) | A count of one item waited for a hold on another | Fixed |
-| [89](89-peeks-wait-for-paused-home.md) | Every peek of a client waited for one paused node | **Partly fixed** |
+| [89](89-peeks-wait-for-paused-home.md) | Every peek of a client waited for one paused node | Fixed, but for the time that it takes to notice |
 | [90](90-burn-line-spreads-pause.md) | A client's events waited behind its burn | Fixed |
 | [91](91-offer-holds-coins-for-failed-stall.md) | A purchase that was sent after its stall had failed held the buyer's coins | Fixed |
-| [92](92-first-use-waits-for-script-home.md) | A script's first use waited for the node that keeps it | **Partly fixed** |
+| [92](92-first-use-waits-for-script-home.md) | A script's first use waited for the node that keeps it | Fixed |
 | [93](93-backup-spreads-pause.md) | A backup spread one node's pause to all trades and calls | Fixed |
 | [94](94-waits-forced-by-order.md) | A promised order makes some requests wait for a failed server | A rule |
 | [110](110-backup-crosses-order.md) | A backup could hold a later change and lack an earlier one | Fixed |
