@@ -16,7 +16,7 @@ It then refused everything until it held 40 ms of work. A rise in load started t
 | A limit of one second that falls with time once it is met | Not built. On paper it falls faster than a backlog drains at 70% of the peak, so it refuses all the way down. |
 | **A limit of one second, which each refusal lowers by half of that request's time, to 100 ms** | Chosen. A passing backlog loses at most twice its excess. |
 
-Only a line whose patience is used up starts the throttle. The graces, both rules for surges and the count of refusing windows are deleted.
+Only a line whose patience is used up starts the throttle. The graces and both rules for surges are deleted.
 
 Two clusters ran side by side, each as six machines on two cores of a busy host, with the standard mix. Five machines restarted, 7 s apart. The cores' speeds differed, and each row is one run.
 
@@ -37,12 +37,13 @@ A sudden flood now waits before it is refused. Six machines on one core went fro
 | The throttle begins | Thousands answered a second | Timed out, of 1.9 million | Worst p99 in the first second, ms |
 |---|---|---|---|
 | As at ffb4cc93 | 91, 102, 85, 102 | None | 690 to 750 |
-| Four windows after the patience is gone | 84, 101, 101, 81 | 14 to 59 | 1,800 to 2,100 |
+| **Four windows after the patience is gone** | 84, 101, 101, 81 | 14 to 59 | 1,800 to 2,100 |
 | Once the line is short as well | 58, 71 | 63, 124 | 2,100 |
-| **As soon as the patience is gone** | 91, 121 | 1, 118 | 1,800, 2,100 |
+| As soon as the patience is gone | 91, 121 | 1, 118 | 1,800, 2,100 |
 
 The p99 was mostly back near the old build's 300 to 450 ms after three seconds, but stayed at 550 to 900 in the last run. No owner was deposed.
 The third row rested on a wrong guess, that the throttle would mistake a shrinking line for a loss of capacity. Refusing at the node for longer cost far more.
+The fourth gained no more than the noise, and made the limit let go later than its test allows, so it was reverted.
 
 ## Loans
 

@@ -22,6 +22,8 @@ const DRIFT: f64 = 0.25;
 /// The same while there is hardly any delay, and the shard has lately taken more with ease.
 const SLACK_DRIFT: f64 = 5.0;
 const SLACK: Micros = LATE / 3;
+/// A swamped line protects itself, and gets this many windows in which to become short.
+const SWAMPED_WINDOWS: u32 = 4;
 /// Frames may be this much over `LATE` for a second, or half as much for two. At `HARMFUL`, leases and replicas suffer.
 const BORNE_LATENESS: Micros = 100 * MS;
 const HARMFUL: Micros = 4 * LATE;
@@ -73,6 +75,7 @@ pub struct Throttle {
     since: Option<Micros>,
     window_began: Micros,
     last_delay: Micros,
+    swamped_windows: u32,
     /// The load taken in this window, and in a second while there was lately no delay.
     taken: u64,
     easy_per_second: f64,
@@ -90,6 +93,7 @@ impl Default for Throttle {
             since: None,
             window_began: 0,
             last_delay: 0,
+            swamped_windows: 0,
             taken: 0,
             easy_per_second: 0.0,
             borne: 0.0,
@@ -150,7 +154,7 @@ impl Throttle {
         }
     }
 
-    fn needs_limit(&mut self, span: Micros, offered: f64, is_swamped: bool, intake: &mut Intake) -> bool {
+    fn needs_limit(&mut self, span: Micros, offered: f64, intake: &mut Intake) -> bool {
         let lateness = intake.lateness();
         self.borne = (self.borne + (lateness as f64 - LATE as f64) * seconds(span)).max(0.0);
         // The usual load is not measured while frames are late, so alone it would be blamed long after it had gone.
@@ -158,7 +162,7 @@ impl Throttle {
             intake.blame_load();
         }
         let is_unbearable = lateness >= HARMFUL || self.borne > BORNE_LATENESS as f64;
-        is_swamped || (intake.is_congested() && is_unbearable)
+        self.swamped_windows >= SWAMPED_WINDOWS || (intake.is_congested() && is_unbearable)
     }
 
     /// Ends a window, and has `tell` give each client that was heard in it its rate, if there is a limit.
@@ -168,6 +172,7 @@ impl Throttle {
         let delay = intake.lateness().max(backlog.as_delay());
         let last_delay = std::mem::replace(&mut self.last_delay, delay);
         let is_swamped = backlog.is_swamped && backlog.as_delay() > LATE;
+        self.swamped_windows = if is_swamped { self.swamped_windows + 1 } else { 0 };
         let taken = std::mem::take(&mut self.taken) as f64 / seconds(span);
         self.note_load(taken, delay, now < since + NEW_OWNER);
         for flow in self.flows.values_mut() {
@@ -175,7 +180,7 @@ impl Throttle {
             flow.per_second = if flow.per_second == 0.0 { latest } else { (3.0 * flow.per_second + latest) / 4.0 };
         }
         let offered: f64 = self.flows.values().map(|flow| flow.per_second).sum();
-        if self.limit.is_none() && self.needs_limit(span, offered, is_swamped, intake) && offered > RATE_MIN {
+        if self.limit.is_none() && self.needs_limit(span, offered, intake) && offered > RATE_MIN {
             self.borne = 0.0;
             // A delay grows by the share of the load that is too much.
             let level = offered * (1.0 - delay.saturating_sub(last_delay) as f64 / span as f64).max(0.5);
