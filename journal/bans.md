@@ -34,6 +34,16 @@ So the queue goes on, and the rule is by who waits. An event or a call has a cal
 
 A listing in order of id must ask every shard for every page. This one goes by slot and then by id, so a page needs one shard, and a split moves no cursor. It shares the scan of a region's listing, and no object pays for an index.
 
+## Figures
+
+Five nodes shared three cores of a busy host, and held 1.15 million objects. These are single runs without LTO, and include the command's start.
+
+| What | Took |
+|---|---|
+| `suspend`, of 100,000 objects with repeating timers | 27 ms |
+| `resume` | 0.15 s. All timers had fired 0.19 s later, and another creator's slowest event in that time took 7 ms. |
+| `objects`, for 1; 100,000; a million | 0.09 s; 0.53 s; 6.5 s |
+
 ## Checks
 
 A quarter of the stormy seeds ban a creator amid its sales (`workload/racket.rs`). The checker judges the spans in which the owners of its objects have heard. A story and a test on real processes cut a node off during the ban, give it its shard back, and restart the cluster.

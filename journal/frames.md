@@ -43,7 +43,22 @@ The first two changes were not timed apart. In the profile, searches fell from a
 | 1,000 regions of 100 | 2.53 |
 
 `near` took 2.7 to 4.9 µs to find twenty of 5,000, with its Luau tables, and 5.1 in the run with small regions. With kiddo it took 3.6 to 7.0.
-Before the last change, all four nodes on a single core took 3 million standing avatars' positions, but refused half of the walking ones'. That was not tried again. Frames over HTTP were not timed.
+Before the last change, all four nodes on a single core took 3 million standing avatars' positions, but refused half of the walking ones'. That was not tried again.
+
+## On cores of their own, and over HTTP
+
+The same load ran later on eight cores that were kept for timing, still without LTO and on a busy host. With `http=1` each region posts its frames to any one node. The rows took turns.
+
+| By | Millions of positions a second for each core | `near`, µs |
+|---|---|---|
+| The binary protocol | 2.53, 2.95, 3.05 | 5.3, 4.8, 5.1 |
+| HTTP, at first | 1.20, 1.16, 1.13 | 4.2, 4.8, 5.1 |
+| HTTP, now | 1.37, 1.35, 1.40 | 4.5, 4.9, 3.7 |
+
+So this build missed each aim in two binary runs of three. A sixth of HTTP's cost was the search for whole numbers beyond 2^53, which went through every number a second time. It now looks at every sixteenth byte first.
+The two HTTP rows are ten minutes of other commits apart. Most of what HTTP still adds is `serde_json` reading floats, and copies of the body. A parser just for positions was not tried.
+
+With no one moving, five nodes wrote no byte to their disks while they took 7.5 million positions.
 
 ## Old frames that come again
 

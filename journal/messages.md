@@ -60,6 +60,7 @@ Five nodes on eight cores, built without LTO, on a busy host, with one run each.
 | 50,000, with one node paused for 2 s and the crier's killed | 60 | 39,775. The rest lost one or two, and all were told. | 0 | | 41 ms |
 
 The story `a_crowd_hears_every_cry_in_order_from_one_copy_for_each_node` counts four messages for each announcement to 2,000 listeners on five nodes.
+On five real nodes, with listeners that save nothing, 40 announcements in 4.5 s went with 2,542 and 2,550 messages of all kinds for 500 listeners, and 2,524 and 2,527 for 50,000. With no emit there were 2,403 to 2,549. The nodes counted exactly 40 handlers for each listener.
 
 | 50,000 of | CPU for each |
 |---|---|

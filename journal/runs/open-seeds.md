@@ -262,3 +262,12 @@ Four of the 11,000 seeds from 52010000 failed. None shows a loss or a wrong answ
 | 52015152 | `isolation` | As in 51300448, a read of items got `stale` behind a trade that was aborted 260 ms after its vote. Its bound was 255 ms. `kept_votes` excuses only counts. |
 | 52017779 | `isolation` | A script's write took 667 ms behind its own call to that target, which had timed out and waited there for `_upgrade`. It went in when that wait ended. The manual has this wait, but `earlier_letters` leaves out calls. The write then passed that call, which began 2.4 s later. Only sends are promised an order. |
 | 52020751 | A panic in `upkeep`'s set-up | As in 4601281, a new world in zones was not ready in 10 s, this time in `Cluster::ready`. It also fails on ffeeafc5. With `await_service_in_zones` there, it is ready at 10.3 s and the whole seed passes. |
+
+## With bans
+
+Two of 600 seeds that could draw a ban failed, both by `phase`. Its timer is not the banned creator's. Neither was traced to the end.
+
+| Seed | What it showed |
+|---|---|
+| 7100378 | Ticks were 436 ms late, after a follower's clock had stood still for just that long. It passes on later commits by its schedule. |
+| 7300814 | The last two ticks were 1,181 and 658 ms late. A flood's backlog at the timer's object had timed events out two seconds before, so they probably waited in its line. |
