@@ -78,6 +78,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [A request's path through its owner](frame-to-answer.md), and [its instructions](counting-a-request.md)
 - [Flat rows](flat-rows.md), and [the allocator](allocator.md)
 - [Fair shares](fair-shares.md), [refusing work](overload.md) and [bearing a backlog](patience.md), [letters that wait](waiting-letters.md) or [are deferred](deferred-letters.md), and why [load is not failure](load-is-not-failure.md)
+- [Naming a costly creator and a slow callee](top-and-trace.md)
 - [Every bound](bounds.md) of release 7cc21189
 
 ## Callers and security

@@ -1279,7 +1279,7 @@ components:
               took_ms: { type: number, description: Until the handler went on. }
         waits_omitted: { type: integer, description: "Sleeps go first, and then the shortest." }
         inherited: { type: boolean, description: "It began under an earlier owner, and the times count from the takeover." }
-        skipped: { type: integer, description: "A node traces 50 failures and 50 slow events of a script in a second. This many got no trace before this one." }
+        skipped: { type: integer, description: "A node traces 50 failures and 50 slow events of each handler in a second. This many got no trace before this one." }
     Node:
       type: object
       description: Counts are totals since the node started.

@@ -75,7 +75,7 @@ function showTrace(trace) {
       args_omitted !== null && ` ${OMISSIONS[args_omitted]}`,
       error?.had_effect === true && " What it did before it failed stands.",
       trace.inherited && " It began under an earlier owner, and the times count from the takeover.",
-      trace.skipped > 0 && ` ${count(trace.skipped)} of this script's events before it came too fast to be traced.`,
+      trace.skipped > 0 && ` ${count(trace.skipped)} of this handler's events before it came too fast to be traced.`,
     ),
     args !== null && h("pre", { "aria-label": "Arguments" }, JSON.stringify(args)),
     stack.length > 0 && h("pre", { "aria-label": "Stack" }, stack.join("\n")),

@@ -67,7 +67,7 @@ impl CostRing {
             if is_wanted(payer) {
                 let sum = sums.entry((payer, object)).or_default();
                 sum.other_ns += weight * (cost.cpu_ns() - cost.script_units) as f64;
-                sum.turns += weight;
+                sum.turns += weight * f64::from(cost.is_turn());
                 sum.messages += weight * cost.messages as f64;
                 sum.logged_bytes += weight * cost.logged_bytes as f64;
             }
@@ -122,7 +122,7 @@ mod tests {
     use lanternfall_world::Cost;
 
     fn sample(creator: &str, payer: &str) -> Sample {
-        let cost = Cost { units: 2_000_000, script_units: 1_000_000, messages: 3, logged_bytes: 0 };
+        let cost = Cost { units: 2_000_000, script_units: 1_000_000, messages: 3, ..Cost::default() };
         Sample { object: "r:door".into(), creator: creator.into(), payer: payer.into(), cost, weight: 2.0 }
     }
 

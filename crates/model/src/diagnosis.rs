@@ -107,7 +107,7 @@ pub struct Trace {
     pub waits_omitted: u32,
     /// It began under an earlier owner, and the times count from the takeover.
     pub inherited: bool,
-    /// How many of the script's events on this node got no trace before this one, because they came too fast.
+    /// How many of the handler's events on this node got no trace before this one, because they came too fast.
     pub skipped: u64,
 }
 

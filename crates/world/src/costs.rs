@@ -9,11 +9,11 @@
 
 use lanternfall_model::{Micros, Name, SECOND};
 
-/// Taking a request in and answering it, beyond what its queue is charged.
-const PIECE_NS: u64 = 2_000;
-const MESSAGE_NS: u64 = 3_000;
+/// Taking a request in and answering it, or setting a handler's turn up, beyond what its queue is charged.
+const TURN_NS: u64 = 3_000;
+const MESSAGE_NS: u64 = 2_000;
 /// Beyond what its queue is charged.
-const LOGGED_BYTE_NS: u64 = 6;
+const LOGGED_BYTE_NS: u64 = 16;
 /// At a steady load. A second whose cost is `n` times the last one's has `1 + ln(n)` times as many.
 const SAMPLES_PER_SECOND: u64 = 256;
 
@@ -26,12 +26,22 @@ pub struct Cost {
     pub script_units: u64,
     pub messages: u64,
     pub logged_bytes: u64,
+    pub is_new_request: bool,
 }
 
 impl Cost {
+    /// False for a mere look at a request that is parked again, or at a handler that cannot go on yet.
+    #[inline]
+    pub fn is_turn(&self) -> bool {
+        self.is_new_request || self.script_units > 0
+    }
+
     #[inline]
     pub fn cpu_ns(&self) -> u64 {
-        self.units + PIECE_NS + MESSAGE_NS * self.messages + LOGGED_BYTE_NS * self.logged_bytes
+        self.units
+            + TURN_NS * u64::from(self.is_turn())
+            + MESSAGE_NS * self.messages
+            + LOGGED_BYTE_NS * self.logged_bytes
     }
 }
 

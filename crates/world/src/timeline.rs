@@ -5,14 +5,15 @@
 //! waits for whenever that is put aside, and compares it with what it was shown last.
 
 use lanternfall_model::diagnosis::{SLOW_MS, TimedWait, WaitKind};
-use lanternfall_model::{MS, Micros, Name, SECOND};
+use lanternfall_model::{MS, Map, Micros, Name, SECOND};
 use lanternfall_script::Ticket;
 
 const SLOW: Micros = SLOW_MS * MS;
 /// The longest are kept.
 const WAITS_KEPT: usize = 32;
-/// For each script on a node: so many of its failures, and so many of its slow events. Under overload every event is slow.
+/// For each handler on a node: so many of its failures, and so many of its slow events. Under overload every event is slow.
 const TRACES_PER_SECOND: u32 = 50;
+const FLOODS_REMEMBERED: usize = 4_096;
 
 #[derive(Default)]
 pub struct Timeline {
@@ -181,38 +182,41 @@ impl Timeline {
     }
 }
 
-/// How many traces each script has had lately, by its place in the node's `Usage` and by whether they failed.
-#[derive(Default)]
-pub struct TraceRates(Vec<[Rate; 2]>);
+/// A script's place in the node's `Usage`, one of its handlers, and whether the events have failed.
+pub type RateKey = (usize, Name, bool);
 
-#[derive(Clone, Copy, Default)]
-struct Rate {
+/// How many traces each handler has had in this second.
+#[derive(Default)]
+pub struct TraceRates {
     second: u64,
+    rates: Map<RateKey, Rate>,
+}
+
+#[derive(Default)]
+struct Rate {
     traced: u32,
     skipped: u64,
 }
 
-impl Rate {
-    fn is_spent(&self, now: Micros) -> bool {
-        self.second == now / SECOND && self.traced == TRACES_PER_SECOND
-    }
-}
-
 impl TraceRates {
-    pub fn may_trace_slow(&self, script: usize, now: Micros) -> bool {
-        self.0.get(script).is_none_or(|[slow, _]| !slow.is_spent(now))
+    pub fn has_room(&self, key: &RateKey, now: Micros) -> bool {
+        self.second != now / SECOND || self.rates.get(key).is_none_or(|rate| rate.traced < TRACES_PER_SECOND)
     }
 
     /// If the event may have a trace: how many have had none since the last that did.
-    pub fn admit(&mut self, script: usize, has_failed: bool, now: Micros) -> Option<u64> {
-        self.0.resize(self.0.len().max(script + 1), Default::default());
-        let rate = &mut self.0[script][usize::from(has_failed)];
-        if rate.is_spent(now) {
+    pub fn admit(&mut self, key: RateKey, now: Micros) -> Option<u64> {
+        if self.second != now / SECOND {
+            let untold = self.rates.drain().filter(|(_, rate)| rate.skipped > 0).take(FLOODS_REMEMBERED);
+            self.rates = untold.map(|(key, rate)| (key, Rate { traced: 0, ..rate })).collect();
+            self.second = now / SECOND;
+        }
+        let rate = self.rates.entry(key).or_default();
+        if rate.traced == TRACES_PER_SECOND {
             rate.skipped += 1;
             return None;
         }
-        let traced = if rate.second == now / SECOND { rate.traced + 1 } else { 1 };
-        Some(std::mem::replace(rate, Rate { second: now / SECOND, traced, skipped: 0 }).skipped)
+        rate.traced += 1;
+        Some(std::mem::take(&mut rate.skipped))
     }
 }
 
@@ -260,8 +264,9 @@ mod tests {
     #[test]
     fn a_flood_of_failures_is_counted_and_spares_other_traces() {
         let mut rates = TraceRates::default();
-        assert_eq!((0..1_000).filter_map(|now| rates.admit(1, true, now)).count(), 50);
-        assert_eq!([rates.admit(1, false, MS), rates.admit(0, true, MS)], [Some(0); 2]);
-        assert_eq!([rates.admit(1, true, SECOND), rates.admit(1, true, SECOND)], [Some(950), Some(0)]);
+        let mut admit = |script, handler: &str, has_failed, now| rates.admit((script, handler.into(), has_failed), now);
+        assert_eq!((0..1_000).filter_map(|now| admit(1, "jam", true, now)).count(), 50);
+        assert_eq!([admit(1, "jam", false, MS), admit(0, "jam", true, MS), admit(1, "go", true, MS)], [Some(0); 3]);
+        assert_eq!([admit(1, "jam", true, SECOND), admit(1, "jam", true, SECOND)], [Some(950), Some(0)]);
     }
 }

@@ -59,7 +59,7 @@ fn describe(trace: &Trace) -> String {
     let Trace { object, handler, creator, script, node, took_ms, script_ms, waits_omitted, skipped, .. } = trace;
     let verb = if trace.error.is_some() { "failed after" } else { "took" };
     let heading = format!("{} {object} {handler} {verb} {took_ms:.1} ms", time(trace.unix_ms));
-    let mut rows = vec![("script", format!("{creator}/{script}, for {script_ms:.2} ms on node {node}"))];
+    let mut rows = vec![("script", format!("{creator}/{script}, for {script_ms:.3} ms on node {node}"))];
     rows.extend(trace.error.iter().map(|error| ("error", error.to_string())));
     rows.extend(trace.avatar.iter().map(|avatar| ("avatar", avatar.to_string())));
     rows.extend(trace.sender.iter().map(|sender| ("sender", sender.to_string())));
@@ -75,7 +75,7 @@ fn describe(trace: &Trace) -> String {
         (*waits_omitted > 0, format!("{waits_omitted} more waits are left out")),
         (trace.error.as_ref().is_some_and(|it| it.had_effect), "what it did before it failed stands".into()),
         (trace.inherited, "it began under an earlier owner, and the times count from the takeover".into()),
-        (*skipped > 0, format!("{skipped} of this script's events before it came too fast to be traced")),
+        (*skipped > 0, format!("{skipped} of this handler's events before it came too fast to be traced")),
     ];
     rows.extend(notes.into_iter().filter(|(applies, _)| *applies).map(|(_, note)| ("note", note)));
     let rows = rows.iter().map(|(label, text)| format!("\n  {label:7}{}", escaped(text)));

@@ -42,6 +42,8 @@ pub struct JobFields {
     pub bulk: Option<Box<Charge>>,
     /// When it was admitted.
     pub arrived: Micros,
+    /// It has had a turn, and has been parked since.
+    pub was_served: bool,
     /// When it first left its queue, to wait for verdicts or for news of its script. `Micros::MAX` until then.
     pub waited_since: Micros,
     /// Where admission has found its object.
@@ -63,6 +65,7 @@ pub fn new_job(origin: Origin, object: Name, op: Op, caller: Caller) -> Job {
             due_ms: None,
             bulk: None,
             arrived: 0,
+            was_served: false,
             waited_since,
             row,
         },

@@ -23,6 +23,7 @@ struct Bill {
     payer: usize,
     prepaid: i64,
     object: Name,
+    is_new_request: bool,
 }
 
 impl Owner {
@@ -66,7 +67,7 @@ impl Owner {
                 _ => {}
             }
             let (logged, traffic) = (self.books.unsaved_bytes(), share.map_or(0, |_| self.traffic(cx)));
-            let mut bill = Bill { payer: position, prepaid: 0, object: Name::default() };
+            let mut bill = Bill { payer: position, prepaid: 0, object: Name::default(), is_new_request: false };
             let messages = self.messages(cx);
             let script_units = self.run_piece(position, next, &mut bill, engine, cx);
             (self.memory.budget.is_under_way, self.memory.budget.is_exempt) = (false, false);
@@ -79,7 +80,8 @@ impl Owner {
             let units = OVERHEAD + script_units + UNITS_PER_BYTE * logged_bytes + charged;
             self.schedule.queues.all[position].end_piece(next, units);
             spent += units;
-            let cost = Cost { units, script_units, messages: self.messages(cx).saturating_sub(messages), logged_bytes };
+            let (messages, is_new_request) = (self.messages(cx).saturating_sub(messages), bill.is_new_request);
+            let cost = Cost { units, script_units, messages, logged_bytes, is_new_request };
             let weight = cx.sampler.draw(cost.cpu_ns());
             if let Some(weight) = weight.filter(|_| !bill.object.is_empty()) {
                 let [creator, payer] = [position, bill.payer].map(|it| self.schedule.queues.all[it].creator.clone());
@@ -159,9 +161,10 @@ impl Owner {
     }
 
     #[inline]
-    fn run_request(&mut self, job: Job, bill: &mut Bill, engine: &mut Engine, cx: &mut Context) -> u64 {
+    fn run_request(&mut self, mut job: Job, bill: &mut Bill, engine: &mut Engine, cx: &mut Context) -> u64 {
         self.books.objects.take_hint(&job.row);
-        bill.object = job.object.clone();
+        (bill.object, bill.is_new_request) = (job.object.clone(), !job.was_served);
+        job.was_served = true;
         if let Caller::Client(..) = job.caller {
             bill.prepaid = PREPAID_BYTES;
         }

@@ -7,7 +7,7 @@ use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::{Frame, Handler};
 use crate::tickets::RUN_AGAIN;
-use crate::timeline::{Awaiting, Summary};
+use crate::timeline::{Awaiting, RateKey, Summary};
 use lanternfall_model::diagnosis::{Trace, WaitKind};
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Error, Micros, handler_of};
@@ -50,13 +50,17 @@ impl Handler {
 }
 
 impl Owner {
+    fn rate_key(&self, Handler { start, .. }: &Handler, has_failed: bool) -> RateKey {
+        (self.code.scripts.kinds[start.kind as usize].usage, handler_of(&start.event.name).into(), has_failed)
+    }
+
     /// Call it before the handler goes on, since a handler that has ended has no stack.
     #[inline]
     pub(super) fn note_stack(&self, handler: &mut Handler, ticket: Ticket, engine: &Engine, cx: &Context) {
         if let Some(waited) = handler.timeline.wants_stack(ticket, cx.link.now)
             && let Frame::Suspended(frame) = &handler.frame
             && !frame.is_replaying()
-            && cx.trace_rates.may_trace_slow(self.code.scripts.kinds[handler.start.kind as usize].usage, cx.link.now)
+            && cx.trace_rates.has_room(&self.rate_key(handler, false), cx.link.now)
         {
             handler.timeline.set_stack(waited, engine.stack_of(frame, ticket), cx.link.now);
         }
@@ -76,7 +80,7 @@ impl Owner {
         if !is_new {
             return;
         }
-        let Some(skipped) = cx.trace_rates.admit(self.code.scripts.kinds[kind].usage, error.is_some(), now) else {
+        let Some(skipped) = cx.trace_rates.admit(self.rate_key(handler, error.is_some()), now) else {
             return;
         };
         let Summary { took_ms, waits, waits_omitted, stack: stack_of_wait, inherited } = handler.timeline.summary(now);

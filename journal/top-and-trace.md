@@ -1,0 +1,1 @@
+# Naming a costly creator and a slow callee
