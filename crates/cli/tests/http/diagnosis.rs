@@ -12,6 +12,7 @@ function mill.grind() world.sleep(300) end
 function mill.order(_, event) world.call(event.args.to, event.args.name, "a secret recipe") end
 function mill.spin(_, event) for _ = 1, 200 do world.send(event.args, "rest") end end
 function mill.rest() end
+function mill.shout(_, event) error(event.args) end
 return mill"#;
 
 /// Each gets a mill, as `NAME:mill`.
@@ -76,6 +77,21 @@ fn creators_see_their_own_failures_without_each_others_arguments() {
     ] {
         assert_eq!(wren.send(&format!("GET /v1/{query}"), "").failure().1, code, "{query}");
     }
+}
+
+#[test]
+fn an_answer_of_megabytes_loses_no_node() {
+    let cluster = world::start();
+    millers(&cluster);
+    let asked = cluster.owner(1, "wren:mill") % 5 + 1;
+    let (operator, event) = (Visitor::operator(&cluster, asked), json!({ "args": "\u{1}".repeat(2_000) }));
+    let found = wait_for("a full page", || {
+        for _ in 0..50 {
+            operator.send("POST /v1/objects/wren:mill/events/shout", &event).failure();
+        }
+        Some(from_all_nodes(&operator, "/v1/traces?limit=100")).filter(|found| found["traces"][99].is_object())
+    });
+    assert!(found.to_string().len() > 2 << 20 && found["traces"][0]["args"] == event["args"]);
 }
 
 #[test]
