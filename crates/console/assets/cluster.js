@@ -7,7 +7,7 @@ import { card, clock, count, fill, h, input, note, problem, svg, table } from ".
 
 /**
  * What a node reports. Counts are totals since it started, and a node that is down has none.
- * @typedef {{ id: number, up: boolean, ready?: boolean, waiting?: number, isOld?: boolean, last_takeover_unix_ms?: number | null, http: string, zone: string } & Partial<Record<Figure, number>>} Report
+ * @typedef {{ id: number, up: boolean, ready?: boolean, waiting?: number, isOld?: boolean, last_takeover_unix_ms?: number | null, http: string, zone: string, build?: { version: string, commit: string } } & Partial<Record<Figure, number>>} Report
  * @typedef {"owned" | "objects" | "requests" | "handlers_run" | "takeovers" | "replica_hits" | "replica_misses" | "cpu_s" | "memory_bytes" | "p50_ms" | "p99_ms"} Figure
  * @typedef {Report & Partial<Record<"requestRate" | "handlerRate" | "cpuPercent" | "memoryMb", number>>} NodeRow
  */
@@ -17,7 +17,7 @@ const HISTORY_POINTS = 60;
 const EVENT_LINES = 50;
 const LISTED_SHARDS = 40;
 
-/** @typedef {Exclude<keyof NodeRow, "up" | "ready" | "isOld" | "last_takeover_unix_ms" | "http" | "zone">} Column */
+/** @typedef {Exclude<keyof NodeRow, "up" | "ready" | "isOld" | "last_takeover_unix_ms" | "http" | "zone" | "build">} Column */
 
 /** @type {[string, Column][]} */
 const COLUMNS = [
@@ -93,6 +93,16 @@ function* changes(now, before) {
   yield taken > 0
     ? [takenAt, "warn", "failover", `took over ${taken} ${taken === 1 ? "shard" : "shards"}`]
     : [takenAt, "", "owner", "last became a shard's owner"];
+}
+
+/**
+ * Names the builds while there are several, as in a rolling upgrade.
+ * @param {Report[]} reports
+ */
+function describeBuilds(reports) {
+  const names = reports.flatMap(({ build }) => (build ? [`${build.version} (${build.commit})`] : []));
+  const parts = [...new Set(names)].map((name) => `${count(names.filter((it) => it === name).length)} on ${name}`);
+  return parts.length > 1 && note(`The nodes run different builds: ${parts.join(", ")}.`);
 }
 
 /** @param {number[]} points */
@@ -230,7 +240,7 @@ export function clusterPage(signal) {
   async function refresh() {
     /** @type {{ nodes: Report[], shards: number, waiting: { shard: number, down: number[] }[] }} */
     const { nodes: reports, shards, waiting } = await get("/v1/cluster");
-    fill(banner, waiting.length > 0 && describeWaiting(waiting, shards));
+    fill(banner, waiting.length > 0 && describeWaiting(waiting, shards), describeBuilds(reports));
     const seconds = (performance.now() - fetchedAt) / 1000;
     fetchedAt = performance.now();
     showReports(reports.map((node) => withRates(node, nodes.get(node.id), seconds)));

@@ -174,12 +174,14 @@ inBrowser("2,000 made-up nodes can be searched and sorted", async (page, go) => 
       const load = ((at * 7919) % 100) / 25;
       const totals = { requests: polls * load * 15000, cpu_s: polls * load, takeovers: 0, memory_bytes: 250e6 };
       const figures = { ready: true, owned: 4, objects: 200000, p50_ms: 2, p99_ms: at === 1233 ? 480 : 9, ...totals };
-      return node.up ? { ...node, ...figures } : node;
+      const build = { version: at < 5 ? "0.3.0" : "0.2.0", commit: "c0" };
+      return node.up ? { ...node, ...figures, build } : node;
     });
     return route.fulfill({ json: { shards: 8000, waiting: [], nodes } });
   });
   await go("cluster");
   await see(page, ".tile", "1,998 of 2,000");
+  await see(page, ".banner", "5 on 0.3.0 (c0), 1,993 on 0.2.0 (c0)");
   assert.equal(await page.locator(".map i").count(), 2000);
   assert.equal(await page.locator("tbody tr").count(), 50);
   await press(page, "HTTP p99 ms");
