@@ -53,6 +53,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Founding, replacing and splitting groups](replacing-members.md)
 - [Takeovers and bystanders](takeover-stall.md), and [what waits after one](takeover-backlog.md)
 - [Founding a world on command](founding.md)
+- [Rolling upgrades](rolling-upgrades.md)
 - [Waiting for an absent member, and declaring a disk lost](lost-disks.md)
 - [Five voters in three zones](five-voters.md)
 - [Sick machines](sick-machines.md)
