@@ -1,5 +1,8 @@
 //! Two handlers that each call their own object are no circle.
 
+use crate::world::world;
+use lanternfall_model::Packed;
+use lanternfall_model::protocol::{Op, Write};
 use lanternfall_model::{MS, SECOND};
 use lanternfall_sim::cluster::event_op;
 use lanternfall_sim::{Cluster, Setup};
@@ -35,4 +38,33 @@ fn a_call_that_runs_out_of_patience_does_not_part_a_rival_from_its_own_call() {
     cluster.wait(patient).unwrap();
     cluster.run_for(SECOND);
     assert_eq!(cluster.get(&stall).unwrap().state.to_json()["stock"], json!(-1), "each call has applied once");
+}
+
+#[test]
+fn what_a_call_back_inside_a_call_back_has_changed_is_held_until_the_outermost_ends() {
+    const NESTING: &str = "return {
+        outer = function(self, event)
+            world.call(self.id, 'middle', event.args)
+            world.call(event.args.far, 'dawdle')
+            return self.state.stock
+        end,
+        middle = function(self, event) world.call(event.args.next, event.args.way, self.id); return self.state.other end,
+        assign = function(self) self.state.stock = 1 end,
+        write_back = function(_, event) world.write(event.args, { set = { stock = 1 } }) end,
+        dawdle = function() world.sleep(500) end,
+    }";
+    let mut cluster = world();
+    cluster.deploy("nesting", NESTING).unwrap();
+    let (shop, far) = (cluster.id_on(1, "shop"), cluster.id_on(2, "far"));
+    for id in [&shop, &far] {
+        cluster.create(id, Some("nesting"), json!({ "stock": 0 }), &[]).unwrap();
+    }
+    for (next, way) in [(&shop, "assign"), (&far, "write_back")] {
+        let outer =
+            cluster.begin(&shop, event_op("outer", json!({ "far": far, "next": next, "way": way }), None, None));
+        cluster.run_for(200 * MS);
+        let set = Packed::map([("stock", Packed::number(100.0))]);
+        cluster.call(&shop, Op::Write(Write { set, ..Write::default() })).unwrap();
+        assert_eq!(cluster.wait_for_result(outer), Ok(json!(1)), "{way}");
+    }
 }

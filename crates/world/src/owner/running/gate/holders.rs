@@ -185,8 +185,13 @@ impl Owner {
         self.test_knocks_behind(key, handler);
     }
 
-    /// Adds to a waiting holder's footprint what has been done inside its call, and logs that.
+    /// Adds to a waiting holder's footprint what has been done inside its call, and logs that. If the holder is a call
+    /// back itself, that was also done inside its caller's call, and must stay held when the call back has ended.
     pub(super) fn add_to_holder(&mut self, key: &Key, id: u64, used: &Footprint, cx: &Context) {
+        let Handler { start, progress, .. } = &*self.running.handlers.by_id[&id];
+        if let Some(caller) = self.caller_of(id, start, progress.callers.as_deref()) {
+            self.add_to_holder(key, caller, used, cx);
+        }
         let handlers = &mut self.running.handlers;
         let handler = handlers.by_id.get_mut(&id).expect("it waits for a call");
         let holders = &mut handlers.gates.by_object.get_mut(key).expect("it is a holder").holders;
