@@ -67,4 +67,12 @@ Two machines were upgraded, one went back, and all were upgraded and finished. E
 Items were conserved, 40 handlers that slept across the builds ended rightly, and the older build restored a backup that the newer took half way.
 After the finish, the older build refused within 0.06 s: on its folder, which it left as it was, on an empty one, as a joiner and as a switch.
 
+A debug build from 35 minutes of commits later also rolled from fa863d0e, with no failure at 4,000 requests a second.
+
+| Planted mistake | Caught by |
+|---|---|
+| Format 7 is written before the finish | The script, after two machines; and a story |
+| A running node ignores a later format | A story |
+| Two fields of a message change places; a new variant; an effect applies otherwise | The record, and then its comparison with a pretended release |
+
 About one seed in ten now upgrades during its storm. There both builds are the same code, so that tests the change of format under faults, and not an older reader.
