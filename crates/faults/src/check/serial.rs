@@ -49,7 +49,7 @@ fn sent(round: &Round, request: &Request) -> Option<Sent> {
         Try { began: call.sent, ended: call.done, answer }
     };
     let tries = request.calls.iter().map(tried).collect();
-    Some(Sent { tag, visit: *round.visits.get(tag)?, tries, place_in_line: None })
+    Some(Sent { tag, visit: *round.visits.get(tag)?, tries, place_in_line: None, has_slept_first: false })
 }
 
 /// The last reading of each object and of each shop's stores.

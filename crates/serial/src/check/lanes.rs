@@ -39,10 +39,10 @@ fn check_calls_follow_sends(runs: &[Run], index: usize) -> Verdict {
 /// The first turns of one client's events for one avatar stand in the order of sending. Only sends show when one stood.
 fn check_avatars_order(visits: &[Sent], runs: &[Run], index: usize) -> Verdict {
     let places = |index: usize| {
-        let (Sent { visit, place_in_line, .. }, run) = (visits.get(index)?, &runs[index]);
+        let (Sent { visit, place_in_line, has_slept_first, .. }, run) = (visits.get(index)?, &runs[index]);
         let ((session, sent), first) = (place_in_line.filter(|_| run.is_event())?, run.sends.first()?);
         let has_waited = (1..first.events).any(|at| run.is_start(at - 1) && !run.act(at - 1).is_read());
-        Some(((session, visit.shop, visit.buyer), sent, first.place, has_waited))
+        Some(((session, visit.shop, visit.buyer), sent, first.place, has_waited || *has_slept_first))
     };
     let Some((lane, sent, booked, false)) = places(index) else { return Ok(()) };
     let overtakes = |other: &usize| places(*other).is_some_and(|it| it.0 == lane && it.1 > sent && it.2 < booked);

@@ -49,7 +49,7 @@ impl History {
         let tag = self.visits.len();
         let visit = Visit { shop: 0, handler: tag, buyer: 0, route, raises: "", bound_ms: 0, patience_ms: 0 };
         let tries = vec![Try { began: 0, ended: 1, answer: answer.map_err(|code| code.because("so")) }];
-        self.visits.push(Sent { tag, visit, tries, place_in_line: None });
+        self.visits.push(Sent { tag, visit, tries, place_in_line: None, has_slept_first: false });
         self
     }
 
