@@ -37,6 +37,7 @@ pub fn explain_timeout(history: &History, request: &Attempt) -> bool {
     spans.extend(obstacles::of(&course, request));
     if matches!(action, Action::Handler(_) | Action::Visit(_)) {
         spans.extend(course.steps_of(request.tag).skip(1).filter_map(|step| course.waited(step)));
+        spans.extend(obstacles::of_only_write(&course, request));
         spans.extend(obstacles::at_knocks(&course, request.tag));
         spans.extend(obstacles::of_rivals(&course, request.tag));
         let trails = shops::trails(history, host);

@@ -1,7 +1,8 @@
 //! The spans in which the rule lets one request or step wait for someone else. Each of those is judged in its own turn.
 
-use super::course::{Course, Span, time_covered};
+use super::course::{Course, LONGEST_CALL, Span, time_covered};
 use super::{meet, target_of};
+use crate::cluster::true_time_of;
 use crate::history::{Attempt, History, Party};
 use crate::workload::{Action, Part, Step, Tag};
 use lanternfall_model::{MS, Micros, Name, SECOND};
@@ -42,6 +43,16 @@ pub fn of(course: &Course, attempt: &Attempt) -> Vec<Span> {
         }
     }
     spans
+}
+
+/// A handler that only writes prints nothing. From its last run on, it waits for whatever holds up its write.
+pub fn of_only_write(course: &Course, event: &Attempt) -> Vec<Span> {
+    let write = course.steps_of(event.tag).find(|step| course.only_writes(*step));
+    let last_run = course.witnessed(event.tag).filter(|it| it.call.is_some()).map(|it| true_time_of(it.unix_ms)).max();
+    let Some((tag, began)) = write.zip(last_run) else { return Vec::new() };
+    let by = Party::Object(course.history.plan.steps[tag].host.clone());
+    let spans = of(course, &Attempt { tag, by, began, ..event.clone() }).into_iter();
+    spans.map(|(from, until)| (from.max(began), until.min(began + LONGEST_CALL))).filter(|it| it.0 < it.1).collect()
 }
 
 /// A handler's knock takes a round trip, and longer only while a rival is in its letter's way at the target.
