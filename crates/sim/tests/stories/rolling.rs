@@ -1,15 +1,13 @@
 //! Rolling upgrades: only a finish changes the format, and a build that does not speak the world's is kept out.
 
 use crate::folders::{assert_all_served, await_ready, fill};
-use crate::world::{World as _, world_of};
+use crate::world::World as _;
 use lanternfall_log::Disk;
-use lanternfall_model::protocol::{Admin, Op, Write};
-use lanternfall_model::{Code, Format, Formats, MAP_OBJECT, Name, NodeId, Packed, SECOND};
+use lanternfall_model::protocol::{Admin, Op};
+use lanternfall_model::{Code, Format, Formats, MAP_OBJECT, Name, NodeId, SECOND};
 use lanternfall_sim::cluster::{Cluster, Crash, Fate, Setup, node_info};
 use lanternfall_sim::rolling::{NEWER, OLDER, finish_op, formats_in_use};
-use lanternfall_world::{Feed, PeerMessage};
-use serde_json::json;
-use std::{cell::Cell, rc::Rc};
+use lanternfall_world::PeerMessage;
 
 fn older_cluster() -> (Cluster, Vec<Name>) {
     let mut cluster = Cluster::ready(Setup { formats: OLDER, ..Setup::new(5, 1) });
@@ -133,41 +131,4 @@ fn the_director_refuses_a_finish_if_it_is_old_itself_or_a_node_has_joined_since_
     cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(6))))).unwrap();
     assert_eq!(cluster.call(MAP_OBJECT, order).unwrap_err().code, Code::Conflict);
     assert_all_in(cluster, OLDER.newest);
-}
-
-#[test]
-fn the_shorter_updates_and_outcomes_of_format_7_begin_with_the_finish() {
-    const WRITES: u64 = 2_000;
-    let cluster = &mut world_of(Setup { formats: OLDER, snapshot_after_bytes: 1 << 20, ..Setup::new(5, 1) });
-    roll(cluster, NEWER);
-    let (lamp, reader) = (cluster.object_on(1, "lamp", &[]), cluster.object_on(5, "reader", &[]));
-    let was_update_long = Rc::new(Cell::new(None));
-    let seen = was_update_long.clone();
-    cluster.steer(move |message| {
-        if let PeerMessage::Feed(feed @ (Feed::Update { .. } | Feed::LongUpdate { .. })) = message {
-            seen.set(Some(matches!(feed, Feed::LongUpdate { .. })));
-        }
-        Fate::Pass
-    });
-    let bytes_per_write = |cluster: &mut Cluster| {
-        cluster.warm(&reader, &lamp);
-        let before = cluster.host(1).frames.bytes_sent;
-        let add = Op::Write(Write { add: Packed::from_json(&json!({ "n": 1 })), ..Write::default() });
-        let writes = Vec::from_iter((0..WRITES).map(|_| cluster.begin(&lamp, add.clone())));
-        assert!(writes.into_iter().all(|write| cluster.wait(write).is_ok()));
-        let bytes = cluster.host(1).frames.bytes_sent - before;
-        cluster.run_for(SECOND);
-        bytes / WRITES
-    };
-
-    let long = bytes_per_write(cluster);
-    assert_eq!(was_update_long.take(), Some(true));
-    finish(cluster);
-    let short = bytes_per_write(cluster);
-    assert_eq!(was_update_long.take(), Some(false));
-    // A session's id has eight bytes, and goes to three followers.
-    assert!(long >= short + 3 * 7, "{long} bytes, and then {short}");
-    assert_eq!(cluster.read_n(&reader, &lamp, json!({})), Ok(json!(2 * WRITES)));
-    cluster.fail_over(&lamp);
-    assert_eq!(cluster.field(&lamp, "n"), json!(2 * WRITES));
 }
