@@ -285,3 +285,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [810](810-restore-shuffles-overdue-timers.md) | A restore fired overdue timers in the order of their setting | Fixed |
 | [847](847-full-outbox-drops-emit-for-avatar.md) | A full outbox drops an emit for one avatar, and its stream is not told | Fixed |
 | [830](830-an-avatar-named-like-a-region.md) | A region's stream and listing mistake an avatar of the same name | Fixed |
+| [1000](1000-heir-elected-by-old-voters.md) | Cuts during a move elected an owner by voters who had left | Fixed |
+| [1001](1001-stale-members-revive-a-shard.md) | Stale members rescued a shard that had long moved on | Fixed |
+| [1002](1002-woken-twin-votes.md) | A process that had been replaced woke, and voted with its old log | Fixed |
+| [1003](1003-repeated-split.md) | A shard that had gone back split again, and its child had two owners | Fixed |

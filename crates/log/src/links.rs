@@ -3,6 +3,10 @@
 //! Boot ids are random, so they do not show which is later, and a late packet may come from any of them. A new boot is
 //! accepted only when it answers our challenge, which changes with each acceptance. A boot that had ended before its
 //! successor was accepted never saw the new challenge.
+//!
+//! But a boot may only have stalled, while another was started on a copy of its folder. It can answer any challenge when it wakes,
+//! and has an old log without having restarted. So a boot that has been replaced is never taken back, and one that sees that it
+//! has been says no more under that id.
 
 use crate::{
     membership::DiskId,
@@ -19,6 +23,9 @@ const MESSAGE_BYTES: usize = 128 << 10;
 #[derive(Default)]
 struct Link {
     boot: Option<u64>,
+    replaced_boots: Vec<u64>,
+    /// How many boots of this node the peer's had met, once it had accepted this one.
+    accepted_as: Option<u32>,
     heard_at: Option<Micros>,
     meetings: u32,
     their_challenge: u64,
@@ -27,8 +34,8 @@ struct Link {
     clock: Option<(Micros, Micros)>,
     round_trip: Option<Micros>,
     sent_at: Micros,
-    /// A challenge from a boot that has not been accepted, which the next message answers.
-    stranger: Option<u64>,
+    /// A boot that has not answered this one, and its challenge, which the next message answers.
+    stranger: Option<(u64, u64)>,
     items: Vec<Item>,
     bulk_items: Vec<Item>,
     is_queued: bool,
@@ -37,11 +44,21 @@ struct Link {
 impl Link {
     fn hear(&mut self, now: Micros, challenge: u64, message: &Message) {
         (self.their_challenge, self.condition) = (challenge, message.condition);
+        if message.echo.is_some() {
+            self.accepted_as = Some(message.meetings);
+        }
         // Pieces of snapshots give way to all else, so their times say nothing of a commit's.
         if !message.is_bulk() {
             self.clock = Some((message.clock, now));
             self.round_trip = message.echo.map(|echo| now.saturating_sub(echo));
         }
+    }
+
+    /// Whether the sender is older than the boot that is accepted. That one has met this boot of this node, so no later one can have met another.
+    fn is_from_earlier_boot(&self, message: &Message) -> bool {
+        let has_met_another = message.meetings > u32::from(message.echo.is_some());
+        self.boot.is_some_and(|boot| boot != message.boot)
+            && (has_met_another || self.replaced_boots.contains(&message.boot))
     }
 }
 
@@ -50,6 +67,8 @@ pub enum Verdict {
     Current,
     /// All that was known of the peer's logs is void.
     NewBoot,
+    /// The peer has accepted another boot of this node since this one.
+    Superseded,
 }
 
 pub struct Links {
@@ -67,13 +86,19 @@ impl Links {
     pub fn judge(&mut self, now: Micros, from: NodeId, message: &Message) -> Verdict {
         let link = self.links.entry(from).or_default();
         link.heard_at = Some(now);
+        if link.boot == Some(message.boot) && link.accepted_as.is_some_and(|count| message.meetings > count) {
+            return Verdict::Superseded;
+        } else if link.is_from_earlier_boot(message) {
+            return Verdict::Stale;
+        }
         let challenge = message.boot.wrapping_add(message.meetings.into());
         let answered = message.answer.wrapping_sub(self.boot);
         if link.boot == Some(message.boot) && answered <= link.meetings.into() {
             link.hear(now, challenge, message);
             Verdict::Current
         } else if answered == u64::from(link.meetings) {
-            link.boot = Some(message.boot);
+            link.replaced_boots.extend(link.boot.replace(message.boot));
+            link.accepted_as = None;
             link.meetings += 1;
             link.hear(now, challenge, message);
             link.items.clear();
@@ -81,7 +106,7 @@ impl Links {
             self.queue(from);
             Verdict::NewBoot
         } else {
-            link.stranger = Some(challenge);
+            link.stranger = Some((message.boot, challenge));
             self.queue(from);
             Verdict::Stale
         }
@@ -108,6 +133,11 @@ impl Links {
         if self.links.get(&to).is_none_or(|link| link.boot.is_none() || now >= link.sent_at + QUIET_LINK) {
             self.queue(to);
         }
+    }
+
+    /// Whether the node is known to refuse this one's earlier boots.
+    pub fn is_accepted_by(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.accepted_as.is_some())
     }
 
     pub fn own_boot(&self) -> u64 {
@@ -165,8 +195,8 @@ impl Links {
                     Message { boot, meetings, answer, disk, condition, clock: now, echo, unix_ms: 0, items },
                 ))
             };
-            if let Some(challenge) = link.stranger.take() {
-                pack(challenge, None, Vec::new());
+            if let Some((stranger, challenge)) = link.stranger.take() {
+                pack(challenge, echo.filter(|_| link.boot == Some(stranger)), Vec::new());
             } else if link.items.is_empty() && link.bulk_items.is_empty() {
                 // An answer that no challenge can equal by more than chance, even if boot ids are small numbers.
                 pack(if link.boot.is_some() { link.their_challenge } else { !boot }, echo, Vec::new());

@@ -20,7 +20,7 @@ use crate::{
 use lanternfall_model::{Micros, NodeId, QUORUM};
 use std::collections::BTreeMap;
 
-/// What the members' nodes have said of their disks since they last started.
+/// What nodes have said of their disks since they last started.
 #[derive(Default)]
 pub struct Losses(BTreeMap<NodeId, Said>);
 
@@ -40,6 +40,14 @@ impl Losses {
 
     pub fn forget(&mut self, node: NodeId) {
         self.0.remove(&node);
+    }
+
+    fn lately_said(&self, cx: &Context, node: NodeId) -> Option<&Said> {
+        self.0.get(&node).filter(|said| cx.since(said.at) < STANDING_LIFE)
+    }
+
+    pub fn standing(&self, cx: &Context, node: NodeId) -> Option<Standing> {
+        self.lately_said(cx, node).map(|said| said.standing)
     }
 }
 
@@ -70,7 +78,15 @@ impl Group {
     fn is_surely_lost(&self, cx: &Context, member: &Member) -> bool {
         let Member { replica: Replica { node, seat }, disk } = *member;
         let is_own_earlier_disk = node == self.me.node && seat < self.me.seat && disk != cx.wal.disk();
-        cx.barred_disks.contains(&disk) || (is_own_earlier_disk && self.has_seated(self.me, cx.wal.disk()))
+        cx.bars.contains(&disk) || (is_own_earlier_disk && self.has_seated(self.me, cx.wal.disk()))
+    }
+
+    /// Whether an operator's word covers whatever disk the node has now.
+    pub(super) fn is_declared_lost(&self, cx: &Context, node: NodeId) -> bool {
+        match cx.bars.is_marked(cx.world, node) {
+            true => cx.bars.is_lost(cx.world, node),
+            false => self.membership.newest_on(node).is_some_and(|member| cx.bars.contains(&member.disk)),
+        }
     }
 
     /// For how long the member's node has said that the copy is lost. A node that has left the group in good order, or
@@ -80,7 +96,7 @@ impl Group {
             return Some(Micros::MAX);
         }
         let Member { replica: Replica { node, seat }, .. } = *member;
-        let Said { standing, since, .. } = self.losses.0.get(&node).filter(|it| cx.since(it.at) < STANDING_LIFE)?;
+        let Said { standing, since, .. } = self.losses.lately_said(cx, node)?;
         let Standing { disk, held, dropped, moved_on, .. } = *standing;
         let is_seated = || self.has_seated(Replica { node, seat: held }, disk);
         let has_left = moved_on && (held >= seat || dropped == seat || dropped >= self.membership.next_seat);
@@ -125,7 +141,7 @@ impl Group {
     /// The voters' nodes that have no seat but on a barred disk.
     pub(super) fn barred_nodes(&self, cx: &Context) -> Vec<NodeId> {
         let newest = self.membership.voters.iter().filter_map(|voter| self.membership.newest_on(voter.replica.node));
-        newest.filter(|member| cx.barred_disks.contains(&member.disk)).map(|member| member.replica.node).collect()
+        newest.filter(|member| cx.bars.contains(&member.disk)).map(|member| member.replica.node).collect()
     }
 
     pub(super) fn is_rescuing(&self) -> bool {

@@ -10,6 +10,7 @@
 use super::Log;
 use crate::{
     Absence, DiskId, Machine,
+    context::Context,
     membership::{Member, witnesses_needed},
     timing::STILL_ANSWERS,
 };
@@ -18,17 +19,24 @@ use lanternfall_model::NodeId;
 impl<M: Machine> Log<M> {
     /// A number that is no disk's id does no harm.
     pub fn bar_disks(&mut self, disks: &[DiskId]) {
-        self.cx.barred_disks.extend(disks);
+        self.cx.bars.extend(disks);
     }
 
     pub fn is_own_disk_barred(&self) -> bool {
-        self.cx.barred_disks.contains(&self.cx.wal.disk())
+        self.cx.bars.contains(&self.cx.wal.disk())
+    }
+
+    /// If this node was declared lost with another disk, the marks that say that it is back. Every node must be given them.
+    pub fn marks_of_return(&self) -> Option<Vec<u64>> {
+        let Context { bars, world, node, .. } = &self.cx;
+        let is_back = bars.is_lost(*world, *node) && !self.is_own_disk_barred();
+        is_back.then(|| bars.marks_to_make(*world, *node, false).collect())
     }
 
     pub fn absence_of(&self, node: NodeId) -> Absence {
         let is_heard = self.cx.links.heard_at(node).is_some_and(|at| self.cx.since(at) < STILL_ANSWERS);
         let mut absence = Absence { still_answers: is_heard || node == self.cx.node, ..Absence::default() };
-        let is_barred = |member: &Member| self.cx.barred_disks.contains(&member.disk);
+        let is_barred = |member: &Member| self.cx.bars.contains(&member.disk);
         // A rescue needs a member of every quorum that there has been.
         let is_last_hope = |voters: &[Member]| {
             let kept = Vec::from_iter(voters.iter().filter(|voter| !is_barred(voter)).map(|voter| voter.replica.node));
@@ -41,6 +49,7 @@ impl<M: Machine> Log<M> {
                 absence.last_hope_of.push(shard);
             }
         }
+        absence.disks.extend(self.cx.bars.marks_to_make(self.cx.world, node, true));
         absence.disks.sort_unstable();
         absence.disks.dedup();
         absence

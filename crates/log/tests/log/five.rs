@@ -14,12 +14,6 @@ fn pairs() -> impl Iterator<Item = [NodeId; 2]> {
     (0..5).flat_map(|one| (one + 1..5).map(move |other| [one, other]))
 }
 
-fn part(sim: &mut Sim, side: &[NodeId]) {
-    for other in (0..7).filter(|other| !side.contains(other)) {
-        side.iter().for_each(|&id| sim.cut_both_ways(id, other));
-    }
-}
-
 #[track_caller]
 fn await_commit(sim: &mut Sim, limit: u64) {
     let before = sim.histories[&0].acknowledged;
@@ -31,7 +25,7 @@ fn any_two_may_die_or_be_cut_off_and_their_return_unseats_no_one() {
     for (away, is_cut) in pairs().flat_map(|away| [(away, false), (away, true)]) {
         let mut sim = five(1);
         match is_cut {
-            true => part(&mut sim, &away),
+            true => sim.part(&away),
             false => away.into_iter().for_each(|id| sim.cut_power(id)),
         }
         await_commit(&mut sim, 500 * MS);
@@ -67,11 +61,11 @@ fn a_group_does_not_shrink_to_four_of_which_two_are_dead() {
 fn with_old_disks(old: &[NodeId]) -> Sim {
     let mut sim = five(1);
     let disks = Vec::from_iter(old.iter().map(|&id| (id, sim.node(id).disk.clone())));
-    part(&mut sim, &[3, 4]);
+    sim.part(&[3, 4]);
     sim.run_for(SECOND);
     disks.into_iter().for_each(|(id, disk)| sim.replace_disk(id, disk));
     sim.cuts.clear();
-    part(&mut sim, &Vec::from_iter((0..3).filter(|id| !old.contains(id))));
+    sim.part(&Vec::from_iter((0..3).filter(|id| !old.contains(id))));
     sim
 }
 
@@ -99,11 +93,11 @@ fn an_old_disk_gives_a_deposed_owner_no_second_quorum() {
         let old = sim.node(2).disk.clone();
         // A busy owner is slow to step down.
         [0, 1].into_iter().for_each(|id| sim.process(id).log.note_lateness(SECOND));
-        part(&mut sim, &[0, 1]);
+        sim.part(&[0, 1]);
         await_commit(&mut sim, SECOND);
         sim.kill(2);
         sim.cuts.clear();
-        part(&mut sim, &[3, 4]);
+        sim.part(&[3, 4]);
         sim.replace_disk(2, old);
         sim.run_for(10 * SECOND);
         assert_eq!(sim.owner(0), None);
@@ -118,7 +112,7 @@ fn a_forgotten_vote_does_not_complete_a_late_election() {
     let mut sim = Sim::settled(1, Setup { voters: 5, proposal_gap: 0, ..Setup::default() });
     sim.run_for(SECOND);
     let (old, term) = (sim.node(2).disk.clone(), sim.status(1)[0].term);
-    part(&mut sim, &[0, 4]);
+    sim.part(&[0, 4]);
     sim.process(0).log.note_lateness(SECOND);
     sim.wait(SECOND, 100, |sim| sim.status(1)[0].term > term);
     let late = sim.now + SECOND;

@@ -5,6 +5,7 @@ mod five;
 mod guards;
 mod loading;
 mod members;
+mod outdated;
 mod owners;
 mod patience;
 mod pieces;

@@ -13,6 +13,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 const EXCHANGE_INTERVAL: Micros = 100 * MS;
+const MAP_EXPECTED: Micros = 3_000 * MS;
 /// One who is further behind gets the whole map.
 const CHANGES_KEPT: usize = 256;
 
@@ -25,7 +26,15 @@ pub struct Bulletins {
     changes: VecDeque<Arc<MapChange>>,
     /// The newest map that a peer has spoken of.
     pub heard_version: u64,
+    /// The last such map, and until when it is waited for. The peer may have died with it, or be of another world.
+    expected: (u64, Micros),
     next_exchange: Micros,
+}
+
+impl Bulletins {
+    pub fn expects_map_after(&self, version: u64, now: Micros) -> bool {
+        self.expected.0 > version && now < self.expected.1
+    }
 }
 
 impl Node {
@@ -36,8 +45,8 @@ impl Node {
             Bulletin::Revoked(numbers) => {
                 let new = self.bulletins.revoked.add(&numbers);
                 if !new.is_empty() {
+                    self.cx.link.outputs.push_back(Output::Bulletin(Bulletin::Revoked(new.clone())));
                     self.bar_disks(&new);
-                    self.cx.link.outputs.push_back(Output::Bulletin(Bulletin::Revoked(new)));
                 }
             }
         }
@@ -147,6 +156,10 @@ impl Node {
     pub(super) fn compare_maps(&mut self, with: NodeId, version: u64) {
         let now = self.cx.link.now;
         self.bulletins.heard_version = self.bulletins.heard_version.max(version);
+        if version > self.map().version {
+            self.bulletins.expected = (version, now + MAP_EXPECTED);
+            self.show_map_to_log();
+        }
         if version != self.map().version && now >= self.bulletins.next_exchange {
             self.bulletins.next_exchange = now + EXCHANGE_INTERVAL;
             if version > self.map().version {

@@ -102,6 +102,14 @@ impl Node {
     /// At every turn. The log's ticks bring those often enough.
     pub(super) fn tend_identity(&mut self) {
         self.follow_saved_format();
+        self.show_map_to_log();
+        if self.log.is_superseded() {
+            self.cx.link.outputs.push_back(Output::Stop(
+                "another process has been started as this node, and has taken its place. Its data is kept. Start it again \
+                 only once the other has stopped"
+                    .into(),
+            ));
+        }
         let world = self.world_for_switch();
         if world != self.identity.announced {
             if self.is_being_founded() {

@@ -67,12 +67,20 @@ impl Node {
 
     pub(super) fn bar_disks(&mut self, revoked: &[u64]) {
         self.log.bar_disks(revoked);
+        self.announce_return();
         if self.log.is_own_disk_barred() {
             self.cx.link.outputs.push_back(Output::Stop(
                 "this folder's disk was declared lost by `lanternfall drain --lost`, so it can never rejoin. Its data is \
                  kept. To use the machine again, start its node with an empty folder"
                     .into(),
             ));
+        }
+    }
+
+    /// A node that was declared lost, and is back on another disk, must be waited for again.
+    pub(super) fn announce_return(&mut self) {
+        if let Some(marks) = self.log.marks_of_return() {
+            self.declare_lost(marks);
         }
     }
 

@@ -9,6 +9,7 @@
 //! while one other machine has agreed for long and no one differs. That proves nothing, since both may be of an earlier world.
 
 use super::Node;
+use crate::directory::lists_to_read;
 use crate::{ListSource, MapMark, Output};
 use lanternfall_grid::DOUBTED;
 use lanternfall_log::World;
@@ -47,6 +48,20 @@ impl Node {
         self.began_blank && !self.is_map_proven && self.map().version == 1 && self.log.world().lacks_id()
     }
 
+    /// The log needs the map before there can be a director, and while most nodes may have empty folders. So it is enough that
+    /// over half of the nodes, of any kind, have no later one.
+    pub(super) fn show_map_to_log(&mut self) {
+        if self.knows_revocations() {
+            self.map_witnesses.clear();
+        }
+        let map = self.cx.link.routes.map();
+        // In a world with no id, empty folders and strangers vouch for nothing, and may be half of the nodes.
+        let is_vouched_for = self.knows_revocations()
+            || self.map_witnesses.len() + 1 >= lists_to_read(map)
+            || self.log.world().lacks_id();
+        self.log.follow_map(map, is_vouched_for && !self.bulletins.expects_map_after(map.version, self.cx.link.now));
+    }
+
     /// What its switch is to file the node's maps under.
     pub fn world_for_switch(&self) -> u32 {
         match self.world().id {
@@ -64,6 +79,7 @@ impl Node {
             return false;
         }
         if !self.may_map_be_a_strangers() || theirs == MapMark::of(self.map(), self.log.world()) {
+            self.map_witnesses.extend(self.map().node(by).map(|node| node.id).filter(|by| *by != self.cx.link.me));
             return true;
         }
         if source == ListSource::Director {

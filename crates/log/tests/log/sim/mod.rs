@@ -3,15 +3,17 @@
 
 mod disk;
 mod node;
+mod operator;
 
 pub use disk::MemoryDisk;
 use lanternfall_log::{Config, DiskId, Founding, GroupStatus, Lane, Log, World};
-use lanternfall_model::{Formats, MS, Micros, NodeId, SECOND, ShardId, wire};
+use lanternfall_model::{Formats, MS, Micros, NodeId, SECOND, ShardId, ShardMap, wire};
 pub use node::{Chain, SPLIT};
 use node::{History, Node, Process};
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    sync::Arc,
 };
 
 pub struct Random(u64);
@@ -95,8 +97,12 @@ pub struct Sim {
     pub loads: u64,
     /// Nodes that start from now on found nothing.
     pub is_founded: bool,
-    /// The disks that have been declared lost, as the nodes that have not lost them know.
-    barred: Vec<(NodeId, DiskId)>,
+    /// Every node has it at once.
+    pub map: Arc<ShardMap>,
+    map_updated_at: Micros,
+    /// A parent has gone back, so the states that it splits off are not those that its children began with.
+    pub is_split_repeated: bool,
+    barred: Vec<DiskId>,
     /// Applied to each frame as it is sent. It turns the checks off, since a garbled message may be a believable lie.
     pub garble: Option<fn(&mut Random, &mut Vec<u8>)>,
     network: BTreeMap<(Micros, u64), (NodeId, NodeId, Vec<u8>)>,
@@ -108,6 +114,9 @@ impl Sim {
     pub fn new(seed: u64, setup: Setup) -> Sim {
         let mut sim = Sim {
             nodes: (0..setup.nodes).map(|_| Node { sync_time: MS, ..Node::default() }).collect(),
+            map: operator::founding_map(&setup).into(),
+            map_updated_at: 0,
+            is_split_repeated: false,
             setup,
             random: Random::new(seed),
             now: 0,
@@ -169,7 +178,7 @@ impl Sim {
         let clock = node.clock(self.now);
         let mut log = Log::open(config, founding.collect(), &mut node.disk, clock)?;
         log.enter_world(World { is_whole: self.is_founded, ..World::with_id(2) });
-        log.bar_disks(&Vec::from_iter(self.barred.iter().filter(|it| it.0 != id).map(|it| it.1)));
+        log.bar_disks(&self.barred);
         if !self.setup.doubts_disks {
             log.trust_disk();
         }
@@ -208,18 +217,6 @@ impl Sim {
         self.kill(id);
         self.node(id).disk = disk;
         self.start(id);
-    }
-
-    pub fn declare_lost(&mut self, lost: NodeId) {
-        let mut logs = Vec::from_iter(self.nodes.iter_mut().filter_map(|node| Some(&mut node.process.as_mut()?.log)));
-        let disks = Vec::from_iter(logs.iter().flat_map(|log| log.absence_of(lost).disks));
-        logs.iter_mut().for_each(|log| log.bar_disks(&disks));
-        self.barred.extend(disks.into_iter().map(|disk| (lost, disk)));
-    }
-
-    /// As if the nodes that start from now on had never heard of them.
-    pub fn forget_bars(&mut self) {
-        self.barred.clear();
     }
 
     pub fn cut_both_ways(&mut self, one: NodeId, other: NodeId) {
@@ -333,6 +330,10 @@ impl Sim {
             spins = if next == self.now { spins + 1 } else { 0 };
             assert!(spins < 100_000, "time has stopped");
             self.now = next;
+            if next >= self.map_updated_at + 10 * MS {
+                self.map_updated_at = next;
+                self.update_map();
+            }
             if arrival <= next {
                 let (from, to, frame) = self.network.pop_first().unwrap().1;
                 if let (Some(process), Ok(message)) = (&mut self.nodes[to as usize].process, wire::decode(&frame)) {
@@ -369,6 +370,7 @@ impl Sim {
         let node = &mut self.nodes[id as usize];
         let (clock, process) = (node.clock(now), node.process.as_mut().unwrap());
         node.steps += 1;
+        process.log.follow_map(&self.map, true);
         for (from, message) in process.inbox.drain(..) {
             if level > 1 {
                 trace(format!("from {from} {}", format!("{message:?}").split_once("health").unwrap().1));
@@ -384,7 +386,7 @@ impl Sim {
         if self.garble.is_some() {
             process.take_events_unchecked();
         } else {
-            process.take_events(id, &mut self.histories, trace);
+            process.take_events(id, &mut self.histories, self.is_split_repeated, trace);
         }
         while let Some(note) = process.log.poll_note() {
             trace(note.clone());
@@ -424,6 +426,12 @@ impl Sim {
         }
         if self.garble.is_none() {
             self.check_leases(id);
+        }
+        if let Some(marks) = self.process(id).log.marks_of_return() {
+            self.spread_bars(marks);
+        }
+        if self.process(id).log.is_superseded() {
+            self.kill(id);
         }
     }
 

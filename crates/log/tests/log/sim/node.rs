@@ -136,7 +136,13 @@ impl Process {
         }
     }
 
-    pub fn take_events(&mut self, id: NodeId, histories: &mut BTreeMap<ShardId, History>, trace: impl Fn(String)) {
+    pub fn take_events(
+        &mut self,
+        id: NodeId,
+        histories: &mut BTreeMap<ShardId, History>,
+        is_split_repeated: bool,
+        trace: impl Fn(String),
+    ) {
         while let Some(event) = self.log.poll_event() {
             match event {
                 Event::Leading { shard, term, mut machine, .. } => {
@@ -152,7 +158,9 @@ impl Process {
                     let child = chain.apply(&data).unwrap();
                     history.check(shard, chain);
                     history.acknowledged = history.acknowledged.max(chain.count);
-                    if let Some((child, mut machine)) = Chain::forked_by(&data).zip(child) {
+                    if let Some((child, mut machine)) =
+                        Chain::forked_by(&data).zip(child).filter(|_| !is_split_repeated)
+                    {
                         histories.entry(child).or_default().check(child, &mut machine);
                         // The others are left to be loaded.
                         if child % 2 == 1 {

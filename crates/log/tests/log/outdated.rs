@@ -1,0 +1,182 @@
+//! Members that remember a group which has moved on. The simulator checks at each step that nothing is lost.
+
+use crate::sim::{MemoryDisk, Setup, Sim};
+use lanternfall_model::{MS, NodeId, SECOND, ShardId};
+
+fn cluster(voters: NodeId) -> Sim {
+    let mut sim = Sim::settled(1, Setup { nodes: 9, voters, snapshot_after_bytes: 1 << 20, ..Setup::default() });
+    sim.is_founded = true;
+    sim.run_for(SECOND);
+    sim
+}
+
+#[track_caller]
+pub fn replace(sim: &mut Sim, shard: ShardId, leaver: NodeId, newcomer: NodeId) {
+    let members = Vec::from_iter(sim.listed(shard).into_iter().map(|id| if id == leaver { newcomer } else { id }));
+    let is_done = |sim: &Sim| {
+        sim.owner_status(shard).is_some_and(|it| it.voters == members && it.caught_up && it.learners.is_empty())
+    };
+    for _ in 0..60 {
+        sim.order_move(shard, &members);
+        sim.run_for(500 * MS);
+        if is_done(sim) {
+            return sim.run_for(500 * MS);
+        }
+    }
+    panic!("shard {shard} has not moved to {members:?}");
+}
+
+/// Only `early` start at first.
+fn black_out(sim: &mut Sim, old_disks: Vec<(NodeId, MemoryDisk)>, early: &[NodeId]) {
+    (0..sim.setup.nodes).for_each(|id| sim.kill(id));
+    old_disks.into_iter().for_each(|(id, disk)| sim.node(id).disk = disk);
+    early.iter().for_each(|id| sim.start(*id));
+}
+
+pub fn copies(sim: &mut Sim, nodes: &[NodeId]) -> Vec<(NodeId, MemoryDisk)> {
+    nodes.iter().map(|&id| (id, sim.node(id).disk.clone())).collect()
+}
+
+#[track_caller]
+fn assert_waits_for(sim: &mut Sim, shard: ShardId, late: &[NodeId]) {
+    sim.run_for(15 * SECOND);
+    let groups = Vec::from_iter((0..sim.setup.nodes).flat_map(|id| sim.status(id)).filter(|it| it.shard == shard));
+    assert!(groups.iter().all(|group| group.leader.is_none()), "{groups:?}");
+    assert!(groups.iter().filter_map(|group| group.waits_for).any(|wait| late.contains(&wait.node)), "{groups:?}");
+    late.iter().for_each(|id| sim.start(*id));
+    sim.wait(10 * SECOND, 20 * MS, |sim| sim.owner(shard).is_some());
+}
+
+#[test]
+fn an_heir_that_has_missed_a_move_is_not_elected_by_the_old_voters() {
+    let mut sim = cluster(5);
+    // Node 1 is first in line. Node 5 replaces node 4, and neither 1 nor 4 hears of that.
+    sim.order_move(0, &[0, 1, 2, 3, 5]);
+    sim.wait(SECOND, MS / 4, |sim| !sim.owner_status(0).unwrap().learners.is_empty());
+    sim.run_for(MS);
+    sim.part(&[1, 4]);
+    sim.wait(150 * MS, MS, |sim| sim.owner_status(0).is_some_and(|it| it.voters.contains(&5) && it.caught_up));
+    sim.cuts.clear();
+    sim.part(&[1, 2, 4]);
+    sim.run_for(3 * SECOND);
+    assert_eq!(sim.histories[&0].reigns.len(), 1);
+    assert_eq!(sim.status(1)[0].term, sim.status(0)[0].term);
+    sim.cuts.clear();
+    sim.settle();
+}
+
+#[test]
+fn a_member_that_was_replaced_and_one_old_disk_revive_no_old_group() {
+    for is_barred in [true, false] {
+        let mut sim = cluster(4);
+        let old = copies(&mut sim, &[0]);
+        for (leaver, newcomer) in [(1, 4), (2, 5), (3, 6)] {
+            sim.kill(leaver);
+            if leaver > 1 && is_barred {
+                sim.declare_lost(leaver);
+            }
+            replace(&mut sim, 0, leaver, newcomer);
+        }
+        [2, 3].into_iter().for_each(|id| sim.node(id).disk = MemoryDisk::default());
+        black_out(&mut sim, old, if is_barred { &[0, 1, 7, 8] } else { &[0, 1, 2, 3, 7, 8] });
+        assert_waits_for(&mut sim, 0, &[4, 5, 6]);
+    }
+}
+
+#[test]
+fn a_zone_that_was_replaced_and_one_old_disk_revive_no_old_group_of_five() {
+    let mut sim = cluster(5);
+    let old = copies(&mut sim, &[0]);
+    [1, 2].into_iter().for_each(|id| sim.kill(id));
+    for leaver in 1..5 {
+        if leaver > 2 {
+            sim.kill(leaver);
+            sim.declare_lost(leaver);
+        }
+        replace(&mut sim, 0, leaver, leaver + 4);
+    }
+    black_out(&mut sim, old, &[0, 1, 2]);
+    assert_waits_for(&mut sim, 0, &[5, 6, 7, 8]);
+}
+
+#[test]
+fn nodes_that_were_declared_lost_and_came_back_are_waited_for_again() {
+    let mut sim = cluster(4);
+    let old = copies(&mut sim, &[0, 1]);
+    for id in [2, 3] {
+        sim.kill(id);
+        sim.declare_lost(id);
+        sim.replace_disk(id, MemoryDisk::default());
+        sim.settle();
+    }
+    black_out(&mut sim, old, &[0, 1, 4, 5, 6, 7, 8]);
+    assert_waits_for(&mut sim, 0, &[2, 3]);
+}
+
+#[test]
+fn a_stand_in_that_the_map_lacks_is_waited_for() {
+    let mut sim = cluster(4);
+    let (old, map) = (copies(&mut sim, &[0, 1]), sim.map.clone());
+    for id in [2, 3] {
+        sim.kill(id);
+        sim.declare_lost(id);
+    }
+    sim.run_for(3 * SECOND);
+    [0, 1].into_iter().for_each(|id| sim.process(id).log.set_members(0, vec![0, 1, 4, 3]));
+    sim.run_for(3 * SECOND);
+    assert!(sim.owner(0).is_some());
+    black_out(&mut sim, old, &[0, 1, 5, 6, 7, 8]);
+    sim.map = map;
+    assert_waits_for(&mut sim, 0, &[4]);
+}
+
+#[test]
+fn a_split_that_is_made_again_founds_no_second_group() {
+    let mut sim = cluster(4);
+    let old = copies(&mut sim, &[0, 1]);
+    sim.kill(3);
+    sim.order_split(0, 10);
+    sim.run_for(SECOND);
+    replace(&mut sim, 10, 3, 4);
+    black_out(&mut sim, old, &[0, 1, 3]);
+    // What only node 2 had of the parent is given up.
+    sim.histories.remove(&0);
+    sim.declare_lost(2);
+    sim.wait(5 * SECOND, 100 * MS, |sim| sim.owner(0).is_some());
+    sim.run_for(200 * MS);
+    sim.is_split_repeated = true;
+    sim.order_split(0, 10);
+    assert_waits_for(&mut sim, 10, &[4]);
+}
+
+#[test]
+fn a_process_that_wakes_after_its_twin_has_served_elects_no_one() {
+    for (has_zone_restarted, is_zone_cut_from_twin) in [(false, false), (true, false), (false, true)] {
+        let mut sim = cluster(5);
+        if is_zone_cut_from_twin {
+            [3, 4].into_iter().for_each(|id| sim.cut_both_ways(2, id));
+        }
+        let stalled = sim.start_twin(2);
+        sim.run_for(SECOND);
+        for id in [3, 4].into_iter().filter(|_| has_zone_restarted) {
+            sim.kill(id);
+            sim.start(id);
+            sim.run_for(SECOND);
+        }
+        sim.part(&[3, 4]);
+        sim.run_for(SECOND);
+        [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
+        sim.run_for(10 * MS);
+        sim.cuts.clear();
+        sim.wake(stalled);
+        sim.run_for(5 * SECOND);
+        // A twin that the zone never met has saved nothing, so the first process may go on.
+        assert_eq!(sim.owner(0).is_some(), is_zone_cut_from_twin);
+        if has_zone_restarted {
+            // No one who runs can tell it why it is refused.
+            sim.kill(2);
+        }
+        sim.start_all();
+        sim.settle();
+    }
+}
