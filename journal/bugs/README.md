@@ -289,3 +289,17 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1001](1001-stale-members-revive-a-shard.md) | Stale members rescued a shard that had long moved on | Fixed |
 | [1002](1002-woken-twin-votes.md) | A process that had been replaced woke, and voted with its old log | Fixed |
 | [1003](1003-repeated-split.md) | A shard that had gone back split again, and its child had two owners | Fixed |
+| [1300](1300-a-write-during-a-start-is-lost.md) | An acknowledged write during an `_init` or `_upgrade` was lost | Fixed |
+| [1301](1301-a-handover-times-out-an-answered-wait.md) | A new owner timed out a call or read that had been answered | Fixed |
+| [1302](1302-a-slow-leaf-times-out-another-call.md) | A rival's slow call used up the timeout of a call to an idle object | Fixed |
+| [1303](1303-a-retried-timer-passes-a-later-one.md) | A timer that was tried again took effect after a later one | Fixed |
+| [1304](1304-a-retried-send-passes-a-later-one.md) | A send that failed after a lock was tried again after the next one | Fixed |
+| [1305](1305-an-emit-with-an-underscore-is-lost.md) | A kept or addressed emit whose name began with `_` was lost | Fixed |
+| [1306](1306-listed-timers-vanish.md) | A listed timer vanished when it was retried, or when a later tick failed | Fixed |
+| [1307](1307-set-script-drops-timers.md) | `set-script` just after a deploy dropped timers that the new code has handlers for | Fixed |
+| [1308](1308-a-lost-write-is-called-an-effect.md) | An event's only write was called an effect, and neither landed nor was listed | Fixed |
+| [1309](1309-drafts-hold-the-gate-for-a-failed-shard.md) | Handlers with no effect held a healthy object while they waited for a failed shard | Fixed |
+| [1310](1310-starts-that-never-end.md) | Three kinds of start kept their object closed for good | Fixed |
+| [1311](1311-retries-stop-or-spin.md) | A refused write ended the retries of a send, and a failing `_missed` was tried with no pause | Fixed |
+| [1312](1312-listening-or-sensing-anew.md) | A listen or sensor that one turn ended and set again lost its place | Fixed |
+| [1313](1313-a-suspension-fails-a-paid-handler.md) | A suspension timed out a paid handler's call to an object that had to start first | Fixed |

@@ -124,19 +124,19 @@ for name, call in
         ["a trade with the target"] = 'world.trade({ with = "far:clerk", give = { apple = 1 } }, { timeout_ms = 100 })',
     }
 do
-    test(`{name} waits for a declared call only as long as its timeout, and has done nothing`, function()
+    test(`{name} waits for a declared call, and then has all of its timeout`, function()
         open([[function shop.slow() world.call("far:clerk", "dawdle", 1500) end]]
-            .. `\nfunction shop.try(self) self.state.n += 1; local _, it = pcall(function() return {call} end); return it.code end`)
+            .. `\nfunction shop.try(self) self.state.n += 1; return (pcall(function() return {call} end)) end`)
         sim.write("near:shop", { mint = { apple = 1 } })
         local slow = sim.start("near:shop", "slow", { avatar = "ada" })
         sim.advance(20)
         local began = sim.now()
-        expect(sim.send("near:shop", "try", { avatar = "bo" }), "timeout")
-        expect(sim.now() - began >= 100 and sim.now() - began < 150, true)
+        expect(sim.send("near:shop", "try", { avatar = "bo" }), true)
+        expect(sim.now() - began >= 1480 and sim.now() - began < 1580, true)
         sim.wait(slow)
         sim.advance(500)
         local shop = sim.get("near:shop")
-        expect({ shop.state.n, shop.items.apple, sim.get("far:log").state.n or 0 }, { 1, 1, 0 })
+        expect({ shop.state.n, shop.items.apple == nil }, { 1, name == "a trade with the target" })
     end)
 end
 

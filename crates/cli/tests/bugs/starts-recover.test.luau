@@ -29,18 +29,18 @@ test("a write that timed out, and whose error was raised again at once, is waite
     expect({ sim.send("hill:pet", "ping"), sim.get("bank:vault").state.pets }, { "ready", 1 })
 end)
 
--- A write adds 5 gold and a gem while `_upgrade` waits for a rate.
+-- A write sets the gold and the gems while `_upgrade` has stalled, since the bank gives no rate yet.
 local function purse_after(upgrade: string): any
     sim.slow("town:bank", 200)
-    sim.deploy("bank", "return { rate = function(self) self.state.asked += 1; return 100 end }")
+    sim.deploy("bank", "return { rate = function(self) assert(self.state.is_open); self.state.asked += 1; return 100 end }")
     sim.deploy("purse", "return {}")
     sim.spawn("town:bank", { script = "bank", state = { asked = 0 } })
     sim.spawn("home:purse", { script = "purse", state = { gold = 10, silver = 2, bag = { gems = 1 } } })
     sim.deploy("purse", `return \{ state_version = 2, ping = function() end, _upgrade = function(self) {upgrade} end }`)
-    local first = sim.start("home:purse", "ping")
-    sim.advance(50)
-    sim.write("home:purse", { add = { gold = 5 }, set = { bag = { gems = 2 } } })
-    expect_error("conflict", sim.wait, first)
+    expect_error("script_error", sim.send, "home:purse", "ping")
+    sim.write("home:purse", { set = { gold = 15, bag = { gems = 2 } } })
+    sim.write("town:bank", { set = { is_open = true } })
+    expect_error("conflict", sim.send, "home:purse", "ping")
     sim.advance(1500)
     sim.crash("home:purse")
     sim.advance(10000)

@@ -1,4 +1,4 @@
-//! An object is *closed* until its start has ended: it runs only the start's calls back. Plain writes still pass.
+//! An object is *closed* until its start has ended: it runs only the start's calls back. Plain writes pass as they would any holder.
 //!
 //! So a parent that calls its new child waits for the child's start, which may call the parent. The start then runs inside
 //! the call that waits for it: its letter *borrows* that call's causes, and becomes a call back.

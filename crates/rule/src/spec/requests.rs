@@ -69,12 +69,7 @@ impl Spec {
                 }
                 spec.enter(at);
             }
-            // Any write passes a start, since it may be what mends it.
-            Ask::Write(object, field, _)
-                if !is_open && self.objects[object].used[field] > 0 && !self.is_starting(object) =>
-            {
-                return;
-            }
+            Ask::Write(object, field, _) if !is_open && self.objects[object].used[field] > 0 => return,
             Ask::Write(object, field, value) => {
                 spec.note(object, id, is_call_back, field, CHANGED);
                 spec.change(object, only(field, value), !is_open);

@@ -3,7 +3,7 @@
 use crate::request::Caller;
 use lanternfall_model::backup::split_avatar_mark;
 use lanternfall_model::items::is_goods;
-use lanternfall_model::messages::{check_stored_id, creator_of_feed};
+use lanternfall_model::messages::{Purpose, check_stored_id, creator_of_feed};
 use lanternfall_model::presence::check_bare;
 use lanternfall_model::protocol::{NO_SCRIPT, Op, Supply, Wanted, Write};
 use lanternfall_model::{
@@ -101,6 +101,10 @@ fn check_speaker(holder: &Principal, avatar: Option<&str>) -> Result<(), Error> 
 pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
     let holder = match (caller, op) {
         (Caller::Client(holder, _), _) => holder,
+        // An emit's letter runs no handler, so it may have any name.
+        (Caller::Script { is_send: true, .. }, Op::Event { name, .. }) if Purpose::split(name).is_some() => {
+            return Ok(());
+        }
         (Caller::Script { sender, .. }, Op::Event { name, .. }) => {
             return allow(
                 !name.starts_with('_') || sender.object == id,

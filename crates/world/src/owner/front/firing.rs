@@ -7,6 +7,7 @@ use crate::ledger::{Lane, Object, Start, is_start_timer};
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
 use crate::owner::schedule::queue::Work;
+use crate::request::{Caller, Job};
 use lanternfall_model::Name;
 use lanternfall_script::{Invocation, Script};
 use std::sync::Arc;
@@ -24,7 +25,7 @@ impl Owner {
             Work::Request(_) => unreachable!("a request is no trigger"),
             Work::Timer { object, .. } | Work::Watch { object, .. } if self.books.is_closing(&object) => None,
             Work::Sweep { region } => self.fire_sensor(region, cx),
-            work if self.schedule.queues.is_serving_banned() => {
+            work if self.schedule.queues.is_serving_banned() && !self.is_start_for_own_call(&work) => {
                 if let Work::Timer { object, name, .. } = &work
                     && is_start_timer(name)
                 {
@@ -36,6 +37,39 @@ impl Owner {
             Work::Timer { object, name, due_ms } => self.fire_timer(object, name, due_ms, cx),
             Work::Watch { object, target } => self.fire_watch(object, target, cx),
             Work::Retry { object, lane } => self.fire_retry(object, lane, cx),
+        }
+    }
+
+    /// Whether a handler of its object's own creator waits for this request. No ban stops that.
+    pub(super) fn is_own_call(&self, job: &Job) -> bool {
+        matches!(&job.caller, Caller::Script { sender, .. }
+            if sender.depth > 0 && sender.creator == self.books.creator_of(&job.object))
+    }
+
+    fn is_start_for_own_call(&self, work: &Work) -> bool {
+        let Work::Timer { object, name, .. } = work else { return false };
+        let is_own_call =
+            |parked: &Work| matches!(parked, Work::Request(job) if job.is_event() && self.is_own_call(job));
+        is_start_timer(name)
+            && self.books.start_timer(object).is_some()
+            && self.schedule.queues.parked(object).iter().any(is_own_call)
+    }
+
+    /// An event is about to be parked until its object's start has ended.
+    pub(super) fn call_for_start(&mut self, job: &Job, cx: &Context) {
+        let id = &job.object;
+        self.hurry_start(id, cx);
+        if job.sender().is_none() || job.is_send() || self.books.is_dormant(id) {
+            return;
+        }
+        self.trace_start_soon(id);
+        // A ban may have paused the start before this call came.
+        if let Some(timer) =
+            self.books.start_timer(id).filter(|_| self.schedule.queues.is_serving_banned() && self.is_own_call(job))
+        {
+            let work = Work::Timer { object: id.clone(), name: timer.name.clone(), due_ms: timer.due_ms };
+            let queue = self.queue_of(id).expect("timers go with their object");
+            self.schedule.queues.push(queue, work, cx.link.now);
         }
     }
 
@@ -61,6 +95,10 @@ impl Owner {
     fn fire_timer(&mut self, id: Name, name: Name, due_ms: u64, cx: &mut Context) -> Option<Handler> {
         let timer = self.books.timer(&id, &name).filter(|timer| timer.due_ms == due_ms)?.clone();
         let is_start = is_start_timer(&name);
+        if !is_start && (self.triggers.order.is_held(&id) || self.retry_ahead_of_timer(&id, &name).is_some()) {
+            self.triggers.order.hold(id);
+            return None;
+        }
         let cast = self.cast(&id, is_start, || Work::Timer { object: id.clone(), name, due_ms }, cx)?;
         let runs = self.take_timer(&id, (cast.life, cast.kind), &timer, cx);
         if !runs {

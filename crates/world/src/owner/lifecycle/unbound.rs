@@ -78,7 +78,7 @@ impl Owner {
                 }
                 match is_start_timer(&name) {
                     true => self.start_failed(&object, name, &error, cx),
-                    false => self.cancel_timer(&object, &name, cx),
+                    false => self.give_up_timer(&object, &name, &error, cx),
                 }
             }
             Work::Retry { object, lane } => self.give_up_first(&object, lane, Some(&error), cx),

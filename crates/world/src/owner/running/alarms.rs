@@ -70,7 +70,7 @@ impl Owner {
         } else if handler.patience_ends_ms.is_some_and(|ms| ms <= now_ms) {
             handler.patience_ends_ms = None;
             match handler.is_paused() && !handler.is_backing_off() {
-                true => self.with_handler(id, Owner::let_go_if_alone),
+                true => self.with_handler(id, |owner, handler| owner.end_patience(handler, cx)),
                 false => self.wake(id, RUN_AGAIN),
             }
         }

@@ -142,6 +142,7 @@ impl TurnHost<'_> {
             &mut self.actions.cost,
             |on| matches!(on, Awaited::Trade { legs: asked, .. } if asked == legs),
         );
+        let earlier = earlier.or_else(|| self.recall.take_timed_out_trade(timeout_ms.into(), legs));
         let is_old = |asked: &Asked| match &asked.on {
             Awaited::Trade { basis, .. } => !self.is_still_fresh(legs.parties(), *basis),
             _ => false,

@@ -1,6 +1,6 @@
 //! `world.lock`. A lock has a line of the handlers that wait for it, and goes to the first of them that still does.
 
-use crate::ledger::{Awaited, Start};
+use crate::ledger::{Awaited, Progress, Start};
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::{NOTHING, TurnHost, Waiting};
@@ -14,6 +14,14 @@ pub type LockKey = (Name, u32, Name);
 impl Start {
     pub fn lock_key(&self, name: &Name) -> LockKey {
         (self.event.object.clone(), self.life, name.clone())
+    }
+}
+
+impl Progress {
+    /// A lock's line is not logged. Every wait for a lock may last equally long, so waiters that are restored in the order of
+    /// this deadline stand as they did.
+    pub fn lock_due_ms(&self) -> Option<u64> {
+        self.waits.iter().filter(|wait| matches!(wait.on, Awaited::Lock(_))).map(|wait| wait.due_ms).min()
     }
 }
 

@@ -93,7 +93,7 @@ impl Owner {
         let (frame, before) = (handler.take_frame(), self.books.revision);
         let mut paused = handler.draft.as_mut().and_then(|draft| draft.paused.take());
         if paused.is_some() {
-            handler.note_answer(ticket, self.books.now_ms);
+            self.end_pause(handler, ticket, cx);
         }
         if let Some(actions) = paused.take_if(|actions| self.is_outdated(handler, &frame, actions, cx)) {
             return self.undo(handler, Some(frame), &actions, Reason::Outdated, engine, cx);

@@ -11,10 +11,10 @@ use crate::owner::running::turn::TurnHost;
 use crate::owner::triggers::timers::timer_of;
 use crate::request::access::is_bare;
 use lanternfall_model::backup::with_avatar_mark;
-use lanternfall_model::messages::topic_of_run;
+use lanternfall_model::messages::{split_topic, topic_of_run};
 use lanternfall_model::protocol::Reply;
-use lanternfall_model::{Error, Map, Name, Packed, handler_of, is_unnamed_timer_of, limits};
-use lanternfall_script::{Call, Invocation};
+use lanternfall_model::{Error, Map, Name, Packed, Set, handler_of, is_unnamed_timer_of, limits};
+use lanternfall_script::{Call, Invocation, Ticket};
 
 fn is_unnamed(name: &Name, repeats: bool, args: &Packed) -> bool {
     !args.is_nil() && !repeats && handler_of(name) == name
@@ -23,6 +23,27 @@ fn is_unnamed(name: &Name, repeats: bool, args: &Packed) -> bool {
 /// How many there will be, if each of `changes` is then there or not.
 pub fn count_after(kept: usize, changes: Map<&Name, bool>, is_kept: impl Fn(&Name) -> bool) -> usize {
     changes.into_iter().fold(kept, |count, (name, is_set)| count + usize::from(is_set) - usize::from(is_kept(name)))
+}
+
+/// A turn takes effect as one. So a listen or a sensor that it ends and then sets again goes on, and keeps the emits that wait
+/// for it, or whom it has inside.
+pub fn drop_undone_endings(calls: &mut Vec<(Ticket, Call)>) {
+    if !calls.iter().any(|(_, call)| matches!(call, Call::Unwatch { .. } | Call::Sense { sphere: None, .. })) {
+        return;
+    }
+    // A topic has a `/`, and a sensor's name has none.
+    let mut set_later = Set::default();
+    calls.reverse();
+    calls.retain(|(_, call)| match call {
+        Call::Watch { id, .. } | Call::Unwatch { id } if split_topic(id).is_none() => true,
+        Call::Watch { id: name, .. } | Call::Sense { name, sphere: Some(_) } => {
+            set_later.insert(name.clone());
+            true
+        }
+        Call::Unwatch { id: name } | Call::Sense { name, sphere: None } => !set_later.contains(name),
+        _ => true,
+    });
+    calls.reverse();
 }
 
 impl TurnHost<'_> {
@@ -147,6 +168,9 @@ impl Owner {
         // A run that sets its own timer is not in the table.
         for (run, _) in runs.into_iter().filter(|(_, timer)| timer == name) {
             let handler = self.running.handlers.by_id.get_mut(&run).expect("just found");
+            if handler.is_retried_by_hand() {
+                continue;
+            }
             let was_replaced = std::mem::replace(&mut handler.progress.is_replaced, true);
             if !handler.precedence.is_over && !handler.progress.had_effect {
                 setbacks = handler.recall.setbacks.saturating_add(1);

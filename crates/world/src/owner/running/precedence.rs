@@ -28,11 +28,15 @@ pub struct Precedence {
     bars_client: Option<Bar>,
     /// Its first turn has stood. If it starts again after a sleep, it has long since had its place.
     pub is_over: bool,
+    /// The number of an earlier delivery of its lane, which has failed while this handler waited for a lock.
+    pub(super) follows_retry: Option<u64>,
+    /// Its entry in `Handlers::latest`.
+    pub(super) latest: Option<(LaneId, u64)>,
 }
 
 impl Handler {
     /// With or without a reply.
-    fn is_send(&self) -> bool {
+    pub(super) fn is_send(&self) -> bool {
         self.start.depth == 0 && self.start.event.from.is_some()
     }
 
@@ -87,7 +91,7 @@ impl Owner {
 
     #[inline]
     pub(in crate::owner) fn is_behind(&self, handler: &Handler) -> bool {
-        self.ahead_in_lane(handler).is_some()
+        self.ahead_in_lane(handler).is_some() || self.is_timer_behind_retry(handler)
     }
 
     /// The handler's first turn has paused or been undone, so others will run before it ends.
@@ -203,7 +207,11 @@ impl Owner {
     #[inline]
     pub(super) fn leave_lane(&mut self, handler: &mut Handler, cx: &Context) {
         self.bar_client(handler, None);
-        let was = std::mem::replace(&mut handler.precedence, Precedence { is_over: true, ..Precedence::default() });
+        if !handler.precedence.is_over {
+            self.note_latest(handler);
+        }
+        let over = Precedence { is_over: true, latest: handler.precedence.latest, ..Precedence::default() };
+        let was = std::mem::replace(&mut handler.precedence, over);
         let Some(lane) = was.lane else { return };
         // Others end as fast as they came, which says nothing of the lane.
         let was_slow = was.has_waited || handler.runs > 1;

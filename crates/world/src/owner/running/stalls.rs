@@ -10,7 +10,7 @@
 //! | In the outbox | Has had no receipt, so it may still apply | Waits for that same letter |
 //! | `SPENT` | Had an effect, and then failed | Gets the same error |
 //!
-//! A plain write may change what a saved turn has read, and then every try would raise `conflict`. So the next one is
+//! A plain write that mends a start may set what a saved turn has read, and then every try would raise `conflict`. So the next one is
 //! replayed on the fields as they are now, and goes on with those if its saved turns would have been the same.
 //!
 //! A saved turn is never run again, so a start must not save an error that would be gone at its next try. A turn that
@@ -34,6 +34,9 @@ use lanternfall_script::{self as script, Answer, Engine, Host, Ticket};
 const NOT_AGAIN: &str = "that call has had effects, and is not made again: deploy code that catches its error, or \
                          start over with `set-script --init`";
 
+const SAME_AGAIN: &str = "the same call is made again: if it names an `if_version`, deploy code that catches its error and \
+                          reads anew in a loop";
+
 /// For a start that has failed with `conflict`.
 pub enum Renewal {
     Wanted,
@@ -45,6 +48,13 @@ impl Wait {
     fn may_yet_apply(&self) -> bool {
         let has_failed = matches!(self.on, Awaited::Turn(Err(_)));
         has_failed && self.receipt.is_none() && self.letter.is_some_and(|letter| letter != SPENT)
+    }
+
+    fn needs_only_time(&self) -> bool {
+        match &self.on {
+            Awaited::Turn(Err(error)) => is_outage(error),
+            on => matches!(on, Awaited::Receipt),
+        }
     }
 
     /// A late receipt's error is news to the script, and may be the call's last word. Only an outage is kept from it.
@@ -63,6 +73,11 @@ impl Handler {
     pub fn may_stall(&self) -> bool {
         self.start.is_init || self.is_for_start()
     }
+
+    /// Whether a try from its first line could repeat something. A write or call that was refused has done nothing.
+    pub(super) fn has_saved_work(&self) -> bool {
+        self.leaves_effect() || self.is_retried
+    }
 }
 
 impl Owner {
@@ -70,9 +85,18 @@ impl Owner {
         self.handlers_of(id).find(|handler| handler.start.is_init).map(|handler| handler.id)
     }
 
+    /// Whether this is a start that has stalled on an error which time will not mend.
+    pub(super) fn is_broken_start(&self, id: u64) -> bool {
+        self.running.handlers.by_id.get(&id).is_some_and(|handler| {
+            handler.start.is_init
+                && self.books.start_timer(&handler.start.event.object).is_some()
+                && !handler.progress.waits.iter().any(Wait::needs_only_time)
+        })
+    }
+
     pub(super) fn must_go_on(&self, handler: &Handler) -> bool {
         handler.may_stall()
-            && handler.progress.had_effect
+            && handler.has_saved_work()
             && self.object_of(handler).is_some()
             && !self.books.is_closing(&handler.start.event.object)
     }
@@ -88,7 +112,7 @@ impl Owner {
         // Earlier releases did not say in the error that the callee had had an effect.
         let is_spent = handler.recall.opening.as_ref().is_some_and(|opening| opening.wait.letter == Some(SPENT));
         let may_try_again =
-            if handler.progress.had_effect { self.would_stall(handler, true) } else { handler.may_stall() };
+            if handler.has_saved_work() { self.would_stall(handler, true) } else { handler.may_stall() };
         (may_try_again && !is_spent).then(|| error.clone())
     }
 
@@ -128,14 +152,16 @@ impl Owner {
             return self.back_off(handler, cx);
         }
         // After a `set-script`, earlier handlers must finish however long this lasts, so it lets them in as a sleep does.
-        // With none, the claim stays, since calls back are known by it.
+        // With none, the claim stays: calls back are known by it, and it keeps writes out.
         let token = handler.progress.claim.as_ref().map(|claim| claim.token);
         let is_inside = |other: &Handler| {
             other.progress.callers.iter().flat_map(|callers| &callers.claims).any(|(above, _)| token == Some(*above))
         };
-        if !self.handlers_of(&handler.start.event.object).all(is_inside) {
+        let has_rivals = self.handlers_of(&handler.start.event.object).any(|it| !is_inside(it) && !it.is_shelved());
+        if has_rivals {
             self.set_claim(handler, None);
         }
+        self.test_writes_behind(handler);
         self.log_turns(handler, handler.progress.clone(), cx);
         self.start_failed(&handler.start.event.object, timer_for(&handler.start), error, cx);
     }
@@ -162,6 +188,7 @@ impl Owner {
             {
                 let why = match wait.letter {
                     Some(SPENT) => error.code.because(format!("{}; {NOT_AGAIN}", error.message)),
+                    _ if error.code == Code::Conflict => error.code.because(format!("{}; {SAME_AGAIN}", error.message)),
                     _ => error.clone(),
                 };
                 self.wait_again(handler, Wait { on: Awaited::Turn(Err(error)), ..wait }, true, cx);

@@ -12,7 +12,7 @@ use crate::versions::{INIT, UPGRADE};
 use lanternfall_model::{Code, Error, Name};
 
 impl Handler {
-    fn is_shelved(&self) -> bool {
+    pub(super) fn is_shelved(&self) -> bool {
         let is_in_turn = self.draft.is_some() || matches!(self.frame, Frame::Suspended(_));
         self.progress.waits.is_empty() && !is_in_turn && !self.start.is_init
     }

@@ -23,6 +23,8 @@ pub enum Reason {
     Rehearsal,
     Gate(Want),
     Lane,
+    /// An earlier send or timer of its lane is to be tried again first.
+    Retry,
     NewCode,
     Room,
     /// A start, or its callee, must not save this error.
@@ -58,11 +60,12 @@ impl Owner {
                 return self.run_again(handler, engine, cx);
             }
             // With no effect it just fails, and its start is tried again.
-            Reason::Outage(error) if handler.progress.had_effect => {
+            Reason::Outage(error) if handler.has_saved_work() => {
                 let error = self.log_failure(handler, error, None, cx);
                 return self.stall(handler, &error, cx);
             }
             Reason::Outage(error) | Reason::Forbidden(error) => return self.fail(handler, error, None, cx),
+            Reason::Retry => return self.give_way_to_retry(handler, cx),
             Reason::Room => Ok(self.await_room(handler, cx)),
             Reason::Gate(_)
                 if self.may_wait_for_room(handler) && self.lacks_only_room(|it| it.may_suspend(handler)) =>

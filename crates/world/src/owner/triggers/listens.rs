@@ -18,7 +18,7 @@ use lanternfall_model::{MS, Map, Micros, Name, Packed, Seeded, Set, ShardId, han
 use lanternfall_script::{Invocation, Script};
 use std::collections::BTreeMap;
 
-const MISSED: &str = "_missed";
+pub const MISSED: &str = "_missed";
 /// How long a question may go unanswered before it is asked again.
 const PATIENCE: Micros = 250 * MS;
 const TOPICS_PER_MESSAGE: usize = 1_000;
@@ -30,6 +30,8 @@ struct Listener {
     cursor: Cursor,
     /// It is in its creator's queue, or will be once its last run allows.
     is_queued: bool,
+    /// Its last run was a `_missed` that must run again.
+    has_failed: bool,
 }
 
 struct Topic {
@@ -111,7 +113,13 @@ impl Owner {
         }
         let Topic { backlog, listeners, .. } = self.triggers.listens.topics.get_mut(name).expect("just seen or made");
         let run = listen_run(split_avatar_mark(&watch.handler).0, name);
-        let new = || Listener { run: run.clone(), queue, cursor: backlog.add_cursor(has_missed), is_queued: false };
+        let new = || Listener {
+            run: run.clone(),
+            queue,
+            cursor: backlog.add_cursor(has_missed),
+            is_queued: false,
+            has_failed: false,
+        };
         let listener = listeners.entry(id.clone()).or_insert_with(new);
         listener.run = run;
         listener.queue_if_due((id, name), backlog, &mut self.schedule.queues);
@@ -204,6 +212,7 @@ impl Owner {
         if *has_failure || before != (backlog.end(), backlog.is_open()) {
             *has_failure = false;
             for (id, listener) in listeners {
+                listener.has_failed = false;
                 listener.queue_if_due((id, name), backlog, &mut self.schedule.queues);
             }
         }
@@ -213,6 +222,11 @@ impl Owner {
     pub(super) fn take_heard(&mut self, id: Name, name: &Name, script: &Script) -> Option<Invocation> {
         let Topic { backlog, listeners, .. } = self.triggers.listens.topics.get_mut(name)?;
         let listener = listeners.get_mut(&id)?;
+        // It was queued for a later emit before its `_missed` failed, and would try that again with no pause.
+        if listener.has_failed {
+            listener.is_queued = false;
+            return None;
+        }
         let (before, heard) = (backlog.bytes(), backlog.take(&mut listener.cursor));
         self.triggers.listens.backlog_bytes -= before - backlog.bytes();
         listener.is_queued = false;
@@ -232,7 +246,7 @@ impl Owner {
         let Some(listener) = topic.listeners.get_mut(&event.object) else { return };
         listener.cursor.has_missed = true;
         if handler_of(&event.name) == MISSED {
-            topic.has_failure = true;
+            (topic.has_failure, listener.has_failed) = (true, true);
         } else {
             listener.queue_if_due((&event.object, name), &topic.backlog, &mut self.schedule.queues);
         }

@@ -8,7 +8,7 @@
 //! A knock is in no log and reserves nothing, so a lost, late or repeated one costs only time.
 
 use super::callers::may_include;
-use super::want::{Asker, CallId, Keeps, Need, Want};
+use super::want::{Asker, CallId, Keeps, Need, PassesStart, Want};
 use super::{Key, writes};
 use crate::context::Context;
 use crate::ledger::Footprint;
@@ -18,7 +18,7 @@ use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::Actions;
 use crate::resends::Sent;
 use crate::{Knock, PeerMessage};
-use lanternfall_model::{Name, NodeId};
+use lanternfall_model::{Micros, Name, NodeId};
 use lanternfall_script::Call;
 use std::collections::BTreeMap;
 
@@ -28,6 +28,8 @@ pub struct Knocking {
     pub stage: Stage,
     /// When the draft first knocked. In a circle, the newest gives way.
     pub since_unix_ms: u64,
+    /// When it made this knock, on the node's clock.
+    made: Micros,
 }
 
 #[derive(Clone, Copy)]
@@ -100,7 +102,7 @@ impl Owner {
     ) -> Want {
         let since_unix_ms = handler.knocking().map_or(cx.link.unix_ms, |earlier| earlier.since_unix_ms);
         let stage = Stage::Asked(send(&knock, cx));
-        handler.draft().seat.knocking = Some(Box::new(Knocking { knock, stage, since_unix_ms }));
+        handler.draft().seat.knocking = Some(Box::new(Knocking { knock, stage, since_unix_ms, made: cx.link.now }));
         Want::answer(call)
     }
 
@@ -113,12 +115,26 @@ impl Owner {
         true
     }
 
+    /// A knock may wait long at a busy target. But if the target's whole shard is silent, its handler lets go. It does so only
+    /// once, since a slow link would otherwise have it knock for ever.
+    pub(super) fn let_go_if_unheard(&mut self, handler: &mut Handler, cx: &mut Context) {
+        let Some(Knocking { knock, stage: Stage::Asked(_), made, .. }) = handler.knocking() else { return };
+        if knock.number > 0 || !handler.has_gate() {
+            return;
+        }
+        let is_overdue = self.probe_shard(handler, &knock.target, *made, cx);
+        if is_overdue {
+            self.let_go_if_alone(handler);
+        }
+    }
+
     /// The holder or sharer that would keep out a knock's letter, if that could not pass.
     pub(super) fn keeper_of_knock(&self, knock: &Knock) -> Option<(Key, u64)> {
         let (key, gate) = self.gate_at(&knock.target)?;
         let event = || Need::Turn { used: Footprint::default(), keeps: Keeps::Nothing };
         let need = knock.fields.clone().map_or_else(event, Need::Write);
-        let blocker = self.obstacle(gate, &Asker { callers: None, ..Asker::default() }, &need)?;
+        // Only the write itself shows whether it may pass a start.
+        let blocker = self.obstacle(gate, &Asker { passes_start: PassesStart::Always, ..Asker::default() }, &need)?;
         Some((key, gate.handler_of(blocker)?))
     }
 

@@ -114,6 +114,8 @@ pub struct Gates {
     /// When objects send their next tracers, and the knocks whose answers have yet to leave.
     tracings: Alarms<Key>,
     answered: Vec<(lanternfall_model::NodeId, crate::Knock)>,
+    /// When objects that are closed for a start send theirs. Such an object may have no gate.
+    closed_tracings: Alarms<Name>,
     presences: Presences,
 }
 
@@ -167,7 +169,7 @@ impl Gates {
         if !self.stirred.is_empty() || !self.answered.is_empty() {
             return Some(0);
         }
-        self.alarms.next().into_iter().chain(self.tracings.next()).min()
+        self.alarms.next().into_iter().chain(self.tracings.next()).chain(self.closed_tracings.next()).min()
     }
 
     /// Gives a handler the place that its claim says.

@@ -22,6 +22,9 @@ use crate::{Inquiry, PeerMessage, Question, Topic, Word};
 use lanternfall_model::{MS, Map, Micros, Name, NodeId, ShardId};
 use lanternfall_script::Engine;
 
+/// A shard that has left a knock unanswered for this long is asked whether it is there.
+const QUIET_MS: u64 = 100;
+
 /// An object, and what is asked about it.
 pub type Query = (Name, Topic);
 
@@ -87,6 +90,22 @@ impl Owner {
         if let Some(((about, _), _)) = handler.asking().and_then(|asking| asking.open.as_ref()) {
             self.gates_mut().presences.0.insert(cx.link.routes.shard_of(about), None);
         }
+    }
+
+    /// For a handler that has waited for an object since then. Asks a quiet shard whether it is there, and says whether it is overdue.
+    pub(super) fn probe_shard(&mut self, handler: &Handler, about: &Name, since: Micros, cx: &mut Context) -> bool {
+        let shard = cx.link.routes.shard_of(about);
+        let heard = self.gates().presences.0.get(&shard).copied().flatten();
+        let quiet_ms = (cx.link.now - since.max(heard.unwrap_or(0))) / MS;
+        if quiet_ms < QUIET_MS || shard == self.books.shard {
+            return false;
+        }
+        send_question(handler, &(about.clone(), Topic::Presence), cx);
+        let is_overdue = quiet_ms >= QUIET_MS + OVERDUE_MS;
+        if is_overdue {
+            self.gates_mut().presences.0.insert(shard, None);
+        }
+        is_overdue
     }
 
     pub(in crate::owner) fn note_timed_out_letter(&mut self, letter: u64, cx: &Context) {

@@ -29,6 +29,8 @@ use xxhash_rust::xxh3::xxh3_64;
 /// An object's tracers leave at least this far apart. The pause doubles while nothing new waits.
 const PAUSE_MS_MIN: u64 = 2;
 const PAUSE_MS_MAX: u64 = 160;
+/// The pause at an object that is closed for a start. Most starts have ended by then.
+const CLOSED_PAUSE_MS: u64 = 100;
 /// How far into a line is looked for letters, and how many of those are traced.
 const WAITERS_MAX: usize = 1_024;
 const LETTERS_MAX: usize = 8;
@@ -80,7 +82,10 @@ impl Tracer {
     /// The stops since it was last where it is now.
     fn circle(&self) -> Option<&[Stop]> {
         let (last, earlier) = self.stops.split_last()?;
-        earlier.iter().rposition(|stop| stop.wait == last.wait).map(|at| &self.stops[at + 1..])
+        let mut visits = earlier.iter().enumerate().rev().filter(|(_, stop)| stop.wait == last.wait);
+        let (at, _) = visits.next()?;
+        // The causes that it carries may yet let a start's letter in, so it first goes round once more.
+        (self.lent.is_none() || visits.next().is_some()).then(|| &self.stops[at + 1..])
     }
 }
 
@@ -97,8 +102,26 @@ impl Owner {
         }
     }
 
+    /// A call waits for this object's start, which may be waiting for the caller's.
+    pub(in crate::owner) fn trace_start_soon(&mut self, id: &Name) {
+        // All who ask within one pause set the same alarm.
+        let due_ms = (self.books.now_ms + 1).next_multiple_of(CLOSED_PAUSE_MS);
+        self.gates_mut().closed_tracings.set(due_ms, id.clone());
+    }
+
+    fn trace_start(&mut self, id: &Name, cx: &mut Context) {
+        let is_call = |work: &Work| matches!(work, Work::Request(job) if job.sender().is_some() && !job.is_send());
+        if let Some(at) = self.schedule.queues.parked(id).iter().position(is_call) {
+            self.trace_start_soon(id);
+            self.trace_through(id, (Party::Parked(id.into(), at), Approach::Other), Tracer::default(), cx);
+        }
+    }
+
     pub(super) fn send_due_tracers(&mut self, cx: &mut Context) {
         let now_ms = self.books.now_ms;
+        while let Some((_, id)) = self.gates_mut().closed_tracings.pop_due(now_ms) {
+            self.trace_start(&id, cx);
+        }
         while let Some((due_ms, key)) = self.gates_mut().tracings.pop_due(now_ms) {
             if self.gates().by_object.get(&key).is_some_and(|gate| gate.tracing.next_ms == Some(due_ms)) {
                 self.send_tracers(key, cx);
@@ -212,7 +235,9 @@ impl Owner {
         };
         let knocking = self.handler_of(party).and_then(Handler::knocking);
         let wait = xxh3_64(&wire::encode(&(object, self.books.reign, number(party), awaited)));
-        Stop { wait, parting, since_unix_ms: knocking.map_or(0, |knocking| knocking.since_unix_ms) }
+        // A start makes a refused call again, so among equals its callee counts as the newest, and gives way.
+        let otherwise_ms = if self.handler_of(party).is_some_and(Handler::is_for_start) { u64::MAX } else { 0 };
+        Stop { wait, parting, since_unix_ms: knocking.map_or(otherwise_ms, |knocking| knocking.since_unix_ms) }
     }
 
     pub(super) fn handler_of(&self, party: &Party) -> Option<&Handler> {

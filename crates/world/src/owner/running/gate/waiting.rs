@@ -19,6 +19,9 @@ use lanternfall_script::{Call, Ticket};
 
 /// How often a waiter looks whether its question has been lost.
 const QUESTION_CHECK_MS: u64 = 100;
+/// A waiter behind an overdue letter lets later ones pass. One that no deadline would end stops that after this long, or a
+/// stream of slow letters would keep it out for good.
+const YIELDING_MS: u64 = 10_000;
 
 /// A draft's dealings with the gate.
 #[derive(Default)]
@@ -30,6 +33,7 @@ pub struct Seat {
     /// It has waited for declared letters to an object that it reads or trades with.
     pub(super) has_met_letters: bool,
     has_waited: bool,
+    in_line_since_ms: Option<u64>,
     /// It has asked a question, or has come behind an event of its client's that has.
     leads_client: bool,
     /// The calls at which it has waited. The last is the one at which it waits.
@@ -211,14 +215,18 @@ impl Owner {
             && blocker != Blocker::Answer
             && handler.is_some_and(|handler| gate.holders.is_only_a_draft(handler));
         let mut alarms = [due_ms, overdue_ms.filter(|_| !is_overdue), None];
+        let mut insists = false;
         if let Some(id) = handler {
             let mut handler = self.running.handlers.by_id.remove(&id).expect("just seen");
             let seat = &mut handler.draft.as_mut().expect("it waits").seat;
-            alarms[0] = seat.run_time(matches!(blocker, Blocker::Declared(_) | Blocker::Answer), now_ms);
+            alarms[0] = seat.run_time(blocker == Blocker::Answer, now_ms);
+            let waited_ms = now_ms - *seat.in_line_since_ms.get_or_insert(now_ms);
+            insists = blocker != Blocker::Answer && waited_ms >= YIELDING_MS && handler.dropped_at_ms().is_none();
             if blocker == Blocker::Answer
                 && (self.ask_again_if_lost(&mut handler, cx) || self.knock_again_if_lost(&mut handler, cx))
             {
                 alarms[2] = Some(now_ms + QUESTION_CHECK_MS);
+                self.let_go_if_unheard(&mut handler, cx);
             }
             if blocker == Blocker::Answer && is_overdue {
                 self.note_overdue_question(&handler, cx);
@@ -234,7 +242,7 @@ impl Owner {
         self.set_alarm(key, place, alarms.into_iter().flatten().min());
         let line = &mut self.gate_mut(key).line;
         line.file(place, Some(shelf));
-        line.set_bars(place, !is_overdue);
+        line.set_bars(place, !is_overdue || insists);
         None
     }
 

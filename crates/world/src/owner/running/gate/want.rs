@@ -24,7 +24,7 @@ impl CallId {
 /// Why a turn has been undone.
 pub struct Want {
     pub(super) need: Need,
-    /// The call at which it waits, with its `timeout_ms`. Waits for declared letters and for answers count towards that.
+    /// The call at which it waits, with its `timeout_ms`. Only a wait for its target's owner counts towards that, and none for a rival.
     pub(super) call: Option<(CallId, u32)>,
 }
 
@@ -76,6 +76,17 @@ pub struct Asker<'a> {
     pub client: Option<Client>,
     /// A release has left it with a lock that one of the inherited holders' calls back waits for.
     pub is_guest: bool,
+    pub passes_start: PassesStart,
+}
+
+/// Whether a plain request may pass an `_init` or `_upgrade` that holds what it would change.
+#[derive(Clone, Copy, Default)]
+pub enum PassesStart {
+    #[default]
+    Never,
+    /// A write that only sets fields may be what mends a start that has failed.
+    IfBroken,
+    Always,
 }
 
 impl Handler {
@@ -95,6 +106,7 @@ impl Asker<'_> {
             source: Source::of(handler),
             client: handler.client_in_order(),
             is_guest: handler.progress.claim.as_ref().is_some_and(|claim| claim.role == Role::Guest),
+            passes_start: PassesStart::Never,
         }
     }
 }
@@ -144,8 +156,12 @@ impl Owner {
             _ if asker.is_guest && holders.are_inherited() => true,
             Need::Turn { used, keeps: Keeps::NothingAndPasses } => holders.let_pass(used, &asker.source),
             Need::Turn { .. } => false,
-            // A start that has stalled may need a write to mend its state.
-            Need::Write(used) => holders.iter().any(|holder| holder.is_start) || !holders.clash_with(used),
+            Need::Write(used) if !holders.clash_with(used) => true,
+            Need::Write(_) => match asker.passes_start {
+                PassesStart::Never => false,
+                PassesStart::IfBroken => self.is_broken_start(top),
+                PassesStart::Always => holders.iter().any(|holder| holder.is_start),
+            },
             Need::Receipts(..) | Need::Answer => true,
         };
         (!passes && self.caller_among(holders.running(), asker.callers).is_none()).then_some(top)

@@ -4,10 +4,11 @@
 //! away must not keep its object for ever, so a delete passes a holder that has turned one down a minute before.
 
 use super::line::{Client, Shelf, Who};
-use super::want::{Asker, Need};
+use super::want::{Asker, Need, PassesStart};
 use crate::context::Context;
 use crate::ledger::{Footprint, Mode, Part};
 use crate::owner::Owner;
+use crate::owner::running::handlers::Handler;
 use crate::request::{Caller, Job};
 use lanternfall_model::backup::Callers;
 use lanternfall_model::protocol::{Op, Write};
@@ -20,8 +21,18 @@ impl Asker<'_> {
         Asker {
             callers: job.callers(),
             client: job.is_ordered.then_some(Client { session: job.origin.session, is_for_avatar: false }),
+            passes_start: passes_start(&job.op),
             ..Asker::default()
         }
+    }
+}
+
+fn passes_start(op: &Op) -> PassesStart {
+    match op {
+        Op::Delete => PassesStart::Always,
+        Op::Write(write) if !write.add.has_fields() => PassesStart::IfBroken,
+        Op::Supply(supply) if !supply.write.add.has_fields() => PassesStart::IfBroken,
+        _ => PassesStart::Never,
     }
 }
 
@@ -49,7 +60,16 @@ impl Owner {
         let (_, gate) = self.gate_at(id)?;
         let event = || Need::Turn { used: Footprint::default(), keeps: super::want::Keeps::Nothing };
         let need = footprint_of(op).map_or_else(event, Need::Write);
-        gate.handler_of(self.obstacle(gate, &Asker { callers, ..Asker::default() }, &need)?)
+        let asker = Asker { callers, passes_start: passes_start(op), ..Asker::default() };
+        gate.handler_of(self.obstacle(gate, &asker, &need)?)
+    }
+
+    /// A start has stalled, so a write that waits for it may now pass.
+    pub(in crate::owner) fn test_writes_behind(&mut self, start: &Handler) {
+        if let Some((key, _)) = self.gate_at(&start.start.event.object) {
+            self.gate_mut(&key).line.test_those_behind(start.id);
+            self.gates_mut().stir(key);
+        }
     }
 
     #[inline]

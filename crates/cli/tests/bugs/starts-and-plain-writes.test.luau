@@ -1,0 +1,47 @@
+-- A start holds what it has used, as any handler does. Only a write that could mend a failed one passes it.
+
+local function open_till(start: string, bank_ms: number, more: string?)
+    sim.deploy("bank", `return \{ deposit = function(self, event) self.state.gold += event.args; world.sleep({bank_ms}) end }`)
+    sim.spawn("town:bank", { script = "bank", state = { gold = 0 } })
+    local source = `return \{ state_version = 2, ping = function() end, _nap = function() end, {start} = function(self)`
+        .. ` world.call("town:bank", "deposit", self.state.gold); {more or ""}`
+        .. ' world.emit("banked", self.state.gold); self.state.gold = 0 end }'
+    local first = [[return {
+        _init = function() world.after(0, "_nap") end,
+        _nap = function() world.sleep(60000) end,
+    }]]
+    sim.deploy("till", if start == "_init" then source else first)
+    sim.spawn("mall:till", { script = "till", state = { gold = 10 } })
+    sim.deploy("till", source)
+    sim.start("mall:till", "ping")
+end
+
+for _, start in { "_init", "_upgrade" } do
+    for when, ms in { ["during its call"] = 500, ["after its call has timed out"] = 2500 } do
+        test(`gold that is added to what {start} banks, {when}, is kept`, function()
+            open_till(start, ms + 1000)
+            sim.advance(ms)
+            sim.write("mall:till", { add = { gold = 5 } })
+            sim.advance(10000)
+            expect({ sim.get("mall:till").state.gold, sim.get("town:bank").state.gold }, { 5, 10 })
+        end)
+
+        test(`gold that is set {when} is not overwritten by {start}`, function()
+            open_till(start, ms + 1000)
+            sim.advance(ms)
+            sim.write("mall:till", { set = { gold = 15 } })
+            sim.advance(10000)
+            expect(sim.get("mall:till").state.gold, 15)
+        end)
+    end
+end
+
+test("a start that has failed in its own code takes no addition, and a set mends it", function()
+    open_till("_init", 0, 'assert(self.state.gold == 0, "count the till");')
+    sim.advance(500)
+    expect_error("timeout", sim.write, "mall:till", { add = { gold = 5 } })
+    expect(sim.get("mall:till").state.gold, 10)
+    sim.write("mall:till", { set = { gold = 0 } })
+    sim.send("mall:till", "ping")
+    expect(sim.get("town:bank").state.gold, 10)
+end)

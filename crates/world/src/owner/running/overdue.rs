@@ -1,0 +1,54 @@
+//! Keeps drafts from holding the gate while they wait for a shard that may have failed.
+//!
+//! One draft finds that out by running out of patience. Each later one would hold its object for as long again, so the
+//! shard counts as *overdue* until it answers any draft. A wrong mark costs one more run.
+
+use crate::context::Context;
+use crate::ledger::{Awaited, Wait};
+use crate::owner::Owner;
+use crate::owner::running::handlers::Handler;
+use lanternfall_model::ShardId;
+use lanternfall_script::Ticket;
+
+/// Those that a read or a trade has asked.
+fn shards_of<'a>(wait: &'a Wait, cx: &'a Context) -> impl Iterator<Item = ShardId> {
+    let (ids, legs) = match &wait.on {
+        Awaited::Read { query, .. } => (query.ids(), &[][..]),
+        Awaited::Trade { legs, .. } => (&[][..], &legs[..]),
+        _ => Default::default(),
+    };
+    ids.iter().chain(legs.iter().map(|leg| &leg.with)).map(|id| cx.link.routes.shard_of(id))
+}
+
+impl Owner {
+    /// A draft has just paused.
+    #[inline]
+    pub(super) fn let_go_if_overdue(&mut self, handler: &mut Handler, cx: &Context) {
+        let overdue = &self.running.handlers.overdue;
+        let is_overdue = |wait: &Wait| shards_of(wait, cx).any(|shard| overdue.contains(&shard));
+        if handler.has_gate() && handler.progress.waits.iter().any(is_overdue) {
+            self.let_go_if_alone(handler);
+        }
+    }
+
+    /// A draft has kept the gate for as long as it may.
+    pub(super) fn end_patience(&mut self, handler: &mut Handler, cx: &Context) {
+        self.running.handlers.overdue.extend(handler.progress.waits.iter().flat_map(|wait| shards_of(wait, cx)));
+        self.let_go_if_alone(handler);
+    }
+
+    /// A paused draft has been woken for this call. A timeout is no answer: it is neither a round trip nor progress.
+    #[inline]
+    pub(super) fn end_pause(&mut self, handler: &mut Handler, ticket: Ticket, cx: &Context) {
+        let (overdue, wait) = (&mut self.running.handlers.overdue, handler.wait(ticket).expect("it was found"));
+        if matches!(&wait.on, Awaited::Turn(Err(error)) if error.code.is_transient()) {
+            return;
+        }
+        if !overdue.is_empty() {
+            for shard in shards_of(wait, cx) {
+                overdue.remove(&shard);
+            }
+        }
+        handler.note_answer(ticket, self.books.now_ms);
+    }
+}

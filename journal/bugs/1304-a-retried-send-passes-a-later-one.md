@@ -1,0 +1,16 @@
+# Bug 1304: a send that failed after a lock was tried again after the next one
+
+**Fixed.** A tester of presence found it.
+
+**How it showed.** A sensor's reports `entered` and `left` both waited for a lock. `entered` then raised `stale`, `left` ran, and `entered` came last.
+
+**Cause.** A send leaves its lane with its first turn. A retry held back only the sends that had not begun.
+
+**Fix.** A later send or timer that has only waited, at a lock or at the gate, gives way: it ends, and is tried again behind the failed one (`running/retries.rs`). A retry also keeps its row through a holding sleep. Without that, a crash gave it a new place.
+Keeping the lane through a first try's lock is simpler. But a second `start` would then keep back the `stop` for which the lock's holder waits.
+
+A sleep that does not hold still lets later sends pass, with or without a failure. Which waiters must give way is not logged, so a failover between the failure and their turn at the lock lets them pass too.
+
+**Tests.** `retries-keep-their-place.test.luau`.
+
+**Cost.** Those that have given way run one at a time.
