@@ -303,3 +303,11 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1311](1311-retries-stop-or-spin.md) | A refused write ended the retries of a send, and a failing `_missed` was tried with no pause | Fixed |
 | [1312](1312-listening-or-sensing-anew.md) | A listen or sensor that one turn ended and set again lost its place | Fixed |
 | [1313](1313-a-suspension-fails-a-paid-handler.md) | A suspension timed out a paid handler's call to an object that had to start first | Fixed |
+| [1200](1200-a-restart-erases-a-sleep.md) | A sleeper that started again skipped its sleep | Fixed |
+| [1201](1201-the-check-of-sleeps-misses-updates.md) | The check of sleeps accepted handlers that lose updates | Fixed |
+| [1202](1202-stored-scripts-lose-updates.md) | A stored script lost updates that a deploy would have refused | Fixed |
+| [1203](1203-the-check-of-sleeps-crashes-a-node.md) | One step of the check of sleeps could exhaust a node | Fixed |
+| [1204](1204-a-false-leaf-refuses-every-call.md) | A callee that was wrongly taken for a leaf refused every call | Fixed |
+| [1205](1205-a-replay-skips-a-stores-top.md) | A replay skipped the note of a store's top | Fixed |
+| [1206](1206-a-small-ulimit-refuses-every-deploy.md) | Under a small `ulimit -d`, every deploy was refused | Fixed |
+| [1207](1207-a-seed-does-not-repeat-a-test.md) | A seed did not repeat a test's own random numbers | Fixed |

@@ -35,6 +35,19 @@ fn errors_of(tests: &str, script: &str) -> Vec<Value> {
 }
 
 #[test]
+fn a_seed_decides_a_test_files_own_random_numbers() {
+    let folder = tempfile::tempdir().unwrap();
+    save(
+        folder.path(),
+        &[("s.test", "local n = math.random(); test('draw', function() error(n + math.random()) end)")],
+    );
+    let [first, again, other] =
+        [1, 1, 2].map(|seed| run(folder.path(), &format!("test --seed {seed}")).0[0]["error"].take());
+    assert_eq!(first, again);
+    assert_ne!(first, other);
+}
+
+#[test]
 fn a_tests_scripts_have_a_creators_rights_unless_it_says_otherwise() {
     let tests = "test('rights', function()
         sim.spawn('ada'); sim.spawn('hall:own')

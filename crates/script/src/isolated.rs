@@ -6,7 +6,7 @@ use crate::budget::{COMPILE_MEMORY_BYTES, COMPILE_TIME_MS};
 use crate::heap::Heap;
 use crate::{Purpose, Script, compile, lint};
 use lanternfall_model::{Code, Error, wire};
-use rustix::process::{Resource, Rlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Serialize, de::DeserializeOwned};
 use std::io::{self, Read, Write};
@@ -45,6 +45,8 @@ fn cpu_us() -> u64 {
 /// The child's side: limits this process's memory, then answers requests on stdin until it closes.
 pub fn serve_compiles() -> io::Result<()> {
     for (resource, bytes) in [(Resource::Data, COMPILE_MEMORY_BYTES), (Resource::Core, 0)] {
+        // No process may raise the limit that it was started under.
+        let bytes = getrlimit(resource).maximum.map_or(bytes, |most| most.min(bytes));
         setrlimit(resource, Rlimit { current: Some(bytes), maximum: Some(bytes) })?;
     }
     let serve = || {

@@ -33,6 +33,8 @@ pub enum Stop {
     Answer,
     Load,
     Restart,
+    /// `Run::outdated_by` says more.
+    Outdated,
     Diverged,
 }
 
@@ -62,6 +64,7 @@ impl From<Stop> for Error {
                 )
             }
             Stop::Restart => return Code::Conflict.because("the handler starts again"),
+            Stop::Outdated => return Code::Conflict.because("the handler has used a value that is outdated"),
             Stop::Diverged => {
                 return Code::ScriptError.because("the handler took another path when replayed, so it was ended");
             }

@@ -30,6 +30,13 @@ fn main() {
         assert_eq!(compiler.compile("s", GOOD).unwrap().handlers, ["go"]);
     }
 
+    let mut under_a_low_limit = Compiler::new(|| {
+        let mut command = Command::new("sh");
+        command.args(["-c", "ulimit -d 400000 && exec \"$0\" \"$1\""]).arg(env::current_exe().unwrap()).arg(CHILD);
+        command
+    });
+    assert_eq!(under_a_low_limit.compile("s", GOOD).unwrap().handlers, ["go"]);
+
     // A child that dies in a compile is blamed on the source, and one that never starts is not.
     let shell = |script: &'static str| {
         Compiler::new(move || {

@@ -70,7 +70,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     files.dedup();
     for file in files {
         let source = Source::read(&file)?;
-        let names = Loaded::new(&source, None)?.names()?;
+        let names = Loaded::new(&source, None, args.seed)?.names()?;
         if !args.json {
             say(style(escaped(&file.to_string_lossy())).bold());
         }
@@ -111,7 +111,7 @@ fn run_test(source: &Source, index: usize, name: String, seed: u64) -> anyhow::R
     let mut apart: Vec<Name> = Vec::new();
     loop {
         let world = Rc::new(RefCell::new(SimWorld::new(folder, &apart, seed)));
-        let loaded = Loaded::new(source, Some(world.clone()))?;
+        let loaded = Loaded::new(source, Some(world.clone()), seed)?;
         let (error, line): (Option<String>, Option<usize>) = loaded.run.call((index, CHUNK))?;
         let world = world.borrow();
         if let Some(region) = world.region_to_set_apart() {
@@ -132,8 +132,9 @@ struct Loaded {
 }
 
 impl Loaded {
-    fn new(source: &Source, world: Option<Rc<RefCell<SimWorld>>>) -> anyhow::Result<Loaded> {
+    fn new(source: &Source, world: Option<Rc<RefCell<SimWorld>>>, seed: u64) -> anyhow::Result<Loaded> {
         let lua = Lua::new();
+        lua.load("math.randomseed(...)").call::<()>((seed ^ seed >> 32) as i32)?;
         let step = lua.create_function(move |lua, step: mlua::Value| {
             let outcome = match (&world, read_step(&step)) {
                 (_, Err(cause)) => Err(Code::Invalid.because(cause.to_string())),

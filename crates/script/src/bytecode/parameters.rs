@@ -7,7 +7,7 @@ use super::op::{self, Instruction};
 use super::{Chunk, Function};
 use crate::Needs;
 
-const SELF: u8 = 0;
+pub const SELF: u8 = 0;
 const EVENT: u8 = 1;
 
 pub fn needs(chunk: &Chunk, function: &Function) -> Needs {
@@ -35,7 +35,7 @@ fn fields_fetched<'a>(chunk: &Chunk<'a>, function: &Function, parameter: u8) -> 
     Some(fields)
 }
 
-fn may_read(instruction: Instruction, operand: Option<u32>, register: u8) -> bool {
+pub fn may_read(instruction: Instruction, operand: Option<u32>, register: u8) -> bool {
     let (a, b, c) = (instruction.a(), instruction.b(), instruction.c());
     let is_in_operand = |byte: usize| operand.is_some_and(|operand| operand.to_le_bytes()[byte] == register);
     match instruction.op() {

@@ -376,7 +376,9 @@ impl Engine {
             Err(error) => {
                 let stack = std::mem::take(&mut handler.0.run.frames);
                 let end = if stopped == Some(Stop::Restart) {
-                    TurnEnd::Restart { slept: handler.0.run.slept() }
+                    let (run, guards) = (&handler.0.run, &self.store.modules[handler.0.module].guards);
+                    let may_pass = !run.has_learnt() && guards.may_pass_sleeps(&run.event);
+                    TurnEnd::Restart { slept: if may_pass { run.slept() } else { Vec::new() } }
                 } else {
                     let line = line.map(|line| format!("{}:{line}", handler.0.run.script));
                     let place = Some(Box::new(crate::Place { line, stack }));

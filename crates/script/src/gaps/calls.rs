@@ -1,9 +1,10 @@
 //! Calls. The script's own functions are inlined, and a builtin that is not named here reads all that it is given.
 
-use super::changes::{ALL, Manner};
+use super::changes::{ALL, Deed, Manner, Mistake};
+use super::effort;
 use super::expressions::builtin;
 use super::flow::{Flow, Gap, GapKind, Use};
-use super::values::{Closure, Key, Place, Referent, TableId, Trend, Value, Values, symbol_of};
+use super::values::{Closure, Key, Place, ReadId, Referent, TableId, Trend, Value, Values, symbol_of};
 use super::walk::{Exits, Waits, Walk};
 use lanternfall_model::source;
 use std::collections::BTreeSet;
@@ -48,7 +49,8 @@ impl<'t> Walk<'t> {
             Referent::Builtin(name, None) => walk.global_function(name, arguments),
             Referent::Builtin("math", Some("random")) => Values::of([walk.look_at(arguments)]),
             Referent::Builtin("math", name @ Some("min" | "max" | "clamp")) => {
-                Values::of([Value { trend: Trend::Bounded, ..walk.compute(name, arguments) }])
+                let trend = arguments.all().map(|it| it.trend).find(|trend| *trend != Trend::Unknown);
+                Values::of([Value { trend: trend.unwrap_or_default(), ..walk.compute(name, arguments) }])
             }
             Referent::Builtin(library, name) => Values::many(walk.compute((library, name), arguments)),
             Referent::Table(table) if let Some(function) = walk.metamethod(table, "__call") => {
@@ -180,7 +182,7 @@ impl<'t> Walk<'t> {
                 self.test(first);
                 arguments.clone()
             }
-            "require" => {
+            "require" if effort::afford(4 * self.modules.len()) => {
                 // One file can hand its `require` to another, so the path may start from any.
                 let askers = self.modules.keys().map(|module| Some(*module)).chain([self.loading, None]);
                 let meant: BTreeSet<_> = askers.filter_map(|asker| source::resolve(asker, first.key.text?)).collect();
@@ -238,7 +240,7 @@ impl<'t> Walk<'t> {
             "insert" => {
                 let element = arguments.get(arguments.first.len().max(2) - 1);
                 self.note_stored(element);
-                table.places().for_each(|list| self.change(list.child(any_key.key), element, Manner::Inserts));
+                table.places().for_each(|list| self.change_entry((table, list), &any_key, element, Manner::Inserts));
                 table.tables().for_each(|table| self.store(table, &any_key, element.clone()));
                 Values::default()
             }
@@ -249,11 +251,11 @@ impl<'t> Walk<'t> {
             }
             "remove" => {
                 let (new, _) = self.by_age(arguments.get(1));
-                for list in table.places() {
+                for list in table.places().take_while(|_| effort::afford(new.len())) {
                     // A call back may have filled the list whose head or tail this takes.
                     let takes_an_end = self.waits == Waits::All && arguments.get(1).sources.is_empty();
                     let is_in_place = takes_an_end || new.iter().any(|read| self.reads[*read].place == *list);
-                    self.change(list.child(any_key.key), arguments.get(1), Manner::Edits { is_in_place });
+                    self.change_entry((table, list), &any_key, arguments.get(1), Manner::Edits { is_in_place });
                 }
                 // What it has taken out of the object is the handler's alone.
                 let mut own = table.clone();
@@ -263,7 +265,7 @@ impl<'t> Walk<'t> {
             }
             "clear" => {
                 let (nothing, manner) = (Value::default(), Manner::Edits { is_in_place: false });
-                table.places().for_each(|place| self.change(place.child(any_key.key), &nothing, manner));
+                table.places().for_each(|place| self.change_entry((table, place), &any_key, &nothing, manner));
                 Values::default()
             }
             "move" => {
@@ -304,13 +306,13 @@ impl<'t> Walk<'t> {
             .referents
             .iter()
             .filter_map(|it| if let Referent::Store(it) = it { Some(it) } else { None });
-        let (key, mut results) = (arguments.get(1).key, Vec::new());
+        let (key, mut results) = (arguments.get(1), Vec::new());
         for store in stores {
             match method {
                 "get" => results.push(self.fetch(&Value::default(), store, key)),
                 "set" => {
                     self.note_stored(arguments.get(2));
-                    self.change(store.child(key), arguments.get(2), Manner::Sets);
+                    self.change_entry((&Value::default(), store), key, arguments.get(2), Manner::Sets);
                 }
                 "count" => {
                     let sources = [self.read(store.clone(), 1, None)].into();
@@ -325,7 +327,7 @@ impl<'t> Walk<'t> {
     /// A list of `{ key, value }`.
     fn page(&mut self, store: &Place<'t>) -> Value<'t> {
         let key = Value { sources: [self.read(store.clone(), 1, None)].into(), ..Value::data(self.unknown()) };
-        let value = self.fetch(&Value::default(), store, key.key);
+        let value = self.fetch(&Value::default(), store, &key);
         let ((entry_id, entry), (list_id, list)) = (self.new_table(), self.new_table());
         self.store(entry_id, &Value::data(Key::text("key")), key);
         self.store(entry_id, &Value::data(Key::text("value")), value);
@@ -347,14 +349,29 @@ impl<'t> Walk<'t> {
                 self.note_use(&given.sources, Use::Given);
             }
         }
-        self.judge_letter(name, arguments);
-        if name == "write" && arguments.get(0).referents.contains(&Referent::OwnId) {
-            self.write_to_itself(arguments.get(1));
+        let mut result = Value::data(self.unknown());
+        let outer = self.deed;
+        // All that a call to the handler's own object does is part of that call.
+        self.deed = match name {
+            _ if outer == Deed::Call => outer,
+            "write" => Deed::Write,
+            "call" => Deed::Call,
+            "send" => Deed::Send,
+            "trade" => Deed::Trade,
+            _ => Deed::Other,
+        };
+        let is_to_itself = arguments.get(0).referents.contains(&Referent::OwnId);
+        match name {
+            "write" if is_to_itself => self.write_to_itself(arguments.get(1)),
+            _ => self.judge_effect(name, arguments),
         }
+        if name == "call" && is_to_itself {
+            result.sources = self.call_to_itself(arguments.get(1), arguments.get(2));
+        }
+        self.deed = outer;
         if matches!(name, "read" | "read_all" | "count" | "items" | "item" | "write" | "call" | "trade") {
             self.hold();
         }
-        let mut result = Value::data(self.unknown());
         if matches!(name, "read" | "read_all")
             && self.parts_of(arguments.get(0)).iter().any(|id| id.referents.contains(&Referent::OwnId))
         {
@@ -363,24 +380,44 @@ impl<'t> Walk<'t> {
         Values::many(result)
     }
 
-    fn judge_letter(&mut self, call: &str, arguments: &Values<'t>) {
+    /// No function of `world` may be given an old value, apart from those that are named here as harmless.
+    fn judge_effect(&mut self, call: &str, arguments: &Values<'t>) {
         let (target, contents) = match call {
+            "read" | "read_all" | "count" | "items" | "item" | "offer" | "near" | "now" | "sleep" | "lock" => return,
+            "emit" if !self.may_have_field(arguments.get(2), "keep") => return,
             "trade" => {
                 let legs = self.legs_in(arguments.get(0));
                 let mut field = |name| self.index(&legs, &Value::data(Key::text(name)));
-                (field("with"), vec![field("give"), field("take")])
+                (field("with"), Values::of([field("give"), field("take")]))
             }
-            "write" if arguments.get(0).referents.contains(&Referent::OwnId) => return,
-            "write" | "call" | "send" | "mint" | "burn" => {
-                (arguments.get(0).clone(), arguments.skip(1).all().cloned().collect())
-            }
-            _ => return,
+            // A delay is as harmless as that of a sleep.
+            "after" | "every" => (arguments.get(3).clone(), Values::of([1, 2].map(|at| arguments.get(at).clone()))),
+            "spawn" => (Value::default(), arguments.clone()),
+            _ => (arguments.get(0).clone(), arguments.skip(1)),
         };
-        // A loop may go through the members that it found at its start.
-        let target = Some(target).filter(|_| self.loop_start.is_none());
-        for value in contents.iter().chain(&target) {
-            self.judge_sent(value);
-        }
+        contents.all().for_each(|value| self.judge_sent(value));
+        self.judge_target(Mistake::SendsOldValue, &target);
+    }
+
+    fn may_have_field(&self, options: &Value<'t>, name: &str) -> bool {
+        let mut tables = options.tables().map(|table| &self.tables[table]).peekable();
+        let is_unknown = tables.peek().is_none() && options.key != Key::default();
+        is_unknown || tables.any(|table| table.fields.contains_key(name) || table.others.is_some())
+    }
+
+    /// Walks the handler that is called, and returns the reads from which its result is made.
+    fn call_to_itself(&mut self, name: &Value<'t>, args: &Value<'t>) -> BTreeSet<ReadId> {
+        let (id, event) = self.new_table();
+        let copy = Value { sources: self.sources_in(args), ..Value::data(args.key) };
+        self.store(id, &Value::data(Key::text("args")), copy);
+        let results = self.call_handler(name, event);
+        self.look_into(results.get(0), ALL)
+    }
+
+    pub fn call_handler(&mut self, name: &Value<'t>, event: Value<'t>) -> Values<'t> {
+        let mut handler = self.index(&self.handlers.clone(), name);
+        handler.referents.retain(|it| matches!(it, Referent::Closure(_) | Referent::Builtin(..)));
+        self.call(&handler, &Values::of([Value::of(Referent::Object, 0), event]))
     }
 
     /// Stands for any leg of a trade, whose terms are one leg or a list of them.
@@ -389,28 +426,45 @@ impl<'t> Walk<'t> {
         Value::any_of(Vec::from_iter(listed.chain([terms.clone()]))).expect("the terms are among them")
     }
 
-    /// Its `set` assigns fields, unless `if_version` stops it once they have changed.
+    /// Its `set` assigns fields and its `add` updates them, unless `if_version` stops it once they have changed.
     fn write_to_itself(&mut self, change: &Value<'t>) {
         let mut unconditional = change.clone();
         unconditional.referents.retain(
             |it| matches!(it, Referent::Table(table) if !self.tables[*table].fields.contains_key("if_version")),
         );
-        let set = self.index(&unconditional, &Value::data(Key::text("set")));
-        let mut entries = Vec::new();
-        for table in set.tables().map(|table| &self.tables[table]) {
-            entries.extend(table.fields.iter().map(|(name, value)| (Key::text(name), value.clone())));
-            entries.extend(table.others.clone().map(|value| (table.keys.key, value)));
+        for (key, value) in self.entries_of(&unconditional, "set") {
+            self.nested(|walk| walk.change_entry((&Value::default(), &Place::state()), &key, &value, Manner::Sets));
         }
-        if set.places().next().is_some() {
-            entries.push((self.unknown(), set));
+        for (key, amount) in self.entries_of(&unconditional, "add") {
+            self.nested(|walk| {
+                let base = walk.fetch(&Value::default(), &Place::state(), &key).sources;
+                let (sources, trend) = (&base | &amount.sources, Trend::Adds(amount.key.symbol));
+                let sum = Value { sources, base, trend, ..Value::default() };
+                walk.change_entry((&Value::default(), &Place::state()), &key, &sum, Manner::Sets);
+                // The handler has not seen the field.
+                sum.base.iter().for_each(|read| walk.flow.pass_through(*read));
+            });
         }
-        for (key, value) in entries {
-            self.nested(|walk| walk.change(Place::state().child(key), &value, Manner::Sets));
+    }
+
+    /// The keys and values in one part of a write.
+    fn entries_of(&mut self, change: &Value<'t>, part: &'t str) -> Vec<(Value<'t>, Value<'t>)> {
+        let (part, mut entries) = (self.index(change, &Value::data(Key::text(part))), Vec::new());
+        for table in part.tables().map(|table| &self.tables[table]) {
+            entries.extend(table.fields.iter().map(|(name, value)| (Value::data(Key::text(name)), value.clone())));
+            entries.extend(table.others.clone().map(|value| (table.keys.clone(), value)));
         }
+        if part.places().next().is_some() {
+            entries.push((Value::data(self.unknown()), part));
+        }
+        entries
     }
 
     fn rest(&mut self, kind: GapKind, options: &Value<'t>) {
         let spelled = options.tables().map(|table| self.tables[table].fields.get("hold").map(|hold| hold.key));
+        let spelled = spelled.map(|hold| {
+            hold.filter(|hold| hold.is_constant || (self.waits != Waits::Unsure && *hold != Key::default()))
+        });
         let Some(holds) = spelled.collect::<Option<Vec<_>>>().filter(|holds| !holds.is_empty()) else {
             self.first_gap.get_or_insert(Gap { kind, line: self.line });
             return self.pass(kind);
@@ -424,8 +478,8 @@ impl<'t> Walk<'t> {
     fn hold(&mut self) {
         match self.waits {
             Waits::All => self.pass(GapKind::Holding),
-            Waits::Open if self.branches.running.is_some() => self.pass(GapKind::BetweenBranches),
-            Waits::Open => self.may_raise(),
+            _ if self.branches.running.is_some() => self.pass(GapKind::BetweenBranches),
+            _ => self.may_raise(),
         }
     }
 

@@ -1,5 +1,6 @@
 //! A handler's reads of its object, and the rule that says which changes may follow them across a gap.
 
+use super::effort;
 use super::flow::{Gap, GapKind, Use};
 use super::values::{Key, Line, Place, ReadId, Referent, Trend, Value};
 use super::walk::Walk;
@@ -16,11 +17,24 @@ pub struct Read<'t> {
     pub line: Line,
     /// What any path has done with it, and where.
     pub uses: BTreeSet<(Use, Line)>,
+    /// The reads from which the keys of its place are made.
+    pub keyed_by: BTreeSet<ReadId>,
 }
 
 impl Read<'_> {
     fn may_see(&self, changed: &Place) -> bool {
         self.place.may_meet(changed) && changed.0.len() <= self.place.0.len().saturating_add(self.depth)
+    }
+
+    /// Whether a change of that place is aimed at what this has read, and not only at a neighbour or a named part of it.
+    fn is_changed_by(&self, changed: &Place) -> bool {
+        let is_aimed = |(at, key): (usize, &Key)| !key.is_constant || self.place.0.get(at) == Some(key);
+        self.may_see(changed) && changed.0.iter().enumerate().all(is_aimed)
+    }
+
+    /// Whether it may be of a list, or of any of a table's entries, as a loop reads them.
+    fn is_of_members(&self) -> bool {
+        self.depth > 0 || self.place.0.iter().any(|key| !key.is_constant)
     }
 
     fn is_like(&self, other: &Read) -> bool {
@@ -56,13 +70,33 @@ pub enum Mistake {
     StoresOldValue,
     /// It updates in place, for a reason that may no longer hold.
     TrustsOldRead,
-    /// It makes a trade or a letter from a value that it has kept.
+    /// It gives a value that it has kept to a function of `world` that has an effect.
     SendsOldValue,
+    /// It changes an entry that such a value has chosen.
+    UsesOldKey,
+}
+
+/// A kind of effect, as far as a node tells them apart.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Deed {
+    /// To the handler's own state or stores.
+    #[default]
+    Change,
+    Write,
+    Call,
+    Send,
+    Trade,
+    Other,
+}
+
+impl Deed {
+    pub const ALL: [Deed; 6] = [Deed::Change, Deed::Write, Deed::Call, Deed::Send, Deed::Trade, Deed::Other];
 }
 
 /// A step that may be wrong after what another has done during a gap.
 pub struct Fault<'t> {
     pub mistake: Mistake,
+    pub deed: Deed,
     pub place: Place<'t>,
     pub line: Line,
     pub read: Read<'t>,
@@ -84,16 +118,20 @@ impl<'t> Walk<'t> {
     pub fn read(&mut self, place: Place<'t>, depth: usize, gap: Option<Gap>) -> ReadId {
         self.charge(8);
         self.flow.note_read(self.reads.len(), gap);
-        self.reads.push(Read { place, depth, line: self.line, uses: BTreeSet::new() });
+        self.reads.push(Read { place, depth, line: self.line, uses: BTreeSet::new(), keyed_by: BTreeSet::new() });
         self.reads.len() - 1
     }
 
     /// Reads a place in or at one that the handler holds as a table. That shows the state as it was when it was fetched.
     fn read_through(&mut self, table: &Value<'t>, held: &Place<'t>, place: Place<'t>, depth: usize) -> ReadId {
         self.charge(table.sources.len());
-        let fetches = table.sources.iter().filter(|read| self.reads[**read].place == *held);
-        let old = fetches.filter_map(|read| Some((self.flow.gap_after(*read)?, *read))).max();
+        if self.given_up_at.is_some() {
+            return self.read(place, depth, None);
+        }
+        let fetches = Vec::from_iter(table.sources.iter().copied().filter(|read| self.reads[*read].place == *held));
+        let old = fetches.iter().filter_map(|read| Some((self.flow.gap_after(*read)?, *read))).max();
         let read = self.read(place, depth, old.map(|(gap, _)| gap));
+        self.reads[read].keyed_by = self.keys_behind(&fetches);
         if let Some((_, fetch)) = old {
             self.reads[read].line = self.reads[fetch].line;
             self.flow.inherit_action(read, fetch);
@@ -101,9 +139,15 @@ impl<'t> Walk<'t> {
         read
     }
 
-    pub fn fetch(&mut self, table: &Value<'t>, held: &Place<'t>, key: Key<'t>) -> Value<'t> {
-        let place = held.child(key);
+    fn keys_behind<'r>(&self, reads: impl IntoIterator<Item = &'r ReadId>) -> BTreeSet<ReadId> {
+        let keys = reads.into_iter().map(|read| &self.reads[*read].keyed_by);
+        keys.take_while(|keys| effort::afford(keys.len())).flatten().copied().collect()
+    }
+
+    pub fn fetch(&mut self, table: &Value<'t>, held: &Place<'t>, key: &Value<'t>) -> Value<'t> {
+        let place = held.child(key.key);
         let read = self.read_through(table, held, place.clone(), 0);
+        self.reads[read].keyed_by.extend(key.clone().sources);
         Value { sources: [read].into(), ..Value::of(Referent::Place(place.clone()), place.symbol()) }
     }
 
@@ -184,8 +228,23 @@ impl<'t> Walk<'t> {
             && !kept.iter().any(|(read, _)| self.reads[*read].may_see(place))
     }
 
+    /// Changes `table[key]`, where `held` is one of the places that the table may be.
+    pub fn change_entry(
+        &mut self,
+        (table, held): (&Value<'t>, &Place<'t>),
+        key: &Value<'t>,
+        value: &Value<'t>,
+        manner: Manner,
+    ) {
+        if self.flow.is_dead || self.given_up_at.is_some() {
+            return;
+        }
+        self.judge_keys(table, key, &held.child(key.key));
+        self.change(held.child(key.key), value, manner);
+    }
+
     pub fn change(&mut self, place: Place<'t>, value: &Value<'t>, manner: Manner) {
-        if self.flow.is_dead {
+        if self.flow.is_dead || self.given_up_at.is_some() {
             return;
         }
         self.charge(self.flow.size());
@@ -207,8 +266,12 @@ impl<'t> Walk<'t> {
             _ => self.is_made_from(&place, value),
         };
         let trend = match manner {
+            // A list that is built anew from its own entries is taken to lack some.
+            Manner::Sets if is_in_place && value.tables().next().is_some() && value.places().next().is_none() => {
+                Trend::Removes
+            }
             Manner::Sets => value.trend,
-            Manner::Inserts => Trend::Adds,
+            Manner::Inserts => Trend::Inserts,
             Manner::Edits { .. } => Trend::Removes,
         };
         if is_in_place {
@@ -216,7 +279,11 @@ impl<'t> Walk<'t> {
         } else {
             self.judge_overwrite(&place, value, checked);
         }
-        self.flow.note_action(trend, |read| self.reads[read].may_see(&place));
+        // A search may remove what it finds in any round.
+        if trend != Trend::Removes {
+            self.flow.note_undoing(trend, |read| self.reads[read].may_see(&place));
+        }
+        self.flow.note_action(trend, |read| self.reads[read].is_changed_by(&place));
         if !is_in_place && matches!(manner, Manner::Sets) {
             self.flow.note_set(place);
         }
@@ -236,14 +303,11 @@ impl<'t> Walk<'t> {
     /// An update in place loses no other, but two that one test has let through may take the last apple twice.
     fn judge_update(&mut self, place: &Place<'t>, value: &Value<'t>, trend: Trend) {
         // Having taken an apple at once, a handler may put one back later.
-        let is_undone = |walk: &Self, read| walk.flow.action_on(read).is_some_and(|first| first != trend);
-        // A loop's late round does no harm if the update bounds itself.
-        let is_bounded = |read| trend == Trend::Bounded && self.loop_start.is_some_and(|first| read >= first);
+        let is_undone = |walk: &Self, read| walk.flow.action_on(read).is_some_and(|first| trend.undoes(first));
         // To fetch a table tells nothing of its entries.
         let is_fetch = |read: &Read<'t>| read.depth == 0 && read.place == *place && value.tables().next().is_some();
-        let decides = |read: ReadId| {
-            self.reads[read].is_tested() && !is_fetch(&self.reads[read]) && !is_undone(self, read) && !is_bounded(read)
-        };
+        let decides =
+            |read: ReadId| self.reads[read].is_tested() && !is_fetch(&self.reads[read]) && !is_undone(self, read);
         let tested = self.outdated_read_of(place, decides).filter(|_| !self.flow.owns(place));
         let (_, kept) = self.by_age(value);
         let amount = kept.into_iter().find(|(read, _)| self.reads[*read].place == *place && !is_undone(self, *read));
@@ -254,16 +318,40 @@ impl<'t> Walk<'t> {
 
     /// Two handlers that have read one debt would both pay it, unless each took it out of the state before its gap.
     pub fn judge_sent(&mut self, value: &Value<'t>) {
-        for (read, gap) in self.by_age(value).1 {
+        let (_, kept) = self.by_age(value);
+        self.judge_kept(Mistake::SendsOldValue, kept);
+    }
+
+    /// The same for a value that only says where an effect goes. A loop may go through the members that it found at its start.
+    pub fn judge_target(&mut self, mistake: Mistake, value: &Value<'t>) {
+        let (_, mut kept) = self.by_age(value);
+        kept.retain(|(read, _)| self.loop_start.is_none() || !self.reads[*read].is_of_members());
+        self.judge_kept(mistake, kept);
+    }
+
+    /// Two handlers that have read one order number would both file under it.
+    fn judge_keys(&mut self, table: &Value<'t>, key: &Value<'t>, place: &Place<'t>) {
+        if effort::afford(table.size() + key.size() + self.flow.size() / 8) && !self.flow.owns(place) {
+            let sources = &self.keys_behind(&table.sources) | &key.sources;
+            self.judge_target(Mistake::UsesOldKey, &Value { sources, ..Value::default() });
+        }
+    }
+
+    fn judge_kept(&mut self, mistake: Mistake, kept: Vec<(ReadId, Gap)>) {
+        for (read, gap) in kept {
             if self.flow.action_on(read).is_none() {
-                self.fault(Mistake::SendsOldValue, &self.reads[read].place.clone(), (read, gap));
+                self.fault(mistake, &self.reads[read].place.clone(), (read, gap));
             }
         }
     }
 
     fn fault(&mut self, mistake: Mistake, place: &Place<'t>, (read, gap): (ReadId, Gap)) {
-        self.charge(self.reads[read].uses.len());
-        let fault = Fault { mistake, place: place.clone(), line: self.line, read: self.reads[read].clone(), gap };
+        self.charge(8 + self.reads[read].uses.len() + self.reads[read].keyed_by.len());
+        if self.given_up_at.is_some() {
+            return;
+        }
+        let (deed, line, read) = (self.deed, self.line, self.reads[read].clone());
+        let fault = Fault { mistake, deed, place: place.clone(), line, read, gap };
         match self.branches.running.filter(|_| gap.kind == GapKind::BetweenBranches) {
             Some((branch, _)) => self.branches.faults.push((branch, fault)),
             None => self.faults.push(fault),
@@ -285,7 +373,7 @@ impl<'t> Walk<'t> {
     /// Whether this round of a loop changes the place for its own reasons, and not because an earlier round made the read.
     /// It has used the value, and no test of anything else, such as the round's number, decides the change.
     fn is_used_anew(&self, read: ReadId, place: &Place<'t>) -> bool {
-        if !self.flow.is_of_earlier_round(read) {
+        if !self.flow.is_of_earlier_round(read) || effort::is_spent() || !effort::afford(self.flow.size()) {
             return false;
         }
         let (earlier, mut used) = (&self.reads[read], self.flow.used.keys().map(|used| &self.reads[*used]));

@@ -194,6 +194,7 @@ impl<'t> Walk<'t> {
         result.sources.extend(operands.all().flat_map(|operand| &operand.sources));
         // To ask whether a value is still the same is no use of the old one.
         let is_new = |read: &usize| self.flow.gap_after(*read).is_none();
+        self.compares_ages |= result.sources.iter().any(is_new) && !result.sources.iter().all(is_new);
         if is_equality && result.sources.iter().any(is_new) {
             result.sources.retain(is_new);
         }
@@ -206,8 +207,8 @@ impl<'t> Walk<'t> {
             _ => symbol_of((operator, symbols)),
         };
         let trend = match operator {
-            Binary::Add => Trend::Adds,
-            Binary::Subtract => Trend::Removes,
+            Binary::Add => Trend::Adds(symbols.1),
+            Binary::Subtract => Trend::Subtracts(symbols.1),
             _ => Trend::Unknown,
         };
         Value { key: Key::computed(symbol), base, trend, ..result }
@@ -248,7 +249,7 @@ impl<'t> Walk<'t> {
                 value.referents.extend(name.is_none().then(|| Referent::Place(Place::state())));
                 value
             }
-            (Referent::Place(place), _) => walk.fetch(table, place, key.key),
+            (Referent::Place(place), _) => walk.fetch(table, place, key),
             (Referent::Store(_), Some(method)) => builtin("store", Some(method)),
             (Referent::Store(_), None) => builtin("store", Some("set")),
             (Referent::Builtin(library, None), Some(member)) => builtin(library, Some(member)),
@@ -354,9 +355,9 @@ impl<'t> Walk<'t> {
             self.nested(|walk| match referent {
                 Referent::Object => walk.change(Place::state(), value, manner),
                 Referent::Place(place) if walk.is_append(table, key) => {
-                    walk.change(place.child(key.key), value, Manner::Inserts)
+                    walk.change_entry((table, place), key, value, Manner::Inserts)
                 }
-                Referent::Place(place) => walk.change(place.child(key.key), value, manner),
+                Referent::Place(place) => walk.change_entry((table, place), key, value, manner),
                 Referent::Table(id) => {
                     walk.store(*id, key, value.clone());
                     if let Some(fallback) = walk.metamethod(*id, "__newindex") {

@@ -91,8 +91,11 @@ impl<'t> Flow<'t> {
             value.absorb(variables[cell].value.clone());
             self.assigned.insert(cell, value);
         }
-        let acted_on = self.acted_on.iter().chain(&other.acted_on).map(|(read, trend)| (*read, *trend));
-        self.acted_on = acted_on.filter(|it| self.agrees_with(*it) && other.agrees_with(*it)).collect();
+        let acted_on = self.acted_on.iter().chain(&other.acted_on).filter_map(|(&read, &trend)| {
+            let (own, others) = (self.action_if_read(read, trend)?, other.action_if_read(read, trend)?);
+            Some((read, if own == others { own } else { Trend::Unknown }))
+        });
+        self.acted_on = acted_on.collect();
         self.conditions.retain(|condition| other.conditions.contains(condition));
         other.reads.into_iter().for_each(|(read, gap)| self.put(read, gap));
         self.used.retain(|read, _| other.used.contains_key(read));
@@ -104,9 +107,19 @@ impl<'t> Flow<'t> {
         self.own_across_gaps = own_across_gaps.reduce(|own, others| &own & &others);
     }
 
-    fn agrees_with(&self, (read, trend): (ReadId, Trend)) -> bool {
+    /// Paths that have not made the read agree with the `others`.
+    fn action_if_read(&self, read: ReadId, others: Trend) -> Option<Trend> {
         let is_unread = self.reads.range((read, Bearing::Unknown)..=(read, Bearing::Superseded)).next().is_none();
-        is_unread || self.action_on(read) == Some(trend)
+        if is_unread { Some(others) } else { self.action_on(read) }
+    }
+
+    /// A change can be undone only once.
+    pub fn note_undoing(&mut self, trend: Trend, is_of_its_place: impl Fn(ReadId) -> bool) {
+        for (read, first) in &mut self.acted_on {
+            if trend.undoes(*first) && is_of_its_place(*read) {
+                *first = Trend::Unknown;
+            }
+        }
     }
 
     pub fn note_action(&mut self, trend: Trend, is_of_its_place: impl Fn(ReadId) -> bool) {

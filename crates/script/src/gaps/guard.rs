@@ -4,8 +4,8 @@
 //! taken straight from the event, any entry counts. Nothing sees what is done to a table, so a guarded one is frozen before the script
 //! gets it.
 
-use super::changes::Mistake;
-use super::values::{Key, Symbol, symbol_of};
+use super::changes::{Deed, Fault, Mistake};
+use super::values::{Key, Place, Symbol, symbol_of};
 use super::walk::{Waits, Walk};
 use crate::context::Context;
 use crate::luau::{Stack, Val};
@@ -71,8 +71,11 @@ enum Step {
 struct Guarded {
     /// Those at which it refuses some change. An empty one stands for all.
     places: Vec<Vec<Step>>,
+    /// Its other refused effects, each with the place whose old value it rests on.
+    premises: Vec<(Deed, Vec<Step>)>,
     /// Whether it has met a gap, and followed the handler to its end.
     has_followed_gaps: bool,
+    may_pass_sleeps: bool,
 }
 
 /// What has been found for one loaded script. Most scripts never need any of it.
@@ -86,6 +89,17 @@ pub struct Guards {
 impl Guards {
     pub fn new(source: Bytes) -> Guards {
         Guards { source, by_handler: Map::default(), unreported_cost: 0 }
+    }
+
+    /// Whether a handler that has had a gap may go on to an effect that the walk refuses.
+    pub(super) fn has_premises(&mut self, handler: &str) -> bool {
+        !self.of(handler, Waits::Unsure).premises.is_empty()
+    }
+
+    /// Whether a handler that starts again need not sleep again. That spares a crowd at a stored script with faults from queueing,
+    /// but would make one moment of two for a handler that compares what it read before and after.
+    pub fn may_pass_sleeps(&self, event: &str) -> bool {
+        self.by_handler.get(&(Name::new(handler_of(event)), Waits::Unsure)).is_some_and(|it| it.may_pass_sleeps)
     }
 
     fn of(&mut self, handler: &str, waits: Waits) -> &Guarded {
@@ -107,11 +121,30 @@ fn find_guarded(source: &[u8], handler: &str, waits: Waits) -> (Guarded, usize) 
         None if verdict.may_edit_event => Step::Any,
         None => Step::Computed(key.symbol),
     };
-    let faults = verdict.faults.iter().filter(|fault| fault.mistake == Mistake::Overwrites);
-    let places: BTreeSet<Vec<Step>> = faults.map(|fault| fault.place.0.iter().map(step).collect()).collect();
+    let steps = |place: &Place| Vec::from_iter(place.0.iter().map(step));
+    // A start may need a write to mend it, and a holding wait is a gap only for the plain writes that a release let in.
+    let guards_all = waits != Waits::All && !matches!(handler, "_init" | "_upgrade");
+    let (mut places, mut premises) = (BTreeSet::new(), BTreeSet::new());
+    for Fault { mistake, deed, place, .. } in &verdict.faults {
+        match (mistake, deed) {
+            (Mistake::Overwrites, Deed::Change) => places.insert(steps(place)),
+            _ if !guards_all => continue,
+            (Mistake::TrustsOldRead, Deed::Change) => places.insert(steps(place)),
+            // A copy in a place that the handler has not read overwrites no change.
+            (Mistake::StoresOldValue, _) => continue,
+            _ => premises.insert((*deed, steps(place))),
+        };
+    }
+    if premises.len() > PLACES_MAX || (guards_all && verdict.given_up_at.is_some()) {
+        premises = Deed::ALL.map(|deed| (deed, Vec::new())).into();
+    }
     let places = if places.len() > PLACES_MAX { vec![Vec::new()] } else { Vec::from_iter(places) };
     let has_followed_gaps = verdict.given_up_at.is_none() && verdict.first_gap.is_some();
-    (Guarded { places, has_followed_gaps }, load_steps + verdict.steps)
+    let may_pass_sleeps = !verdict.faults.is_empty() && !verdict.compares_ages;
+    (
+        Guarded { places, premises: Vec::from_iter(premises), has_followed_gaps, may_pass_sleeps },
+        load_steps + verdict.steps,
+    )
 }
 
 /// The values of `event.avatar`, `event.args` and its fields that are text, by the symbols that the walk gives them.
@@ -153,30 +186,38 @@ impl Context<'_> {
     /// Another handler has changed a part from the first value to the second, since this one saw it in that turn.
     #[cold]
     pub fn judge_change(&mut self, stack: Stack, part: Part, values: [&[u8]; 2], seen_in: u32) -> Change {
-        let Run { event, avatar, opened_in, last_gap_in, lost, notes, prefetch, .. } = &mut *self.run;
+        let Run { event, avatar, opened_in, last_gap_in, lost, notes, prefetch, unfounded, .. } = &mut *self.run;
         if let Some(lost) = lost {
             lost.note_change(part, values);
         }
         let Some(guards) = self.guards.as_deref_mut().filter(|_| !notes.rules.have(Quirk::NoGuard)) else {
             return Change::Harmless;
         };
+        let follows_gap = *last_gap_in >= Some(seen_in);
         let waits = match *opened_in >= Some(seen_in) {
+            true if follows_gap => Waits::Unsure,
             true => Waits::Open,
             // Releases let plain writes land during any wait. Today only a call back can, and that runs inside its caller.
             false if notes.rules.have(Quirk::NoGate) => Waits::All,
             false => return Change::Harmless,
         };
         let guarded = guards.of(handler_of(event), waits);
-        let texts = if guarded.places.is_empty() { Vec::new() } else { texts_of(avatar, &prefetch.args) };
-        stack.meter().charge(guarded.places.len() * (values[0].len() + 8 * prefetch.args.bytes().len()) / 4);
-        let is_guarded = (*last_gap_in >= Some(seen_in) && !guarded.has_followed_gaps)
+        let count = guarded.places.len() + guarded.premises.len();
+        let texts = if count == 0 { Vec::new() } else { texts_of(avatar, &prefetch.args) };
+        stack.meter().charge(count * (values[0].len() + 8 * prefetch.args.bytes().len()) / 4);
+        for (deed, place) in guarded.premises.iter().filter(|_| follows_gap) {
+            if may_show_at(place, &texts, part, values) {
+                unfounded.note(*deed, part);
+            }
+        }
+        let is_guarded = (follows_gap && !guarded.has_followed_gaps)
             || guarded.places.iter().any(|place| may_show_at(place, &texts, part, values));
         if is_guarded { Change::Guarded } else { Change::Harmless }
     }
 
-    /// For any change to something that another has changed. To start again loses nothing, and a replay never does.
+    /// In place of a `conflict`. To start again loses nothing, and a replay never does.
     #[cold]
-    pub fn restart_unless_bound(&mut self, stack: Stack) -> Result<(), Stop> {
+    pub(super) fn restart_unless_bound(&mut self, stack: Stack) -> Result<(), Stop> {
         let is_free = self.host.as_deref().is_some_and(|host| !host.has_had_effect());
         if is_free && !self.run.notes.rules.have(Quirk::NoGuard) {
             Err(stack.meter().stop(Stop::Restart))
@@ -188,7 +229,6 @@ impl Context<'_> {
     /// For an assignment to a part that another has changed. A replay goes by its notes, which a release may have made.
     #[cold]
     pub fn guard(&mut self, stack: Stack, part: Part, change: Change) -> Result<(), Error> {
-        self.restart_unless_bound(stack)?;
         if self.run.notes.replaying() || change == Change::Guarded { self.refuse_write(stack, part) } else { Ok(()) }
     }
 

@@ -9,23 +9,27 @@
 //! - A change to a place that the handler has not read before the gap, or whose test it has made again since.
 //! - A change to a place that the handler has set itself on every path, such as its own flag.
 //!
-//! The last two may use no value that was read before the gap, except to ask whether it is still the same. Nor may a trade or
-//! a letter, unless the handler took that value out of the state at once. What a loop's earlier round has used counts as
-//! read, unless this round stands on its own. A `world.write` that sets the handler's own fields is a change like any other.
+//! The last two may use no value that was read before the gap, except to ask whether it is still the same. Nor may the key
+//! of a change, or any call of `world` that has an effect, unless the handler took that value out of the state at once. What a loop's
+//! earlier round has used counts as read, unless this round stands on its own. A write or call to `self.id` is followed like any other code.
 //! A handler that is too intricate to follow is refused.
 //!
-//! Scripts that were stored before the walk existed still run. So a node walks a handler again if that is about to change
-//! something which has changed under it, and `guard` stops it from overwriting that.
+//! Scripts that were stored before the walk refused them still run. So a node walks a handler again once something that it has read
+//! may have changed under it. `guard` then stops its refused changes of that, and `premises` its other refused effects.
 
 mod calls;
 mod changes;
+mod effort;
 mod expressions;
 mod flow;
 mod guard;
+mod premises;
 mod values;
 mod walk;
 
+pub use changes::Deed;
 pub use guard::{Change, Guards, Part, lost_update};
+pub use premises::Unfounded;
 
 use crate::Finding;
 use changes::{Fault, Mistake};
@@ -33,7 +37,7 @@ use flow::{Flow, Gap, GapKind};
 use lanternfall_luau::syntax::{self, Function};
 use lanternfall_model::Name;
 use lanternfall_model::source::{self, Token};
-use values::{Closure, Key, Line, Referent, Scope, Symbol, Value, Values};
+use values::{Closure, Key, Line, Scope, Symbol, Value, Values};
 use walk::{Waits, Walk};
 
 /// The symbol of a handler's `event`.
@@ -62,6 +66,7 @@ struct Verdict<'t> {
     faults: Vec<Fault<'t>>,
     first_gap: Option<Gap>,
     may_edit_event: bool,
+    compares_ages: bool,
     given_up_at: Option<Line>,
     steps: usize,
 }
@@ -70,16 +75,19 @@ impl<'t> Walk<'t> {
     /// Walks the top-level code, which leaves the handlers and their constants.
     fn load(files: &'t [File]) -> Walk<'t> {
         let mut walk = Walk::default();
+        effort::take();
         for (file, File { module, code, .. }) in files.iter().enumerate() {
             walk.loading = *module;
             let closure = Closure { function: code, scope: Scope(None), file };
             walk.handlers = walk.inline(closure, &Values::default()).get(0).clone();
             walk.modules.extend(module.map(|module| (module, walk.handlers.clone())));
         }
+        walk.charge(0);
         for (cell, value) in std::mem::take(&mut walk.flow).assigned {
             walk.variables[cell].value = value;
         }
         walk.constant_tables = walk.tables.len();
+        walk.work += effort::take();
         walk
     }
 
@@ -92,10 +100,9 @@ impl<'t> Walk<'t> {
     fn handler(&mut self, name: Key<'t>, waits: Waits) -> Verdict<'t> {
         let (variables, closures, given_up_at) = (self.variables.len(), self.closures.len(), self.given_up_at);
         (self.waits, self.flow, self.work) = (waits, Flow::default(), 0);
-        let mut handler = self.index(&self.handlers.clone(), &Value::data(name));
-        handler.referents.retain(|it| matches!(it, Referent::Closure(_) | Referent::Builtin(..)));
-        let arguments = Values::of([Value::of(Referent::Object, 0), Value::data(Key::computed(EVENT))]);
-        self.call(&handler, &arguments);
+        self.call_handler(&Value::data(name), Value::data(Key::computed(EVENT)));
+        self.charge(0);
+        self.work += effort::take();
         self.variables.truncate(variables);
         self.globals.retain(|_, cell| *cell < variables);
         self.closures.truncate(closures);
@@ -106,6 +113,7 @@ impl<'t> Walk<'t> {
             faults: std::mem::take(&mut self.faults),
             first_gap: self.first_gap.take(),
             may_edit_event: std::mem::take(&mut self.may_edit_event),
+            compares_ages: std::mem::take(&mut self.compares_ages),
             given_up_at: std::mem::replace(&mut self.given_up_at, given_up_at),
             steps: self.steps(),
         }
@@ -124,7 +132,9 @@ pub fn refusals(bundle: &str) -> Vec<Finding> {
     let bare_gap = first_bare_gap(&files);
     // No handler passes a start, so only a plain write could be lost there, and that is left to the guard.
     for name in walk.handler_names().into_iter().filter(|name| !matches!(name.text, Some("_init" | "_upgrade"))) {
-        let Verdict { faults, first_gap, given_up_at, .. } = walk.handler(name, Waits::Open);
+        let Verdict { mut faults, first_gap, given_up_at, .. } = walk.handler(name, Waits::Open);
+        // Only a line's first fault is shown, and any other says more than this one.
+        faults.sort_by_key(|fault| fault.mistake == Mistake::UsesOldKey);
         findings.extend(faults.iter().map(|fault| (fault.line, explain(&files, fault))));
         if let Some((lost_at, gap)) = given_up_at.zip(first_gap.map(|gap| gap.line).or(bare_gap)) {
             let message = format!(
@@ -180,12 +190,13 @@ fn name_of(files: &[File], line: Line, from: Line) -> String {
 }
 
 fn explain(files: &[File], fault: &Fault) -> String {
-    let Fault { mistake, place, read, gap, line } = fault;
+    let Fault { mistake, place, read, gap, line, .. } = fault;
     let (read_at, gap_at) = (name_of(files, read.line, *line), name_of(files, gap.line, *line));
     let problem = match mistake {
         Mistake::Overwrites => format!("this changes {place}, which {read_at} read"),
         Mistake::StoresOldValue => format!("this sets {place} from {}, which {read_at} read", read.place),
         Mistake::TrustsOldRead => format!("this update of {place} relies on what {read_at} read there"),
+        Mistake::UsesOldKey => format!("this changes an entry that is chosen by {place}, which {read_at} read"),
         Mistake::SendsOldValue => format!("this passes on {place}, which {read_at} read"),
     };
     let (wait, call) = match gap.kind {

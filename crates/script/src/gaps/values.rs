@@ -1,5 +1,6 @@
 //! What the walk knows of a value: what it may refer to, and which reads of the object it is made from.
 
+use super::effort;
 use lanternfall_luau::syntax::{Function, Local};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -124,13 +125,24 @@ pub enum Referent<'t> {
 pub enum Trend {
     #[default]
     Unknown,
-    Adds,
+    /// Each with its amount.
+    Adds(Symbol),
+    Subtracts(Symbol),
+    Inserts,
     Removes,
-    /// By `math.min`, `max` or `clamp`.
-    Bounded,
 }
 
-#[derive(Clone, Default)]
+impl Trend {
+    pub fn undoes(self, first: Trend) -> bool {
+        match (first, self) {
+            (Trend::Adds(one), Trend::Subtracts(other)) | (Trend::Subtracts(one), Trend::Adds(other)) => one == other,
+            (Trend::Inserts, Trend::Removes) | (Trend::Removes, Trend::Inserts) => true,
+            _ => false,
+        }
+    }
+}
+
+#[derive(Default)]
 pub struct Value<'t> {
     pub key: Key<'t>,
     pub referents: BTreeSet<Referent<'t>>,
@@ -138,6 +150,16 @@ pub struct Value<'t> {
     /// If it is some value plus or minus an amount, or with text appended, the sources of that value alone.
     pub base: BTreeSet<ReadId>,
     pub trend: Trend,
+}
+
+impl Clone for Value<'_> {
+    fn clone(&self) -> Self {
+        // A referent takes longer to copy and to merge than a read.
+        if !effort::afford(1 + self.size() + 2 * self.referents.len()) {
+            return Value::default();
+        }
+        Value { referents: self.referents.clone(), sources: self.sources.clone(), base: self.base.clone(), ..*self }
+    }
 }
 
 impl<'t> Value<'t> {

@@ -1,6 +1,7 @@
 //! Follows a script's statements along all their paths at once.
 
-use super::changes::{Branches, Fault, Read};
+use super::changes::{Branches, Deed, Fault, Read};
+use super::effort;
 use super::flow::{Flow, Gap, Use};
 use super::values::{
     Cell, Closure, Key, Line, Outcome, ReadId, Referent, Scope, Symbol, Table, TableId, Value, Values, Variable,
@@ -24,6 +25,8 @@ pub enum Waits {
     /// Those that let other handlers in, and do not spell that out.
     #[default]
     Open,
+    /// Those whose `hold` is computed too, for a handler in which one may have been nil.
+    Unsure,
     /// Those that hold the object too, for a release's handler.
     All,
 }
@@ -57,6 +60,8 @@ pub struct Walk<'t> {
     pub branches: Branches<'t>,
     /// The first read of the outermost loop that is being walked.
     pub loop_start: Option<ReadId>,
+    /// What a running handler would be seen to do at this point.
+    pub deed: Deed,
 
     pub variables: Vec<Variable<'t>>,
     /// By file and name.
@@ -80,6 +85,8 @@ pub struct Walk<'t> {
     pub first_gap: Option<Gap>,
     /// It has stored into a table that the script has not made, and that is no part of the object.
     pub may_edit_event: bool,
+    /// One operator has had values from both sides of a gap.
+    pub compares_ages: bool,
     /// Where it has run out of steps or depth.
     pub given_up_at: Option<Line>,
     pub work: usize,
@@ -94,7 +101,7 @@ impl<'t> Walk<'t> {
 
     pub fn charge(&mut self, entries: usize) {
         self.work += entries;
-        if self.steps() > STEPS_MAX {
+        if self.steps() > STEPS_MAX || effort::is_spent() {
             self.give_up();
         }
     }

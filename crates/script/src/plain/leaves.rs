@@ -3,11 +3,15 @@
 //! A leaf may have loops and any data. Only its calls matter, and each must name what it calls: a global, a constant of
 //! the script, a function that is written inside the caller, or a member of a table. A member stands for every function
 //! that any of the script's lasting tables holds under that name. A handler that calls anything else is no leaf.
+//!
+//! A function can also run from a table that the handler has made, as a loop's iterator, or as a metamethod. So every function that
+//! a handler can get hold of counts as called: those that it names, and all that lie in a table which it does more with than to fetch a named member.
 
 use super::STEP_COST;
 use super::builtins::{Builtin, Builtins, look_up, store_methods};
 use crate::budget::STRETCH_COST;
 use crate::bytecode::op::{self, Instruction};
+use crate::bytecode::parameters::{SELF, may_read};
 use crate::heap::Heap;
 use crate::luau::{Kind, Prototype, Ref, Stack, Table, Val};
 use lanternfall_model::{Map, Name, Set};
@@ -27,7 +31,18 @@ enum Origin<'a> {
     Member(Val<'a>),
     /// It is written inside this function, and is searched with it.
     Inside,
+    /// It lies in the state or in the event, and so is no function.
+    Data,
     Unknown,
+}
+
+impl Origin<'_> {
+    fn is_data(self) -> bool {
+        match self {
+            Origin::Member(name) => matches!(name.text(), Some(b"state" | b"args" | b"offer" | b"view")),
+            origin => matches!(origin, Origin::Data),
+        }
+    }
 }
 
 struct Function<'a> {
@@ -39,7 +54,8 @@ struct Function<'a> {
 struct Search<'a> {
     stack: Stack<'a>,
     builtins: &'a Builtins,
-    /// The functions that lasting tables hold, by the identity of their names.
+    handlers: Val<'a>,
+    /// The functions and tables that lasting tables hold, by the identity of their names.
     members: Map<usize, Vec<Val<'a>>>,
     steps: u64,
 }
@@ -51,20 +67,31 @@ struct Reached<'a> {
     unsearched: Vec<Function<'a>>,
     has_read: bool,
     names_caller: bool,
+    computes_key: bool,
 }
 
 /// Also returns the cost. Once that is a stretch's worth, no further handler is a leaf.
 #[cold]
 pub fn leaves(heap: &Heap, handlers: &Ref, names: &[Name]) -> (Map<Name, Leaf>, u64) {
     let stack = heap.vm.main();
-    let mut search = Search { stack, builtins: heap.builtins(), members: Map::default(), steps: 0 };
-    search.list_members(stack.kept(handlers));
-    let handler = |name: &Name| Some(stack.kept(handlers).table()?.field(stack.new_text(name.as_bytes())));
+    let handlers = stack.kept(handlers);
+    let mut search = Search { stack, builtins: heap.builtins(), handlers, members: Map::default(), steps: 0 };
+    search.list_members();
+    let handler = |name: &Name| Some(handlers.table()?.field(stack.new_text(name.as_bytes())));
     let reached = Vec::from_iter(names.iter().filter_map(|name| Some((name, search.reach(handler(name)?)?))));
     let has_letters = reached.len() < names.len();
     let kind = |it: Reached| if it.has_read && has_letters { Leaf::MayAwaitLetters } else { Leaf::AwaitsNoLetter };
     let leaves = reached.into_iter().filter(|(_, it)| !(it.has_read && it.names_caller));
     (leaves.map(|(name, it)| (name.clone(), kind(it))).collect(), STEP_COST * search.steps)
+}
+
+/// Whether a handler may do more with `self` than to fetch named members.
+fn passes_on_self(handler: Prototype) -> bool {
+    handler.instructions().any(|(position, instruction)| {
+        let operand = (instruction.words() > 1).then(|| handler.code()[position + 1].0);
+        instruction.op() == op::GETVARARGS
+            || (instruction.op() != op::GETTABLEKS && may_read(instruction, operand, SELF))
+    })
 }
 
 impl<'a> Search<'a> {
@@ -74,8 +101,8 @@ impl<'a> Search<'a> {
     }
 
     /// The script has loaded within its budget, which bounds this too.
-    fn list_members(&mut self, handlers: Val<'a>) {
-        let (mut seen, mut unlisted) = (Set::default(), vec![handlers]);
+    fn list_members(&mut self) {
+        let (mut seen, mut unlisted) = (Set::default(), vec![self.handlers]);
         unlisted.extend(store_methods(self.stack).map(Table::value));
         while let Some(value) = unlisted.pop() {
             self.steps += 1;
@@ -89,7 +116,7 @@ impl<'a> Search<'a> {
             unlisted.extend((0..).map_while(|at| table.element(at)).chain(table.metatable().map(Table::value)));
             for (name, member) in table.fields() {
                 unlisted.push(member);
-                if member.kind() == Kind::Function {
+                if matches!(member.kind(), Kind::Function | Kind::Table) {
                     self.members.entry(name.identity()).or_default().push(member);
                 }
             }
@@ -100,10 +127,48 @@ impl<'a> Search<'a> {
     fn reach(&mut self, handler: Val<'a>) -> Option<Reached<'a>> {
         let mut reached = Reached::default();
         self.call(&[Origin::Value(handler)], &mut reached)?;
-        while let Some(function) = reached.unsearched.pop() {
-            self.search(&function, &mut reached)?;
+        self.search_all(&mut reached)?;
+        // `self[key]` can be any member of the script's table.
+        if reached.computes_key
+            && handler.parameters() > Some(0)
+            && handler.closure().is_some_and(|closure| passes_on_self(closure.prototype()))
+        {
+            self.take_hold(vec![self.handlers], &mut reached)?;
+            self.search_all(&mut reached)?;
         }
         Some(reached)
+    }
+
+    fn search_all(&mut self, reached: &mut Reached<'a>) -> Option<()> {
+        while let Some(function) = reached.unsearched.pop() {
+            self.search(&function, reached)?;
+        }
+        Some(())
+    }
+
+    /// Counts as called every function among these values, or inside them.
+    fn take_hold(&mut self, mut values: Vec<Val<'a>>, reached: &mut Reached<'a>) -> Option<()> {
+        while let Some(value) = values.pop() {
+            self.spend(1)?;
+            if let Some(table) = value.table().filter(|_| reached.seen.insert(value.identity())) {
+                values.extend((0..).map_while(|at| table.element(at)).chain(table.metatable().map(Table::value)));
+                values.extend(table.fields().flat_map(|(key, member)| [key, member]));
+            // All that `pcall` could be given is counted by itself.
+            } else if value.kind() == Kind::Function && self.builtins.get(value) != Some(Builtin::Pcall) {
+                self.call(&[Origin::Value(value)], reached)?;
+            }
+        }
+        Some(())
+    }
+
+    /// The lasting values that a register may hold.
+    fn values_of(&mut self, origin: Origin<'a>) -> Option<Vec<Val<'a>>> {
+        let values = match origin {
+            Origin::Value(value) => vec![value],
+            Origin::Member(name) => self.members.get(&name.identity()).cloned().unwrap_or_default(),
+            Origin::Inside | Origin::Data | Origin::Unknown => Vec::new(),
+        };
+        self.spend(values.len()).map(|()| values)
     }
 
     fn search(&mut self, function: &Function<'a>, reached: &mut Reached<'a>) -> Option<()> {
@@ -115,17 +180,18 @@ impl<'a> Search<'a> {
         for (position, instruction) in prototype.instructions() {
             let (a, b) = (usize::from(instruction.a()), usize::from(instruction.b()));
             let operand = code.get(position + 1).map_or(0, |word| word.0);
-            let global = |table: Val<'a>, name| look_up(self.stack, table.table()?, prototype.constant(name)?);
+            let is_of_data = origins[b].is_data() && self.values_of(origins[b])?.iter().all(|it| it.table().is_none());
+            // A handler's own `require` leads to modules whose members are not listed.
+            let named = |name| prototype.constant(name).filter(|name| name.text() != Some(b"require"));
+            let global = |table: Val<'a>, name| look_up(self.stack, table.table()?, named(name)?);
             let origin = match instruction.op() {
                 op::GETUPVAL => upvalues[b],
-                op::GETGLOBAL => global(globals.value(), operand).map_or(Origin::Unknown, Origin::Value),
-                op::GETIMPORT => {
-                    op::import_path(operand).try_fold(globals.value(), global).map_or(Origin::Unknown, Origin::Value)
-                }
+                op::GETGLOBAL => Origin::Value(global(globals.value(), operand)?),
+                op::GETIMPORT => Origin::Value(op::import_path(operand).try_fold(globals.value(), global)?),
                 op::GETTABLEKS | op::NAMECALL => {
                     let name = prototype.constant(operand)?;
                     reached.names_caller |= name.text() == Some(b"from");
-                    Origin::Member(name)
+                    if is_of_data && instruction.op() == op::GETTABLEKS { Origin::Data } else { Origin::Member(name) }
                 }
                 op::NEWCLOSURE | op::DUPCLOSURE => {
                     let capture = |it: &Instruction| match it.a() {
@@ -146,6 +212,15 @@ impl<'a> Search<'a> {
                 _ if instruction.op() == op::CAPTURE || instruction.fallback_call(position).is_some() => continue,
                 _ => Origin::Unknown,
             };
+            reached.computes_key |= matches!(instruction.op(), op::GETTABLE | op::GETTABLEN) && !is_of_data;
+            let mut values = self.values_of(origin)?;
+            // The next instruction may use the value up, by fetching one member.
+            let fetches =
+                |next: &Instruction| next.op() == op::GETTABLEKS && next.b() == instruction.a() && next.a() == next.b();
+            if code.get(position + instruction.words()).is_some_and(fetches) {
+                values = values.iter().filter_map(|value| value.table()?.metatable()).map(Table::value).collect();
+            }
+            self.take_hold(values, reached)?;
             // Where paths meet, as after `a or b`, the register may hold what another path has left in it.
             origins[a] = if targets.contains(&(position + instruction.words())) { Origin::Unknown } else { origin };
         }
@@ -156,9 +231,12 @@ impl<'a> Search<'a> {
     fn call(&mut self, origins: &[Origin<'a>], reached: &mut Reached<'a>) -> Option<()> {
         let functions = match *origins.first()? {
             Origin::Value(function) => vec![function],
-            Origin::Member(name) => self.members.get(&name.identity())?.clone(),
+            Origin::Member(name) => {
+                let members = self.members.get(&name.identity())?.iter().copied();
+                Some(Vec::from_iter(members.filter(|it| it.kind() == Kind::Function))).filter(|all| !all.is_empty())?
+            }
             Origin::Inside => Vec::new(),
-            Origin::Unknown => return None,
+            Origin::Data | Origin::Unknown => return None,
         };
         self.spend(functions.len())?;
         for function in functions {

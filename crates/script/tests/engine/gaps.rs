@@ -31,7 +31,7 @@ fn a_gap_that_spells_out_hold_is_accepted() {
         for spelled in [", { hold = true }", ", { hold = false }", ", { hold = event.args }"] {
             assert_eq!(lint("s", &source(spelled)), [], "{wait}{spelled}");
         }
-        for bare in ["", ", {}", ", event.args", ", if event.args then {} else { hold = true }"] {
+        for bare in ["", ", {}", ", { hold = nil }", ", event.args", ", if event.args then {} else { hold = true }"] {
             assert_eq!(refused_lines(&source(bare)), [4], "{wait}{bare}");
         }
     }
@@ -74,6 +74,8 @@ fn intricate_statements() -> Vec<String> {
     vec![
         format!("local function f0() end {} f39()", String::from_iter(helpers)),
         String::from_iter(tests),
+        // One step copies each of these tables into each.
+        format!("local t = {{ {} }}; setmetatable(t[event.a], t[event.b])", "{},".repeat(3_000)),
         format!("local _ = event{}", ".a".repeat(900)),
         format!("local _ = {}1{}", "(".repeat(900), ")".repeat(900)),
         format!("{}{}", "do ".repeat(900), "end ".repeat(900)),
@@ -133,6 +135,13 @@ fn a_stored_loop_cannot_clear_what_only_an_earlier_round_has_used() {
         local n = self.state.n
         if round == 1 then world.emit('n', n); world.sleep(1) else self.state.n = 0 end
     end";
+    assert_error(outcome_beside_a_rival(body), Code::Conflict, "self.state.n changed");
+}
+
+#[test]
+fn a_hold_that_turns_out_to_be_nil_is_a_gap() {
+    let body = "local n = self.state.n; world.sleep(1, { hold = event.args })
+        print(self.state.n); self.state.n = n + 1; world.sleep(1)";
     assert_error(outcome_beside_a_rival(body), Code::Conflict, "self.state.n changed");
 }
 

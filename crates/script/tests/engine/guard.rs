@@ -69,6 +69,10 @@ fn a_second_look_does_not_let_the_first_value_be_written_back() {
         "local old, new; pcall(function() old = READ end); wait(); (function() new = READ; WRITE<old + 1> end)()",
         "local n; pcall(function() pcall(function() n = READ end) end); wait(); assert(READ); WRITE<n + 1>",
         "local both = { old = READ }; wait(); both.new = READ; WRITE<both.old + 1>",
+        // It lets an update through.
+        "if READ < 10 then wait(); WRITE<READ + 1> end",
+        "local paid = READ; wait(); WRITE<READ - paid * 2>",
+        "local n = READ; wait(); if n == 1 then WRITE<READ + 1> end",
         // It only decides a branch.
         "local n = READ; wait(); if READ < 9 and n == 1 then WRITE<5> end",
         "local n = READ; wait(); if n ~= 1 then return end; assert(READ); WRITE<5>",
@@ -107,13 +111,10 @@ fn a_second_look_does_not_let_the_first_value_be_written_back() {
 #[test]
 fn a_write_that_is_made_from_the_second_look_or_from_neither_goes_through() {
     for (body, expected) in [
-        ("if READ < 10 then wait(); WRITE<READ + 1> end --[[refused]]", 3),
-        ("local paid = READ; wait(); WRITE<READ - paid * 2> --[[refused]]", 0),
         ("if READ == 7 then return end; wait(); if READ ~= 7 then WRITE<7> end", 7),
         ("local n = READ; wait(); n = READ; WRITE<n + 1>", 3),
         ("local n = READ; if n == 7 then error(`it is {n}`) end; wait(); if READ ~= 7 then WRITE<7> end", 7),
         ("if READ < 7 then wait(); local seven = math.max(7, #'') if READ < 7 then WRITE<seven> end end", 7),
-        ("local n = READ; wait(); if n == 1 then WRITE<READ + 1> end --[[refused]]", 3),
         (
             "local function take() if READ == 7 then return 0 end; wait(); if READ ~= 7 then WRITE<7> end; return 1 end
             local taken = take(); wait(); print(taken)",
@@ -128,14 +129,54 @@ fn a_write_that_is_made_from_the_second_look_or_from_neither_goes_through() {
     ] {
         // The last place's key is not known to be the one that is set.
         for &place in &PLACES[..4] {
-            // A deploy refuses an update that relies on an old read, but a stored script still makes it.
-            assert_eq!(is_refused(body, place), body.contains("refused"), "{body} on {place:?}");
-            // Starting again is always right, and no one can tell.
-            assert!(matches!(contested(body, place, false).0, Step::Restart), "{body} on {place:?}");
-            let (step, number) = contested(body, place, true);
-            assert_eq!((step.outcome(), number), (Ok(Json::Null), json!(expected)), "{body} on {place:?}");
+            assert!(!is_refused(body, place), "{body} on {place:?}");
+            for had_effect in [false, true] {
+                let (step, number) = contested(body, place, had_effect);
+                assert_eq!((step.outcome(), number), (Ok(Json::Null), json!(expected)), "{body} on {place:?}");
+            }
         }
     }
+}
+
+#[test]
+fn an_effect_that_rests_on_a_changed_value_is_stopped() {
+    for effect in [
+        "world.write(self.id, { set = { [n] = 1 } })",
+        "world.send(self.id, 'go', n + 10)",
+        "pcall(world.trade, { with = 'ada', give = { coins = n } })",
+        "wait(); world.after(1, 'go', n)",
+        "print(READ); wait(); world.call('r:bank', 'pay', n)",
+        "self.state[`order {n}`] = true",
+        "store:set(`order {n}`, true)",
+    ] {
+        let body = &format!("local n = READ; wait(); {effect}").replace("[n]", "[tostring(n)]");
+        for place in PLACES {
+            assert!(matches!(contested(body, place, false).0, Step::Restart), "{body} on {place:?}");
+            assert_error(contested(body, place, true).0.outcome(), Code::Conflict, "changed while");
+            assert!(is_refused(body, place), "{body} on {place:?}");
+        }
+    }
+}
+
+#[test]
+fn a_refused_effect_goes_through_if_only_other_values_have_changed() {
+    let body = "local debt, n = self.state.debt, READ; wait(); world.send('ada', 'pay', debt)";
+    assert_eq!(contested(body, PLACES[0], true).0.outcome(), Ok(Json::Null));
+}
+
+#[test]
+fn a_set_after_a_count_and_a_top_replays() {
+    let body =
+        "local s = world.store('s'); s:count(); s:top(1); world.call('r:a', 'f'); s:set('low', 2); world.sleep(1)";
+    let mut rig = Rig::new(body, json!({}));
+    rig.host.had_effect = true;
+    rig.host.store.set("high".into(), packed(json!(9)));
+    rig.host.store.set("low".into(), packed(json!(1)));
+    let handler = rig.start().waits();
+    rig.host.store.set("new".into(), packed(json!(1)));
+    let handler = rig.resume(handler, 0).waits();
+    let replayed = rig.as_format(handler, Some(FORMAT));
+    assert_eq!(rig.resume(replayed, 0).outcome(), Ok(Json::Null));
 }
 
 #[test]
@@ -235,7 +276,7 @@ fn a_branch_cannot_write_back_over_its_sibling() {
 
 #[test]
 fn a_field_that_a_listing_lacked_has_been_read() {
-    let mut rig = Rig::new("local _ = next(self.state); world.sleep(1); self.state.n += 1", json!({}));
+    let mut rig = Rig::new("assert(not next(self.state)); world.sleep(1); self.state.n += 1", json!({}));
     let handler = rig.start().waits();
     rig.set(json!({"n": 1}));
     assert!(matches!(rig.resume(handler, 0), Step::Restart));

@@ -114,19 +114,19 @@ end
 
 function script.poison_ticks(self)
     for _ = 1, 5 do
+        world.sleep(1000)
         if self.state.health <= 0 then
             break
         end
-        world.sleep(1000)
         self.state.health = math.max(0, self.state.health - 3)
     end
 end
 
 function script.health_regenerates(self)
     while self.state.health < self.state.max_health do
-        world.sleep(1000)
         local health = self.state.health
         self.state.health = math.min(self.state.max_health, health + 5)
+        world.sleep(1000)
     end
 end
 
@@ -534,6 +534,43 @@ function script.branches_have_keys_that_differ(self)
         end
     end
     world.all(asks, { hold = false })
+end
+
+function script.charge_comes_back_up_to_a_cap(self)
+    if self.state.charges > 0 then
+        self.state.charges -= 1
+        world.sleep(100)
+        self.state.charges = math.min(3, self.state.charges + 1)
+    end
+end
+
+function script.clears_its_own_mark(self)
+    local turn = self.state.turn
+    self.state.thinking[turn] = true
+    world.sleep(100)
+    self.state.thinking[turn] = nil
+end
+
+function script.heals_its_members_slowly(self)
+    for _, member in self.state.members do
+        world.sleep(100)
+        self.state.health[member] += 1
+    end
+end
+
+function script.only_shows_and_waits_for_old_values(self, event)
+    local ms = self.state.ms
+    world.sleep(100)
+    world.emit("closing", ms, { to = event.avatar })
+    world.after(ms, "door_closes")
+end
+
+function script.asks_itself_again(self, event)
+    if not world.call(self.id, "is_taken") then
+        world.sleep(100)
+        self.state.asked = true
+        world.send(event.avatar, "hear", world.call(self.id, "is_taken"))
+    end
 end
 
 function script._init(self)

@@ -345,6 +345,90 @@ function script.branches_may_get_one_key(self, event)
     world.all(asks)
 end
 
+function script.files_under_an_old_number(self, event)
+    local number = self.state.next
+    world.sleep(100)
+    book:set(`order {number}`, event.avatar) -- refused
+    book:get(number).buyer = event.avatar -- refused
+    self.state.orders[number] = event.avatar -- refused
+    self.state.lots[number].buyer = event.avatar -- refused
+    table.insert(self.state.bids[number], event.avatar) -- refused
+    for _ = 1, 2 do
+        self.state.seats[number] = event.avatar -- refused
+        world.send(number, "pay") -- refused
+    end
+end
+
+function script.has_other_effects_from_an_old_debt(self, event)
+    local debt = self.state.debt
+    world.sleep(100)
+    world.after(10, "debt", debt) -- refused
+    world.every(1000, "debt", nil, { id = debt }) -- refused
+    world.cancel("debt", debt) -- refused
+    world.spawn({ name = "purse", state = { coins = debt } }) -- refused
+    world.emit("paid", debt, { keep = true }) -- refused
+    world.emit("paid", debt, event.args) -- refused
+end
+
+function script.spends_after_another_change(self, event)
+    self.state.mana = math.min(100, self.state.mana + event.args)
+    if self.state.mana >= 10 then
+        world.sleep(100)
+        self.state.mana -= 10 -- refused
+    end
+end
+
+function script.undoes_twice(self)
+    if self.state.apples > 0 then
+        self.state.apples -= 1
+        world.sleep(100)
+        self.state.apples += 1
+        self.state.apples += 1 -- refused
+    end
+end
+
+function script.changes_only_a_neighbour(self, event)
+    local view = world.read(self.id)
+    self.state.calls += 1
+    world.sleep(100)
+    world.send(event.avatar, "credit", view.state.debt) -- refused
+end
+
+function script.caps_in_a_loop(self)
+    while self.state.health < 100 do
+        world.sleep(100)
+        self.state.health = math.min(100, self.state.health + 5) -- refused
+    end
+end
+
+function script.sells_by_a_write(self)
+    if self.state.stock > 0 then
+        world.sleep(100)
+        world.write(self.id, { add = { stock = -1 } }) -- refused
+    end
+end
+
+function script.debt(self)
+    return self.state.debt
+end
+
+function script.writes_back_its_own_answer(self)
+    local debt = world.call(self.id, "debt")
+    world.sleep(100)
+    self.state.debt = debt + 1 -- refused
+end
+
+function script._take(self)
+    self.state.stock -= 1 -- refused
+end
+
+function script.sells_by_a_call(self)
+    if self.state.stock > 0 then
+        world.sleep(100)
+        world.call(self.id, "_take")
+    end
+end
+
 local Purse = {}
 Purse.__index = Purse
 

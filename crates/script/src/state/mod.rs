@@ -7,7 +7,7 @@
 use crate::Looks;
 use crate::context::{Context, outside_handler};
 use crate::fingerprint::Fingerprint;
-use crate::gaps::{Change, Part, lost_update};
+use crate::gaps::{Change, Deed, Part, lost_update};
 use crate::lookup::{Lookup, part};
 use crate::luau::{Kind, Known, Ref, Slot, Stack, ends};
 use crate::meter::Stop;
@@ -141,6 +141,11 @@ impl State {
     pub fn ends_with(&self, key: &str, value: &Packed) -> bool {
         let found = self.fields.binary_search_by(|field| field.key.as_str().cmp(key));
         found.is_ok_and(|at| look_alike(self.fields[at].value.bytes(), value.bytes()))
+    }
+
+    /// Each field that the handler has read, with the last turn that saw it and its value then.
+    pub fn sightings(&self) -> impl Iterator<Item = (&Name, u32, &Packed)> {
+        self.fields.iter().filter_map(|field| field.latest.as_ref().map(|seen| (&field.key, seen.turn, &seen.value)))
     }
 
     /// The values that the handler has read or written so far.
@@ -483,7 +488,7 @@ impl Context<'_> {
         let (turn, state) = (self.run.turn, &mut self.run.state);
         stack.meter().charge(state.fields.len() * 4);
         let (mut fingerprint, mut bytes, mut any_assigned) = (Fingerprint(0), 0, false);
-        let (mut met, mut changes_contested) = (Met::default(), false);
+        let mut met = Met::default();
         for field in state.fields.iter_mut().filter(|field| field.turn == Some(turn)) {
             if field.table.is_some() {
                 let value = field.current(stack, &mut met)?;
@@ -501,7 +506,6 @@ impl Context<'_> {
                 fingerprint = fingerprint.bytes(field.key.as_bytes()).bytes(field.value.bytes());
             }
             any_assigned |= field.assigned;
-            changes_contested |= field.assigned && field.change != Change::None;
             field.found = None;
             if let Some(table) = field.table.take() {
                 let frozen = if will_resume { value::freeze_all(stack, stack.kept(&table)) } else { Ok(()) };
@@ -524,9 +528,7 @@ impl Context<'_> {
             })
         });
         state.forget_turn();
-        if changes_contested {
-            self.restart_unless_bound(stack)?;
-        }
+        self.check_premises(stack, || any_assigned.then_some(Deed::Change))?;
         Ok((patch, fingerprint.finish()))
     }
 }
