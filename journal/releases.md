@@ -453,6 +453,9 @@ For game servers and other clients:
 | A suspended handler's notes | 2 | 3 has turns that pause | 4 has live tables from stores, and zero's sign. A handler ends under the rules of the format that it began with. | 5 adds the path and line of a refused write, the place where a trace was given up, and a callee's draws. An older handler's notes get a mark at its first turn here, from which tables' lengths no longer depend on addresses |
 | A backup | 2 | 3 | 4 adds `delivery` lines for retries and failures, each script's `versions`, and a mark of the token that took it | 5 adds a `counters` line with the highest clock and version, the state version of each script and handler's source, the credentials' `signer`, the version at which each object was made, what each watch was last told, each handler's rank by age and whether a caller waited for it, and `#avatar` after the handler's name in a watch, letter or refused send whose target a client named as an avatar |
 
+In 0.2.0, a snapshot's format 5 added the timers' clock, the agreed Unix time, backups' cuts, handlers' committed trades, stays, sensors, the time of the restore and lately deleted avatars.
+The notes' format 6 dropped the trace, and added frozen tables, standing offers and the options of sleeps and locks. A backup's format 6 added stays and sensors.
+
 ## Worlds with no id
 
 Two worlds that were both founded by 62b93f0 or earlier have the same id, until `found` gives one its own. Their nodes may wait for the directory after a restart with different maps.

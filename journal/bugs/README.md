@@ -311,3 +311,13 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1205](1205-a-replay-skips-a-stores-top.md) | A replay skipped the note of a store's top | Fixed |
 | [1206](1206-a-small-ulimit-refuses-every-deploy.md) | Under a small `ulimit -d`, every deploy was refused | Fixed |
 | [1207](1207-a-seed-does-not-repeat-a-test.md) | A seed did not repeat a test's own random numbers | Fixed |
+| [1100](1100-a-failover-forgets-a-handlers-terms.md) | A failover, split or restore forgot a handler's stay, deadline and tries | Fixed |
+| [1101](1101-an-upgrade-drops-an-events-client.md) | An event that waited for an upgrade had no `event.client` | Fixed |
+| [1102](1102-one-creator-stops-every-backup.md) | One creator's sensors or inventory stopped every backup | Fixed |
+| [1103](1103-a-good-backup-restores-in-part.md) | A backup exited with 0, and its restore set a handler aside | Fixed |
+| [1104](1104-a-backup-drops-orphans.md) | A backup turned a handler that had outlived its object into `not_found` | Fixed |
+| [1105](1105-a-restore-reuses-numbers.md) | A restored world gave out versions and stays again | Fixed |
+| [1106](1106-a-restore-posts-sales-twice.md) | `feed --post` posted sales again after a restore | Fixed |
+| [1107](1107-a-restored-handler-changes-its-script.md) | A restored handler passed for its object's new script | Fixed |
+| [1108](1108-a-restore-delivers-a-refused-send.md) | A restore delivered a refused send after later ones | Fixed |
+| [1109](1109-a-cut-holds-both-halves.md) | A cut just after a split held both halves' objects | Fixed |

@@ -178,10 +178,11 @@ class Synced:
 
 @dataclass(frozen=True)
 class FeedEntry(_Answer):
-    """An emit that a script has kept. `id` is its object's."""
+    """An emit that a script has kept. `id` is its object's. After a restore it may come again, with the same `key`."""
 
     number: int
     id: str
     name: str
     data: Any
     unix_ms: int
+    key: str | None = None

@@ -134,6 +134,8 @@ export interface FeedEntry {
   name: string;
   data: Value;
   unix_ms: number;
+  /** After a restore an emit may come again, with another number and the same key. */
+  key: string;
 }
 
 export interface Abortable {

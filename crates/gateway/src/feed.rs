@@ -5,8 +5,7 @@ use crate::failure::Answer;
 use crate::objects::page_size;
 use axum::Json;
 use axum::extract::Query;
-use lanternfall_model::messages::{FeedPage, feed_id};
-use lanternfall_model::protocol::{Op, Reply};
+use lanternfall_model::messages::{KeyedPage, feed_id};
 use lanternfall_model::{Name, limits};
 use serde::Deserialize;
 
@@ -17,11 +16,10 @@ pub struct Wanted {
     creator: Option<Name>,
 }
 
-pub async fn page(caller: Caller, Query(Wanted { after, limit, creator }): Query<Wanted>) -> Answer<Json<FeedPage>> {
+pub async fn page(caller: Caller, Query(Wanted { after, limit, creator }): Query<Wanted>) -> Answer<Json<KeyedPage>> {
     let creator = creator.as_deref().or(caller.holder.creator()).unwrap_or(&caller.holder.name);
     let limit = page_size(limit, limits::LIST_PAGE as u32)?;
-    match caller.read(&feed_id(creator), Op::Feed { after, limit }).await? {
-        Reply::Feed(page) => Ok(Json(*page)),
-        _ => Err(unexpected().into()),
-    }
+    let request = KeyedPage::request(caller.client().map().format, after, limit);
+    let reply = caller.read(&feed_id(creator), request).await?;
+    Ok(Json(KeyedPage::of(reply).ok_or_else(unexpected)?))
 }

@@ -63,6 +63,34 @@ pub struct Delivery {
 }
 
 impl Delivery {
+    /// The entry for its sender's list, as yet with no number. `handler` has the letter's marks.
+    ///
+    /// There is none for an emit, which is of no use later, and a flood of which would fill the lists.
+    pub fn refused_send(
+        to: &Name,
+        creator: &Name,
+        handler: &Name,
+        args: &Packed,
+        error: &Error,
+        unix_ms: u64,
+    ) -> Option<Delivery> {
+        let is_plain = crate::messages::Purpose::split(crate::backup::split_avatar_mark(handler).0).is_none();
+        is_plain.then(|| Delivery {
+            number: 0,
+            stage: Stage::Failed,
+            kind: Kind::RefusedSend,
+            source: to.clone(),
+            creator: creator.clone(),
+            handler: handler.clone(),
+            args: args.clone(),
+            tries: 1,
+            error: Some(error.clone()),
+            unix_ms,
+            had_effect: false,
+            gives_up_ms: 0,
+        })
+    }
+
     pub fn bytes(&self) -> usize {
         let message = self.error.as_ref().map_or(0, |error| error.message.len());
         OVERHEAD_BYTES + self.source.len() + self.handler.len() + self.args.bytes().len() + message

@@ -139,7 +139,7 @@ impl Legs {
                 return Err(Code::Invalid.because(format!("a trade has two legs with {with}")));
             }
         }
-        self.gives().check_saved("give").and(self.takes().check_saved("take"))
+        Ok(())
     }
 }
 

@@ -4,7 +4,8 @@
 //! and the rest are letters whose handlers' names end in a *purpose*. So they go through failovers, splits and backups as
 //! those do.
 
-use crate::{Error, Name, Packed, check_id, check_name, format_name, handler_of};
+use crate::protocol::{Op, Reply};
+use crate::{Error, Format, Name, Packed, check_id, check_name, format_name, handler_of};
 use serde::{Deserialize, Serialize};
 
 const FEED_PREFIX: &str = "$feed/";
@@ -115,4 +116,40 @@ pub struct FeedPage {
     pub entries: Vec<FeedEntry>,
     /// The number of the feed's newest entry, or 0.
     pub last: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct KeyedEntry {
+    #[serde(flatten)]
+    pub entry: FeedEntry,
+    /// Names the emit. One that a backup has caught on its way gets another number in the restored world, and the same key.
+    pub key: Name,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct KeyedPage {
+    pub entries: Vec<KeyedEntry>,
+    pub last: u64,
+}
+
+impl KeyedPage {
+    /// The request for one, in a world of this format.
+    pub fn request(format: Format, after: Option<u64>, limit: u32) -> Op {
+        if format < Format::WITH_KEYED_FEEDS { Op::Feed { after, limit } } else { Op::KeyedFeed { after, limit } }
+    }
+
+    pub fn of(reply: Reply) -> Option<KeyedPage> {
+        let (page, keys) = match reply {
+            Reply::Feed(page) => (page, Vec::new()),
+            Reply::KeyedFeed { page, keys } => (page, keys),
+            _ => return None,
+        };
+        let mut keys = keys.into_iter();
+        let keyed = |entry: FeedEntry| match keys.next().flatten() {
+            Some(key) => KeyedEntry { key: format_name!("{key:032x}"), entry },
+            // Two worlds may post to one service, and both count from 1.
+            None => KeyedEntry { key: format_name!("{}-{}", entry.number, entry.unix_ms), entry },
+        };
+        Some(KeyedPage { entries: page.entries.into_iter().map(keyed).collect(), last: page.last })
+    }
 }

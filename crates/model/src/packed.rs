@@ -26,8 +26,7 @@ const VECTOR: u8 = 8;
 /// The digits of a whole number that cannot be held. It reads as nil, and is never stored, since `check` refuses it.
 const TOO_LARGE: u8 = 0x7f;
 
-/// The most that a restore takes.
-const SAVED_BYTES: usize = 16 * limits::VALUE_BYTES;
+/// The deepest that a restore takes. It has no limit on size, since what a ledger has held must come back.
 const SAVED_DEPTH: usize = 2 * limits::VALUE_DEPTH;
 
 /// An encoded value that is cheap to clone. The default is nil.
@@ -478,9 +477,6 @@ impl Packed {
 
     /// Like `check`, for a value that a ledger has held, which may be somewhat past the limits on new ones.
     pub fn check_saved(&self, what: &str) -> Result<(), Error> {
-        if self.bytes().len() > SAVED_BYTES {
-            return Err(Code::Limit.because(format!("{what} is larger than {SAVED_BYTES} bytes")));
-        }
         check_value(self.bytes(), 0, SAVED_DEPTH, what)
     }
 

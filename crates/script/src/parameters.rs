@@ -37,11 +37,6 @@ impl Needs {
         })
     }
 
-    #[inline]
-    pub fn client(self) -> bool {
-        self.0 & CLIENT != 0
-    }
-
     pub fn with(self, other: Needs) -> Needs {
         Needs(self.0 | other.0)
     }
@@ -55,8 +50,8 @@ pub fn own(stack: Stack<'_>, needs: Needs) -> Val<'_> {
 #[inline]
 pub fn event<'a>(stack: Stack<'a>, event: &Invocation, name: Val<'a>, needs: Needs) -> Result<Table<'a>, Stop> {
     let sees = |field| needs.0 & field != 0;
-    let table =
-        value::new_map(stack, if (sees(FROM) && event.from.is_some()) || event.client.is_some() { 8 } else { 4 });
+    let names_asker = (sees(FROM) && event.from.is_some()) || (sees(CLIENT) && event.client.is_some());
+    let table = value::new_map(stack, if names_asker { 8 } else { 4 });
     if sees(NAME) {
         table.insert(stack, stack.known(Known::Name), name);
     }

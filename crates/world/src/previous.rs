@@ -7,3 +7,24 @@ use lanternfall_model::{Format, Formats};
 const PREVIOUS: Format = Format(7);
 const _: () =
     assert!(PREVIOUS.0 == Formats::OF_THIS_BUILD.oldest.0, "this file is for a format that is no longer spoken");
+
+/// Format 7 has no `Reach::Whole`, and so no place for a handler's standing.
+#[inline]
+pub fn lacks_standing(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
+/// Format 7 has only the low bits of the version at which an object was made, so a restore's versions cannot leap.
+pub fn lacks_whole_lives(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
+/// Format 7 has no `Op::KeyedFeed`, so its kept emits are known by their numbers.
+pub fn lacks_keyed_feeds(format: Format) -> bool {
+    format < Format::WITH_KEYED_FEEDS
+}
+
+/// That of a backup of a world in this format.
+pub fn backup_format(format: Format) -> u32 {
+    if format <= PREVIOUS { 6 } else { lanternfall_model::backup::file::FORMAT }
+}

@@ -4,7 +4,7 @@ use super::Common;
 use crate::terminal::{self, warn};
 use anyhow::Context;
 use lanternfall_client::{Client, transport};
-use lanternfall_model::messages::{FeedEntry, FeedPage};
+use lanternfall_model::messages::{FeedEntry, KeyedEntry, KeyedPage};
 use lanternfall_model::{Code, Error, limits};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -75,9 +75,8 @@ impl Service {
         Service { url, agent: config.tls_config(tls.build()).timeout_global(Some(timeout)).build().new_agent() }
     }
 
-    async fn post(&self, creator: &str, entry: &FeedEntry) -> anyhow::Result<()> {
-        // Two worlds may post to one service, and both count from 1.
-        let key = format!("{creator}-{}-{}", entry.number, entry.unix_ms);
+    async fn post(&self, creator: &str, entry: &KeyedEntry) -> anyhow::Result<()> {
+        let key = format!("{creator}-{}", entry.key);
         let request = self.agent.post(&self.url).content_type("application/json").header("Idempotency-Key", key);
         let body = serde_json::to_vec(entry)?;
         let send = move || {
@@ -91,10 +90,10 @@ impl Service {
         Ok(())
     }
 
-    async fn deliver(&self, creator: &str, entry: &FeedEntry) {
+    async fn deliver(&self, creator: &str, keyed: &KeyedEntry) {
         let mut pause = POLL_INTERVAL;
-        while let Err(failure) = self.post(creator, entry).await {
-            warn(format_args!("entry {} was not taken, and will go again: {failure:#}", entry.number));
+        while let Err(failure) = self.post(creator, keyed).await {
+            warn(format_args!("entry {} was not taken, and will go again: {failure:#}", keyed.entry.number));
             tokio::time::sleep(pause).await;
             pause = LONGEST_PAUSE.min(2 * pause);
         }
@@ -102,9 +101,9 @@ impl Service {
 }
 
 /// A follower sits out the cluster's outages.
-async fn next_page(client: &Client, creator: &str, after: Option<u64>, follows: bool) -> Result<FeedPage, Error> {
+async fn next_page(client: &Client, creator: &str, after: Option<u64>, follows: bool) -> Result<KeyedPage, Error> {
     loop {
-        match client.feed_of(creator, after, limits::LIST_PAGE as u32).await {
+        match client.keyed_feed_of(creator, after, limits::LIST_PAGE as u32).await {
             Err(error) if follows && matches!(error.code, Code::Timeout | Code::Refused | Code::Overloaded) => {
                 warn(format_args!("the feed cannot be read just now: {error}"));
                 tokio::time::sleep(10 * POLL_INTERVAL).await;
@@ -125,18 +124,19 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
             if let Some(service) = &service {
                 service.deliver(creator, entry).await;
             }
-            let FeedEntry { number, id, name, data, unix_ms } = entry;
+            let FeedEntry { number, id, name, data, unix_ms } = &entry.entry;
             common.answer(entry, format!("{number} {} {id} {name} {}", terminal::time(*unix_ms), terminal::json(data)));
             if service.is_none() && terminal::is_output_lost() {
                 return Ok(());
             }
         }
-        let reached = page.entries.last().map_or(page.last, |entry| entry.number);
+        // After a restore the feed may end before the cursor, which must not go back.
+        let reached = page.entries.last().map_or(page.last.max(after.unwrap_or(0)), |keyed| keyed.entry.number);
         if let Some(path) = args.cursor.as_ref().filter(|_| after != Some(reached)) {
             save_cursor(path, reached).with_context(|| format!("cannot write {}", path.display()))?;
         }
         after = Some(reached);
-        if reached == page.last {
+        if reached >= page.last {
             if !args.follow {
                 return Ok(());
             }

@@ -55,10 +55,14 @@ impl Block {
         let line =
             parse(text, self.extent.format).map_err(|cause| aside(format!("line {number}"), cause.to_string()))?;
         let whose = line.object().cloned();
-        let what = || whose.map_or_else(|| format!("line {number}"), |id| format!("line {number}, of {id}"));
         let (line, checked) = line.sifted();
-        Ok((line, checked.err().map(|error| aside(what(), error.message.to_string()))))
+        Ok((line, checked.err().map(|error| aside(place(number, whose.as_ref()), error.message.to_string()))))
     }
+}
+
+/// Names a line for the operator.
+pub fn place(number: u64, object: Option<&crate::Name>) -> String {
+    object.map_or_else(|| format!("line {number}"), |id| format!("line {number}, of {id}"))
 }
 
 /// The first reading. It parses only the first line and the last.

@@ -13,7 +13,7 @@ use crate::stores::check_key;
 use crate::{Code, Error, Value, check_id, check_name, handler_of, limits};
 
 /// Versions and times stay below this, which leaves them room to go on rising.
-const NUMBER_END: u64 = limits::COUNT_END / 2;
+pub const NUMBER_END: u64 = limits::COUNT_END / 2;
 
 pub fn require(holds: bool, fault: &str) -> Result<(), Error> {
     if holds { Ok(()) } else { Err(Code::Invalid.because(fault)) }

@@ -13,7 +13,7 @@ use std::fmt;
 use std::io::{self, Write};
 use xxhash_rust::xxh3::Xxh3;
 
-pub const FORMAT: u32 = 6;
+pub const FORMAT: u32 = 7;
 /// 0.1.0 wrote it.
 pub(super) const OLDEST_FORMAT: u32 = 2;
 
@@ -301,10 +301,12 @@ pub struct Writer<W> {
 }
 
 impl<W: Write> Writer<W> {
+    /// A header that names no format gets the newest.
     pub fn begin(output: W, header: Header) -> io::Result<Writer<W>> {
         let (sources, summary) = Default::default();
         let mut writer = Writer { output, hash: Xxh3::new(), sources, clock_ms: 0, revision: 0, summary };
-        writer.write(Line::LanternfallBackup(Header { format: FORMAT, ..header }))?;
+        let format = if header.format == 0 { FORMAT } else { header.format };
+        writer.write(Line::LanternfallBackup(Header { format, ..header }))?;
         Ok(writer)
     }
 

@@ -27,7 +27,7 @@ pub mod file;
 mod plan;
 mod restoring;
 
-pub use checks::require;
+pub use checks::{NUMBER_END, require};
 pub use cutter::{Cut, Cutter, Round, may_pass};
 pub use plan::{Request, Restore, Stage, can_go_on_after, is_done, requests_in};
 pub use restoring::{is_restored_key, pieces_of};
@@ -148,7 +148,7 @@ pub struct Captured {
     pub last_slot: Slot,
     /// The holds that are committed: each participant's slot, and its hold's number.
     pub verdicts: Vec<(Slot, u64)>,
-    /// The letters that have been taken here. A send that was refused goes again, so that its sender learns of that.
+    /// The letters that have been taken here. A refused send stays in the backup, beside its `Answer`.
     pub received: Vec<LetterId>,
     pub objects: u64,
     /// About how much its pages will hold.
@@ -219,13 +219,27 @@ pub struct Object {
     /// None for 1.
     #[serde(default)]
     pub state_version: Option<u32>,
-    /// The low bits of the version that it was made at. Without them, none of the transfers counts as its own.
+    /// As `made_by` takes it. Without it, none of the transfers counts as its own.
     #[serde(default)]
-    pub life: Option<u32>,
+    pub life: Option<u64>,
     #[serde(default)]
     pub stay: Option<Box<crate::presence::Stay>>,
     #[serde(default)]
     pub sensors: Vec<crate::space::Sensor>,
+}
+
+/// A stored life below this is the low bits of the version at which its object was made, which can be counted back from its
+/// present one. Versions leap at a restore, so a restored object's life is that whole version plus this.
+const WHOLE_LIFE: u64 = 1 << 32;
+
+/// The latest version at which an object with this version and stored life can have been made.
+pub fn made_by(version: u64, life: u64) -> u64 {
+    life.checked_sub(WHOLE_LIFE).unwrap_or_else(|| version.saturating_sub(version.wrapping_sub(life) % WHOLE_LIFE))
+}
+
+/// The same life, in the form that holds whatever the object's version becomes.
+pub fn whole_life(version: u64, life: u64) -> u64 {
+    made_by(version, life) + WHOLE_LIFE
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

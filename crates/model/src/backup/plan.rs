@@ -1,9 +1,9 @@
 //! A restore's requests, stage by stage, from its file. Whoever drives it sends them, and reports those that are refused.
 
-use super::blocks::{BLOCK_BYTES, Block, Extent, Scanner, map_in_parallel};
+use super::blocks::{BLOCK_BYTES, Block, Extent, Scanner, map_in_parallel, place};
 use super::file::{self, Header, Line, SetAside, Summary};
 use super::restoring::{Mail, Round, batched, history_rounds};
-use super::{Backup, Key, Plans, Script, Small, Source, Transfer, address_of, shard_addresses};
+use super::{Answer, Backup, Key, Plans, Script, Small, Source, Transfer, address_of, shard_addresses};
 use crate::protocol::{Op, Outcome, Reply};
 use crate::{Code, Error, Items, Map, Name, Packed, Set, ShardMap, Slot, script_object_id};
 use std::collections::VecDeque;
@@ -20,6 +20,7 @@ const BATCH_LEN: usize = 400;
 /// More would only wait for the one that reads the file.
 const THREADS_MAX: usize = 16;
 
+type Check = fn(&Line) -> Result<(), Error>;
 pub type Request = (Name, Op);
 /// Requests that may go in any order. All must be answered before the next stage begins.
 pub type Stage<'a> = Box<dyn Iterator<Item = io::Result<Request>> + 'a>;
@@ -53,7 +54,7 @@ pub fn is_done(op: &Op, outcome: &Outcome) -> bool {
 /// What the first reading keeps of one block.
 struct Survey {
     extent: Extent,
-    /// All but the objects that have no plans, the keys and the answers, each with its number.
+    /// All but the objects that have no plans, the keys and the answers other than refusals, each with its number.
     lines: Vec<(u64, Line)>,
     set_aside: Vec<SetAside>,
     first_unread: Option<u64>,
@@ -61,7 +62,7 @@ struct Survey {
 }
 
 impl Survey {
-    fn of(block: Block) -> Survey {
+    fn of(block: Block, check: Check) -> Survey {
         let (mut lines, mut set_aside, mut first_unread, mut highest_version) = (Vec::new(), Vec::new(), None, 0);
         for (number, text) in block.lines() {
             let (line, fault) = block.parse((number, text)).unwrap_or_else(|unread| {
@@ -70,6 +71,10 @@ impl Survey {
             });
             set_aside.extend(fault);
             let Some(mut line) = line else { continue };
+            if let Err(error) = check(&line) {
+                set_aside.push(SetAside::of(place(number, line.object()), &error.message, &line));
+                continue;
+            }
             // The bulk of a record is read again when it is sent.
             match &mut line {
                 Line::Object { contents, plans, .. } => {
@@ -81,7 +86,10 @@ impl Survey {
                 Line::Delivery { delivery, .. } => delivery.args = Packed::NIL,
                 _ => {}
             }
-            if !matches!(line, Line::Object { plans: None, .. } | Line::Key(_) | Line::Answer(_)) {
+            if !matches!(
+                line,
+                Line::Object { plans: None, .. } | Line::Key(_) | Line::Answer(Answer { outcome: Ok(_), .. })
+            ) {
                 lines.push((number, line));
             }
         }
@@ -180,13 +188,18 @@ fn to_every_shard(map: &ShardMap, make: impl Fn((Slot, Slot)) -> Backup) -> Vec<
 
 impl<F: Read + Seek + Send> Restore<F> {
     /// Reads the whole file, and checks each record.
-    pub fn read(mut file: F) -> io::Result<Restore<F>> {
+    pub fn read(file: F) -> io::Result<Restore<F>> {
+        Restore::read_with(file, |_| Ok(()))
+    }
+
+    /// The same, and also sets aside the records that `check` refuses.
+    pub fn read_with(mut file: F, check: Check) -> io::Result<Restore<F>> {
         let block_count = file.seek(SeekFrom::End(0))?.div_ceil(BLOCK_BYTES) as usize;
         let threads =
             std::thread::available_parallelism().map_or(1, usize::from).min(block_count).clamp(1, THREADS_MAX);
         file.rewind()?;
         let mut scanner = Scanner::new(&mut file);
-        let mut surveys = map_in_parallel(&mut scanner, threads, Survey::of)?;
+        let mut surveys = map_in_parallel(&mut scanner, threads, |block| Survey::of(block, check))?;
         let (header, summary) = scanner.finish(surveys.iter().find_map(|survey| survey.first_unread))?;
 
         let mut blocks = Vec::from_iter(surveys.iter().map(|survey| survey.extent));
@@ -227,7 +240,8 @@ impl<F: Read + Seek + Send> Restore<F> {
                     set_aside.push(SetAside::of(format!("a handler of {object}"), "its source is missing", &line));
                 }
                 Line::Handler { object, .. } => drop(dormant.insert(object)),
-                Line::LanternfallBackup(_) | Line::Key(_) | Line::Answer(_) | Line::Send { .. } | Line::End { .. } => {}
+                Line::Answer(answer) => mail.add_refusal(answer),
+                Line::LanternfallBackup(_) | Line::Key(_) | Line::Send { .. } | Line::End { .. } => {}
             }
         }
         // Before format 5 a shard's clock began at 0, so it had yet to reach the wall clock's reading.
@@ -272,7 +286,8 @@ impl<F: Read + Seek + Send> Restore<F> {
     /// Plans the stages, and says about how many requests they have, counting those inside batches.
     pub fn plan(&mut self, map: &ShardMap) -> u64 {
         let deploys = Vec::from_iter(self.scripts.iter().map(|script| deploys_of(script).len()));
-        let batches = history_rounds(std::mem::take(&mut self.transfers), map).into_iter().chain(self.mail.rounds());
+        let letters = self.mail.rounds(self.header.unix_ms.try_into().unwrap_or(0));
+        let batches = history_rounds(std::mem::take(&mut self.transfers), map).into_iter().chain(letters);
         let batches = Vec::from_iter(batches.map(requests_of));
         let others = deploys.iter().sum::<usize>() + batches.iter().map(Vec::len).sum::<usize>() + self.dormant.len();
         self.steps.extend((0..deploys.into_iter().max().unwrap_or(0)).map(Step::Deploys));

@@ -1,7 +1,8 @@
 //! How a restore shapes its requests.
 
-use super::{Answer, Backup, Letter, LetterId, Small, Transfer, address_of, shard_addresses};
-use crate::{Map, Name, ShardMap, format_name, limits, slot_of, wire};
+use super::{Answer, Backup, Body, Letter, LetterId, Small, Transfer, address_of, shard_addresses};
+use crate::deliveries::Delivery;
+use crate::{Error, Map, Name, ShardMap, format_name, limits, slot_of, wire};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -86,6 +87,7 @@ pub struct Mail {
     letters: Vec<Letter>,
     /// Where the letters are whose keys were made by the backup, and so are news to their receivers.
     newly_keyed: Map<LetterId, usize>,
+    refusals: Map<LetterId, Error>,
 }
 
 impl Mail {
@@ -106,9 +108,24 @@ impl Mail {
         self.newly_keyed(letter).map(|letter| (letter.to.clone(), Backup::RestoreAnswer { letter, outcome }))
     }
 
-    pub fn rounds(&self) -> Vec<Round> {
-        let mut letters = self.letters.clone();
+    pub fn add_refusal(&mut self, Answer { letter, outcome }: Answer) {
+        self.refusals.extend(outcome.err().map(|error| (letter, error)));
+    }
+
+    /// A send that was refused goes on its sender's list of failures. Posted again, it could run after later ones.
+    pub fn rounds(&self, unix_ms: u64) -> Vec<Round> {
+        let (mut letters, mut refused) = (Vec::new(), Round::new());
+        for letter in &self.letters {
+            let (Body::Send { name, args }, Some(error)) = (&letter.body, self.refusals.get(&letter.id)) else {
+                letters.push(letter.clone());
+                continue;
+            };
+            if let Some(entry) = Delivery::refused_send(&letter.to, &letter.from_creator, name, args, error, unix_ms) {
+                let entry = Delivery { number: letter.id.number, ..entry };
+                refused.push((letter.from.clone(), Backup::RestoreDelivery(Box::new(entry))));
+            }
+        }
         letters.sort_by_key(|letter| letter.id.number);
-        rounds_of(letters, |letter| letter.from.clone(), Backup::RestoreLetters)
+        [vec![refused], rounds_of(letters, |letter| letter.from.clone(), Backup::RestoreLetters)].concat()
     }
 }

@@ -2,13 +2,14 @@
 
 use crate::backup::ask;
 use crate::growth::is_even;
+use crate::interrupted::failures;
 use crate::restore::{back_up, restored};
 use crate::script_homes::edition;
 use crate::world::World;
 use fastrand::Rng;
 use lanternfall_client::{Call, session::unstamped_key};
-use lanternfall_model::backup::{Backup, FREEZE_MS, Page, shard_addresses};
-use lanternfall_model::deliveries::{FailedOp, Failures, Kind};
+use lanternfall_model::backup::{Backup, FREEZE_MS, Page, made_by, shard_addresses};
+use lanternfall_model::deliveries::{Failures, Kind};
 use lanternfall_model::limits::{self, Capacities};
 use lanternfall_model::protocol::{Create, Key, Op, Outcome, Reply, Supply};
 use lanternfall_model::{Code, Items, MS, Name, Packed, Principal, Role, SECOND, ShardMap, script_object_id, wire};
@@ -59,11 +60,6 @@ fn one_shard(seed: u64, capacities: Capacities) -> Cluster {
     Cluster::ready(Setup { seed, capacities, ..Setup::with_map(map) })
 }
 
-fn failures(cluster: &mut Cluster, id: &str) -> Failures {
-    let Ok(Reply::Failed(list)) = cluster.call(id, Op::Failed(FailedOp::List)) else { panic!("{id} has no list") };
-    *list
-}
-
 /// As deep as is allowed, with a null at the bottom.
 fn deepest() -> Json {
     (1..limits::VALUE_DEPTH).fold(json!({ "last": null }), |inner, _| json!({ "in": inner }))
@@ -92,6 +88,7 @@ fn contents(pages: &[Page]) -> Vec<(&'static str, Vec<u8>)> {
     for page in pages.iter().cloned() {
         all.extend(page.scripts.iter().map(|script| ("script", wire::encode(script))));
         for mut row in page.rows {
+            row.object.life = row.object.life.map(|life| made_by(row.object.version, life));
             row.object.version = 0;
             let plans = row.plans.take().unwrap_or_default();
             all.extend(

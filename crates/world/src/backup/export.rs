@@ -1,16 +1,14 @@
 //! Turns a captured ledger into a backup's pages.
 
-use crate::Letter;
 use crate::backup::DORMANT_UNTIL_MS;
 use crate::backup::frame::HandlerFrame;
 use crate::directory::MAP_ID;
 use crate::ledger::{
-    Hold, INIT_TIMER, KeyClaim, Ledger, Object, SavedHandler, SavedKey, Timer, TimerSet, Verdict, Watch,
-    is_start_timer, outcome_bytes,
+    Hold, INIT_TIMER, KeyClaim, Ledger, Object, SavedHandler, SavedKey, Timer, TimerSet, Verdict, Watch, is_start_timer,
 };
-use crate::request::no_such_object;
 use crate::table::{Key, PARTS, Table};
 use crate::versions::versions_in;
+use crate::{Letter, Sender};
 use lanternfall_model::backup::{Answer, Body, LetterId, PAGE_BYTES, Page, Row};
 use lanternfall_model::messages::creator_of_feed;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
@@ -76,6 +74,12 @@ fn text(source: &[u8]) -> String {
     String::from_utf8_lossy(source).into_owned()
 }
 
+/// A record counts by its encoding, so no part of one can make a page too large for its reader.
+fn add<T: serde::Serialize>(records: &mut Vec<T>, record: T, page_bytes: &mut usize) {
+    *page_bytes += wire::size(&record);
+    records.push(record);
+}
+
 impl Export<'_> {
     fn rows<T>(&mut self, rows: impl Iterator<Item = T>, from: u64, add: impl Fn(&mut Self, T)) {
         for (position, row) in (from..).zip(rows.skip(from as u32 as usize)) {
@@ -96,8 +100,7 @@ impl Export<'_> {
     fn history(&mut self, from: u64) {
         self.rows(self.ledger.history.runs(), from, |Export { ledger, page, .. }, run| {
             for transfer in run.filter(|transfer| ledger.has_slot(slot_of(&transfer.id))) {
-                page.bytes += wire::encode(&transfer).len();
-                page.transfers.push(transfer);
+                add(&mut page.transfers, transfer, &mut page.bytes);
             }
         });
     }
@@ -105,7 +108,6 @@ impl Export<'_> {
     fn object(&mut self, id: &Name, object: &Object) {
         let Export { ledger, page, .. } = self;
         let kind = ledger.kind_of(object);
-        page.bytes += id.len() + object.state.bytes().len() + object.items.0.bytes().len();
         if id.starts_with('$') && creator_of_feed(id).is_none() {
             let mut versions = if lanternfall_model::region_of(id) == MAP_ID.as_str() {
                 Vec::new()
@@ -120,20 +122,15 @@ impl Export<'_> {
             versions.sort_by_key(|version| version.number);
             let state_versions = versions.iter().map(|version| version.script.state_version()).collect();
             let versions = versions.iter().map(|version| text(&version.script.source)).collect();
-            return page.scripts.push(backup::Script {
-                creator,
-                name,
-                source,
-                previous,
-                versions,
-                older,
-                state_versions,
-            });
+            let script = backup::Script { creator, name, source, previous, versions, older, state_versions };
+            return add(&mut page.scripts, script, &mut page.bytes);
         }
         let now_ms = ledger.clock_ms + ledger.calendar.lead_ms;
-        let timer = |Timer { name, due_ms, every_ms, args, .. }| {
-            page.bytes += 64 + Name::as_str(&name).len() + args.bytes().len();
-            backup::Timer { name, in_ms: u64::saturating_sub(due_ms, now_ms), every_ms, args }
+        let timer = |Timer { name, due_ms, every_ms, args, .. }| backup::Timer {
+            name,
+            in_ms: u64::saturating_sub(due_ms, now_ms),
+            every_ms,
+            args,
         };
         let watch = |Watch { target, handler, max_age_ms, gap_ms }| backup::Watch {
             told: ledger.told(id, &target),
@@ -149,7 +146,7 @@ impl Export<'_> {
         });
         let hold =
             |Hold { number, coordinator, debit, credit, .. }| backup::Hold { number, coordinator, debit, credit };
-        page.rows.push(Row {
+        let row = Row {
             id: id.clone(),
             object: backup::Object {
                 creator: kind.creator.clone(),
@@ -158,21 +155,21 @@ impl Export<'_> {
                 items: object.items.clone(),
                 version: object.version,
                 state_version: Some(ledger.state_version_of(id)).filter(|version| *version > 1),
-                life: Some(object.life),
+                life: Some(object.stored_life()),
                 sensors: ledger.sensors_of(id).to_vec(),
                 stay: ledger.stay_of(id).cloned().map(Box::new),
             },
             plans,
             holds: ledger.holds_on(id).iter().cloned().map(hold).collect(),
-        });
+        };
+        add(&mut page.rows, row, &mut page.bytes);
     }
 
     fn deliveries(&mut self, from: u64) {
         let objects = self.ledger.undelivered.iter_part((from >> 32) as usize);
         let rows = objects.flat_map(|(id, kept)| kept.all().map(move |delivery| (id, delivery)));
         self.rows(rows, from, |Export { ledger, page, .. }, (id, delivery)| {
-            page.bytes += delivery.bytes();
-            page.deliveries.push((id.clone(), delivery.as_of(ledger.clock_ms)));
+            add(&mut page.deliveries, (id.clone(), delivery.as_of(ledger.clock_ms)), &mut page.bytes);
         });
     }
 
@@ -183,8 +180,8 @@ impl Export<'_> {
     }
 
     fn claimed(&mut self, KeyClaim { hash, holder, slot, fingerprint, life_ms }: KeyClaim, outcome: Outcome) {
-        self.page.bytes += outcome_bytes(&outcome);
-        self.page.keys.push(backup::Key { hash, holder, slot, fingerprint, life_ms, outcome });
+        let key = backup::Key { hash, holder, slot, fingerprint, life_ms, outcome };
+        add(&mut self.page.keys, key, &mut self.page.bytes);
     }
 
     /// A transfer with a verdict is whole in the backup, so its key must be there too.
@@ -196,7 +193,8 @@ impl Export<'_> {
 
     fn letter(&mut self, number: &u64, letter: &Arc<Letter>) {
         let Letter { session, sender, to, op, key, waiter } = Letter::clone(letter);
-        self.page.bytes += wire::encode(letter).len();
+        // With no `..`, a new field cannot be forgotten here. A restore has the last two from the handler that waits.
+        let Sender { object: from, creator: from_creator, depth, callers, is_exempt: _, may_retry: _ } = sender;
         let body = match op {
             Op::Event { name, args, avatar, offer } => {
                 let name = backup::with_avatar_mark(name, avatar.is_some());
@@ -206,17 +204,18 @@ impl Export<'_> {
             _ => unreachable!("scripts only write, call and send"),
         };
         let is_key_new = waiter.is_some() && key.is_none();
-        self.page.letters.push(backup::Letter {
+        let letter = backup::Letter {
             id: LetterId { session, number: *number },
-            from: sender.object,
-            from_creator: sender.creator,
-            depth: sender.depth,
-            callers: sender.callers.as_deref().cloned(),
+            from,
+            from_creator,
+            depth,
+            callers: callers.as_deref().cloned(),
             to,
             body,
             key: if is_key_new { Some(format_name!("backup {:x} {number}", self.take)) } else { key },
             is_key_new,
-        });
+        };
+        add(&mut self.page.letters, letter, &mut self.page.bytes);
     }
 
     fn answers(&mut self, from: u64) {
@@ -224,14 +223,10 @@ impl Export<'_> {
         let rows = sessions.flat_map(|(id, session)| session.outcomes.iter().map(move |outcome| (id, outcome)));
         // Version 0 is the receipt of a send, which no one waits for.
         let awaited = rows.filter(|(_, (_, outcome))| *outcome != Ok(Reply::Version(0)));
-        self.rows(awaited, from, |export, (&session, (number, outcome))| {
-            export.answer(LetterId { session, number: *number }, outcome.clone());
+        self.rows(awaited, from, |Export { page, .. }, (&session, (number, outcome))| {
+            let answer = Answer { letter: LetterId { session, number: *number }, outcome: outcome.clone() };
+            add(&mut page.answers, answer, &mut page.bytes);
         });
-    }
-
-    fn answer(&mut self, letter: LetterId, outcome: Outcome) {
-        self.page.bytes += outcome_bytes(&outcome);
-        self.page.answers.push(Answer { letter, outcome });
     }
 
     fn handler(&mut self, rank: u32, saved: &SavedHandler) {
@@ -239,13 +234,6 @@ impl Export<'_> {
         let (object, origin) = (start.event.object.clone(), start.origin.as_ref());
         let from_script = origin.filter(|_| start.event.from.is_some());
         let caller = from_script.map(|origin| LetterId { session: origin.session, number: origin.seq });
-        // Its next turn would end it with this error.
-        if ledger.objects.get(&object).is_none_or(|object| object.life != start.life) {
-            if let Some(claim) = origin.and_then(|origin| origin.key.clone()) {
-                self.claimed(*claim, Err(no_such_object(&object)));
-            }
-            return caller.into_iter().for_each(|caller| self.answer(caller, Err(no_such_object(&object))));
-        }
         let script = ledger.scripts.get(&start.script).expect("a handler's code is kept");
         if page.sources.iter().all(|source| source.hash != start.script) {
             page.bytes += script.source.len();
@@ -257,8 +245,7 @@ impl Export<'_> {
                 is_unversioned: script.state_version() == 1,
             });
         }
-        let frame = HandlerFrame::encode(saved, rank, script, ledger.clock_ms);
-        page.bytes += frame.len();
-        page.handlers.push(backup::Handler { object, code: start.script, frame, caller });
+        let frame = HandlerFrame::encode(saved, rank, script, ledger);
+        add(&mut page.handlers, backup::Handler { object, code: start.script, frame, caller }, &mut page.bytes);
     }
 }

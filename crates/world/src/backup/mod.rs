@@ -6,6 +6,15 @@ pub mod bookmarks;
 pub mod export;
 pub mod frame;
 
-use lanternfall_model::limits;
+use lanternfall_model::backup::file::Line;
+use lanternfall_model::{Error, limits};
 
 pub const DORMANT_UNTIL_MS: u64 = limits::COUNT_END;
+
+/// What an owner checks of a record at a restore, beyond what the file's reader can.
+pub fn check_record(line: &Line) -> Result<(), Error> {
+    match line {
+        Line::Handler { object, frame, .. } => frame::HandlerFrame::decode(object, frame).map(drop),
+        _ => Ok(()),
+    }
+}

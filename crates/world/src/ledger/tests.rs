@@ -115,3 +115,15 @@ fn a_patch_is_logged_as_it_always_was_and_without_its_result() {
     assert_eq!(wire::decode::<Delta>(&logged).unwrap().applied_to(&old), Some(new.clone()));
     assert_eq!(change.applied_to(&old), Some(new));
 }
+
+#[test]
+fn a_half_that_was_kept_for_a_takeover_gives_a_cut_only_its_own_objects() {
+    let (mut lower, header) = (empty(), EntryHeader { clock_ms: 1, unix_ms: 1 });
+    let create =
+        |at| Effect::Create { id: format!("r{at}:a").into(), kind: 0, state: Packed::EMPTY_MAP, items: Items::NONE };
+    lower = replay(lower, &[&entries()[0], &entry((0..20).map(create))]).unwrap();
+    let upper = lower.apply_untrimmed(&header.split(2, Slot::MAX / 2)).unwrap().unwrap();
+    let upper = replay(Box::new(upper), &[&entry([Effect::Cut { take: 1, slot: Slot::MAX }])]).unwrap();
+    let objects = &upper.cut(1).unwrap().objects;
+    assert!(!objects.is_empty() && objects.iter().all(|(id, _)| upper.has_slot(lanternfall_model::slot_of(id))));
+}

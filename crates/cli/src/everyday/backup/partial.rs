@@ -80,7 +80,8 @@ impl Partial {
     /// Syncs the file, and returns the records that a restore could not take.
     pub fn read_back(&self) -> anyhow::Result<Vec<SetAside>> {
         self.0.sync_all().context("cannot write the new file")?;
-        Ok(Restore::read(&self.0).context("the new file does not read back")?.set_aside)
+        let read = Restore::read_with(&self.0, lanternfall_world::check_record);
+        Ok(read.context("the new file does not read back")?.set_aside)
     }
 
     /// If a restore could not take every record, an earlier file is spared, and this one is kept beside it.

@@ -10,6 +10,7 @@ use lanternfall_client::Client;
 use lanternfall_model::Error;
 use lanternfall_model::backup::file::{Header, Summary, Writer};
 use lanternfall_model::backup::{Backup, Cut, Cutter, FREEZE_MS, KEEP_MS, Round, shard_addresses};
+use lanternfall_model::directory::Directory;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use tokio::signal::unix::{SignalKind, signal};
@@ -91,11 +92,12 @@ async fn save(
     partial: Partial,
     path: &Path,
 ) -> anyhow::Result<Summary> {
-    let revoked = cut.captures.iter().find_map(|it| it.directory.clone()).unwrap_or_default().revoked;
+    let Directory { map, revoked } = cut.captures.iter().find_map(|it| it.directory.clone()).unwrap_or_default();
+    let format = lanternfall_world::backup_format(map.format.max(client.map().format));
     let (unix_ms, tokens) =
         (jiff::Timestamp::now().as_millisecond(), patiently(PATIENCE, async || register::read(client).await).await?);
     let suspended_creators = patiently(PATIENCE, async || client.suspended().await).await?;
-    let header = Header { unix_ms, revoked_tokens: revoked.into(), tokens, suspended_creators, ..header };
+    let header = Header { format, unix_ms, revoked_tokens: revoked.into(), tokens, suspended_creators, ..header };
     let unwritable = || format!("cannot write {}", path.display());
     let mut writer = Writer::begin(partial.output()?, header).with_context(unwritable)?;
     writer.summary.trades_paused_ms = frozen_for.as_millis() as u64;

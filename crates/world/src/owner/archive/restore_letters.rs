@@ -57,7 +57,8 @@ impl Owner {
 
     pub(super) fn restore_letters(&mut self, id: &Name, letters: &[backup::Letter], cx: &mut Context) -> Outcome {
         require(letters.iter().all(|letter| letter.from == *id), "a letter is another object's")?;
-        let dormant = self.running.dormant.get(id).into_iter().flatten().map(|id| &self.running.handlers.by_id[id]);
+        let dormant =
+            self.running.dormant.get(id).into_iter().flatten().filter_map(|id| self.running.handlers.by_id.get(id));
         let waiters: Map<u64, (u64, Ticket)> = dormant
             .flat_map(|it| it.progress.waits.iter().filter_map(|wait| Some((wait.letter?, (it.id, wait.ticket)))))
             .collect();
@@ -65,8 +66,11 @@ impl Owner {
         for letter in letters {
             // A shard knows its sessions of letters by its kinds, and the sender may be gone.
             self.kind(&letter.from_creator, &None, cx);
-            let ((sender, op), is_send) = (sender_and_op(letter), matches!(letter.body, Body::Send { .. }));
+            let ((mut sender, op), is_send) = (sender_and_op(letter), matches!(letter.body, Body::Send { .. }));
             let waiter = (!is_send).then(|| waiters.get(&(letter.id.number | UNLINKED)).copied().unwrap_or(NO_HANDLER));
+            if let Some(waiting) = waiter.and_then(|(handler, _)| self.running.handlers.by_id.get(&handler)) {
+                (sender.is_exempt, sender.may_retry) = (waiting.is_exempt, waiting.may_stall() && !letter.is_key_new);
+            }
             let (session, to, key) = (self.letter_session(&sender.creator), letter.to.clone(), letter.key.clone());
             let number = self.post(Letter { session, sender, to, op, key, waiter }, cx);
             if let Some((handler, ticket)) = waiter

@@ -56,9 +56,9 @@ impl Owner {
             return drop(self.code.compiling.by_creator.remove(&creator));
         };
         let purpose = match &job.op {
-            Op::Backup(request) if let Backup::RestoreHandler { frame, .. } = &**request => {
-                Purpose::Resume(HandlerFrame::code_digest(frame))
-            }
+            Op::Backup(request) if let Backup::RestoreHandler { frame, .. } = &**request => Purpose::Resume(
+                HandlerFrame::decode(&job.object, frame).ok().and_then(|(_, margins)| margins.code_digest),
+            ),
             Op::RestoreScript { .. } => Purpose::Restore,
             _ => Purpose::Deploy,
         };

@@ -13,10 +13,13 @@ use crate::owner::Owner;
 use crate::owner::books::outputs::Outgoing;
 use crate::request::{Caller, Job, JobFields};
 use lanternfall_model::messages::{FeedEntry, FeedPage, Purpose, creator_of_feed, region_of_roster, roster_id};
-use lanternfall_model::protocol::{Op, Outcome, Reply};
+use lanternfall_model::protocol::{Op, Reply};
 use lanternfall_model::stores::{Store, entry_bytes};
 use lanternfall_model::streams::Emit;
-use lanternfall_model::{Code, Error, Map, Name, OPERATOR, Packed, ShardId, Value, format_name, limits, region_of};
+use lanternfall_model::{
+    Code, Error, Map, Name, OPERATOR, Packed, ShardId, Value, format_name, limits, region_of, wire,
+};
+use xxhash_rust::xxh3::xxh3_128;
 
 const ENTRIES: Name = Name::new_static("_entries");
 /// A store and its one key, which has the number of the last entry that was dropped.
@@ -159,7 +162,17 @@ impl Owner {
         last.max(self.books.restored_ms * 1_000)
     }
 
-    pub(super) fn show_feed(&mut self, id: &Name, after: Option<u64>, limit: u32) -> Outcome {
+    /// A page, and its entries' keys.
+    pub(super) fn show_feed(
+        &mut self,
+        id: &Name,
+        after: Option<u64>,
+        limit: u32,
+    ) -> Result<(Box<FeedPage>, Vec<Option<u128>>), Error> {
+        // Its parts come back in any order, so a reader's cursor could pass some.
+        if self.books.is_restoring {
+            return Err(Code::Refused.because("a restore has not finished with this feed"));
+        }
         let empty = Store::default();
         let feed = self.books.store_of(id, &ENTRIES).unwrap_or(&empty);
         let dropped = self.books.store_of(id, &DROPPED).map_or(0, |store| number_in(store.get(&DROPPED).bytes()));
@@ -172,15 +185,17 @@ impl Owner {
                 Code::Expired.because(format!("the feed has dropped its entries up to {dropped}, to make room"))
             );
         }
-        let (mut entries, mut bytes) = (Vec::new(), 0);
+        let (mut entries, mut keys, mut bytes) = (Vec::new(), Vec::new(), 0);
         for (key, args) in feed.entries_after(&key_of(after)) {
             if entries.len() >= limits::LIST_PAGE.min(limit as usize) || bytes >= limits::FEED_PAGE_BYTES {
                 break;
             }
             bytes += entry_bytes(&key, &args);
-            entries.push(entry_of(number_of(&key), &args));
+            let (entry, serial) = (entry_of(number_of(&key), &args), number_in(args.field(b"serial")));
+            keys.push((serial > 0).then(|| xxh3_128(&wire::encode(&(&entry.id, serial, entry.unix_ms)))));
+            entries.push(entry);
         }
         self.schedule.queues.charge(2 * bytes);
-        Ok(Reply::Feed(Box::new(FeedPage { entries, last })))
+        Ok((Box::new(FeedPage { entries, last }), keys))
     }
 }

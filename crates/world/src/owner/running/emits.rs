@@ -8,6 +8,7 @@ use crate::ledger::Trace;
 use crate::owner::Owner;
 use crate::owner::books::outputs::Outgoing;
 use crate::owner::running::handlers::Handler;
+use crate::previous;
 use lanternfall_model::messages::{Purpose, feed_id};
 use lanternfall_model::{Name, Packed};
 use lanternfall_script::Emit;
@@ -24,7 +25,11 @@ impl Owner {
         for (to, purpose) in letters_of(&emit, &self.books.kinds[kind].creator) {
             let unix_ms = Packed::number(cx.link.unix_ms as f64);
             let (id, name) = (Packed::text(own), Packed::text(&emit.name));
-            let args = Packed::map([("id", id), ("name", name), ("data", emit.data.clone()), ("unix_ms", unix_ms)]);
+            // This tells it from its object's other emits, whichever world numbers it.
+            let has_serial = purpose == Purpose::Keep && !previous::lacks_keyed_feeds(cx.link.format);
+            let serial = has_serial.then(|| ("serial", Packed::number(self.books.revision as f64)));
+            let fields = [("id", id), ("name", name), ("data", emit.data.clone()), ("unix_ms", unix_ms)];
+            let args = Packed::map(fields.into_iter().chain(serial));
             let sender = (own.clone(), self.books.kinds[kind].creator.clone());
             self.post_send(sender, to, purpose.mark(&emit.name), args, cx);
         }

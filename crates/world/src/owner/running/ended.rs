@@ -28,8 +28,8 @@ impl Owner {
             let Some(handler) = self.running.handlers.next_of_life(life, first) else { continue };
             self.running.ended.0.insert(life, handler.id + 1);
             cx.rows_walked += 1;
-            // Another object may have a life of the same number.
-            if self.object_of(handler).is_some() {
+            // Another object may have a life of the same number. A restore notes the life again when it wakes the handler.
+            if self.object_of(handler).is_some() || self.running.dormant.contains_key(&handler.start.event.object) {
                 continue;
             }
             let rests =

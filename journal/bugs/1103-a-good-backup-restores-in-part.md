@@ -1,0 +1,13 @@
+# Bug 1103: a backup exited with 0, and its restore set a handler aside
+
+**Fixed.** A tester of trades found it.
+
+A paid handler kept trying a trade whose two legs named one sword. Its restore was `partial`, and it never ended.
+
+**Cause.** A restore checked the legs' totals, which a live trade had not. The backup's read-back did not decode handlers at all.
+
+**Fix.** A restore checks each leg alone. The read-back passes every handler through the owner's own `HandlerFrame::decode`.
+
+**Cost.** None worth measuring.
+
+**Tests.** Both in `crates/world/src/backup/frame.rs`.
