@@ -321,3 +321,17 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1107](1107-a-restored-handler-changes-its-script.md) | A restored handler passed for its object's new script | Fixed |
 | [1108](1108-a-restore-delivers-a-refused-send.md) | A restore delivered a refused send after later ones | Fixed |
 | [1109](1109-a-cut-holds-both-halves.md) | A cut just after a split held both halves' objects | Fixed |
+| [1400](1400-login-token-mints-coins.md) | A login token minted coins | Fixed |
+| [1401](1401-taken-goods-overfill.md) | Taken goods overfilled an inventory | Fixed |
+| [1402](1402-one-item-in-two-legs.md) | Two legs of a trade could name one unique item | Fixed |
+| [1403](1403-replies-exhaust-memory.md) | The results of replies exhausted a node's memory | Fixed |
+| [1404](1404-ended-listens-exhaust-memory.md) | Ended listens and watches exhausted a node's memory | Fixed |
+| [1405](1405-waiting-calls-starve-others.md) | One creator's waiting calls left others no room | Fixed |
+| [1406](1406-gifts-and-the-budget.md) | Gifts filled a creator's share, and stopped too soon for avatars | Fixed |
+| [1407](1407-strangers-arguments-fill-a-share.md) | A stranger's arguments filled a creator's share | Fixed |
+| [1408](1408-others-watches-use-my-limit.md) | Others' watches used up a creator's limit | Fixed |
+| [1409](1409-creator-keeps-every-connection.md) | One creator kept all of a node's HTTP connections | Fixed |
+| [1410](1410-node-serves-a-suspended-creator.md) | A node served a suspended creator | Fixed |
+| [1411](1411-joiners-get-too-large-a-budget.md) | Nodes that joined got too large a budget | Fixed |
+| [1412](1412-trades-refused-wrongly.md) | Three trades were refused that should have passed | Fixed |
+| [1420](1420-revoked-token-after-two-old-disks.md) | In a small cluster, two old disks revive a revoked token | Open |

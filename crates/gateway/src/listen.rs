@@ -56,8 +56,8 @@ pub async fn accept_for_ever(
         tokio::spawn(async move {
             tokio::select! {
                 biased;
-                () = place.evicted() => {}
                 _ = converse(socket, tls, api, &place, long_places) => {}
+                () = place.evicted() => {}
             }
         });
     }
@@ -79,9 +79,7 @@ async fn converse(
     let (is_serving, api) = (&AtomicBool::new(false), &*api);
     let mut metered = Metered { stream: stream.take(0), is_serving, head_bytes: 0, long_places, long_place: None };
     let service = service_fn(|request| {
-        if !place.is_kept() && api.has_good_token(&request) {
-            place.keep();
-        }
+        place.review(|| api.holder_of(&request));
         is_serving.store(true, Relaxed);
         api.answer(request).inspect(|_| is_serving.store(false, Relaxed)).map(Ok::<_, Infallible>)
     });

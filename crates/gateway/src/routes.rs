@@ -15,6 +15,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post, put};
 use hyper::{body::Incoming, service::Service};
 use hyper_util::service::TowerToHyperService;
+use lanternfall_model::tokens::TokenHolder;
 use lanternfall_model::{Code, Name};
 use std::{sync::Arc, time::Instant};
 
@@ -105,8 +106,8 @@ impl Api {
         Api { router: TowerToHyperService::new(router(gateway.clone())), gateway }
     }
 
-    pub fn has_good_token(&self, request: &Request<Incoming>) -> bool {
-        identify_by_old_list(request.headers(), &self.gateway).is_ok()
+    pub fn holder_of(&self, request: &Request<Incoming>) -> Option<TokenHolder> {
+        identify_by_old_list(request.headers(), &self.gateway).ok().map(|(holder, _)| holder)
     }
 
     /// Also times and counts the request, gives every error the one shape, and returns the caller's key.

@@ -116,9 +116,15 @@ impl Items {
         self.keeping(|_, value| Value::is_table(value)).0
     }
 
+    /// About how much larger these are than their `counts`.
+    #[inline]
+    pub fn property_bytes(&self) -> usize {
+        if self.may_have_unique() { self.0.bytes().len().saturating_sub(self.counts().0.bytes().len()) } else { 0 }
+    }
+
     /// Most trades have none, which this shows without a look at each name.
     #[inline]
-    fn may_have_unique(&self) -> bool {
+    pub(crate) fn may_have_unique(&self) -> bool {
         self.0.bytes().contains(&b'#')
     }
 
@@ -290,16 +296,16 @@ impl Items {
         Ok(())
     }
 
-    /// Checks that `id` may hold all these. Gifts stop early, so that they cannot block purchases.
+    /// Checks that `id` may hold all these, and `more_bytes` of properties. Gifts stop early, so that they cannot block purchases.
     #[inline]
-    pub fn check_room(&self, id: &str, is_wanted: bool) -> Result<(), Error> {
+    pub fn check_room(&self, id: &str, more_bytes: usize, is_wanted: bool) -> Result<(), Error> {
         let (kinds, bytes, how) = match is_wanted {
             true => (limits::ITEM_KINDS, limits::INVENTORY_BYTES, ""),
             false => {
                 (limits::ITEM_KINDS_BY_GIFT, limits::INVENTORY_BYTES_BY_GIFT, " and still take gifts of new kinds")
             }
         };
-        if self.0.bytes().len() > bytes {
+        if self.0.bytes().len() + more_bytes > bytes {
             return Err(Code::Limit.because(format!("{id} may hold {} KiB of items and properties{how}", bytes >> 10)));
         }
         // A kind takes at least five bytes, so most inventories need no counting.

@@ -77,10 +77,23 @@ impl Legs {
         let counts = legs.iter().flat_map(|leg| leg.give.iter().chain(leg.take.iter()));
         let (kinds, sum) = counts.fold((0, 0_u64), |(kinds, sum), (_, count)| (kinds + 1, sum.saturating_add(count)));
         if kinds > limits::ITEM_KINDS_PER_TRADE || sum >= limits::COUNT_END {
-            legs.gives().check("the legs' give")?;
-            legs.takes().check("the legs' take")?;
+            legs.check_totals()?;
         }
         Ok(legs)
+    }
+
+    /// Refuses legs that give one unique item twice, or take it twice. `new` lets those pass, since a replay must get as far
+    /// as the run of an earlier release did.
+    #[inline]
+    pub fn check_uniques(&self) -> Result<(), Error> {
+        if self.iter().any(|leg| leg.give.may_have_unique() || leg.take.may_have_unique()) {
+            self.check_totals()?;
+        }
+        Ok(())
+    }
+
+    fn check_totals(&self) -> Result<(), Error> {
+        self.gives().check("the legs' give").and(self.takes().check("the legs' take"))
     }
 
     #[inline]

@@ -73,7 +73,7 @@ pub fn revoked_error() -> Error {
     Code::Denied.because("the token has been revoked, or retired by a restore").caused_by(Cause::Revoked)
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TokenRole {
     Operator,
@@ -97,7 +97,7 @@ impl TokenRole {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct TokenHolder {
     pub role: TokenRole,

@@ -9,9 +9,21 @@ const FIXED_BYTES: u64 = 256 << 20;
 const SHARD_BYTES_MIN: u64 = 16 << 20;
 const BUFFER_BYTES_MIN: u64 = 32 << 20;
 
-pub fn shard_bytes(node: NodeId, map: &ShardMap) -> anyhow::Result<usize> {
-    let (of_machine, of_process) = memory()?;
-    Ok(divide(of_machine, of_process, node, map) as usize)
+/// What a node has found at its start. Its part of that changes with the map.
+pub struct Memory {
+    of_machine: u64,
+    of_process: Option<u64>,
+}
+
+impl Memory {
+    pub fn find() -> anyhow::Result<Memory> {
+        let (of_machine, of_process) = memory()?;
+        Ok(Memory { of_machine, of_process })
+    }
+
+    pub fn shard_bytes(&self, node: NodeId, map: &ShardMap) -> usize {
+        divide(self.of_machine, self.of_process, node, map) as usize
+    }
 }
 
 /// For each of a switch's eight bounds. They are seldom reached at once.
@@ -35,7 +47,8 @@ fn memory() -> anyhow::Result<(u64, Option<u64>)> {
 fn divide(of_machine: u64, of_process: Option<u64>, node: NodeId, map: &ShardMap) -> u64 {
     let address = map.node(node).map(|info| &info.address);
     let neighbours = map.nodes.iter().filter(|info| Some(&info.address) == address).count().max(1) as u64;
-    let usual_shards = map.shards.len().div_ceil(map.nodes.len()) as u64;
+    // After a join, shards are split until each node has the plan's number.
+    let usual_shards = (map.shards.len().div_ceil(map.nodes.len()) as u64).max(map.plan.shards_per_node.into());
     let memory = (of_machine / neighbours).min(of_process.unwrap_or(u64::MAX));
     (memory.saturating_sub(FIXED_BYTES) / (6 * usual_shards + 6)).max(SHARD_BYTES_MIN)
 }
@@ -55,6 +68,11 @@ mod tests {
         assert_eq!(divide((60 << 30) + 2 * FIXED_BYTES, None, 1, &map), 1 << 30);
         assert_eq!(divide(60 << 30, Some((15 << 30) + FIXED_BYTES), 1, &map), 512 << 20);
         assert_eq!(divide(1 << 20, None, 1, &map), SHARD_BYTES_MIN);
-        assert!(shard_bytes(1, &map).unwrap() as u64 > SHARD_BYTES_MIN, "this machine's memory was not found");
+        let joined = ShardMap { nodes: (1..=16).map(node).collect(), ..map.clone() };
+        assert_eq!(divide((120 << 30) + 4 * FIXED_BYTES, None, 1, &joined), 1 << 30);
+        assert!(
+            Memory::find().unwrap().shard_bytes(1, &map) as u64 > SHARD_BYTES_MIN,
+            "this machine's memory was not found"
+        );
     }
 }

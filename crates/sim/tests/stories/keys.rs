@@ -2,8 +2,8 @@
 
 use crate::world::{World, world};
 use lanternfall_client::Call;
-use lanternfall_model::protocol::{Key, Op, Relay};
-use lanternfall_model::{Code, Error, MS, Name, OPERATOR, Principal, SECOND, script_object_id};
+use lanternfall_model::protocol::{Key, Op, Relay, Transfer};
+use lanternfall_model::{Code, Error, Items, MS, Name, OPERATOR, Principal, SECOND, script_object_id};
 use lanternfall_sim::Cluster;
 use lanternfall_sim::cluster::{RequestId, create_op, event_op};
 use lanternfall_world::PeerMessage;
@@ -77,4 +77,23 @@ fn a_key_keeps_only_final_refusals_and_those_of_its_own_handler() {
         let expected = if free.contains(&(raises_in, code)) { Ok(()) } else { Err(code) };
         assert_eq!(ask(&mut cluster, "moody", &visit), expected, "{raises_in} raised {code:?}");
     }
+}
+
+#[test]
+fn a_resend_gives_a_transfer_more_time() {
+    let mut cluster = crate::world::world();
+    let (bank, to) = (cluster.object_on(1, "bank", &[("coins", 1)]), cluster.object_on(2, "ada", &[]));
+    let transfer = Transfer { to, give: Items::of([("coins", 1)]), take: Items::NONE };
+    cluster.hold(|message| matches!(message, PeerMessage::Prepare(_)));
+    let [_, resend] = [1_000, 10_000].map(|timeout_ms| {
+        let mut call = Call::new(bank.clone(), Op::Transfer(Box::new(transfer.clone()))).timeout_ms(timeout_ms);
+        call.extra.get_or_insert_default().timeout_ms = Some(timeout_ms);
+        let client = cluster.add_client(Principal::operator(), false);
+        let request = cluster.submit(client, call.key(Key::Caller("order".into())));
+        cluster.run_for(300 * MS);
+        request
+    });
+    cluster.run_for(3 * SECOND);
+    cluster.let_go();
+    cluster.wait(resend).unwrap();
 }

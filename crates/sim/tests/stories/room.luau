@@ -189,6 +189,18 @@ function till.mirror_and_record(self: any, event: any)
     self.state.done += 1
 end
 
+function till.file(self: any, event: any)
+    self.state.paid += 1
+    world.sleep(1)
+    world.call(event.args.to, "keep_and_mark", event.args.load, { hold = false })
+    self.state.done += 1
+end
+
+function till.keep_and_mark(self: any, event: any)
+    pages:set("kept", event.args)
+    self.state.marks = (self.state.marks or "") .. string.sub(event.args, 1, 1)
+end
+
 function till.send_on(_, event: any)
     world.send(event.args.to, "show", event.args.load)
 end

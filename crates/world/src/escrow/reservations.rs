@@ -22,7 +22,10 @@ pub struct Reservation {
 
 pub struct Reserved {
     pub debit: Items,
+    /// Only counts. Two trades may name one unique item, and a count of two has no place for properties.
     pub credit: Items,
+    /// What the properties of those items add.
+    pub property_bytes: usize,
     /// Oldest first, and never empty.
     pub all: VecDeque<Reservation>,
     contested_up_to: u64,
@@ -51,11 +54,13 @@ impl Reservations {
         self.last_number += 1;
         let add = |reserved: &mut Reserved| {
             reserved.debit.add(&own.debit);
-            reserved.credit.add(&own.credit);
+            reserved.credit.add(&own.credit.counts());
+            reserved.property_bytes += own.credit.property_bytes();
         };
         let first = || Reserved {
             debit: own.debit.clone(),
-            credit: own.credit.clone(),
+            credit: own.credit.counts(),
+            property_bytes: own.credit.property_bytes(),
             all: VecDeque::new(),
             contested_up_to: 0,
         };
@@ -78,7 +83,8 @@ impl Reservations {
         } else {
             reserved.all.remove(reserved.all.partition_point(|reservation| reservation.number < number));
             reserved.debit.remove(&own.debit);
-            reserved.credit.remove(&own.credit);
+            reserved.credit.remove(&own.credit.counts());
+            reserved.property_bytes -= own.credit.property_bytes();
         }
     }
 }

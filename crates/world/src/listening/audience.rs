@@ -1,4 +1,8 @@
 //! The emitter's end of listens.
+//!
+//! Any script anywhere can ask for topics here, so their number has a bound. A topic that finds no room gets a spell that
+//! no emit will have, which its listeners see as a gap when they next ask. Topics that have lately had an emit get as much
+//! room again, so made-up ones cannot keep them out.
 
 use super::{Listening, Position, RENEWAL_INTERVAL, Standing};
 use crate::PeerMessage;
@@ -11,6 +15,8 @@ const MEMBERSHIP: Micros = 4 * RENEWAL_INTERVAL;
 /// A new audience has half of this, so a topic may begin with a whole second's emits at once.
 const BURST: Micros = 2 * SECOND;
 const RECENT_TOPICS: usize = 1 << 10;
+/// With the longest names.
+const AUDIENCE_BYTES: usize = 1 << 10;
 
 struct Audience {
     topic: Name,
@@ -46,7 +52,16 @@ fn hash_of(id: &str, emit: &str) -> u64 {
 impl Audiences {
     /// The reign began at `since`.
     pub fn join(&mut self, node: NodeId, (id, emit): (&str, &str), since: Micros, link: &mut Link) -> Standing {
-        let audience = self.all.entry((id.into(), emit.into())).or_insert_with(|| Audience {
+        let (key, hash) = ((id.into(), emit.into()), hash_of(id, emit));
+        let recent = self.recent.get(hash as usize % RECENT_TOPICS);
+        let last_emit = recent.map_or(0, |recent| if recent.hash == hash { recent.at } else { recent.others_at });
+        let quiet = link.now - last_emit.max(since);
+        let is_live = recent.is_some_and(|recent| recent.hash == hash);
+        let most = limits::WATCHED_PER_CREATOR + link.capacities.shard_bytes / 16 / AUDIENCE_BYTES;
+        if self.all.len() >= (1 + usize::from(is_live)) * most && !self.all.contains_key(&key) {
+            return Standing { next: Position { spell: link.random.u64(..), number: 0 }, quiet };
+        }
+        let audience = self.all.entry(key).or_insert_with(|| Audience {
             topic: topic(id, emit),
             nodes: Vec::new(),
             asked: Vec::new(),
@@ -61,10 +76,7 @@ impl Audiences {
                 audience.asked.insert(at, link.now);
             }
         }
-        let hash = hash_of(id, emit);
-        let recent = self.recent.get(hash as usize % RECENT_TOPICS);
-        let last_emit = recent.map_or(0, |recent| if recent.hash == hash { recent.at } else { recent.others_at });
-        Standing { next: audience.next, quiet: link.now - last_emit.max(since) }
+        Standing { next: audience.next, quiet }
     }
 
     /// A turn has emitted. Returns how many nodes listen.
@@ -96,5 +108,26 @@ impl Audiences {
             (*nodes, *asked) = kept.map(|(node, asked)| (*node, *asked)).unzip();
             !nodes.is_empty()
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn made_up_topics_are_bounded_and_leave_room_for_one_that_has_emits() {
+        let link = &mut crate::replica::tests::owners_link();
+        link.capacities.shard_bytes = 16 << 20;
+        let mut audiences = Audiences::default();
+        (0..30_000).for_each(|number| _ = audiences.join(2, ("town:bell", &format!("e{number}")), 0, link));
+        assert!(audiences.all.len() < 12_000);
+        let mut keeps_spell = |it: &mut Audiences| {
+            let [first, second] = [(); 2].map(|()| it.join(3, ("town:bell", "ding"), 0, link).next);
+            first == second
+        };
+        assert!(!keeps_spell(&mut audiences));
+        audiences.note_emit(&"town:bell".into(), &"ding".into(), 0);
+        assert!(keeps_spell(&mut audiences));
     }
 }

@@ -30,6 +30,7 @@ impl Node {
                 self.cx.replicas.handle_reset_of_all();
                 self.cx.link.resends.note_all_lost();
                 self.placement.report_soon();
+                self.currency.begin_doubt(self.cx.link.now);
             }
             Delivery::Opened { client, credentials } => {
                 let holder = holder_of(credentials).inspect_err(|_| self.close_client(client))?;
@@ -53,6 +54,7 @@ impl Node {
         if class == Class::Streams {
             self.feeds.forget(node, &mut self.cx.link);
             self.cx.replicas.handle_reset(node);
+            self.note_gap_from(node);
         }
         if matches!(class, Class::Streams | Class::Requests) {
             self.cx.link.resends.note_reset(node);

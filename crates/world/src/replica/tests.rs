@@ -28,7 +28,7 @@ impl Sources for Saved {
     }
 }
 
-fn owners_link() -> Link {
+pub fn owners_link() -> Link {
     let node = |id: NodeId| {
         let (address, http, machine, zone) = (format!("m{id}:1"), String::new(), format!("m{id}"), String::new());
         NodeInfo { id, address, http, machine, zone, cell: 0 }

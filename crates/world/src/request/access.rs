@@ -186,6 +186,11 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
                 "only an operator can make a bare name; use `region:name`",
             )?;
             create.state.check_map("state")?;
+            // An avatar is the operator's object, so its script would run with the operator's rights.
+            allow(
+                holder.role != Role::Login || (create.script.is_none() && !create.state.has_private_field()),
+                "a login token gives an avatar no script and no private field",
+            )?;
             create.items.check_mint("items")?;
             allow(is_operator || create.items.is_empty(), "only an operator can mint items")?;
             allow(

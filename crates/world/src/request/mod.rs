@@ -13,7 +13,7 @@ use crate::request::marks::Mark;
 use crate::table::Hint;
 use lanternfall_model::backup::Callers;
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{Code, Error, Micros, Name, Principal};
+use lanternfall_model::{Code, Error, Micros, Name, Principal, limits};
 
 /// What few requests have. `Extra` explains each.
 pub struct Terms {
@@ -88,6 +88,16 @@ impl JobFields {
         if let Caller::Script { sender, .. } = &self.caller { Some(&sender.object) } else { None }
     }
 
+    /// Until when this resend keeps the first request under its key going. A transfer gives up early enough for its refusal
+    /// to be heard.
+    pub fn extends_to_ms(&self, now_ms: u64) -> u64 {
+        let due_ms = self.due_ms.unwrap_or(u64::MAX);
+        match self.op {
+            Op::Transfer(_) => now_ms + self.caller.transfer_ms().min(due_ms.saturating_sub(now_ms) / 10 * 9),
+            _ => due_ms,
+        }
+    }
+
     pub fn is_event(&self) -> bool {
         matches!(self.op, Op::Event { .. })
     }
@@ -102,6 +112,12 @@ impl JobFields {
 }
 
 impl Caller {
+    /// How long its transfer may wait for the other side.
+    pub fn transfer_ms(&self) -> u64 {
+        let named = if let Caller::Client(_, Some(terms)) = self { terms.timeout_ms } else { None };
+        named.unwrap_or(limits::DEFAULT_TIMEOUT_MS).min(limits::TIMEOUT_MS).into()
+    }
+
     /// From the shard's budget.
     pub fn is_exempt(&self) -> bool {
         matches!(self, Caller::Script { sender, .. } if sender.is_exempt)

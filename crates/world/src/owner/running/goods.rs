@@ -96,9 +96,10 @@ impl TurnHost<'_> {
             self.owner.check_growth(creator, self.actions.growth + growth)?;
         }
         let mut checked = self.owner.check_supply(own, (minted, burned), self.recall.trade);
-        // An earlier run's trade may be what has reserved the items.
+        // An earlier run's trade may be what has reserved the items, or that of a rival who can still come later.
         if checked.as_ref().is_err_and(|error| error.code == Code::Conflict) {
             self.owner.drop_spare_trades(self.recall, self.cx);
+            self.owner.lapse_drafts_trades(own, self.cx);
             checked = self.owner.check_supply(own, (minted, burned), self.recall.trade);
         }
         // A refusal tells the script what its object holds.
@@ -137,7 +138,12 @@ impl Owner {
         // What the trade needs from the stock is reserved, and `can_exchange` counts that.
         let left_by = |legs: &Legs| minted.plus(&legs.needs()).plus(&legs.takes()).minus(&legs.gives());
         let in_hand = trade.map_or_else(|| minted.clone(), |number| left_by(self.trades.legs(number)));
-        if !self.can_exchange(own, &burned.minus(&in_hand), minted, true)? {
+        let from_stock = burned.minus(&in_hand);
+        if !self.can_exchange(own, &from_stock, minted, true)? {
+            // No verdict will free what the turn's own trade has reserved.
+            if let Some(number) = trade {
+                self.can_exchange(own, &from_stock.plus(&self.trades.legs(number).needs()), &Items::NONE, true)?;
+            }
             return Err(Error::conflict_at(own, "cannot burn items that a trade under way has reserved"));
         }
         Ok(())

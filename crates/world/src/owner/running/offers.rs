@@ -24,7 +24,8 @@ fn removal(avatar: Name) -> (Ticket, Call) {
 
 impl TurnHost<'_> {
     pub fn check_trade(&mut self, legs: &Legs, may_have_drawn: bool) -> Result<(), Error> {
-        legs.iter().try_for_each(|leg| self.check_leg(leg, may_have_drawn))
+        legs.iter().try_for_each(|leg| self.check_leg(leg, may_have_drawn))?;
+        legs.check_uniques()
     }
 
     fn check_leg(&mut self, leg @ Leg { with, take, .. }: &Leg, may_have_drawn: bool) -> Result<(), Error> {
@@ -103,7 +104,7 @@ impl Owner {
     }
 
     /// Time has passed since a preempted turn was told of its trade.
-    pub(super) fn check_offers_again(&self, trade: u64, actions: &Actions, cx: &Context) -> Result<(), Error> {
+    pub(super) fn check_offers_again(&mut self, trade: u64, actions: &Actions, cx: &Context) -> Result<(), Error> {
         let is_placing =
             |call: &Call| matches!(call, Call::Set { store, value, .. } if *store == OFFERS && !value.is_nil());
         let placings = actions.calls.iter().take_while(|(_, call)| is_placing(call)).count();

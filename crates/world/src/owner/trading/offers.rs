@@ -57,7 +57,7 @@ fn read_row<T: DeserializeOwned>(row: &Packed) -> Option<T> {
 }
 
 /// A gift uses an offer only if it is what the offer asks for.
-pub fn is_used_by(offer: &Offer, leg: &Leg) -> bool {
+fn is_used_by(offer: &Offer, leg: &Leg) -> bool {
     offer.check_covers(leg).is_ok() && !(leg.take.is_empty() && offer.want.is_empty())
 }
 
@@ -83,6 +83,15 @@ impl Books {
         });
         let row = changed.or_else(|| Some(self.store_of(id, &OFFERS)?.get(avatar)))?;
         read_row::<Standing>(&row).filter(|standing| !self.has_come(&standing.end, cx))
+    }
+
+    /// For a leg of this object's that no event's own offer covers.
+    pub(super) fn consent_to(&self, id: &Name, leg: &Leg, unsaved: Unsaved, cx: &Context) -> Consent {
+        match self.standing_offer((id, &leg.with), unsaved, cx) {
+            Some(standing) if is_used_by(&standing.offer, leg) => Consent::Standing(Box::new(standing.offer)),
+            _ if leg.take.is_empty() => Consent::Given,
+            _ => Consent::Gone,
+        }
     }
 
     /// The avatars whose rows among these are only left over, up to `most`.

@@ -11,6 +11,7 @@ use crate::listening::backlog::{Backlog, Cursor, Heard};
 use crate::listening::{Asking, Listening, Position, RENEWAL_INTERVAL, Standing};
 use crate::owner::Owner;
 use crate::owner::schedule::queue::Queues;
+use crate::owner::triggers::payers::Payers;
 use indexmap::IndexMap;
 use lanternfall_model::backup::split_avatar_mark;
 use lanternfall_model::messages::{listen_run, split_topic, topic_of_run};
@@ -37,8 +38,7 @@ struct Listener {
 struct Topic {
     backlog: Backlog,
     listeners: IndexMap<Name, Listener, Seeded>,
-    /// The queue of the creator whose limit it counts towards.
-    maker: usize,
+    payers: Payers,
     /// Some listener's `_missed` has failed, and must run again.
     has_failure: bool,
 }
@@ -86,8 +86,8 @@ impl Listens {
         self.topics.values().map(|topic| topic.listeners.len()).sum()
     }
 
-    pub fn has_topic(&self, topic: &Name) -> bool {
-        self.topics.contains_key(topic)
+    pub fn is_paid_by(&self, topic: &Name, queue: usize) -> bool {
+        self.topics.get(topic).is_some_and(|topic| topic.payers.has(queue))
     }
 
     #[inline]
@@ -108,10 +108,14 @@ impl Owner {
     /// A listener that listens again keeps its place, and only changes its handler.
     pub(super) fn add_listener(&mut self, id: &Name, watch: &Watch, has_missed: bool, cx: &mut Context) {
         let (queue, name) = (self.queue_of(id).expect("listens go with their object"), &watch.target);
-        if !self.triggers.listens.has_topic(name) {
-            self.add_topic(name, queue, cx);
+        if !self.triggers.listens.topics.contains_key(name) {
+            self.add_topic(name, cx);
         }
-        let Topic { backlog, listeners, .. } = self.triggers.listens.topics.get_mut(name).expect("just seen or made");
+        let Topic { backlog, listeners, payers, .. } =
+            self.triggers.listens.topics.get_mut(name).expect("just seen or made");
+        if !listeners.contains_key(id) {
+            payers.add(queue, &mut self.schedule.queues);
+        }
         let run = listen_run(split_avatar_mark(&watch.handler).0, name);
         let new = || Listener {
             run: run.clone(),
@@ -125,7 +129,7 @@ impl Owner {
         listener.queue_if_due((id, name), backlog, &mut self.schedule.queues);
     }
 
-    fn add_topic(&mut self, name: &Name, maker: usize, cx: &mut Context) {
+    fn add_topic(&mut self, name: &Name, cx: &mut Context) {
         let (now, mut backlog) = (cx.link.now, Backlog::new(cx.link.now));
         if self.books.has_object_slot(halves(name).0) {
             let standing = self.readers.audiences.join(cx.link.me, halves(name), self.books.since, &mut cx.link);
@@ -133,8 +137,7 @@ impl Owner {
         } else {
             self.triggers.listens.unasked.push(name.clone());
         }
-        self.schedule.queues.all[maker].watched += 1;
-        let topic = Topic { backlog, listeners: IndexMap::default(), maker, has_failure: false };
+        let topic = Topic { backlog, listeners: IndexMap::default(), payers: Payers::default(), has_failure: false };
         self.triggers.listens.topics.insert(name.clone(), topic);
     }
 
@@ -146,8 +149,8 @@ impl Owner {
         let before = topic.backlog.bytes();
         topic.backlog.remove_cursor(listener.cursor);
         *backlog_bytes -= before - topic.backlog.bytes();
+        topic.payers.remove(listener.queue, &mut self.schedule.queues);
         if topic.listeners.is_empty() {
-            self.schedule.queues.all[topic.maker].watched -= 1;
             topics.remove(name);
             unanswered.remove(name);
         }

@@ -11,6 +11,9 @@ use lanternfall_model::protocol::{Outcome, Reply};
 use lanternfall_model::{Code, Error, Name, Packed, limits};
 use lanternfall_script::Call;
 
+/// What a timer is charged covers an outcome of this size.
+const PREPAID_OUTCOME_BYTES: usize = 128;
+
 fn args_of(outcome: Result<Packed, Error>, context: Packed) -> Packed {
     let outcome = match outcome {
         Ok(result) => ("result", result),
@@ -44,18 +47,27 @@ impl Owner {
     /// The timer is gone if it has fired, has been cancelled or was an earlier object's.
     pub(in crate::owner) fn bring_reply_forward(&mut self, id: &Name, name: Name, outcome: Outcome, cx: &Context) {
         let Some(timer) = self.books.timer(id, &name) else { return };
-        let kept_bytes = self.books.plans.get(id).map_or(0, |plans| plans.timers.args_bytes());
         let outcome = match outcome {
-            Ok(Reply::Result { result, .. } | Reply::Drawn { result, .. }) => {
-                let has_room = kept_bytes + result.bytes().len() <= limits::TIMER_ARGS_BYTES_PER_OBJECT;
-                if has_room { Ok(result) } else { Err(Code::Partial.because("there was no room for its result")) }
-            }
+            Ok(Reply::Result { result, .. } | Reply::Drawn { result, .. }) => Ok(result),
             Ok(Reply::FailedAfterEffect(error)) => Err(error.with_effect(true)),
             Ok(Reply::Unmade(error)) | Err(error) => Err(error),
             // Only an edited backup can give a call such an outcome.
             Ok(_) => Ok(Packed::NIL),
         };
+        let bytes = outcome.as_ref().map_or_else(|error| error.message.len(), |result| result.bytes().len());
+        let outcome = match outcome {
+            _ if bytes <= PREPAID_OUTCOME_BYTES || self.has_room_for_outcome(id, bytes) => outcome,
+            Ok(_) => Err(Code::Partial.because("there was no room for its result")),
+            Err(error) => Err(error.reworded("there was no room for this error's message")),
+        };
         let args = args_of(outcome, Packed::from_bytes(timer.args.field(b"context")));
         self.set_timer(id, Timer::new(name, self.books.timer_due_in(0), None, args), cx);
+    }
+
+    /// The send has been made, so its outcome may use the reserve for work that is under way.
+    fn has_room_for_outcome(&self, id: &Name, bytes: usize) -> bool {
+        let kept_bytes = self.books.plans.get(id).map_or(0, |plans| plans.timers.args_bytes());
+        kept_bytes + bytes <= limits::TIMER_ARGS_BYTES_PER_OBJECT
+            && self.has_memory_for(&self.books.creator_of(id), bytes, true)
     }
 }

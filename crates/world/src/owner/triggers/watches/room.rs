@@ -38,8 +38,8 @@ impl Owner {
         let operators = self.schedule.queues.position_of(&OPERATOR.into());
         let (mut wants, mut has_crowded_out) = (Map::<usize, usize>::default(), false);
         for (target, groups) in &self.triggers.watches.by_target {
-            for group in groups.iter().filter(|group| Some(group.maker) != operators) {
-                *wants.entry(group.maker).or_default() += weight_of(group, target, cx);
+            for group in groups.iter().filter(|group| Some(group.payers.first()) != operators) {
+                *wants.entry(group.payers.first()).or_default() += weight_of(group, target, cx);
                 has_crowded_out |= group.crowded_out.is_some();
             }
         }
@@ -51,9 +51,10 @@ impl Owner {
         // Those that are followed keep their places.
         for is_followed in [true, false] {
             for (target, groups) in &mut self.triggers.watches.by_target {
-                let is_next = |it: &&mut Group| it.crowded_out.is_none() == is_followed && Some(it.maker) != operators;
+                let is_next =
+                    |it: &&mut Group| it.crowded_out.is_none() == is_followed && Some(it.payers.first()) != operators;
                 for group in groups.iter_mut().filter(is_next) {
-                    let (weight, used) = (weight_of(group, target, cx), used.entry(group.maker).or_default());
+                    let (weight, used) = (weight_of(group, target, cx), used.entry(group.payers.first()).or_default());
                     let fits = *used + weight <= part;
                     *used += if fits { weight } else { 0 };
                     if is_followed && !fits {

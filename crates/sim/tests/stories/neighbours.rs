@@ -1,0 +1,133 @@
+//! Whatever a creator makes a shard hold is bounded, and is taken from no other creator's share.
+
+use crate::strangers::made_by;
+use crate::world::{World, world_of};
+use lanternfall_model::limits::Capacities;
+use lanternfall_model::protocol::Op;
+use lanternfall_model::{MS, Name, NodeId, SECOND, format_name};
+use lanternfall_sim::{Cluster, Setup};
+use serde_json::json;
+
+const BUDGET: usize = 2 << 20;
+
+fn street(capacities: Capacities) -> Cluster {
+    let mut cluster = world_of(Setup { capacities, snapshot_after_bytes: 64 << 20, ..Setup::new(5, 1) });
+    cluster.deploy("neighbour", include_str!("neighbours.luau")).unwrap();
+    cluster
+}
+
+fn small_street() -> Cluster {
+    street(Capacities { shard_bytes: BUDGET, ..Capacities::default() })
+}
+
+fn house(cluster: &mut Cluster, node: NodeId, creator: &str, number: usize) -> Name {
+    let id = format_name!("{}:{creator}{number}", cluster.id_on(node, "street"));
+    cluster.call(&id, Op::Create(Box::new(made_by(creator, "neighbour", json!({ "n": 0 }))))).unwrap();
+    id
+}
+
+fn assert_grows(cluster: &mut Cluster, id: &str) {
+    (0..10).for_each(|field| _ = cluster.event(id, "grow", json!(field)).unwrap());
+}
+
+#[test]
+fn the_results_of_replies_stay_within_the_reserve_and_each_reply_runs() {
+    let mut cluster = small_street();
+    let judge = house(&mut cluster, 2, "rook", 0);
+    let boards = Vec::from_iter((0..8).map(|number| house(&mut cluster, 1, "rook", number)));
+    let args = json!({ "to": judge, "at": cluster.unix_ms() + 1_000, "bytes": 60_000 });
+    boards.iter().for_each(|board| _ = cluster.event(board, "poll", args.clone()).unwrap());
+    // The replies then wait, so their results are all there at once.
+    let ban =
+        |is_banned| Op::Admin(Box::new(lanternfall_model::protocol::Admin::Ban { creator: "rook".into(), is_banned }));
+    cluster.run_for(100 * MS);
+    cluster.call(lanternfall_model::MAP_OBJECT, ban(true)).unwrap();
+    cluster.run_for(5 * SECOND);
+    let bytes = cluster.host(1).status().unwrap().gauges.shard_bytes as usize;
+    assert!(bytes < BUDGET * 3 / 2, "{bytes} bytes");
+    cluster.call(lanternfall_model::MAP_OBJECT, ban(false)).unwrap();
+    cluster.run_for(5 * SECOND);
+    boards.iter().for_each(|board| assert_eq!(cluster.field(board, "heard"), 20));
+}
+
+#[test]
+fn one_creators_waiting_calls_leave_another_room_to_grow() {
+    let mut cluster = small_street();
+    let (cook, oven) = (house(&mut cluster, 1, "rook", 0), house(&mut cluster, 2, "rook", 0));
+    let book = house(&mut cluster, 1, "wren", 0);
+    (0..60).for_each(|_| _ = cluster.begin_event(&cook, "cook", json!(oven)));
+    cluster.run_for(2 * SECOND);
+    assert_grows(&mut cluster, &book);
+}
+
+#[test]
+fn a_strangers_gifts_leave_a_creator_room_to_grow() {
+    let mut cluster = small_street();
+    let giver = house(&mut cluster, 2, "rook", 0);
+    let books = Vec::from_iter((0..20).map(|number| house(&mut cluster, 1, "wren", number)));
+    let gifts = books.iter().cycle().take_while(|book| cluster.event(&giver, "give", json!(book)).is_ok()).count();
+    assert!(gifts > 400, "{gifts}");
+    assert_grows(&mut cluster, &books[0]);
+}
+
+#[test]
+fn avatars_take_gifts_until_they_have_three_quarters_of_their_part() {
+    let mut cluster = small_street();
+    let (giver, region) = (house(&mut cluster, 2, "rook", 0), cluster.id_on(1, "street"));
+    for number in 0.. {
+        let id = format!("{region}:{number}");
+        cluster.create(&id, None, json!({ "look": "x".repeat(30_000) }), &[]).unwrap();
+        if cluster.event(&giver, "give", json!(id)).is_err() {
+            break;
+        }
+    }
+    let percent = cluster.host(1).status().unwrap().gauges.operators_share_percent;
+    assert!((75..80).contains(&percent), "{percent}");
+}
+
+#[test]
+fn a_strangers_arguments_leave_a_creator_room_to_grow() {
+    let mut cluster = street(Capacities::for_shards_of(8 * BUDGET));
+    let (pest, lamp) = (house(&mut cluster, 2, "rook", 0), house(&mut cluster, 1, "wren", 0));
+    for bytes in [60_000; 260].into_iter().chain([0; 10]) {
+        cluster.event(&pest, "pester", json!({ "to": lamp, "bytes": bytes })).unwrap();
+        cluster.run_for(20 * MS);
+    }
+    assert_grows(&mut cluster, &lamp);
+}
+
+#[test]
+fn a_creator_is_charged_for_what_it_watches_and_not_for_what_it_watched_first() {
+    let mut cluster = street(Capacities::default());
+    let scout = house(&mut cluster, 1, "wren", 0);
+    for crowd in 0..=200 {
+        let follower = house(&mut cluster, 1, "rook", crowd);
+        cluster.event(&scout, "watch", json!(crowd)).unwrap();
+        assert_eq!(cluster.event(&follower, "watch", json!(crowd)).is_ok(), crowd < 200);
+        cluster.event(&scout, "unwatch", json!(crowd)).unwrap();
+    }
+}
+
+#[test]
+fn a_shard_takes_up_a_new_budget_in_the_middle_of_a_reign() {
+    let mut cluster = street(Capacities::default());
+    let region = cluster.id_on(1, "street");
+    cluster.host_mut(1).node_mut().unwrap().set_shard_budget(BUDGET);
+    let make = |number: &usize| {
+        cluster.create(&format!("{region}:{number}"), None, json!({ "x": "x".repeat(60_000) }), &[]).is_ok()
+    };
+    assert!((20..30).contains(&(0..100).take_while(make).count()));
+}
+
+#[test]
+fn ended_watches_leave_few_replicas() {
+    let mut cluster = small_street();
+    let far = cluster.owner_of("far:away").unwrap();
+    let node = far % 5 + 1;
+    let scout = house(&mut cluster, node, "wren", 0);
+    for crowd in 0..200 {
+        ["watch", "unwatch"].into_iter().for_each(|name| _ = cluster.event(&scout, name, json!(crowd)).unwrap());
+    }
+    let replicas = cluster.host(node).status().unwrap().gauges.replicas;
+    assert!(replicas < 2_500, "{replicas}");
+}
