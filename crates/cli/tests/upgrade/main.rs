@@ -21,8 +21,8 @@ use std::{fs, process::Command};
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 /// In each archive but the first release's.
 const BACKUP: &str = "backup.jsonl";
-/// Oldest first. Each archive holds one more kind of unfinished work than the one before.
-const RELEASES: [&str; 4] = ["0.1.0", "76422ca", "62b93f0", "7cc21189"];
+/// Oldest first. Up to 7cc21189, each archive holds one more kind of unfinished work than the one before.
+const RELEASES: [&str; 5] = ["0.1.0", "76422ca", "62b93f0", "7cc21189", "0.2.0"];
 const FINISHERS: [fn(&Cluster); 3] = [unfinished::finish, contested::finish, overlapping::finish];
 const REGIONS: [&str; 2] = ["early", "late"];
 const NODE_FOLDERS: [&str; 4] = ["node-1", "node-2", "node-3", "node-4"];
@@ -184,7 +184,7 @@ fn releases() -> impl Iterator<Item = (tempfile::TempDir, &'static [fn(&Cluster)
         println!("opening {release}");
         let folder = folder_with_secret();
         tar("-xzf", &archive_of(release), folder.path(), &[]);
-        (folder, &FINISHERS[..earlier])
+        (folder, &FINISHERS[..earlier.min(FINISHERS.len())])
     })
 }
 

@@ -182,10 +182,14 @@ fn a_handler_does_not_pass_for_the_script_that_its_object_has_been_given_since()
 
 #[test]
 fn an_event_that_has_waited_for_an_upgrade_names_its_client_to_the_new_code() {
+    const OLDER: &str =
+        "return { poke = function() end, linger = function(self) self.state.n = 1; world.sleep(4000) end }";
     const NEWER: &str = "return { state_version = 2, _upgrade = function() end, poke = function() end,
         who = function(_, event) return event.client end }";
     let cluster = &mut world();
-    begin(cluster, event(DESK, "linger", json!(4_000)));
+    cluster.deploy("desk", OLDER).unwrap();
+    cluster.run_for(2 * SECOND);
+    begin(cluster, event(DESK, "linger", Json::Null));
     cluster.deploy("desk", NEWER).unwrap();
     cluster.run_for(500 * MS);
     begin(cluster, event(DESK, "poke", Json::Null));

@@ -132,3 +132,17 @@ fn the_director_refuses_a_finish_if_it_is_old_itself_or_a_node_has_joined_since_
     assert_eq!(cluster.call(MAP_OBJECT, order).unwrap_err().code, Code::Conflict);
     assert_all_in(cluster, OLDER.newest);
 }
+
+#[test]
+fn a_world_whose_upgrade_to_the_first_rolling_release_was_never_finished_rolls_and_goes_back() {
+    let first = Formats { oldest: Format(6), newest: Format(7) };
+    let cluster = &mut Cluster::ready(Setup { formats: Formats { newest: first.oldest, ..first }, ..Setup::new(5, 1) });
+    let ids = &fill(cluster);
+    for formats in [first, NEWER, first, NEWER] {
+        roll(cluster, formats);
+        assert_all_in(cluster, first.oldest);
+    }
+    finish(cluster);
+    assert_all_in(cluster, NEWER.newest);
+    assert_all_served(cluster, ids);
+}

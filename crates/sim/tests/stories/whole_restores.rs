@@ -65,7 +65,7 @@ fn deepest() -> Json {
     (1..limits::VALUE_DEPTH).fold(json!({ "last": null }), |inner, _| json!({ "in": inner }))
 }
 
-fn odd_value(random: &mut Rng, depth: usize) -> Json {
+pub fn odd_value(random: &mut Rng, depth: usize) -> Json {
     let keys = [RAW, "$serde_json::private::Number", "$$vector", "$$$vector", "", "é\n\"\\", "\u{0}", "a"];
     match random.u8(..if depth < 3 { 9 } else { 5 }) {
         0 => json!(keys[random.usize(..keys.len())]),

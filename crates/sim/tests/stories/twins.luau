@@ -1,0 +1,125 @@
+--!nonstrict
+-- Errands whose outcomes do not depend on their order. Each step of one leaves a mark of its own, so a lost or repeated step shows.
+
+local twin = {}
+local PATIENT = { timeout_ms = 50000, hold = false }
+
+local function mark(name: string)
+    local marks = world.store("marks")
+    marks:set(name, (marks:get(name) or 0) + 1)
+end
+
+local steps = {}
+
+function steps.sleep(step: any)
+    world.sleep(step.ms, { hold = false })
+end
+
+function steps.lock(step: any)
+    world.send(step.to, "queue", step)
+end
+
+function steps.store(step: any)
+    world.store("values"):set(step.name, step.value)
+end
+
+function steps.read(step: any)
+    world.read(step.to, { fresh = true, timeout_ms = 50000 })
+end
+
+function steps.write(step: any)
+    world.write(step.to, { add = { n = 1 } }, PATIENT)
+end
+
+function steps.call(step: any)
+    return world.call(step.to, "echo", step, PATIENT)
+end
+
+function steps.keyed_call(step: any)
+    return world.call(step.to, "echo", step, { key = step.name, timeout_ms = 50000, hold = false })
+end
+
+function steps.failed_call(step: any)
+    local _, problem = pcall(world.call, step.to, "fail", step, PATIENT)
+    return problem.code
+end
+
+function steps.send(step: any)
+    world.send(step.to, "echo", step)
+end
+
+function steps.failed_send(step: any)
+    world.send(step.to, "fail", step)
+end
+
+function steps.refused_send(step: any)
+    world.send("no:one", "echo", step)
+end
+
+function steps.ask(step: any)
+    world.send(step.to, "echo", step, { reply = "_hear", context = step.name })
+end
+
+function steps.timer(step: any)
+    world.after(step.ms, "echo", step)
+end
+
+function steps.watch(step: any)
+    world.watch(step.to, "_see")
+end
+
+function steps.give(step: any)
+    world.trade({ with = step.to, give = { coins = 1 } }, { timeout_ms = 50000 })
+end
+
+function steps.mint()
+    world.mint("gem")
+end
+
+function steps.emit(step: any)
+    world.emit("sale", step.name, { keep = true })
+end
+
+function steps.voucher(step: any)
+    world.send(world.spawn({ name = step.name, script = "twin" }), "redeem", step)
+end
+
+function twin.run(_: any, event: any)
+    local results = {}
+    for _, step in event.args do
+        results[step.name] = steps[step.kind](step)
+        mark(step.name)
+    end
+    return results
+end
+
+function twin.echo(_: any, event: any)
+    world.sleep(event.args.ms, { hold = false })
+    mark(`echo {event.args.name}`)
+    return event.args.value
+end
+
+function twin.queue(self: any, event: any)
+    world.lock("booth", { hold = false })
+    twin.echo(self, event)
+end
+
+function twin.fail(self: any, event: any)
+    twin.echo(self, event)
+    error({ code = "denied", message = event.args.name })
+end
+
+function twin.redeem(_: any, event: any)
+    world.destroy()
+    return world.call(event.args.to, "echo", event.args, { timeout_ms = 50000 })
+end
+
+function twin._hear(_: any, event: any)
+    mark(`reply {event.args.context} {event.args.error == nil}`)
+end
+
+function twin._see(_: any, event: any)
+    world.store("seen"):set(event.view.id, event.view.state.n)
+end
+
+return twin
