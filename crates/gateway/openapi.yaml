@@ -954,6 +954,10 @@ paths:
                           type: array
                           description: Those shards in which another member's disk is known to have gone back.
                           items: { type: integer }
+                        beyond_rescue:
+                          type: array
+                          description: Those shards that could never be rebuilt if all their absent nodes were declared lost.
+                          items: { type: integer }
                   map_version: { type: integer }
         default: { $ref: "#/components/responses/Error" }
   /v1/cluster/found:
@@ -1003,8 +1007,10 @@ paths:
     post:
       operationId: declareNodeLost
       summary: Bar a node's disk for good, so that the shards which wait for it go on. It needs no directory. Operators only.
+      description: It is answered once over half of the nodes have saved the bar.
       parameters:
-        - { name: node, in: path, required: true, schema: { type: integer } }
+        - $ref: "#/components/parameters/nodes"
+        - $ref: "#/components/parameters/timeout"
       responses:
         "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Error" }
@@ -1054,6 +1060,7 @@ components:
   securitySchemes:
     token: { type: http, scheme: bearer }
   parameters:
+    nodes: { name: node, in: path, required: true, description: "One id, or several as in `4,5`. The request applies to all or to none.", schema: { type: string, pattern: "^[0-9]+(,[0-9]+)*$" } }
     store: { name: store, in: path, required: true, description: A name that begins with `_` is private to the object's creator., schema: { type: string } }
     id: { name: id, in: path, required: true, description: "`region:name` or `name`.", schema: { type: string, maxLength: 128 } }
     name: { name: name, in: path, required: true, schema: { type: string, maxLength: 64 } }

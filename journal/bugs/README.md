@@ -289,6 +289,18 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1001](1001-stale-members-revive-a-shard.md) | Stale members rescued a shard that had long moved on | Fixed |
 | [1002](1002-woken-twin-votes.md) | A process that had been replaced woke, and voted with its old log | Fixed |
 | [1003](1003-repeated-split.md) | A shard that had gone back split again, and its child had two owners | Fixed |
+| [1004](1004-refused-drain-partly-happens.md) | A refused drain had partly happened, for good | Fixed |
+| [1005](1005-bars-take-a-third-copy.md) | Declaring disks lost took a shard's third copy, or gave it two owners | Fixed |
+| [1006](1006-voter-leaves-the-map.md) | A voter left the map, and its shard waited for ever | Fixed |
+| [1007](1007-directory-behind-the-map.md) | After a bar, the directory fell behind the nodes' map | Fixed |
+| [1008](1008-bar-answered-before-saved.md) | A bar was answered before any disk had it | Fixed |
+| [1009](1009-lost-disk-is-not-barred.md) | A disk whose copies had been rebuilt elsewhere was not barred | Fixed |
+| [1010](1010-joiner-on-a-neighbours-folder.md) | A joiner started on its neighbour's folder | Fixed |
+| [1011](1011-emptied-founder-never-rejoins.md) | The last founder never rejoined on an empty folder | Fixed |
+| [1012](1012-stuck-snapshot.md) | A snapshot that hung went unnoticed | Fixed |
+| [1013](1013-status-misses-a-moving-shard.md) | A shard that stopped in mid-move was missing from `status` | Fixed |
+| [1014](1014-lone-owner-forgets-the-time.md) | A stop was not made up if the owner had run alone before it | Fixed |
+| [1015](1015-one-fast-clock-delays-timers.md) | One fast wall clock delayed timers after a stop | Fixed |
 | [1300](1300-a-write-during-a-start-is-lost.md) | An acknowledged write during an `_init` or `_upgrade` was lost | Fixed |
 | [1301](1301-a-handover-times-out-an-answered-wait.md) | A new owner timed out a call or read that had been answered | Fixed |
 | [1302](1302-a-slow-leaf-times-out-another-call.md) | A rival's slow call used up the timeout of a call to an idle object | Fixed |

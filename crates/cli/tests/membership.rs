@@ -6,6 +6,7 @@ use cluster::{Cluster, has_ended, lanternfall, refusal, wait_for};
 use lanternfall_model::{MAP_OBJECT, ShardMap};
 use lanternfall_sim::cluster::node_info;
 use serde_json::json;
+use std::io::{BufRead, BufReader};
 use std::{fs, process::Stdio};
 
 const OBJECTS: usize = 30;
@@ -156,4 +157,54 @@ fn a_new_world_in_three_zones_serves_without_one_and_balancers_keep_the_rest() {
         cluster.restart_all(&zone);
         assert_all_hold(&cluster, zone[0], round as u64 + 1);
     }
+}
+
+#[test]
+fn three_members_of_a_shard_are_not_advised_lost_and_a_refusal_bars_none() {
+    let mut cluster = filled(&["--nodes", "7", "--shards-per-node", "1"]);
+    (4..=6).for_each(|node| cluster.kill(node));
+    wait_for("the advice", || status(&cluster).contains("Nodes [4, 5, 6] cannot all be declared lost").then_some(()));
+    assert!(!status(&cluster).contains("--lost"));
+    let refused = || refusal(drain(&cluster, 4).args(["5", "6", "--lost"]));
+    wait_for("the refusal", || refused().contains("would lose a third copy").then_some(()));
+    cluster.restart_all(&[4, 5, 6]);
+    assert_all_hold(&cluster, 4, 0);
+}
+
+#[test]
+fn a_bar_is_not_answered_before_most_nodes_have_saved_it() {
+    let mut cluster = filled(&["--nodes", "5", "--shards-per-node", "1"]);
+    // A folder in the place of the map's draft makes each save fail.
+    let obstacles = [2, 3].map(|node| cluster.node(node).dir.join("map.draft"));
+    obstacles.iter().for_each(|obstacle| wait_for("the last save", || fs::create_dir(obstacle).ok()));
+    cluster.kill(5);
+    let declare = || cluster.request(1, "POST", "/v1/cluster/nodes/5/lost?timeout_ms=2000", &[], "").0;
+    assert_eq!(wait_for("the bar", || Some(declare()).filter(|status| ![409, 503].contains(status))), 504);
+    obstacles.iter().for_each(|obstacle| fs::remove_dir(obstacle).unwrap());
+    wait_for("the answer", || (declare() == 200).then_some(()));
+    // The second finds that the node has left.
+    (0..2).for_each(|_| assert!(drain(&cluster, 5).arg("--lost").status().unwrap().success()));
+}
+
+#[test]
+fn a_joiner_refuses_the_folder_of_another_at_its_binary_address() {
+    let mut cluster = Cluster::start_with(&["--nodes", "4", "--shards-per-node", "1"]);
+    let joiner = cluster.join();
+    cluster.kill(joiner);
+    let port = format!("http={}", cluster.node(joiner).http.rsplit_once(':').unwrap().1);
+    let words = cluster.node(joiner).command[1..].iter().map(|word| word.replace(&port, "http=1"));
+    let mut neighbour =
+        lanternfall().args(words).args(["--http", "127.0.0.1:0"]).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(neighbour.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let verdict = lines.find(|line| line.contains("started") || line.contains("belongs"));
+    drop((neighbour.kill(), neighbour.wait()));
+    assert!(verdict.unwrap().contains("the data folder belongs to node 5"));
+}
+
+#[test]
+fn a_drain_of_more_nodes_than_can_be_spared_drains_none() {
+    let cluster = Cluster::start_with(&["--nodes", "6", "--shards-per-node", "1"]);
+    assert!(refusal(drain(&cluster, 2).args(["3", "4"])).contains("fewer than 4 nodes"));
+    assert!(drain(&cluster, 5).arg("6").status().unwrap().success());
+    assert!(status(&cluster).contains("4 of 4 nodes up"));
 }

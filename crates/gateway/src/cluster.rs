@@ -8,7 +8,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use lanternfall_model::protocol::{Admin, Op};
 use lanternfall_model::{Code, Error, MAP_OBJECT, Map, NodeId, QUORUM, Role, Set, ShardInfo, ShardMap, VOTERS};
-use lanternfall_world::{BareNames, Status};
+use lanternfall_world::{BareNames, Holdings, Status};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
@@ -55,7 +55,7 @@ pub struct NodeLoad {
 }
 
 impl NodeLoad {
-    pub fn of(gateway: &Gateway, status: &Status) -> NodeLoad {
+    pub fn of(gateway: &Gateway, status: &Status, holdings: Holdings) -> NodeLoad {
         let counters = &status.counters;
         NodeLoad {
             id: status.node,
@@ -80,7 +80,7 @@ impl NodeLoad {
             memory_bytes: metrics::resident_bytes(),
             p50_ms: gateway.latency.recent_ms(0.5),
             p99_ms: gateway.latency.recent_ms(0.99),
-            shards: lost::ShardsSeen::of(status),
+            shards: lost::ShardsSeen::of(status, holdings),
         }
     }
 }
@@ -108,11 +108,12 @@ async fn survey(gateway: &Gateway) -> Result<Value, Error> {
     let gathered = gateway.gather(&Question::Load).await?;
     let loads: Map<NodeId, NodeLoad> = gathered.loads.into_iter().map(|load| (load.id, load)).collect();
     let (mut waiting, mut waits_at) = (Vec::new(), Map::<NodeId, usize>::default());
-    for shard in &map.shards {
-        let down = Vec::from_iter(shard.members.iter().filter(|member| !loads.contains_key(member)));
-        if shard.members.len() - down.len() < QUORUM {
-            shard.members.iter().for_each(|member| *waits_at.entry(*member).or_default() += 1);
-            waiting.push(json!({ "shard": shard.id, "down": down }));
+    let unserved = lost::unserved(&map, &loads);
+    for shard in unserved.iter().filter(|shard| shard.lacks_quorum()) {
+        let down = Vec::from_iter(shard.nodes().into_iter().filter(|node| !loads.contains_key(node)));
+        if !down.is_empty() {
+            shard.nodes().into_iter().for_each(|node| *waits_at.entry(node).or_default() += 1);
+            waiting.push(json!({ "shard": shard.shard, "down": down }));
         }
     }
     let nodes = map.nodes.iter().map(|info| {
@@ -129,7 +130,7 @@ async fn survey(gateway: &Gateway) -> Result<Value, Error> {
     let (nodes, machines, shards) = (Vec::from_iter(nodes), machines::survey(&map, &loads), map.shards.len());
     let bare_names = BareNames::merge(loads.values().map(|load| &load.bare_names));
     Ok(
-        json!({ "nodes": nodes, "machines": machines, "shards": shards, "waiting": waiting, "awaited": lost::awaited(&map, &loads), "doubled": doubled_shards(&map), "vital_zones": vital_zones(&map), "bare_names": bare_names, "map_version": map.version }),
+        json!({ "nodes": nodes, "machines": machines, "shards": shards, "waiting": waiting, "awaited": lost::awaited(&unserved, &loads), "doubled": doubled_shards(&map), "vital_zones": vital_zones(&map), "bare_names": bare_names, "map_version": map.version }),
     )
 }
 

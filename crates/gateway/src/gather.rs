@@ -12,7 +12,7 @@ use crate::{Gateway, reach};
 use futures_util::future::join_all;
 use lanternfall_model::diagnosis::{TopQuery, Trace, TraceQuery};
 use lanternfall_model::{Code, Error, Name, NodeId, Principal, Role};
-use lanternfall_world::{Absence, ScriptUse};
+use lanternfall_world::{Absence, ScriptUse, Testimony};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::{Semaphore, mpsc};
@@ -43,6 +43,12 @@ pub enum Question {
         query: TraceQuery,
         is_operator: bool,
     },
+    /// These nodes are about to be declared lost.
+    Claim {
+        claim: u64,
+        nodes: Vec<NodeId>,
+    },
+    SaveBars(Vec<u64>),
 }
 
 /// Some nodes' answers, merged.
@@ -60,6 +66,11 @@ pub struct Gathered {
     /// Whether some node has dropped lines past the cursor.
     pub has_gap: bool,
     pub unreachable: Vec<NodeId>,
+    #[serde(default)]
+    pub testimonies: Vec<Testimony>,
+    /// How many have the bars on their disks.
+    #[serde(default)]
+    pub savers: usize,
 }
 
 impl Gathered {
@@ -69,6 +80,8 @@ impl Gathered {
             all.loads.extend(part.loads);
             all.builds.extend(part.builds);
             all.absences.extend(part.absences);
+            all.testimonies.extend(part.testimonies);
+            all.savers += part.savers;
             all.scripts.extend(part.scripts);
             all.ranking.append(part.ranking);
             all.traces.extend(part.traces);
@@ -189,7 +202,18 @@ impl Gateway {
         let (node, mut own) = (self.config.node, Gathered::default());
         match question {
             Question::Presence => {}
-            Question::Load => own.loads.push(NodeLoad::of(self, &self.status().await?)),
+            Question::Load => {
+                let holdings = self.ask_core(|core| core.holdings()).await?;
+                own.loads.push(NodeLoad::of(self, &self.status().await?, holdings));
+            }
+            Question::Claim { claim, nodes } => {
+                let (claim, nodes) = (*claim, nodes.clone());
+                own.testimonies.push(self.ask_core(move |core| core.claim_lost(claim, nodes)).await?);
+            }
+            Question::SaveBars(numbers) => {
+                let numbers = numbers.clone();
+                own.savers = self.ask_core(move |core| core.save_bars(&numbers)).await?.into();
+            }
             Question::Build => own.builds.push(NodeBuild::of(self).await?),
             &Question::AbsenceOf(absent) => {
                 own.absences.push(self.ask_core(move |core| core.absence_of(absent)).await?)

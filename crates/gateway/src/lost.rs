@@ -1,16 +1,23 @@
 //! The nodes that shards wait for, and the operator's word that one's disk is gone. Neither needs the directory.
 
+use crate::Gateway;
 use crate::caller::Caller;
 use crate::cluster::NodeLoad;
 use crate::failure::Answer;
 use crate::gather::Question;
 use axum::Json;
 use axum::extract::Path;
-use lanternfall_model::{Map, NodeId, QUORUM, Role, ShardId, ShardMap};
-use lanternfall_world::{Status, Wait, disks_to_bar};
+use futures_util::future::try_join_all;
+use lanternfall_model::{Code, Error, Map, NodeId, Role, ShardId, ShardMap};
+use lanternfall_world::{Holdings, Inquest, Status, Unserved, Wait};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+const SAVE_POLL: Duration = Duration::from_millis(20);
+/// Half of the questions that a gateway may have open.
+const ASKED_AT_ONCE: usize = 32;
 
 /// What one node sees of the shards that it keeps.
 #[derive(Serialize, Deserialize)]
@@ -18,14 +25,17 @@ pub struct ShardsSeen {
     owned: Vec<ShardId>,
     waits: Vec<(ShardId, Wait)>,
     barred: BTreeSet<NodeId>,
+    /// A node of 0.2.0 has none.
+    holdings: Option<Holdings>,
 }
 
 impl ShardsSeen {
-    pub fn of(Status { owned, groups, .. }: &Status) -> ShardsSeen {
+    pub fn of(Status { owned, groups, .. }: &Status, holdings: Holdings) -> ShardsSeen {
         ShardsSeen {
             owned: owned.iter().map(|owned| owned.shard).collect(),
             waits: groups.iter().filter_map(|group| Some((group.shard, group.waits_for?))).collect(),
             barred: groups.iter().flat_map(|group| &group.barred).copied().collect(),
+            holdings: Some(holdings),
         }
     }
 }
@@ -39,10 +49,21 @@ pub struct Awaited {
     pub shards: BTreeSet<ShardId>,
     /// Those of them in which another member's disk is known to have gone back.
     pub at_stake: BTreeSet<ShardId>,
+    /// Those of them that could never be rebuilt if all their absent nodes were declared lost.
+    #[serde(default)]
+    pub beyond_rescue: BTreeSet<ShardId>,
+}
+
+pub fn unserved(map: &ShardMap, loads: &Map<NodeId, NodeLoad>) -> Vec<Unserved> {
+    let holdings = Vec::from_iter(loads.values().filter_map(|load| load.shards.holdings.as_ref()));
+    let served = BTreeSet::from_iter(loads.values().flat_map(|load| &load.shards.owned));
+    let mut shards = lanternfall_world::unserved(map, &|node| loads.contains_key(&node), &holdings);
+    shards.retain(|shard| !served.contains(&shard.shard));
+    shards
 }
 
 /// A shard waits for a node if its restarted members say so, or if it has no quorum and that node is not known to be lost.
-pub fn awaited(map: &ShardMap, loads: &Map<NodeId, NodeLoad>) -> Vec<Awaited> {
+pub fn awaited(unserved: &[Unserved], loads: &Map<NodeId, NodeLoad>) -> Vec<Awaited> {
     let mut all = BTreeMap::<NodeId, Awaited>::new();
     let mut note = |node: NodeId, shard: ShardId, is_at_stake: bool| {
         let awaited =
@@ -56,26 +77,56 @@ pub fn awaited(map: &ShardMap, loads: &Map<NodeId, NodeLoad>) -> Vec<Awaited> {
         *stakes.entry(*shard).or_default() |= wait.has_changes_at_stake;
         note(wait.node, *shard, wait.has_changes_at_stake);
     }
-    let barred = BTreeSet::from_iter(loads.values().flat_map(|load| &load.shards.barred));
-    let served = BTreeSet::from_iter(loads.values().flat_map(|load| &load.shards.owned));
-    for shard in &map.shards {
-        let down = Vec::from_iter(shard.members.iter().filter(|member| !loads.contains_key(member)));
-        let stake = stakes.get(&shard.id);
-        if (stake.is_some() || shard.members.len() - down.len() < QUORUM) && !served.contains(&shard.id) {
-            down.into_iter()
-                .filter(|node| !barred.contains(node))
-                .for_each(|node| note(*node, shard.id, stake == Some(&true)));
+    for shard in unserved.iter().filter(|shard| stakes.contains_key(&shard.shard) || shard.lacks_quorum()) {
+        let is_at_stake = stakes.get(&shard.shard) == Some(&true);
+        shard.absent().into_iter().for_each(|node| note(node, shard.shard, is_at_stake));
+    }
+    for shard in unserved.iter().filter(|shard| shard.would_end_without(&Vec::from_iter(shard.absent()), &[])) {
+        for awaited in all.values_mut().filter(|awaited| awaited.shards.contains(&shard.shard)) {
+            awaited.beyond_rescue.insert(shard.shard);
         }
     }
     all.into_values().collect()
 }
 
+/// One node's id, or several with commas between them.
+pub fn nodes_in(path: &str) -> Result<Vec<NodeId>, Error> {
+    let nodes: Result<BTreeSet<NodeId>, _> = path.split(',').map(str::parse).collect();
+    nodes.map(Vec::from_iter).map_err(|_| Code::Invalid.because("name the nodes by their ids, as in 4 or 4,5"))
+}
+
 /// Safe to repeat.
-pub async fn declare(caller: Caller, Path(node): Path<NodeId>) -> Answer<Json<Value>> {
+pub async fn declare(caller: Caller, Path(nodes): Path<String>) -> Answer<Json<Value>> {
     caller.require(Role::Operator, "declare a node lost")?;
-    let gateway = &caller.gateway;
-    let absences = gateway.gather(&Question::AbsenceOf(node)).await?.absences;
-    let disks = disks_to_bar(&*gateway.map().await?, node, &absences)?;
-    gateway.ask_core(move |core| core.declare_lost(disks)).await?;
+    let (gateway, nodes) = (&caller.gateway, nodes_in(&nodes)?);
+    let claim = getrandom::u64().expect("the system has randomness");
+    let barred = bar(gateway, claim, nodes).await;
+    if barred.is_err() {
+        // The claim would otherwise hold up other words until it lapses.
+        drop(gateway.gather(&Question::Claim { claim, nodes: Vec::new() }).await);
+    }
+    let (numbers, needed) = barred?;
+    let save = Question::SaveBars(numbers);
+    let saving = async {
+        while !gateway.gather(&save).await.is_ok_and(|gathered| gathered.savers >= needed) {
+            tokio::time::sleep(SAVE_POLL).await;
+        }
+    };
+    let unsaved = |_| Code::Timeout.because("too few nodes have saved the bar, so a restart may lift it; ask again");
+    tokio::time::timeout(caller.timeout(), saving).await.map_err(unsaved)?;
     Ok(Json(json!({})))
+}
+
+/// Gives the bars, and how many nodes must save them.
+async fn bar(gateway: &Gateway, claim: u64, nodes: Vec<NodeId>) -> Result<(Vec<u64>, usize), Error> {
+    let mut absences = Vec::new();
+    for nodes in nodes.chunks(ASKED_AT_ONCE) {
+        let ask = |node| async move { gateway.gather(&Question::AbsenceOf(node)).await.map(|it| (node, it.absences)) };
+        absences.extend(try_join_all(nodes.iter().copied().map(ask)).await?);
+    }
+    let testimonies = gateway.gather(&Question::Claim { claim, nodes }).await?.testimonies;
+    let inquest = Inquest { claim, absences, testimonies };
+    let declared = gateway.ask_core(move |core| Ok((core.declare_lost(&inquest)?, inquest.nodes_needed(core.map()))));
+    // The core may yet get to it.
+    declared.await.map_err(|error| Code::Timeout.because(error.message))?
 }

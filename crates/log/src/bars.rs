@@ -14,7 +14,28 @@ fn first_mark(world: World, node: NodeId) -> BanMarks {
     BanMarks::of(&format!("node {node} of world {}", world.id))
 }
 
+/// It goes with a mark if no one knew the node's disk. The node then judges that itself.
+fn blanket(mark: u64) -> u64 {
+    BanMarks::of(&format!("any disk as of {mark}")).next()
+}
+
 impl Bars {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// What to add to declare the node lost, if these are the disks that it is known to have had.
+    pub fn to_declare(&self, world: World, node: NodeId, disks: &[DiskId]) -> Vec<u64> {
+        let marks = self.marks_to_make(world, node, true);
+        let is_disk_unknown = !self.is_lost(world, node) && disks.iter().all(|disk| self.contains(disk));
+        let blanket = is_disk_unknown.then(|| blanket(marks.end));
+        disks.iter().copied().chain(blanket).chain(marks).collect()
+    }
+
+    pub fn covers_any_disk_of(&self, world: World, node: NodeId) -> bool {
+        self.0.contains(&blanket(self.marks(world, node).next()))
+    }
+
     pub fn extend(&mut self, numbers: &[u64]) {
         self.0.extend(numbers);
     }

@@ -33,8 +33,12 @@ impl Listing {
         self.map.shards.iter().find(|listed| listed.id == shard).map_or(&[], |listed| &listed.members)
     }
 
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.map.nodes.iter().map(|node| node.id)
+    }
+
     /// All but those whose copies the director has given to others.
     pub fn nodes_in_use(&self) -> impl Iterator<Item = NodeId> {
-        self.map.nodes.iter().map(|node| node.id).filter(|node| !self.map.plan.down.contains(node))
+        self.nodes().filter(|node| !self.map.plan.down.contains(node))
     }
 }

@@ -80,6 +80,9 @@ impl Membership {
         if let Some(known) = directory.map.node(node) {
             let address = &known.address;
             ensure!(*address == place.address, "the data folder belongs to node {node}, at {address}: {OWN_LINES}");
+            // A machine's nodes share that address, and differ in their HTTP ports.
+            let (http, is_its_own) = (&known.http, known_at(&directory.map, place)? == Some(node));
+            ensure!(is_its_own, "the data folder belongs to node {node}, whose HTTP address is {http}");
         }
         write_map(folder, &directory)?;
         Ok(Membership { node, first_map: directory.map.clone(), directory, layout: None })

@@ -28,3 +28,18 @@ pub fn lacks_keyed_feeds(format: Format) -> bool {
 pub fn backup_format(format: Format) -> u32 {
     if format <= PREVIOUS { 6 } else { lanternfall_model::backup::file::FORMAT }
 }
+
+/// A node of format 7 answers only `Question::AbsenceOf` when another is declared lost.
+pub fn may_have_nodes_that_note_no_claim(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
+/// An owner of format 7 leaves its successor to guess a freeze from its wall clock.
+pub fn may_have_owners_that_log_no_freeze(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
+/// Format 7 has no `Admin::DrainAll`.
+pub fn drains_one_node_at_a_time(format: Format) -> bool {
+    format <= PREVIOUS
+}

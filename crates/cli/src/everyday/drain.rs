@@ -7,6 +7,7 @@ use lanternfall_client::{Call, Client};
 use lanternfall_gateway::Awaited;
 use lanternfall_model::protocol::{Admin, Op};
 use lanternfall_model::{Code, Error, MAP_OBJECT, NodeId};
+use lanternfall_world::orders_to_drain;
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
 use std::time::Duration;
@@ -33,10 +34,18 @@ pub struct Args {
 }
 
 /// What `status` says of a node that shards wait for. Its command names all that are away, since the drain of one may wait for another.
-pub fn advice(Awaited { node, up, shards, at_stake }: &Awaited, all: &[Awaited]) -> String {
+pub fn advice(Awaited { node, up, shards, at_stake, beyond_rescue }: &Awaited, all: &[Awaited]) -> String {
     if *up {
         let remedy = "Its log may say why. If its folder is from another world, start it with an empty one";
         return format!("{} shards wait for the vote of node {node}, though it runs. {remedy}", shards.len());
+    }
+    if let Some(shard) = beyond_rescue.first() {
+        let holders = Vec::from_iter(all.iter().filter(|other| other.shards.contains(shard)).map(|other| other.node));
+        return format!(
+            "{} shards are not served until node {node} is back. Start every node that you can. Nodes {holders:?} cannot all be \
+             declared lost, since shard {shard} could never be rebuilt. If their disks are gone, restore a backup",
+            shards.len()
+        );
     }
     let risk = match at_stake.len() {
         0 => "That loses nothing, unless other nodes were started on old copies of their folders".to_owned(),
@@ -44,7 +53,9 @@ pub fn advice(Awaited { node, up, shards, at_stake }: &Awaited, all: &[Awaited])
             "That may lose acknowledged changes: in {count} of those shards, another node was started on an old copy of its folder"
         ),
     };
-    let away = Vec::from_iter(all.iter().filter(|other| !other.up).map(|other| other.node.to_string()));
+    let away = Vec::from_iter(
+        all.iter().filter(|other| !other.up && other.beyond_rescue.is_empty()).map(|other| other.node.to_string()),
+    );
     format!(
         "{} shards are not served until node {node} is back. Start every node that you can. If the disks of the rest are \
          gone for good, run `lanternfall drain {} --lost`. {risk}",
@@ -62,24 +73,14 @@ pub async fn run(Args { nodes, lost, no_wait, once }: Args, common: &Common) -> 
         declare_lost(&nodes, &common.http()?)?;
     }
     let client = common.client().await?;
-    let mut leaving = Vec::new();
-    for node in nodes {
-        let begun = match lost {
-            true => begin_when_directed(node, &client, common).await,
-            false => once.request(&client, order(node, common)).await.map(drop),
-        };
-        match begun {
-            Ok(()) => leaving.push(node),
-            Err(error) if lost && error.code == Code::Conflict => common.answer(
-                json!({ "node": node, "left": false }),
-                format_args!(
-                    "node {node}'s disk is barred, and its shards go on with a copy less. Too few nodes are left to replace \
-                     it: start it with an empty folder, or add a node and drain it again"
-                ),
-            ),
-            Err(error) => return Err(error.into()),
+    let leaving = if lost {
+        begin_for_lost(nodes, &client, common).await?
+    } else {
+        for admin in orders_to_drain(&client.map(), &nodes)? {
+            once.request(&client, common.call(MAP_OBJECT, Op::Admin(Box::new(admin)))).await?;
         }
-    }
+        nodes
+    };
     for node in leaving {
         if no_wait {
             common.answer(json!({ "node": node, "left": false }), format_args!("node {node} is being drained"));
@@ -89,6 +90,25 @@ pub async fn run(Args { nodes, lost, no_wait, once }: Args, common: &Common) -> 
         }
     }
     Ok(())
+}
+
+/// Gives the nodes that are leaving. Their disks are barred already, so one that cannot be spared fails nothing.
+async fn begin_for_lost(nodes: Vec<NodeId>, client: &Client, common: &Common) -> Result<Vec<NodeId>, Error> {
+    let mut leaving = Vec::new();
+    for node in nodes {
+        match begin_when_directed(node, client, common).await {
+            Ok(()) => leaving.push(node),
+            Err(error) if error.code == Code::Conflict => common.answer(
+                json!({ "node": node, "left": false }),
+                format_args!(
+                    "node {node}'s disk is barred, and its shards go on with a copy less. Too few nodes are left to replace \
+                     it: start it with an empty folder, or add a node and drain it again"
+                ),
+            ),
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(leaving)
 }
 
 fn order(node: NodeId, common: &Common) -> Call {
@@ -108,20 +128,17 @@ struct Listed {
     up: bool,
 }
 
-/// All the nodes are checked before any is barred, so that one wrong id changes nothing.
+/// One request bars them all, so that a refusal changes nothing.
 fn declare_lost(nodes: &[NodeId], http: &Http) -> anyhow::Result<()> {
     let overview: Overview = http.get("/v1/cluster", &[])?;
-    for node in nodes {
-        let listed = overview.nodes.iter().find(|listed| listed.id == *node);
-        let listed = listed.ok_or_else(|| Code::NotFound.because(format!("there is no node {node}")))?;
+    for listed in overview.nodes.iter().filter(|listed| nodes.contains(&listed.id)) {
         // This command may reach a node that is cut off from the others.
         if listed.up || http.is_alive(&listed.http) {
-            Err(Code::Conflict.because(format!("node {node} still answers, so its disk is not lost")))?;
+            Err(Code::Conflict.because(format!("node {} still answers, so its disk is not lost", listed.id)))?;
         }
     }
-    for node in nodes {
-        http.post::<Json>(&format!("/v1/cluster/nodes/{node}/lost"), &json!({}), &new_key())?;
-    }
+    let ids = Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(",");
+    http.post::<Json>(&format!("/v1/cluster/nodes/{ids}/lost"), &json!({}), &new_key())?;
     for other in overview.awaited.iter().filter(|awaited| !nodes.contains(&awaited.node)) {
         warn(format_args!("the drain may not end yet: {}", advice(other, &overview.awaited)));
     }

@@ -36,6 +36,7 @@ struct Node {
     restoring: bool,
     operators_share_percent: u64,
     waiting: u64,
+    draining: bool,
     http: String,
     owned: u64,
     objects: u64,
@@ -134,6 +135,8 @@ fn show_nodes(mut nodes: Vec<Node>, machines: &[MachineLoad], mut risks: Vec<Str
             "down"
         } else if node.waiting > 0 {
             "waiting"
+        } else if node.draining {
+            "draining"
         } else if node.ready {
             "up"
         } else {

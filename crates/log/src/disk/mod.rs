@@ -1,5 +1,6 @@
 //! The node's folder: one log for all its shards, and one snapshot for each. docs/disk-format.md has the layout.
 
+mod bulk_lane;
 mod format;
 mod jobs;
 mod places;
@@ -9,6 +10,7 @@ mod rest;
 mod snapshot_file;
 mod wal;
 
+pub use bulk_lane::BulkLane;
 pub use format::{GroupRecord, HardState, Record, SnapshotMeta, snapshot_name};
 pub use jobs::{DiskDone, DiskJob, Done, Encoded, Job, Source};
 pub use places::{Place, Places};

@@ -80,11 +80,13 @@ impl Group {
                 None if cx.since(owner.since) > HANDOVER => self.abdicate(cx, cause),
                 None => {}
             }
-        } else if cx.is_sick(cx.node) || stall >= DISK_STALLED + cx.patience.for_load() {
+        } else if cx.is_sick(cx.node) || cx.bulk_lane.overdue() > 0 || stall >= DISK_STALLED + cx.patience.for_load() {
             // If the others have been slow too, they probably share the cause, and moving would not help.
             let can_vote = |voter: Replica| {
                 owner.peer(voter).is_some_and(|peer| peer.is_live(cx)) && cx.links.health(voter.node) > Health::Unfit
             };
+            // One whose snapshots hang can still save its vote.
+            let can_vote = |voter| can_vote(voter) || (voter == self.me && cx.bulk_lane.overdue() > 0);
             let others_can_elect = self.membership.quorum_value(|voter| can_vote(voter).into()) == 1;
             let Some(successor) = self.successor(cx, owner, Health::Steady).filter(|_| others_can_elect) else {
                 return;

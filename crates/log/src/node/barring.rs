@@ -9,9 +9,10 @@
 
 use super::Log;
 use crate::{
-    Absence, DiskId, Machine,
+    Absence, DiskId, Holdings, Machine, Ownerless, Voter,
     context::Context,
     membership::{Member, witnesses_needed},
+    message::Position,
     timing::STILL_ANSWERS,
 };
 use lanternfall_model::NodeId;
@@ -23,7 +24,35 @@ impl<M: Machine> Log<M> {
     }
 
     pub fn is_own_disk_barred(&self) -> bool {
-        self.cx.bars.contains(&self.cx.wal.disk())
+        let Context { bars, world, node, began_empty, wal, .. } = &self.cx;
+        let is_used = !began_empty && self.newest_shard().is_some();
+        bars.contains(&wal.disk()) || (is_used && bars.covers_any_disk_of(*world, *node))
+    }
+
+    /// The numbers that declare a node lost. `disks` are from all the absences that could be had.
+    pub fn bars_for(&self, node: NodeId, disks: &[DiskId]) -> Vec<u64> {
+        self.cx.bars.to_declare(self.cx.world, node, disks)
+    }
+
+    pub fn holdings(&self) -> Holdings {
+        let (cx, groups) = (&self.cx, self.groups.all.iter());
+        let voter = |&Member { replica, disk }: &Member| Voter {
+            node: replica.node,
+            seat: replica.seat,
+            is_barred: cx.bars.contains(&disk),
+        };
+        let ownerless = groups.clone().filter(|(_, group)| group.lacks_owner(cx)).map(|(&shard, group)| {
+            let Position { term, index } = group.membership().since;
+            let voter_sets = group.membership().voter_sets().map(|voters| voters.iter().map(voter).collect());
+            Ownerless { shard, since: (term, index), voter_sets: voter_sets.collect() }
+        });
+        Holdings {
+            node: cx.node,
+            owned: groups.clone().filter(|(_, group)| group.is_reigning()).map(|(&shard, _)| shard).collect(),
+            copies: groups.map(|(&shard, group)| (shard, group.replica().seat)).collect(),
+            ownerless: ownerless.collect(),
+            lost: cx.listing.nodes().filter(|node| !cx.bars.is_empty() && cx.bars.is_lost(cx.world, *node)).collect(),
+        }
     }
 
     /// If this node was declared lost with another disk, the marks that say that it is back. Every node must be given them.
@@ -49,7 +78,6 @@ impl<M: Machine> Log<M> {
                 absence.last_hope_of.push(shard);
             }
         }
-        absence.disks.extend(self.cx.bars.marks_to_make(self.cx.world, node, true));
         absence.disks.sort_unstable();
         absence.disks.dedup();
         absence

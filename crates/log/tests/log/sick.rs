@@ -1,6 +1,6 @@
 //! Nodes that are slow, and not dead.
 
-use crate::sim::{Setup, Sim};
+use crate::sim::{MemoryDisk, Setup, Sim};
 use lanternfall_log::Ailment;
 use lanternfall_model::{MS, Micros, NodeId, SECOND};
 
@@ -99,4 +99,15 @@ fn the_slowest_node_of_an_overloaded_cluster_keeps_its_shard() {
         }
         assert_eq!(reigns(&sim), before, "{is_full}");
     }
+}
+
+#[test]
+fn an_owner_whose_snapshots_hang_says_so_and_lets_another_rebuild_its_partner() {
+    let mut sim = Sim::settled(1, Setup::default());
+    sim.node(0).bulk_delay = 3_600 * SECOND;
+    sim.run_for(2 * SECOND);
+    sim.replace_disk(3, MemoryDisk::default());
+    sim.wait(30 * SECOND, 100 * MS, |sim| sim.status(3)[0].caught_up);
+    sim.run_for(3 * SECOND);
+    assert!(!sim.process(0).log.is_disk_working());
 }

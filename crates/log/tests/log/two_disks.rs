@@ -146,8 +146,7 @@ fn a_node_is_known_to_answer_and_to_be_a_shards_last_hope() {
     sim.run_for(4 * SECOND);
     for lost in [1, 2] {
         let absence = absence(&mut sim, lost);
-        assert!(!absence.still_answers && absence.last_hope_of.is_empty());
-        assert_eq!(absence.disks.len(), 2, "its disk and its mark");
+        assert!(!absence.still_answers && absence.last_hope_of.is_empty() && absence.disks.len() == 1);
         sim.declare_lost(lost);
     }
     assert_eq!(absence(&mut sim, 3).last_hope_of, [0]);

@@ -2,7 +2,7 @@
 
 use super::Cluster;
 use lanternfall_model::{Code, Error, NodeId};
-use lanternfall_world::{Wait, disks_to_bar};
+use lanternfall_world::{Inquest, Node, Wait};
 
 impl Cluster {
     /// One for each member that says whom its shard waits for.
@@ -11,20 +11,27 @@ impl Cluster {
         statuses.flat_map(|status| status.groups).filter_map(|group| group.waits_for).collect()
     }
 
-    /// It needs a node that can check the operator's token.
     pub fn declare_lost(&mut self, lost: NodeId) -> Result<(), Error> {
-        let (mut absences, mut way_in) = (Vec::new(), None);
-        for node in self.nodes() {
-            let Some(core) = self.host_mut(node).node_mut() else { continue };
-            absences.push(core.absence_of(lost));
-            way_in = way_in.or(core.knows_revocations().then_some(node));
-        }
-        let node = way_in.ok_or_else(|| Code::Refused.because("no node can check a token"))?;
+        self.declare_all_lost(&[lost])
+    }
+
+    fn ask_all<T>(&mut self, question: impl Fn(&mut Node) -> T) -> Vec<T> {
+        self.nodes().into_iter().filter_map(|node| self.host_mut(node).node_mut().map(&question)).collect()
+    }
+
+    /// It needs a node that can check the operator's token.
+    pub fn declare_all_lost(&mut self, lost: &[NodeId]) -> Result<(), Error> {
+        let ways_in = self.ask_all(|core| core.knows_revocations().then(|| core.holdings().node));
+        let node =
+            ways_in.into_iter().flatten().next().ok_or_else(|| Code::Refused.because("no node can check a token"))?;
+        let claim = self.now();
+        let testimonies = self.ask_all(|core| core.claim_lost(claim, lost.to_vec()));
+        let absences = lost.iter().map(|&lost| (lost, self.ask_all(|core| core.absence_of(lost)))).collect();
         let core = self.host_mut(node).node_mut().expect("it has just answered");
-        let disks = disks_to_bar(core.map(), lost, &absences)?;
-        core.declare_lost(disks);
+        let declared = core.declare_lost(&Inquest { claim, absences, testimonies });
+        declared.inspect_err(|_| drop(self.ask_all(|core| core.claim_lost(claim, Vec::new()))))?;
         self.wake(node);
-        self.tell(format!("node {lost} is declared lost, at node {node}"));
+        lost.iter().for_each(|lost| self.tell(format!("node {lost} is declared lost, at node {node}")));
         Ok(())
     }
 }

@@ -126,7 +126,7 @@ fn a_change_of_the_map_sends_nothing_again_to_the_shards_that_it_leaves_alone() 
 }
 
 #[test]
-fn a_drain_does_not_wait_for_a_broken_shard_elsewhere() {
+fn a_drain_moves_its_copies_despite_a_broken_shard_elsewhere_and_ends_once_that_is_heard() {
     let mut cluster = Cluster::ready(Setup::new(24, 1));
     let director = cluster.owner_of(MAP_OBJECT).unwrap();
     let ahead = |steps: NodeId| (director - 1 + steps) % 24 + 1;
@@ -135,6 +135,10 @@ fn a_drain_does_not_wait_for_a_broken_shard_elsewhere() {
     cluster.pause(director, SECOND);
     cluster.run_for(5 * SECOND);
     order(&mut cluster, Admin::Drain(ahead(18)));
+    assert!(cluster.poll_until(20 * SECOND, |cluster| cluster.host(ahead(18)).status().unwrap().groups.is_empty()));
+    cluster.run_for(20 * SECOND);
+    assert!(cluster.map().node(ahead(18)).is_some(), "the broken shard may count on it");
+    cluster.start(ahead(8));
     assert!(cluster.poll_until(20 * SECOND, |cluster| cluster.map().node(ahead(18)).is_none()));
 }
 

@@ -277,3 +277,18 @@ fn a_split_that_needs_a_member_who_is_far_behind_is_still_saved() {
     cluster.network.heal();
     assert_eq!(cluster.get(&id).unwrap().state.to_json()["n"], 19);
 }
+
+#[test]
+fn the_last_founder_rejoins_on_an_empty_folder_after_its_copies_have_gone_to_others() {
+    let mut cluster = Cluster::ready(Setup::new(4, 1));
+    for joiner in 5..=8 {
+        administer(&mut cluster, Admin::Join(node_info(joiner)));
+        cluster.add_node(joiner);
+    }
+    crate::lost::drain(&mut cluster, &[2, 3, 4]);
+    (1..=4).for_each(|founder| cluster.crash(founder, Crash::PowerLoss));
+    cluster.host_mut(1).empty_folder();
+    cluster.run_for(60 * SECOND);
+    cluster.start(1);
+    assert!(cluster.poll_until(20 * SECOND, |cluster| cluster.host(1).status().is_some_and(|status| status.ready)));
+}

@@ -231,3 +231,40 @@ fn a_stop_just_after_a_founding_or_a_restore_is_made_up() {
     restored.run_to(due + SECOND);
     assert_eq!([times(&mut restored, &id, "rang").len(), times(&mut restored, &id, "woke").len()], [1, 1]);
 }
+
+#[test]
+fn an_owners_wall_clock_that_is_some_seconds_fast_moves_nothing() {
+    let (mut cluster, id) = with_clock(Cluster::ready(Setup::new(4, 1)));
+    cluster.machine_mut(1).clock.set_wall_skew_ms(9_000);
+    let due = set(&mut cluster, &id, &["after", "sleep"], 40 * SECOND);
+    stop_for(&mut cluster, 10 * SECOND, |cluster| cluster.machine_mut(1).clock.set_wall_skew_ms(0));
+    assert_end_at(&mut cluster, &id, &["rang", "woke"], due);
+}
+
+#[test]
+fn a_stop_is_made_up_though_the_owner_has_run_alone_before_it() {
+    let (mut cluster, id) = with_clock(Cluster::ready(Setup::new(4, 1)));
+    let due = set(&mut cluster, &id, &["after", "sleep"], 40 * SECOND);
+    cluster.run_for(2 * SECOND);
+    (2..=4).for_each(|node| cluster.crash(node, Crash::Kill));
+    cluster.run_for(20 * MS);
+    cluster.pause(1, 3 * SECOND);
+    cluster.run_for(3_500 * MS);
+    stop_at_once(&mut cluster, 15 * SECOND, |_| {});
+    assert_end_at(&mut cluster, &id, &["rang", "woke"], due);
+}
+
+#[test]
+fn a_timer_that_is_set_just_after_a_freeze_does_not_make_the_freeze_up() {
+    let (mut cluster, id) = with_clock(Cluster::ready(Setup { checks_contract: false, ..Setup::new(4, 1) }));
+    cluster.run_for(2 * SECOND);
+    for machine in 1..=4 {
+        cluster.set_drift(machine, -999_999);
+        cluster.pause_machine(machine, 5 * SECOND);
+    }
+    cluster.run_for(5 * SECOND);
+    (1..=4).for_each(|machine| cluster.set_drift(machine, 0));
+    let due = set(&mut cluster, &id, &["after"], 20 * SECOND);
+    stop_at_once(&mut cluster, 10 * SECOND, |_| {});
+    assert_end_at(&mut cluster, &id, &["rang"], due);
+}

@@ -17,7 +17,10 @@ mod tests;
 mod upgrade;
 
 pub use bans::{BANS_ID, BanChange, Bans};
-pub use layout::{drain, is_doubled_without, is_zone_awaited, join, known_at, relocate, shards_bound_for, stand_ins};
+pub use layout::{
+    drain, drain_all, is_doubled_without, is_zone_awaited, join, known_at, orders_to_drain, relocate, shards_bound_for,
+    stand_ins,
+};
 pub use register::{Register, TOKENS_ID};
 pub use rows::deal as deal_rows;
 pub use saving::{HeldAnswer, Saving, lists_to_read};
@@ -48,7 +51,6 @@ struct Observed {
 struct Heard {
     at: Micros,
     strain: Strain,
-    is_unneeded: bool,
     disk: DiskState,
 }
 
@@ -85,8 +87,7 @@ impl Director {
     }
 
     pub fn handle_report(&mut self, from: NodeId, report: Report, now: Micros) {
-        self.heard
-            .insert(from, Heard { at: now, strain: report.strain, is_unneeded: report.is_unneeded, disk: report.disk });
+        self.heard.insert(from, Heard { at: now, strain: report.strain, disk: report.disk });
         for report in report.shards {
             let old = self.shards.get_mut(&report.shard);
             if old.as_ref().is_none_or(|old| old.report.reign <= report.reign) {

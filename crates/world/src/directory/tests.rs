@@ -301,3 +301,22 @@ fn a_mild_delay_moves_shards_only_if_it_lasts() {
     fleet.run(15);
     assert!(fleet.owned(5) < 16);
 }
+
+#[test]
+fn a_drained_node_stays_until_every_shard_is_seen_to_do_without_it() {
+    let mut map = ShardMap::founding((1..=6).map(|id| node(id, id, 0)).collect(), 1);
+    drain(&mut map, 6).unwrap();
+    while map.shards.iter().any(|shard| shard.members.contains(&6)) {
+        direct(&mut map, 1, |_| 0);
+    }
+    let mut director = Director::default();
+    let mut has_left = |shards: &[ShardInfo], now| {
+        director.handle_report(6, Report { is_unneeded: true, ..Report::default() }, now);
+        let shards = shards.iter().map(|shard| settled(&map, shard, 0)).collect();
+        director.handle_report(1, Report { shards, ..Report::default() }, now);
+        director.plan(&map, now, &mut Default::default()).is_some_and(|new| new.node(6).is_none())
+    };
+    assert!(!has_left(&map.shards[1..], SECOND), "one shard has not been heard");
+    assert!(!has_left(&map.shards[..1], 60 * SECOND), "the others have lost their owners");
+    assert!(has_left(&map.shards, 61 * SECOND));
+}

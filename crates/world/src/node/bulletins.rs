@@ -67,6 +67,15 @@ impl Node {
         }
     }
 
+    /// Call it before the director can change anything: as its reign begins, and with each new map.
+    pub(super) fn pass_map_to_director(&mut self) {
+        if !self.may_map_be_a_strangers()
+            && let Some(director) = self.shards.owner_of(&MAP_ID)
+        {
+            director.adopt_nodes_map(&mut self.cx);
+        }
+    }
+
     /// With a node that has reported these. Each comes to have all that the other has.
     pub(super) fn exchange_revocations(&mut self, with: NodeId, theirs: Tally) {
         self.send_revocations(with, theirs);
@@ -128,6 +137,7 @@ impl Node {
         };
         self.cx.link.outputs.extend([Output::Bulletin(Bulletin::Map(news)), Output::Map(map.clone())]);
         self.reroute(&old, map);
+        self.pass_map_to_director();
     }
 
     /// Only what was sent to the shards that have changed goes again.

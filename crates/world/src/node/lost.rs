@@ -4,14 +4,19 @@
 //! takes it, and adds the disk's id to its revocations. Those reach every node, are saved by each, and are merged into the
 //! directory once that is back. The log bars whatever is among them.
 //!
+//! A bar cannot be undone, so it is checked first, for all its nodes together. Over half of the cluster must answer, and each node
+//! that does notes a *claim* on those that are to be barred. Of two words at once, one therefore knows of the other.
+//!
 //! A shard that has lost two disks has no owner to report, and may be the directory's. So the member that leads its rescue
 //! chooses a *stand-in* for one of them itself. With that third copy the shard is served, and the director does the rest.
 
 use super::Node;
-use crate::{Output, PeerMessage, directory};
-use lanternfall_log::{Absence, DiskId, GroupStatus};
+use crate::{Output, PeerMessage, directory, previous, unserved};
+use lanternfall_log::{Absence, GroupStatus, Holdings};
 use lanternfall_model::directory::Bulletin;
-use lanternfall_model::{Code, Error, Map, Micros, NodeId, SECOND, ShardId, ShardMap, VOTERS};
+use lanternfall_model::{Code, Error, Map, Micros, NodeId, SECOND, Set, ShardId, ShardMap, VOTERS};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// A stand-in that has not begun to take its copy after this long gives way to the next.
 const STAND_IN_PATIENCE: Micros = 4 * SECOND;
@@ -19,36 +24,84 @@ const STAND_IN_PATIENCE: Micros = 4 * SECOND;
 /// When each rescue that this node leads began.
 pub type Rescues = Map<ShardId, Micros>;
 
-/// The disks to bar for `node`, by what the nodes that could be asked know of it.
-pub fn disks_to_bar(map: &ShardMap, node: NodeId, absences: &[Absence]) -> Result<Vec<DiskId>, Error> {
-    if map.node(node).is_none() {
-        return Err(Code::NotFound.because(format!("there is no node {node}")));
+/// Far longer than it takes to check a word and have it saved.
+const CLAIM_LIFE: Micros = 20 * SECOND;
+
+/// The nodes that each word under way would bar, and when its claim was noted.
+pub type WordsUnderWay = Map<u64, (Vec<NodeId>, Micros)>;
+
+/// A node's answer to a claim.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Testimony {
+    pub holdings: Holdings,
+    /// The nodes that other words are about to bar.
+    pub claimed: Vec<NodeId>,
+}
+
+/// What the cluster has said to one word.
+pub struct Inquest {
+    pub claim: u64,
+    /// Each node that is to be barred, with what the others know of it.
+    pub absences: Vec<(NodeId, Vec<Absence>)>,
+    pub testimonies: Vec<Testimony>,
+}
+
+impl Inquest {
+    fn check_silence(map: &ShardMap, node: NodeId, absences: &[Absence]) -> Result<(), Error> {
+        // A shard that has gone back may count on a node that has left the map.
+        if !(1..=map.plan.last_node).contains(&node) {
+            return Err(Code::NotFound.because(format!("there is no node {node}")));
+        }
+        if absences.iter().any(|absence| absence.still_answers) {
+            return Err(Code::Conflict.because(format!("node {node} still answers, so its disk is not lost")));
+        }
+        if absences.len() <= VOTERS / 2 && 2 * absences.len() >= map.nodes.len() {
+            return Err(Code::Conflict.because(format!(
+                "too few nodes run to serve a shard, and none can join meanwhile; if node {node}'s disk is gone, start a node \
+                 with an empty folder in its place"
+            )));
+        }
+        if absences.len() < directory::lists_to_read(map) {
+            let (heard, all) = (absences.len(), map.nodes.len());
+            return Err(Code::Refused.because(format!(
+                "only {heard} of {all} nodes answer, so node {node} may be running beyond a cut in the network; start more, \
+                 with an empty folder where a disk is gone"
+            )));
+        }
+        Ok(())
     }
-    if absences.iter().any(|absence| absence.still_answers) {
-        return Err(Code::Conflict.because(format!("node {node} still answers, so its disk is not lost")));
+
+    /// How many nodes must note the claim, and save the bars. Until an upgrade is finished, some cannot say that they have.
+    pub fn nodes_needed(&self, map: &ShardMap) -> usize {
+        let most =
+            if previous::may_have_nodes_that_note_no_claim(map.format) { self.testimonies.len() } else { usize::MAX };
+        directory::lists_to_read(map).min(most)
     }
-    if 2 * absences.len() < map.nodes.len() {
-        let (heard, all) = (absences.len(), map.nodes.len());
-        return Err(Code::Refused.because(format!(
-            "only {heard} of {all} nodes answer, so node {node} may be running beyond a cut in the network"
-        )));
+
+    fn check(&self, map: &ShardMap) -> Result<(), Error> {
+        self.absences.iter().try_for_each(|(node, absences)| Inquest::check_silence(map, *node, absences))?;
+        if self.testimonies.len() < self.nodes_needed(map) {
+            return Err(Code::Refused.because("too few nodes have said which copies they hold"));
+        }
+        let nodes = Vec::from_iter(self.absences.iter().map(|(node, _)| *node));
+        let holdings = Vec::from_iter(self.testimonies.iter().map(|testimony| &testimony.holdings));
+        let up = Set::from_iter(holdings.iter().map(|holdings| holdings.node));
+        let shards = unserved(map, &|node| up.contains(&node), &holdings);
+        let mut lost = Vec::from_iter(Set::from_iter(holdings.iter().flat_map(|holdings| &holdings.lost).copied()));
+        if let Some(ended) = shards.iter().find(|shard| shard.would_end_without(&nodes, &lost)) {
+            let needed = Vec::from_iter(ended.absent().into_iter().filter(|node| nodes.contains(node)));
+            return Err(Code::Conflict.because(format!(
+                "shard {} would lose a third copy with nodes {needed:?}, and could never be rebuilt, so no disk is barred. \
+                 Bring one of them back, or restore a backup",
+                ended.shard
+            )));
+        }
+        lost.extend(Set::from_iter(self.testimonies.iter().flat_map(|testimony| &testimony.claimed)));
+        if shards.iter().any(|shard| shard.would_end_without(&nodes, &lost)) {
+            return Err(Code::Refused.because("other nodes of the same shard are being declared lost just now"));
+        }
+        Ok(())
     }
-    if absences.len() <= VOTERS / 2 {
-        return Err(Code::Conflict.because(format!(
-            "too few nodes run to serve a shard, and none can join meanwhile; if node {node}'s disk is gone, start a node \
-             with an empty folder in its place"
-        )));
-    }
-    if let Some(shard) = absences.iter().flat_map(|absence| &absence.last_hope_of).min() {
-        return Err(Code::Conflict.because(format!(
-            "shard {shard} has lost other disks, and could never be rebuilt without node {node}'s; if that is gone too, \
-             restore a backup"
-        )));
-    }
-    let mut disks = Vec::from_iter(absences.iter().flat_map(|absence| absence.disks.iter().copied()));
-    disks.sort_unstable();
-    disks.dedup();
-    Ok(disks)
 }
 
 impl Node {
@@ -56,10 +109,45 @@ impl Node {
         self.log.absence_of(node)
     }
 
-    /// Takes the result of `disks_to_bar`. All revocations go along, so that a shard which goes on without such a disk has
-    /// heard of every token that this node refuses.
-    pub fn declare_lost(&mut self, disks: Vec<DiskId>) {
-        self.handle_bulletin(Bulletin::Revoked(disks));
+    pub fn holdings(&self) -> Holdings {
+        self.log.holdings()
+    }
+
+    /// `claim` is a random number. The same with no nodes withdraws it.
+    pub fn claim_lost(&mut self, claim: u64, nodes: Vec<NodeId>) -> Testimony {
+        let now = self.cx.link.now;
+        self.claims.retain(|other, (_, noted_at)| *other != claim && now < *noted_at + CLAIM_LIFE);
+        let claimed =
+            self.claims.values().flat_map(|(nodes, _)| nodes).filter(|it| !nodes.contains(it)).copied().collect();
+        self.claims.insert(claim, (nodes, now));
+        Testimony { holdings: self.holdings(), claimed }
+    }
+
+    /// Bars all the nodes or none. It gives the numbers that other nodes are to save.
+    pub fn declare_lost(&mut self, inquest: &Inquest) -> Result<Vec<u64>, Error> {
+        inquest.check(self.map())?;
+        if self.claims.get(&inquest.claim).is_none_or(|(_, noted_at)| self.cx.link.now > noted_at + CLAIM_LIFE / 2) {
+            return Err(Code::Refused.because("the other nodes took too long to answer"));
+        }
+        let mut numbers = Vec::new();
+        for (node, absences) in &inquest.absences {
+            let disks = BTreeSet::from_iter(absences.iter().flat_map(|absence| &absence.disks).copied());
+            numbers.extend(self.log.bars_for(*node, &Vec::from_iter(disks)));
+        }
+        self.spread_bars(numbers.clone());
+        Ok(numbers)
+    }
+
+    /// Takes the result of another node's `declare_lost`, and says whether it is on this node's disk yet.
+    pub fn save_bars(&mut self, numbers: &[u64]) -> bool {
+        self.handle_bulletin(Bulletin::Revoked(numbers.to_vec()));
+        let mut unsaved = self.bulletins.revoked.numbers().iter().skip(self.bulletins.saved.count());
+        !unsaved.any(|number| numbers.contains(number))
+    }
+
+    /// All revocations go along, so that a shard which goes on without a barred disk has heard of every token that this node refuses.
+    fn spread_bars(&mut self, numbers: Vec<u64>) {
+        self.handle_bulletin(Bulletin::Revoked(numbers));
         let everyone = Vec::from_iter(self.map().nodes.iter().map(|node| node.id));
         let all = Bulletin::Revoked(self.bulletins.revoked.numbers().to_vec());
         self.cx.link.multicast(&everyone, PeerMessage::Bulletin(all));
@@ -80,7 +168,7 @@ impl Node {
     /// A node that was declared lost, and is back on another disk, must be waited for again.
     pub(super) fn announce_return(&mut self) {
         if let Some(marks) = self.log.marks_of_return() {
-            self.declare_lost(marks);
+            self.spread_bars(marks);
         }
     }
 

@@ -11,6 +11,10 @@ use lanternfall_model::{MS, Map, Micros, NodeId, SECOND, ShardId};
 /// A reading is carried forward on this node's own clock, which may be 1% wrong.
 const READING_LIFE: Micros = 2 * SECOND;
 const CHECK_INTERVAL: Micros = SECOND;
+/// The logged time has this much slack anyway.
+const JUMP_MS_MIN: i64 = 50;
+/// After a freeze, readings from before it pass for fresh until later ones have replaced them.
+const JUMP_DOUBT: Micros = 500 * MS;
 const MEMBERS_NEEDED: usize = 3;
 
 struct Reading {
@@ -23,6 +27,8 @@ struct Reading {
 pub struct WallClocks {
     readings: Map<NodeId, Reading>,
     next_check: Micros,
+    /// How far this node's wall clock was ahead of its other clock at the last turn.
+    own_offset_ms: Option<i64>,
 }
 
 impl Node {
@@ -30,13 +36,23 @@ impl Node {
     /// has just ended, logs it with that turn's entries. A stop could not be measured otherwise.
     pub(super) fn follow_wall_clocks(&mut self) {
         let (clocks, now) = (&mut self.wall_clocks, self.cx.link.now);
+        let offset_ms = self.cx.link.unix_ms.wrapping_sub(now / MS) as i64;
+        let jump_ms = offset_ms.saturating_sub(clocks.own_offset_ms.replace(offset_ms).unwrap_or(offset_ms));
+        if jump_ms >= JUMP_MS_MIN {
+            clocks.next_check = now + JUMP_DOUBT;
+            self.shards.owners.iter_mut().for_each(|owner| owner.follow_jump(jump_ms, &self.cx));
+        }
         let is_due = now >= clocks.next_check;
         if is_due {
             clocks.next_check = now + CHECK_INTERVAL;
         }
         let owners = self.shards.owners.iter_mut();
         for owner in owners.filter(|owner| is_due || owner.books.calendar.unix_offset_ms.is_none()) {
-            owner.follow_wall_time(clocks.of_shard(owner.books.shard, &self.log, &self.cx.link), &self.cx);
+            let wall = clocks.of_shard(owner.books.shard, &self.log, &self.cx.link);
+            // An owner that hears no one has learned nothing new, and its log may yet be the one that a stop is measured from.
+            if wall.is_some() || self.log.holds_lease(owner.books.shard, now) {
+                owner.follow_wall_time(wall, &self.cx);
+            }
         }
     }
 }

@@ -398,7 +398,7 @@ impl Sim {
             let sync_time = node.sync_time / 2 + self.random.below(node.sync_time);
             let took = match job.lane() {
                 Lane::Commit => sync_time,
-                Lane::Bulk => 3 * sync_time,
+                Lane::Bulk => 3 * sync_time + node.bulk_delay,
                 Lane::Load => self.setup.load_time + node.load_delay,
             };
             let lane = &mut process.lanes[job.lane() as usize];

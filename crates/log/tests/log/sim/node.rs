@@ -91,6 +91,7 @@ pub struct Node {
     /// How late its messages leave, and how late others reach it.
     pub lateness: [Micros; 2],
     pub load_delay: Micros,
+    pub bulk_delay: Micros,
     pub clock_offset: Micros,
     /// In thousandths of true time.
     pub clock_rate: u64,

@@ -11,6 +11,7 @@
 use crate::context::Context;
 use crate::ledger::{Calendar, Effect};
 use crate::owner::Owner;
+use crate::previous;
 use std::ops::RangeInclusive;
 
 /// How far the logged time may be past the members' latest. The least covers drift between two checks, and the rest keeps the
@@ -19,7 +20,7 @@ const SLACK_MS: RangeInclusive<i64> = 50..=300;
 const FIRST_SLACK_MS: i64 = 100;
 /// A failover loses less, and a leap goes through every sleeping handler.
 const LEAP_MS_MIN: i64 = 500;
-/// An owner whose machine was frozen may have logged entries before it heard the others' clocks again.
+/// A longer jump of the owner's wall clock is taken for that clock's error, and not for a freeze of its machine.
 const FREEZE_MS_MAX: i64 = 10_000;
 /// What the last owner's wall clock and this one's may add to a leap, for repeating timers only.
 const BEAT_MS_MAX: u64 = 1_000;
@@ -67,7 +68,8 @@ impl Owner {
             let beat_ms = (by_owners_ms.unsigned_abs() <= UNCHECKED_BEAT_MS_MAX).then_some(by_owners_ms);
             return Loss { calendar: self.calendar_for(lead_ms, wall), beat_ms };
         };
-        let may_have_frozen = (0..FREEZE_MS_MAX).contains(&last_owners_ms.saturating_sub(members_ms));
+        let may_have_frozen = previous::may_have_owners_that_log_no_freeze(cx.link.format)
+            && (0..FREEZE_MS_MAX).contains(&last_owners_ms.saturating_sub(members_ms));
         let before_ms = if may_have_frozen { last_owners_ms } else { members_ms };
         let (least_ms, most_ms) = (lost_by(wall.earliest_ms, before_ms), lost_by(wall.latest_ms, members_ms));
         let leap_ms = if least_ms >= LEAP_MS_MIN { least_ms } else { 0 };
@@ -99,6 +101,15 @@ impl Owner {
 
     pub fn follow_wall_time(&mut self, wall: Option<WallTime>, cx: &Context) {
         self.log_calendar(self.calendar_for(self.books.calendar.lead_ms, wall), cx);
+    }
+
+    /// The owner's wall clock has jumped ahead of the shard's. If its machine was frozen, timers that it sets before it hears the
+    /// others' clocks again must not make up that time.
+    pub fn follow_jump(&mut self, jump_ms: i64, cx: &Context) {
+        if jump_ms < FREEZE_MS_MAX {
+            let unix_offset_ms = self.books.calendar.unix_offset_ms.map(|offset_ms| offset_ms.saturating_add(jump_ms));
+            self.log_calendar(Calendar { unix_offset_ms, ..self.books.calendar }, cx);
+        }
     }
 
     fn log_calendar(&mut self, calendar: Calendar, cx: &Context) {
