@@ -25,7 +25,7 @@ A stay's number is its shard's revision, which never repeats through deletions, 
 
 A handover does not wait for the verdicts of holds. If it did, a failed region would trap its avatars. Any later count waits for them, so the new server never sees items leave.
 
-An `avatar` on an event with no offer is not checked, since that would cost each touch a round trip. Replicas do not know stays, so a token with regions reads avatars from their owners or its region's stream.
+An `avatar` on an event with no offer was at first not checked, since that costs each touch a round trip. That was [bug 1413](bugs/1413-servers-spoke-for-any-avatar.md). Replicas do not know stays, so a token with regions reads avatars from their owners or its region's stream.
 
 ## Checks
 

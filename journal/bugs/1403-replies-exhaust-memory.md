@@ -8,6 +8,6 @@
 
 **The fix.** A result must fit the reserve for work under way, or the reply gets `partial`. An error that does not fit loses its message.
 
-**Tests.** The first in `crates/sim/tests/stories/neighbours.rs`.
+**Tests.** The first in `crates/sim/tests/stories/neighbours.rs`. The simulator now asserts after every step that no shard is past its budget and reserves.
 
 **Cost.** A reply in a full shard can lose its result.

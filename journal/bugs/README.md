@@ -347,3 +347,11 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1411](1411-joiners-get-too-large-a-budget.md) | Nodes that joined got too large a budget | Fixed |
 | [1412](1412-trades-refused-wrongly.md) | Three trades were refused that should have passed | Fixed |
 | [1420](1420-revoked-token-after-two-old-disks.md) | In a small cluster, two old disks revive a revoked token | Open |
+| [1413](1413-servers-spoke-for-any-avatar.md) | A game server acted for avatars that it did not have | Fixed |
+| [1414](1414-offer-spent-anothers-coins.md) | An offer spent the coins of a later avatar of the same name | Fixed |
+| [1415](1415-full-queue-ends-a-paid-handler.md) | A full queue ended a handler that had been paid | Fixed |
+| [1416](1416-refused-calls-of-a-crowd.md) | Calls that a full shard had refused ended their handlers | Fixed |
+| [1417](1417-burns-and-trades.md) | A burn or an offer saw a trade as no order of handlers would | Fixed |
+| [1418](1418-results-fill-the-callees-shard.md) | Large results filled the shard that made them | Fixed |
+| [1419](1419-emits-feeds-and-failures.md) | Emits, a feed or one object's failures crowded out the rest | Fixed |
+| [1421](1421-refused-call-and-a-failover.md) | A call that a full shard has refused is not made again after a failover | Open |

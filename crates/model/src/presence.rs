@@ -69,7 +69,10 @@ pub struct Stay {
     pub number: u64,
 }
 
-/// What a game server's offer rests on. It travels with the offer's trade, so that the avatar's owner can check it.
+/// Set in a warrant's `stay` if that is a version of making instead. No stay's number is so high.
+const IS_OF_MAKING: u64 = 1 << 63;
+
+/// What an avatar's offer rests on. It travels with the offer's trade, so that the avatar's owner can check it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Warrant {
     pub stay: u64,
@@ -77,6 +80,20 @@ pub struct Warrant {
 }
 
 impl Warrant {
+    /// For an offer that names no stay. It holds wherever the avatar is, if that had been made by this version.
+    pub fn of_making(version: u64) -> Warrant {
+        Warrant { stay: IS_OF_MAKING | version, regions: Regions::UNSCOPED }
+    }
+
+    /// Checks either kind, for an avatar that was made at this version.
+    pub fn check_for(&self, avatar: &str, made_by: u64, present: Option<&Stay>) -> Result<(), Error> {
+        match self.stay.checked_sub(IS_OF_MAKING) {
+            None => self.check(avatar, present),
+            Some(version) if made_by <= version => Ok(()),
+            Some(_) => Err(Code::Denied.because(format!("the offer may be from a deleted avatar named {avatar}"))),
+        }
+    }
+
     pub fn check(&self, avatar: &str, present: Option<&Stay>) -> Result<(), Error> {
         if present.is_some_and(|stay| stay.number == self.stay && self.regions.covers(&stay.region)) {
             return Ok(());

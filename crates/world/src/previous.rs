@@ -43,3 +43,15 @@ pub fn may_have_owners_that_log_no_freeze(format: Format) -> bool {
 pub fn drains_one_node_at_a_time(format: Format) -> bool {
     format <= PREVIOUS
 }
+
+/// Format 7 has no `WantSighting`, so an avatar of another shard is checked only by a trade that takes from it.
+#[inline]
+pub fn lacks_sightings(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
+/// A node of format 7 may not say which outcomes it has heard while any call is open, so no result can wait for that.
+#[inline]
+pub fn reports_only_when_idle(format: Format) -> bool {
+    format <= PREVIOUS
+}

@@ -33,6 +33,7 @@ mod regions;
 mod restores;
 mod revoked;
 mod role_sweep;
+mod role_table;
 mod roles;
 mod scripts;
 mod stores;

@@ -59,11 +59,14 @@ fn check_claim(asked: &Asked, border: &Border, cluster: &Cluster, last: &ObjectV
         }
         Some(_) => return Err("nothing explains its error".into()),
     }
+    // A pledge that is acknowledged stands, whether or not it takes anything later.
+    if has_applied || (code.is_none() && border.checks_pledges) {
+        require!(*region == stay.region, "it applied under another server's stay");
+        require!(request.sent_at <= had_ended, "it was sent after its stay had ended, and applied");
+    }
     if !has_applied {
         return Ok(());
     }
-    require!(*region == stay.region, "it applied under another server's stay");
-    require!(request.sent_at <= had_ended, "it was sent after its stay had ended, and applied");
     for other in border.asked.iter().filter(|other| other.request != asked.request) {
         let (began, Some(Ok(reply))) = (cluster.requests[other.request].sent_at, cluster.outcome(other.request)) else {
             continue;

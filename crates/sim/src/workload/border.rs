@@ -62,6 +62,8 @@ pub struct Border {
     pub avatar: Name,
     pub sides: [Side; 2],
     pub asked: Vec<Asked>,
+    /// A world in the earlier format takes a pledge unchecked, and refuses only its trade.
+    pub checks_pledges: bool,
     login: ClientIndex,
     /// Its events can arrive while a server's frames do not.
     onlooker: ClientIndex,
@@ -101,7 +103,15 @@ impl Border {
             cluster.call(id, op).map_err(|error| format!("making {id} failed with {error}"))?;
         }
         let rng = Rng::with_seed(scenario.seed.rotate_left(17));
-        Ok(Some(Rc::new(RefCell::new(Border { rng, avatar, sides, asked: Vec::new(), login: 0, onlooker: 0 }))))
+        Ok(Some(Rc::new(RefCell::new(Border {
+            rng,
+            avatar,
+            sides,
+            asked: Vec::new(),
+            checks_pledges: !scenario.has_upgrade,
+            login: 0,
+            onlooker: 0,
+        }))))
     }
 
     pub fn plan(shared: &Rc<RefCell<Border>>, scenario: &Scenario, faults: &mut Faults, cluster: &mut Cluster) {

@@ -62,6 +62,10 @@ function neighbour.shine()
     world.after(10, "shine")
 end
 
+function neighbour.report()
+    world.emit("sale", string.rep("x", 10_000), { keep = true })
+end
+
 function neighbour.flood(_: any, event: any)
     for _ = 1, 100 do
         world.send(event.args, "grow", 1)

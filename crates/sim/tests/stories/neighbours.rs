@@ -1,11 +1,12 @@
 //! Whatever a creator makes a shard hold is bounded, and is taken from no other creator's share.
 
-use crate::strangers::made_by;
+use crate::strangers::{code, made_by};
 use crate::world::{World, world_of};
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{MS, Name, NodeId, SECOND, format_name};
 use lanternfall_sim::{Cluster, Setup};
+use lanternfall_world::PeerMessage;
 use serde_json::json;
 
 const BUDGET: usize = 2 << 20;
@@ -109,6 +110,31 @@ fn a_creator_is_charged_for_what_it_watches_and_not_for_what_it_watched_first() 
 }
 
 #[test]
+fn a_paid_handler_waits_for_a_full_outbox() {
+    let mut cluster = street(Capacities { queued_messages: 100, ..Capacities::default() });
+    let [forge, crier] = [0, 1].map(|number| house(&mut cluster, 1, "wren", number));
+    let book = house(&mut cluster, 2, "wren", 0);
+    let order = cluster.begin_event(&forge, "order", json!(book));
+    cluster.hold(|message| matches!(message, PeerMessage::Letters(_)));
+    cluster.event(&crier, "flood", json!(book)).unwrap();
+    cluster.run_for(2 * SECOND);
+    cluster.let_go();
+    assert_eq!((code(cluster.wait(order)), cluster.field(&book, "n")), (None, json!(1)));
+}
+
+#[test]
+fn paid_handlers_wait_for_a_full_queue_to_spawn() {
+    let mut cluster = street(Capacities::default());
+    cluster.deploy("flower", "return { _init = function(self) self.state.height = 0 end }").unwrap();
+    let nursery = house(&mut cluster, 1, "wren", 0);
+    cluster.call(&format!("{nursery}-first"), Op::Create(Box::new(made_by("wren", "flower", json!({}))))).unwrap();
+    let at = cluster.unix_ms() + 1_000;
+    let plant = |number| cluster.begin_event(&nursery, "plant", json!({ "number": number, "at": at }));
+    let orders = Vec::from_iter((0..150).map(plant));
+    assert_eq!(Vec::from_iter(orders.into_iter().filter_map(|order| code(cluster.wait(order)))), []);
+}
+
+#[test]
 fn a_shard_takes_up_a_new_budget_in_the_middle_of_a_reign() {
     let mut cluster = street(Capacities::default());
     let region = cluster.id_on(1, "street");
@@ -130,4 +156,33 @@ fn ended_watches_leave_few_replicas() {
     }
     let replicas = cluster.host(node).status().unwrap().gauges.replicas;
     assert!(replicas < 2_500, "{replicas}");
+}
+
+#[test]
+fn a_creator_who_floods_a_stream_with_emits_is_slowed() {
+    let mut cluster = street(Capacities::default());
+    let screen = house(&mut cluster, 1, "rook", 0);
+    let server = cluster.add_client(lanternfall_model::Principal::operator(), false);
+    cluster.follow(server, &screen);
+    cluster.event(&screen, "shine", json!(null)).unwrap();
+    cluster.run_for(3 * SECOND);
+    let megabytes = cluster.followed(server).len() * 60_000 / 1_000_000;
+    assert!((20..40).contains(&megabytes), "{megabytes}");
+}
+
+#[test]
+fn one_objects_refused_sends_leave_its_creators_others_room_to_send() {
+    let mut cluster = street(Capacities::default());
+    let [pest, other] = [0, 1].map(|number| house(&mut cluster, 1, "wren", number));
+    while cluster.event(&pest, "pester", json!({ "to": "nowhere:lamp", "bytes": 60_000 })).is_ok() {}
+    cluster.event(&other, "pester", json!({ "to": pest, "bytes": 1 })).unwrap();
+}
+
+#[test]
+fn a_feed_leaves_its_creators_objects_room_to_grow() {
+    let mut cluster = small_street();
+    let node = cluster.owner_of(&lanternfall_model::messages::feed_id("wren")).unwrap();
+    let shop = house(&mut cluster, node, "wren", 0);
+    (0..200).for_each(|_| _ = cluster.event(&shop, "report", json!(null)).unwrap());
+    assert_grows(&mut cluster, &shop);
 }

@@ -313,7 +313,7 @@ fn a_handler_whose_write_call_or_trade_finds_no_room_at_its_target_finishes_once
 }
 
 #[test]
-fn a_last_write_is_made_again_but_never_after_a_rivals() {
+fn a_refused_write_is_made_again_but_never_after_a_rivals_that_was_on_its_way() {
     let large = "x".repeat(30_000);
     let mut it = Books::of("ann");
     it.post("mirror", &large);
@@ -323,10 +323,9 @@ fn a_last_write_is_made_again_but_never_after_a_rivals() {
 
     let mut it = Books::of("ann");
     let first = it.post("mirror", &large);
-    it.mall.cluster.run_for(500 * MS);
-    it.mall.cluster.call(&it.hoard, Op::Delete).unwrap();
     it.post("mirror", "newer");
-    it.mall.cluster.run_for(11 * SECOND);
+    it.mall.cluster.run_for(500 * MS);
+    it.make_room();
     assert_eq!(it.mall.cluster.field(&it.books, "load"), "newer");
     let error = it.mall.cluster.wait(first).unwrap_err();
     assert_eq!((error.code, error.had_effect), (Code::Limit, true));
@@ -341,15 +340,45 @@ fn a_refused_write_never_lands_after_a_later_letter_of_its_object() {
             it.post(first, &"x".repeat(30_000));
             it.mall.cluster.run_for(20 * SECOND);
             it.mall.cluster.call(&it.hoard, Op::Delete).unwrap();
-            it.post(second, "newer");
+            let later = it.post(second, "newer");
             if fails_over {
                 it.mall.cluster.run_for(50 * MS);
                 it.mall.cluster.fail_over(&it.seller);
             }
             it.mall.cluster.run_for(11 * SECOND);
+            if code(it.mall.cluster.wait(later)) == Some(Code::Overloaded) {
+                it.post(second, "newer");
+                it.mall.cluster.run_for(11 * SECOND);
+            }
             assert!(it.mall.cluster.field(&it.books, "load") == "newer", "{first}, {second}, {fails_over}");
         }
     }
+}
+
+#[test]
+fn a_crowds_refused_calls_are_made_again_in_order_and_new_ones_are_refused_meanwhile() {
+    let mut it = Books::of("ann");
+    let large = |mark: usize| format!("{mark}{}", "x".repeat(30_000));
+    let sales = Vec::from_iter((0..4).map(|mark| it.post("file", &large(mark))));
+    it.mall.cluster.run_for(3 * SECOND);
+    let unpaid = it.post("pass_on", "newer");
+    assert_eq!(code(it.mall.cluster.wait(unpaid)), Some(Code::Overloaded));
+    it.post("file", &large(4));
+    it.make_room();
+    assert_eq!(Vec::from_iter(sales.into_iter().filter_map(|sale| code(it.mall.cluster.wait(sale)))), []);
+    assert_eq!(it.mall.cluster.field(&it.books, "marks"), "01234");
+}
+
+#[test]
+fn a_refused_call_is_made_again_after_a_failover() {
+    lanternfall_known_bug::known_bug(1421, "it ended half-way", || {
+        let mut it = Books::of("ann");
+        it.sell("call");
+        it.mall.cluster.run_for(SECOND);
+        it.mall.cluster.fail_over(&it.seller);
+        it.make_room();
+        assert_eq!(it.mall.counts(&it.seller), json!([1, 1, 1]), "it ended half-way");
+    });
 }
 
 #[test]

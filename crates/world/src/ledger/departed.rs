@@ -33,8 +33,12 @@ impl Departed {
 
     /// Whether an offer of that length, which stands now, may be from an earlier avatar of this name.
     pub fn may_have_offered(&self, avatar: &Name, lasts_ms: u32, now_ms: u64) -> bool {
-        let deleted_ms = self.this_period.get(avatar).or_else(|| self.last_period.get(avatar));
-        deleted_ms.is_some_and(|deleted_ms| now_ms < deleted_ms + u64::from(lasts_ms) + SLACK_MS)
+        self.freed_ms_ago(avatar, now_ms).is_some_and(|ago_ms| ago_ms < u64::from(lasts_ms) + SLACK_MS)
+    }
+
+    pub fn freed_ms_ago(&self, avatar: &Name, now_ms: u64) -> Option<u64> {
+        let deleted_ms = self.this_period.get(avatar).or_else(|| self.last_period.get(avatar))?;
+        Some(now_ms.saturating_sub(*deleted_ms))
     }
 
     pub fn names(&self) -> usize {

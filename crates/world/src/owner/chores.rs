@@ -50,6 +50,7 @@ const CHORES: &[Chore] = &[
     punctual(|it| it.on_shard_clock(it.triggers.watches.next_ms()), |it, cx| it.check_watches(cx)),
     punctual(|it| it.triggers.watches.deadline(), |it, cx| it.check_watches(cx)),
     punctual(|it| it.triggers.listens.deadline(), |it, cx| it.ask_for_topics(cx)),
+    punctual(|it| it.callers.whereabouts.deadline(), |it, cx| it.ask_for_avatars(cx)),
     punctual(|it| it.code.lookups.deadline(), |it, cx| it.check_scripts(cx)),
     punctual(|it| Some(it.next_copies_at()), |it, cx| it.send_copies(cx)),
     punctual(|it| it.backups.deadline(), |it, cx| it.check_backups(cx)),
@@ -114,6 +115,7 @@ impl Owner {
         self.sweep_offers(cx);
         self.advance_upgrades(cx);
         self.tidy_lanes();
+        self.tidy_refused();
         self.forget_old_orphans();
         self.check_backups(cx);
         if self.books.now_ms >= self.books.clock_ms + IDLE_CLOCK_INTERVAL_MS {

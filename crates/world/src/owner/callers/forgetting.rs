@@ -12,7 +12,7 @@ use lanternfall_model::protocol::AlsoHeard;
 const STEPS_OF_EXPIRY: usize = 20;
 
 /// Outcomes that take less than this part of a session's room are freed only in order, which costs no record.
-const SHARE_KEPT: usize = 64;
+pub const SHARE_KEPT: usize = 64;
 
 impl Owner {
     /// Lets the backups, too, drop the outcomes that a session has heard.

@@ -11,6 +11,7 @@ pub mod keys;
 pub mod refusing;
 pub mod shortcuts;
 pub mod stays;
+pub mod whereabouts;
 
 use crate::owner::memory::budget::{CallersUse, ROW_BYTES};
 use lanternfall_model::Micros;
@@ -22,6 +23,7 @@ pub struct Callers {
     pub keys: keys::Keys,
     pub deploys: deploys::Deploys,
     pub shortcuts: shortcuts::Shortcuts,
+    pub whereabouts: whereabouts::Whereabouts,
     /// The latest `rests_on` of any handler. An outcome that is logged only later may be one's.
     pub outcomes_rest_on: Micros,
 }

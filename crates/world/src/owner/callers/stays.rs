@@ -1,16 +1,19 @@
 //! Avatars' stays, and what they let a game server do.
 //!
-//! An avatar, its attachments and its stay are in one shard, so a request to any of them is checked against the ledger just
-//! before it applies. An offer goes to another object's shard. It gets a warrant there, which the avatar's owner checks before it
-//! holds anything. So each write and each hold is logged either before a handover, or not at all.
+//! A request may concern two avatars. Its *wearer* is the one that it goes to, or whose attachment it goes to. That one's stay
+//! is in this shard's ledger, so each change is logged either before a handover, or not at all. Its *speaker* is the one that
+//! an event or a withdrawal names. If that is in another shard, `whereabouts` has asked for it since the request came.
+//!
+//! An offer also gets a warrant, which the avatar's owner checks before it holds anything.
 
 use crate::context::Context;
 use crate::ledger::Effect;
 use crate::owner::Owner;
-use crate::request::{Caller, Job};
+use crate::request::{Caller, Job, JobFields};
 use lanternfall_model::presence::{Placing, Regions, Stay, Warrant};
 use lanternfall_model::protocol::{Op, Outcome, Reply};
-use lanternfall_model::{Code, Error, Name, is_of_avatar, region_of};
+use lanternfall_model::stores::OFFERS;
+use lanternfall_model::{Code, Error, Name, Offer, is_of_avatar, region_of};
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
@@ -24,6 +27,36 @@ fn out_of_reach(id: &str) -> Error {
 
 fn other_stay(avatar: &str, named: u64) -> Error {
     Code::Conflict.because(format!("{named} is not the present stay of {avatar}"))
+}
+
+/// Checks a token's regions and the stay that it has named, for an avatar or its attachment.
+fn check_claim((regions, named): (&Regions, Option<u64>), id: &str, present: Option<&Stay>) -> Result<(), Error> {
+    if !regions.is_unscoped() && !present.is_some_and(|stay| regions.covers(&stay.region)) {
+        return Err(out_of_reach(id));
+    }
+    match named {
+        Some(named) if present.is_none_or(|stay| stay.number != named) => Err(other_stay(region_of(id), named)),
+        _ => Ok(()),
+    }
+}
+
+impl JobFields {
+    /// Its token's regions and the stay that it names, unless neither limits it.
+    #[inline]
+    pub fn claim(&self) -> Option<(&Regions, Option<u64>)> {
+        let Caller::Client(holder, terms) = &self.caller else { return None };
+        let named = terms.as_ref().and_then(|terms| terms.stay);
+        (named.is_some() || !holder.regions.is_unscoped()).then_some((&holder.regions, named))
+    }
+
+    /// The avatar that a client speaks for.
+    #[inline]
+    pub fn named_avatar(&self) -> Option<&Name> {
+        match (&self.caller, &self.op) {
+            (Caller::Client(..), Op::Event { avatar: Some(avatar), .. } | Op::Withdraw { avatar }) => Some(avatar),
+            _ => None,
+        }
+    }
 }
 
 /// Gives a client's offer its warrant, in place of any that came with it.
@@ -43,50 +76,65 @@ impl Owner {
     /// Checks a token's regions, and the stay that a request names. A refusal rests on the whole ledger.
     #[inline]
     pub(in crate::owner) fn check_reach(&self, job: &Job) -> Result<(), Error> {
-        match &job.caller {
-            Caller::Client(holder, terms) if terms.is_some() || !holder.regions.is_unscoped() => {
-                self.check_stay(&holder.regions, terms.as_ref().and_then(|terms| terms.stay), &job.object, &job.op)
-            }
-            _ => Ok(()),
-        }
+        job.claim().map_or(Ok(()), |(regions, named)| self.check_stays(regions, named, job))
     }
 
     #[inline(never)]
-    fn check_stay(&self, regions: &Regions, named: Option<u64>, id: &str, op: &Op) -> Result<(), Error> {
-        let avatar = Name::from(region_of(id));
-        let (present, is_scoped) = (self.books.stay_of(&avatar), !regions.is_unscoped());
-        if matches!(op, Op::Stay) {
-            return Ok(());
-        }
+    fn check_stays(&self, regions: &Regions, named: Option<u64>, job: &Job) -> Result<(), Error> {
+        let (id, op, wearer) = (&job.object, &job.op, Name::from(region_of(&job.object)));
         if !is_of_avatar(id) || matches!(op, Op::List { .. }) {
-            return if regions.covers(region_of(id)) { Ok(()) } else { Err(out_of_reach(id)) };
+            if !regions.covers(&wearer) {
+                return Err(out_of_reach(id));
+            }
+            return self.check_speaker(regions, named, job);
         }
-        if is_scoped && !present.is_some_and(|stay| regions.covers(&stay.region)) {
-            return Err(out_of_reach(id));
+        // An avatar can withdraw its offer from an attachment, wherever the wearer has taken that.
+        if let Op::Withdraw { avatar } = op
+            && self.books.store_of(id, &OFFERS).is_some_and(|offers| !offers.get(avatar).is_nil())
+        {
+            return self.check_speaker(regions, named, job);
         }
-        // The stay is then that of the avatar who buys here.
-        let is_anothers_offer = matches!(op, Op::Event { avatar: Some(buyer), offer: Some(_), .. } if *buyer != avatar);
-        match named {
-            _ if op.is_read() || is_anothers_offer => Ok(()),
-            None if is_scoped => Err(needs_stay(&avatar)),
-            Some(named) if present.is_none_or(|stay| stay.number != named) => Err(other_stay(&avatar, named)),
-            _ => Ok(()),
+        let is_speakers_stay = job.named_avatar().is_some_and(|speaker| *speaker != wearer)
+            && matches!(op, Op::Event { offer: Some(_), .. } | Op::Withdraw { .. });
+        let of_wearer = named.filter(|_| !is_speakers_stay && !op.is_read());
+        check_claim((regions, of_wearer), id, self.books.stay_of(&wearer))?;
+        if named.is_none() && !op.is_read() && !matches!(op, Op::Withdraw { .. }) {
+            return Err(needs_stay(&wearer));
+        }
+        self.check_speaker(regions, named.filter(|_| is_speakers_stay), job)
+    }
+
+    fn check_speaker(&self, regions: &Regions, named: Option<u64>, job: &Job) -> Result<(), Error> {
+        let Some((avatar, present)) = job.named_avatar().and_then(|it| Some((it, self.known_stay(it)?))) else {
+            return Ok(());
+        };
+        match &job.op {
+            Op::Event { offer: Some(Offer { warrant: Some(warrant), .. }), .. } => warrant.check(avatar, present),
+            _ => check_claim((regions, named), avatar, present),
         }
     }
 
-    /// The stay that an event has named, if it goes to that avatar or one of its attachments.
+    /// An avatar's stay, or that it is logged out. Nothing is known of one in another shard that is not followed.
+    fn known_stay(&self, avatar: &Name) -> Option<Option<&Stay>> {
+        match self.books.has_object_slot(avatar) {
+            true => Some(self.books.stay_of(avatar)),
+            false => self.callers.whereabouts.heard(avatar).map(|heard| heard.sighting.stay.as_ref()),
+        }
+    }
+
+    /// The stay in which a checked event begins: its wearer's, or else its speaker's.
     #[inline]
-    pub(in crate::owner) fn stay_of_event(&self, caller: &Caller, id: &str) -> Option<NonZeroU64> {
-        let Caller::Client(_, Some(terms)) = caller else { return None };
-        NonZeroU64::new(terms.stay?).filter(|stay| is_of_avatar(id) && self.check_stay_lasts(id, *stay).is_ok())
+    pub(in crate::owner) fn stay_of_event(&self, job: &Job) -> Option<NonZeroU64> {
+        let (regions, named) = job.claim()?;
+        let avatar = if is_of_avatar(&job.object) { &region_of(&job.object).into() } else { job.named_avatar()? };
+        let present = self.known_stay(avatar)??.number;
+        NonZeroU64::new(present).filter(|_| !regions.is_unscoped() || named == Some(present))
     }
 
-    /// An event's first turn may wait for a read or a rival, so this is asked again as it ends.
+    /// An event may wait for a read, a rival or a lock, so this is asked again before its first effect.
     #[cold]
-    pub(in crate::owner) fn check_stay_lasts(&self, id: &str, stay: NonZeroU64) -> Result<(), Error> {
-        let avatar = Name::from(region_of(id));
-        let lasts = self.books.stay_of(&avatar).is_some_and(|present| present.number == stay.get());
-        if lasts { Ok(()) } else { Err(other_stay(&avatar, stay.get())) }
+    pub(in crate::owner) fn check_stay_lasts(&self, avatar: &Name, stay: u64) -> Result<(), Error> {
+        self.known_stay(avatar).map_or(Ok(()), |present| check_claim((&Regions::UNSCOPED, Some(stay)), avatar, present))
     }
 
     /// It waits for no trade. One that holds the avatar's items was agreed before, and any later count waits for its verdict.

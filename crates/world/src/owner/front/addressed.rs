@@ -146,7 +146,9 @@ impl Owner {
         let last = self.books.store_of(id, &ENTRIES).and_then(Store::last_key).map_or(0, number_of);
         let next = self.highest_number_given(last) + 1;
         let bytes = |owner: &Owner| owner.books.store_of(id, &ENTRIES).map_or(0, Store::bytes);
-        let may_grow = self.has_memory_for(creator, entry_bytes(&key_of(next), &entry), false);
+        // Nothing can trim a feed, so it must leave most of its creator's share to the objects.
+        let may_grow = bytes(self) < self.books.capacities.shard_bytes / 4
+            && self.has_memory_for(creator, entry_bytes(&key_of(next), &entry), false);
         let most = if may_grow { usize::MAX } else { bytes(self).max(FEED_BYTES_MIN) };
         self.set_key(id, ENTRIES, key_of(next), entry, cx);
         let most = most.min(self.books.capacities.feed_bytes);

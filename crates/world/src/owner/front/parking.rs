@@ -8,6 +8,7 @@
 use crate::context::Context;
 use crate::owner::Owner;
 use crate::owner::callers::refusing::too_late;
+use crate::owner::running::suspensions::group_of;
 use crate::owner::schedule::lanes::LaneId;
 use crate::owner::schedule::lines::Line;
 use crate::owner::schedule::queue::{Queue, Work};
@@ -30,6 +31,7 @@ impl Owner {
             }
             let (position, groups) = match self.schedule.queues.lines.get(&line).and_then(|it| it.bytes.as_ref()) {
                 Some((position, charge)) => (*position, charge.groups().clone()),
+                None if let Line::Speaker(_, avatar) = &line => (serving, group_of(cx.link.routes.shard_of(avatar))),
                 None => (serving, self.awaited_by_start(line.closed_object(), cx)),
             };
             let queues = &mut self.schedule.queues;

@@ -1,5 +1,6 @@
 //! The error for a share that has no room.
 
+use crate::owner::Owner;
 use lanternfall_model::{Cause, Code, Error, Name};
 
 #[cold]
@@ -13,5 +14,16 @@ pub fn short_creator(error: &Error) -> Option<&Name> {
     match error.cause() {
         Cause::NoRoom(creator) if !error.has_drawn => Some(creator),
         _ => None,
+    }
+}
+
+impl Owner {
+    /// For one of a creator's queues, which drain by themselves. A handler that must finish waits for that, as for memory.
+    #[inline]
+    pub(in crate::owner) fn check_queue(&self, has_room: bool, creator: &Name, why: &str) -> Result<(), Error> {
+        match has_room || self.memory.budget.is_supposed_endless {
+            true => Ok(()),
+            false => Err(Code::Overloaded.because(why).caused_by(Cause::NoRoom(creator.clone()))),
+        }
     }
 }

@@ -7,7 +7,9 @@
 use crate::backoff::Backoff;
 use crate::context::Context;
 use crate::owner::Owner;
+use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::Handler;
+use crate::tickets::RUN_AGAIN;
 use lanternfall_model::Error;
 
 /// It grows slowly, since the handler may be keeping its object from others.
@@ -46,13 +48,25 @@ impl Owner {
         handler.patience_ends_ms = Some(self.books.due_in(BACKOFF.jittered_ms(tries.failures, &mut cx.link.random)));
     }
 
-    #[inline]
-    pub(super) fn has_patience(&self, handler: &Handler) -> bool {
-        handler.tries.as_ref().is_none_or(|tries| self.books.now_ms < tries.since_ms + PATIENCE_MS)
-            || !self.holds_others_up(handler)
+    /// What an undone turn waits for may have come.
+    pub(super) fn cut_pause_short(&mut self, id: u64) {
+        let handler = self.running.handlers.by_id.get_mut(&id).filter(|it| it.obstacle() == Some(Obstacle::Room));
+        if let Some(handler) = handler.filter(|it| it.patience_ends_ms.is_some()) {
+            handler.patience_ends_ms = None;
+            self.wake(id, RUN_AGAIN);
+        }
     }
 
-    fn holds_others_up(&self, handler: &Handler) -> bool {
+    pub(super) fn has_tried_for(&self, handler: &Handler, ms: u64) -> bool {
+        handler.tries.as_ref().is_some_and(|tries| self.books.now_ms >= tries.since_ms + ms)
+    }
+
+    #[inline]
+    pub(super) fn has_patience(&self, handler: &Handler) -> bool {
+        !self.has_tried_for(handler, PATIENCE_MS) || !self.holds_others_up(handler)
+    }
+
+    pub(super) fn holds_others_up(&self, handler: &Handler) -> bool {
         // A full shard refuses those who would wait for a lock, but the lock's line still names them.
         let is_wanted =
             |name| self.running.handlers.locks.get(&handler.start.lock_key(name)).is_some_and(|it| !it.is_empty());

@@ -41,6 +41,9 @@ impl Owner {
         }
         let bytes = 64 + data.bytes().len();
         self.charge_for_sending(own, bytes);
+        if spell.is_some() {
+            self.schedule.queues.charge_streamed(self.queue_of_handler(handler), bytes, cx);
+        }
         self.schedule.queues.charge(bytes * nodes.min(FEW_NODES));
         (handler.progress.had_effect, handler.progress.trace) = (true, Trace::Stands);
         let made = (nodes > 0).then_some(cx.link.now);

@@ -102,6 +102,10 @@ impl TurnHost<'_> {
             self.owner.lapse_drafts_trades(own, self.cx);
             checked = self.owner.check_supply(own, (minted, burned), self.recall.trade);
         }
+        if checked.as_ref().is_err_and(|error| error.code == Code::Conflict) {
+            let mut sides = self.owner.books.holds_on(own).iter().flat_map(|hold| [&hold.debit, &hold.credit]);
+            self.recall.needs_verdict |= sides.any(|side| burned.iter().any(|(item, _)| side.count(item) > 0));
+        }
         // A refusal tells the script what its object holds.
         checked.inspect_err(|_| self.actions.items = Some(items))
     }

@@ -90,6 +90,7 @@ impl TurnHost<'_> {
             }
         }
         let end = End { clock_ms: books.due_in(lasts_ms.into()), unix_ms: self.cx.link.unix_ms + u64::from(lasts_ms) };
+        let end = **self.recall.offer_end.get_or_insert_with(|| Box::new(end));
         self.act(NO_TICKET, Call::Set { store: OFFERS, key: avatar, value: Standing { end, offer }.to_row() })?;
         self.actions.calls.extend(ended.into_iter().map(removal));
         Ok(())

@@ -79,7 +79,8 @@ impl Owner {
         let answer = if may_repeat { answer } else { answer.map_err(for_good) };
         // A start has no offer, and its errors are logged without passing through the script.
         let answer = answer.map_err(|error| if waiter.start.is_init { error.with_draw(false) } else { error });
-        match waiter.wait(ticket).filter(|wait| wait.letter == Some(number)) {
+        self.follow_receipt((number, &letter), (handler, ticket), (receipt, &answer), cx);
+        match self.running.handlers.get_mut(handler).wait(ticket).filter(|wait| wait.letter == Some(number)) {
             Some(Wait { on: Awaited::Turn(heard), receipt: none @ None, .. }) if may_stall => {
                 (*heard, *none) = (answer, Some(receipt));
             }

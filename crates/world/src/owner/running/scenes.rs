@@ -10,7 +10,7 @@ use crate::owner::books::Books;
 use crate::owner::running::handlers::Handler;
 use lanternfall_model::items::kind_of;
 use lanternfall_model::{Items, Map, Name, Packed};
-use lanternfall_script::{Looks, Ticket};
+use lanternfall_script::Looks;
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::hash::{BuildHasher, Hash};
@@ -45,11 +45,9 @@ pub struct Scene {
     /// The revision of each input's last change, by a hash. A collision only costs a round trip.
     changes: Map<u64, u64>,
     forgotten_up_to: u64,
-    /// The handler and call that wait for the object's last letter. No one waits for a send.
-    pub last_letter: Option<(u64, Ticket)>,
 }
 
-/// By the objects' lives. If two share one, their drafts only run more often, and their refused calls are given up sooner.
+/// By the objects' lives. If two share one, their drafts only run more often.
 #[derive(Default)]
 pub struct Scenes(pub(super) Map<u32, Scene>);
 
@@ -116,14 +114,6 @@ impl Scenes {
     pub fn note_turn(&mut self, handler: &Handler) {
         if let Some(scene) = self.0.get_mut(&handler.start.life) {
             scene.turns += 1;
-        }
-    }
-
-    /// `waiter` is the call that waits for it, if any.
-    pub(super) fn note_letter(&mut self, handler: &mut Handler, waiter: Option<(u64, Ticket)>) {
-        let scene = if waiter.is_some() { Some(self.enter(handler)) } else { self.0.get_mut(&handler.start.life) };
-        if let Some(scene) = scene {
-            scene.last_letter = waiter;
         }
     }
 

@@ -23,7 +23,7 @@ impl Owner {
         unsaved: Unsaved,
         cx: &mut Context,
     ) -> u64 {
-        self.begin_trade_for((handler.id, ticket), &handler.start, handler.progress.callers.as_ref(), legs, unsaved, cx)
+        self.begin_trade_for((handler.id, ticket), &handler.start, &handler.progress, legs, unsaved, cx)
     }
 
     pub fn handle_prepare(&mut self, from: NodeId, prepare: Prepare, cx: &mut Context) {

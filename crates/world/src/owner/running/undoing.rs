@@ -27,6 +27,7 @@ pub enum Reason {
     Retry,
     NewCode,
     Room,
+    News,
     /// A start, or its callee, must not save this error.
     Outage(Error),
     /// No later run could stand either.
@@ -67,6 +68,7 @@ impl Owner {
             Reason::Outage(error) | Reason::Forbidden(error) => return self.fail(handler, error, None, cx),
             Reason::Retry => return self.give_way_to_retry(handler, cx),
             Reason::Room => Ok(self.await_room(handler, cx)),
+            Reason::News => self.await_news(handler, cx),
             Reason::Gate(_)
                 if self.may_wait_for_room(handler) && self.lacks_only_room(|it| it.may_suspend(handler)) =>
             {

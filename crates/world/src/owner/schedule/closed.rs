@@ -100,7 +100,7 @@ impl Owner {
         queues.put_back(queue, plain.into_iter().map(Work::Request).collect(), queues.rounds.now);
     }
 
-    pub(super) fn note_orphans(&mut self, id: &Name, queue: usize, now: Micros) {
+    pub(in crate::owner) fn note_orphans(&mut self, id: &Name, queue: usize, now: Micros) {
         if self.schedule.queues.all[queue].oldest().is_some() && self.books.objects.get(id).is_none() {
             self.schedule.orphans.0.insert(id.clone(), (queue, now));
         }

@@ -15,6 +15,8 @@ pub enum Line {
     Lane(LaneId),
     /// For the script that the object is to be given. The object goes on serving meanwhile.
     ScriptChange(Name),
+    /// At an object, for word from the shard of the avatar that they speak for.
+    Speaker(Name, Name),
 }
 
 impl From<&Name> for Line {

@@ -153,7 +153,7 @@ impl Trades {
     pub fn standing_offers(&self, number: u64) -> impl Iterator<Item = (&Name, &Offer)> {
         self.live[&number].parties.0.iter().filter_map(|party| match &party.consent {
             Consent::Standing(offer) => Some((&party.prepare.participant, &**offer)),
-            Consent::Given | Consent::Gone => None,
+            Consent::Given | Consent::Unbound(_) | Consent::Gone => None,
         })
     }
 

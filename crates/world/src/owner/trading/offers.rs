@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 /// The actions of a turn that has not ended. It sees the offers that it has placed or used up.
 pub type Unsaved<'a> = &'a [(Ticket, Call)];
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct End {
     /// On the shard's clock, which no one can set back.
     pub clock_ms: u64,
@@ -39,6 +39,8 @@ pub struct Standing {
 pub enum Consent {
     /// The leg is a gift or a transfer, or its handler's event has made an offer for itself alone.
     Given,
+    /// The same, but it is not known yet which avatar made that offer. It has been here since this time on the shard's clock.
+    Unbound(u64),
     Standing(Box<Offer>),
     /// The offer has gone since the handler asked for the trade.
     Gone,
