@@ -78,7 +78,7 @@ impl Whereabouts {
 
     #[inline]
     pub fn deadline(&self) -> Option<Micros> {
-        (!self.avatars.is_empty()).then(|| if self.unasked.is_empty() { self.next_renewal } else { 0 })
+        (!self.avatars.is_empty()).then_some(if self.unasked.is_empty() { self.next_renewal } else { 0 })
     }
 }
 
