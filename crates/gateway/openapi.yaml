@@ -637,8 +637,13 @@ paths:
                     type: array
                     items:
                       type: object
-                      required: [number, id, name, data, unix_ms]
-                      properties: { number: { type: integer }, id: { type: string }, name: { type: string }, unix_ms: { type: integer } }
+                      required: [number, id, name, data, unix_ms, key]
+                      properties:
+                        number: { type: integer }
+                        id: { type: string }
+                        name: { type: string }
+                        unix_ms: { type: integer }
+                        key: { type: string, description: An emit that comes again after a restore has the same one. }
         default: { $ref: "#/components/responses/Error" }
   /v1/logs:
     get:

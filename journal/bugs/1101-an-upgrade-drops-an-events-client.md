@@ -10,4 +10,4 @@ A game server's event passed the new code's test for clients, and took 100 coins
 
 **Cost.** One allocation for each event, and the token's name in each logged start.
 
-**Test.** `an_event_that_has_waited_for_an_upgrade_names_its_client_to_the_new_code`, in `crates/sim/tests/stories/interrupted.rs`.
+**Test.** `crates/cli/tests/bugs/client-through-an-upgrade.test.luau`.

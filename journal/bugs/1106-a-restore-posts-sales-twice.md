@@ -8,7 +8,9 @@ An emit on its way at the backup was posted from both worlds, under two keys. An
 
 **Fix.** A kept emit carries its shard's revision, and its `key` is a hash of that, its object and its time. Older entries keep their keys. A feed is `refused` during a restore, and the cursor never falls.
 
-Looking the numbers up in the live feed after the cut would have needed no new request. It was not built, since the feed may drop them first.
+At first a reader asked for keys by a new request, once its map showed format 8. A tester found that maps show that late, so one entry had different keys at different nodes. Readers now always ask, in a way that 0.2.0 takes as a plain read.
+
+Looking the numbers up in the live feed after the cut would have needed no new answer. It was not built, since the feed may drop them first.
 
 **Cost.** About 15 bytes for each entry. A reader by cursor alone still sees such an emit twice, and must compare keys.
 

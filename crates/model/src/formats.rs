@@ -20,8 +20,6 @@ impl Format {
     /// What 0.2.0 calls an earlier release's world, until that upgrade is finished. Only 0.2.0 can still be running in such a
     /// world, and it reads format 7 as well. So the world is admitted, and written as if it were in the oldest format spoken.
     const BEFORE_FIRST_FINISH: Format = Format(6);
-    /// The first whose nodes all know `Op::KeyedFeed`.
-    pub const WITH_KEYED_FEEDS: Format = Format(8);
 }
 
 /// The formats that a build can speak and write.

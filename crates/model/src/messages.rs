@@ -5,7 +5,7 @@
 //! those do.
 
 use crate::protocol::{Op, Reply};
-use crate::{Error, Format, Name, Packed, check_id, check_name, format_name, handler_of};
+use crate::{Error, Name, Packed, check_id, check_name, format_name, handler_of};
 use serde::{Deserialize, Serialize};
 
 const FEED_PREFIX: &str = "$feed/";
@@ -133,9 +133,18 @@ pub struct KeyedPage {
 }
 
 impl KeyedPage {
-    /// The request for one, in a world of this format.
-    pub fn request(format: Format, after: Option<u64>, limit: u32) -> Op {
-        if format < Format::WITH_KEYED_FEEDS { Op::Feed { after, limit } } else { Op::KeyedFeed { after, limit } }
+    /// In the high half of a request's limit, this asks for keys. A node of 0.2.0 takes it as a very large limit, and has no
+    /// emit with a key of its own. A new kind of request would need the world's format, which clients learn late.
+    const MARK: u32 = 0x4b45 << 16;
+
+    /// A node of 0.2.0 may give more than `limit` entries.
+    pub fn request(after: Option<u64>, limit: u32) -> Op {
+        Op::Feed { after, limit: KeyedPage::MARK | limit.min(u16::MAX.into()) }
+    }
+
+    /// A request's true limit, and whether it asks for keys.
+    pub fn split_limit(limit: u32) -> (u32, bool) {
+        u16::try_from(limit ^ KeyedPage::MARK).map_or((limit, false), |limit| (limit.into(), true))
     }
 
     pub fn of(reply: Reply) -> Option<KeyedPage> {

@@ -19,9 +19,9 @@ pub fn lacks_whole_lives(format: Format) -> bool {
     format <= PREVIOUS
 }
 
-/// Format 7 has no `Op::KeyedFeed`, so its kept emits are known by their numbers.
+/// Format 7 has no `Reply::KeyedFeed`, so its kept emits are known by their numbers.
 pub fn lacks_keyed_feeds(format: Format) -> bool {
-    format < Format::WITH_KEYED_FEEDS
+    format <= PREVIOUS
 }
 
 /// That of a backup of a world in this format.

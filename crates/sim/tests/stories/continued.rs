@@ -11,7 +11,6 @@ use lanternfall_model::protocol::{Create, Op, Reply, Transfer};
 use lanternfall_model::space::{Sensor, Sphere};
 use lanternfall_model::{Code, Error, Items, MS, Name, OPERATOR, Packed, Principal, Role, SECOND, format_name, wire};
 use lanternfall_sim::cluster::{Cluster, Setup, file_of};
-use lanternfall_sim::rolling::NEWER;
 use lanternfall_world::PeerMessage;
 use serde_json::{Value as Json, json};
 use std::collections::BTreeSet;
@@ -67,7 +66,7 @@ fn a_creator_sees_its_objects_transfers_after_restores_and_none_of_an_earlier_ob
 }
 
 fn feed_keys(cluster: &mut Cluster) -> Result<Vec<Name>, Error> {
-    let reply = cluster.call(&feed_id(OPERATOR), KeyedPage::request(NEWER.newest, None, 100))?;
+    let reply = cluster.call(&feed_id(OPERATOR), KeyedPage::request(None, 100))?;
     Ok(KeyedPage::of(reply).unwrap().entries.into_iter().map(|entry| entry.key).collect())
 }
 

@@ -6,8 +6,8 @@ use lanternfall_client::Call;
 use lanternfall_model::deliveries::{FailedOp, Failures};
 use lanternfall_model::presence::Placing;
 use lanternfall_model::protocol::{Key, Op, Reply, Write};
-use lanternfall_model::{Code, MS, Packed, Principal, Role, SECOND};
-use lanternfall_sim::cluster::{Cluster, Crash, RequestId, Setup, event_op};
+use lanternfall_model::{Code, MS, OPERATOR, Packed, Principal, SECOND, script_object_id};
+use lanternfall_sim::cluster::{Cluster, Crash, Fate, RequestId, Setup, event_op};
 use serde_json::{Value as Json, json};
 
 const SCRIPT: &str = include_str!("interrupted.luau");
@@ -181,19 +181,31 @@ fn a_handler_does_not_pass_for_the_script_that_its_object_has_been_given_since()
 }
 
 #[test]
-fn an_event_that_has_waited_for_an_upgrade_names_its_client_to_the_new_code() {
-    const OLDER: &str =
-        "return { poke = function() end, linger = function(self) self.state.n = 1; world.sleep(4000) end }";
-    const NEWER: &str = "return { state_version = 2, _upgrade = function() end, poke = function() end,
-        who = function(_, event) return event.client end }";
+fn a_stored_sleeper_that_has_started_again_does_not_sleep_again_under_a_new_owner() {
+    const FARM: &str = "return { water = function(self) self.state.water += 1 end, grow = function(self, event)
+        local water = self.state.water
+        world.sleep(20000)
+        self.state.water = water - 1
+        self.state.price = world.read(event.args, { fresh = true, timeout_ms = 20000 }).state.n
+    end }";
     let cluster = &mut world();
-    cluster.deploy("desk", OLDER).unwrap();
+    let deploy = Op::RestoreScript { source: FARM.into(), is_unversioned: false };
+    cluster.call(&script_object_id(OPERATOR, "farm"), deploy).unwrap();
+    let (farm, market) = (cluster.id_on(1, "farm"), cluster.id_on(5, "market"));
+    cluster.create(&farm, Some("farm"), json!({ "water": 5 }), &[]).unwrap();
+    cluster.create(&market, None, json!({ "n": 3 }), &[]).unwrap();
+    begin(cluster, event(&farm, "grow", json!(market)));
+    begin(cluster, event(&farm, "water", Json::Null));
+    cluster.run_for(19 * SECOND);
+    cluster.intercept(move |packet| {
+        let is_read =
+            packet.peer_message().is_some() && memchr::memmem::find(&packet.frame, market.as_bytes()).is_some();
+        if is_read && packet.to == 5.into() { Fate::Hold } else { Fate::Pass }
+    });
     cluster.run_for(2 * SECOND);
-    begin(cluster, event(DESK, "linger", Json::Null));
-    cluster.deploy("desk", NEWER).unwrap();
-    cluster.run_for(500 * MS);
-    begin(cluster, event(DESK, "poke", Json::Null));
-    let north = cluster.add_client(Principal::new(Role::Game, "north".into()), false);
-    let asked = cluster.submit(north, event(DESK, "who", Json::Null));
-    assert_eq!(cluster.wait_for_result(asked), Ok(json!({ "role": "game", "name": "north" })));
+    assert_eq!(cluster.state_for_another(&farm), json!({ "water": 6 }));
+    cluster.crash(1, Crash::Kill);
+    cluster.let_go();
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.state_for_another(&farm), json!({ "water": 5, "price": 3 }));
 }

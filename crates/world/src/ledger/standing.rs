@@ -16,6 +16,8 @@ pub struct Standing {
     pub frees_key_on_failure: bool,
     /// The delivery that it is a try of, without the arguments, which its event has, and without the last error.
     pub delivery: Option<Box<Delivery>>,
+    /// If it has started again, the sleeps that it has had, and need not have again.
+    pub slept_ms: Vec<u64>,
 }
 
 impl Progress {

@@ -127,7 +127,7 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
     {
         let name = deployer(holder, id, op).and_then(|creator| script_name(id, creator));
         check_name("script", name.ok_or_else(|| Code::Denied.because("only its creator can work on a script"))?)?;
-    } else if matches!(op, Op::Backup(_) | Op::Feed { .. } | Op::KeyedFeed { .. }) {
+    } else if matches!(op, Op::Backup(_) | Op::Feed { .. }) {
         check_stored_id(id)?;
     } else {
         check_id(id)?;
@@ -164,7 +164,7 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
             "a creator can list only their own scripts",
         ),
         Op::Objects(query) => allow(holder.controls(&query.creator), "a creator can list only their own objects"),
-        Op::Feed { .. } | Op::KeyedFeed { .. } => allow(
+        Op::Feed { .. } => allow(
             creator_of_feed(id).is_some_and(|creator| holder.controls(creator)),
             "only its creator or an operator can read a feed",
         ),

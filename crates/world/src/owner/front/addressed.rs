@@ -12,8 +12,10 @@ use crate::ledger::Effect;
 use crate::owner::Owner;
 use crate::owner::books::outputs::Outgoing;
 use crate::request::{Caller, Job, JobFields};
-use lanternfall_model::messages::{FeedEntry, FeedPage, Purpose, creator_of_feed, region_of_roster, roster_id};
-use lanternfall_model::protocol::{Op, Reply};
+use lanternfall_model::messages::{
+    FeedEntry, FeedPage, KeyedPage, Purpose, creator_of_feed, region_of_roster, roster_id,
+};
+use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::stores::{Store, entry_bytes};
 use lanternfall_model::streams::Emit;
 use lanternfall_model::{
@@ -164,13 +166,8 @@ impl Owner {
         last.max(self.books.restored_ms * 1_000)
     }
 
-    /// A page, and its entries' keys.
-    pub(super) fn show_feed(
-        &mut self,
-        id: &Name,
-        after: Option<u64>,
-        limit: u32,
-    ) -> Result<(Box<FeedPage>, Vec<Option<u128>>), Error> {
+    pub(super) fn show_feed(&mut self, id: &Name, after: Option<u64>, limit: u32) -> Outcome {
+        let (limit, wants_keys) = KeyedPage::split_limit(limit);
         // Its parts come back in any order, so a reader's cursor could pass some.
         if self.books.is_restoring {
             return Err(Code::Refused.because("a restore has not finished with this feed"));
@@ -198,6 +195,7 @@ impl Owner {
             entries.push(entry);
         }
         self.schedule.queues.charge(2 * bytes);
-        Ok((Box::new(FeedPage { entries, last }), keys))
+        let page = Box::new(FeedPage { entries, last });
+        Ok(if wants_keys { Reply::KeyedFeed { page, keys } } else { Reply::Feed(page) })
     }
 }

@@ -79,10 +79,7 @@ impl Owner {
                 outcome
             }
             Op::Stay => Ok(Reply::Stay(self.books.stay_of(id).cloned().map(Box::new))),
-            &Op::Feed { after, limit } => self.show_feed(id, after, limit).map(|(page, _)| Reply::Feed(page)),
-            &Op::KeyedFeed { after, limit } => {
-                self.show_feed(id, after, limit).map(|(page, keys)| Reply::KeyedFeed { page, keys })
-            }
+            &Op::Feed { after, limit } => self.show_feed(id, after, limit),
             Op::Frame(_) | Op::NewestFrame => unreachable!("`begin` does these"),
             Op::Source => self.source(id),
             Op::Withdraw { avatar } => Ok(Reply::Count(self.withdraw_offer(id, avatar, cx).into())),

@@ -50,7 +50,7 @@ impl Owner {
     #[inline]
     pub(super) fn first_turn(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) {
         let actions = &mut Actions::new(Waiting::Pauses, handler.progress.locks.len());
-        actions.rests = handler.recall.rests.clone();
+        actions.rests = handler.rests();
         if !self.load_object(handler, actions, cx) {
             return;
         }

@@ -2,7 +2,7 @@
 
 use crate::context::Context;
 use crate::owner::Owner;
-use crate::owner::running::handlers::Handler;
+use crate::owner::running::handlers::{Frame, Handler};
 use crate::owner::running::turn::{TurnHost, Waiting};
 use lanternfall_model::Name;
 use lanternfall_script::{Call, Engine};
@@ -15,6 +15,26 @@ pub struct Rests {
     sleeps_ms: Vec<u64>,
     /// It still holds these. At the back of their lines it would only be outdated again.
     locks: Vec<Name>,
+}
+
+impl Handler {
+    /// For a run of its first turn. Under a new owner it has had its sleeps, and must take its locks anew.
+    #[inline]
+    pub(super) fn rests(&mut self) -> Option<Box<Rests>> {
+        if let Frame::Saved(_) = self.frame {
+            let sleeps_ms = self.slept_ms();
+            self.recall.rests = (!sleeps_ms.is_empty()).then(|| Box::new(Rests { sleeps_ms, locks: Vec::new() }));
+        }
+        self.recall.rests.clone()
+    }
+
+    pub(super) fn slept_ms(&self) -> Vec<u64> {
+        let sleeps_ms = match &self.frame {
+            Frame::Saved(saved) => saved.progress.standing.as_ref().map(|standing| &standing.slept_ms),
+            _ => self.recall.rests.as_ref().map(|rests| &rests.sleeps_ms),
+        };
+        sleeps_ms.cloned().unwrap_or_default()
+    }
 }
 
 impl TurnHost<'_> {
