@@ -356,3 +356,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1419](1419-emits-feeds-and-failures.md) | Emits, a feed or one object's failures crowded out the rest | Fixed |
 | [1421](1421-refused-call-and-a-failover.md) | A call that a full shard has refused is not made again after a failover | Open |
 | [1110](1110-a-failover-begins-a-sleep-again.md) | A sleeper that had started again slept once more after a failover | Fixed |
+| [1422](1422-rotation-shields-tokens.md) | A rotation shielded tokens from a revocation | Fixed |

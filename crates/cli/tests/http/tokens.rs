@@ -264,3 +264,17 @@ fn a_keyed_change_to_the_tokens_is_refused_when_resent_with_another_token() {
     assert!(resent.status == 400 && resent.message().contains("a different request"), "{}", resent.message());
     assert_eq!(run(&cluster, &["token", "list"]).matches("north").count(), 1);
 }
+
+#[test]
+fn a_rotation_shields_no_token_from_the_revocation_of_an_ancestor() {
+    let cluster = Cluster::start(4);
+    let root = cluster.file.token.clone();
+    let [eve, bob] = ["eve", "bob"].map(|name| make(&cluster, &root, "operator", name));
+    let ci = make(&cluster, &eve, "operator", "ci");
+    let game = make(&cluster, &ci, "game", "north");
+    let rotate = format!("POST /v1/tokens/{}/rotate", id_of(&ci));
+    let statuses = [&bob, &root].map(|asker| Visitor::holding(&cluster, 1, asker).send(&rotate, "").status);
+    cluster.ok(1, "DELETE", &format!("/v1/tokens/{}", id_of(&eve)), "");
+    expect(&cluster, &[&root, &bob], &[&eve, &ci, &game]);
+    assert_eq!(statuses, [409, 200]);
+}

@@ -70,9 +70,7 @@ impl Register<'_> {
                 let old = self.record(*number);
                 let holder = old.as_ref().map(|old| &old.holder).or(holder.as_ref());
                 let holder = holder.filter(|_| !self.is_revoked(number)).ok_or_else(|| unknown(*number))?;
-                // The asker has seen the new token. But one that comes from the old token cannot also be its maker.
-                let is_above_asker = asker.is_some_and(|it| self.family(*number, None).contains(&it.number));
-                let maker = if is_above_asker { old.as_ref().and_then(|old| old.made_by) } else { *asker };
+                let maker = self.maker_of_successor(*number, old.as_ref().and_then(|old| old.made_by), *asker)?;
                 let made_by = Some(self.make(holder.clone(), maker, *signer, random, &mut amendment));
                 let children = self.records().filter(|it| it.made_by.is_some_and(|maker| maker.number == *number));
                 amendment.written.extend(children.map(|child| TokenRecord { made_by, ..child }));
@@ -97,6 +95,30 @@ impl Register<'_> {
         }
         amendment.reply.revoked.extend(&amendment.ended);
         Ok(amendment)
+    }
+
+    /// The new token of a rotation must fall with the asker, who has seen it. The old one's children pass to it, and must still
+    /// fall with the old one's maker. A token has one maker, so that is the lower of the two.
+    fn maker_of_successor(
+        &self,
+        old: u64,
+        maker: Option<TokenId>,
+        asker: Option<TokenId>,
+    ) -> Result<Option<TokenId>, Error> {
+        let is_under =
+            |token: Option<TokenId>, head: u64| token.is_some_and(|it| self.family(head, None).contains(&it.number));
+        let has_children = self.family(old, None).len() > 1;
+        if is_under(asker, old) {
+            // One that comes from the old token cannot also be its successor's maker.
+            Ok(maker)
+        } else if !has_children || maker.is_none_or(|maker| is_under(asker, maker.number)) {
+            Ok(asker)
+        } else if asker.is_none_or(|asker| is_under(maker, asker.number)) {
+            Ok(maker)
+        } else {
+            Err(Code::Conflict
+                .because("that token has made others; rotate it with itself, or one that it descends from"))
+        }
     }
 
     fn records(&self) -> impl Iterator<Item = TokenRecord> {
