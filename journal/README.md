@@ -55,6 +55,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Founding a world on command](founding.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Waiting for an absent member, and declaring a disk lost](lost-disks.md)
+- [Where the log departs from Raft](departures-from-raft.md), and what keeps each departure safe
 - [Five voters in three zones](five-voters.md)
 - [Sick machines](sick-machines.md)
 - [The log's part of a turn](cost-of-the-log.md), and what did not shrink it

@@ -11,7 +11,7 @@ use super::Group;
 use crate::{
     context::Context,
     membership::Replica,
-    message::{Ballot, Body, Canvass, Position, Round},
+    message::{Ballot, Body, Canvass, Position, Round, Standing},
     timing::STANDING_LIFE,
 };
 use lanternfall_model::{Micros, NodeId, ShardId};
@@ -65,9 +65,11 @@ impl Group {
     /// A node that may have a later history than all who have voted.
     pub(super) fn unheard_node(&self, cx: &Context) -> Option<NodeId> {
         let is_heard = |node: &NodeId| {
+            let has_no_seat =
+                |Standing { held, .. }| held == 0 || self.membership.has_removed(Replica { node: *node, seat: held });
             self.has_grant_from(*node)
                 || self.consulting.cleared.get(node).is_some_and(|at| cx.since(*at) < STANDING_LIFE)
-                || self.losses.standing(cx, *node).is_some_and(|standing| standing.held == 0)
+                || self.losses.standing(cx, *node).is_some_and(has_no_seat)
                 || self.is_declared_lost(cx, *node)
         };
         self.must_consult(cx).then(|| self.nodes_to_consult(cx))?.into_iter().find(|node| !is_heard(node))

@@ -1,5 +1,6 @@
 //! The log under a seeded simulator of its own, with a state machine that is only a hash of its entries.
 
+mod aimed;
 mod disks;
 mod five;
 mod guards;

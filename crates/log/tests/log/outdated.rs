@@ -180,3 +180,15 @@ fn a_process_that_wakes_after_its_twin_has_served_elects_no_one() {
         sim.settle();
     }
 }
+
+#[test]
+fn a_node_that_is_back_on_a_disk_which_was_replaced_long_ago_holds_up_no_election() {
+    let mut sim = cluster(4);
+    let old = copies(&mut sim, &[3]);
+    for id in 0..4 {
+        sim.replace_disk(id, MemoryDisk::default());
+        sim.settle();
+    }
+    black_out(&mut sim, old, &[0, 1, 2, 3]);
+    sim.wait(10 * SECOND, 20 * MS, |sim| sim.owner(0).is_some());
+}

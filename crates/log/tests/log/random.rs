@@ -157,26 +157,26 @@ fn run(seed: u64, voters: NodeId, victims: NodeId) {
 
 #[test]
 fn random_faults_lose_nothing_and_heal() {
-    run_seeds("0..150", 4, 1);
+    run_seeds("0..150", |seed| run(seed, 4, 1));
 }
 
 #[test]
 fn random_faults_with_two_bad_disks_lose_nothing_and_heal() {
-    run_seeds("0..40", 4, 2);
+    run_seeds("0..40", |seed| run(seed, 4, 2));
 }
 
 /// Their groups also shrink to four and grow again, and their links are late.
 #[test]
 fn random_faults_among_five_lose_nothing_and_heal() {
-    run_seeds("0..80", 5, 1);
+    run_seeds("0..80", |seed| run(seed, 5, 1));
 }
 
 #[test]
 fn random_faults_among_five_with_two_bad_disks_lose_nothing_and_heal() {
-    run_seeds("0..30", 5, 2);
+    run_seeds("0..30", |seed| run(seed, 5, 2));
 }
 
-fn run_seeds(usual: &str, voters: NodeId, victims: NodeId) {
+pub fn run_seeds(usual: &str, run: fn(u64)) {
     let seeds = std::env::var("SEEDS").unwrap_or(usual.into());
     let (first, end) = seeds.split_once("..").expect("SEEDS=first..end");
     let (next, end): (_, u64) = (AtomicU64::new(first.parse().unwrap()), end.parse().unwrap());
@@ -185,7 +185,7 @@ fn run_seeds(usual: &str, voters: NodeId, victims: NodeId) {
         for _ in 0..std::thread::available_parallelism().unwrap().get().div_ceil(2) {
             scope.spawn(|| {
                 for seed in std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed)).take_while(|&it| it < end) {
-                    if catch_unwind(|| run(seed, voters, victims)).is_err() {
+                    if catch_unwind(|| run(seed)).is_err() {
                         println!("seed {seed} failed");
                         failed.lock().unwrap().push(seed);
                     }

@@ -1,0 +1,256 @@
+//! Random faults that are aimed at changes of members, which those of `random` seldom hit: cuts at each step of a move, members
+//! that were replaced while away, disks from several memberships ago, bars, twins and repeated splits.
+//!
+//! No shard ever has more than two bad disks, so nothing may be lost. The one exception is the parent of a repeated split.
+//! `SEEDS=0..20000 cargo test --release -p lanternfall-log aimed` runs more.
+
+use crate::outdated::copies;
+use crate::random::run_seeds;
+use crate::sim::{MemoryDisk, Random, Setup, Sim};
+use lanternfall_model::{MS, Micros, NodeId, SECOND, ShardId};
+
+const NODES: NodeId = 10;
+const CHILD: u8 = 10;
+
+struct Plot {
+    sim: Sim,
+    /// Every node's disk, at some earlier moments.
+    archive: Vec<Vec<(NodeId, MemoryDisk)>>,
+    /// The nodes that were replaced while they were down, and have stayed down.
+    away: Vec<NodeId>,
+}
+
+impl Plot {
+    fn shuffled(&mut self, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
+        nodes.sort_by_cached_key(|_| self.sim.random.below(1000));
+        nodes
+    }
+
+    fn members(&mut self, shard: ShardId) -> Vec<NodeId> {
+        self.shuffled(self.sim.listed(shard))
+    }
+
+    /// Meanwhile it does what nodes do around their logs: they ask after lost groups, and choose stand-ins.
+    fn pass(&mut self, most: Micros) {
+        let end = self.sim.now + self.sim.random.below(most);
+        while self.sim.now < end {
+            self.sim.run_for((end - self.sim.now).min(200 * MS));
+            let loss = self.sim.nodes.iter().flat_map(|node| &node.notes).find(|note| note.contains("its owner lacks"));
+            assert!(loss.is_none() || self.sim.is_split_repeated, "{loss:?}");
+            let groups = (0..NODES).flat_map(|id| self.sim.status(id).into_iter().map(move |group| (id, group)));
+            for (id, group) in Vec::from_iter(groups) {
+                let listed = self.sim.listed(group.shard);
+                if group.leader.is_none() && !listed.contains(&id) {
+                    self.sim.process(id).log.ask_if_removed(group.shard, &listed);
+                }
+                if let (true, [], [barred, ..]) = (group.is_rescuing, &group.learners[..], &group.barred[..]) {
+                    let members = self.with_newcomer(&group.voters, *barred);
+                    self.sim.process(id).log.set_members(group.shard, members);
+                }
+            }
+        }
+    }
+
+    fn with_newcomer(&mut self, members: &[NodeId], leaver: NodeId) -> Vec<NodeId> {
+        let spares = (0..NODES).filter(|id| !members.contains(id) && self.sim.nodes[*id as usize].process.is_some());
+        let newcomer = self.shuffled(spares.collect()).pop().unwrap_or(leaver);
+        members.iter().map(|&id| if id == leaver { newcomer } else { id }).collect()
+    }
+
+    /// Until the shard is on these nodes, or on those that it was last sent to, and all that run have caught up.
+    #[track_caller]
+    fn mend(&mut self, shard: ShardId, target: Option<&[NodeId]>) {
+        let is_mended = |sim: &Sim| {
+            let is_caught_up = |id: &NodeId| {
+                sim.nodes[*id as usize].process.is_none()
+                    || sim.status(*id).iter().any(|it| it.shard == shard && it.caught_up)
+            };
+            sim.owner_status(shard).is_some_and(|it| {
+                it.voters == target.unwrap_or(&it.target)
+                    && it.learners.is_empty()
+                    && it.voters.iter().all(is_caught_up)
+            })
+        };
+        let limit = self.sim.now + 60 * SECOND;
+        while !is_mended(&self.sim) && self.sim.now < limit {
+            target.inspect(|target| self.sim.order_move(shard, target));
+            self.pass(400 * MS);
+        }
+        self.sim.wait(0, MS, is_mended);
+        self.sim.run_for(300 * MS);
+    }
+
+    fn cut_in_mid_move(&mut self) {
+        let (listed, mut members) = (self.sim.listed(0), self.members(0));
+        members.retain(|id| Some(*id) != self.sim.owner(0));
+        let mut target = self.with_newcomer(&listed, members[0]);
+        match (self.sim.random.chance(20), target.len()) {
+            (true, 4) if target != listed => target.push(members[0]),
+            (true, 5) => target.retain(|id| listed.contains(id)),
+            _ => {}
+        }
+        self.sim.order_move(0, &target);
+        // A move logs a target, a learner, a joint change and its end.
+        for _ in 0..self.sim.random.below(5) {
+            let since = |sim: &mut Sim| sim.owner(0).map(|owner| sim.process(owner).log.voters(0).unwrap().1);
+            let (before, limit) = (since(&mut self.sim), self.sim.now + SECOND);
+            while since(&mut self.sim) == before && self.sim.now < limit {
+                self.sim.run_for(MS / 2);
+            }
+        }
+        let first_cut = 1 + self.sim.random.below(2) as usize;
+        self.sim.part(&members[..first_cut]);
+        self.pass(250 * MS);
+        self.sim.cuts.clear();
+        self.sim.part(&members[..=first_cut]);
+        self.pass(2 * SECOND);
+        if self.sim.random.chance(30) {
+            let id = self.members(0)[0];
+            self.sim.cut_power(id);
+            self.sim.start(id);
+        }
+        self.sim.cuts.clear();
+        self.mend(0, Some(&target));
+    }
+
+    fn lose_a_member(&mut self) {
+        let (listed, leaver) = (self.sim.listed(0), self.members(0)[0]);
+        self.sim.kill(leaver);
+        if self.sim.random.chance(60) {
+            self.sim.declare_lost(leaver);
+        }
+        if self.sim.random.chance(25) || self.away.len() >= 4 {
+            self.sim.replace_disk(leaver, MemoryDisk::default());
+            return self.mend(0, None);
+        }
+        self.away.push(leaver);
+        let target = self.with_newcomer(&listed, leaver);
+        self.mend(0, Some(&target));
+    }
+
+    /// A node on a barred disk would exit, and be given an empty one.
+    fn start_all(&mut self) {
+        self.away.clear();
+        self.sim.start_all();
+        for id in 0..NODES {
+            if self.sim.process(id).log.is_own_disk_barred() {
+                self.sim.replace_disk(id, MemoryDisk::default());
+            }
+        }
+    }
+
+    /// The shard's good disks tend to come last.
+    fn black_out(&mut self, shard: ShardId, old_disks: Vec<(NodeId, MemoryDisk)>, gone: Option<NodeId>) {
+        let mut late = self.members(shard);
+        late.retain(|id| old_disks.iter().all(|(old, _)| old != id) && self.sim.random.chance(80));
+        (0..NODES).for_each(|id| self.sim.cut_power(id));
+        old_disks.into_iter().for_each(|(id, disk)| self.sim.node(id).disk = disk);
+        (0..NODES).filter(|id| !late.contains(id) && Some(*id) != gone).for_each(|id| self.sim.start(id));
+    }
+
+    fn set_disks_back(&mut self) {
+        let mut disks = self.sim.random.pick(&self.archive);
+        disks.retain(|(_, disk)| disk.names().iter().any(|name| name.starts_with("shard-")));
+        disks.sort_by_cached_key(|(id, _)| (self.away.contains(id), self.sim.random.below(1000)));
+        disks.truncate(1 + self.sim.random.below(2) as usize);
+        self.sim.say(format_args!("old disks for {:?}", Vec::from_iter(disks.iter().map(|(id, _)| id))));
+        self.black_out(0, disks, None);
+        self.pass(8 * SECOND);
+        self.start_all();
+        self.mend(0, None);
+    }
+
+    fn wake_a_twin(&mut self) {
+        let members = self.members(0);
+        let (twin, zone, rest) = (members[0], &members[1..3], &members[3..]);
+        if self.sim.random.chance(30) {
+            zone.iter().for_each(|id| self.sim.cut_both_ways(twin, *id));
+        }
+        let stalled = self.sim.start_twin(twin);
+        self.pass(2 * SECOND);
+        for &id in zone {
+            if self.sim.random.chance(25) {
+                self.sim.kill(id);
+                self.sim.start(id);
+                self.pass(SECOND);
+            }
+        }
+        self.sim.part(zone);
+        self.pass(2 * SECOND);
+        rest.iter().for_each(|id| self.sim.kill(*id));
+        self.sim.cuts.clear();
+        self.sim.wake(stalled);
+        self.pass(3 * SECOND);
+        self.sim.kill(twin);
+        members.iter().for_each(|id| self.sim.start(*id));
+        self.mend(0, None);
+    }
+
+    fn repeat_a_split(&mut self) {
+        let (child, members) = (ShardId::from(CHILD), self.members(0));
+        let (old_disks, gone, behind) = (copies(&mut self.sim, &members[..2]), members[2], &members[3..]);
+        behind.iter().for_each(|id| self.sim.kill(*id));
+        self.split();
+        self.mend(child, None);
+        // The child keeps the two old disks at most.
+        for &leaver in behind.iter().chain([&gone]) {
+            let target = self.with_newcomer(&self.sim.listed(child), leaver);
+            self.mend(child, Some(&target));
+        }
+        if self.sim.listed(child).contains(&gone) {
+            return;
+        }
+        self.black_out(child, old_disks, Some(gone));
+        self.sim.histories.remove(&0);
+        self.sim.declare_lost(gone);
+        self.sim.is_split_repeated = true;
+        self.split();
+        self.pass(5 * SECOND);
+        self.start_all();
+        self.mend(child, None);
+    }
+
+    fn split(&mut self) {
+        self.sim.wait(10 * SECOND, 20 * MS, |sim| sim.owner(0).is_some());
+        self.sim.run_for(200 * MS);
+        self.sim.wait(10 * SECOND, 20 * MS, |sim| sim.owner(0).is_some());
+        self.sim.order_split(0, CHILD);
+    }
+}
+
+fn run(seed: u64) {
+    let random = &mut Random::new(!seed);
+    let setup = Setup {
+        nodes: NODES,
+        voters: random.pick(&[4, 5]),
+        round_trip: random.pick(&[200, 2 * MS, 10 * MS]),
+        jitter: random.pick(&[0, MS]),
+        snapshot_after_bytes: random.pick(&[2 << 10, 1 << 20]),
+        proposal_gap: random.pick(&[20 * MS, 200 * MS]),
+        entry_bytes: 10,
+        ..Setup::default()
+    };
+    let mut plot = Plot { sim: Sim::settled(seed, setup), archive: Vec::new(), away: Vec::new() };
+    plot.sim.is_founded = true;
+    for _ in 0..8 {
+        plot.archive.push(copies(&mut plot.sim, &Vec::from_iter(0..NODES)));
+        let episode = plot.sim.random.below(10);
+        plot.sim.say(format_args!("episode {episode}, on {:?}", plot.sim.listed(0)));
+        match episode {
+            0..3 => plot.cut_in_mid_move(),
+            3..7 => plot.lose_a_member(),
+            7..9 => plot.set_disks_back(),
+            _ => plot.wake_a_twin(),
+        }
+    }
+    if plot.sim.random.chance(30) {
+        plot.sim.say("a split");
+        plot.start_all();
+        plot.repeat_a_split();
+    }
+}
+
+#[test]
+fn faults_that_are_aimed_at_changes_of_members_lose_nothing_and_heal() {
+    run_seeds("0..300", run);
+}

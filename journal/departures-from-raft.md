@@ -1,0 +1,61 @@
+# Where the log departs from Raft
+
+Raft assumes that a disk keeps what it has synced, and that one process acts for each member. The log assumes neither, and also takes some shortcuts for speed.
+This page lists each departure with what keeps it safe. Random faults had found none of bugs [1000](bugs/1000-heir-elected-by-old-voters.md) to [1003](bugs/1003-repeated-split.md): each lay where two of these met.
+
+A quorum is three, of four voters or five. A member is *proven* once it has caught up since it started. *Witnesses* are enough proven voters to include one of every quorum: two of four, or three of five.
+
+## Entries and owners
+
+| Departure | What keeps it safe | Where, in `crates/log/src` |
+|---|---|---|
+| A change of members applies when it is committed, as in raft-rs | Whoever holds a second change knows the first to be committed. So no one stands more than one change behind. | `group/reconfigure.rs` |
+| The first in line takes missed entries from followers | They are of the silent owner's term, commit nothing, and stop before any change of members. An unproven member takes none. | `group/levelling.rs` |
+| Any member may send a snapshot | It holds only committed state | `group/snapshots.rs` |
+| A member that has left tells others that a change was committed | The receiver commits only an entry that it has at that index and term | `group/reconfigure.rs` |
+| An owner answers on a lease | A quorum has promised not to vote for longer than the lease, and a start renews that promise | `group/owner.rs` |
+| A handover ignores those promises | The owner has given up its lease for the term. The votes are counted as in any election. | `group/handover.rs` |
+| A split makes a group with no founding vote | Its first election consults the map. A member is proven in the child only if the map lacked the child when it caught up in the parent. | `group/snapshots.rs` |
+
+## Disks and processes that go back
+
+| Departure | What keeps it safe | Where |
+|---|---|---|
+| An empty disk returns under its node's id | A seat names one disk, and is never given out again | `membership.rs` |
+| A disk may have forgotten entries | An election needs witnesses, or else every voter that has not lost its copy | `group/tally.rs` |
+| It may have forgotten votes | A restarted member first hears out others. No one votes twice in a term, even for the same candidate. | `group/election.rs` |
+| It may have forgotten a later owner | It follows an owner only once witnesses have confirmed that owner since it started | `group/rejoining.rs` |
+| It may have forgotten its group's moves | With no witnesses, a candidate also hears each node that the map names. If a copy is lost, most nodes must have confirmed that map. | `group/consulting.rs` |
+| What a peer said may be void after its restart | Only a boot that answers the latest challenge is heard, and all that was known of the last is dropped | `links.rs` |
+| A stalled process may wake after its twin has served | Whoever has met the twin refuses it. Among five, the twin saves nothing until all voters but one have met it. | `links.rs`, `group/rejoining.rs` |
+
+## Going on without a disk
+
+| Departure | What keeps it safe | Where |
+|---|---|---|
+| Two of four elect and commit | The other two are lost, on their nodes' word or an operator's. Every quorum includes one of the two, and they log only changes of members. | `group/rescue.rs` |
+| The rescuer seats a node that the map does not name | Restarted survivors hear every node before they rescue from barred disks | `group/consulting.rs` |
+| An operator bars a disk | Each shard keeps a member of every quorum. Over half of the nodes take part, so two bars know of each other. | `crates/world/src/node/lost.rs` |
+| A barred node returns on another disk | It marks itself as back, and is waited for again | `bars.rs` |
+| Members with no witnesses go on without a barred disk | They skip 1,024 terms, so no reign repeats. A copy that has committed more stands apart, and keeps its files. | `group/skips.rs` |
+
+## What is not argued
+
+- The map is as current as over half of *its own* nodes say. If most nodes of a long outdated map start on old disks, cut off from all later ones, they confirm it. In a world with no id, no one need confirm it.
+- A directory that has gone back misses a later map that only absent nodes have.
+- A member that has a child's copy but not its parent's split can, after a repeated split, append to copies that began from another state. That takes three bad disks in the parent.
+- While a group changes between four voters and five, a twin need not have been met by all but one.
+- A guest that is set back to a snapshot with its memory keeps its boot id, so no peer can tell. It must be restarted.
+
+## Tests
+
+`crates/log/tests/log/outdated.rs` has a story for each of the four bugs. `aimed.rs` draws such faults at random, and CI runs 300 of its seeds.
+
+| Fix taken out | Seeds of 0 to 999 that show the loss |
+|---|---|
+| 1000 | 17 |
+| 1001 | 9 |
+| 1002 | 173 |
+| 1003 | 192 |
+
+Seed 147 found a hang in the fix of 1001: a consulted node held a seat that had long been removed, and its answers were dropped. Such a seat now counts as none.
