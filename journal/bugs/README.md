@@ -357,3 +357,6 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1421](1421-refused-call-and-a-failover.md) | A call that a full shard has refused is not made again after a failover | Open |
 | [1110](1110-a-failover-begins-a-sleep-again.md) | A sleeper that had started again slept once more after a failover | Fixed |
 | [1422](1422-rotation-shields-tokens.md) | A rotation shielded tokens from a revocation | Fixed |
+| [1208](1208-an-old-name-hides-changes.md) | A name for a table hid later changes, even the handler's own | Fixed |
+| [1209](1209-a-replaced-state-empties-its-old-name.md) | Replacing `self.state` emptied its old name | Fixed |
+| [1210](1210-a-cleared-list-keeps-nulls.md) | A cleared list kept its length in nulls | Fixed |

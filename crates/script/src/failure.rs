@@ -93,17 +93,21 @@ pub fn is_of_frozen_table(message: &[u8]) -> bool {
     message.ends_with(READONLY)
 }
 
+pub fn changed_kept_table(place: &str) -> Error {
+    Code::Conflict.because(format!(
+        "{place}this table is frozen: one kept from before a wait cannot be changed, so get it from self.state \
+         again after the wait, or from its store. Read first, then change: `local n = world.count(...)` on one line, and \
+         `self.state.scores[id] = n` on the next (module variables are frozen too)"
+    ))
+}
+
 /// Luau does not say which frozen table was written, so the message covers the likely ones.
 fn explain_readonly(text: &[u8], run: &Run) -> Option<Error> {
     let place = clipped(text.strip_suffix(READONLY)?);
     Some(if let Some(guarded) = &run.last_guarded {
         lost_update(guarded)
     } else if run.state.has_frozen_tables {
-        Code::Conflict.because(format!(
-            "{place}this table is frozen: one kept from before a wait cannot be changed, so get it from self.state \
-             again after the wait, or from its store. Read first, then change: `local n = world.count(...)` on one line, and \
-             `self.state.scores[id] = n` on the next (module variables are frozen too)"
-        ))
+        changed_kept_table(&place)
     } else {
         Code::ScriptError.because(format!(
             "{place}this table is read-only: module variables are constants, so keep what changes in the fields of \

@@ -3,7 +3,7 @@
 //! Both are empty frozen tables whose metamethods look at the running handler, so an event makes neither.
 
 use crate::context::Context;
-use crate::luau::{Flow, Known, Stack};
+use crate::luau::{Flow, Known, Stack, Table, Val};
 use crate::releases::Quirk;
 use crate::value;
 use lanternfall_model::{Code, Error};
@@ -41,11 +41,31 @@ fn index_self(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
 
 fn assign_self(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
     if stack.is(2, Known::State) {
-        context.replace_state(stack, Some(3))?;
+        context.assign_state(stack, 3)?;
         return Ok(Flow::Return(0));
     }
     let key = value::excerpt(stack.text(2).unwrap_or(b"field"));
     Err(Code::Invalid.because(format!("self.{key} cannot be set; what should last goes in self.state.{key}")))
+}
+
+/// A new proxy that acts like this one.
+pub fn another<'a>(stack: Stack<'a>, proxy: Table<'a>) -> Val<'a> {
+    let table = stack.new_table(0, 0);
+    table.set_metatable(stack, proxy.metatable().expect("a proxy has one"));
+    stack.set_frozen(table.value(), true);
+    table.value()
+}
+
+/// Makes a proxy the one that `self.state` gives.
+pub fn set_state<'a>(stack: Stack<'a>, proxy: Val<'a>) {
+    let behind_self =
+        stack.known_table(Known::SelfProxy).metatable().and_then(|it| it.field(stack.key(b"__index")).table());
+    for holder in behind_self.into_iter().chain([stack.known_table(Known::PlainSelf)]) {
+        stack.set_frozen(holder.value(), false);
+        holder.set(stack, stack.known(Known::State), proxy);
+        stack.set_frozen(holder.value(), true);
+    }
+    stack.replace_known(Known::StateProxy, proxy);
 }
 
 pub fn install(stack: Stack) {

@@ -8,6 +8,12 @@ const PREVIOUS: Format = Format(7);
 const _: () =
     assert!(PREVIOUS.0 == Formats::OF_THIS_BUILD.oldest.0, "this file is for a format that is no longer spoken");
 
+/// A handler that format 7 must be able to replay has that release's rules for tables.
+#[inline]
+pub fn has_earlier_notes(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
 /// Format 7 has no `Reach::Whole`, and so no place for a handler's standing.
 #[inline]
 pub fn lacks_standing(format: Format) -> bool {

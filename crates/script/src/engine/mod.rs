@@ -8,7 +8,7 @@ use crate::library::Library;
 use crate::meter::{Mode, Stop, Usage};
 use crate::plain::{self, Ahead};
 use crate::preludes::{self, Preludes};
-use crate::releases::Quirk;
+use crate::releases::{Format, Quirk};
 use crate::run::{Run, SliceEnd};
 use crate::running::{self, Culprit, Piece, Refused, Running, Suspect};
 use crate::store::{FEW_STRINGS, FailedLoad, Holding, ModuleId, Store};
@@ -193,7 +193,9 @@ impl Engine {
             Ok(handler) => handler,
             Err(load) => return failed(load),
         };
-        handler.0.run.notes.begin();
+        let guards = &mut self.store.modules[handler.0.module].guards;
+        let keeps_last_rules = host.needs_last_format() || guards.shifts_under_a_loop(script, &event.name);
+        handler.0.run.notes.begin(if keeps_last_rules { Format::Fifth } else { Format::Current });
         self.run_slice(handler, Some(event), Some(host))
     }
 
@@ -338,10 +340,12 @@ impl Engine {
         library.lend_methods(heap.vm.main(), true);
         let mut host = host.filter(|_| is_live);
         heap.vm.open_nursery();
+        run.state.replacement.iter().for_each(|it| it.show(heap.vm.main(), true));
         let lent_host = host.as_deref_mut().map(|host| host as &mut dyn Host);
         let mut context = Context { run, host: lent_host, guards: Some(&mut module.guards) };
         let begun = event.map_or(Ok(()), |event| context.run.begin(heap, event, module.needs));
         let mut end = begun.and_then(|()| context.run_slice(heap));
+        run.state.replacement.iter().for_each(|it| it.show(heap.vm.main(), false));
         lanternfall_luau::mark_tables(true);
         let meter = heap.vm.meter();
         run.notes.rules = heap.vm.main().rules();

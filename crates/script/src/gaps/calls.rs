@@ -236,6 +236,9 @@ impl<'t> Walk<'t> {
 
     fn table_function(&mut self, name: &'t str, arguments: &Values<'t>) -> Values<'t> {
         let (table, any_key) = (arguments.get(0), Value::data(self.unknown()));
+        if matches!(name, "insert" | "remove" | "clear") {
+            self.note_shift(table);
+        }
         match name {
             "insert" => {
                 let element = arguments.get(arguments.first.len().max(2) - 1);
@@ -369,6 +372,7 @@ impl<'t> Walk<'t> {
             result.sources = self.call_to_itself(arguments.get(1), arguments.get(2));
         }
         self.deed = outer;
+        self.note_call_of_world(name);
         if matches!(name, "read" | "read_all" | "count" | "items" | "item" | "write" | "call" | "trade") {
             self.hold();
         }

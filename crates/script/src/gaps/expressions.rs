@@ -353,7 +353,10 @@ impl<'t> Walk<'t> {
         let untouched = (table.places().count() > 1).then(|| self.fork());
         for referent in &table.referents {
             self.nested(|walk| match referent {
-                Referent::Object => walk.change(Place::state(), value, manner),
+                Referent::Object => {
+                    walk.part_from_state();
+                    walk.change(Place::state(), value, manner)
+                }
                 Referent::Place(place) if walk.is_append(table, key) => {
                     walk.change_entry((table, place), key, value, Manner::Inserts)
                 }
@@ -370,6 +373,19 @@ impl<'t> Walk<'t> {
         }
         if let Some(untouched) = untouched {
             self.join(untouched);
+        }
+    }
+
+    /// `self.state` is being replaced, so the names that it has had keep the fields that it has now.
+    fn part_from_state(&mut self) {
+        self.charge(self.variables.len());
+        let (state, read) = (Referent::Place(Place::state()), self.read(Place::state(), 0, None));
+        for cell in 0..self.variables.len() {
+            if self.flow.assigned.get(&cell).unwrap_or(&self.variables[cell].value).referents.contains(&state) {
+                let mut value = self.variable(cell);
+                value.sources.insert(read);
+                self.flow.assigned.insert(cell, value);
+            }
         }
     }
 

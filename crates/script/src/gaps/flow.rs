@@ -109,8 +109,11 @@ impl<'t> Flow<'t> {
 
     /// Paths that have not made the read agree with the `others`.
     fn action_if_read(&self, read: ReadId, others: Trend) -> Option<Trend> {
-        let is_unread = self.reads.range((read, Bearing::Unknown)..=(read, Bearing::Superseded)).next().is_none();
-        if is_unread { Some(others) } else { self.action_on(read) }
+        if self.has_made(read) { self.action_on(read) } else { Some(others) }
+    }
+
+    pub fn has_made(&self, read: ReadId) -> bool {
+        self.reads.range((read, Bearing::Unknown)..=(read, Bearing::Superseded)).next().is_some()
     }
 
     /// A change can be undone only once.

@@ -24,6 +24,7 @@ mod expressions;
 mod flow;
 mod guard;
 mod premises;
+mod shifts;
 mod values;
 mod walk;
 
@@ -37,7 +38,7 @@ use flow::{Flow, Gap, GapKind};
 use lanternfall_luau::syntax::{self, Function};
 use lanternfall_model::Name;
 use lanternfall_model::source::{self, Token};
-use values::{Closure, Key, Line, Scope, Symbol, Value, Values};
+use values::{Closure, Key, Line, Place, Scope, Symbol, Value, Values};
 use walk::{Waits, Walk};
 
 /// The symbol of a handler's `event`.
@@ -64,6 +65,7 @@ fn parse(bundle: &str) -> Option<Vec<File<'_>>> {
 /// What the walk has found in one handler.
 struct Verdict<'t> {
     faults: Vec<Fault<'t>>,
+    shifts: Vec<(Line, Place<'t>)>,
     first_gap: Option<Gap>,
     may_edit_event: bool,
     compares_ages: bool,
@@ -111,6 +113,7 @@ impl<'t> Walk<'t> {
         self.conjunctions.clear();
         Verdict {
             faults: std::mem::take(&mut self.faults),
+            shifts: std::mem::take(&mut self.shifts).found,
             first_gap: self.first_gap.take(),
             may_edit_event: std::mem::take(&mut self.may_edit_event),
             compares_ages: std::mem::take(&mut self.compares_ages),
@@ -124,15 +127,22 @@ impl<'t> Walk<'t> {
 pub fn refusals(bundle: &str) -> Vec<Finding> {
     let is_wait =
         |token: &Token| matches!(token, Token::Word("sleep" | "lock" | "all") | Token::Text("sleep" | "lock" | "all"));
-    if !source::tokens(bundle).iter().any(|(_, token)| is_wait(token)) {
+    if !source::tokens(bundle).iter().any(|(_, token)| is_wait(token)) && !shifts::may_be_in(bundle.as_bytes()) {
         return Vec::new();
     }
     let Some(files) = parse(bundle) else { return Vec::new() };
     let (mut walk, mut findings) = (Walk::load(&files), Vec::new());
-    let bare_gap = first_bare_gap(&files);
-    // No handler passes a start, so only a plain write could be lost there, and that is left to the guard.
-    for name in walk.handler_names().into_iter().filter(|name| !matches!(name.text, Some("_init" | "_upgrade"))) {
-        let Verdict { mut faults, first_gap, given_up_at, .. } = walk.handler(name, Waits::Open);
+    let (bare_gap, mut shifted) = (first_bare_gap(&files), Vec::new());
+    for name in walk.handler_names() {
+        let Verdict { mut faults, shifts, first_gap, given_up_at, .. } = walk.handler(name, Waits::Open);
+        shifted.extend(shifts.into_iter().map(|(line, list)| {
+            let remedy = "loop over a table.clone of it, or change it after the loop";
+            (line, format!("this changes the length of {list} inside a loop over it, which would skip or repeat entries; {remedy}"))
+        }));
+        // No handler passes a start, so only a plain write could be lost there, and that is left to the guard.
+        if matches!(name.text, Some("_init" | "_upgrade")) {
+            continue;
+        }
         // Only a line's first fault is shown, and any other says more than this one.
         faults.sort_by_key(|fault| fault.mistake == Mistake::UsesOldKey);
         findings.extend(faults.iter().map(|fault| (fault.line, explain(&files, fault))));
@@ -146,6 +156,7 @@ pub fn refusals(bundle: &str) -> Vec<Finding> {
             findings.push((gap, message));
         }
     }
+    findings.append(&mut shifted);
     findings.sort_by_key(|(line, _)| *line);
     findings.dedup_by_key(|(line, _)| *line);
     let located = |(line, message): (Line, String)| Finding {

@@ -3,6 +3,7 @@
 use super::changes::{Branches, Deed, Fault, Read};
 use super::effort;
 use super::flow::{Flow, Gap, Use};
+use super::shifts::Shifts;
 use super::values::{
     Cell, Closure, Key, Line, Outcome, ReadId, Referent, Scope, Symbol, Table, TableId, Value, Values, Variable,
     symbol_of,
@@ -81,6 +82,7 @@ pub struct Walk<'t> {
     pub handlers: Value<'t>,
 
     pub faults: Vec<Fault<'t>>,
+    pub shifts: Shifts<'t>,
     /// The first that lets other handlers in.
     pub first_gap: Option<Gap>,
     /// It has stored into a table that the script has not made, and that is no part of the object.
@@ -224,12 +226,14 @@ impl<'t> Walk<'t> {
                 let sources = bounds.all().flat_map(|bound| &bound.sources).copied().collect();
                 self.note_use(&sources, Use::Tested);
                 let counter = Value { sources, ..Value::default() };
-                self.repeat_for(&[*name], body, |walk| Values::of([Value { key: walk.unknown(), ..counter.clone() }]));
+                self.repeat_for(&[*name], &Values::default(), body, |walk| {
+                    Values::of([Value { key: walk.unknown(), ..counter.clone() }])
+                });
             }
             Statement::GenericFor(names, over, body) => {
                 let over = self.values(over);
                 let listed = self.list(&over);
-                self.repeat_for(names, body, |walk| walk.next_entry(&over, &listed));
+                self.repeat_for(names, &over, body, |walk| walk.next_entry(&over, &listed));
             }
             Statement::Break => {
                 let earlier = mem::take(&mut self.exits.broken);
@@ -309,7 +313,13 @@ impl<'t> Walk<'t> {
         });
     }
 
-    fn repeat_for(&mut self, names: &[Local], body: &'t Block, mut next: impl FnMut(&mut Self) -> Values<'t>) {
+    fn repeat_for(
+        &mut self,
+        names: &[Local],
+        over: &Values<'t>,
+        body: &'t Block,
+        mut next: impl FnMut(&mut Self) -> Values<'t>,
+    ) {
         let first_read = self.reads.len();
         self.rounds(|walk| {
             let ended = walk.fork();
@@ -317,6 +327,7 @@ impl<'t> Walk<'t> {
             let values = next(walk);
             walk.declare_all(names, &values);
             walk.body(body);
+            walk.judge_shifts(over, first_read);
             ended
         });
     }

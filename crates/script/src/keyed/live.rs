@@ -1,16 +1,17 @@
 //! The tables that a handler has got from its stores.
 //!
 //! Each is encoded again whenever the handler waits or ends, and its key is set if it differs. So an edit in place
-//! counts, also after a wait, unless another has changed the key since. A table is frozen once a later turn has got
-//! its key again, so that each key has one table to edit.
+//! counts, also after a wait, unless another has changed the key since. A later turn that gets the key again has the
+//! same table, apart from what another has changed in it. Those parts are frozen, so that each key has one table to edit.
 
 use super::{Stores, in_order};
 use crate::context::Context;
 use crate::gaps::Part;
 use crate::luau::{Ref, Slot, Stack, Val};
+use crate::outdated::Present;
 use crate::releases::Quirk;
 use crate::value::{self, look_alike};
-use lanternfall_model::{Error, Name, Packed};
+use lanternfall_model::{Error, Name, Packed, Set};
 
 pub struct Live {
     table: Ref,
@@ -29,6 +30,27 @@ impl Live {
 impl Stores {
     pub fn table_of(&self, store: &Name, key: &Name) -> Option<&Ref> {
         Some(&self.notebooks().find(|(name, _)| *name == store)?.1.tables.get(key)?.table)
+    }
+
+    pub fn tables(&self) -> impl Iterator<Item = &Ref> {
+        self.notebooks().flat_map(|(_, notebook)| notebook.tables.values().map(|live| &live.table))
+    }
+
+    /// Those that earlier turns got and this one has not saved, each with the value that it holds.
+    pub fn tables_before(&self, turn: u32) -> impl Iterator<Item = (Part<'_>, &Ref, &Packed)> {
+        self.notebooks().flat_map(move |(store, notebook)| {
+            let is_saved = move |key| notebook.turn == turn && notebook.drafts.contains_key(key);
+            let older = notebook.tables.iter().filter(move |(key, live)| live.turn < turn && !is_saved(*key));
+            older.map(move |(key, live)| (Part::Key(store, key), &live.table, &live.value))
+        })
+    }
+
+    /// None unless the turn has got the key's table, or has set it.
+    pub fn present<'a>(&self, stack: Stack<'a>, (store, key): (&Name, &Name), turn: u32) -> Option<Present<'a>> {
+        let (_, notebook) = self.notebooks().find(|(name, notebook)| *name == store && notebook.turn == turn)?;
+        let live = notebook.tables.get(key).filter(|live| live.turn == turn);
+        live.map(|live| Present::Table(stack.kept(&live.table)))
+            .or_else(|| notebook.drafts.get(key).cloned().map(Present::Value))
     }
 }
 
@@ -50,14 +72,10 @@ impl Context<'_> {
             self.expect_refusal();
             return Ok(table);
         }
-        let (old, decoded) = (tables.remove(key), value::decode(stack, value.bytes()));
-        if let Some(old) = old {
-            let frozen = value::freeze_all(stack, stack.kept(&old.table));
-            stack.release(old.table);
-            frozen?;
-            self.run.state.has_frozen_tables = true;
-        }
-        let decoded = decoded?;
+        let decoded = match tables.remove(key) {
+            Some(old) => self.succeed(stack, Part::Key(store, key), old, value)?,
+            None => value::decode(stack, value.bytes())?,
+        };
         if decoded.table().is_some() {
             stack.push(decoded);
             let live = Live { table: stack.keep(-1), turn, value: value.clone() };
@@ -70,6 +88,25 @@ impl Context<'_> {
         }
         self.expect_refusal();
         Ok(decoded)
+    }
+
+    /// What the script gets in place of a table from an earlier turn.
+    fn succeed<'a>(&mut self, stack: Stack<'a>, part: Part, old: Live, value: &Packed) -> Result<Val<'a>, Error> {
+        let (table, values) = (stack.kept(&old.table), [old.value.bytes(), value.bytes()]);
+        stack.release(old.table);
+        if self.run.notes.rules.have(Quirk::TablesLastOneTurn) {
+            self.run.state.has_frozen_tables = true;
+            value::freeze_all(stack, table)?;
+            return Ok(value::decode(stack, value.bytes())?);
+        }
+        let renewed = self.run.outdated.renew(stack, (part, table), values, |_| Ok(()))?;
+        if renewed.identity() != table.identity() {
+            self.run.state.has_frozen_tables = true;
+            let live = Set::from_iter(value::tables_in(stack, renewed)?.into_iter().map(Val::identity));
+            let left = value::tables_in(stack, table)?.into_iter().filter(|it| !live.contains(&it.identity()));
+            left.for_each(|table| stack.set_frozen(table, true));
+        }
+        Ok(renewed)
     }
 
     /// After a `set` of the value in `slot`. Any other table of the key is no longer in the store.

@@ -62,7 +62,8 @@ pub enum Access {
 
 /// None unless the code ahead of a handler that waits is plain. Also returns the cost.
 pub fn ahead(heap: &Heap, run: &Run) -> (Option<Ahead>, u64) {
-    let Some(stack) = run.only_branch(heap) else { return (None, 0) };
+    // A handler that has replaced its state shows its own proxy only while it runs.
+    let Some(stack) = run.only_branch(heap).filter(|_| run.state.replacement.is_none()) else { return (None, 0) };
     let mut walk = walk::Walk::new(heap, run);
     let ahead = walk.open_calls(stack).and_then(|()| walk.found());
     (ahead, STEP_COST * walk.steps as u64)

@@ -373,10 +373,15 @@ impl<'a> Walk<'a> {
         } else {
             self.stack.kept(&self.run.handlers).table()
         };
-        match table.filter(|table| table.is_frozen() || !self.has_edited) {
+        match table.filter(|table| !self.has_edited || (table.is_frozen() && !self.may_thaw(table.value()))) {
             Some(table) => look_up(self.stack, table, name).map(Held::of),
             None => self.data(of),
         }
+    }
+
+    /// Only data can come from a field.
+    fn may_thaw(&mut self, table: Val<'a>) -> bool {
+        self.run.state.kept_tables().next().is_some() && self.data(Held::Known(table)).is_some()
     }
 
     /// Data has no methods but those of strings, which are all pure. One of them stands for the rest.
@@ -406,15 +411,18 @@ impl<'a> Walk<'a> {
         Some(())
     }
 
-    /// A table that the code has not made may belong to any field or key that it has read. Tables from fields froze when
-    /// the handler began to wait, but those from stores did not.
+    /// A table that the code has not made may belong to any field or key that it has read. Tables from fields stay frozen
+    /// until those are fetched again, but those from stores do not.
     pub fn edit(&mut self, path: &Path<'a>, table: Held<'a>) -> Option<()> {
         if table == Held::Made {
             return Some(());
         }
         self.operands(path, &[table])?;
         self.has_edited = true;
-        for (_, access) in self.uses.iter_mut().filter(|(_, access)| *access == Some(Access::Reads)) {
+        let may_be_kept = self.run.state.kept_tables().next().is_some();
+        for (_, access) in
+            self.uses.iter_mut().filter(|(_, access)| access.map_or(may_be_kept, |it| it == Access::Reads))
+        {
             *access = Some(Access::Changes);
         }
         for (store, key) in self.run.stores.iter().flat_map(|stores| stores.keys_with_tables()) {

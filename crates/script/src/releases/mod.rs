@@ -23,13 +23,15 @@ pub enum Format {
     Third,
     /// Release 7cc21189.
     Fourth,
+    /// Version 0.2.0.
+    Fifth,
     #[default]
     Current,
 }
 
 impl Format {
     pub fn of(notes: &[u8]) -> Option<Format> {
-        let all = [Format::First, Format::Second, Format::Third, Format::Fourth, Format::Current];
+        let all = [Format::First, Format::Second, Format::Third, Format::Fourth, Format::Fifth, Format::Current];
         all.into_iter().find(|format| notes.first() == Some(&(*format as u8)))
     }
 }
@@ -51,6 +53,10 @@ impl Rules {
     /// Top-level code runs again on every node long after its deploy, so it may do all that any release let it.
     pub const OF_TOP_LEVEL: Rules = Rules { format: Format::First, refusals: Format::Current };
 
+    pub fn of(format: Format) -> Rules {
+        Rules { format, refusals: if format <= Format::Second { format } else { Format::Current } }
+    }
+
     /// Version 0.1 never held a vector, so a handler that is given one has outlived that version.
     pub fn after_vector(self) -> Rules {
         if self.refusals == Format::First { Rules { refusals: Format::Second, ..self } } else { self }
@@ -71,8 +77,7 @@ const ROUNDS: u8 = 64;
 
 impl Attempt {
     pub fn first(format: Format) -> Attempt {
-        let refusals = if format <= Format::Second { format } else { Format::Current };
-        Attempt { rules: Rules { format, refusals }, guesses: Arc::default(), round: 0 }
+        Attempt { rules: Rules::of(format), guesses: Arc::default(), round: 0 }
     }
 
     /// After this one has failed. Other addresses would not help one that has passed a limit.

@@ -55,6 +55,12 @@ pub enum Quirk {
     NoGoods,
     /// A store's `page` first saved every edited table, and not only those that it could list.
     PagesSaveAllTables,
+
+    /// Each turn decoded its own table for a field or key, so an earlier one showed no later change. `self.state` was one table
+    /// whatever was assigned to it.
+    TablesLastOneTurn,
+    /// A list kept the nulls at its end when entries were removed.
+    ShortListsKeepNulls,
 }
 
 /// Words of a `conflict`, and what they were under a quirk, newest first. A handler may keep a message, so its replay must
@@ -82,6 +88,7 @@ impl Rules {
             FewerLooks | FewerLimits | OwnDrawsOnly => self.format <= Format::Third,
             PausesCopyConstants | BareLostNotes | UnmarkedTables => self.format <= Format::Third,
             NoGate | OneLeg | NoGoods | PlainMessages | PagesSaveAllTables => self.format <= Format::Fourth,
+            TablesLastOneTurn | ShortListsKeepNulls => self.format <= Format::Fifth,
         }
     }
 

@@ -1,8 +1,11 @@
 //! The fields of `self.state` that a handler has touched, and the lost-update rule for whole fields.
 //!
 //! A field is decoded when it is first read in a turn. A table that the script got from a field, or put in one, is
-//! encoded again when the turn ends, and the field is patched if it differs. Then the table is frozen, because a change
-//! in a later turn would be lost. A pause does none of that, and only remembers what the turn has found.
+//! encoded again when the turn ends, and the field is patched if it differs. Then the table is `kept`
+//! for later turns. A pause does none of that, and only remembers what the turn has found.
+
+mod kept;
+mod replacing;
 
 use crate::Looks;
 use crate::context::{Context, outside_handler};
@@ -14,8 +17,10 @@ use crate::meter::Stop;
 use crate::notes::{Held, Tag};
 use crate::releases::Quirk;
 use crate::value::{self, Met, look_alike};
+use kept::Kept;
 use lanternfall_model::limits::VALUE_BYTES;
 use lanternfall_model::{Code, Error, Name, Packed, Value};
+use replacing::Replacement;
 use std::ops::Range;
 
 const ACCESS_COST: usize = 40;
@@ -42,6 +47,7 @@ struct Field {
     value: Packed,
     table: Option<Ref>,
     assigned: bool,
+    kept: Option<Kept>,
     /// None until the field is read: writing a field that was never read loses nothing.
     latest: Option<Sighting>,
     /// The gravest that any read has found.
@@ -99,6 +105,8 @@ pub struct State {
     whole_turn: Option<u32>,
     version_turn: Option<u32>,
     pub has_frozen_tables: bool,
+    /// Present once the handler has assigned `self.state`.
+    pub replacement: Option<Box<Replacement>>,
 }
 
 impl State {
@@ -139,8 +147,11 @@ impl State {
 
     /// Whether a field has this value as far as the handler knows, after all that it has read and written.
     pub fn ends_with(&self, key: &str, value: &Packed) -> bool {
-        let found = self.fields.binary_search_by(|field| field.key.as_str().cmp(key));
-        found.is_ok_and(|at| look_alike(self.fields[at].value.bytes(), value.bytes()))
+        self.field(key).is_some_and(|field| look_alike(field.value.bytes(), value.bytes()))
+    }
+
+    fn field(&self, key: &str) -> Option<&Field> {
+        self.fields.binary_search_by(|field| field.key.as_str().cmp(key)).ok().map(|at| &self.fields[at])
     }
 
     /// Each field that the handler has read, with the last turn that saw it and its value then.
@@ -157,7 +168,11 @@ impl State {
     pub fn clear(&mut self, stack: Stack) {
         if !self.fields.is_empty() {
             self.fields.iter_mut().filter_map(|field| field.table.take()).for_each(|table| stack.release(table));
+            self.fields.iter_mut().filter_map(|field| field.kept.take()).for_each(|kept| stack.release(kept.table));
             self.fields.clear();
+        }
+        if let Some(replacement) = self.replacement.take() {
+            replacement.release(stack);
         }
         self.forget_turn();
         self.earlier_listings.clear();
@@ -185,16 +200,6 @@ impl State {
             };
             field.assigned || field.table.as_ref().is_some_and(is_edited)
         })
-    }
-
-    /// Replaces each frozen table that this turn has put inside the state with a copy, as the turn's end would. A field
-    /// that cannot be stored is left for then.
-    pub fn copy_constants(&self, stack: Stack, turn: u32) -> Result<(), Stop> {
-        for field in self.fields.iter().filter(|field| field.table.is_some() && field.turn == Some(turn)) {
-            _ = field.current(stack, &mut Met::default());
-            stack.meter().work(0)?;
-        }
-        Ok(())
     }
 
     /// The table that the script has got from a field in this turn.
@@ -289,6 +294,17 @@ impl Context<'_> {
         Ok(&mut self.run.state.fields[at])
     }
 
+    /// Replaces each constant that this turn has put inside the state with a copy, as the turn's end would. A field
+    /// that cannot be stored is left for then.
+    pub fn copy_constants(&mut self, stack: Stack) -> Result<(), Error> {
+        self.thaw_kept_in_state(stack)?;
+        for field in self.run.state.fields.iter().filter(|field| field.table.is_some()) {
+            _ = field.current(stack, &mut Met::default());
+            stack.meter().work(0)?;
+        }
+        Ok(())
+    }
+
     /// Pushes the value of the field whose key is in `key_slot`.
     pub fn push_field(&mut self, stack: Stack, key_slot: Slot) -> Result<(), Error> {
         let Some(key) = stack.at(key_slot).utf8() else {
@@ -299,7 +315,13 @@ impl Context<'_> {
         match &field.table {
             Some(table) => stack.push_ref(table),
             None => {
-                let value = value::decode(stack, field.value.bytes())?;
+                let (value, field) = if field.kept.is_none() {
+                    (value::decode(stack, field.value.bytes())?, field)
+                } else {
+                    let at = self.run.state.entry(stack, key);
+                    let field = &mut self.run.state.fields[at];
+                    (field.fetch_kept(stack, &mut self.run.outdated)?, field)
+                };
                 stack.push(value);
                 if value.table().is_some() {
                     field.table = Some(stack.keep(-1));
@@ -315,6 +337,7 @@ impl Context<'_> {
 
     #[inline(always)]
     pub fn write_field(&mut self, stack: Stack, key: &str, slot: Slot) -> Result<(), Error> {
+        self.thaw_kept_in(stack, stack.at(slot))?;
         let value = value::encode_field(stack, stack.at(slot), key, &mut Met::default())?;
         stack.meter().allocated_outside(value.bytes().len());
         let (turn, branch) = (self.run.turn, self.run.branch_id());
@@ -333,6 +356,7 @@ impl Context<'_> {
         if field.latest.is_some() {
             field.sight(Sighting { branch, turn, value: value.clone() });
         }
+        field.let_kept_go(stack)?;
         // A frozen table, such as a module's constant, is stored as a copy that can be changed.
         let table = (stack.kind(slot) == Kind::Table && !stack.is_frozen(slot)).then(|| stack.keep(slot));
         if let Some(old) = std::mem::replace(&mut field.table, table) {
@@ -432,6 +456,7 @@ impl Context<'_> {
     }
 
     pub fn read_whole_state(&mut self, stack: Stack) -> Result<Packed, Error> {
+        self.thaw_kept_in_state(stack)?;
         let keys = self.state_keys(stack)?;
         let (mut fields, mut bytes) = (Vec::with_capacity(keys.len()), 0);
         for key in &keys {
@@ -448,6 +473,7 @@ impl Context<'_> {
         let fields = match slot {
             Some(slot) if stack.is(slot, Known::StateProxy) => return Ok(()),
             Some(slot) => {
+                self.thaw_kept_in(stack, stack.at(slot))?;
                 let fields = value::encode(stack, stack.at(slot), 0, None)
                     .map_err(|refusal| refusal.into_error("self.state"))?;
                 if !matches!(fields.value(), Value::Map(_)) {
@@ -469,8 +495,6 @@ impl Context<'_> {
             self.write_field(stack, &key, stack.top())?;
             stack.pop(if slot.is_some() { 1 } else { 2 });
         }
-        // The state does not become that table, so a later change to it must not look as if it counted.
-        slot.inspect(|table| stack.freeze(*table));
         Ok(())
     }
 
@@ -485,6 +509,8 @@ impl Context<'_> {
     }
 
     fn patch_fields(&mut self, stack: Stack, will_resume: bool) -> Result<(Packed, u32), Error> {
+        self.thaw_kept_in_state(stack)?;
+        let keeps_tables = will_resume && !self.run.notes.rules.have(Quirk::TablesLastOneTurn);
         let (turn, state) = (self.run.turn, &mut self.run.state);
         stack.meter().charge(state.fields.len() * 4);
         let (mut fingerprint, mut bytes, mut any_assigned) = (Fingerprint(0), 0, false);
@@ -507,12 +533,18 @@ impl Context<'_> {
             }
             any_assigned |= field.assigned;
             field.found = None;
-            if let Some(table) = field.table.take() {
+            if let Some(table) = field.table.take_if(|_| !keeps_tables) {
                 let frozen = if will_resume { value::freeze_all(stack, stack.kept(&table)) } else { Ok(()) };
                 state.has_frozen_tables |= will_resume;
                 stack.release(table);
                 frozen?;
             }
+        }
+        // Nothing is frozen until all is encoded, or a table under two names would pass for a constant.
+        state.fields.iter().try_for_each(|field| field.check_kept(stack, &mut met))?;
+        for field in state.fields.iter_mut().filter(|_| keeps_tables) {
+            state.has_frozen_tables |= field.table.is_some();
+            field.keep_table(stack)?;
         }
         let patch = self.host.as_deref().filter(|_| any_assigned).map_or(Packed::EMPTY_MAP, |host| {
             let (object, _) = host.object();

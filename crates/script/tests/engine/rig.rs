@@ -8,10 +8,11 @@ use serde_json::{Value as Json, json};
 /// The first byte of the notes that releases 5364db3 and 76422ca wrote.
 pub const FIRST_FORMAT: u8 = 2;
 pub const SECOND_FORMAT: u8 = 3;
-/// Release 62b93f0's, 7cc21189's, and today's.
+/// Release 62b93f0's, 7cc21189's, 0.2.0's, and today's.
 pub const THIRD_FORMAT: u8 = 4;
 pub const FOURTH_FORMAT: u8 = 5;
-pub const FORMAT: u8 = 6;
+pub const FIFTH_FORMAT: u8 = 6;
+pub const FORMAT: u8 = 7;
 
 pub fn packed(json: Json) -> Packed {
     Packed::from_json(&json)
@@ -35,6 +36,7 @@ pub struct Mock {
     /// Whether every read gets `not_found`.
     pub finds_nothing: bool,
     pub wants_looks: bool,
+    pub needs_last_format: bool,
     pub creator: &'static str,
     pub calls: Vec<Call>,
     pub waiting: Vec<(Ticket, Call)>,
@@ -113,6 +115,10 @@ impl Host for Mock {
 
     fn has_had_effect(&self) -> bool {
         self.had_effect
+    }
+
+    fn needs_last_format(&self) -> bool {
+        self.needs_last_format
     }
 
     fn wants_looks(&self) -> bool {
@@ -299,6 +305,16 @@ impl Rig {
     pub fn state(&self) -> Json {
         self.host.state.to_json()
     }
+}
+
+/// Replaces each of these words, wherever it stands, with any one of its choices.
+pub fn fill(random: &mut fastrand::Rng, mut text: String, words: &[(&str, &[&str])]) -> String {
+    for (word, choices) in words {
+        while text.contains(word) {
+            text = text.replacen(word, random.choice(*choices).unwrap(), 1);
+        }
+    }
+    text
 }
 
 #[track_caller]

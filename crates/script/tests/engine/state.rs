@@ -54,7 +54,7 @@ fn no_assignment_is_lost_silently() {
 
     assert_fails("self.count = 1", Code::Invalid, "self.state.count");
     assert_fails("self.state = 5", Code::Invalid, "named fields");
-    assert_fails("local t = {}; self.state = t; t.x = 1", Code::ScriptError, "read-only");
+    assert_eq!(result_of("local t = {}; self.state = t; t.x = 1; return self.state.x"), 1);
     assert_fails("rawset(self.state, 'x', 1)", Code::ScriptError, "read-only");
     assert_fails("table.insert(self.state, 1)", Code::ScriptError, "read-only");
     assert_fails("self.state[1] = 1", Code::Invalid, "must be text");

@@ -46,8 +46,10 @@ fn a_table_that_is_only_read_sets_nothing() {
 #[test]
 fn an_edit_that_cannot_be_saved_is_an_error() {
     assert_error(rig("s:get('ada').bag[3] = 'gem'").run(), Code::Invalid, "key \"ada\" of store s.bag has a gap");
-    let superseded = "local t = s:get('ada'); world.sleep(1); s:get('ada'); t.n = 2";
-    assert_error(rig(superseded).run(), Code::Conflict, "frozen");
+    let mut superseded = rig("local t = s:get('ada'); world.sleep(1); s:get('ada'); t.n = 2");
+    let step = superseded.start();
+    superseded.host.store.set("ada".into(), packed(json!({"n": 7})));
+    assert_error(superseded.finish(step), Code::Conflict, "frozen");
     for had_effect in [false, true] {
         let mut rig = rig("local t = s:get('ada'); world.sleep(1); t.n += 1");
         rig.host.had_effect = had_effect;

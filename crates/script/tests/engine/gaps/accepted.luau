@@ -573,6 +573,15 @@ function script.asks_itself_again(self, event)
     end
 end
 
+function script.leaves_its_loop_after_a_removal(self)
+    for at, guest in self.state.guests do
+        if world.call("hall:desk", "has_left", guest) then
+            table.remove(self.state.guests, at)
+            break
+        end
+    end
+end
+
 function script._init(self)
     if not self.state.rate then
         while not pcall(world.call, "hall:bank", "open") do

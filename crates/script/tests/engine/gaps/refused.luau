@@ -429,6 +429,20 @@ function script.sells_by_a_call(self)
     end
 end
 
+function script.shifts_the_list_of_its_loop(self)
+    for _, winner in self.state.queue do
+        world.call("hall:bank", "pay", winner)
+        table.remove(self.state.queue, 1) -- refused
+    end
+end
+
+function script.writes_back_from_a_replaced_state(self)
+    local old = self.state
+    self.state = { gold = 0 }
+    world.sleep(100)
+    self.state.gold = old.gold + 1 -- refused
+end
+
 local Purse = {}
 Purse.__index = Purse
 
