@@ -360,3 +360,8 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1208](1208-an-old-name-hides-changes.md) | A name for a table hid later changes, even the handler's own | Fixed |
 | [1209](1209-a-replaced-state-empties-its-old-name.md) | Replacing `self.state` emptied its old name | Fixed |
 | [1210](1210-a-cleared-list-keeps-nulls.md) | A cleared list kept its length in nulls | Fixed |
+| [1211](1211-an-upgrade-revives-replaced-code.md) | Code that a deploy had replaced served again while an upgrade waited | Fixed |
+| [1212](1212-set-script-skips-an-init.md) | `set-script` opened an object without its `_init` | Fixed |
+| [1213](1213-a-higher-version-cannot-mend-an-upgrade.md) | A higher `state_version` could not mend a failed upgrade | Fixed |
+| [1214](1214-an-upgrade-begins-a-sleep-again.md) | An upgrade began a sleep again | Fixed |
+| [1215](1215-a-deleted-script-hides-the-operators.md) | A creator's deleted script hides the operator's of that name | Open |

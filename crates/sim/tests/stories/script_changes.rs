@@ -1,6 +1,6 @@
 //! Objects whose script is deleted, replaced or not yet at hand.
 
-use crate::strangers::event;
+use crate::strangers::{Plaza, event, made_by};
 use crate::world::{World, world};
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Code, MS, SECOND, script_object_id};
@@ -192,4 +192,44 @@ fn a_deleted_scripts_repeating_timers_and_watches_wait_for_a_script_and_do_not_f
         assert!((10..=22).contains(&more), "{more} ticks with {name}");
         assert_eq!(cluster.field(&id, "seen"), 7, "{name}");
     }
+}
+
+fn gets_ready_on_another_script(cluster: &mut Cluster, id: &str) {
+    cluster.deploy("mended", &purse(READY)).unwrap();
+    cluster.call(id, Op::SetScript { script: "mended".into(), init: false }).unwrap();
+    assert_eq!(cluster.event(id, "look", json!(null)).unwrap()[0], true);
+}
+
+#[test]
+fn an_init_that_has_failed_is_owed_to_the_next_script() {
+    let cluster = &mut world();
+    cluster.deploy("purse", &purse("error('typo')")).unwrap();
+    cluster.create("r:kid", Some("purse"), json!({ "cents": 5 }), &[]).unwrap();
+    assert_eq!(cluster.event("r:kid", "look", json!(null)).unwrap_err().code, Code::ScriptError);
+    gets_ready_on_another_script(cluster, "r:kid");
+}
+
+#[test]
+fn a_standing_offer_is_no_data_that_would_stop_an_init() {
+    let cluster = &mut world();
+    cluster.deploy("purse", &purse("")).unwrap();
+    cluster.create("ada", None, json!({}), &[("coins", 5)]).unwrap();
+    cluster.create("r:window", Some("purse"), json!({}), &[]).unwrap();
+    let offer = serde_json::from_value(json!({ "give": { "coins": 1 }, "lasts_ms": 60_000 })).unwrap();
+    let look = Op::Event { name: "look".into(), args: Default::default(), avatar: Some("ada".into()), offer };
+    cluster.call("r:window", look).unwrap();
+    gets_ready_on_another_script(cluster, "r:window");
+}
+
+#[test]
+fn a_new_object_gets_the_operators_script_once_its_creators_is_deleted() {
+    lanternfall_known_bug::known_bug(1215, "there is no script purse", || {
+        let mut plaza = Plaza::new();
+        plaza.cluster.deploy("purse", &purse(READY)).unwrap();
+        for op in [Op::Deploy { source: purse("") }, Op::Delete] {
+            let request = plaza.as_mallory(&script_object_id("mallory", "purse"), op);
+            plaza.cluster.wait(request).unwrap();
+        }
+        plaza.cluster.call("r:kid", Op::Create(Box::new(made_by("mallory", "purse", json!({}))))).unwrap();
+    });
 }

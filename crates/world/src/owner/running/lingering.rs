@@ -6,6 +6,7 @@
 //! | Lingering | Run on the earlier code | The holder that ended the wait has ended |
 //! | Draining | The same, but one whose first turn ends in a wait is undone, and *held* for the new code | No holder is left |
 //!
+//! The earlier code is the last that was deployed for the object's `state_version`, which need not be any holder's.
 //! No caller is kept past its deadline for that, so only sends, timers and watches are held for long.
 //! Without the last stage, a busy object would never be free of holders. It is bounded, and gives way to lingering again.
 
@@ -17,9 +18,8 @@ use crate::owner::running::handlers::Handler;
 use crate::owner::schedule::queue::Work;
 use crate::request::Caller;
 use crate::tickets::RUN_AGAIN;
-use lanternfall_model::{Map, Name, handler_of, limits};
-use lanternfall_script::{Script, TurnEnd};
-use std::sync::Arc;
+use lanternfall_model::{Code, Map, Name, handler_of, limits};
+use lanternfall_script::TurnEnd;
 
 const PATIENCE_MS: u64 = limits::TIMEOUT_MS as u64;
 /// How often a waiting upgrade looks whether a holder has begun a long sleep.
@@ -73,12 +73,6 @@ impl Handler {
 }
 
 impl Owner {
-    /// The earlier code, if it serves the object for now. It is a holder's, since the ledger keeps no other.
-    pub(in crate::owner) fn lingering_code(&self, id: &Name) -> Option<Arc<Script>> {
-        self.running.upgrades.put_off.get(id)?;
-        self.holding_up_upgrade(id).next().map(|holder| holder.script.clone())
-    }
-
     /// The upgrade's timer has fired, and there are holders.
     pub(in crate::owner) fn wait_for_holders(&mut self, id: &Name, kind: u32, cx: &mut Context) {
         let (now_ms, parked) = (self.books.now_ms, self.schedule.queues.park(id));
@@ -98,10 +92,19 @@ impl Owner {
         let Some(holder) = self.holding_up_upgrade(id).find(lingers) else {
             return self.put_off_start(id, UPGRADE_TIMER, RECHECK_MS.min(until_ms - now_ms), cx);
         };
-        let name = handler_of(&holder.start.event.name);
+        let (holder, name) = (holder.id, handler_of(&holder.start.event.name).to_owned());
+        if self.last_code_for(id, kind, cx).is_none() {
+            if !self.knows_versions(kind, cx) {
+                return self.put_off_start(id, UPGRADE_TIMER, RECHECK_MS, cx);
+            }
+            let message = format!(
+                "the _upgrade of {id} waits for a run of {name} to end, and no code for its state_version is at hand"
+            );
+            return self.close_object(id, UPGRADE_TIMER, Code::Conflict, cx, |_| message.clone());
+        }
         let text = format!("_upgrade waits for a run of {name} to end, and until then the earlier code serves {id}");
         self.books.log_line(kind, id, true, text, cx);
-        self.running.upgrades.put_off.insert(id.clone(), Stage::Lingering { holder: holder.id });
+        self.running.upgrades.put_off.insert(id.clone(), Stage::Lingering { holder });
         self.open_object(id, cx);
     }
 

@@ -124,7 +124,8 @@ impl Owner {
             return self.wake_all(handler);
         }
         if handler.script.hash != handler.start.script {
-            handler.script = self.books.scripts.get(&handler.start.script).expect("a handler's code is kept").clone();
+            handler
+                .switch_code(self.books.scripts.get(&handler.start.script).expect("a handler's code is kept").clone());
             let name = &handler.start.event.name;
             let text = format!("the new {name} would not have done what this one has saved, so the earlier goes on");
             self.books.log_line(handler.start.kind, &handler.start.event.object, true, text, cx);
@@ -261,11 +262,11 @@ impl Owner {
         self.work_on(id, |owner, handler| {
             let newest = owner.code.scripts.kinds[handler.start.kind as usize].script.clone();
             let is_successor = |script: &script::Script| {
-                script.state_version() == handler.script.state_version()
+                script.state_version() >= handler.script.state_version()
                     && script.has_handler(&handler.start.event.name)
             };
             if let Some(script) = newest.filter(|script| is_successor(script)) {
-                handler.script = script;
+                handler.switch_code(script);
             }
             owner.try_stalled_again(handler, cx);
         });

@@ -9,12 +9,49 @@ use crate::owner::objects::starts::timer_for;
 use crate::owner::running::handlers::{Frame, Handler, in_order_of_arrival};
 use crate::tickets::START_AGAIN;
 use crate::versions::{INIT, UPGRADE};
-use lanternfall_model::{Code, Error, Name};
+use lanternfall_model::{Code, Error, Name, Packed};
+use lanternfall_script::Script;
+use std::sync::Arc;
+
+/// The sleep in which a handler was shelved.
+pub struct BrokenSleep {
+    notes: Vec<u8>,
+    due_ms: u64,
+}
 
 impl Handler {
     pub(super) fn is_shelved(&self) -> bool {
         let is_in_turn = self.draft.is_some() || matches!(self.frame, Frame::Suspended(_));
         self.progress.waits.is_empty() && !is_in_turn && !self.start.is_init
+    }
+
+    /// For a start that is tried again. It gives its object the version of the code that it ends on, and `_upgrade` must know which.
+    pub(super) fn switch_code(&mut self, script: Arc<Script>) {
+        if self.start.is_init && self.start.event.name == UPGRADE {
+            let to = Packed::map([("to", Packed::number(script.state_version().into()))]);
+            self.start.event.args = self.start.event.args.patched(&to);
+        }
+        self.script = script;
+    }
+
+    fn note_broken_sleep(&mut self) {
+        if let [wait] = &self.progress.waits[..]
+            && wait.on.is_sleep()
+        {
+            let notes = if let Frame::Saved(saved) = &self.frame { saved.notes.concat() } else { self.notes.clone() };
+            self.recall.broken_sleep = Some(Box::new(BrokenSleep { notes, due_ms: wait.due_ms }));
+        }
+    }
+
+    /// A turn has ended in a wait. If the new code has read and done just what the old had, it is in the same sleep.
+    #[inline]
+    pub(super) fn resume_broken_sleep(&mut self) {
+        if let Some(broken) = self.recall.broken_sleep.take()
+            && let [wait] = &mut self.progress.waits[..]
+            && broken.notes == self.notes
+        {
+            wait.due_ms = broken.due_ms;
+        }
     }
 }
 
@@ -77,6 +114,7 @@ impl Owner {
 
     /// Undoes all of a handler that has had no effect.
     fn shelve(&mut self, handler: &mut Handler, cx: &mut Context) {
+        handler.note_broken_sleep();
         handler.drop_frame(cx);
         self.wind_back(handler, cx);
         handler.first_id = None;
