@@ -365,3 +365,5 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1213](1213-a-higher-version-cannot-mend-an-upgrade.md) | A higher `state_version` could not mend a failed upgrade | Fixed |
 | [1214](1214-an-upgrade-begins-a-sleep-again.md) | An upgrade began a sleep again | Fixed |
 | [1215](1215-a-deleted-script-hides-the-operators.md) | A creator's deleted script hides the operator's of that name | Open |
+| [1111](1111-an-upgrade-refuses-another-entry.md) | A paid handler of 7cc21189 got `conflict` for an entry that no one had changed | Fixed |
+| [1112](1112-a-reworded-error-ends-a-sleeper.md) | A longer list of options in an error ended a sleeper of 7cc21189 | Fixed |

@@ -210,7 +210,7 @@ impl Context<'_> {
     pub fn judge_change(&mut self, stack: Stack, part: Part, values: [&[u8]; 2], seen_in: u32) -> Change {
         let Run { event, avatar, opened_in, last_gap_in, lost, notes, prefetch, unfounded, .. } = &mut *self.run;
         if let Some(lost) = lost {
-            lost.note_change(part, values);
+            lost.entries.note_change(part, values);
         }
         let Some(guards) = self.guards.as_deref_mut().filter(|_| !notes.rules.have(Quirk::NoGuard)) else {
             return Change::Harmless;
@@ -234,6 +234,10 @@ impl Context<'_> {
         }
         let is_guarded = (follows_gap && !guarded.has_followed_gaps)
             || guarded.places.iter().any(|place| may_show_at(place, &texts, part, values));
+        if is_guarded && waits == Waits::All {
+            let is_watched = self.watch_entries(part, values);
+            return if is_watched { Change::Harmless } else { Change::Guarded };
+        }
         if is_guarded { Change::Guarded } else { Change::Harmless }
     }
 
@@ -251,7 +255,12 @@ impl Context<'_> {
     /// For an assignment to a part that another has changed. A replay goes by its notes, which a release may have made.
     #[cold]
     pub fn guard(&mut self, stack: Stack, part: Part, change: Change) -> Result<(), Error> {
-        if self.run.notes.replaying() || change == Change::Guarded { self.refuse_write(stack, part) } else { Ok(()) }
+        let is_watched = self.run.watched.as_ref().is_some_and(|watched| watched.has_any_in(part));
+        if self.run.notes.replaying() || change == Change::Guarded || is_watched {
+            self.refuse_write(stack, part)
+        } else {
+            Ok(())
+        }
     }
 
     /// For the table of such a part, which the script is about to get.
@@ -287,15 +296,20 @@ impl Context<'_> {
             self.replay_refusal_inside(stack, part)?;
             return self.replay_refusal(stack, &name);
         }
+        Err(self.note_refusal(stack, &name))
+    }
+
+    /// The error for a write to the part or entry of this name, in a first run.
+    pub fn note_refusal(&mut self, stack: Stack, name: &str) -> Error {
         if self.host.as_deref().is_some_and(|host| !host.has_had_effect()) {
-            return Err(stack.meter().stop(Stop::Restart).into());
+            return stack.meter().stop(Stop::Restart).into();
         }
         let notes = &mut self.run.notes;
         stack.meter().allocated_outside(match notes.rules.have(Quirk::BareLostNotes) {
             true => notes.put(Tag::Lost, &()),
-            false => notes.put(Tag::Lost, &notes::place_of_write(&name, stack.line().unwrap_or(0))),
+            false => notes.put(Tag::Lost, &notes::place_of_write(name, stack.line().unwrap_or(0))),
         });
-        Err(lost_update(&name))
+        lost_update(name)
     }
 
     /// Refuses the running write, to the entry of this name, if the next note says so.

@@ -1,7 +1,7 @@
 //! Shows the read or write that a thread is about to make, by Luau's hook for debuggers.
 //!
 //! Tables have no hook of their own that builtins respect. This one makes a thread several times slower, so it is on
-//! only while a release's handler is replayed, or a handler has outdated tables.
+//! only for a handler of 7cc21189 or earlier, or while a handler has outdated tables.
 
 use super::frames::RawFrame;
 use super::layout::RawThread;

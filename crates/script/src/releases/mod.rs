@@ -3,10 +3,12 @@
 //! A replay must do just what the first run did, so a handler ends under the rules that it began with. The first byte of
 //! its notes says which those are.
 
+mod changed;
 mod guesses;
 mod lost;
 mod quirks;
 
+pub use changed::ChangedEntries;
 use guesses::Guesses;
 pub use lost::LostNotes;
 pub use quirks::Quirk;
@@ -47,14 +49,25 @@ pub struct Rules {
     /// The release whose refusals, and words for them, the handler gets. Those after `Second` gave older handlers their own
     /// and left no sign of that, so a replay tries each in turn.
     refusals: Format,
+    /// Version 0.2.0 let older handlers' writes and calls take `hold`, and left no sign of that either.
+    was_given_hold: bool,
 }
 
 impl Rules {
     /// Top-level code runs again on every node long after its deploy, so it may do all that any release let it.
-    pub const OF_TOP_LEVEL: Rules = Rules { format: Format::First, refusals: Format::Current };
+    pub const OF_TOP_LEVEL: Rules = Rules { format: Format::First, refusals: Format::Current, was_given_hold: false };
 
     pub fn of(format: Format) -> Rules {
-        Rules { format, refusals: if format <= Format::Second { format } else { Format::Current } }
+        Rules {
+            format,
+            refusals: if format <= Format::Second { format } else { Format::Current },
+            was_given_hold: false,
+        }
+    }
+
+    #[inline(always)]
+    pub fn judge_each_write(self) -> bool {
+        self.have(Quirk::NoGate)
     }
 
     /// Version 0.1 never held a vector, so a handler that is given one has outlived that version.
@@ -71,17 +84,23 @@ pub struct Attempt {
     /// How often it has been through all the guesses. Each time tables have other addresses, on which `#` of a table with
     /// gaps could depend up to `Third`.
     round: u8,
+    is_first: bool,
 }
 
 const ROUNDS: u8 = 64;
 
 impl Attempt {
     pub fn first(format: Format) -> Attempt {
-        Attempt { rules: Rules::of(format), guesses: Arc::default(), round: 0 }
+        Attempt { rules: Rules::of(format), guesses: Arc::default(), round: 0, is_first: true }
     }
 
     /// After this one has failed. Other addresses would not help one that has passed a limit.
     pub fn next(mut self, has_passed_limit: bool) -> Option<Attempt> {
+        self.rules.was_given_hold = self.is_first && self.rules.have(Quirk::NoGate);
+        self.is_first = false;
+        if self.rules.was_given_hold {
+            return Some(Attempt { guesses: Arc::default(), ..self });
+        }
         self.rules.refusals = match self.rules.refusals {
             Format::First => Format::Second,
             Format::Second => Format::Current,

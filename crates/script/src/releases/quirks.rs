@@ -47,6 +47,8 @@ pub enum Quirk {
 
     /// Sleeps and locks took no options, plain writes landed during any wait, and a trace judged each write.
     NoGate,
+    /// Writes and calls had no option `hold`.
+    NoHold,
     /// Sends and emits took no options, and there were no listens.
     PlainMessages,
     /// A list of legs was no trade, and there was no `world.offer`.
@@ -83,6 +85,7 @@ impl Rules {
             EveryWaitEndsTurn | NoGuard | LooseTables | OwnViewIsSaved => self.format == Format::First,
             RoundsLongNumbers | FirstGenerator | ExplainsEveryFrozenTable => self.format == Format::First,
             FirstLibrary => self.refusals == Format::First,
+            NoHold => self.format <= Format::Fourth && !self.was_given_hold,
             ShortAdvice => self.refusals <= Format::Second,
             LooseStores | UnsignedZero | EagerDecoding | TradesAfterDraw => self.format <= Format::Second,
             FewerLooks | FewerLimits | OwnDrawsOnly => self.format <= Format::Third,

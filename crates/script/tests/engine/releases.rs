@@ -287,3 +287,43 @@ fn and_one_with_many_tosses() {
     let is_whole = is_a_releases_turn_replayed(&[(); 900].map(|()| 4 * u8::from(random.bool())));
     lanternfall_known_bug::known_bug(130, "it was ended", || assert!(is_whole, "it was ended"));
 }
+
+/// Bug 1111. A rival sets `orders[rivals]` during the call. The handler is replayed once more before it ends.
+#[test]
+fn a_handler_of_7cc21189_is_refused_only_the_entry_that_a_rival_has_changed_during_its_call() {
+    for (rivals, write, is_written) in [
+        ("6", "self.state.orders[order] = 'ada'", true),
+        ("7", "self.state.orders[order] = 'ada'", false),
+        ("7", "self.state.orders[order] = 'bo'", false),
+        ("7", "rawset(self.state.orders, order, 'ada')", false),
+        ("7", "local _ = self.state.orders; self.state.orders = { [order] = 'ada' }", false),
+    ] {
+        let body = format!(
+            "local order = tostring(self.state.next)
+            if self.state.orders[order] then return end
+            world.call('depot', 'ship')
+            self.state.is_written = pcall(function() {write} end)
+            world.call('depot', 'bill')
+            return self.state.is_written"
+        );
+        let mut rig = Rig::new(&body, json!({"next": 7, "orders": {"5": "cy"}}));
+        rig.host.had_effect = true;
+        let handler = rig.start().waits();
+        let handler = rig.as_format(handler, Some(FOURTH_FORMAT));
+        rig.set(json!({"orders": {"5": "cy", rivals: "bo"}}));
+        let handler = rig.resume(handler, 0).waits();
+        let handler = rig.as_format(handler, Some(FOURTH_FORMAT));
+        assert_eq!(rig.resume(handler, 0).outcome(), Ok(json!(is_written)), "{rivals}: {write}");
+    }
+}
+
+/// Bug 1112. Version 0.2.0 gave such a handler its own words, and it may have kept those too.
+#[test]
+fn a_handler_of_7cc21189_is_replayed_with_the_list_of_options_that_it_was_told() {
+    for call in ["world.call('o', 'f', 1, { soon = 1 })", "world.write('o', {}, { soon = 1 })"] {
+        for lived in [FOURTH_FORMAT, FORMAT] {
+            let why = kept(&format!("self.state.why = try(function() {call} end)"), lived, FOURTH_FORMAT);
+            assert_eq!(why.as_str().unwrap().contains("hold"), lived == FORMAT, "{why}");
+        }
+    }
+}
