@@ -1,18 +1,49 @@
 // An operator's page for suspending and resuming creators, and finding their objects.
 
-import { change, EARLIER, get, holder, repeat, url } from "./api.js";
+import { change, EARLIER, get, holder, repeat, sleep, url } from "./api.js";
 import { card, fill, form, h, input, note, objectLink, problem, table } from "./dom.js";
 
+/** @import { Holder } from "./api.js" */
+
+const SEARCH_MS = 3000;
 const REFRESH_MS = 2000;
 const SHOWN_OBJECTS = 1000;
+
+/**
+ * Whether any page of a listing passes `test`.
+ * @param {string} path
+ * @param {(page: any) => boolean} test
+ */
+async function isListed(path, test) {
+  let page = await get(path);
+  while (!test(page) && page.next !== null) page = await get(path + url`?after=${page.next}`);
+  return test(page);
+}
+
+/**
+ * Whether the name has a token, an object or a suspension. Null if that is not known in time, since a suspension must
+ * not wait for a shard that is down.
+ * @param {string} name
+ */
+function isCreator(name) {
+  const holds = (/** @type {Holder} */ token) => token.role === "creator" && token.name === name;
+  const search = async () =>
+    (await isListed("/v1/creators", (page) => page.suspended.includes(name))) ||
+    (await isListed("/v1/tokens", (page) => page.tokens.some(holds))) ||
+    (await isListed(url`/v1/creators/${name}/objects`, (page) => page.ids.length > 0));
+  return Promise.race([search().catch(() => null), sleep(SEARCH_MS).then(() => null)]);
+}
 
 /**
  * @param {string} name
  * @param {boolean} suspended
  */
 async function setSuspended(name, suspended) {
+  const isKnown = await isCreator(name);
+  if (isKnown === false) throw new Error(`No creator named ${name} has a token, an object or a suspension.`);
+  const doubt = !isKnown && "No token or object of that name was found in time, so check it. ";
   const { isEarlier } = await change("PUT", url`/v1/creators/${name}`, { suspended }, { subject: `creator ${name}` });
-  return note(`${name} is ${suspended ? "suspended" : "resumed"}. `, isEarlier && EARLIER);
+  return note(`${name} is ${suspended ? "suspended" : "resumed"}. `, doubt, isEarlier && EARLIER);
 }
 
 /** @param {string} name */

@@ -14,6 +14,10 @@ const MARK = "?drafts=";
 /** Browsers refuse addresses of a megabyte or two. */
 const LINK_CHARS = 900_000;
 
+/** Drafts that the browser had no room for. They last until the tab is closed. @type {Map<string, Draft>} */
+const unstored = new Map();
+addEventListener("beforeunload", (event) => unstored.size > 0 && event.preventDefault());
+
 const prefix = () => `lanternfall-draft/${holder().role}/${holder().name}/`;
 
 /** @param {string} script `creator/name` */
@@ -22,15 +26,26 @@ export function draftOf(script) {
   return {
     key,
     /** @returns {Draft | null} */
-    read: () => JSON.parse(localStorage.getItem(key) ?? "null"),
-    /** @param {Draft | null} draft */
-    write: (draft) => (draft ? localStorage.setItem(key, JSON.stringify(draft)) : localStorage.removeItem(key)),
+    read: () => unstored.get(key) ?? JSON.parse(localStorage.getItem(key) ?? "null"),
+    /**
+     * Throws if the draft is kept only in this tab.
+     * @param {Draft | null} draft
+     */
+    write(draft) {
+      if (draft) {
+        unstored.set(key, draft);
+        localStorage.setItem(key, JSON.stringify(draft));
+      } else {
+        localStorage.removeItem(key);
+      }
+      unstored.delete(key);
+    },
   };
 }
 
 /** The scripts that the holder has drafts of, as `creator/name`. */
 export const drafted = () =>
-  Object.keys(localStorage)
+  [...new Set([...Object.keys(localStorage), ...unstored.keys()])]
     .filter((key) => key.startsWith(prefix()))
     .map((key) => key.slice(prefix().length));
 

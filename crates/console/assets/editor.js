@@ -104,10 +104,8 @@ export function editor(signal, name, creator, isInUse, onChange) {
     show();
     try {
       stored.write(draft);
-      onbeforeunload = null;
     } catch {
-      fill(outcome, problem("This browser has no room to keep your edits. Deploy them before you leave."));
-      onbeforeunload = (event) => event.preventDefault();
+      fill(outcome, problem("This browser has no room to keep your edits. Deploy them before you close this tab."));
     }
   }
 
@@ -149,7 +147,9 @@ export function editor(signal, name, creator, isInUse, onChange) {
         numberLines();
       } catch (error) {
         fill(outcome, problem(error));
-        numberLines(Number(/:(\d+):/.exec(String(error))?.[1]));
+        // A line of a module is not a line of this text.
+        const place = [...String(error).matchAll(/([\w./-]+):(\d+):/g)].find(([, chunk]) => chunk === name);
+        numberLines(Number(place?.[2]));
         gutter.querySelector(".bad")?.scrollIntoView({ block: "nearest" });
       }
       changes += 1;
@@ -200,8 +200,10 @@ export function editor(signal, name, creator, isInUse, onChange) {
     const [now, then] = [stateVersions.get(current) ?? 1, stateVersions.get(to) ?? 1];
     const question = `That version's state_version is ${then}. Every object that has reached ${now} will refuse its events. Roll back?`;
     if (then < now && !confirm(question)) return null;
+    const before = deployed;
     const hash = await revise("POST", `${path}/rollback${query}` + url`&to=${to}`, (found) => found?.hash === to);
     await refresh(true);
+    if (draft?.base === before && current === hash && !signal.aborted) keep({ ...draft, base: deployed });
     return `Rolled back to ${hash.slice(0, 12)}.`;
   }
 

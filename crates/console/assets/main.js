@@ -55,8 +55,8 @@ function signInPage(refusal) {
  * @param {AbortSignal} signal
  */
 async function identify(signal) {
-  if (!/^[\w.-]+$/.test(token() ?? "")) {
-    return forgetToken(`${REFUSED} A token has only letters, digits and _ . - and no quotes or spaces.`);
+  if (!/^[\w.~-]+$/.test(token() ?? "")) {
+    return forgetToken(`${REFUSED} A token has only letters, digits and _ . ~ - and no quotes or spaces.`);
   }
   fill(main, note("Signing in…"));
   while (!signal.aborted) {
@@ -134,6 +134,7 @@ function ignoreEcho(event) {
 
 for (const kind of ["click", "keydown"]) addEventListener(kind, ignoreEcho, { capture: true });
 addEventListener("hashchange", () => show());
-addEventListener("token-refused", () => forgetToken(REFUSED));
+// While signing in, `identify` hears of it too, and gives the reason.
+addEventListener("token-refused", () => session.holder && forgetToken(REFUSED));
 signOut.addEventListener("click", () => forgetToken(""));
 void show();

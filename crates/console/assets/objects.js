@@ -11,6 +11,7 @@ import { watch } from "./watch.js";
 /** @typedef {{ with: string, gave: Record<string, number>, got: Record<string, number>, unix_ms: number }} Transfer */
 
 const PAGE_IDS = 200;
+const POLL_MS = 1000;
 const EMIT_LINES = 8;
 const ID_RULE = "An id is region:name or a bare name, in up to 128 letters, digits and _ . -, but not just . or ..";
 const AVATAR_RULE =
@@ -115,8 +116,11 @@ function scriptForm(id) {
   return form(swap, script, init, h("button", { class: "quiet" }, "Change script"));
 }
 
-/** @param {WorldObject} object */
-function describe({ script, creator, version, state, items, properties }) {
+/**
+ * @param {HTMLElement} body
+ * @param {WorldObject} object
+ */
+function describe(body, { script, creator, version, state, items, properties }) {
   const facts = {
     Script: script ? scriptLink(script, creator, true) : "none",
     Creator: creator,
@@ -124,7 +128,11 @@ function describe({ script, creator, version, state, items, properties }) {
     Items: itemChips(items, properties),
   };
   const entries = Object.entries(facts).map(([term, value]) => h("div", {}, h("dt", {}, term), h("dd", {}, value)));
-  return [h("dl", {}, ...entries), h("pre", { class: "state" }, JSON.stringify(state, null, 2))];
+  const shown = h("pre", { class: "state" }, JSON.stringify(state, null, 2));
+  if (!body.firstChild) return void fill(body, h("dl", {}, ...entries), shown);
+  // A link that is replaced between the halves of a click is not followed.
+  const parts = [...entries, shown];
+  body.querySelectorAll("dl > div, pre").forEach((old, at) => old.isEqualNode(parts[at]) || old.replaceWith(parts[at]));
 }
 
 /**
@@ -207,13 +215,14 @@ function inspect(signal, id, onLife) {
   /** @param {WorldObject | null} object */
   function view(object) {
     fill(trouble);
-    if (object) fill(body, ...describe(object));
+    if (object) describe(body, object);
     if (exists === (object !== null)) return;
     if (exists !== undefined) onLife();
     exists = object !== null;
     cards.abort();
     cards = new AbortController();
     if (!exists) return fill(page, absenceCard(id), Boolean(events.querySelector("output")?.hasChildNodes()) && events);
+    if (holder().role === "login") return fill(page, card(id, null, body));
     const [life, owner] = [AbortSignal.any([signal, cards.signal]), h("span", { class: "note" })];
     pollOwner(life, id, owner);
     const { role, name } = holder();
@@ -230,13 +239,26 @@ function inspect(signal, id, onLife) {
     );
   }
 
+  async function poll() {
+    view(
+      await get(url`/v1/objects/${id}`).catch((error) => (hasCode(error, "not_found") ? null : Promise.reject(error))),
+    );
+    return POLL_MS;
+  }
+
+  const whole = h("div", {}, trouble, page);
+  // A login token may read, but not watch.
+  if (holder().role === "login") {
+    void repeat(signal, poll, (error) => fill(trouble, problem(error)));
+    return whole;
+  }
   watch([id], signal, {
     view: (_, object) => view(object),
     emit: ({ name, data }) => tell("", `emit ${name}`, JSON.stringify(data)),
     missed: () => emits.firstElementChild?.querySelector(".warn") || tell("warn", "gap", "Emits may be missing here."),
     error: (error) => fill(trouble, problem(error)),
   });
-  return h("div", {}, trouble, page);
+  return whole;
 }
 
 /**
@@ -246,6 +268,7 @@ function inspect(signal, id, onLife) {
 export function objectsPage(signal, id) {
   const field = input("Object or region", "object or region", { value: id, required: true });
   function open() {
+    if (field.value.trim() === id) listRegion();
     location.hash = `#/objects/${encodeURIComponent(field.value.trim())}`;
     return null;
   }

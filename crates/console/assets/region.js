@@ -10,14 +10,23 @@ import { stream } from "./watch.js";
 const DRAW_MS = 100;
 const RECONNECT_MS = 500;
 const SPEECH_MS = 1500;
+/** A frame is fetched every `DRAW_MS`, so one that has stood for this long is frozen. */
+const FROZEN_MS = 1500;
+/** A browser allows six connections to a host, and the other pages need some. */
+const STREAMS_MAX = 3;
 const ROWS_MAX = 50;
 const LETTERS_MAX = 110;
 const [WIDTH, HEIGHT, MARGIN] = [1300, 520, 36];
 
 /** @param {unknown} value */
 const brief = (value) => (typeof value === "string" ? value : JSON.stringify(value ?? null)).slice(0, LETTERS_MAX);
+/** @type {(value: unknown) => value is Point} */
+const isPoint = (value) =>
+  Array.isArray(value) &&
+  value.length === 3 &&
+  value.every((it) => Number.isFinite(it) && Number.isFinite(Math.fround(it)));
 /** @type {(object: WorldObject) => Point | undefined} */
-const positionOf = (object) => object.state.position?.$vector;
+const positionOf = ({ state }) => (isPoint(state.position?.$vector) ? state.position.$vector : undefined);
 
 /** Fits the ground into the picture. The bounds only grow, so that it does not tremble. */
 function camera() {
@@ -38,6 +47,25 @@ function camera() {
 }
 
 /**
+ * Runs `follow` while this tab has one of the browser's places for a map's stream.
+ * @param {() => Promise<void>} follow
+ */
+async function withConnection(follow) {
+  // Without HTTPS, only a page on loopback has locks.
+  if (!navigator.locks) return follow();
+  for (let place = 0; place < STREAMS_MAX; place += 1) {
+    const hasRun = await navigator.locks.request(`lanternfall-map/${place}`, { ifAvailable: true }, async (lock) => {
+      if (lock) await follow();
+      return lock !== null;
+    });
+    if (hasRun) return;
+  }
+  throw new Error(
+    `This map's objects are not live, since ${STREAMS_MAX} other maps are showing. Hide one, or open this at another node.`,
+  );
+}
+
+/**
  * @param {AbortSignal} signal
  * @param {string} subject
  */
@@ -53,6 +81,9 @@ export function regionPage(signal, subject) {
   let cells = new Map();
   const [crowd, sights, fit] = [svg("g", { class: "crowd" }), svg("g"), camera()];
   const [banner, caption, list] = [h("div", { class: "banner" }), h("span", { class: "note" }), h("div")];
+  const frameTrouble = h("div");
+  /** The frame on the map, with the time at which it was new. @type {{ text: string, newAt: number, drawnAt: number } | null} */
+  let drawn = null;
 
   /** @param {{ kind: string, data?: any }} message */
   function hear({ kind, data }) {
@@ -69,7 +100,8 @@ export function regionPage(signal, subject) {
     // A hidden tab gives its connection back, since a browser allows only six.
     document.addEventListener("visibilitychange", () => stop.abort(), { signal: stop.signal });
     signal.addEventListener("abort", () => stop.abort(), { signal: stop.signal });
-    await stream(url`/v1/regions/${region}/watch`, {}, stop, hear).finally(() => stop.abort());
+    const follow = () => stream(url`/v1/regions/${region}/watch`, {}, stop, hear);
+    await withConnection(follow).finally(() => stop.abort());
     return RECONNECT_MS;
   }
 
@@ -93,7 +125,7 @@ export function regionPage(signal, subject) {
       return svg(
         "g",
         { class: `sight${state.open ? " open" : ""}`, transform: `translate(${place(points[at])})` },
-        state.radius > 0 && svg("circle", { class: "reach", r: state.radius * scale }),
+        Number.isFinite(state.radius) && state.radius > 0 && svg("circle", { class: "reach", r: state.radius * scale }),
         svg("rect", { x: -10, y: -10, width: 20, height: 20, rx: 5 }),
         svg("text", { y: 28 }, id.slice(region.length + 1)),
         svg("text", { y: -18, class: "speech" }, speech || ""),
@@ -122,14 +154,26 @@ export function regionPage(signal, subject) {
     );
     drawMap(new Map(Object.entries(frame.positions)));
     drawList();
-    fill(caption, frame.problem ?? `${dots.size} avatars in frame ${frame.number}, ${frame.age_ms} ms old`);
+    fill(frameTrouble);
+    const drawnAt = performance.now();
+    drawn = frame.problem
+      ? null
+      : { text: `${dots.size} avatars in frame ${frame.number}`, newAt: drawnAt - frame.age_ms, drawnAt };
+    if (frame.problem) fill(caption, frame.problem);
+    return showAge();
+  }
+
+  async function showAge() {
+    if (drawn) {
+      const now = performance.now();
+      const mark = now - drawn.drawnAt > FROZEN_MS && h("span", { class: "tag bad" }, "frozen");
+      fill(caption, `${drawn.text}, ${Math.round(now - drawn.newAt)} ms old `, mark);
+    }
     return DRAW_MS;
   }
 
-  /** @param {unknown} error */
-  const showError = (error) => fill(banner, problem(error));
-  void repeat(signal, listen, showError);
-  void repeat(signal, draw, showError);
+  void repeat(signal, listen, (error) => fill(banner, problem(error)));
+  for (const step of [draw, showAge]) void repeat(signal, step, (error) => fill(frameTrouble, problem(error)));
 
   const name = input("Region", "Region", { value: region, required: true });
   const chooser = form(
@@ -139,10 +183,13 @@ export function regionPage(signal, subject) {
   );
   const map = svg(
     "svg",
-    { class: "map", viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": `${region} from above` },
+    { class: "ground", viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": `${region} from above` },
     crowd,
     sights,
   );
-  const cards = [card(region, chooser, map, caption), card("Objects", note(`The first ${ROWS_MAX}`), list)];
+  const cards = [
+    card(region, chooser, frameTrouble, map, caption),
+    card("Objects", note(`The first ${ROWS_MAX}`), list),
+  ];
   return h("div", { class: "region" }, banner, h("div", { class: "stack" }, ...cards));
 }
