@@ -367,3 +367,10 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1215](1215-a-deleted-script-hides-the-operators.md) | A creator's deleted script hides the operator's of that name | Open |
 | [1111](1111-an-upgrade-refuses-another-entry.md) | A paid handler of 7cc21189 got `conflict` for an entry that no one had changed | Fixed |
 | [1112](1112-a-reworded-error-ends-a-sleeper.md) | A longer list of options in an error ended a sleeper of 7cc21189 | Fixed |
+| [1600](1600-mistyped-revocation-succeeds.md) | A mistyped revocation reported success | Fixed |
+| [1601](1601-mistyped-suspension-succeeds.md) | A mistyped suspension reported success | Fixed |
+| [1602](1602-live-token-is-overwritten.md) | Commands overwrote the live operator token | Fixed |
+| [1603](1603-demo-spends-real-coins.md) | `demo` spent a real avatar's coins | Fixed |
+| [1607](1607-console-misleads.md) | The console refused good tokens, showed old data as fresh, and lost edits | Fixed |
+| [1608](1608-console-small-faults.md) | Smaller faults of the console | Fixed |
+| [1609](1609-top-blames-idle-objects.md) | `top` counts reads of transfers as time in Luau | Open |

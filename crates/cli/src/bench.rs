@@ -1,5 +1,6 @@
 //! `lanternfall bench`: drives a cluster with a workload and reports how it went.
 
+use crate::terminal::{say, warn};
 use anyhow::{Context, Result};
 use lanternfall_bench::{Part, Report, Settings};
 use lanternfall_client::ClusterFile;
@@ -104,13 +105,13 @@ pub fn run(args: Args) -> Result<()> {
         })?,
     };
     if args.json {
-        println!("{}", report.to_json());
+        say(report.to_json());
     } else if args.brief {
-        println!("{}", report.brief());
+        say(report.brief());
     } else {
-        println!("{report}");
+        say(&report);
     }
-    report.problems().iter().for_each(|problem| eprintln!("problem: {problem}"));
+    report.problems().iter().for_each(|problem| warn(format_args!("problem: {problem}")));
     Ok(())
 }
 

@@ -1,5 +1,6 @@
 //! `lanternfall sim`: runs seeds of the fault simulator side by side.
 
+use crate::terminal::{say, warn};
 use anyhow::ensure;
 use lanternfall_sim::{Options, Report, Tally, run_seed};
 use std::collections::BTreeMap;
@@ -57,17 +58,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             digest ^= report.digest;
             finished += 1;
             if finished % PROGRESS_EVERY == 0 {
-                eprintln!("{finished} of {} seeds, {} failed", args.seeds, failures.len());
+                warn(format_args!("{finished} of {} seeds, {} failed", args.seeds, failures.len()));
             }
             let Some(first) = report.violations.first() else { continue };
             if args.keep_going {
                 let checkers: Vec<_> = report.violations.iter().map(|violation| violation.checker).collect();
-                println!(
+                say(format_args!(
                     "seed {}: {}: {}",
                     report.scenario.seed,
                     checkers.join(", "),
                     first.message.lines().next().unwrap_or_default()
-                );
+                ));
             } else {
                 next.store(args.seeds, Ordering::Relaxed);
             }
@@ -76,10 +77,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     });
     if let Some((seed, report)) = failures.first_key_value().filter(|_| !args.keep_going) {
         let nodes = args.nodes.map(|nodes| format!(" --nodes {nodes}")).unwrap_or_default();
-        println!("{report}To see every frame: lanternfall sim --seed {seed}{nodes} --trace");
+        say(format_args!("{report}To see every frame: lanternfall sim --seed {seed}{nodes} --trace"));
     }
-    println!("{finished} seeds in {:.1} s, digest {digest:016x}: {tally}", started.elapsed().as_secs_f64());
+    say(format_args!("{finished} seeds in {:.1} s, digest {digest:016x}: {tally}", started.elapsed().as_secs_f64()));
     ensure!(failures.is_empty(), "{} of {finished} seeds broke a promise", failures.len());
-    println!("Every promise held.");
+    say("Every promise held.");
     Ok(())
 }

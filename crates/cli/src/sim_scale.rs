@@ -1,6 +1,7 @@
 //! `lanternfall sim-scale`: one run of a large simulated cluster, reported as one line of JSON.
 
 use crate::operator::settings::Distance;
+use crate::terminal::say;
 use anyhow::ensure;
 use clap::value_parser;
 use lanternfall_sim::scale::{Load, Settings, measure};
@@ -47,7 +48,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let cell_size = cell_size.unwrap_or(lanternfall_grid::row_length(machines as usize) as u32);
     let rtt_ms = distance.round_trip() / lanternfall_model::MS;
     let figures = measure(Settings { nodes, machines, cell_size, rtt_ms, seconds, seed, load, has_changes });
-    println!("{}", serde_json::to_string(&figures)?);
+    say(serde_json::to_string(&figures)?);
     let wrong = figures.wrong + figures.changes.iter().map(|change| change.wrong as u64).sum::<u64>();
     ensure!(wrong == 0, "{wrong} answers were wrong");
     Ok(())

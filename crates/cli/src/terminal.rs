@@ -27,6 +27,11 @@ pub fn warn(line: impl Display) {
     _ = writeln!(io::stderr(), "{line}");
 }
 
+/// For a file that could not be written after the command's change had applied. [`exit_code`] tells.
+pub fn note_lost_file(failure: &anyhow::Error) {
+    _ = FIRST_FAILURE.set(io::Error::other(format!("{failure:#}")));
+}
+
 pub fn is_output_lost() -> bool {
     FIRST_FAILURE.get().is_some()
 }

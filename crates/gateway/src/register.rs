@@ -11,6 +11,7 @@ use lanternfall_model::protocol::{Admin, Op, Reply};
 use lanternfall_model::tokens::{TokenHolder, TokenId, TokenRecord, TokenReply, TokenRequest};
 use lanternfall_model::tokens::{TokenRole, UNLISTED_TOKENS};
 use lanternfall_model::{Code, Error, MAP_OBJECT, Name, OPERATOR, Role, check_name, limits};
+use lanternfall_world::NOT_KNOWN_LIVE;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -32,9 +33,13 @@ fn checked(holder: TokenHolder) -> Result<TokenHolder, Error> {
 /// This node refuses revoked tokens at once, and the others as soon as the director's bulletin reaches them.
 async fn amend(caller: &Caller, request: TokenRequest) -> Answer {
     let tokens = &caller.gateway.config.tokens;
+    let named = if let TokenRequest::Revoke { number, .. } = request { Some(number) } else { None };
     let show = |reply| {
-        let Reply::Tokens(TokenReply { records, revoked }) = reply else { return None };
+        let Reply::Tokens(TokenReply { records, mut revoked }) = reply else { return None };
         tokens.revoke(revoked.iter().copied());
+        if revoked.contains(&NOT_KNOWN_LIVE) {
+            revoked.retain(|number| *number != NOT_KNOWN_LIVE && Some(*number) != named);
+        }
         Some(match records.first() {
             Some(new) => {
                 json!({ "token": tokens.token_of(&new.holder, new.number), "id": tokens.format_id(new.number) })

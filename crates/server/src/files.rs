@@ -16,3 +16,14 @@ pub fn write_private(path: &Path, text: &str) -> Result<()> {
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }
+
+/// Fails if [`write_private`] would fail now. It leaves the file as it is.
+pub fn check_writable(path: &Path) -> Result<()> {
+    let check = || -> io::Result<()> {
+        let is_folder = path.is_dir() || path.as_os_str().as_encoded_bytes().ends_with(b"/");
+        let path = std::path::absolute(path)?;
+        let dir = path.parent().filter(|_| !is_folder).ok_or(io::ErrorKind::IsADirectory)?;
+        tempfile::NamedTempFile::new_in(dir)?.write_all(b"\n")
+    };
+    check().with_context(|| format!("cannot write {}", path.display()))
+}

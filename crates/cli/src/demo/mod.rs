@@ -5,6 +5,7 @@
 
 mod plaza;
 
+use crate::everyday::creators::has_objects;
 use crate::everyday::http::Http;
 use crate::everyday::objects::show_items;
 use crate::everyday::{DEFAULT_CLUSTER_FILE, load, runtime};
@@ -14,7 +15,7 @@ use anyhow::{Context, Result, ensure};
 use console::style;
 use lanternfall_client::{Call, Client, Event, Following, Update};
 use lanternfall_model::protocol::{Op, Supply};
-use lanternfall_model::{Items, Offer};
+use lanternfall_model::{Code, Error, Items, OPERATOR, Offer};
 use serde_json::Value as Json;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -56,8 +57,14 @@ pub fn run(args: Args) -> Result<()> {
     let runtime = runtime();
     let plaza = runtime.block_on(async {
         let client = Client::connect(&running.cluster).await?.with_timeout(PATIENCE);
+        let http = Http::new(running.cluster.clone(), PATIENCE)?;
+        ensure!(
+            is_free_to_use(&client, &http).await?,
+            "{} holds a world that `demo` did not make: choose another --dir",
+            args.up.dir.display()
+        );
         let ids = load_world(&client, &SCRIPTS, OBJECTS).await.context("cannot load the demo world")?;
-        show_owners(&Http::new(running.cluster.clone(), PATIENCE)?, &ids)?;
+        show_owners(&http, &ids)?;
         show_door(&client).await.context("the door failed")?;
         show_stall(&client).await.context("the stall failed")?;
         show_light(&client).await.context("the light failed")?;
@@ -70,6 +77,18 @@ pub fn run(args: Args) -> Result<()> {
         running.wait_for_interrupt();
     }
     Ok(())
+}
+
+/// Whether the world is an earlier demo's, or has no script or avatar. In any other, `ada` may be a real player.
+async fn is_free_to_use(client: &Client, http: &Http) -> Result<bool> {
+    for (name, _) in SCRIPTS {
+        match http.get::<Json>(&format!("/v1/scripts/{name}"), &[]) {
+            Err(failure) if failure.downcast_ref::<Error>().is_some_and(|error| error.code == Code::NotFound) => {}
+            found => return found.map(|_| true),
+        }
+    }
+    let page: Json = http.get("/v1/scripts", &[])?;
+    Ok(page["scripts"][0].is_null() && !has_objects(client, OPERATOR).await?)
 }
 
 fn heading(text: &str) {

@@ -1,15 +1,16 @@
 //! `lanternfall creator`.
 
-use super::Common;
+use super::http::Http;
+use super::{Common, tokens};
 use crate::terminal::{note_only_reads, warn};
 use lanternfall_client::Client;
 use lanternfall_model::creators::{Cursor, ObjectPage};
-use lanternfall_model::{Error, Name, check_name};
+use lanternfall_model::{Code, Error, Name, check_name};
 use serde_json::json;
 use std::time::{Duration, Instant};
 
 const PAUSE_BETWEEN_TRIES: Duration = Duration::from_millis(100);
-/// How long `suspend` looks for a sign that the name is right.
+/// How long each search for a sign that a name is right may take. A suspension must not wait for a shard that is down.
 const SEARCH_TIME: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -34,13 +35,15 @@ pub async fn run(Args { action }: Args, common: &Common) -> anyhow::Result<()> {
     let client = common.client().await?;
     match action {
         Action::Suspend { name } => {
+            let has_objects = check_known(&client, &name, common).await?;
             client.set_suspended(&name, true).await?;
             common.answer(json!({ "name": name, "suspended": true }), format_args!("suspended {name}"));
-            if let Ok(Ok(false)) = tokio::time::timeout(SEARCH_TIME, has_objects(&client, &name)).await {
+            if has_objects == Some(false) {
                 warn(format_args!("warning: {name} has no objects; if the name is wrong, resume it"));
             }
         }
         Action::Resume { name } => {
+            check_known(&client, &name, common).await?;
             client.set_suspended(&name, false).await?;
             common.answer(json!({ "name": name, "suspended": false }), format_args!("resumed {name}"));
         }
@@ -62,6 +65,26 @@ pub async fn run(Args { action }: Args, common: &Common) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Fails for a name that has no object, token or suspension. Says whether it has objects, if that was found in time.
+async fn check_known(client: &Client, name: &Name, common: &Common) -> anyhow::Result<Option<bool>> {
+    check_name("creator", name)?;
+    let has_objects = tokio::time::timeout(SEARCH_TIME, has_objects(client, name)).await.ok().and_then(Result::ok);
+    if has_objects == Some(true) || client.suspended().await.is_ok_and(|names| names.contains(name)) {
+        return Ok(has_objects);
+    }
+    let listed = Http::new(common.cluster_file()?, SEARCH_TIME).and_then(|http| tokens::listed(&http)).ok();
+    let has_token = listed.map(|all| all.iter().any(|it| it["role"] == "creator" && it["name"] == name.as_str()));
+    match (has_token, has_objects) {
+        (Some(true), _) => {}
+        (Some(false), Some(false)) => {
+            let why = format!("no creator named {name} has a token, an object or a suspension, so nothing was changed");
+            return Err(Code::NotFound.because(why).into());
+        }
+        _ => warn(format_args!("warning: no token or object of {name} was found in time; check the name")),
+    }
+    Ok(has_objects)
+}
+
 /// A long listing must outlast a shard that splits, or is busy for a moment.
 async fn patient_page(client: &Client, creator: &str, after: Cursor, patience: Duration) -> Result<ObjectPage, Error> {
     let began = Instant::now();
@@ -75,7 +98,7 @@ async fn patient_page(client: &Client, creator: &str, after: Cursor, patience: D
     }
 }
 
-async fn has_objects(client: &Client, creator: &str) -> Result<bool, Error> {
+pub async fn has_objects(client: &Client, creator: &str) -> Result<bool, Error> {
     let mut page = client.objects_of(creator, Cursor::default()).await?;
     while let Some(next) = page.next.filter(|_| page.ids.is_empty()) {
         page = client.objects_of(creator, next).await?;

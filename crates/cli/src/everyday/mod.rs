@@ -5,7 +5,7 @@
 
 mod avatars;
 mod backup;
-mod creators;
+pub mod creators;
 mod deploy;
 mod doubt;
 mod drain;
@@ -19,7 +19,7 @@ mod logs;
 pub mod objects;
 mod scripts;
 mod status;
-mod tokens;
+pub mod tokens;
 mod top;
 mod trace;
 mod upgrade;

@@ -3,19 +3,20 @@
 use super::Common;
 use super::doubt::{self, Once};
 use super::http::Http;
-use crate::terminal::{is_output_lost, note_only_reads, say_json, say_table, time, warn};
+use crate::terminal::{is_output_lost, note_lost_file, note_only_reads, say_json, say_table, time, warn};
 use anyhow::Context;
 use lanternfall_client::{ClusterFile, ClusterNode};
 use lanternfall_gateway::claims_of;
 use lanternfall_model::presence::Regions;
 use lanternfall_model::protocol::Key;
 use lanternfall_model::tokens::{TokenHolder, TokenRole};
-use lanternfall_model::{Code, Error};
+use lanternfall_model::{Cause, Code, Error};
 use lanternfall_server::credentials::Credentials;
-use lanternfall_server::files::write_private;
+use lanternfall_server::files::{check_writable, write_private};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -106,12 +107,42 @@ pub async fn run(Args { action, once }: Args, common: &Common) -> anyhow::Result
         Action::Revoke { target } => return revoke(&target, key, common),
         Action::Recover { credentials } => return recover(&credentials, key, common),
     };
-    let made: Made = common
-        .http()?
+    delivery.check(false, common)?;
+    let http = common.http()?;
+    let made: Made = http
         .post("/v1/tokens", &json!(TokenHolder { role, name: name.into(), regions }), key)
         .map_err(|failure| doubt::naming_in(key, failure))?;
-    common.answer(&made, &made.token);
-    delivery.write(&made, common)
+    made.announce(&http, common)?;
+    note_unsaved([delivery.write(&made, common)]);
+    Ok(())
+}
+
+impl Made {
+    /// Prints the token, unless it has ended. A key brings back its first outcome, which must not replace a live token.
+    fn announce(&self, http: &Http, common: &Common) -> anyhow::Result<()> {
+        let before = format!("{:016x}", u64::from_str_radix(&self.id, 16)?.saturating_sub(1));
+        if let Ok(page) = http.get::<Page>("/v1/tokens", &[("after", before)])
+            && !page.tokens.iter().any(|token| token["id"] == self.id)
+        {
+            let why = format!("this key made the token {}, which has ended since; use a new key", self.id);
+            return Err(Code::Conflict.because(why).into());
+        }
+        common.answer(self, &self.token);
+        Ok(())
+    }
+}
+
+/// The token has been made, so a file that could not be written must not look like a refusal.
+fn note_unsaved(writes: impl IntoIterator<Item = anyhow::Result<()>>) {
+    writes.into_iter().filter_map(Result::err).for_each(|failure| note_lost_file(&failure));
+}
+
+/// Whether the cluster takes the file's token, if it says.
+pub fn is_live(file: ClusterFile, timeout: Duration) -> Option<bool> {
+    match Http::new(file, timeout).and_then(|http| http.get::<Json>("/v1/whoami", &[])) {
+        Ok(_) => Some(true),
+        Err(failure) => (*failure.downcast_ref::<Error>()?.cause() == Cause::Revoked).then_some(false),
+    }
 }
 
 /// A token that has ended itself cannot ask again.
@@ -126,6 +157,18 @@ fn with_advice(key: &Key, failure: anyhow::Error) -> anyhow::Error {
 }
 
 impl Delivery {
+    /// Runs before the change. `replaces_own` says that the new token succeeds the one in the cluster's file.
+    fn check(&self, replaces_own: bool, common: &Common) -> anyhow::Result<()> {
+        let Some(path) = &self.client_file else { return Ok(()) };
+        let own = common.cluster_path()?.canonicalize().ok();
+        anyhow::ensure!(
+            replaces_own || own.is_none() || path.canonicalize().ok() != own,
+            "{} is the cluster's file, whose token would be lost: give --client-file another",
+            path.display()
+        );
+        check_writable(path)
+    }
+
     fn write(&self, made: &Made, common: &Common) -> anyhow::Result<()> {
         let Some(path) = &self.client_file else { return Ok(()) };
         let ClusterFile { nodes, ca, .. } = common.cluster_file()?;
@@ -138,27 +181,36 @@ impl Delivery {
     }
 }
 
-/// The path of a token's route.
-pub fn route_of(token_or_id: &str) -> anyhow::Result<String> {
+fn id_of(token_or_id: &str) -> anyhow::Result<String> {
     let id = claims_of(token_or_id).map_or_else(|| token_or_id.into(), |(_, id)| format!("{id:016x}"));
     anyhow::ensure!(!id.is_empty() && id.bytes().all(|byte| byte.is_ascii_alphanumeric()), "give a token or its id");
-    Ok(format!("/v1/tokens/{id}"))
+    Ok(id)
 }
 
-fn list(common: &Common) -> anyhow::Result<()> {
-    #[derive(Deserialize)]
-    struct Page {
-        tokens: Vec<Json>,
-        next: Option<String>,
-    }
-    note_only_reads();
-    let (http, mut tokens, mut query) = (common.http()?, Vec::new(), Vec::new());
+/// The path of a token's route.
+pub fn route_of(token_or_id: &str) -> anyhow::Result<String> {
+    Ok(format!("/v1/tokens/{}", id_of(token_or_id)?))
+}
+
+#[derive(Deserialize)]
+struct Page {
+    tokens: Vec<Json>,
+    next: Option<String>,
+}
+
+pub fn listed(http: &Http) -> anyhow::Result<Vec<Json>> {
+    let (mut tokens, mut query) = (Vec::new(), Vec::new());
     loop {
         let page: Page = http.get("/v1/tokens", &query)?;
         tokens.extend(page.tokens);
-        let Some(next) = page.next else { break };
+        let Some(next) = page.next else { return Ok(tokens) };
         query = vec![("after", next)];
     }
+}
+
+fn list(common: &Common) -> anyhow::Result<()> {
+    note_only_reads();
+    let mut tokens = listed(&common.http()?)?;
     tokens.sort_by_key(|token| token["unix_ms"].as_u64());
     if common.json {
         tokens.iter().for_each(say_json);
@@ -176,9 +228,22 @@ fn list(common: &Common) -> anyhow::Result<()> {
 }
 
 fn revoke(token: &str, key: &Key, common: &Common) -> anyhow::Result<()> {
-    let answer: Json = common.http()?.delete(&route_of(token)?, key).map_err(|failure| with_advice(key, failure))?;
-    let ids = Vec::<String>::deserialize(&answer["revoked"])?;
-    common.answer(&answer, format_args!("revoked {}", ids.join(", ")));
+    let id = id_of(token)?;
+    // The register cannot tell whether a token that it does not list was live.
+    let was_live =
+        claims_of(token).is_some() && is_live(common.cluster_file()?.with_token(token), common.timeout()) == Some(true);
+    let answer: Json = common.http()?.delete(&route_of(&id)?, key).map_err(|failure| with_advice(key, failure))?;
+    let mut ids = Vec::<String>::deserialize(&answer["revoked"])?;
+    if was_live && !ids.contains(&id) {
+        ids.push(id);
+    } else if ids.is_empty() {
+        let why = format!(
+            "no live token is listed as {id}: it is mistyped, or was rotated or revoked before; see `token list`. \
+             If a token that the list lacks had this id, it has ended"
+        );
+        return Err(Code::NotFound.because(why).into());
+    }
+    common.answer(json!({ "revoked": ids }), format_args!("revoked {}", ids.join(", ")));
     Ok(())
 }
 
@@ -187,15 +252,21 @@ fn rotate(token: &str, delivery: &Delivery, key: &Key, common: &Common) -> anyho
     let in_file = ClusterFile::read(&path)?.token;
     let is_in_file = route_of(&in_file).is_ok_and(|own| own.eq_ignore_ascii_case(&route));
     let holder = claims_of(if is_in_file { &in_file } else { token }).map_or(json!({}), |(holder, _)| json!(holder));
+    delivery.check(is_in_file, common)?;
+    if is_in_file {
+        check_writable(&path.canonicalize()?)?;
+    }
+    let http = common.http()?;
     let made: Made =
-        common.http()?.post(&format!("{route}/rotate"), &holder, key).map_err(|failure| with_advice(key, failure))?;
+        http.post(&format!("{route}/rotate"), &holder, key).map_err(|failure| with_advice(key, failure))?;
     // First, so that a file that cannot be written does not lose the token.
-    common.answer(&made, &made.token);
+    made.announce(&http, common)?;
     let saved = if is_in_file { replace_token(&path, &made.token).map(drop) } else { Ok(()) };
     if is_output_lost() && !(is_in_file && saved.is_ok()) {
         warn(format_args!("The old token has ended. Keep this one:\n{}", made.token));
     }
-    saved.and_then(|()| delivery.write(&made, common))
+    note_unsaved([saved, delivery.write(&made, common)]);
+    Ok(())
 }
 
 fn recover(folder: &Path, key: &Key, common: &Common) -> anyhow::Result<()> {
@@ -204,9 +275,10 @@ fn recover(folder: &Path, key: &Key, common: &Common) -> anyhow::Result<()> {
     let made: Made = http
         .post("/v1/tokens", &json!({ "role": "operator", "name": "operator" }), key)
         .map_err(|failure| doubt::naming_in(key, failure))?;
-    common.answer(&made, &made.token);
-    credentials.write_operator_token(&made.token)?;
-    if is_operators(&path)? { rewrite(&path, &made.token) } else { Ok(()) }
+    made.announce(&http, common)?;
+    let saved = if is_operators(&path)? { rewrite(&path, &made.token) } else { Ok(()) };
+    note_unsaved([saved, credentials.write_operator_token(&made.token)]);
+    Ok(())
 }
 
 /// A client's file must never gain an operator's token.

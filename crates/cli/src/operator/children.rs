@@ -1,5 +1,6 @@
 //! Nodes and their switches under one parent. They end when it does, however it ends.
 
+use crate::terminal::warn;
 use anyhow::{Context, Result, bail};
 use lanternfall_client::ClusterFile;
 use rustix::process::{Pid, Signal, kill_process};
@@ -111,12 +112,12 @@ impl Children {
     /// Reports a child that had been ready, and starts it again if it is one of those.
     fn replace(&mut self, name: &str) {
         let again = self.running.get(name).and_then(|ended| Some((ended.again.clone()?, ended.started)));
-        eprintln!("{}", self.reap(name).unwrap_or_else(|failure| failure.to_string()));
+        warn(self.reap(name).unwrap_or_else(|failure| failure.to_string()));
         let Some((words, started)) = again else { return };
         thread::sleep(RESTART_INTERVAL.saturating_sub(started.elapsed()));
         match self.spawn(name, &words, true) {
-            Ok(pid) => eprintln!("{name} has been started again, as process {pid}"),
-            Err(error) => eprintln!("{error:#}"),
+            Ok(pid) => warn(format_args!("{name} has been started again, as process {pid}")),
+            Err(error) => warn(format_args!("{error:#}")),
         }
     }
 
@@ -132,16 +133,16 @@ impl Children {
                 }
                 Ok(News::Ended(name)) => {
                     // As a node that has been drained does.
-                    eprintln!("{}", self.reap(&name)?);
+                    warn(self.reap(&name)?);
                     starting.remove(&name);
                 }
                 Ok(News::Interrupt) => return Ok(false),
                 Err(_) => {
-                    eprintln!("Still waiting for {starting:?}. Their logs are in {}.", self.logs.display());
+                    warn(format_args!("Still waiting for {starting:?}. Their logs are in {}.", self.logs.display()));
                     if let Some(file) = file_to_found.map(Path::display) {
-                        eprintln!(
+                        warn(format_args!(
                             "If every folder is empty, and is meant to be, run `lanternfall found --cluster {file}`."
-                        );
+                        ));
                     }
                     report_at = Instant::now() + PROGRESS_INTERVAL;
                 }

@@ -1,5 +1,6 @@
 //! `lanternfall credentials`: makes the secret and certificates of a new cluster.
 
+use crate::terminal::say;
 use anyhow::Result;
 use lanternfall_server::credentials::{CA_FILE, Credentials, TOKEN_FILE};
 use lanternfall_server::hosts::Hosts;
@@ -33,9 +34,9 @@ pub fn run(args: Args) -> Result<()> {
     } else {
         Credentials::create(&args.dir, &names)?;
     }
-    println!("Copy {} to every host, and keep it private.", args.dir.display());
-    println!(
+    say(format_args!("Copy {} to every host, and keep it private.", args.dir.display()));
+    say(format_args!(
         "Operators need only {TOKEN_FILE} and {CA_FILE}. Give others `lanternfall token ROLE NAME --client-file FILE`."
-    );
+    ));
     Ok(())
 }

@@ -2,13 +2,19 @@
 
 use super::children::{Children, Switches};
 use super::settings::{Founding, HOSTS_HELP, Tuning};
+use crate::everyday::tokens::is_live;
+use crate::terminal::{say, warn};
 use anyhow::{Result, ensure};
+use lanternfall_client::ClusterFile;
+use lanternfall_model::Role;
 use lanternfall_server::{
     credentials::Credentials,
     files::write_private,
     hosts::{Hosts, Place},
 };
-use std::{collections::BTreeSet, net::IpAddr, path::Path, path::PathBuf};
+use std::{collections::BTreeSet, net::IpAddr, path::Path, path::PathBuf, time::Duration};
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct HostArgs {
@@ -54,7 +60,7 @@ pub fn run_host(args: HostArgs) -> Result<()> {
     if args.join.is_empty() {
         // On a new disk such a node fails, and would take the host's others with it.
         let credentials = Credentials::read(&args.founding.security.credentials)?;
-        own.nodes.retain(|node| credentials.check_not_drained(node.id).inspect_err(|why| eprintln!("{why}")).is_ok());
+        own.nodes.retain(|node| credentials.check_not_drained(node.id).inspect_err(|why| warn(why)).is_ok());
         own.machines.retain(|machine| own.nodes.iter().any(|node| node.machine == machine.id));
         ensure!(!own.nodes.is_empty(), "every node of {} has been drained", args.host);
     }
@@ -64,7 +70,7 @@ pub fn run_host(args: HostArgs) -> Result<()> {
     }
     let mut children = Children::start(&mut own, &args.dir, Switches::Restart)?;
     if children.wait_until_ready(args.join.is_empty().then_some(Path::new("FILE")))? {
-        println!("{}", lanternfall_server::READY_LINE);
+        say(lanternfall_server::READY_LINE);
         children.wait_for_interrupt();
     }
     children.retire();
@@ -83,10 +89,23 @@ pub struct ClusterFileArgs {
 }
 
 pub fn run_cluster_file(args: ClusterFileArgs) -> Result<()> {
-    let cluster = args.founding.cluster_file(&Hosts::read(&args.hosts)?)?;
-    let text = serde_json::to_string_pretty(&cluster)? + "\n";
-    match args.out {
-        Some(path) => write_private(&path, &text),
-        None => Ok(std::io::Write::write_all(&mut std::io::stdout(), text.as_bytes())?),
+    let mut cluster = args.founding.cluster_file(&Hosts::read(&args.hosts)?)?;
+    let Some(path) = &args.out else {
+        say(serde_json::to_string_pretty(&cluster)?);
+        return Ok(());
+    };
+    // After `token rotate`, the file may hold the only copy of the live token. The credentials keep theirs in any case.
+    if let Ok(ClusterFile { token, .. }) = ClusterFile::read(path)
+        && token != cluster.token
+        && let Ok(grant) = Credentials::read(&args.founding.security.credentials)?.tokens().check(&token)
+        && grant.holder.role == Role::Operator
+        && is_live(cluster.with_token(&token), ANSWER_TIMEOUT) != Some(false)
+    {
+        warn(format_args!(
+            "{} keeps its operator token, which differs from the one in the credentials",
+            path.display()
+        ));
+        cluster.token = token;
     }
+    write_private(path, &(serde_json::to_string_pretty(&cluster)? + "\n"))
 }

@@ -4,6 +4,7 @@ use super::children::{Children, Switches};
 use super::settings::{CELL_SIZE_HELP, Founding, Security, Tuning, node_dir};
 use crate::everyday::found::{Attempt, Step};
 use crate::everyday::http::Http;
+use crate::terminal::{say, warn};
 use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
 use lanternfall_client::ClusterFile;
@@ -92,9 +93,9 @@ impl Running {
 pub fn run(args: Args) -> Result<()> {
     let running = start(&args)?;
     let nodes = &running.cluster.nodes;
-    println!("{} nodes are serving. Ctrl-C stops them.", nodes.len());
-    println!("  Console and HTTP API  {}", nodes[0].http);
-    println!("  Token and addresses   {}", running.path.display());
+    say(format_args!("{} nodes are serving. Ctrl-C stops them.", nodes.len()));
+    say(format_args!("  Console and HTTP API  {}", nodes[0].http));
+    say(format_args!("  Token and addresses   {}", running.path.display()));
     running.wait_for_interrupt();
     Ok(())
 }
@@ -155,7 +156,7 @@ fn begin_founding(cluster: &ClusterFile) -> Result<(mpsc::Sender<()>, thread::Jo
             match attempt.step() {
                 Ok(Step::Waiting { pause, .. }) if kept.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) => {}
                 Ok(_) => return,
-                Err(failure) => return eprintln!("cannot found the world: {failure:#}"),
+                Err(failure) => return warn(format_args!("cannot found the world: {failure:#}")),
             }
         }
     })?;

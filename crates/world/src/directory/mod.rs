@@ -21,7 +21,7 @@ pub use layout::{
     drain, drain_all, is_doubled_without, is_zone_awaited, join, known_at, orders_to_drain, relocate, shards_bound_for,
     stand_ins,
 };
-pub use register::{Register, TOKENS_ID};
+pub use register::{NOT_KNOWN_LIVE, Register, TOKENS_ID};
 pub use rows::deal as deal_rows;
 pub use saving::{HeldAnswer, Saving, lists_to_read};
 pub use stored::{Change, decode, encode};

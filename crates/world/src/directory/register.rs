@@ -5,13 +5,15 @@
 
 use lanternfall_model::directory::Revocations;
 use lanternfall_model::tokens::{
-    ERAS, SERIAL_BITS, TOKENS_OBJECT, TokenHolder, TokenId, TokenRecord, TokenReply, TokenRequest,
+    ERAS, SERIAL_BITS, TOKENS_OBJECT, TokenHolder, TokenId, TokenRecord, TokenReply, TokenRequest, UNLISTED_TOKENS,
 };
 use lanternfall_model::{Code, Error, Name, Packed, Set, Value, limits, wire};
 
 pub const TOKENS_ID: Name = Name::new_static(TOKENS_OBJECT);
 /// Lower numbers are the nodes' own.
 const FIRST_NUMBER: u64 = 1 << 32;
+/// Among a reply's revoked numbers, it says that the number that was asked for is no known live token's.
+pub const NOT_KNOWN_LIVE: u64 = 2;
 const REVOKED_PAGE: usize = 10_000;
 
 pub struct Register<'a> {
@@ -94,6 +96,13 @@ impl Register<'_> {
             }
         }
         amendment.reply.revoked.extend(&amendment.ended);
+        // An unknown number is still revoked, as its token may be older than the register or newer than a restored
+        // backup. It may also be a typing mistake, so the reply is marked.
+        if let &TokenRequest::Revoke { number, asker: Some(asker) } = request
+            && !self.is_known_live(number, asker)
+        {
+            amendment.reply.revoked.push(NOT_KNOWN_LIVE);
+        }
         Ok(amendment)
     }
 
@@ -119,6 +128,12 @@ impl Register<'_> {
             Err(Code::Conflict
                 .because("that token has made others; rotate it with itself, or one that it descends from"))
         }
+    }
+
+    /// The root token has no record. Its number is the signer of the others.
+    fn is_known_live(&self, number: u64, asker: TokenId) -> bool {
+        let is_known = number == asker.number || self.records().any(|it| it.number == number || it.signer == number);
+        number == UNLISTED_TOKENS || (is_known && !self.is_revoked(&number))
     }
 
     fn records(&self) -> impl Iterator<Item = TokenRecord> {

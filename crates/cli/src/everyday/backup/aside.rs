@@ -1,7 +1,7 @@
 //! The records that a restore cannot take.
 
 use super::partial::folder_of;
-use crate::terminal::escaped;
+use crate::terminal::{escaped, warn};
 use anyhow::Context;
 use lanternfall_model::backup::file::SetAside;
 use std::io::{BufWriter, Write};
@@ -11,10 +11,10 @@ const NAMED: usize = 20;
 
 pub fn name(records: &[SetAside]) {
     for SetAside { what, why, .. } in records.iter().take(NAMED) {
-        eprintln!("cannot restore {}", escaped(&format!("{what}: {why}")));
+        warn(format_args!("cannot restore {}", escaped(&format!("{what}: {why}"))));
     }
     if records.len() > NAMED {
-        eprintln!("and {} more", records.len() - NAMED);
+        warn(format_args!("and {} more", records.len() - NAMED));
     }
 }
 

@@ -3,6 +3,7 @@
 use super::sending::{TIMEOUT_MS, call_of, send_all};
 use super::{aside, count, progress, register, tokens};
 use crate::everyday::{Common, load};
+use crate::terminal::warn;
 use anyhow::Context;
 use lanternfall_client::Client;
 use lanternfall_model::backup::{Request, Restore};
@@ -66,12 +67,12 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let (advice, kept) = stages.await.context(STOPPED)?;
     let Restore { summary, set_aside, .. } = restore;
     if let count @ 1.. = summary.suspended_handlers_left_out {
-        eprintln!("warning: the version that wrote this backup left out {count} large suspended handlers");
+        warn(format_args!("warning: the version that wrote this backup left out {count} large suspended handlers"));
     }
     if kept.is_none() {
         common.answer(&summary, format!("restored {summary}"));
     }
-    advice.inspect(|advice| eprintln!("{advice}"));
+    advice.inspect(|advice| warn(advice));
     let Some(kept) = kept else { return Ok(()) };
     aside::name(&set_aside);
     let (count, kept) = (set_aside.len(), kept.display());

@@ -8,7 +8,7 @@ use crate::everyday::Common;
 use crate::everyday::doubt::new_key;
 use crate::everyday::http::Http;
 use crate::everyday::tokens::{Made, route_of, save_operator_token};
-use crate::terminal::escaped;
+use crate::terminal::{escaped, warn};
 use anyhow::Context;
 use lanternfall_client::{Call, Client};
 use lanternfall_gateway::claims_of;
@@ -92,8 +92,10 @@ pub async fn settle(saved: &Header, keeps: bool, mut client: Client, common: &Co
 fn hand_over(made: &Made, common: &Common) {
     let news = "your operator token has been replaced";
     match save_operator_token(&made.token, common) {
-        Ok(files) => eprintln!("{news}. The new one is in {files}; update any other copy, and LANTERNFALL_TOKEN"),
-        Err(cause) => eprintln!("{news}, and was not saved ({cause:#}). Keep this one:\n{}", made.token),
+        Ok(files) => {
+            warn(format_args!("{news}. The new one is in {files}; update any other copy, and LANTERNFALL_TOKEN"))
+        }
+        Err(cause) => warn(format_args!("{news}, and was not saved ({cause:#}). Keep this one:\n{}", made.token)),
     }
 }
 

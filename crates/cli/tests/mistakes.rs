@@ -1,0 +1,129 @@
+//! An operator's slips: a mistyped name, a file that cannot be written, a command in the wrong folder.
+
+mod cluster;
+
+use cluster::{Cluster, lanternfall, refusal, wait_for};
+use lanternfall_client::ClusterFile;
+use serde_json::json;
+use std::fs::{self, File};
+use std::process::Command;
+
+const ROOT: &str = "0000000000000000";
+
+impl Cluster {
+    fn typed(&self, line: &str) -> Command {
+        let mut program = lanternfall();
+        program.env("LANTERNFALL_CLUSTER", self.path()).current_dir(self.dir()).args(line.split(' '));
+        program
+    }
+
+    #[track_caller]
+    fn run(&self, line: &str) -> String {
+        let output = self.typed(line).output().unwrap();
+        assert!(output.status.success(), "{line}: {output:?}");
+        String::from_utf8(output.stdout).unwrap().trim().into()
+    }
+
+    #[track_caller]
+    fn refuses(&self, line: &str, words: &str) {
+        let told = refusal(&mut self.typed(line));
+        assert!(told.contains(words), "{line}: {told}");
+    }
+
+    fn saved_token(&self) -> String {
+        ClusterFile::read(self.path()).unwrap().token
+    }
+
+    fn takes(&self, token: &str) -> bool {
+        self.request(1, "GET", "/v1/whoami", &[("authorization", &format!("Bearer {token}"))], "").0 == 200
+    }
+}
+
+#[test]
+fn revoking_an_id_that_no_live_token_has_is_no_success() {
+    let cluster = Cluster::start(4);
+    assert_eq!(cluster.ok(1, "DELETE", "/v1/tokens/0123456789abcdee", ""), json!({ "revoked": [] }));
+    let old = cluster.run("token game north");
+    let new = cluster.run(&format!("token rotate {old}"));
+    cluster.run(&format!("token rotate {ROOT}"));
+    for target in ["0123456789abcdef", &old, ROOT] {
+        cluster.refuses(&format!("token revoke {target}"), "no live token is listed");
+    }
+    let id = new.rsplit('.').nth(1).unwrap();
+    for _ in 0..2 {
+        assert_eq!(cluster.run(&format!("token revoke {id} --key once")), format!("revoked {id}"));
+    }
+}
+
+#[test]
+fn a_mistyped_creator_is_neither_suspended_nor_resumed() {
+    let cluster = Cluster::start(4);
+    cluster.run("token creator wren");
+    cluster.run("spawn den:till --creator rook");
+    for verb in ["suspend", "resume"] {
+        cluster.refuses(&format!("creator {verb} wrne"), "no creator named wrne");
+        assert!(!cluster.run("creator suspended").contains("wrne"));
+        cluster.run(&format!("creator {verb} wren"));
+        cluster.run(&format!("creator {verb} rook"));
+    }
+}
+
+#[test]
+fn a_bad_client_file_is_refused_before_any_token_changes() {
+    let cluster = Cluster::start(4);
+    let game = cluster.run("token game north");
+    let before = (cluster.run("token list"), cluster.saved_token());
+    for action in [&format!("rotate {game}"), "game south"] {
+        for (file, words) in [("no/a.json", "cannot write"), ("credentials", "cannot write"), ("cluster.json", "lost")]
+        {
+            cluster.refuses(&format!("token {action} --client-file {file}"), words);
+            assert_eq!((cluster.run("token list"), cluster.saved_token()), before);
+        }
+    }
+}
+
+#[test]
+fn a_dead_token_never_replaces_the_live_one_in_the_clusters_file() {
+    let cluster = Cluster::start(4);
+    fs::create_dir(cluster.dir().join("keys")).unwrap();
+    for file in fs::read_dir(cluster.dir().join("credentials")).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), cluster.dir().join("keys").join(file.file_name())).unwrap();
+    }
+    fs::copy(cluster.path(), cluster.dir().join("stale.json")).unwrap();
+    let live = cluster.run(&format!("token rotate {ROOT}"));
+    wait_for("the old token to end", || (!cluster.takes(&cluster.file.token)).then_some(()));
+    for (keys, file) in [("keys", "cluster.json"), ("credentials", "stale.json")] {
+        cluster.run(&format!("cluster-file --hosts hosts --credentials {keys} --plaintext --out {file}"));
+        assert_eq!(ClusterFile::read(cluster.dir().join(file)).unwrap().token, live);
+    }
+}
+
+#[test]
+fn recovering_under_an_old_key_keeps_the_live_token() {
+    let cluster = Cluster::start(4);
+    let first = cluster.run("token recover credentials --key k");
+    let live = cluster.run(&format!("token rotate {first}"));
+    cluster.refuses("token recover credentials --key k", "has ended since");
+    assert_eq!(cluster.saved_token(), live);
+}
+
+#[test]
+fn the_demo_leaves_a_real_world_alone() {
+    let mut cluster = Cluster::start(4);
+    cluster.ok(1, "PUT", "/v1/objects/ada", json!({ "items": { "coins": 70 } }));
+    cluster.kill_all();
+    wait_for("the switches to end", || cluster.file.machines.iter().all(|it| cluster::has_ended(it.pid)).then_some(()));
+    cluster.refuses("demo --exit --dir .", "a world that `demo` did not make");
+}
+
+#[test]
+fn a_full_log_stops_no_command() {
+    let (old, new) = (Cluster::start(4), Cluster::start(4));
+    old.run("spawn ada");
+    old.run(&format!("backup {}", new.dir().join("backup").display()));
+    let full = || File::create("/dev/full").unwrap();
+    for line in ["restore backup", "credentials keys"] {
+        assert_eq!(new.typed(line).stdout(full()).stderr(full()).status().unwrap().code(), Some(4), "{line}");
+    }
+    new.run("get ada");
+}
