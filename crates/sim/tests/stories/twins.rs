@@ -29,7 +29,7 @@ fn errand(number: usize, random: &mut Rng) -> Call {
         })
     });
     let call = Call::new(IDS[at], event_op("run", steps.collect(), None, None));
-    call.key(Key::Caller(format!("errand-{number}").into())).timeout_ms(limits::TIMEOUT_MS)
+    call.key(Key::Caller(format!("errand-{number}"))).timeout_ms(limits::TIMEOUT_MS)
 }
 
 fn begin(cluster: &mut Cluster, errand: &Call) -> RequestId {
