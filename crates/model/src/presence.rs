@@ -87,7 +87,8 @@ impl Warrant {
 
     /// Checks either kind, for an avatar that was made at this version.
     pub fn check_for(&self, avatar: &str, made_by: u64, present: Option<&Stay>) -> Result<(), Error> {
-        match self.stay.checked_sub(IS_OF_MAKING) {
+        // A client chooses the number that it names, so one with regions must never get the other kind.
+        match self.stay.checked_sub(IS_OF_MAKING).filter(|_| self.regions.is_unscoped()) {
             None => self.check(avatar, present),
             Some(version) if made_by <= version => Ok(()),
             Some(_) => Err(Code::Denied.because(format!("the offer may be from a deleted avatar named {avatar}"))),
@@ -131,6 +132,13 @@ pub fn given<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) ->
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_stay_that_a_token_with_regions_names_passes_for_a_version_of_making() {
+        let own = Warrant::of_making(9);
+        let forged = Warrant { regions: Regions::of(["north"]).unwrap(), ..own.clone() };
+        assert_eq!([own, forged].map(|it| it.check_for("ada", 9, None).is_ok()), [true, false]);
+    }
 
     #[test]
     fn a_pattern_is_a_whole_name_or_a_prefix() {
