@@ -45,7 +45,7 @@ A quorum is three, of four voters or five. A member is *proven* once it has caug
 - A directory that has gone back misses a later map that only absent nodes have.
 - A member that has a child's copy but not its parent's split can, after a repeated split, append to copies that began from another state. That takes three bad disks in the parent.
 - While a group changes between four voters and five, a twin need not have been met by all but one.
-- A guest that is set back to a snapshot with its memory keeps its boot id, so no peer can tell. It must be restarted.
+- A guest that is set back to a snapshot with its memory keeps its boot id, so no peer can tell ([bug 1016](bugs/1016-guest-set-back-with-its-memory.md)).
 
 ## Tests
 

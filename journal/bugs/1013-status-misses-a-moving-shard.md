@@ -4,7 +4,7 @@
 
 **Cause.** Both counted the map's members, which are a move's goal. They also took a running node with an empty folder for a copy.
 
-**Fix.** They go by [the same count as bars](1005-bars-take-a-third-copy.md), which has the voters too.
+**Fix.** They go by [the same count as bars](1005-bars-take-a-third-copy.md), which has the voters too. The warnings of doubled copies and vital zones go by the voters that owners report.
 
 **Cost.** Each node lists its copies in its answer to `status`.
 

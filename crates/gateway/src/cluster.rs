@@ -7,7 +7,9 @@ use crate::{Build, Gateway, Shared, lost, machines, metrics};
 use axum::Json;
 use axum::extract::{Path, State};
 use lanternfall_model::protocol::{Admin, Op};
-use lanternfall_model::{Code, Error, MAP_OBJECT, Map, NodeId, QUORUM, Role, Set, ShardInfo, ShardMap, VOTERS};
+use lanternfall_model::{
+    Code, Error, MAP_OBJECT, Map, NodeId, QUORUM, Role, Set, ShardId, ShardInfo, ShardMap, VOTERS,
+};
 use lanternfall_world::{BareNames, Holdings, Status};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -128,10 +130,22 @@ async fn survey(gateway: &Gateway) -> Result<Value, Error> {
         node
     });
     let (nodes, machines, shards) = (Vec::from_iter(nodes), machines::survey(&map, &loads), map.shards.len());
+    let placed = with_voters(&map, loads.values().flat_map(|load| load.shards.voters.clone()).collect());
     let bare_names = BareNames::merge(loads.values().map(|load| &load.bare_names));
     Ok(
-        json!({ "nodes": nodes, "machines": machines, "shards": shards, "waiting": waiting, "awaited": lost::awaited(&unserved, &loads), "doubled": doubled_shards(&map), "vital_zones": vital_zones(&map), "bare_names": bare_names, "map_version": map.version }),
+        json!({ "nodes": nodes, "machines": machines, "shards": shards, "waiting": waiting, "awaited": lost::awaited(&unserved, &loads), "doubled": doubled_shards(&placed), "vital_zones": vital_zones(&placed), "bare_names": bare_names, "map_version": map.version }),
     )
+}
+
+/// The map names a move's goal. What a shard can outlive depends on the voters that it has now.
+fn with_voters(map: &ShardMap, mut voters: Map<ShardId, Vec<NodeId>>) -> ShardMap {
+    let mut placed = map.clone();
+    for shard in &mut placed.shards {
+        if let Some(voters) = voters.remove(&shard.id) {
+            shard.members = voters;
+        }
+    }
+    placed
 }
 
 /// Those with two copies on one machine, in a cluster that has machines enough to keep them apart.
@@ -208,9 +222,9 @@ mod tests {
             };
             ShardMap::founding((1..=8).map(node).collect(), 1)
         };
-        let mut map = on(4);
+        let map = on(4);
         assert!(doubled_shards(&map).is_empty() && doubled_shards(&on(2)).is_empty());
-        map.shards[2].members = vec![1, 2, 3, 6];
+        let map = with_voters(&map, Map::from_iter([(2, vec![1, 2, 3, 6])]));
         assert_eq!(doubled_shards(&map), [json!({ "shard": 2, "machine": "m2" })]);
     }
 }

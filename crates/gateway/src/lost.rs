@@ -27,15 +27,20 @@ pub struct ShardsSeen {
     barred: BTreeSet<NodeId>,
     /// A node of 0.2.0 has none.
     holdings: Option<Holdings>,
+    /// Those of each shard that it leads.
+    #[serde(default)]
+    pub voters: Vec<(ShardId, Vec<NodeId>)>,
 }
 
 impl ShardsSeen {
-    pub fn of(Status { owned, groups, .. }: &Status, holdings: Holdings) -> ShardsSeen {
+    pub fn of(Status { node, owned, groups, .. }: &Status, holdings: Holdings) -> ShardsSeen {
+        let led = groups.iter().filter(|group| group.leader == Some(*node));
         ShardsSeen {
             owned: owned.iter().map(|owned| owned.shard).collect(),
             waits: groups.iter().filter_map(|group| Some((group.shard, group.waits_for?))).collect(),
             barred: groups.iter().flat_map(|group| &group.barred).copied().collect(),
             holdings: Some(holdings),
+            voters: led.map(|group| (group.shard, group.voters.clone())).collect(),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Members that remember a group which has moved on. The simulator checks at each step that nothing is lost.
 
 use crate::sim::{MemoryDisk, Setup, Sim};
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::{MS, NodeId, SECOND, ShardId};
 
 fn cluster(voters: NodeId) -> Sim {
@@ -191,4 +192,17 @@ fn a_node_that_is_back_on_a_disk_which_was_replaced_long_ago_holds_up_no_electio
     }
     black_out(&mut sim, old, &[0, 1, 2, 3]);
     sim.wait(10 * SECOND, 20 * MS, |sim| sim.owner(0).is_some());
+}
+
+#[test]
+fn a_guest_that_is_set_back_with_its_memory_elects_no_one() {
+    // The same seed gives the same process, as a snapshot would.
+    let (mut sim, snapshot) = (cluster(5), cluster(5).start_twin(2));
+    sim.part(&[3, 4]);
+    sim.run_for(SECOND);
+    [0, 1].into_iter().for_each(|id| sim.kill(id));
+    sim.run_for(10 * MS);
+    sim.cuts.clear();
+    sim.wake(snapshot);
+    known_bug(1016, "lost an acknowledged entry", || sim.run_for(5 * SECOND));
 }
