@@ -8,6 +8,8 @@ A paid handler kept trying a trade whose two legs named one sword. Its restore w
 
 **Fix.** A restore checks each leg alone. The read-back passes every handler through the owner's own `HandlerFrame::decode`.
 
-**Cost.** None worth measuring.
+It does not compile scripts, since one creator's slow sources could then hold up every backup.
+
+**Cost.** The command decodes each handler once.
 
 **Tests.** Both in `crates/world/src/backup/frame.rs`.

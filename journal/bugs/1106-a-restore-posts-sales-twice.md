@@ -14,4 +14,4 @@ Looking the numbers up in the live feed after the cut would have needed no new a
 
 **Cost.** About 15 bytes for each entry. A reader by cursor alone still sees such an emit twice, and must compare keys.
 
-**Test.** `equal_emits_on_their_way_to_the_feed_have_keys_that_differ_and_are_the_same_in_both_worlds`, in `crates/sim/tests/stories/continued.rs`.
+**Tests.** `equal_emits_on_their_way_to_the_feed_have_keys_that_differ_and_are_the_same_in_both_worlds`, in `crates/sim/tests/stories/continued.rs`, and `a_feeds_cursor_that_is_past_the_backup_does_not_go_back`, in `crates/cli/tests/http/restores.rs`.

@@ -8,6 +8,8 @@
 
 **Fix.** A ledger is trimmed before any entry is applied to it.
 
+The seed passes now, but its course has changed too, so that alone proves little.
+
 **Cost.** That member trims in one piece, as a follower that replays the split does.
 
 **Test.** `a_half_that_was_kept_for_a_takeover_gives_a_cut_only_its_own_objects`, in `crates/world/src/ledger/tests.rs`.

@@ -375,3 +375,5 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1607](1607-console-misleads.md) | The console refused good tokens, showed old data as fresh, and lost edits | Fixed |
 | [1608](1608-console-small-faults.md) | Smaller faults of the console | Fixed |
 | [1609](1609-top-blames-idle-objects.md) | `top` counts reads of transfers as time in Luau | Open |
+| [1113](1113-a-sleep-under-a-lock-begins-again.md) | A stored handler that has started again under a lock sleeps again after a failover | Open |
+| [1114](1114-an-upgrade-refuses-another-element.md) | A paid handler of 7cc21189 gets `conflict` for a rival's change elsewhere in a list or a stored table | Open |

@@ -113,3 +113,15 @@ async fn status_says_that_a_restore_has_not_finished() {
         String::from_utf8(shown).unwrap().contains("a restore has not finished").then_some(())
     });
 }
+
+#[test]
+fn a_feeds_cursor_that_is_past_the_backup_does_not_go_back() {
+    let new = Cluster::start(4);
+    let (file, cursor) = (new.dir().join("world.jsonl"), new.dir().join("cursor"));
+    succeed(command("backup", &new, &file));
+    succeed(command("restore", &new, &file));
+    std::fs::write(&cursor, "200\n").unwrap();
+    let feed = lanternfall().args(["feed", "--cursor"]).arg(&cursor).arg("--cluster").arg(new.path()).status();
+    assert!(feed.unwrap().success());
+    assert_eq!(std::fs::read_to_string(cursor).unwrap(), "200\n");
+}

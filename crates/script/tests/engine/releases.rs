@@ -327,3 +327,18 @@ fn a_handler_of_7cc21189_is_replayed_with_the_list_of_options_that_it_was_told()
         }
     }
 }
+
+#[test]
+fn a_handler_of_7cc21189_may_set_its_own_element_of_a_list_that_a_rival_has_changed_during_its_call() {
+    let body = "local seat = self.state.next
+        if self.state.seats[seat] ~= '' then return end
+        world.call('depot', 'ship')
+        self.state.seats[seat] = 'ada'";
+    let mut rig = Rig::new(body, json!({"next": 2, "seats": ["", ""]}));
+    rig.host.had_effect = true;
+    let handler = rig.start().waits();
+    let handler = rig.as_format(handler, Some(FOURTH_FORMAT));
+    rig.set(json!({"seats": ["bo", ""]}));
+    let code = rig.resume(handler, 0).outcome().err().map(|error| error.code);
+    lanternfall_known_bug::known_bug(1114, "Some(Conflict)", || assert_eq!(code, None));
+}

@@ -182,14 +182,24 @@ fn a_handler_does_not_pass_for_the_script_that_its_object_has_been_given_since()
 
 #[test]
 fn a_stored_sleeper_that_has_started_again_does_not_sleep_again_under_a_new_owner() {
+    start_again_and_fail_over("");
+}
+
+#[test]
+fn nor_does_one_that_has_slept_under_a_lock() {
+    lanternfall_known_bug::known_bug(1113, "it sleeps again", || start_again_and_fail_over("world.lock('well')"));
+}
+
+fn start_again_and_fail_over(before_sleep: &str) {
     const FARM: &str = "return { water = function(self) self.state.water += 1 end, grow = function(self, event)
         local water = self.state.water
+        BEFORE_SLEEP
         world.sleep(20000)
         self.state.water = water - 1
         self.state.price = world.read(event.args, { fresh = true, timeout_ms = 20000 }).state.n
     end }";
     let cluster = &mut world();
-    let deploy = Op::RestoreScript { source: FARM.into(), is_unversioned: false };
+    let deploy = Op::RestoreScript { source: FARM.replace("BEFORE_SLEEP", before_sleep), is_unversioned: false };
     cluster.call(&script_object_id(OPERATOR, "farm"), deploy).unwrap();
     let (farm, market) = (cluster.id_on(1, "farm"), cluster.id_on(5, "market"));
     cluster.create(&farm, Some("farm"), json!({ "water": 5 }), &[]).unwrap();
@@ -207,5 +217,5 @@ fn a_stored_sleeper_that_has_started_again_does_not_sleep_again_under_a_new_owne
     cluster.crash(1, Crash::Kill);
     cluster.let_go();
     cluster.run_for(5 * SECOND);
-    assert_eq!(cluster.state_for_another(&farm), json!({ "water": 5, "price": 3 }));
+    assert_eq!(cluster.state_for_another(&farm), json!({ "water": 5, "price": 3 }), "it sleeps again");
 }
