@@ -19,4 +19,4 @@ A review of the causes predicted more, in timers and in writes and calls to `sel
 
 The check still allows a change to what the handler has not read, whatever else it has tested. That loses no update, and every door with a flag relies on it.
 
-The tests are in `crates/script/tests/engine/gaps/refused.luau`.
+The tests are in `crates/script/tests/engine/gaps/refused.luau`. `random_sleepers.rs` races random handlers against each other, and without the fix loses a sale with seed 53.

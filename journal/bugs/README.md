@@ -377,3 +377,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1609](1609-top-blames-idle-objects.md) | `top` counts reads of transfers as time in Luau | Open |
 | [1113](1113-a-sleep-under-a-lock-begins-again.md) | A stored handler that has started again under a lock sleeps again after a failover | Open |
 | [1114](1114-an-upgrade-refuses-another-element.md) | A paid handler of 7cc21189 gets `conflict` for a rival's change elsewhere in a list or a stored table | Open |
+| [1216](1216-an-inherited-init-is-skipped.md) | An inherited `_init` was skipped without a word | Fixed |

@@ -15,7 +15,7 @@ mod leaves;
 mod walk;
 
 pub use advice::advice;
-pub use builtins::Builtins;
+pub use builtins::{Builtins, look_up};
 pub use leaves::{Leaf, leaves};
 
 use crate::heap::Heap;

@@ -175,3 +175,11 @@ fn code_that_folds_otherwise_than_a_releases_does_not_share_its_hash() {
     let plain = handler("return getmetatable(setmetatable({}, {})) ~= nil");
     assert_eq!(compile("s", &plain).unwrap().hash, released_hash(&plain));
 }
+
+#[test]
+fn an_init_that_is_only_inherited_is_refused_at_deploy() {
+    let source = "local base = { _init = function() end }\nreturn setmetatable({}, { __index = base })";
+    assert_error(compile("s", source), Code::Invalid, "s:2: `_init` is inherited");
+    lanternfall_script::compile_for(lanternfall_script::Purpose::Restore, "s", source).unwrap();
+    compile("s", &source.replace("({},", "({ _init = base._init },")).unwrap();
+}
