@@ -25,3 +25,9 @@ An earlier prototype linked its freed blocks through their first words, and meas
 
 Huge pages stay off, for their memory and because [finding them can stall a node](takeover-stall.md). Most of `Table::warm` is spent at its prefetch instructions, which suggests that page walks are what they save.
 snmalloc and mimalloc 2 were not tried.
+
+## Memory after an overload
+
+Four nodes of a dev build ran `bench workloads/market --objects 30000`, on two cores. They had 246 MiB resident after a calm run. After each of ten overloads of 6 s at 150,000 a second, they had
+491, 514, 546, 541, 548, 559, 565, 561, 560 and 571, and still 571 five minutes later. So nearly all of it is a peak that is used again and never returned.
+The last five runs added 23 MiB for 4.5 million requests, which does not rule out a small leak. No heap profile was taken.
