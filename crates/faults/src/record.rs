@@ -47,6 +47,13 @@ pub enum Entry {
     },
     Fault(Fault),
     Backup(Backup),
+    /// The run goes on in a world that was restored from a backup.
+    Restored {
+        /// The swords that some request names, and that the backup's file does not.
+        unsaved_swords: Vec<String>,
+        /// Each object's version in the file.
+        versions: BTreeMap<Name, u64>,
+    },
     /// `restore` refused a file that `backup` had written.
     Unrestorable {
         why: String,

@@ -4,7 +4,7 @@
 //! cluster, and the same checkers then judge it as the end of that shorter run.
 
 use crate::cast::{OBSERVER, REGISTER};
-use crate::check::{Fate, History, Report, check};
+use crate::check::{Fate, History, Report, Request, check};
 use crate::driver::{Ask, Driver};
 use crate::load::{Lane, Mix};
 use crate::local::{Layout, Local};
@@ -12,6 +12,7 @@ use crate::record::{Backup, Call, Entry, Fault};
 use crate::run::{conclude, settle};
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
+use lanternfall_model::Set;
 use lanternfall_model::protocol::Op;
 use rustix::process::Signal;
 use std::path::Path;
@@ -33,6 +34,15 @@ fn record_until(entries: &[Entry], &Backup { began, done, .. }: &Backup) -> Vec<
         _ => None,
     });
     kept.collect()
+}
+
+fn restored(history: &History, backup: &Backup, file: &str) -> Entry {
+    let named: Set<&str> = file.split('"').filter(|text| text.starts_with("sword#")).collect();
+    let swords = history.requests.iter().filter_map(Request::sword_to_melt);
+    Entry::Restored {
+        unsaved_swords: swords.filter(|sword| !named.contains(sword.as_str())).collect(),
+        versions: backup.objects.iter().flatten().map(|(id, version, _)| (id.clone(), *version)).collect(),
+    }
 }
 
 fn resends(history: &History) -> Vec<Ask> {
@@ -68,7 +78,8 @@ pub async fn rehearse(old: &Driver, backup: &Backup, file: &Path, layout: Layout
         return Ok(check(&[Entry::Unrestorable { why }]));
     }
 
-    let entries = record_until(&old.record.entries(), backup);
+    let mut entries = record_until(&old.record.entries(), backup);
+    entries.push(restored(&History::of(&entries), backup, &tokio::fs::read_to_string(file).await?));
     let asks = resends(&History::of(&entries));
     let driver = old.move_to(&cluster.file, entries).await?;
     let mut lane = Lane::first(&driver, backup.began, Duration::ZERO);

@@ -4,7 +4,8 @@
 use super::backups::backups;
 use super::{Fate, Findings, History, Request};
 use crate::cast::{AFFILIATE, KNIGHT, PLENTY, PRICE, SMITH, kind_of, partner};
-use crate::record::Backup;
+use crate::record::{Backup, Entry};
+use lanternfall_model::protocol::Reply;
 use lanternfall_model::{Items, Map, Set};
 
 pub fn minted_once(history: &History, findings: &mut Findings) {
@@ -13,6 +14,10 @@ pub fn minted_once(history: &History, findings: &mut Findings) {
         if let Some(sword) = sale.result().as_str() {
             let is_new = serials.insert(sword.to_owned());
             claim!(findings, is_new, "two swords have one serial:{sale}");
+        }
+        if let (Some(saved), Fate::Answered(reply)) = (version_without_sword(history, sale), sale.fate) {
+            let is_in_backup = matches!(reply, Reply::Result { version, .. } if *version <= saved);
+            claim!(findings, is_in_backup, "a restored world melted a sword that its backup lacks:{sale}");
         }
     }
     for smith in history.objects().filter(|object| kind_of(object) == SMITH) {
@@ -28,6 +33,19 @@ pub fn minted_once(history: &History, findings: &mut Findings) {
             each_sword(history, smith, knight, findings);
         }
     }
+}
+
+/// The smith's version in the backup, if the world was restored from one that lacks this melt's sword.
+///
+/// A sword that was forged after the backup's cut never exists in the restored world, which mints other serials.
+pub fn version_without_sword(history: &History, melt: &Request) -> Option<u64> {
+    let sword = melt.sword_to_melt()?;
+    history.entries.iter().find_map(|entry| match entry {
+        Entry::Restored { unsaved_swords, versions } if unsaved_swords.contains(&sword) => {
+            Some(versions.get(melt.object).copied().unwrap_or(0))
+        }
+        _ => None,
+    })
 }
 
 /// The affiliate has a coin for each sale, and the smith a slag for each burn.

@@ -72,6 +72,10 @@ impl<'a> Request<'a> {
         if let Op::Event { args, .. } = self.op { args.to_json() } else { Json::Null }
     }
 
+    pub fn sword_to_melt(&self) -> Option<String> {
+        (self.event() == "melt").then(|| self.args()["sword"].as_str().map(String::from))?
+    }
+
     /// What the handler returned, or null.
     pub fn result(&self) -> Json {
         if let Fate::Answered(Reply::Result { result, .. }) = self.fate { result.to_json() } else { Json::Null }

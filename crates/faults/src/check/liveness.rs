@@ -3,6 +3,7 @@
 //! These hold on a busy machine too, but for `carries_on`, which only faults that last put to the test. How fast
 //! answers come is judged by `timed::outage`.
 
+use super::goods::version_without_sword;
 use super::{Fate, Findings, History, Request, is_final};
 use crate::cast::{ATTIC, BARTERER, COUNTER, FURNACE, MARKET, REGISTER, SEEDLING, kind_of};
 use crate::record::{Call, Entry, Fault, Route};
@@ -102,6 +103,7 @@ pub fn progress(history: &History, findings: &mut Findings) {
             Code::NotFound | Code::Exists => request.kind() == REGISTER,
             // A burn is refused while trades have reserved its items.
             Code::Conflict => matches!(request.kind(), REGISTER | COUNTER) || is_burn,
+            Code::Insufficient if version_without_sword(history, request).is_some() => true,
             Code::Insufficient => request.kind() == BARTERER && (is_burn || matches!(request.op, Op::Transfer(_))),
             Code::ScriptError => request.event() == "spoil",
             _ => false,

@@ -5,7 +5,7 @@ use crate::cast::{PLENTY, PRICE};
 use crate::check::check;
 use crate::driver::event;
 use crate::record::{Backup, Entry};
-use lanternfall_model::protocol::Reply;
+use lanternfall_model::protocol::{Outcome, Reply};
 use lanternfall_model::{Code, Items, Packed, SECOND};
 use serde_json::{Value as Json, json};
 
@@ -73,4 +73,23 @@ fn swords_that_repeat_change_or_outlast_their_end() {
     caught(|story| *items_read(story, 10) = knight_with(&sword("sword#b", 4)));
     caught(|story| *items_read(story, 10) = knight_with(&sword("sword#a", 4)));
     caught(|story| *items_read(story, 8) = items_read(story, 8).plus(&sword("sword#c", 6)));
+}
+
+/// The checkers that fail once request 6 is a melt of `sword`, in a world that was restored with the smith at version 3.
+fn broken_by_melt(sword: &str, unsaved: &[&str], outcome: Outcome) -> Vec<&'static str> {
+    let mut story = honest();
+    story.call(6).op = event("melt", json!({"sword": sword}));
+    story.answer(6, outcome);
+    let unsaved_swords = unsaved.iter().map(|sword| sword.to_string()).collect();
+    story.entries.push(Entry::Restored { unsaved_swords, versions: [("smith.0".into(), 3)].into() });
+    check(&story.entries).broken()
+}
+
+#[test]
+fn a_restored_world_lacks_just_the_swords_that_were_forged_after_its_backup() {
+    let lacking = || Err(Code::Insufficient.because(""));
+    assert!(broken_by_melt("sword#late", &["sword#late"], lacking()).is_empty());
+    assert_eq!(broken_by_melt("sword#late", &[], lacking()), ["progress"]);
+    assert_eq!(broken_by_melt("sword#late", &["sword#late"], result(Json::Null, 4)), ["goods"]);
+    assert!(broken_by_melt("sword#early", &["sword#early"], result(Json::Null, 3)).is_empty());
 }
