@@ -26,7 +26,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     files.retain(|file| !is_test_file(file) && !file.to_string_lossy().ends_with(".d.luau"));
     ensure!(!files.is_empty(), "there are no scripts here");
     let mut problems = 0;
-    for program in Program::among(&files, None)? {
+    let (scripts, _) = Program::among(&files, None)?;
+    for program in scripts {
         let (file, found) = (program.path().to_string_lossy(), program.problems());
         let notes = program.notes();
         problems += found.len();

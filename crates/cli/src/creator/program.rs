@@ -4,7 +4,7 @@ use super::source::{Source, script_name};
 use super::with_room_to_compile;
 use lanternfall_model::source::Bundler;
 use lanternfall_model::{Code, Error};
-use lanternfall_script::Finding;
+use lanternfall_script::{Finding, Purpose, compile_for};
 use std::path::{Path, PathBuf};
 
 #[derive(Clone, PartialEq)]
@@ -81,13 +81,20 @@ impl Program {
         }
     }
 
-    /// The scripts among these files. One that another requires need not be a script as well, and is then left out.
-    pub fn among(files: &[PathBuf], name: Option<&str>) -> anyhow::Result<Vec<Program>> {
+    /// Whether it is a table of handlers, whatever else `check` finds in it.
+    fn has_form_of_script(&self) -> bool {
+        let compiles = |bundle| with_room_to_compile(|| compile_for(Purpose::Restore, &self.name, bundle).is_ok());
+        self.bundle.as_deref().is_ok_and(compiles)
+    }
+
+    /// The scripts among these files, and the mere modules: those that another requires, and that cannot be scripts.
+    pub fn among(files: &[PathBuf], name: Option<&str>) -> anyhow::Result<(Vec<Program>, Vec<Program>)> {
         let read = |file: &PathBuf| Ok(Program::new(name.unwrap_or(&script_name(file)), Source::read(file)?));
-        let mut programs = files.iter().map(read).collect::<anyhow::Result<Vec<_>>>()?;
+        let programs = files.iter().map(read).collect::<anyhow::Result<Vec<_>>>()?;
         let whole = programs.iter().filter(|program| program.bundle.is_ok());
         let modules: Vec<PathBuf> = whole.flat_map(|it| &it.files[1..]).map(|(_, file)| file.path.clone()).collect();
-        programs.retain(|program| !modules.iter().any(|path| path == program.path()) || program.checked().is_ok());
-        Ok(programs)
+        Ok(programs
+            .into_iter()
+            .partition(|it| !modules.iter().any(|path| path == it.path()) || it.has_form_of_script()))
     }
 }

@@ -6,8 +6,8 @@ use crate::creator::program::Program;
 use crate::creator::source::{Source, is_test_file, script_name};
 use anyhow::ensure;
 use lanternfall_client::Client;
-use lanternfall_model::protocol::{Key, Reply, Revision, Wanted};
-use lanternfall_model::{Code, Error, Name, script_object_id};
+use lanternfall_model::protocol::{Key, Op, Reply, Revision, Wanted};
+use lanternfall_model::{Code, Error, Name, check_name, script_object_id};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -77,7 +77,7 @@ pub async fn run(mut args: Args, common: &Common) -> anyhow::Result<()> {
         return Ok(());
     }
     // A mistake in any file stops them all, since scripts that are deployed together often need each other.
-    let programs = Program::among(&args.files, args.name.as_deref())?;
+    let programs = scripts_of(&args, &client, common).await?;
     for program in &programs {
         program.checked().inspect_err(|error| show_place(program, error, common))?;
     }
@@ -85,6 +85,23 @@ pub async fn run(mut args: Args, common: &Common) -> anyhow::Result<()> {
         deploy(program, args.replaces.clone(), &key, &client, common).await?;
     }
     Ok(())
+}
+
+/// Leaves out mere modules, unless one is a live script, which would silently keep its old code.
+async fn scripts_of(args: &Args, client: &Client, common: &Common) -> anyhow::Result<Vec<Program>> {
+    let (mut scripts, modules) = Program::among(&args.files, args.name.as_deref())?;
+    for module in modules.into_iter().filter(|module| check_name("script", &module.name).is_ok()) {
+        match client.request(common.call(id_of(&module.name, client), Op::Source)).await {
+            Ok(_) => scripts.push(module),
+            Err(error) if error.code == Code::NotFound => {}
+            Err(error) => Err(error)?,
+        }
+    }
+    Ok(scripts)
+}
+
+fn id_of(name: &str, client: &Client) -> Name {
+    script_object_id(client.holder().creator().unwrap_or(&client.holder().name), name)
 }
 
 fn announce(verb: &str, name: &str, hash: &str, common: &Common) {
@@ -99,8 +116,7 @@ fn show_place(program: &Program, error: &Error, common: &Common) {
 
 /// Returns the hash of the version that is then current.
 async fn revise(name: &str, revision: Revision, key: &Key, client: &Client, common: &Common) -> Result<Name, Error> {
-    let id = script_object_id(client.holder().creator().unwrap_or(&client.holder().name), name);
-    match doubt::request(client, common.call(id, revision.into_op()), key).await? {
+    match doubt::request(client, common.call(id_of(name, client), revision.into_op()), key).await? {
         Reply::Deployed { hash } => Ok(hash),
         _ => Err(Code::Invalid.because("the key was used for another kind of change")),
     }
@@ -125,7 +141,7 @@ async fn deploy(
 /// Compares contents, a script's modules' too, which sees a save however the editor makes it. The files must hold
 /// still for one period, so that half a save is not deployed.
 async fn watch(args: &Args, client: &Client, common: &Common) -> anyhow::Result<()> {
-    let mut seen: Vec<_> = Program::among(&args.files, args.name.as_deref())?;
+    let mut seen: Vec<_> = scripts_of(args, client, common).await?;
     let mut tried = vec![None; seen.len()];
     eprintln!("watching for saves; Ctrl-C stops");
     loop {

@@ -83,3 +83,22 @@ fn modules_in_folders_are_tested_deployed_and_kept_for_a_deploy_over_http() {
     let other = operator.send("PUT /v1/scripts/other", "return require('./lib/prices')");
     assert!(other.message().contains("deploy once with the command line"));
 }
+
+/// Bug 1508.
+#[test]
+fn a_script_that_another_requires_is_never_skipped_for_its_problems() {
+    let (cluster, folder) = (world::start(), tempfile::tempdir().unwrap());
+    let deploy = |name: &str, source: &str| {
+        let sign = format!("local it = require('./{name}')\nreturn {{ show = function() return type(it) end }}");
+        std::fs::write(folder.path().join("sign.luau"), sign).unwrap();
+        std::fs::write(folder.path().join(format!("{name}.luau")), source).unwrap();
+        let arguments = ["deploy", &format!("{name}.luau"), "sign.luau", "--cluster"];
+        lanternfall().current_dir(&folder).args(arguments).arg(cluster.path()).output().unwrap().status.success()
+    };
+    let unsafe_sleep =
+        "return { go = function(self) local n = self.state.n; world.sleep(9); self.state.n = n + 1 end }";
+    assert!(!deploy("till", unsafe_sleep));
+    assert!(!deploy("stall", "return 5"), "the live stall would keep its old code");
+    assert_eq!(Visitor::operator(&cluster, 1).send("GET /v1/scripts/sign", "").status, 404);
+    assert!(deploy("price", "return 5"));
+}
