@@ -106,6 +106,7 @@ paths:
                 required: [error]
                 properties:
                   error: { $ref: "#/components/schemas/Error" }
+                  final: { $ref: "#/components/schemas/Final" }
                   created: { type: integer }
                   failed: { type: integer }
                   lines: { type: integer, description: How many lines were read. }
@@ -177,10 +178,7 @@ paths:
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/timeout"
-        - name: first_try
-          in: query
-          description: No request has carried this key, and none will if this one is answered. An event that changes nothing then leaves no key.
-          schema: { type: boolean, default: false }
+        - { name: first_try, in: query, deprecated: true, description: Has no effect., schema: { type: boolean } }
       requestBody:
         content:
           application/json:
@@ -539,7 +537,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/region"
         - $ref: "#/components/parameters/timeout"
-        - { name: first_try, in: query, description: "As for one event, and about each event's key.", schema: { type: boolean, default: false } }
+        - { name: first_try, in: query, deprecated: true, description: Has no effect., schema: { type: boolean } }
       requestBody:
         required: true
         content:
@@ -581,7 +579,7 @@ paths:
                     items:
                       oneOf:
                         - { type: object, required: [result, version], properties: { result: {}, version: { type: integer } } }
-                        - { type: object, required: [error], properties: { key: { type: string }, error: { $ref: "#/components/schemas/Error" } } }
+                        - { type: object, required: [error], properties: { key: { type: string }, error: { $ref: "#/components/schemas/Error" }, final: { $ref: "#/components/schemas/Final" } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/regions/{region}/frames/newest:
     get:
@@ -1148,8 +1146,11 @@ components:
             type: object
             additionalProperties: false
             required: [error]
-            properties: { error: { $ref: "#/components/schemas/Error" } }
+            properties: { error: { $ref: "#/components/schemas/Error" }, final: { $ref: "#/components/schemas/Final" } }
   schemas:
+    Final:
+      const: true
+      description: The error is the outcome of every try of this request under its key. Without it, the error speaks only for this try.
     Error:
       type: object
       required: [code, message]

@@ -46,7 +46,7 @@ export class ApiError extends Error {
     this.code = code;
     this.cause = cause;
     this.reason = message;
-    this.isTokenRefused = false;
+    this.isFinal = false;
   }
 }
 
@@ -99,8 +99,9 @@ export async function request(path, options) {
   }).catch((cause) => Promise.reject(new Error("The node did not answer", { cause })));
   if (response.ok) return response;
   if (response.status === 401 && shown === token()) dispatchEvent(new Event("token-refused"));
-  const error = new ApiError((await response.json()).error);
-  error.isTokenRefused = response.status === 401;
+  const refusal = await response.json();
+  const error = new ApiError(refusal.error);
+  error.isFinal = refusal.final === true;
   if (error.cause === "cut_off") dispatchEvent(new Event("node-cut-off"));
   throw error;
 }
@@ -134,9 +135,7 @@ async function send(method, path, body, key, isResend) {
   } catch (error) {
     if (!(error instanceof ApiError)) return { doubt: "The answer was lost" };
     // A refusal may come before the key is looked up, and then says nothing of the earlier try.
-    const mayBeOpen = hasCode(error, "timeout", ...(isResend ? ["refused", "overloaded", "stale"] : []));
-    if (mayBeOpen && error.cause !== "kept") return { doubt: error.reason };
-    if (isResend && error.isTokenRefused) return { doubt: error.reason };
+    if (!error.isFinal && (isResend || error.code === "timeout")) return { doubt: error.reason };
     throw error;
   }
 }

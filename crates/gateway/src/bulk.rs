@@ -4,8 +4,8 @@
 //! therefore independent: every good one is created, and the answer names the bad ones.
 
 use crate::caller::{Caller, parse_object, without_bom};
-use crate::failure::{Answer, status_of};
-use crate::uploads::{BODY_BYTES, BODY_TIMEOUT, Upload};
+use crate::failure::{Answer, Refusal, status_of};
+use crate::uploads::{BODY_BYTES, BODY_TIMEOUT, Upload, broken_off};
 use crate::{keys, objects::NewObject};
 use axum::body::Body;
 use axum::extract::Query;
@@ -29,7 +29,7 @@ const STREAM_WEIGHT: usize = 2_000;
 const FAILURES_LISTED: usize = 1_000;
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(20);
 
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 struct BadLine {
     line: u64,
     id: Option<Name>,
@@ -57,6 +57,10 @@ struct Load {
     failures: BTreeMap<u64, BadLine>,
     /// Set when an owner does not answer or the token is revoked, since every further batch would fare the same.
     has_stopped: bool,
+    /// A line whose error speaks only for this try. It goes before the others in the answer, since it asks for another.
+    first_open: Option<BadLine>,
+    /// Some line may yet be created.
+    has_doubt: bool,
 }
 
 #[derive(Deserialize)]
@@ -81,6 +85,8 @@ pub async fn load(caller: Caller, Query(place): Query<Place>, body: Body) -> Ans
         failed: 0,
         failures: BTreeMap::new(),
         has_stopped: false,
+        first_open: None,
+        has_doubt: false,
     };
     load.read(body, &upload).await;
     while !load.in_flight.is_empty() {
@@ -107,7 +113,7 @@ impl Load {
                 Ok(None) if line.is_empty() => return,
                 Ok(None) => return self.take_line(&line),
                 Ok(Some(Err(_))) | Err(_) => {
-                    return self.fail(self.lines + 1, None, Code::Invalid.because("the body broke off here"));
+                    return self.fail(self.lines + 1, None, broken_off());
                 }
             };
             for piece in chunk.split_inclusive(|byte| *byte == b'\n') {
@@ -200,7 +206,12 @@ impl Load {
 
     fn fail(&mut self, line: u64, id: Option<Name>, error: Error) {
         self.failed += 1;
-        self.failures.insert(line, BadLine { line, id, error });
+        self.has_doubt |= error.code == Code::Timeout;
+        let bad = BadLine { line, id, error };
+        if !bad.error.is_final() && self.first_open.as_ref().is_none_or(|open| line < open.line) {
+            self.first_open = Some(bad.clone());
+        }
+        self.failures.insert(line, bad);
         if self.failures.len() > FAILURES_LISTED {
             self.failures.pop_last();
         }
@@ -209,15 +220,19 @@ impl Load {
     fn into_response(self) -> Response {
         let Load { created, failed, lines, has_stopped, .. } = self;
         let failures: Vec<BadLine> = self.failures.into_values().collect();
-        let Some(BadLine { line, error, .. }) = failures.first() else {
+        let Some(BadLine { line, error, .. }) = self.first_open.as_ref().or(failures.first()) else {
             return Json(json!({ "created": created })).into_response();
         };
+        // A code that turns a request away would promise that no line was created.
+        let is_begun = error.code.is_turned_away() && (created > 0 || self.has_doubt);
+        let error = if is_begun { &Code::Timeout.because(error.to_string()) } else { error };
         let status = status_of(error);
         let rest = if has_stopped { format!(", and nothing after line {lines} was tried") } else { String::new() };
         let error =
             error.code.because(format!("line {line}: {} ({created} created, {failed} failed{rest})", error.message));
-        let body =
-            json!({ "error": error, "created": created, "failed": failed, "failures": failures, "lines": lines });
-        (status, Extension(error.code), Json(body)).into_response()
+        let (code, mut body) = (error.code, json!(Refusal { error, is_final: self.first_open.is_none() }));
+        (body["created"], body["failed"], body["lines"]) = (created.into(), failed.into(), lines.into());
+        body["failures"] = json!(failures);
+        (status, Extension(code), Json(body)).into_response()
     }
 }

@@ -34,8 +34,6 @@ pub struct Caller {
     pub asker: Option<TokenId>,
     pub key: Option<Key>,
     stay: Option<u64>,
-    /// No request has carried that key, and none will if this one is answered.
-    pub is_first_try: bool,
     timeout_ms: Option<u32>,
     upload: OnceLock<Box<Upload>>,
 }
@@ -43,8 +41,6 @@ pub struct Caller {
 #[derive(Deserialize)]
 struct Terms {
     timeout_ms: Option<u64>,
-    #[serde(default)]
-    first_try: bool,
 }
 
 impl FromRequestParts<Arc<Gateway>> for Caller {
@@ -106,6 +102,9 @@ impl Caller {
             }
             ms => ms.map(|ms| ms as u32),
         };
+        let left_after =
+            |began: Instant| timeout_ms.unwrap_or(TIMEOUT_MS).saturating_sub(began.elapsed().as_millis() as u32).max(1);
+        let timeout_ms = began.map(left_after).or(timeout_ms);
         let key = headers.get(keys::HEADER).map(|key| keys::parse(key.as_bytes())).transpose()?;
         Ok(Caller {
             gateway: gateway.clone(),
@@ -115,7 +114,6 @@ impl Caller {
             token_id: grant.id,
             key,
             stay: None,
-            is_first_try: terms.first_try,
             timeout_ms,
             upload: OnceLock::new(),
         })
@@ -204,8 +202,7 @@ impl Caller {
         show: impl FnOnce(Reply) -> Option<T>,
     ) -> Answer {
         self.count_body(object)?;
-        let mut call = self.key.iter().cloned().fold(self.call(object, op), Call::key);
-        call.extra.get_or_insert_default().is_first_try = self.is_first_try;
+        let call = self.key.iter().cloned().fold(self.call(object, op), Call::key);
         let (outcome, made_key) = self.gateway.sessions.ask(self.holder.role, call, self.key.is_none()).await;
         let is_kept = self.key.is_none() && !matches!(outcome, Ok(Reply::Unchanged { .. }));
         let header = is_kept.then(|| [(keys::HEADER, keys::format(&made_key.unwrap_or_else(keys::unused)))]);

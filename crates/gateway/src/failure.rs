@@ -4,12 +4,27 @@ use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use lanternfall_model::{Cause, Code, Error};
-use serde_json::json;
+use serde::{Deserialize, Serialize};
 
 #[derive(Debug)]
 pub struct Failure {
     pub status: StatusCode,
     pub error: Error,
+}
+
+/// The body of an error's answer.
+#[derive(Serialize, Deserialize)]
+pub struct Refusal {
+    pub error: Error,
+    /// It is the outcome of every try of the request, so it settles one that is in doubt.
+    #[serde(rename = "final", default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_final: bool,
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Refusal {
+        Refusal { is_final: error.is_final(), error }
+    }
 }
 
 pub type Answer<T = Response> = Result<T, Failure>;
@@ -38,8 +53,11 @@ impl From<Error> for Failure {
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        let mut response = (self.status, Json(json!({ "error": self.error }))).into_response();
-        response.extensions_mut().insert(self.error.code);
+        let (code, mut refusal) = (self.error.code, Refusal::from(self.error));
+        // Another token of the same holder may have carried the key.
+        refusal.is_final &= self.status != StatusCode::UNAUTHORIZED;
+        let mut response = (self.status, Json(refusal)).into_response();
+        response.extensions_mut().insert(code);
         if self.status == StatusCode::UNAUTHORIZED {
             response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }

@@ -4,15 +4,14 @@
 //! positions are not saved, so no owner could know a late resend from a game server that has begun to count anew.
 
 use crate::caller::{Caller, unexpected};
-use crate::failure::Answer;
+use crate::failure::{Answer, Refusal};
 use crate::keys;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::Path;
-use futures_util::future::join_all;
 use lanternfall_client::Call;
 use lanternfall_model::presence::check_bare;
-use lanternfall_model::protocol::{Key, Op, Reply};
+use lanternfall_model::protocol::{Key, Op, Outcome, Reply};
 use lanternfall_model::space::{Frame, Positions};
 use lanternfall_model::{Code, Error, Name, Offer, Packed, check_id, limits, region_of, whole};
 use serde::{Deserialize, Serialize};
@@ -51,7 +50,8 @@ enum EventResult {
     },
     /// With the key that the node has made, if the event had none.
     Failed {
-        error: Error,
+        #[serde(flatten)]
+        refusal: Refusal,
         #[serde(skip_serializing_if = "Option::is_none")]
         key: Option<String>,
     },
@@ -78,19 +78,23 @@ impl Event {
         self.key.as_ref().map(|key| keys::parse(key.as_bytes())).transpose()
     }
 
-    async fn send(self, caller: &Caller, timeout_ms: u32) -> EventResult {
+    /// With whether the node must make its key.
+    fn into_call(self, caller: &Caller, timeout_ms: u32) -> (Call, bool) {
         let own_key = self.own_key().expect("it has been checked");
         let (needs_key, Event { object, name, avatar, args, offer, stay, .. }) = (own_key.is_none(), self);
         let call = caller.call(&object, Op::Event { name, args, avatar, offer }).stay(stay).timeout_ms(timeout_ms);
-        let mut call = own_key.into_iter().fold(call, Call::key);
-        call.extra.get_or_insert_default().is_first_try = caller.is_first_try;
-        let (outcome, made_key) = caller.gateway.sessions.ask(caller.holder.role, call, needs_key).await;
+        (own_key.into_iter().fold(call, Call::key), needs_key)
+    }
+}
+
+impl EventResult {
+    fn of((outcome, made_key): (Outcome, Option<Key>), needs_key: bool) -> EventResult {
         match outcome {
             Ok(Reply::Result { result, version } | Reply::Unchanged { result, version }) => {
                 EventResult::Handled { result, version }
             }
             other => EventResult::Failed {
-                error: other.err().unwrap_or_else(unexpected),
+                refusal: other.err().unwrap_or_else(unexpected).into(),
                 key: needs_key.then(|| keys::format(&made_key.unwrap_or_else(keys::unused))),
             },
         }
@@ -114,7 +118,10 @@ pub async fn take(caller: Caller, Path(region): Path<Name>, body: Body) -> Answe
         taken => taken.err(),
     };
     let left_ms = caller.timeout_ms().saturating_sub(began.elapsed().as_millis() as u32).max(1);
-    let results = join_all(events.into_iter().map(|event| event.send(&caller, left_ms))).await;
+    let calls = Vec::from_iter(events.into_iter().map(|event| event.into_call(&caller, left_ms)));
+    let needs_keys = Vec::from_iter(calls.iter().map(|(_, needs_key)| *needs_key));
+    let answers = caller.gateway.sessions.ask_in_order(caller.holder.role, calls).await;
+    let results = answers.into_iter().zip(needs_keys).map(|(answer, needs)| EventResult::of(answer, needs)).collect();
     Ok(Json(Taken { results, positions_error }))
 }
 

@@ -37,6 +37,7 @@ mod streams;
 mod switch;
 mod tokens;
 mod trace_ring;
+mod unused;
 mod upgrade;
 mod uploads;
 mod views;
@@ -44,6 +45,7 @@ mod watch;
 
 pub use builds::Build;
 pub use diagnosis::Recordings;
+pub use failure::Refusal;
 pub use gather::Inquiry;
 pub use log_ring::LogRing;
 pub use lost::Awaited;

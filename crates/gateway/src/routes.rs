@@ -5,7 +5,7 @@ use crate::failure::{Answer, Failure};
 use crate::objects::Id;
 use crate::{
     Gateway, avatars, bulk, cluster, creators, failed, founding, frames, keys, logs, lost, metrics, objects, register,
-    scripts, stores, watch,
+    scripts, stores, unused, watch,
 };
 use axum::Router;
 use axum::body::Body;
@@ -19,7 +19,8 @@ use lanternfall_model::tokens::TokenHolder;
 use lanternfall_model::{Code, Name};
 use std::{sync::Arc, time::Instant};
 
-const OPENAPI: &str = include_str!("../openapi.yaml");
+pub const OPENAPI: &str = include_str!("../openapi.yaml");
+const EVENTS: &str = "/v1/objects/{id}/events/{name}";
 const REJECTION_BYTES: usize = 64 << 10;
 /// A page of any origin may call the API. Only a token gives rights, and no browser sends one by itself.
 const ANY: HeaderValue = HeaderValue::from_static("*");
@@ -38,7 +39,7 @@ fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/scripts/{name}/rollback", post(scripts::rollback))
         .route("/v1/objects", post(bulk::load))
         .route("/v1/objects/{id}", get(objects::get).put(objects::create).patch(objects::write).delete(objects::delete))
-        .route("/v1/objects/{id}/events/{name}", post(objects::event))
+        .route(EVENTS, post(objects::event))
         .route("/v1/objects/{id}/offers/{avatar}", delete(objects::withdraw))
         .route("/v1/objects/{id}/script", put(objects::set_script))
         .route("/v1/objects/{id}/stores", get(stores::names))
@@ -84,6 +85,7 @@ fn router(gateway: Arc<Gateway>) -> Router {
         .route("/servingz", get(cluster::service))
         .route("/readyz", get(cluster::readiness))
         .route("/openapi.yaml", get(async || ([(header::CONTENT_TYPE, "application/yaml")], OPENAPI)))
+        .route_layer(axum::middleware::from_fn(unused::refuse))
         .with_state(gateway)
         .merge(lanternfall_console::router())
 }
@@ -103,6 +105,7 @@ pub struct Api {
 
 impl Api {
     pub fn new(gateway: Arc<Gateway>) -> Api {
+        unused::prepare();
         Api { router: TowerToHyperService::new(router(gateway.clone())), gateway }
     }
 
@@ -141,6 +144,7 @@ impl Api {
 
     /// Events are most of the traffic, and the router and its extractors cost as much as running one.
     async fn event(&self, event: (Id, Name), request: Request<Incoming>) -> Answer {
+        unused::check_query(request.method(), EVENTS, request.uri())?;
         let caller = Caller::of(request.uri(), request.headers(), &self.gateway).await?;
         objects::event(caller, Path(event), Body::new(request.into_body())).await
     }

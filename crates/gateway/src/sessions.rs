@@ -5,8 +5,9 @@
 //! in a session of slow requests. That is safe because it is a read, or has a key, under which it joins its first try.
 
 use futures_util::FutureExt;
+use futures_util::future::{join_all, ready};
 use lanternfall_client::{Call, Client, ClusterFile, Options};
-use lanternfall_model::protocol::{Key, Outcome, Relay};
+use lanternfall_model::protocol::{Key, Op, Outcome, Relay};
 use lanternfall_model::{Cause, Code, Error, Role};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
@@ -16,6 +17,7 @@ const SHARED_MS: u32 = 1_000;
 /// A client's deadline may come a little early by this clock.
 const SLACK_MS: u32 = 10;
 const CONNECT_RETRY: Duration = Duration::from_millis(20);
+const CATCH_UP_RETRY: Duration = Duration::from_millis(200);
 
 pub struct Sessions {
     /// For operators and game servers.
@@ -56,29 +58,62 @@ impl Sessions {
 
     /// With `needs_key`, a key is made for the call, and returned if the call was sent. Any other must be safe to repeat.
     pub async fn ask(&self, role: Role, call: Call, needs_key: bool) -> (Outcome, Option<Key>) {
+        self.finish(self.begin(role, call, needs_key).await).await
+    }
+
+    /// Like `ask`, for calls with one timeout that must start in this order. So their second tries leave together too.
+    pub async fn ask_in_order(&self, role: Role, calls: Vec<(Call, bool)>) -> Vec<(Outcome, Option<Key>)> {
+        let begun = Vec::from_iter(calls.into_iter().map(|(call, needs_key)| self.begin(role, call, needs_key)));
+        join_all(Vec::from_iter(join_all(begun).await.into_iter().map(|first| self.finish(first)))).await
+    }
+
+    /// Sends the first try at once, and not when the future is polled.
+    fn begin(&self, role: Role, call: Call, needs_key: bool) -> impl Future<Output = FirstTry> + use<> {
         let (sent, first_ms) = (Instant::now(), call.timeout_ms.min(SHARED_MS));
         let (mut first_try, number) = (call.clone().timeout_ms(first_ms), self.relay.fetch_add(1, Ordering::Relaxed));
         let extra = first_try.extra.get_or_insert_default();
         (extra.later_ms, extra.relay) = (call.timeout_ms - first_ms, Relay::First(number));
-        let (outcome, made_key) = send(self.shared(role), first_try, needs_key).await;
-        let Some(first) = given_up(&outcome, sent, first_ms).filter(|_| call.timeout_ms > first_ms) else {
-            return (outcome, made_key);
-        };
+        send(self.shared(role), first_try, needs_key).map(move |(outcome, made_key)| {
+            let given_up = given_up(&outcome, sent, first_ms).filter(|_| call.timeout_ms > first_ms);
+            FirstTry { call, number, needs_key: needs_key && made_key.is_none(), made_key, outcome, given_up }
+        })
+    }
+
+    /// Likewise sends the second try, if there is to be one.
+    fn finish(&self, first: FirstTry) -> impl Future<Output = (Outcome, Option<Key>)> + use<> {
+        let FirstTry { call, number, needs_key, made_key, outcome, given_up: first } = first;
+        let Some(first) = first else { return ready((outcome, made_key)).left_future() };
         let mut call = made_key.iter().cloned().fold(call, Call::key);
         let extra = call.extra.get_or_insert_default();
         (extra.is_first_try, extra.relay) =
             (false, if first == Code::Timeout { Relay::Second(number) } else { Relay::None });
+        let (sent, rest_ms) = (Instant::now(), call.timeout_ms - SHARED_MS);
+        let second = send(&self.slow, call.timeout_ms(rest_ms), needs_key).map(move |(outcome, later_key)| {
+            (of_both_tries(first, given_up(&outcome, sent, rest_ms), outcome), made_key.or(later_key))
+        });
         // Boxed, so that the common case moves a small future about.
-        let (outcome, later_key) = Box::pin(self.ask_again(call, first, needs_key && made_key.is_none())).await;
-        (outcome, made_key.or(later_key))
+        Box::pin(second).right_future()
     }
 
-    async fn ask_again(&self, call: Call, first: Code, needs_key: bool) -> (Outcome, Option<Key>) {
-        let (sent, rest_ms) = (Instant::now(), call.timeout_ms - SHARED_MS);
-        let (outcome, made_key) = send(&self.slow, call.timeout_ms(rest_ms), needs_key).await;
-        let second = given_up(&outcome, sent, rest_ms);
-        (of_both_tries(first, second, outcome), made_key)
+    /// Returns once the shared session has all that this object's owner had sent it before the call.
+    pub async fn catch_up(&self, role: Role, object: &str) {
+        let question = Call::new(object, Op::Absence).timeout_ms(SHARED_MS);
+        while self.shared(role).request(question.clone()).await.is_err_and(|error| error.code.is_transient()) {
+            tokio::time::sleep(CATCH_UP_RETRY).await;
+        }
     }
+}
+
+struct FirstTry {
+    call: Call,
+    /// Both copies bear it.
+    number: u32,
+    /// Whether a second try must make the key, since this one never left.
+    needs_key: bool,
+    made_key: Option<Key>,
+    outcome: Outcome,
+    /// The code with which the client gave up, if there is time for a second try.
+    given_up: Option<Code>,
 }
 
 /// `first` and `second` are the codes with which the client gave up on each. `outcome` is the second's.

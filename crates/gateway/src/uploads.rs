@@ -164,8 +164,9 @@ impl Uploads {
     }
 }
 
+/// The fault is the connection's, so another try of the same request may arrive whole, or have done so.
 pub fn broken_off() -> Error {
-    Code::Invalid.because("the request's body did not arrive whole")
+    Code::Refused.because("the request's body did not arrive whole")
 }
 
 impl Upload {

@@ -1,7 +1,8 @@
 //! Turns the node's shared follow of objects into one caller's updates, which start no earlier than the call.
 //!
 //! The shared view may lag what the caller has written or seen through another node. So an object's views count only
-//! once a fresh read has set its floor.
+//! once a fresh read has set its floor. Its emits may lag too, so a caller who comes from another stream gets none that
+//! arrived before that read's answer.
 
 use crate::caller::{Caller, unexpected};
 use crate::objects::read_fresh;
@@ -56,7 +57,9 @@ pub struct Views {
     /// When to say that the objects which are still being read may be out of date.
     reminds_at: Instant,
     held_emits: usize,
+    is_resumed: bool,
     ready: VecDeque<Update>,
+    errors: VecDeque<Error>,
 }
 
 impl Views {
@@ -67,18 +70,33 @@ impl Views {
         let missed = |id: &Name| is_resumed.then(|| Update::Missed { id: id.clone() });
         let check = |id| Check { emits: Vec::from_iter(missed(id)), ..Check::default() };
         let objects = ids.iter().map(|id| (id.clone(), Watched { shown: None, check: Some(check(id)) }));
-        let (reads, ready) = Default::default();
-        Views { caller, following, objects: objects.collect(), reads, reminds_at: Instant::now(), held_emits: 0, ready }
+        let (reads, ready, errors) = Default::default();
+        Views {
+            caller,
+            following,
+            objects: objects.collect(),
+            reads,
+            reminds_at: Instant::now(),
+            held_emits: 0,
+            is_resumed,
+            ready,
+            errors,
+        }
     }
 
     pub async fn next(&mut self) -> Result<Update, Error> {
         loop {
-            if let Some(update) = self.ready.pop_front() {
-                return Ok(update);
+            if let Some(update) = self.ready.pop_front().map(Ok).or_else(|| self.errors.pop_front().map(Err)) {
+                return update;
             }
             tokio::select! {
-                Some(fresh) = self.reads.next() => self.settle(fresh),
-                update = self.following.next() => self.take(update?),
+                Some(fresh) = self.reads.next() => {
+                    while let Some(earlier) = self.following.try_next() {
+                        self.take(earlier);
+                    }
+                    self.settle(fresh);
+                }
+                update = self.following.next() => self.take(update),
                 () = async { sleep_until(self.reminds_at).await }, if !self.reads.is_empty() => self.remind(),
             }
         }
@@ -92,7 +110,7 @@ impl Views {
     }
 
     /// Takes the outcome of a fresh read.
-    pub fn settle(&mut self, fresh: Update) {
+    fn settle(&mut self, fresh: Update) {
         let Update::View { id, .. } = &fresh else { unreachable!("a read gives a view") };
         let Some(watched) = self.objects.get_mut(id) else { return };
         let check = watched.check.take().unwrap_or_default();
@@ -102,7 +120,11 @@ impl Views {
         check.view.into_iter().for_each(|view| watched.show(view, &mut self.ready));
     }
 
-    fn take(&mut self, update: Update) {
+    fn take(&mut self, update: Result<Update, Error>) {
+        let update = match update {
+            Ok(update) => update,
+            Err(error) => return self.errors.push_back(error),
+        };
         let (Update::View { id, .. } | Update::Emit { id, .. } | Update::Missed { id }) = &update;
         let Some(watched) = self.objects.get_mut(id) else { return };
         match (&update, &mut watched.check) {
@@ -112,11 +134,12 @@ impl Views {
                     if self.reads.is_empty() {
                         self.reminds_at = Instant::now() + REMINDER_INTERVAL;
                     }
-                    self.reads.push(Box::pin(read_until_answered(self.caller.clone(), id.clone())));
+                    self.reads.push(Box::pin(read_until_answered(self.caller.clone(), id.clone(), self.is_resumed)));
                 }
                 check.view = Some(update);
             }
             (_, None) => self.ready.push_back(update),
+            (Update::Emit { .. }, Some(_)) if self.is_resumed => {}
             (_, Some(check)) => {
                 // The read needs the owner too, so word of an outage cannot wait for it.
                 self.ready.extend(matches!(update, Update::Missed { .. }).then(|| update.clone()));
@@ -136,7 +159,7 @@ impl Watched {
     }
 }
 
-pub fn update_of(view: ObjectView) -> Update {
+fn update_of(view: ObjectView) -> Update {
     Update::View { id: view.id.clone(), version: view.version, object: Some(view.into()) }
 }
 
@@ -151,7 +174,11 @@ async fn read_view_or_absence(caller: &Caller, id: &Name) -> Result<Update, Erro
     }
 }
 
-async fn read_until_answered(caller: Arc<Caller>, id: Name) -> Update {
+async fn read_until_answered(caller: Arc<Caller>, id: Name, is_resumed: bool) -> Update {
+    // The read may end in another session than the follow's, and so ahead of old emits.
+    if is_resumed {
+        caller.gateway.sessions.catch_up(caller.holder.role, &id).await;
+    }
     loop {
         match read_view_or_absence(&caller, &id).await {
             Ok(fresh) => return fresh,

@@ -4,7 +4,7 @@ use crate::caller::Caller;
 use crate::failure::Answer;
 use crate::objects::{Id, Ids, check_ids, checked_region, read_fresh, visible_to};
 use crate::streams::{Place, Streams, event, respond};
-use crate::views::{Views, update_of};
+use crate::views::Views;
 use axum::body::{Body, Bytes};
 use axum::extract::{Path, Query};
 use axum::http::HeaderMap;
@@ -97,9 +97,10 @@ fn respond_with_views(caller: &Caller, (place, views): (Place, Views), form: For
 
 pub async fn one(caller: Caller, Path(id): Path<Id>, Query(form): Query<Form>, headers: HeaderMap) -> Answer {
     let (caller, id) = (Arc::new(caller), Name::from(id.checked()?));
-    let (place, mut views) = start(&caller, std::slice::from_ref(&id), &headers)?;
+    let (place, views) = start(&caller, std::slice::from_ref(&id), &headers)?;
+    // This read only decides the status. It may pass the follow, so emits could be lost after its view.
     match read_fresh(&caller, &id).await {
-        Ok(view) => views.settle(update_of(view)),
+        Ok(_) => {}
         // It was deleted while the caller was away, and the stream will say so.
         Err(error) if error.code == Code::NotFound && headers.contains_key("last-event-id") => {}
         Err(error) => Err(error)?,

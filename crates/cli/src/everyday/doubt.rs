@@ -2,7 +2,7 @@
 
 use lanternfall_client::{Call, Client, keys};
 use lanternfall_model::protocol::{Key, Reply};
-use lanternfall_model::{Cause, Code, Error};
+use lanternfall_model::{Code, Error};
 
 /// Begins the lasting keys that a command makes.
 const MADE_HERE: &str = "lf0-";
@@ -59,7 +59,7 @@ pub fn naming(key: &Key, error: Error) -> Error {
 
 /// For a command that was given `key`. A refusal that the key does not keep says nothing of an earlier run.
 pub fn after_earlier_run(key: &Key, failure: anyhow::Error) -> anyhow::Error {
-    let is_passing = |error: &&Error| error.code.is_turned_away() && *error.cause() != Cause::Kept;
+    let is_passing = |error: &&Error| !error.is_final() && error.code != Code::Timeout;
     let Some(&Error { code, .. }) = failure.downcast_ref().filter(is_passing) else { return failure };
     let message = super::message_of(&failure, code);
     match key {

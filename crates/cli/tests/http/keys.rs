@@ -63,7 +63,7 @@ fn a_slow_request_holds_back_no_other_and_applies_once() {
 }
 
 #[test]
-fn only_an_event_that_changes_nothing_and_has_no_key_or_a_first_try_skips_the_log() {
+fn only_an_event_that_changes_nothing_and_has_no_key_skips_the_log() {
     let (cluster, game) = start();
     cluster.ok(1, "PUT", "/v1/objects/bo", "");
     let touch = |visitor: &Visitor| visitor.send(TOUCH, json!({ "avatar": "bo" }));
@@ -78,7 +78,7 @@ fn only_an_event_that_changes_nothing_and_has_no_key_or_a_first_try_skips_the_lo
     cluster.ok(1, "PATCH", "/v1/objects/bo", json!({ "mint": { "key": 1 } }));
     let welcome = wait_for("the door to open", || Some(touch(&game)).filter(|it| it.body["result"] == "welcome"));
     assert!(welcome.key.is_some());
-    assert_eq!(touch(&game.keyed("early")).ok()["result"], "welcome");
+    assert_eq!(first_try("early")["result"], "locked", "a load balancer may repeat a first try");
     assert_eq!(first_try("late"), touch(&game.keyed("late")).ok().clone());
     assert_eq!(touch(&brief).ok()["result"], "locked");
 }

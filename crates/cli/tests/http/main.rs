@@ -17,6 +17,7 @@ mod descriptors;
 mod diagnosis;
 mod doubts;
 mod failed;
+mod faithful;
 mod frames;
 mod goods;
 mod input;

@@ -123,6 +123,12 @@ fn every_documented_operation_answers_as_documented() {
         if let Ok(body) = serde_json::from_str(body) {
             check(&document, &format!("{operation}/requestBody"), &body);
         }
+        if template.starts_with("/v1/") {
+            let misspelt =
+                operator.send(&format!("{line}{}dry_run=true", if line.contains('?') { '&' } else { '?' }), body);
+            assert_eq!(misspelt.status, 400, "{line} took an unknown query name");
+            assert_eq!(operator.send(&line, r#"{"dry_run": true}"#).status, 400, "{line} took an unknown field");
+        }
         check(&document, &format!("{operation}/responses/200"), &operator.send(&line, body).ok());
         let unsigned = stranger.send(&line, body);
         let is_open = document.pointer(&format!("{operation}/security")) == Some(&json!([]));

@@ -154,7 +154,7 @@ fn over_http_each_role_can_do_just_what_the_table_says() {
                 "{name}: {line} {body}: {answer:?}"
             );
         }
-        let status = |line| visitor.send(line, DOOR).status;
+        let status = |line: &str| visitor.send(line, if line.starts_with("PUT") { DOOR } else { "" }).status;
         assert_eq!(status("PUT /v1/scripts/own"), if initial == 'g' { 403 } else { 200 });
         assert_eq!(status("PUT /v1/scripts/latch?creator=cleo"), if "oc".contains(initial) { 200 } else { 403 });
         assert_eq!(status("POST /v1/scripts/latch/rollback?creator=cleo") == 403, !"oc".contains(initial));

@@ -142,10 +142,17 @@ impl Error {
         Code::Timeout.because("no answer came in time; the request may have applied, or may yet, once")
     }
 
+    /// Whether every try of the request under one key ends so. Any other error says nothing of a try that is in doubt.
+    pub fn is_final(&self) -> bool {
+        let is_for_one_try = self.code.is_transient() || self.code == Code::Expired || *self.cause() == Cause::Revoked;
+        !is_for_one_try || self.had_effect || *self.cause() == Cause::Kept
+    }
+
     /// What a key keeps. A transient code must say so, or it would be asked for again and again.
     pub fn kept(self) -> Error {
         // `overloaded` always frees its key.
-        if !self.code.is_transient() || self.code == Code::Overloaded || *self.cause() == Cause::Kept {
+        let looks_passing = self.code.is_transient() || self.code == Code::Expired;
+        if !looks_passing || self.code == Code::Overloaded || *self.cause() == Cause::Kept {
             return self;
         }
         self.reworded(format!("{}; {KEPT_WORDS}", self.message)).caused_by(Cause::Kept)

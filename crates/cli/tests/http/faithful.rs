@@ -1,0 +1,125 @@
+//! What streams, frames and errors say while nodes lag.
+
+use crate::cluster::{Cluster, lanternfall, wait_for};
+use crate::world::{self, Visitor, token};
+use serde_json::json;
+use std::thread::{scope, sleep};
+use std::time::Duration;
+
+const BELL: &str =
+    "return { ring = function(self) self.state.n += 1; world.emit('rang', self.state.n); return self.state.n end }";
+const RING: &str = "/v1/objects/hall:bell/events/ring";
+const WATCH: &str = "/v1/objects/hall:bell/watch";
+
+/// With the bell's owner, and another node.
+fn start(options: &[&str]) -> (Cluster, u32, u32) {
+    let cluster = Cluster::start_with(options);
+    cluster.ok(1, "PUT", "/v1/scripts/bell", BELL);
+    cluster.ok(1, "PUT", "/v1/objects/hall:bell", json!({ "script": "bell", "state": { "n": 0 } }));
+    let owner = cluster.owner(1, "hall:bell");
+    (cluster, owner, owner % 4 + 1)
+}
+
+/// Bug 1503.
+#[test]
+fn an_emit_after_a_new_streams_first_view_comes_though_the_nodes_follows_queue() {
+    let (cluster, owner, other) = start(&["--nodes", "4", "--rtt-ms", "20"]);
+    let visitor = Visitor::operator(&cluster, other);
+    let ids = Vec::from_iter((0..900).map(|number| format!("hall:wall{number}")));
+    let lines = ids.iter().map(|id| format!("{}\n", json!({ "id": id, "state": { "text": "x".repeat(60_000) } })));
+    visitor.send("POST /v1/objects", String::from_iter(lines)).ok();
+    let mut first = visitor.watch("/v1/watch?ids=hall:wall0");
+    first.next("view");
+    let _crowd = visitor.stream("POST /v1/watch", json!({ "ids": ids }));
+    let mut events = visitor.watch(WATCH);
+    events.next("view");
+    cluster.ok(owner, "POST", RING, "");
+    // A second emit, once the follow is surely live, ends the wait for the first.
+    let mut names = events.names_until(|data| data["state"]["n"] == 1);
+    cluster.ok(owner, "POST", RING, "");
+    names.extend(events.names_until(|data| data["data"] == 2 || *data == json!({ "id": "hall:bell" })));
+    let count = |wanted: &str| names.iter().filter(|name| *name == wanted).count();
+    assert!(count("emit") == 2 || count("missed") > 0, "{names:?}");
+}
+
+/// Bug 1504.
+#[test]
+fn a_stream_that_resumes_at_a_lagging_node_repeats_no_emit() {
+    let (cluster, owner, other) = start(&["--nodes", "5"]);
+    let lagging = Visitor::operator(&cluster, other);
+    let [mut shared, mut earlier] = [&lagging, &Visitor::operator(&cluster, owner)].map(|it| it.watch(WATCH));
+    shared.next("view");
+    earlier.next("view");
+    for _ in 0..12 {
+        cluster.pause(other);
+        let heard = cluster.ok(owner, "POST", RING, "")["result"].clone();
+        earlier.names_until(|data| data["state"]["n"] == heard);
+        scope(|scope| {
+            scope.spawn(|| {
+                let mut resumed = lagging.with("last-event-id", "1").watch(WATCH);
+                resumed.next("view");
+                let next = cluster.ok(owner, "POST", RING, "")["result"].clone();
+                resumed.names_until(|data| {
+                    assert_ne!(data["data"], heard, "the emit came again");
+                    data["state"]["n"] == next
+                });
+            });
+            sleep(Duration::from_millis(100));
+            cluster.resume(other);
+        });
+    }
+}
+
+/// Bug 1505.
+#[test]
+fn a_frames_events_keep_their_order_through_an_outage() {
+    let (cluster, ..) = start(&["--nodes", "6", "--rtt-ms", "30"]);
+    let ring = |at: usize| json!({ "object": "hall:bell", "name": "ring", "avatar": format!("a{}", at / 2) });
+    let events = &Vec::from_iter((0..400).map(ring));
+    let mut cluster = cluster;
+    let place = cluster.ok(1, "GET", "/v1/objects/hall:bell/owner", "");
+    let (owner, followers): (u32, Vec<u32>) =
+        serde_json::from_value(json!([place["node"], place["followers"]])).unwrap();
+    let outsider = cluster.ids().into_iter().find(|id| *id != owner && !followers.contains(id)).unwrap();
+    let visitor = &Visitor::operator(&cluster, outsider);
+    scope(|scope| {
+        for number in 0..9 {
+            scope.spawn(move || {
+                let frame = json!({ "number": number, "positions": {}, "events": events });
+                let taken = wait_for("a frame to be taken", || {
+                    Some(visitor.send("POST /v1/regions/hall/frames", &frame)).filter(|it| it.status == 200)
+                });
+                for pair in taken.body["results"].as_array().unwrap().chunks(2) {
+                    if let [Some(first), Some(second)] = [0, 1].map(|at| pair[at]["result"].as_u64()) {
+                        assert!(first < second, "an avatar's events changed places");
+                    }
+                }
+            });
+            sleep(Duration::from_millis(15));
+        }
+        cluster.pause(owner);
+        cluster.pause(followers[0]);
+        sleep(Duration::from_millis(1_300));
+        cluster.kill(owner);
+        cluster.resume(followers[0]);
+    });
+}
+
+/// Bug 1502.
+#[test]
+fn only_an_error_that_every_try_would_get_is_final() {
+    let cluster = world::start();
+    let secret = token(&cluster, "game", "north");
+    let game = Visitor::holding(&cluster, 1, &secret);
+    let told = |visitor: &Visitor| {
+        let answer = visitor.send("PATCH /v1/objects/ann", json!({ "set": { "n": 1 }, "if_version": 999_999 }));
+        (answer.status, answer.body["final"] == true)
+    };
+    assert_eq!(told(&game.keyed("order")), (409, true));
+    let late = format!("lf1-ffffffffff-{:032x}", 7);
+    assert_eq!(told(&game.keyed(&late)), (410, false));
+    cluster.ok(1, "DELETE", &format!("/v1/tokens/{}", game.get("/v1/whoami")["id"].as_str().unwrap()), "");
+    assert_eq!(told(&game.keyed("order")), (401, false));
+    let write = ["write", "ann", "--set", "{}", "--key", &late, "--cluster"];
+    assert_eq!(lanternfall().args(write).arg(cluster.path()).output().unwrap().status.code(), Some(3));
+}
