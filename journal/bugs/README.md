@@ -378,3 +378,14 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1113](1113-a-sleep-under-a-lock-begins-again.md) | A stored handler that has started again under a lock sleeps again after a failover | Open |
 | [1114](1114-an-upgrade-refuses-another-element.md) | A paid handler of 7cc21189 gets `conflict` for a rival's change elsewhere in a list or a stored table | Open |
 | [1216](1216-an-inherited-init-is-skipped.md) | An inherited `_init` was skipped without a word | Fixed |
+| [1500](1500-checker-expects-an-unsaved-sword.md) | The fault test failed now and then on a sword that no backup held | Fixed |
+| [1501](1501-repeated-first-try-applies.md) | A request applied after it had been answered otherwise | Fixed |
+| [1502](1502-applied-change-is-called-refused.md) | A change that had applied was called refused or denied | Fixed |
+| [1503](1503-new-watch-drops-emits.md) | A new stream dropped emits without a word | Fixed |
+| [1504](1504-watch-repeats-emits.md) | A stream that moved to a lagging node repeated emits | Fixed |
+| [1505](1505-frames-events-change-places.md) | One avatar's events in a frame changed places | Fixed |
+| [1506](1506-typescript-saves-another-value.md) | TypeScript saved another value than it was given | Fixed |
+| [1507](1507-routes-ignore-their-body.md) | Routes ignored a body or a query name, so a conditional delete deleted | Fixed |
+| [1508](1508-deploy-skips-a-refused-script.md) | The command `deploy` skipped a file and exited with 0 | Fixed |
+| [1509](1509-calls-and-their-timeouts.md) | Calls outlasted their timeout or gave up early, and streams ended for good | Fixed |
+| [1510](1510-untrue-advice-on-upgrades-and-installs.md) | The status of an upgrade offered a way back that was gone, and the install from git failed | Fixed |

@@ -1,10 +1,12 @@
-"""A frame's events and their outcomes, as JSON."""
+"""A frame's events, and how those without an outcome are sent again."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Sequence
 from typing import Any
 
-from .transport import TRANSIENT
+from .transport import TRANSIENT, FinalError
 from .values import FrameEvent, LanternfallError, Reply
+
+Outcome = Reply | LanternfallError
 
 
 def _given(record: object) -> dict[str, Any]:
@@ -15,11 +17,27 @@ def event_json(event: FrameEvent) -> dict[str, Any]:
     return _given(event) | ({"offer": _given(event.offer)} if event.offer else {})
 
 
-def outcome(result: Mapping[str, Any]) -> Reply | LanternfallError | None:
-    """It is None if the event may not have had its one outcome yet."""
-    if (error := result.get("error")) is None:
-        return Reply.from_json(result)
-    had_effect = error.get("had_effect", False)
-    if error["code"] in TRANSIENT and error.get("cause") != "kept" and not had_effect:
-        return None
-    return LanternfallError(error["code"], error["message"], had_effect=had_effect)
+def _is_open(outcome: Outcome) -> bool:
+    return isinstance(outcome, LanternfallError) and not isinstance(outcome, FinalError) and outcome.code in TRANSIENT
+
+
+def _was_turned_away(outcome: Outcome) -> bool:
+    return isinstance(outcome, LanternfallError) and _is_open(outcome) and outcome.code != "timeout"
+
+
+def settle(
+    events: Sequence[FrameEvent], firsts: Sequence[Outcome], resend: Callable[[FrameEvent], Outcome | None]
+) -> list[Outcome]:
+    """Resends the open events in order, until one stays open, or `resend` has no time left and returns None.
+
+    One that was turned away stays so if it could land behind a later event of its avatar at its object.
+    """
+    last_taken = {(one.object, one.avatar): at for at, one in enumerate(events) if not _was_turned_away(firsts[at])}
+    outcomes = list(firsts)
+    for at, (event, first) in enumerate(zip(events, firsts, strict=True)):
+        is_passed = _was_turned_away(first) and last_taken.get((event.object, event.avatar), at) > at
+        if _is_open(first) and not is_passed:
+            outcomes[at] = resend(event) or first
+            if _is_open(outcomes[at]):
+                break
+    return outcomes

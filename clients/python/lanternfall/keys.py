@@ -25,7 +25,7 @@ class BriefKeys:
         self._leads: dict[str, float] = {}
         self._forget_at = 0.0
 
-    def make(self, id: str) -> str:
+    def make(self, id: str, count: int = 1) -> list[str]:
         if time.monotonic() >= self._forget_at:
             self._leads, self._forget_at = {}, time.monotonic() + READING_LIFE_S
         region = id.partition(":")[0]
@@ -35,6 +35,6 @@ class BriefKeys:
                 born_ms = int(self._fetch_key(id).split("-")[1], 16)
             except LanternfallError:
                 # The change itself will meet the same trouble, or outlast it.
-                return lasting_key()
+                return [lasting_key() for _ in range(count)]
             lead = self._leads[region] = born_ms - time.monotonic() * 1000
-        return f"lf1-{round(time.monotonic() * 1000 + lead):x}-{secrets.token_hex(16)}"
+        return [f"lf1-{round(time.monotonic() * 1000 + lead):x}-{lasting_key()}" for _ in range(count)]

@@ -14,12 +14,13 @@ import re
 import ssl
 import threading
 import time
-from collections import Counter, OrderedDict
+from collections import OrderedDict
 from collections.abc import Iterator, Mapping, Sequence
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from typing import Any
 from urllib.parse import urlencode, urlsplit
 
+from .deadlines import responses_until
 from .values import LanternfallError
 
 # A node that is silent for this long has probably stopped. Later attempts wait longer, for slow handlers.
@@ -30,38 +31,32 @@ PAUSE_S_MAX = 0.5
 SOCKET_GRACE_S = 0.25
 # Nodes send a comment each second on a quiet stream.
 STREAM_SILENCE_S = 3.0
-# Some errors never change, and do not say so: a read's `stale`, or an outcome that 62b93f0 stored under its key. So the
-# resends end once an error other than `overloaded` has come back quickly this many times, and once for each node.
-SAME_ERROR_MAX = 3
+# A read's `stale` may never pass, so resends end once it has come back quickly this often, and once for each node.
+STALE_READS_MAX = 3
 # A node takes a longer key by its digest, in the same form.
 KEY_BYTES = 256
 IN_DOUBT = "no answer came in time; the request may have applied, or may yet, once"
 TRANSIENT = frozenset({"overloaded", "refused", "stale", "timeout"})
-# How many keys of calls that ended in `timeout` are remembered. The oldest is forgotten first.
+# How many keys of attempts with no answer are remembered. The oldest is forgotten first.
 DOUBTS_MAX = 100_000
 
 
-class _BadToken(LanternfallError):
-    """A 401, which speaks only for its own attempt."""
+class FinalError(LanternfallError):
+    """The node has called it the outcome of every try of its request. Any other error speaks only for its own."""
 
 
-class _Kept(LanternfallError):
-    """A transient code that is the request's last word, since its key keeps it."""
+def error_of(answer: Mapping[str, Any], key: str | None) -> LanternfallError:
+    error, kind = answer["error"], FinalError if answer.get("final") else LanternfallError
+    return kind(error["code"], error["message"], key, "had_effect" in error)
 
 
 def _read_error(response: HTTPResponse, key: str | None = None) -> LanternfallError:
     body = response.read()
     try:
-        error = json.loads(body)["error"]
-        kind = _BadToken if response.status == 401 else _Kept if error.get("cause") == "kept" else LanternfallError
-        return kind(error["code"], error["message"], key, "had_effect" in error)
+        return error_of(json.loads(body), key)
     except (ValueError, KeyError, TypeError, AttributeError):
         # A proxy's answer says nothing about what the node did.
         return LanternfallError("timeout", f"HTTP {response.status} from something that is not a node", key)
-
-
-def _is_final(error: LanternfallError) -> bool:
-    return error.code not in TRANSIENT or error.had_effect or isinstance(error, _Kept)
 
 
 def _key_header(key: str) -> str:
@@ -109,30 +104,29 @@ class Transport:
         with own.lock:
             own.close()
 
-    def change(
-        self, method: str, path: str, query: Mapping[str, Any], body: bytes | None, key: str, timeout_s: float
-    ) -> Any:
-        """A `request` whose refusal speaks for the earlier calls with its key too."""
-        try:
-            answer = self.request(method, path, query, body, key, timeout_s)
-        except LanternfallError as error:
-            if _is_final(error):
-                raise
-            if error.code == "timeout":
-                self.doubt(key)
-            elif key in self._doubts:
-                raise LanternfallError("timeout", IN_DOUBT, key) from error
-            raise
-        with self._own.lock:
-            self._doubts.pop(key, None)
-        return answer
-
     def doubt(self, key: str) -> None:
-        """Notes that a change under this key may have applied, or may yet."""
+        """Notes that a change under this key may have applied, or may yet.
+
+        No answer ends that, since the key may also be that of a change to another object.
+        """
         with self._own.lock:
             self._doubts[key] = None
+            self._doubts.move_to_end(key)
             if len(self._doubts) > DOUBTS_MAX:
                 self._doubts.popitem(last=False)
+
+    def judge(self, error: LanternfallError) -> LanternfallError:
+        """What to tell the caller of one attempt's error.
+
+        A refusal promises that nothing was done, which an earlier attempt or call under its key may have made untrue.
+        """
+        if isinstance(error, FinalError) or error.key is None:
+            return error
+        if error.code == "timeout":
+            self.doubt(error.key)
+        if error.key not in self._doubts:
+            return error
+        return LanternfallError("timeout", f"{IN_DOUBT} (the last try got {error})", error.key)
 
     def request(
         self,
@@ -148,27 +142,20 @@ class Transport:
         """One that `is_fleeting` would be out of date by a second attempt, and gets none."""
         deadline = time.monotonic() + timeout_s
         attempt_s, pause_s = FIRST_ATTEMPT_S, PAUSE_S_MIN
-        may_have_applied = False
-        quick_errors: Counter[str] = Counter()
+        stale_reads = 0
         while True:
             node = self._preferred
             wait_s = max(0.001, min(attempt_s, deadline - time.monotonic(), 60))
             target = f"{path}?{urlencode({**query, 'timeout_ms': round(wait_s * 1000)})}"
-            query = {name: value for name, value in query.items() if name != "first_try"}
             sent_at = time.monotonic()
             try:
                 return self._attempt(node, method, target, body, key, wait_s + SOCKET_GRACE_S)
+            except FinalError:
+                raise
             except LanternfallError as error:
-                if may_have_applied and (isinstance(error, _BadToken) or error.code == "expired"):
-                    # Those are not the key's outcome, and no later attempt could learn it.
-                    raise LanternfallError("timeout", IN_DOUBT, key) from error
-                if _is_final(error):
-                    raise
                 failure = error
-                if error.code != "overloaded" and time.monotonic() - sent_at < wait_s / 2:
-                    quick_errors[str(error)] += 1
             except ssl.SSLCertVerificationError as error:
-                if may_have_applied:
+                if key in self._doubts:
                     raise LanternfallError("timeout", IN_DOUBT, key) from error
                 raise
             except ConnectionRefusedError:
@@ -176,15 +163,13 @@ class Transport:
             except (OSError, HTTPException, json.JSONDecodeError) as error:
                 failure = LanternfallError("timeout", f"no answer from {self._nodes[node].geturl()}: {error}", key)
             if failure.code == "timeout":
-                may_have_applied = key is not None
                 attempt_s *= 1.5
+            told = self.judge(failure)
+            stale_reads += failure.code == "stale" and key is None and time.monotonic() - sent_at < wait_s / 2
             self._preferred = (node + 1) % len(self._nodes)
-            is_settled = quick_errors[str(failure)] == max(SAME_ERROR_MAX, len(self._nodes))
-            if time.monotonic() + pause_s >= deadline or is_settled or is_fleeting:
-                # `refused` and `overloaded` promise that nothing was done, which an earlier attempt may have broken.
-                if may_have_applied:
-                    raise LanternfallError("timeout", IN_DOUBT, key) from failure
-                raise failure
+            is_hopeless = failure.code not in TRANSIENT or stale_reads == max(STALE_READS_MAX, len(self._nodes))
+            if time.monotonic() + pause_s >= deadline or is_hopeless or is_fleeting:
+                raise told
             time.sleep(pause_s * random.uniform(0.5, 1))
             pause_s = min(pause_s * 2, PAUSE_S_MAX)
 
@@ -215,7 +200,9 @@ class Transport:
             except ssl.SSLCertVerificationError:
                 raise
             except (LanternfallError, OSError, HTTPException) as error:
-                if isinstance(error, LanternfallError) and error.code not in TRANSIENT:
+                # A dead node's streams count towards the limit for a while, the one that is being resumed among them.
+                passing = TRANSIENT if headers is self._headers else TRANSIENT | {"limit"}
+                if isinstance(error, LanternfallError) and error.code not in passing:
                     raise
                 problem = str(error)
             finally:
@@ -241,6 +228,7 @@ class Transport:
             connection = idle.pop() if idle else self._connect(node, timeout_s)
         try:
             connection.timeout = timeout_s
+            connection.response_class = responses_until(time.monotonic() + timeout_s)
             if connection.sock:
                 connection.sock.settimeout(timeout_s)
             connection.request(method, target, body, headers)
@@ -255,7 +243,7 @@ class Transport:
             for other in others:
                 other.close()
             raise
-        if isinstance(error, _BadToken):
+        if error and response.status == 401:
             # The node hangs up on a body that it has not read, which would put the next change in doubt.
             connection.close()
             raise error

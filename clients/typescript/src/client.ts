@@ -1,8 +1,10 @@
 // One method for each route of the HTTP API.
 
 import type { Top, TopQuery, TraceQuery, Traces } from "./diagnosis.js";
-import { type Failure, LanternfallError, mayPass } from "./errors.js";
+import { encode } from "./encode.js";
+import { type Failure, LanternfallError, mayPass, type Refusal } from "./errors.js";
 import { byFetch, type Exchange } from "./exchange.js";
+import { type Outcome, settle } from "./frames.js";
 import { withWholeItems } from "./inventories.js";
 import { BriefKeys, isBrief, lastingKey } from "./keys.js";
 import { objectUpdates, regionUpdates } from "./streams.js";
@@ -48,18 +50,6 @@ function route(parts: TemplateStringsArray, ...names: (string | number)[]): stri
   const lost = names.find((name) => /^\.{0,2}$/.test(String(name)));
   if (lost !== undefined) throw new LanternfallError({ code: "invalid", message: `"${lost}" cannot be part of a URL` });
   return `/v1${String.raw(parts, ...names.map((name) => encodeURIComponent(name).replace("%3A", ":")))}`;
-}
-
-/** JSON would turn NaN into null, which removes a field, and a Map into an empty table. */
-function encode(body: object): string {
-  return JSON.stringify(body, (name, value: unknown) => {
-    const isLost =
-      typeof value === "number"
-        ? !Number.isFinite(value)
-        : value instanceof Map || value instanceof Set || ArrayBuffer.isView(value);
-    if (isLost) throw new LanternfallError({ code: "invalid", message: `${name} has no JSON form` });
-    return value;
-  });
 }
 
 function stayOf({ region, stay }: { region: string | null; stay: number }): Stay | null {
@@ -110,12 +100,7 @@ export class Client {
     name: string,
     { key, ...event }: WorldEvent & Keyed = {},
   ): Promise<Reply<Result>> {
-    // If the event changes nothing, a key that only this call knows need not be saved.
-    const query = { first_try: key === undefined || undefined };
-    return this.change(
-      { method: "POST", path: route`/objects/${id}/events/${name}`, query, body: encode(event), key },
-      id,
-    );
+    return this.change({ method: "POST", path: route`/objects/${id}/events/${name}`, body: encode(event), key }, id);
   }
 
   /** Reads the object afresh, or from a replica if given `max_age_ms` and the last version seen, or 0. */
@@ -274,31 +259,33 @@ export class Client {
     return stayOf(await this.read(route`/avatars/${avatar}/region`));
   }
 
-  /** Sends all of a region's positions, and its events. Only the events are ever sent again, each by itself. */
+  /** Sends all of a region's positions, and its events. Only the events are ever sent again, in order. */
   async frame(
     region: string,
     number: number,
     positions: Positions,
     { events = [] }: { events?: readonly FrameEvent[] } = {},
   ): Promise<FrameOutcome> {
+    const deadline = performance.now() + this.timeoutMs;
     // The caller's next step may change both while the keys are being made.
     const [head, copies] = [encode({ number, positions }), JSON.parse(encode(events)) as FrameEvent[]];
     const keyed = await Promise.all(
       copies.map(async (event) => ({ ...event, key: await this.keyFor(event.key, event.object) })),
     );
     const body = `${head.slice(0, -1)},"events":${encode(keyed)}}`;
-    type Taken = { results: (Reply | { error: Failure })[]; positions_error?: Failure };
+    type Taken = { results: (Reply | Refusal)[]; positions_error?: Failure };
     const { results, positions_error } = await this.transport
       .request<Taken>(
         { method: "POST", path: route`/regions/${region}/frames`, body, isFleeting: true },
-        this.timeoutMs,
+        deadline - performance.now(),
       )
       .catch((error: LanternfallError): Taken => {
         if (!mayPass(error)) throw error;
         return { results: keyed.map(() => ({ error })), positions_error: error };
       });
+    const firsts = results.map((it, at) => ("error" in it ? this.transport.judge(it, keyed[at].key) : it));
     return {
-      results: await Promise.all(keyed.map((event, at) => this.settle(event, results[at]))),
+      results: await settle(keyed, firsts, (event) => this.resend(event, deadline)),
       positions_error: positions_error && new LanternfallError(positions_error),
     };
   }
@@ -402,19 +389,17 @@ export class Client {
   }
 
   private async change<Answer>(request: Request, id?: string): Promise<Answer> {
-    return this.transport.request({ ...request, key: await this.keyFor(request.key, id) }, this.timeoutMs);
+    const deadline = performance.now() + this.timeoutMs;
+    const key = await this.keyFor(request.key, id);
+    return this.transport.request({ ...request, key }, deadline - performance.now());
   }
 
-  /** The outcome of a frame's event, whose first attempt ended with `first`. */
-  private async settle(
-    { object, name, key, ...event }: FrameEvent & { key: string },
-    first: Reply | { error: Failure },
-  ): Promise<Reply | LanternfallError> {
-    if (!("error" in first)) return first;
-    if (!mayPass(first.error)) return new LanternfallError(first.error, key);
-    if (first.error.code === "timeout") this.transport.doubt(key);
+  /** Sends a frame's event by itself, unless the deadline has passed. */
+  private async resend({ object, name, key, ...event }: FrameEvent, deadline: number): Promise<Outcome | undefined> {
+    const leftMs = deadline - performance.now();
+    if (leftMs <= 0) return undefined;
     const request = { method: "POST", path: route`/objects/${object}/events/${name}`, body: encode(event), key };
-    return this.transport.request<Reply>(request, this.timeoutMs).catch((error: LanternfallError) => error);
+    return this.transport.request<Reply>(request, leftMs).catch((error: LanternfallError) => error);
   }
 
   private async versionAfter(request: Request, id: string): Promise<number> {

@@ -22,6 +22,12 @@ export interface Failure {
   cause?: unknown;
 }
 
+/** A node's answer with an error. Unless that is `final`, it speaks only for its own try. */
+export interface Refusal {
+  error: Failure;
+  final?: boolean;
+}
+
 /** A request failed. After `timeout` a change may still apply, once: send it again soon with `key` to learn. */
 export class LanternfallError extends Error {
   override readonly name = "LanternfallError";
@@ -44,7 +50,7 @@ export function mayPass({ code, had_effect, cause }: Failure): boolean {
   return ["overloaded", "refused", "stale", "timeout"].includes(code) && !had_effect && cause !== "kept";
 }
 
-export function inDoubt(key: string | undefined, cause: unknown): LanternfallError {
-  const message = "no answer came in time; the request may have applied, or may yet, once";
+export function inDoubt(key: string | undefined, cause: Error): LanternfallError {
+  const message = `no answer came in time; the request may have applied, or may yet, once (the last try got ${cause.message})`;
   return new LanternfallError({ code: "timeout", message, cause }, key);
 }

@@ -3,6 +3,8 @@
 // A cluster remembers an ordinary key for 24 hours, which no steady stream of changes can afford. A brief key says when
 // it was made, by the clock of its object's shard, so the shard can soon forget it and still refuse a late copy.
 
+import { LanternfallError } from "./errors.js";
+
 /** A shard's clock stands still while it has no owner, so an estimate of it must not get old. */
 const READING_LIFE_MS = 60_000;
 const KEY_BYTES = 256;
@@ -16,6 +18,9 @@ export function lastingKey(): string {
 
 /** The key's UTF-8, a character for each byte. One that a header would not keep whole goes by its digest. */
 export async function keyHeader(key: string): Promise<string> {
+  // UTF-8 has one stand-in for all of these, so two keys would become one.
+  if (/\p{Surrogate}/u.test(key))
+    throw new LanternfallError({ code: "invalid", message: "a key has a lone surrogate" });
   const bytes = new TextEncoder().encode(key);
   if (bytes.length <= KEY_BYTES && !/[^\t -~\x80-\uffff]|^[ \t]|[ \t]$/.test(key)) return String.fromCharCode(...bytes);
   const digest = String.fromCharCode(...new Uint8Array(await crypto.subtle.digest("SHA-256", bytes)));

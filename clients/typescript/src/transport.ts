@@ -3,7 +3,7 @@
 // Every node answers for every object, and a change under a key applies once however often it is sent. So an attempt
 // with no verdict is simply made again, at the next node.
 
-import { type Failure, inDoubt, LanternfallError, mayPass } from "./errors.js";
+import { type Failure, inDoubt, LanternfallError, mayPass, type Refusal } from "./errors.js";
 import { type Exchange, type Incoming, NotSent } from "./exchange.js";
 import { keyHeader } from "./keys.js";
 
@@ -16,8 +16,8 @@ const PAUSE_MS_MIN = 20;
 const PAUSE_MS_MAX = 500;
 /** Nodes send a comment each second on a quiet stream. */
 const STREAM_SILENCE_MS = 3000;
-/** A read's `stale` may never pass, so resends end when one error has come back quickly this often, and from each node. */
-const SAME_ERROR_MAX = 3;
+/** A read's `stale` may never pass, so resends end when it has come back quickly this often, and from each node. */
+const STALE_READS_MAX = 3;
 const DOUBTS_MAX = 100_000;
 
 export type Query = Record<string, string | number | boolean | undefined>;
@@ -38,8 +38,7 @@ export interface StreamEvent {
   data?: unknown;
 }
 
-/** `isTokenRefused` marks a 401, which speaks only for its own attempt. */
-type Verdict<Answer> = { answer: Answer } | { failure: Failure; isTokenRefused?: boolean };
+type Verdict<Answer> = { answer: Answer } | Refusal;
 
 const sleep = (ms: number): Promise<void> => new Promise((resolve) => setTimeout(resolve, ms));
 
@@ -55,7 +54,7 @@ async function verdictOf<Answer>({ status, text }: Incoming): Promise<Verdict<An
   if (status < 300) return { answer };
   // A proxy's answer says nothing of what the node did.
   if (typeof answer?.error?.code !== "string") throw new Error(`HTTP ${status} from something that is not a node`);
-  return { failure: answer.error, isTokenRefused: status === 401 };
+  return { error: answer.error, final: answer.final };
 }
 
 function silenceOf(node: string, cause: unknown): Failure {
@@ -83,17 +82,26 @@ export class Transport {
     this.preferred = Math.floor(Math.random() * nodes.length);
   }
 
+  /** No answer ends a doubt, since its key may also be that of a change to another object. */
   doubt(key: string): void {
+    this.doubts.delete(key);
     this.doubts.add(key);
     if (this.doubts.size > DOUBTS_MAX) this.doubts.delete(this.doubts.values().next().value ?? key);
   }
 
+  /** What to tell the caller of one attempt's error. An earlier attempt or call may have done what this one did not. */
+  judge({ error: failure, final }: Refusal, key?: string): LanternfallError {
+    const error = new LanternfallError(failure, key);
+    if (final || key === undefined) return error;
+    if (failure.code === "timeout") this.doubt(key);
+    return this.doubts.has(key) ? inDoubt(key, error) : error;
+  }
+
   async request<Answer>(request: Request, timeoutMs: number): Promise<Answer> {
-    const { method, path, body, key } = request;
+    const { method, path, query, body, key } = request;
     const deadline = performance.now() + timeoutMs;
     const headers = key === undefined ? this.headers : { ...this.headers, "Idempotency-Key": await keyHeader(key) };
-    const quickErrors = new Map<string, number>();
-    let [query, attemptMs, pauseMs] = [request.query, FIRST_ATTEMPT_MS, PAUSE_MS_MIN];
+    let [staleReads, attemptMs, pauseMs] = [0, FIRST_ATTEMPT_MS, PAUSE_MS_MIN];
     for (let node = this.preferred; ;) {
       const sentAt = performance.now();
       const waitMs = Math.max(1, Math.round(Math.min(attemptMs, deadline - sentAt, ATTEMPT_MS_MAX)));
@@ -102,31 +110,19 @@ export class Transport {
       const url = this.nodes[node] + target(path, { ...query, timeout_ms: waitMs });
       const verdict: Verdict<Answer> = await this.exchange(url, { method, headers, body, signal: stop.signal })
         .then(verdictOf<Answer>)
-        .catch((cause) => ({ failure: silenceOf(this.nodes[node], cause) }));
+        .catch((cause) => ({ error: silenceOf(this.nodes[node], cause) }));
       clearTimeout(timer);
-      if ("answer" in verdict) {
-        if (key !== undefined) this.doubts.delete(key);
-        return verdict.answer;
-      }
+      if ("answer" in verdict) return verdict.answer;
 
-      const { failure, isTokenRefused } = verdict;
-      const error = new LanternfallError(failure, key);
-      const isOutcome = !mayPass(failure) && !isTokenRefused && failure.code !== "expired";
-      if (isOutcome) throw error;
-      if (failure.code === "timeout") {
-        if (key !== undefined) this.doubt(key);
-        attemptMs *= 1.5;
-      }
+      const [{ code }, told] = [verdict.error, this.judge(verdict, key)];
+      if (verdict.final) throw told;
+      if (code === "timeout") attemptMs *= 1.5;
       node = this.moveOnFrom(node);
-      const isQuick = failure.code !== "overloaded" && performance.now() - sentAt < waitMs / 2;
-      if (isQuick) quickErrors.set(error.message, (quickErrors.get(error.message) ?? 0) + 1);
-      const isSettled = quickErrors.get(error.message) === Math.max(SAME_ERROR_MAX, this.nodes.length);
-      if (!mayPass(failure) || isSettled || request.isFleeting || performance.now() + pauseMs >= deadline) {
-        // A refusal promises that nothing was done, which an earlier attempt or call may have made untrue.
-        throw key !== undefined && this.doubts.has(key) ? inDoubt(key, error) : error;
-      }
+      if (code === "stale" && key === undefined && performance.now() - sentAt < waitMs / 2) staleReads += 1;
+      const isHopeless = !mayPass(verdict.error) || staleReads === Math.max(STALE_READS_MAX, this.nodes.length);
+      if (isHopeless || request.isFleeting || performance.now() + pauseMs >= deadline) throw told;
       await sleep((pauseMs * (1 + Math.random())) / 2);
-      [query, pauseMs] = [{ ...query, first_try: undefined }, Math.min(pauseMs * 2, PAUSE_MS_MAX)];
+      pauseMs = Math.min(pauseMs * 2, PAUSE_MS_MAX);
     }
   }
 
@@ -144,7 +140,10 @@ export class Transport {
           [headers, heardAt] = [{ ...this.headers, "Last-Event-ID": "1" }, performance.now()];
         }
       } catch (error) {
-        if (error instanceof LanternfallError && !mayPass(error)) throw error;
+        if (error instanceof LanternfallError && !mayPass(error)) {
+          // A dead node's streams count towards the limit for a while, the one that is being resumed among them.
+          if (error.code !== "limit" || headers === this.headers) throw error;
+        }
         problem = error;
       }
       if (signal?.aborted) return;
@@ -169,12 +168,14 @@ export class Transport {
       const response = await this.exchange(node + target(path, query), { method, headers, body, signal: stop.signal });
       if (response.status !== 200) {
         const verdict = await verdictOf(response);
-        throw "failure" in verdict ? new LanternfallError(verdict.failure) : new Error(`HTTP ${response.status}`);
+        throw "error" in verdict ? new LanternfallError(verdict.error) : new Error(`HTTP ${response.status}`);
       }
+      // The time that the reader takes is not the node's silence.
+      clearTimeout(silence);
       yield { kind: "opened" };
+      silence = setTimeout(abort, STREAM_SILENCE_MS);
       let [rest, kind] = ["", ""];
       for await (const chunk of response.text) {
-        // The time that the reader takes is not the node's silence.
         clearTimeout(silence);
         const lines = chunk.split("\n");
         lines[0] = rest + lines[0];

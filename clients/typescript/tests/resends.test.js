@@ -13,11 +13,11 @@ const failureOf = (call) =>
     (error) => error,
   );
 const refuse = (response, status, error) =>
-  response.writeHead(status).end(JSON.stringify({ error: { message: "no", ...error } }));
+  response.writeHead(status).end(JSON.stringify({ error: { message: "no", ...error }, final: error.cause === "kept" }));
 
 test("a change whose answers are all lost applies once, and its key settles it", async (scope) => {
   let lost = 0;
-  const unlucky = new Client([await losingProxy(scope, nodes[0], () => ++lost)], token);
+  const unlucky = new Client([await losingProxy(scope, nodes[0], () => ++lost)], token, { timeout_ms: 4000 });
   await world.create("r:box", { state: { n: 0 } });
   const { code, key } = await failureOf(unlucky.write("r:box", { add: { n: 1 } }));
   assert.ok(code === "timeout" && key.startsWith("lf1-") && lost > 1);
@@ -36,7 +36,7 @@ test("a frame whose answer is lost is not sent again, and its events apply once"
   );
   const add = { object: "r:tally", name: "add" };
   const { results, positions_error } = await unlucky.frame("r", 1, {}, { events: [add, add] });
-  assert.deepEqual([frames, positions_error.code, results.map(({ result }) => result).sort()], [1, "timeout", [1, 2]]);
+  assert.deepEqual([frames, positions_error.code, results.map(({ result }) => result)], [1, "timeout", [1, 2]]);
   assert.equal((await world.get("r:tally")).state.n, 2);
 });
 
@@ -84,7 +84,7 @@ for (const [status, code] of [
     const node = await serve(scope, (_, response) =>
       tries++ ? refuse(response, status, { code }) : response.destroy(),
     );
-    const client = new Client([node], "token");
+    const client = new Client([node], "token", { timeout_ms: 1000 });
     await assert.rejects(client.delete("r:a", { key: "k" }), { code: "timeout", key: "k" });
     await assert.rejects(client.delete("r:a", { key: "k" }), { code: "timeout" });
     await assert.rejects(client.delete("r:a", { key: "lf1-1-2" }), { code: "timeout" });
@@ -101,14 +101,57 @@ test("a refusal that the key keeps is the outcome, and a proxy's is not", async 
   assert.equal(tries, 2);
 });
 
-test("only an event's first try says that its key is new", async (scope) => {
-  const tries = [];
+test("another object's success under the same key settles nothing", async (scope) => {
+  let tries = 0;
   const node = await serve(scope, ({ url }, response) => {
-    if (url.includes("/key")) return response.end('{"key": "lf1-ff-00"}');
-    return tries.push(url.includes("first_try")) === 1 ? response.destroy() : response.end("{}");
+    if (url.includes("r:other")) return response.end("{}");
+    return tries++ ? refuse(response, 401, { code: "denied" }) : response.destroy();
   });
-  await new Client([node], "token").send("r:a", "go");
-  assert.deepEqual(tries, [true, false]);
+  const client = new Client([node], "token");
+  await assert.rejects(client.delete("r:a", { key: "k" }), { code: "timeout" });
+  await client.delete("r:other", { key: "k" });
+  await assert.rejects(client.delete("r:a", { key: "k" }), { code: "timeout" });
+});
+
+test("a call with one address outlasts a short outage", async (scope) => {
+  let tries = 0;
+  const node = await serve(scope, (_, response) => (++tries > 6 ? response.end('{"node": 7}') : response.destroy()));
+  assert.equal(await new Client([node], "token", { timeout_ms: 60_000 }).owner("r:a"), 7);
+});
+
+test("a frame's events are resent in order, and none behind its avatar's next", async (scope) => {
+  const [busy, applied] = [{ error: { code: "overloaded", message: "no" } }, []];
+  let tries = 0;
+  const node = await serve(scope, ({ url, headers }, response) => {
+    if (url.includes("/frames")) return response.end(JSON.stringify({ results: [busy, busy, busy, busy, {}] }));
+    if (headers["idempotency-key"] === "0" && ++tries < 3) return refuse(response, 429, busy.error);
+    applied.push(headers["idempotency-key"]);
+    return response.end("{}");
+  });
+  const events = ["ann", "ann", "bo", "ann", "bo"].map((avatar, at) => ({
+    object: "r:a",
+    name: "go",
+    avatar,
+    key: `${at}`,
+  }));
+  const { results } = await new Client([node], "token").frame("r", 1, {}, { events });
+  assert.deepEqual([applied, results[2].code], [["0", "1", "3"], "overloaded"]);
+});
+
+test("a region's stream outlasts a limit, and a reader that is slow over a gap", async (scope) => {
+  const synced = 'event: synced\ndata: {"region": "r"}\n\n';
+  let [connections, last] = [0, undefined];
+  const node = await serve(scope, (_, response) => {
+    if (++connections === 1) return response.end(synced);
+    return connections === 2 ? refuse(response, 422, { code: "limit" }) : (last = response).flushHeaders();
+  });
+  const stream = new Client([node], "token").watchRegion("r");
+  await stream.next();
+  assert.equal((await stream.next()).value.kind, "missed");
+  await sleep(3300);
+  last.write(synced);
+  assert.equal((await stream.next()).value.kind, "synced");
+  await stream.return();
 });
 
 test("a silent node is left for the next, by calls and by streams", async (scope) => {
@@ -147,10 +190,23 @@ test("a watch whose object goes back in time ends", async (scope) => {
 
 test("what JSON or a URL would change is refused, and moves nothing", async () => {
   await world.create("r:safe", { state: { n: 1 } });
-  for (const n of [NaN, Infinity, new Map([[1, 2]]), new Float32Array(3)]) {
+  for (const n of [
+    NaN,
+    Infinity,
+    new Map([[1, 2]]),
+    new Float32Array(3),
+    new ArrayBuffer(3),
+    new Date("soon"),
+    Promise.resolve(1),
+    new Error("no"),
+    [() => 1],
+    Symbol(),
+    1n,
+  ]) {
     await assert.rejects(world.write("r:safe", { set: { n } }), { code: "invalid" });
   }
   await assert.rejects(world.clearFailed("r:safe", { number: ".." }), { code: "invalid" });
+  await assert.rejects(world.delete("r:safe", { key: "\ud800" }), { code: "invalid" });
   await assert.rejects(world.delete("r:safe?x"), { code: "invalid" });
   await assert.rejects(world.write("r:safe", { sett: { n: 2 } }), { code: "invalid" });
   assert.deepEqual((await world.get("r:safe")).state, { n: 1 });

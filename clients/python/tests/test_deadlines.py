@@ -1,0 +1,69 @@
+"""Calls keep to their time, and frames to their order."""
+
+import contextlib
+import json
+import socket
+import threading
+import time
+import unittest
+from collections.abc import Iterator
+from unittest.mock import patch
+
+from lanternfall import Client, FrameEvent, LanternfallError
+
+
+def refusal(code: str) -> object:
+    return {"error": {"code": code, "message": "no"}}
+
+
+class Frames(unittest.TestCase):
+    def test_the_events_share_one_deadline(self) -> None:
+        client = Client(["http://127.0.0.1:1"], "token", timeout_s=0.3)
+        events = [FrameEvent("r:pad", f"key{at}", key=f"k{at}") for at in range(5)]
+        with patch.object(client._transport, "_attempt", side_effect=TimeoutError) as attempt:
+            results = client.frame("r", 1, {}, events).results
+        self.assertEqual(
+            [(it.code, it.key) for it in results if isinstance(it, LanternfallError)],
+            [("timeout", it.key) for it in events],
+        )
+        self.assertFalse([call for call in attempt.call_args_list if "key1" in call.args[2]])
+
+    def test_an_event_that_was_turned_away_is_not_resent_behind_its_avatars_next(self) -> None:
+        client, done = Client(["http://127.0.0.1:1"], "token"), {"result": None, "version": 1}
+        events = [FrameEvent("r:pad", "press", avatar=who, key=f"k{at}") for at, who in enumerate(["ann", "bo", "ann"])]
+        answers = [{"results": [refusal("overloaded"), refusal("overloaded"), done]}, done, done]
+        with patch.object(client._transport, "_attempt", side_effect=answers):
+            results = client.frame("r", 1, {}, events).results
+        self.assertEqual([getattr(it, "code", None) for it in results], ["overloaded", None, None])
+
+
+@contextlib.contextmanager
+def node(*answers: list[str]) -> Iterator[str]:
+    """Gives each connection the next answer, in pieces a tenth of a second apart."""
+
+    def serve() -> None:
+        for pieces in answers:
+            with contextlib.suppress(OSError), listener.accept()[0] as connection:
+                connection.recv(10_000)
+                for piece in pieces:
+                    connection.sendall(piece.encode())
+                    time.sleep(0.1)
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=serve, daemon=True).start()
+        yield f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+
+class Lines(unittest.TestCase):
+    def test_an_answer_that_trickles_ends_at_the_deadline(self) -> None:
+        with (
+            node(["HTTP/1.0 200 OK\r\n\r\n", *" " * 30, '{"node": 1}']) as url,
+            self.assertRaisesRegex(LanternfallError, "^timeout: "),
+        ):
+            Client([url], "token", timeout_s=1).owner("r:a")
+
+    def test_a_stream_that_resumes_outlasts_a_limit(self) -> None:
+        synced = ['HTTP/1.0 200 OK\r\n\r\nevent: synced\ndata: {"region": "r"}\n\n']
+        with node(synced, ["HTTP/1.0 422 No\r\n\r\n" + json.dumps(refusal("limit"))], synced) as url:
+            stream = Client([url], "token", timeout_s=60).watch_region("r")
+            self.assertEqual([type(next(stream)[1]).__name__ for _ in range(3)], ["Synced", "Missed", "Synced"])

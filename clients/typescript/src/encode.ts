@@ -1,0 +1,17 @@
+import { LanternfallError } from "./errors.js";
+
+/** Whether JSON has all of a value, apart from its members. A class's instance is its own fields. */
+function isWhole(value: unknown): boolean {
+  if (typeof value === "number") return Number.isFinite(value);
+  const kind = Object.prototype.toString.call(value).slice("[object ".length, -1);
+  return ["Undefined", "Null", "Boolean", "String", "Array", "Object"].includes(kind);
+}
+
+/** JSON alone would turn NaN or an invalid date into null, which removes a field, and bytes into an empty table. */
+export function encode(body: object): string {
+  return JSON.stringify(body, function (this: Record<string, unknown>, name, value: unknown) {
+    const isErased = (value ?? null) === null && (this[name] ?? null) !== null;
+    if (isWhole(value) && !isErased) return value;
+    throw new LanternfallError({ code: "invalid", message: `${name} has no JSON form` });
+  });
+}

@@ -1,0 +1,9 @@
+# Bug 1506: TypeScript saved another value than it was given
+
+**Found by** testers of the clients. An `ArrayBuffer` became `{}`, an invalid date removed its field, and two keys with lone surrogates were one.
+
+**Cause.** `encode` listed what to refuse, and saw a value only after its `toJSON`.
+
+**Fix.** It lists what to take, and refuses a value that `toJSON` has erased. Such a key is refused. `-0` is still sent as 0.
+
+**Test.** "what JSON or a URL would change is refused, and moves nothing". **Cost.** A function in a value is an error, where it used to be dropped.
