@@ -664,6 +664,7 @@ paths:
                 required: [lines, cursor, unreachable]
                 properties:
                   cursor: { type: string }
+                  missed: { type: boolean, description: "Lines past `after` may be gone, since a node has restarted or dropped them." }
                   lines: { type: array, items: { $ref: "#/components/schemas/LogLine" } }
                   unreachable: { type: array, items: { type: integer } }
         default: { $ref: "#/components/responses/Error" }
@@ -793,7 +794,7 @@ paths:
       parameters: [$ref: "#/components/parameters/token", $ref: "#/components/parameters/key", $ref: "#/components/parameters/timeout"]
       responses:
         "200":
-          description: The ids of the tokens that have ended.
+          description: The ids of the tokens that have ended. An id that no listed live token had is left out, though it is refused from now on.
           content:
             application/json:
               schema: { type: object, required: [revoked], properties: { revoked: { type: array, items: { type: string } } } }

@@ -372,6 +372,9 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1601](1601-mistyped-suspension-succeeds.md) | A mistyped suspension reported success | Fixed |
 | [1602](1602-live-token-is-overwritten.md) | Commands overwrote the live operator token | Fixed |
 | [1603](1603-demo-spends-real-coins.md) | `demo` spent a real avatar's coins | Fixed |
+| [1604](1604-full-log-stops-a-restore.md) | A full log stopped a restore half-way | Fixed |
+| [1605](1605-load-takes-a-repeated-field.md) | `load` dropped a repeated field | Fixed |
+| [1606](1606-follow-drops-lines-after-a-clock-is-mended.md) | `logs --follow` dropped lines after a clock was put back | Fixed |
 | [1607](1607-console-misleads.md) | The console refused good tokens, showed old data as fresh, and lost edits | Fixed |
 | [1608](1608-console-small-faults.md) | Smaller faults of the console | Fixed |
 | [1609](1609-top-blames-idle-objects.md) | `top` counts reads of transfers as time in Luau | Open |

@@ -1,5 +1,8 @@
 //! The `lanternfall` program. Each subcommand is a module with its `Args` and a `run`.
 
+// Those macros panic when a disk is full or a pipe is closed. `terminal` has what to use.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod bench;
 mod creator;
 mod demo;

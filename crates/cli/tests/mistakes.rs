@@ -127,3 +127,11 @@ fn a_full_log_stops_no_command() {
     }
     new.run("get ada");
 }
+
+#[test]
+fn a_load_refuses_a_line_that_repeats_a_field() {
+    let cluster = Cluster::start(4);
+    fs::write(cluster.dir().join("o.jsonl"), r#"{"id": "ada", "items": {"coins": 5}, "items": {"gem": 1}}"#).unwrap();
+    cluster.refuses("load o.jsonl", "duplicate field `items`");
+    cluster.refuses("get ada", "not_found");
+}

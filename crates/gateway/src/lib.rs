@@ -51,6 +51,7 @@ pub use log_ring::LogRing;
 pub use lost::Awaited;
 pub use machines::MachineLoad;
 pub use metrics::note_sync;
+pub use objects::NewObject;
 pub use switch::{ProcessUse, SwitchGauges, SwitchStatus};
 pub use tokens::{Grant, Tokens, claims_of};
 pub use upgrade::{NodeBuild, Upgrade};

@@ -30,7 +30,7 @@ impl Filter {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
     pub node: NodeId,
-    /// Rises with each line of a node, also across its restarts.
+    /// Rises with each line of a node, also across its restarts unless its clock was put back.
     pub seq: u64,
     #[serde(flatten)]
     pub line: LogLine,
@@ -108,7 +108,10 @@ impl LogRing {
     pub(crate) fn has_dropped(&self, creator: Option<&Name>, after: u64) -> bool {
         let rings = self.0.lock().expect("no holder of the lock panics");
         let mut own = rings.by_creator.iter().filter(|(name, _)| creator.is_none_or(|creator| creator == *name));
-        (1..rings.started).contains(&after) || rings.dropped > after || own.any(|(_, ring)| ring.dropped > after)
+        (1..rings.started).contains(&after)
+            || after > rings.last_seq
+            || rings.dropped > after
+            || own.any(|(_, ring)| ring.dropped > after)
     }
 
     /// The lines that match, oldest first: the first `limit` past `after`, or without it the last `limit`.
@@ -116,6 +119,8 @@ impl LogRing {
     pub(crate) fn select(&self, node: NodeId, filter: &Filter, after: Option<u64>) -> (Vec<Entry>, u64) {
         let fits = |wanted: &Option<Name>, name: &Name| wanted.as_ref().is_none_or(|wanted| wanted == name);
         let rings = self.0.lock().expect("no holder of the lock panics");
+        // A number that this process has not reached is from an earlier one, whose clock was ahead.
+        let after = after.map(|after| if after > rings.last_seq { 0 } else { after });
         let mut found = Vec::new();
         for (_, ring) in rings.by_creator.iter().filter(|(creator, _)| fits(&filter.creator, creator)) {
             let newest_first = ring.lines.iter().rev().take_while(|(seq, _)| Some(*seq) > after);
@@ -143,6 +148,14 @@ mod tests {
             text,
             ..LogLine::default()
         }
+    }
+
+    #[test]
+    fn a_cursor_from_a_process_with_a_fast_clock_hides_no_line() {
+        let (ring, cursor) = (LogRing::starting_at(1), 3_600_000_000);
+        ring.push(line("wren", "hello".into()));
+        let (lines, end) = ring.select(1, &Filter::default(), Some(cursor));
+        assert_eq!((lines.len(), ring.has_dropped(None, cursor), ring.has_dropped(None, end)), (1, true, false));
     }
 
     #[test]

@@ -70,6 +70,10 @@ async fn page(gateway: &Gateway, filter: &Filter, after: Option<Cursor>) -> Resu
     if after.is_some() {
         cursor.extend(gathered.lines.iter().map(|entry| (entry.node, entry.seq)));
     }
+    // Lines that the filter passed over are not missed when they are dropped.
+    if Some(gathered.lines.len() as u32) < filter.limit {
+        cursor.extend(&gathered.ends);
+    }
     Ok((gathered, cursor))
 }
 
@@ -79,8 +83,8 @@ pub async fn recent(
     Query(After { after }): Query<After>,
 ) -> Answer<Json<Value>> {
     let (filter, after) = (checked(&caller, filter)?, after.as_deref().map(parse_cursor).transpose()?);
-    let (Gathered { lines, unreachable, .. }, cursor) = page(&caller.gateway, &filter, after).await?;
-    Ok(Json(json!({ "lines": lines, "cursor": format_cursor(&cursor), "unreachable": unreachable })))
+    let (Gathered { lines, unreachable, has_gap, .. }, cursor) = page(&caller.gateway, &filter, after).await?;
+    Ok(Json(json!({ "lines": lines, "cursor": format_cursor(&cursor), "unreachable": unreachable, "missed": has_gap })))
 }
 
 pub async fn follow(caller: Caller, Query(filter): Query<Filter>) -> Answer {
@@ -96,12 +100,7 @@ pub async fn follow(caller: Caller, Query(filter): Query<Filter>) -> Answer {
     let later = stream::unfold(start, async |(gateway, filter, cursor, named)| {
         tokio::time::sleep(POLL_INTERVAL).await;
         let next = page(&gateway, &filter, Some(cursor.clone())).await;
-        let (Gathered { lines, ends, has_gap, unreachable, .. }, mut cursor) =
-            next.unwrap_or((Gathered::default(), cursor));
-        // Lines that the filter passed over are not missed when they are dropped.
-        if lines.len() < limits::LIST_PAGE {
-            cursor.extend(ends);
-        }
+        let (Gathered { lines, has_gap, unreachable, .. }, cursor) = next.unwrap_or((Gathered::default(), cursor));
         let missed = has_gap.then(|| event("missed", &json!({})));
         let is_news = unreachable.iter().any(|node| !named.contains(node));
         let silence = is_news.then(|| event("unreachable", &json!({ "nodes": unreachable })));

@@ -76,9 +76,13 @@ pub struct NewObject {
 }
 
 impl NewObject {
-    pub fn into_op(self) -> Op {
+    pub fn into_create(self) -> Create {
         let NewObject { script, state, items, creator, .. } = self;
-        Op::Create(Box::new(Create { script, state, items, creator }))
+        Create { script, state, items, creator }
+    }
+
+    pub fn into_op(self) -> Op {
+        Op::Create(Box::new(self.into_create()))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::program::{Problem, Program};
 use super::source::{files_in, is_test_file};
-use crate::terminal::{escaped, say, say_json};
+use crate::terminal::{escaped, say, say_json, warn};
 use anyhow::ensure;
 use console::style;
 use serde_json::json;
@@ -44,7 +44,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let labels = [style("problem:").red(), style("note:").cyan()];
         for (label, list) in labels.into_iter().zip([found, notes]) {
             let label = label.for_stderr().bold();
-            list.iter().for_each(|it| eprintln!("{label} {}\n{}", escaped(&it.message), it.file.excerpt(it.line)));
+            list.iter()
+                .for_each(|it| warn(format_args!("{label} {}\n{}", escaped(&it.message), it.file.excerpt(it.line))));
         }
     }
     ensure!(problems == 0, "found {problems} {}", if problems == 1 { "problem" } else { "problems" });

@@ -3,7 +3,7 @@
 use super::sim_world::{SimWorld, Step};
 use super::source::{Source, files_in, is_test_file};
 use super::values;
-use crate::terminal::{escaped, say, say_json};
+use crate::terminal::{escaped, say, say_json, warn};
 use anyhow::{Context, ensure};
 use console::style;
 use lanternfall_model::{Code, Name};
@@ -167,7 +167,7 @@ impl Loaded {
                 let text = error.to_string();
                 let first_line = text.lines().next().unwrap_or_default();
                 let place = Source::place_in(first_line, CHUNK);
-                place.iter().for_each(|(line, _)| eprint!("{}", source.excerpt(*line)));
+                place.iter().for_each(|(line, _)| warn(source.excerpt(*line).trim_end()));
                 anyhow::anyhow!(escaped(place.map_or(first_line, |(_, message)| message)))
             })
             .with_context(|| format!("cannot load {file}"))?;

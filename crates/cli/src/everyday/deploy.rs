@@ -4,6 +4,7 @@ use super::Common;
 use super::doubt::{self, Once};
 use crate::creator::program::Program;
 use crate::creator::source::{Source, is_test_file, script_name};
+use crate::terminal::warn;
 use anyhow::ensure;
 use lanternfall_client::Client;
 use lanternfall_model::protocol::{Key, Op, Reply, Revision, Wanted};
@@ -110,7 +111,7 @@ fn announce(verb: &str, name: &str, hash: &str, common: &Common) {
 
 fn show_place(program: &Program, error: &Error, common: &Common) {
     if let Some((file, line, _)) = program.place_of(&error.message).filter(|_| !common.json) {
-        eprint!("{}", file.excerpt(line));
+        warn(file.excerpt(line).trim_end());
     }
 }
 
@@ -143,7 +144,7 @@ async fn deploy(
 async fn watch(args: &Args, client: &Client, common: &Common) -> anyhow::Result<()> {
     let mut seen: Vec<_> = scripts_of(args, client, common).await?;
     let mut tried = vec![None; seen.len()];
-    eprintln!("watching for saves; Ctrl-C stops");
+    warn("watching for saves; Ctrl-C stops");
     loop {
         for (seen, tried) in seen.iter_mut().zip(&mut tried) {
             let Ok(now) = Source::read(seen.path()).map(|source| Program::new(&seen.name, source)) else { continue };

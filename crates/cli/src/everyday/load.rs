@@ -7,10 +7,10 @@ use super::window::{Place, Window};
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use lanternfall_client::{Call, Client};
+use lanternfall_gateway::NewObject;
 use lanternfall_model::protocol::{Create, Op};
-use lanternfall_model::{Code, Error, Map, Name, PlainJson, Set, check_id, check_name, check_new_id};
-use serde_json::{Value as Json, json};
-use std::collections::BTreeMap;
+use lanternfall_model::{Code, Error, Map, Name, Set, check_id, check_name, check_new_id};
+use serde_json::json;
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, BufRead, BufReader, Read, Seek};
@@ -158,12 +158,11 @@ fn parse_line(line: &str) -> Result<(Name, Create), Error> {
     if !line.trim_start().starts_with('{') {
         return Err(Code::Invalid.because("each line must be one JSON object, from { to }, with no list around them"));
     }
-    let fields: BTreeMap<String, PlainJson> = lanternfall_model::whole::parse_json(line.as_bytes()).map_err(invalid)?;
-    let mut fields = serde_json::Map::from_iter(fields.into_iter().map(|(name, value)| (name, value.0)));
-    let Some(Json::String(id)) = fields.remove("id") else {
+    let mut new: NewObject = lanternfall_model::whole::parse_json(line.as_bytes()).map_err(invalid)?;
+    let Some(id) = new.id.take() else {
         return Err(Code::Invalid.because(r#"an object needs an "id", which is a string"#));
     };
-    let create: Create = serde_json::from_value(fields.into()).map_err(invalid)?;
+    let create = new.into_create();
     check_id(&id)?;
     create.script.iter().try_for_each(|script| check_name("script", script))?;
     create
@@ -172,7 +171,7 @@ fn parse_line(line: &str) -> Result<(Name, Create), Error> {
         .try_for_each(|creator| check_name("creator", creator).and_then(|()| check_new_id(&id, creator)))?;
     create.state.check_map("state")?;
     create.items.check_mint("items")?;
-    Ok((id.into(), create))
+    Ok((id, create))
 }
 
 pub async fn create_all(

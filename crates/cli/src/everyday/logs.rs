@@ -1,16 +1,15 @@
 //! `lanternfall logs`.
 
 use super::Common;
-use crate::terminal::{escaped, is_output_lost, time};
+use crate::terminal::{escaped, is_output_lost, json, time, warn};
 use console::style;
 use lanternfall_model::NodeId;
 use lanternfall_model::limits::LIST_PAGE;
 use lanternfall_world::LogLine;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-const RECONNECT_PAUSE: Duration = Duration::from_millis(250);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  lanternfall logs --follow\n  lanternfall logs door --object hall:door")]
@@ -33,7 +32,11 @@ pub struct Args {
 #[derive(Deserialize)]
 struct Page {
     lines: Vec<Line>,
+    cursor: String,
     unreachable: Vec<NodeId>,
+    /// Nodes of 0.2.0 do not say.
+    #[serde(default)]
+    missed: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,41 +51,39 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let http = common.http()?;
     let filters = [("script", args.script), ("object", args.object)];
     let filter: Vec<_> = filters.into_iter().filter_map(|(name, value)| Some((name, value?))).collect();
-    let mut query = [&filter[..], &[("limit", args.lines.to_string())]].concat();
+    let read = |more: &[(&str, String)]| {
+        http.get_best("/v1/logs", &[&filter[..], more].concat(), |page: &Page| http.is_half(page.unreachable.len()))
+    };
+    let mut page = read(&[("limit", args.lines.to_string())])?;
     if !args.follow {
-        let page = http.get_best("/v1/logs", &query, |page: &Page| http.is_half(page.unreachable.len()))?;
         page.lines.iter().for_each(|line| show(line, common));
         if !page.unreachable.is_empty() {
-            eprintln!("lines are missing from nodes that did not answer: {:?}", page.unreachable);
+            warn(format_args!("lines are missing from nodes that did not answer: {:?}", page.unreachable));
         }
         return Ok(());
     }
-    let (mut shown, mut newest_ms) = (BTreeMap::<NodeId, u64>::new(), 0);
+    // Any node can go on from the cursor, so nothing here compares the nodes' clocks.
+    let mut named = Vec::new();
     loop {
-        for (event, data) in http.events("/v1/logs/watch", &query)? {
-            if event == "missed" {
-                eprintln!(
-                    "lines may have been missed: a node has restarted, or scripts print faster than this can follow"
-                );
-            } else if event == "unreachable" {
-                let nodes = &serde_json::from_str::<serde_json::Value>(&data)?["nodes"];
-                eprintln!("lines may be late or lost from nodes that do not answer: {nodes}");
-            } else if event == "line" {
-                let line: Line = serde_json::from_str(&data)?;
-                let last_seq = shown.entry(line.node).or_default();
-                if line.seq > *last_seq {
-                    (*last_seq, newest_ms) = (line.seq, newest_ms.max(line.logged.unix_ms));
-                    show(&line, common);
-                }
-                if is_output_lost() {
-                    return Ok(());
-                }
-            }
+        let Page { lines, cursor, unreachable, missed } = page;
+        if missed {
+            warn("lines may have been missed: a node has restarted, or scripts print faster than this can follow");
         }
-        // The next node starts at the newest line's time, so it may pass over another node's slightly older lines.
-        eprintln!("lines may have been missed: the node that served them has gone");
-        std::thread::sleep(RECONNECT_PAUSE);
-        query = [&filter[..], &[("limit", LIST_PAGE.to_string()), ("since_ms", newest_ms.to_string())]].concat();
+        if unreachable.iter().any(|node| !named.contains(node)) {
+            warn(format_args!(
+                "lines may have been missed, or be late, from nodes that do not answer: {}",
+                json(&unreachable)
+            ));
+        }
+        named = unreachable;
+        lines.iter().for_each(|line| show(line, common));
+        if is_output_lost() {
+            return Ok(());
+        }
+        if lines.len() < LIST_PAGE {
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        page = read(&[("limit", LIST_PAGE.to_string()), ("after", cursor)])?;
     }
 }
 
