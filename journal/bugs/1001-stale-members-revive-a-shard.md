@@ -16,7 +16,8 @@ If a copy is missing, over half of the nodes must first have confirmed the map. 
 
 **Wrong tries.** Asking those nodes for an ordinary vote would hang: a learner with the longest log refuses, and cannot stand. Waiting until a node had the newest map that it had ever heard of did hang, in five tests
 with folders from another world, so that wait lapses after 3 s. In a world with no id, empty folders confirm no map, so there the map at hand is used.
+The first fix also still lost writes, in four of 100,000 aimed seeds. A node that refuses a candidate for its old term names no commit, and that passed for "none that you lack". The candidate now takes that term and asks again.
 
 **Cost.** After a power cut, a shard that was moving also waits for its newcomer, and one with two barred disks for every node. `status` names the node, and `drain --lost` ends the wait. No format changed.
 
-**Tests.** Four in `crates/log/tests/log/outdated.rs`, from `a_member_that_was_replaced_and_one_old_disk_revive_no_old_group` on.
+**Tests.** Six in `crates/log/tests/log/outdated.rs`, such as `a_member_that_was_replaced_and_one_old_disk_revive_no_old_group` and `a_refusal_for_an_old_term_does_not_clear_the_node_that_gives_it`.

@@ -11,7 +11,7 @@ use super::Group;
 use crate::{
     context::Context,
     membership::Replica,
-    message::{Ballot, Body, Canvass, Position, Round, Standing},
+    message::{Ballot, Body, COUNTER_MAX, Canvass, Position, Round, Standing},
     timing::STANDING_LIFE,
 };
 use lanternfall_model::{Micros, NodeId, ShardId};
@@ -101,7 +101,16 @@ impl Group {
     pub(super) fn on_consulted(&mut self, cx: &Context, from: Replica, ballot: &Ballot) {
         let Position { term, index } = ballot.commit;
         let (own_index, own_term) = self.raft.raft_log.commit_info();
-        if ballot.granted || self.raft.raft_log.match_term(index, term) || (index < own_index && term <= own_term) {
+        if !ballot.granted && !ballot.commit.is_valid() {
+            // It has refused the term, and says nothing of its log until it is asked in a later one.
+            self.consulting.forget(from.node);
+            if self.owner.is_none() && (self.raft.term + 1..COUNTER_MAX).contains(&ballot.term) {
+                self.raft.become_follower(ballot.term, raft::INVALID_ID);
+            }
+        } else if ballot.granted
+            || self.raft.raft_log.match_term(index, term)
+            || (index < own_index && term <= own_term)
+        {
             self.consulting.cleared.insert(from.node, cx.now);
         } else {
             self.consulting.forget(from.node);

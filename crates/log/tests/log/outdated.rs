@@ -206,3 +206,24 @@ fn a_guest_that_is_set_back_with_its_memory_elects_no_one() {
     sim.wake(snapshot);
     known_bug(1016, "lost an acknowledged entry", || sim.run_for(5 * SECOND));
 }
+
+#[test]
+fn a_refusal_for_an_old_term_does_not_clear_the_node_that_gives_it() {
+    let mut sim = cluster(4);
+    let old = copies(&mut sim, &[2, 3]);
+    for (leaver, newcomer) in [(0, 4), (1, 5)] {
+        sim.kill(leaver);
+        sim.declare_lost(leaver);
+        replace(&mut sim, 0, leaver, newcomer);
+    }
+    sim.settle();
+    // The two good copies hear the old ones, but not each other, so they elect no one.
+    sim.cut_both_ways(4, 5);
+    black_out(&mut sim, old, &[2, 3, 6, 7, 8]);
+    sim.run_for(2 * SECOND);
+    [4, 5].into_iter().for_each(|id| sim.start(id));
+    sim.run_for(5 * SECOND);
+    assert!([2, 3].iter().all(|id| !sim.status(*id)[0].is_rescuing));
+    sim.cuts.clear();
+    sim.settle();
+}
