@@ -12,6 +12,7 @@ mod crashes;
 mod creators;
 mod crowding;
 mod cut_off;
+mod deploy_keys;
 mod deploys;
 mod descriptors;
 mod diagnosis;

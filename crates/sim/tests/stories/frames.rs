@@ -12,7 +12,7 @@ const EYE: &str = r#"return {
     count = function() return #world.near(vector.zero, 5) end,
 }"#;
 
-fn start() -> (Cluster, Name) {
+pub fn start() -> (Cluster, Name) {
     let mut cluster = Cluster::ready(Setup::new(5, 1));
     cluster.deploy("eye", EYE).unwrap();
     let region = cluster.id_on(1, "r");
@@ -26,11 +26,11 @@ fn add_eye(cluster: &mut Cluster, id: &str, creator: &str, sensors: u32) {
     cluster.call(id, Op::Create(Box::new(eye))).unwrap();
 }
 
-fn frame(number: u64, avatars: usize, x: f32) -> Op {
+pub fn frame(number: u64, avatars: usize, x: f32) -> Op {
     Op::Frame(Box::new(Frame { number, positions: (0..avatars).map(|at| (format!("a{at}"), [x, 0.0, 0.0])).collect() }))
 }
 
-fn visits(cluster: &mut Cluster, region: &str) -> [u64; 2] {
+pub fn visits(cluster: &mut Cluster, region: &str) -> [u64; 2] {
     cluster.run_for(SECOND / 2);
     let state = cluster.get(&format!("{region}:eye")).unwrap().state.to_json();
     ["entered", "left"].map(|field| state[field].as_u64().unwrap())

@@ -1,0 +1,40 @@
+"""A region's stream goes on through another node when its own dies."""
+
+import unittest
+from collections.abc import Iterator
+
+from lanternfall import Client, Delete, Missed, Spawn, Synced
+
+from .cluster import running_cluster
+from .known_bug import known_bug
+
+
+def kinds_until_synced(stream: Iterator[tuple[str, object]]) -> list[type]:
+    kinds: list[type] = []
+    while (kind := type(next(stream)[1])) is not Synced:
+        kinds.append(kind)
+    return [kind for kind in kinds if kind is not Missed]
+
+
+class DyingNode(unittest.TestCase):
+    def setUp(self) -> None:
+        self.cluster = self.enterContext(running_cluster("--nodes", "5"))
+        self.operator = self.enterContext(Client.from_cluster_file(self.cluster.file, timeout_s=30))
+        self.operator.create("hall:door", creator="mia")
+        owner = self.operator.owner("hall:door")
+        self.doomed = next(at for at, node in enumerate(self.cluster.nodes) if node["id"] not in (1, owner))
+
+    def client_of_doomed_node(self, token: str, timeout_s: float) -> Client:
+        client = self.enterContext(Client.from_cluster_file(self.cluster.file, token=token, timeout_s=timeout_s))
+        client._transport._preferred = self.doomed
+        return client
+
+    def test_an_object_that_is_made_again_meanwhile_is_deleted_and_spawned(self) -> None:
+        stream = self.client_of_doomed_node(self.cluster.token, 30).watch_region("hall")
+        self.assertEqual(kinds_until_synced(stream), [Spawn])
+        self.cluster.kill(self.cluster.nodes[self.doomed]["id"])
+        self.operator.delete("hall:door")
+        self.operator.create("hall:door", creator="noor")
+        kinds = kinds_until_synced(stream)
+        with known_bug(1704, "View"):
+            self.assertEqual(kinds, [Delete, Spawn])

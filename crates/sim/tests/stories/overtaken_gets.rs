@@ -1,0 +1,49 @@
+//! A get keeps its place before its client's later changes, though a new owner is sent them all again.
+
+use crate::foresight::set;
+use crate::world::{World, world};
+use lanternfall_client::Call;
+use lanternfall_known_bug::known_bug;
+use lanternfall_model::protocol::{Op, Outcome, Reply};
+use lanternfall_model::{Code, MS, Principal};
+use lanternfall_sim::cluster::Crash;
+use serde_json::{Value as Json, json};
+
+/// The owner runs them all and dies, and none of its answers arrives.
+fn through_a_failover<const N: usize>(ops: [Op; N]) -> [Outcome; N] {
+    let mut cluster = world();
+    let id = cluster.object_on(1, "note", &[]);
+    let client = cluster.add_client(Principal::operator(), true);
+    cluster.run_for(200 * MS);
+    cluster.lose_answers(client, 0..u64::MAX);
+    let requests = ops.map(|op| cluster.submit(client, Call::new(id.clone(), op).timeout_ms(20_000)));
+    cluster.run_for(100 * MS);
+    cluster.crash(1, Crash::PowerLoss);
+    cluster.stop_intercepting();
+    assert!(requests.iter().all(|request| cluster.outcome(*request).is_none()));
+    requests.map(|request| cluster.wait(request))
+}
+
+const GET: Op = Op::Get { items: false };
+
+fn n_in(outcome: Outcome) -> Result<Json, Code> {
+    match outcome.map_err(|error| error.code)? {
+        Reply::Object(view) => Ok(view.state.to_json()["n"].clone()),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_get_finds_the_object_that_its_client_then_deletes() {
+    let [read, deletion] = through_a_failover([GET, Op::Delete]);
+    deletion.unwrap();
+    known_bug(1700, "it ran late", || assert_eq!(n_in(read), Ok(json!(0)), "it ran late"));
+}
+
+#[test]
+fn each_get_shows_the_writes_before_it_and_none_after() {
+    let [first, _, second, _, third] =
+        through_a_failover([GET, set(json!({ "n": 1 })), GET, set(json!({ "n": 2 })), GET]);
+    let shown = [first, second, third].map(|read| n_in(read).unwrap());
+    known_bug(1700, "it ran late", || assert_eq!(shown, [0, 1, 2], "it ran late"));
+}
