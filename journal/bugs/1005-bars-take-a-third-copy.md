@@ -14,6 +14,8 @@ A copy is gone if it is barred, or if its node answers without it. Over half of 
 
 A shard that no node holds may simply not have been split off yet. Its parent's copies count for it, or a power cut in mid-split would have made every bar fail.
 
+A tester of the fix found that it ignored nodes of 0.2.0, which list no copies, and that the only upgraded node took their silence for a cut. Until the upgrade is finished their own check counts too, and nodes are declared one at a time while any runs.
+
 **Cost.** A cluster that has lost exactly half of its nodes must first start one on an empty folder. A tie-break by the lowest id was rejected, since two halves with different maps could both win it.
 
-**Tests.** Four in `crates/sim/tests/stories/bars.rs`, from `an_emptied_disk_counts_among_a_shards_lost_copies` on, and those in `unserved.rs`.
+**Tests.** Four in `crates/sim/tests/stories/bars.rs`, from `an_emptied_disk_counts_among_a_shards_lost_copies` on, and those in `unserved.rs` and `node/lost.rs`.

@@ -8,6 +8,7 @@ pub struct Listing {
     map: Arc<ShardMap>,
     newest_shard: Option<ShardId>,
     pub is_current: bool,
+    pub has_been_current: bool,
 }
 
 impl Listing {
@@ -16,7 +17,12 @@ impl Listing {
         let is_new = !Arc::ptr_eq(&self.map, map) || self.is_current != is_current;
         if is_new {
             let newest_shard = map.shards.iter().map(|shard| shard.id).max();
-            *self = Listing { map: map.clone(), newest_shard, is_current };
+            *self = Listing {
+                map: map.clone(),
+                newest_shard,
+                is_current,
+                has_been_current: self.has_been_current || is_current,
+            };
         }
         is_new
     }

@@ -24,14 +24,15 @@ impl<M: Machine> Log<M> {
     }
 
     pub fn is_own_disk_barred(&self) -> bool {
-        let Context { bars, world, node, began_empty, wal, .. } = &self.cx;
-        let is_used = !began_empty && self.newest_shard().is_some();
+        let Context { bars, world, node, began_empty, wal, listing, .. } = &self.cx;
+        // An empty disk hears of earlier bars before its map is first confirmed.
+        let is_used = (!began_empty || listing.has_been_current) && self.newest_shard().is_some();
         bars.contains(&wal.disk()) || (is_used && bars.covers_any_disk_of(*world, *node))
     }
 
     /// The numbers that declare a node lost. `disks` are from all the absences that could be had.
-    pub fn bars_for(&self, node: NodeId, disks: &[DiskId]) -> Vec<u64> {
-        self.cx.bars.to_declare(self.cx.world, node, disks)
+    pub fn bars_for(&self, node: NodeId, disks: &[DiskId], covers_unknown: bool) -> Vec<u64> {
+        self.cx.bars.to_declare(self.cx.world, node, disks, covers_unknown)
     }
 
     pub fn holdings(&self) -> Holdings {

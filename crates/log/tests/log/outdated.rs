@@ -227,3 +227,44 @@ fn a_refusal_for_an_old_term_does_not_clear_the_node_that_gives_it() {
     sim.cuts.clear();
     sim.settle();
 }
+
+#[test]
+fn among_four_a_process_that_wakes_after_its_twin_is_no_witness() {
+    let mut sim = cluster(4);
+    let old = sim.node(1).disk.clone();
+    sim.cut_both_ways(2, 3);
+    let stalled = sim.start_twin(2);
+    sim.run_for(SECOND);
+    sim.part(&[3]);
+    sim.run_for(SECOND);
+    [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
+    sim.run_for(10 * MS);
+    sim.cuts.clear();
+    sim.wake(stalled);
+    sim.replace_disk(1, old);
+    known_bug(1017, "lost an acknowledged entry", || sim.run_for(5 * SECOND));
+}
+
+#[test]
+fn a_process_that_wakes_is_taken_back_by_peers_that_have_restarted_and_met_its_twin() {
+    let mut sim = cluster(4);
+    let stalled = sim.start_twin(2);
+    for id in [0, 1, 3] {
+        sim.settle();
+        sim.kill(id);
+        sim.start(id);
+    }
+    sim.settle();
+    sim.wake(stalled);
+    sim.run_for(20 * SECOND);
+    known_bug(1018, "shut out", || assert!(sim.is_whole(), "shut out"));
+}
+
+#[test]
+fn a_node_that_has_run_since_its_disk_was_empty_does_not_lift_its_own_bar() {
+    let mut sim = cluster(4);
+    let bars = sim.process(0).log.bars_for(3, &[], true);
+    let log = &mut sim.process(3).log;
+    log.bar_disks(&bars);
+    assert!(log.is_own_disk_barred() && log.marks_of_return().is_none());
+}
