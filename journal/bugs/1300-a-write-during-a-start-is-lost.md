@@ -12,3 +12,6 @@
 **Tests.** `starts-and-plain-writes.test.luau`. Two tests of `starts-recover` relied on a write passing a running upgrade. They now write while it has stalled, and expect the same states.
 
 **Cost.** An `add` to a field that a broken start has used times out until that start is mended.
+
+**The retest** found two holes. A start whose trade had timed out counted as broken, because its waits were judged and not its error. And a parent's `add` to its new child timed out while the child's `_init` called the parent.
+A start now runs inside a write that waits for it, as it does inside a call.

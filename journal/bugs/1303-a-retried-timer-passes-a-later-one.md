@@ -19,3 +19,6 @@ A timer that repeats at least once a minute holds no other, since its next tick 
 **Tests.** `retries-keep-their-place.test.luau`. The last test of `timer-order` required later timers to pass, and now requires their order.
 
 **Cost.** A timer that needs a failed shard delays its object's later timers, for the outage and up to a minute of backoff.
+
+**The retest** found that a draft behind a retry outlived its object, and held up listens, which shared its lane. It is now woken at a removal, and listens have a lane of their own.
+It also found an older bug: an undone turn kept its place in a lock's line, so a later timer got the lock first.

@@ -10,3 +10,5 @@ The owner now notes the last handler to leave each lane. If that is the failed o
 **Tests.** `retries-keep-their-place.test.luau` and `listens-and-sensors-set-anew.test.luau`.
 
 **Cost.** One entry in a map for each send or timer that waits after its first turn.
+
+The simulator's market declined calls with `refused`, so seed 1193 then retried a send for ever. It now declines sends and timers with the lasting code that their own lines raise.

@@ -92,7 +92,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [83](83-client-stays-behind-partition.md) | A client stayed with two cut-off machines, and lost the whole world | Fixed |
 | [84](84-waiting-work-uses-up-quotas.md) | Work that waited for a failed node used up the quotas of work that did not | Fixed |
 | [85](85-one-request-pins-the-rest.md) | One waiting request stopped its client's others, and other callers' over HTTP | Fixed |
-| [86](86-upgrade-spreads-a-pause.md) | After a deploy, all of an object's events waited for a failed server | A rule |
+| [86](86-upgrade-spreads-a-pause.md) | After a deploy, all of an object's events waited for a failed server | Fixed |
 | [87](87-paths-meet.md) | With uneven rows, a paused machine stalled those who only passed through it | Fixed |
 | [88](88-count-waits-for-other-item.md) | A count of one item waited for a hold on another | Fixed |
 | [89](89-peeks-wait-for-paused-home.md) | Every peek of a client waited for one paused node | Fixed, but for the time that it takes to notice |
@@ -402,3 +402,12 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1705](1705-clients-see-part-of-the-failures.md) | Python and TypeScript list 1,000 failures and retry 10,000, with no sign of more | Open |
 | [1706](1706-stream-omits-avatars-after-a-crowd.md) | An avatar that found a stream full is left out after the crowd has gone | Open |
 | [1708](1708-deploy-key-differs-on-the-command-line.md) | The command line cannot repeat a deploy over HTTP of a script with modules | Open |
+| [1314](1314-a-trade-with-a-spawn-ends-its-turn.md) | A turn stands though its first trade fails, if it spawned one of the parties | Open |
+| [1315](1315-emits-for-a-stalled-region-fill-a-channel.md) | Emits for a stalled region stopped a creator's calls in a healthy shard | Fixed |
+| [1316](1316-waits-that-no-order-needs.md) | Events waited behind a stranded upgrade, and writes behind a line of readers | Fixed |
+| [1317](1317-a-retry-by-hand-repeats-or-reorders.md) | `failed --retry` repeated a watch's paid run, and gave a listener an old emit | Fixed |
+| [1318](1318-half-full-lists-drop-a-timer.md) | A failed timer was not listed once its creator's lists were half full | Fixed |
+| [1319](1319-a-failover-lets-a-send-pass-a-reader.md) | After a failover, a handler that started again was passed by the next of its lane | Fixed |
+| [1320](1320-a-second-takeover-reorders-timers.md) | Two changes of owner in quick succession reordered timers that were waiting | Fixed |
+| [1321](1321-a-takeover-moves-a-tick-past-a-timer.md) | A change of owner took a tick past a timer that was due before it | Fixed |
+| [1322](1322-missed-sleeps-delay-later-ones.md) | After a stop, each missed sleep delays later ones by a millisecond | Open |

@@ -130,7 +130,7 @@ fn tell(letter: Letter) -> String {
     match letter {
         Letter::Write(other) => format!("got = world.write({}, {{ add = {{ told = 1 }} }})", name_of(other)),
         Letter::Agree => r#"got = world.call(book, "agree")"#.into(),
-        Letter::Decline => r#"world.call(book, "decline")"#.into(),
+        Letter::Decline => r#"world.call(book, "decline", common.raises)"#.into(),
         Letter::Gift => r#"world.call(book, "supply", visit.here.id)"#.into(),
         Letter::Purchase => r#"world.call(book, "sell", nil, { offer = { give = { tokens = 1 } } })"#.into(),
     }

@@ -21,8 +21,9 @@ function shop.stamp(self: Self): number
     return self.version + 1
 end
 
-function shop.decline()
-    error({ code = "refused", message = "declined" })
+-- A send or timer that got `refused` would be tried again for ever.
+function shop.decline(_: Self, event: Event)
+    error({ code = if event.args == "exists" then "exists" else "refused", message = "declined" })
 end
 
 function shop.supply(_: Self, event: Event)

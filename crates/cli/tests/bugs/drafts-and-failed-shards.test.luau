@@ -65,3 +65,31 @@ do
         assert(slow <= 1, `{slow} votes were slow`)
     end)
 end
+
+test("with no fault, a write waits for one reader at most", function()
+    sim.deploy("cell", [[return {
+        _init = function() world.every(10, "_count") end,
+        _count = function(self) self.state.n += 1 end,
+        compare = function(self)
+            local total = self.state.n
+            for at = 1, 4 do
+                total += world.count(`far:purse{at}`, "coins", { fresh = true })
+            end
+            return total
+        end,
+    }]])
+    sim.spawn("near:cell", { script = "cell", state = { n = 0 } })
+    for at = 1, 4 do
+        sim.spawn(`far:purse{at}`)
+    end
+    sim.slow("far:purse1", 40)
+    for _ = 1, 8 do
+        sim.start("near:cell", "compare")
+    end
+    for _ = 1, 10 do
+        sim.advance(50)
+        local began = sim.now()
+        sim.write("near:cell", { add = { n = 1 } })
+        assert(sim.now() - began < 250, `a write took {sim.now() - began} ms`)
+    end
+end)

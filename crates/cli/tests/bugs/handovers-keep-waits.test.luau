@@ -61,3 +61,52 @@ test("a lock's waiters keep the order in which they asked", function()
     sim.advance(10000)
     expect(sim.get("fair:booth").state.served, { 3, 2, 1 })
 end)
+
+local GATE = [[return {
+    go = function()
+        world.send("park:gate", "open", nil, { reply = "_opened" })
+        world.send("park:gate", "close")
+    end,
+    open = function(self)
+        if world.read("town:office", { fresh = true }) and self.state.audits >= 0 then
+            world.call("town:office", "note", nil, { timeout_ms = 20000 })
+            table.insert(self.state.moves, "open")
+        end
+    end,
+    _opened = function() end,
+    close = function(self) table.insert(self.state.moves, "close") end,
+    count = function(self) self.state.audits += 1 end,
+    note = function(self) self.state.last = "note" end,
+    audit = function(self)
+        self.state.last = "audit"
+        world.sleep(2500, { hold = true })
+        world.call("park:gate", "count", nil, { timeout_ms = 20000 })
+        self.state.last = "audited"
+    end,
+}]]
+
+for whose, open_and_close in
+    {
+        ["sender's next send"] = function()
+            sim.send("hill:lever", "go")
+        end,
+        ["avatar's next event"] = function()
+            sim.start("park:gate", "open", { avatar = "ada" })
+            sim.start("park:gate", "close", { avatar = "ada" })
+        end,
+    }
+do
+    test(`a reader that starts again under a new owner stays ahead of its {whose}`, function()
+        sim.deploy("gate", GATE)
+        for _, id in { "park:gate", "town:office", "hill:lever" } do
+            sim.spawn(id, { script = "gate", state = { audits = 0, moves = {} } })
+        end
+        sim.start("town:office", "audit")
+        sim.advance(100)
+        open_and_close()
+        sim.advance(500)
+        sim.crash("park:gate")
+        sim.advance(10000)
+        expect(sim.get("park:gate").state.moves, { "open", "close" })
+    end)
+end

@@ -94,3 +94,98 @@ for kind, plan in { send = "world.send(self.id, %q)", timer = "world.after(0, %q
         expect(sim.retry_failed("park:garden"), 1)
     end)
 end
+
+local function open_desk(handlers: string)
+    sim.deploy("desk", [[
+        local function need(self)
+            if self.state.is_jammed then error({ code = "stale", message = "jammed" }) end
+        end
+        local function note(self, event) world.lock("pen"); self.state.notes ..= event.args end
+        return {
+            borrow = function() world.lock("pen"); world.sleep(1500) end,
+            _need = need,
+            _note = note,
+            _look_and_note = function(self, event) world.read("far:tower", { fresh = true }); note(self, event) end,
+    ]] .. handlers .. "}")
+    sim.spawn("far:tower", { script = "desk" })
+    sim.spawn("hall:desk", { script = "desk", state = { notes = "" } })
+    sim.slow("far:tower", 50)
+end
+
+local function set_jam(is_jammed: boolean, for_ms: number)
+    sim.write("hall:desk", { set = { is_jammed = is_jammed } })
+    sim.advance(for_ms)
+end
+
+for kind, plan in { send = "world.send(self.id,", timer = "world.after(0," } do
+    test(`a {kind} that waits for a lock stays ahead of a later one that fails first`, function()
+        open_desk(`post = function(self, event) {plan} "_job", event.args) end,` .. [[
+            _job = function(self, event) need(self); world.lock("pen", { hold = false }); need(self); self.state.notes ..= event.args end,
+        ]])
+        sim.start("hall:desk", "borrow")
+        sim.send("hall:desk", "post", { args = "a" })
+        sim.advance(200)
+        set_jam(true, 0)
+        sim.send("hall:desk", "post", { args = "b" })
+        sim.advance(2000)
+        set_jam(false, 10000)
+        expect(sim.get("hall:desk").state.notes, "ab")
+    end)
+end
+
+for when, ms in { before = 1000, after = 2000 } do
+    test(`a timer that gives way still runs, though it is set again {when} that`, function()
+        open_desk([[
+            plan = function() world.after(100, "_first"); world.after(200, "_note", "a", { id = 1 }) end,
+            again = function() world.after(3000, "_note", "b", { id = 1 }) end,
+            _first = function(self) world.lock("pen"); need(self) end,
+        ]])
+        sim.start("hall:desk", "borrow")
+        sim.send("hall:desk", "plan")
+        set_jam(true, ms)
+        sim.send("hall:desk", "again")
+        sim.advance(4000)
+        set_jam(false, 15000)
+        expect(sim.get("hall:desk").state.notes, "ab")
+    end)
+end
+
+test("a later timer does not join a lock's line before an earlier one that reads first", function()
+    open_desk('plan = function() world.after(100, "_look_and_note", "a"); world.after(100, "_note", "b") end')
+    sim.start("hall:desk", "borrow")
+    sim.send("hall:desk", "plan")
+    sim.advance(2000)
+    expect(sim.get("hall:desk").state.notes, "ab")
+end)
+
+local function strand_a_draft()
+    open_desk([[
+        plan = function() world.after(100, "_first"); world.after(110, "_need"); world.listen("far:tower", "bell", "_hear") end,
+        _first = function(self) world.read("far:tower", { fresh = true }); need(self) end,
+        ring = function() world.emit("bell") end,
+        _hear = function(self) self.state.notes ..= "bell" end,
+    ]])
+    sim.send("hall:desk", "plan")
+    set_jam(true, 2500)
+end
+
+test("a timer that waits behind a retry stops no listener", function()
+    strand_a_draft()
+    sim.send("far:tower", "ring")
+    sim.advance(200)
+    expect(sim.get("hall:desk").state.notes, "bell")
+end)
+
+test("nor the timers of the next object with its id", function()
+    strand_a_draft()
+    sim.deploy("desk", [[return {
+        vanish = function() world.destroy() end,
+        look = function() world.after(0, "_look") end,
+        _look = function(self) self.state.seen = world.read("far:tower", { fresh = true }).id end,
+    }]])
+    sim.send("hall:desk", "vanish")
+    sim.spawn("hall:desk", { script = "desk" })
+    sim.send("hall:desk", "look")
+    sim.advance(500)
+    expect(sim.get("hall:desk").state.seen, "far:tower")
+end)

@@ -45,3 +45,28 @@ test("a start that has failed in its own code takes no addition, and a set mends
     sim.send("mall:till", "ping")
     expect(sim.get("town:bank").state.gold, 10)
 end)
+
+test("nor does a set pass a start whose trade has met an outage", function()
+    sim.spawn("isle:office")
+    sim.cut("isle:office")
+    open_till("_init", 0, 'world.trade({ with = "isle:office", give = { [world.mint("fee")] = 1 } });')
+    sim.advance(2500)
+    expect_error("timeout", sim.write, "mall:till", { set = { gold = 15 } })
+end)
+
+test("a child's _init may call its parent, while that waits to add to the child", function()
+    sim.deploy("kid", [[return { _init = function(self) self.state.n = 0; world.call("home:parent", "join") end }]])
+    sim.deploy("parent", [[return {
+        go = function(self)
+            self.state.kids += 1
+            local kid = world.spawn({ name = "kid", script = "kid" })
+            world.sleep(100, { hold = true })
+            world.write(kid, { add = { n = 5 } })
+            self.state.done = self.state.kids
+        end,
+        join = function(self) return self.state.kids end,
+    }]])
+    sim.spawn("home:parent", { script = "parent", state = { kids = 0 } })
+    sim.send("home:parent", "go")
+    expect(sim.get("home:kid").state.n, 5)
+end)

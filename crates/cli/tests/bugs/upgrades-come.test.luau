@@ -180,3 +180,22 @@ test("no event times out because its object is being cleared of older handlers",
     expect(sim.send(INN, "knock"), 2)
     expect_no_failure()
 end)
+
+test("events do not wait behind an upgrade whose older handler has called a failed shard", function()
+    local handlers = [[
+        _upgrade = function() end,
+        ping = function() end,
+        report = function() world.call("far:archive", "ping", nil, { timeout_ms = 8000 }) end,
+    ]]
+    sim.deploy("door", `return \{ {handlers} }`)
+    sim.spawn("near:door", { script = "door" })
+    sim.spawn("far:archive", { script = "door" })
+    sim.cut("far:archive")
+    sim.start("near:door", "report")
+    sim.advance(200)
+    sim.deploy("door", `return \{ state_version = 2, {handlers} }`)
+    sim.advance(100)
+    local began = sim.now()
+    sim.send("near:door", "ping")
+    assert(sim.now() - began < 150, `it took {sim.now() - began} ms`)
+end)

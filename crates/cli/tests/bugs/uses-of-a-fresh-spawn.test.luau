@@ -35,3 +35,18 @@ test("a view of it has its own version, which is newer than any earlier object's
     assert(sim.send("r:garden", "plant")[1] > first[2], "its version went back")
     expect(sim.get("r:rose").state.height, 4)
 end)
+
+test(
+    "a first trade that fails undoes its turn, though one of its parties was spawned there",
+    require("./known_bug")(1314, "the failed sale is counted", function()
+        sim.deploy("shop", [[return { buy = function(self, event)
+            self.state.sold += 1
+            local chest = world.spawn({ name = "chest" })
+            world.trade({ { with = event.avatar, take = { coins = 10 } }, { with = chest, give = { gem = 1 } } })
+        end }]])
+        sim.spawn("mall:shop", { script = "shop", state = { sold = 0 }, items = { gem = 1 } })
+        sim.spawn("ada", { items = { coins = 3 } })
+        expect_error("insufficient", sim.send, "mall:shop", "buy", { avatar = "ada", offer = { give = { coins = 10 } } })
+        assert(sim.get("mall:shop").state.sold == 0, "the failed sale is counted")
+    end)
+)

@@ -33,7 +33,10 @@ impl World {
         let lender = letters.find(|call| {
             let is_parked = matches!(call.ask, Ask::Run(at, _)
                 if self.is_closed_to(at, call.id, scenario) && !self.has_begun(at, call.id));
-            (is_parked || mistake == Mistake::AnyHolderLends)
+            let is_kept_out = matches!(call.ask, Ask::Write(..))
+                && !self.has_begun(call.target(), call.id)
+                && self.keeper(**call, mistake) == Some(START);
+            (is_parked || is_kept_out || mistake == Mistake::AnyHolderLends)
                 && owner.handler(keeper).is_some_and(|it| it.waits_for(call.id))
         })?;
         Some(self.with(|world| {

@@ -1,5 +1,5 @@
 //! An object takes no event until its start has ended, unless the start has caused it. A start may run inside any call
-//! that waits for it.
+//! or write that waits for it.
 
 use super::{Request, Spec};
 use crate::ids::{self, START};
@@ -14,11 +14,15 @@ impl Spec {
         matches!(request.ask, Ask::Run(object, _) if self.is_starting(object)) && !ids::stems_from(request.id, START)
     }
 
+    fn clashes_with_start(&self, request: &Request) -> bool {
+        matches!(request.ask, Ask::Write(object, field, _) if self.is_starting(object) && self.objects[object].used[field] > 0)
+    }
+
     /// Has all who wait for one such call take one of the start's letters for their own call back.
     pub(super) fn invite_start(&self, next: &mut Vec<Spec>) {
         let under_way = self.requests.iter().map(|it| it.id).chain(self.handlers.iter().map(|it| it.id));
         for letter in under_way.filter(|id| ids::is_letter(*id) && ids::stems_from(*id, START)) {
-            for call in self.requests.iter().filter(|request| self.waits_for_start(request)) {
+            for call in self.requests.iter().filter(|it| self.waits_for_start(it) || self.clashes_with_start(it)) {
                 let is_host = |at: &usize| {
                     let id = self.handlers[*at].id;
                     self.waits_for(id, call.id) && !self.waits_for(id, letter)

@@ -1,5 +1,5 @@
 //! A timer fires unless it was replaced or cancelled, and never early, unless three members' wall clocks are wrong. Missed ticks fire
-//! once, and no tick begins while the last one runs. A sleep is never short either.
+//! once, and no tick begins while the last one runs. None passes one that fell due before it. A sleep is never short either.
 
 use super::Verdict;
 use crate::history::{Entry, History, SCRIPT_TICK, number_in};
@@ -63,6 +63,14 @@ pub fn alarms_left<'d>(history: &History, diary: &'d [Entry]) -> Result<Map<Alar
             history.name(alarm),
             (entry.at - set.at) / MS
         );
+        // The diary is in the order of setting, but its times may be earlier than the ends of their turns.
+        let is_no_longer =
+            |other: &Entry| matches!(history.plan.action(other.tag), Action::After { ms: its_ms, .. } if its_ms <= ms);
+        let earlier = diary.iter().take_while(|other| !std::ptr::eq(*other, set));
+        let is_armed = |other: &&Entry| armed.values().any(|it| std::ptr::eq(*it, *other));
+        if let Some(passed) = earlier.filter(|other| is_no_longer(other)).find(is_armed) {
+            return Err(format!("{} fired before {}", history.name(alarm), history.name(passed.tag)));
+        }
     }
     Ok(armed)
 }

@@ -188,3 +188,18 @@ fn sends_that_find_no_room_to_wait_go_on_their_senders_list() {
     cluster.run_for(SECOND);
     assert_eq!(state(&mut cluster, &shop)["trail"], "x".repeat(30));
 }
+
+#[test]
+fn a_start_runs_for_a_call_of_a_handler_that_must_finish() {
+    let cluster = &mut start(Setup::new(5, 1));
+    let shop = add_shop(cluster, "rook", 1);
+    let depot = format_name!("{}:rook", cluster.id_on(2, "r"));
+    let refund = cluster.begin(&shop, purchase("refund", json!(depot), None));
+    cluster.run_for(100 * MS);
+    set_ban(cluster, true);
+    assert_eq!(add_shop(cluster, "rook", 2), depot);
+    cluster.run_for(100 * MS);
+    assert_eq!(state(cluster, &depot), json!({}));
+    cluster.wait(refund).unwrap();
+    assert_eq!(state(cluster, &depot)["trail"], "r");
+}

@@ -210,8 +210,8 @@ fn a_send_with_a_reply_is_refused_rather_than_passed_in_a_full_line() {
     assert_eq!(trails, ["123456789", "overloaded"]);
 }
 
-#[test]
-fn an_emit_for_an_avatar_that_meets_a_full_outbox_waits_with_its_sender() {
+/// The outboxes are tiny, and ada is in a region that gets no letters.
+fn with_stalled_region() -> Cluster {
     let mut cluster = stage(Capacities { queued_messages: 4, ..Capacities::default() });
     let taken = ["ada", "stage:crier"].map(|id| cluster.owner_of(id));
     let mut regions = (0..).map(|number| format!("pier{number}"));
@@ -225,6 +225,35 @@ fn an_emit_for_an_avatar_that_meets_a_full_outbox_waits_with_its_sender() {
         let is_for_region = |it: &PeerMessage| matches!(it, PeerMessage::Letters(letters) if letters.to == shard);
         if packet.is_between_nodes() && packet.messages().iter().any(is_for_region) { Fate::Hold } else { Fate::Pass }
     });
+    cluster
+}
+
+#[test]
+fn emits_for_a_stalled_region_leave_room_for_other_letters() {
+    let mut cluster = with_stalled_region();
+    let shard = |id: &str| cluster.map().shard_of(id).id;
+    let bo = (0..).map(|number| format!("bo{number}")).find(|name| shard(name) == shard("ada")).unwrap();
+    cluster.create(&bo, None, json!({}), &[]).unwrap();
+    cluster.call(&bo, Op::Place(Box::new(Placing::to("stage")))).unwrap();
+    let greet = "world.emit('hello', nil, { to = event.args }) world.write(event.args, { add = { greetings = 1 } })";
+    cluster.deploy("usher", &format!("return {{ greet = function(self, event) {greet} end }}")).unwrap();
+    cluster.create("stage:usher", Some("usher"), json!({}), &[]).unwrap();
+    let refusal = (0..20).find_map(|number| {
+        cluster.run_for(200 * MS);
+        cluster.event("stage:crier", "whisper", json!(number)).err()
+    });
+    assert_eq!(refusal.unwrap().code, Code::Overloaded);
+    for _ in 0..8 {
+        cluster.event("stage:usher", "greet", json!(bo)).unwrap();
+        cluster.run_for(200 * MS);
+    }
+    assert_eq!(cluster.get(&bo).unwrap().state.to_json()["greetings"], 8);
+}
+
+#[test]
+fn an_emit_for_an_avatar_that_meets_a_full_outbox_waits_with_its_sender() {
+    let mut cluster = with_stalled_region();
+    let taken = ["ada", "stage:crier"].map(|id| cluster.owner_of(id));
     for number in 0..6 {
         cluster.event("stage:crier", "whisper", json!(number)).unwrap();
         cluster.run_for(20 * MS);

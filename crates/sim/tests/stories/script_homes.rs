@@ -303,3 +303,22 @@ fn a_spawn_does_not_take_a_creation_that_waits_for_an_object() {
     assert_eq!(cluster.wait(creation).map_err(|error| error.code), Err(Code::Exists));
     assert_eq!(cluster.field("park:rose", "n"), json!(1));
 }
+
+#[test]
+fn a_change_of_script_keeps_the_timers_of_a_deploy_whose_news_is_late() {
+    let shop =
+        "return { owe = function() world.after(3000, '_pay') end, _pay = function(self) self.state.owed = 0 end }";
+    let mut cluster = world();
+    let (next, id) = (kept_on(&cluster, 3, OPERATOR, 1).remove(0), cluster.id_on(1, "shop"));
+    cluster.deploy("shop", shop).unwrap();
+    cluster.deploy(&next, "return {}").unwrap();
+    cluster.create(&cluster.id_on(1, "trial"), Some(&next), json!({}), &[]).unwrap();
+    cluster.create(&id, Some("shop"), json!({ "owed": 1 }), &[]).unwrap();
+    cluster.event(&id, "owe", json!(null)).unwrap();
+    cluster.hold(|message| matches!(message, PeerMessage::Feed(_)));
+    cluster.deploy(&next, shop).unwrap();
+    cluster.call(&id, Op::SetScript { script: next.as_str().into(), init: false }).unwrap();
+    cluster.let_go();
+    cluster.run_for(4 * SECOND);
+    assert_eq!(cluster.field(&id, "owed"), 0);
+}

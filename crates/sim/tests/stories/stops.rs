@@ -268,3 +268,41 @@ fn a_timer_that_is_set_just_after_a_freeze_does_not_make_the_freeze_up() {
     stop_at_once(&mut cluster, 10 * SECOND, |_| {});
     assert_end_at(&mut cluster, &id, &["rang"], due);
 }
+
+#[test]
+fn a_stop_takes_no_tick_past_a_timer_that_is_due_just_before_it() {
+    let round = "return {
+        begin = function(_, event) world.after(19990, '_end'); world.every(event.args, '_tick') end,
+        _tick = function(self) self.state.ticks += 1 end,
+        _end = function() world.cancel('_tick') end,
+    }";
+    for (period_ms, ticks) in [(20_000, 0), (10_000, 1)] {
+        let mut cluster = world();
+        cluster.deploy("round", round).unwrap();
+        cluster.create("park:round", Some("round"), json!({ "ticks": 0 }), &[]).unwrap();
+        cluster.event("park:round", "begin", json!(period_ms)).unwrap();
+        stop_for(&mut cluster, SECOND, |_| {});
+        cluster.run_for(20 * SECOND);
+        assert_eq!(cluster.field("park:round", "ticks"), ticks);
+    }
+}
+
+#[test]
+fn a_crowd_of_missed_sleeps_delays_no_sleep_that_is_due_seconds_later() {
+    lanternfall_known_bug::known_bug(1322, "woke at", || {
+        let crowd = "return {
+            crowd = function(self, event) for at = 1, 1000 do world.send(self.id, '_nap', event.args + 20 * at) end end,
+            _nap = function(_, event) world.sleep(event.args) end,
+        }";
+        let (mut cluster, id) = with_clock(world());
+        let crowd_id = format!("{id}:crowd");
+        cluster.deploy("crowd", crowd).unwrap();
+        cluster.create(&crowd_id, Some("crowd"), json!({}), &[]).unwrap();
+        for thousand in 1..=6 {
+            cluster.event(&crowd_id, "crowd", json!(thousand * 30_000)).unwrap();
+        }
+        let due = set(&mut cluster, &id, &["sleep"], HOUR + 6 * SECOND);
+        stop_for(&mut cluster, HOUR, |_| {});
+        assert_end_at(&mut cluster, &id, &["woke"], due);
+    });
+}

@@ -1,11 +1,12 @@
 //! `_init` when it fails, and repeating timers when ticks are slow or owners change.
 
 use crate::restore::{back_up, restore};
-use crate::world::{World, world};
+use crate::world::{World, world, world_of};
+use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Op, Write};
 use lanternfall_model::{Code, MS, Name, Packed, SECOND};
 use lanternfall_sim::Cluster;
-use lanternfall_sim::cluster::{Crash, Fate};
+use lanternfall_sim::cluster::{Crash, Fate, Setup};
 use lanternfall_world::PeerMessage;
 use serde_json::{Value as Json, json};
 
@@ -288,4 +289,51 @@ fn timers_of_their_own_count_towards_the_limit_until_they_are_cancelled() {
     cluster.event(&id, "refill", json!(null)).unwrap();
     cluster.run_for(SECOND);
     assert_eq!(cluster.field(&id, "paid"), "again ");
+}
+
+#[test]
+fn timers_keep_their_order_though_most_find_no_room_to_wait() {
+    let bells = "return {
+        ring = function() for at = 1, 40 do world.after(100, '_note', at) end end,
+        _note = function(self, event)
+            world.read(self.state.tower, { fresh = true })
+            table.insert(self.state.rung, event.args)
+        end,
+    }";
+    let capacities = Capacities { suspended_handlers: 4, ..Default::default() };
+    let mut cluster = world_of(Setup { capacities, ..Setup::new(5, 1) });
+    let (id, tower) = (cluster.id_on(1, "bells"), cluster.id_on(2, "tower"));
+    cluster.deploy("bells", bells).unwrap();
+    cluster.create(&tower, None, json!({}), &[]).unwrap();
+    cluster.create(&id, Some("bells"), json!({ "tower": tower, "rung": [] }), &[]).unwrap();
+    cluster.event(&id, "ring", json!(null)).unwrap();
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.get(&id).unwrap().state.to_json()["rung"], json!(Vec::from_iter(1..=40)));
+}
+
+#[test]
+fn waiting_timers_keep_their_order_if_a_new_owner_fails_while_it_starts_them_again() {
+    let steps = "return {
+        plan = function(self)
+            for at = 1, 200 do world.after(100, '_step', at) end
+            world.sleep(8000, { hold = true })
+        end,
+        _step = function(self, event)
+            for _ = 1, 100000 do end
+            table.insert(self.state.steps, event.args)
+        end,
+    }";
+    let mut cluster = world_of(Setup { step_gap: 2 * MS, ..Setup::new(5, 1) });
+    let id = cluster.id_on(1, "stairs");
+    cluster.deploy("steps", steps).unwrap();
+    cluster.create(&id, Some("steps"), json!({ "steps": [] }), &[]).unwrap();
+    cluster.begin_event(&id, "plan", json!(null));
+    cluster.run_for(2 * SECOND);
+    cluster.crash(1, Crash::PowerLoss);
+    assert!(cluster.poll_until(2 * SECOND, |cluster| cluster.owner_of(&id).is_some()));
+    cluster.start(1);
+    cluster.run_for(50 * MS);
+    cluster.fail_over(&id);
+    cluster.run_for(15 * SECOND);
+    assert_eq!(cluster.field(&id, "steps"), json!(Vec::from_iter(1..=200)));
 }

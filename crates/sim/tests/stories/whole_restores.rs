@@ -9,7 +9,7 @@ use crate::world::World;
 use fastrand::Rng;
 use lanternfall_client::{Call, session::unstamped_key};
 use lanternfall_model::backup::{Backup, FREEZE_MS, Page, made_by, shard_addresses};
-use lanternfall_model::deliveries::{Failures, Kind};
+use lanternfall_model::deliveries::{Delivery, Failures, Kind};
 use lanternfall_model::limits::{self, Capacities};
 use lanternfall_model::protocol::{Create, Key, Op, Outcome, Reply, Supply};
 use lanternfall_model::{Code, Items, MS, Name, Packed, Principal, Role, SECOND, ShardMap, script_object_id, wire};
@@ -98,7 +98,12 @@ fn contents(pages: &[Page]) -> Vec<(&'static str, Vec<u8>)> {
             all.push(("object", wire::encode(&(row, plans.awaits_init))));
         }
         all.extend(page.stores.iter().map(|part| ("store", wire::encode(part))));
-        all.extend(page.deliveries.iter().map(|delivery| ("delivery", wire::encode(delivery))));
+        // A restored watch runs at once, and is listed if its new world has no room for it to wait.
+        let is_new = |it: &Delivery| {
+            it.kind == Kind::Watch && it.error.as_ref().is_some_and(|error| error.code == Code::Overloaded)
+        };
+        let deliveries = page.deliveries.iter().filter(|(_, delivery)| !is_new(delivery));
+        all.extend(deliveries.map(|delivery| ("delivery", wire::encode(delivery))));
         all.extend(page.keys.iter().map(|it| ("key", wire::encode(&(it.hash, it.fingerprint, &it.outcome)))));
         all.extend(page.letters.iter().map(|it| ("letter", wire::encode(&(&it.from, &it.to, &it.body)))));
         all.extend(page.transfers.iter().map(|transfer| ("transfer", wire::encode(transfer))));

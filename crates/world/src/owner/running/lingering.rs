@@ -2,7 +2,7 @@
 //!
 //! | Stage | The object's events | Until |
 //! |---|---|---|
-//! | Waiting | Wait for the upgrade | One would time out |
+//! | Waiting | Wait for the upgrade | One would time out, or a holder needs a shard that is silent |
 //! | Lingering | Run on the earlier code | The holder that ended the wait has ended |
 //! | Draining | The same, but one whose first turn ends in a wait is undone, and *held* for the new code | No holder is left |
 //!
@@ -18,8 +18,10 @@ use crate::owner::running::handlers::Handler;
 use crate::owner::schedule::queue::Work;
 use crate::request::Caller;
 use crate::tickets::RUN_AGAIN;
-use lanternfall_model::{Code, Map, Name, handler_of, limits};
+use lanternfall_model::{Code, MS, Map, Name, handler_of, limits};
 use lanternfall_script::TurnEnd;
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 const PATIENCE_MS: u64 = limits::TIMEOUT_MS as u64;
 /// How often a waiting upgrade looks whether a holder has begun a long sleep.
@@ -28,14 +30,17 @@ const RECHECK_MS: u64 = 100;
 const MARGIN_MS: u64 = 500;
 /// A script's call does not say how long it will wait.
 const CALL_PATIENCE_MS: u64 = limits::DEFAULT_TIMEOUT_MS as u64 / 2;
+/// A shard that a holder needs counts as quiet from this long before the upgrade began to wait. So it is asked at once whether
+/// it is there, and must have answered by the next look.
+const EARLIER_QUIET_MS: u64 = 250;
 const DRAIN_MS: u64 = 300_000;
 /// Of looking at one handler or request, in the engine's units.
 pub const LOOK_COST: usize = 50;
 
 #[derive(Default)]
 pub struct Upgrades {
-    /// Until when each object's upgrade may keep its events waiting.
-    waiting: Map<Name, u64>,
+    /// Since when each object's upgrade has kept its events waiting, and until when it may.
+    waiting: Map<Name, Range<u64>>,
     put_off: Map<Name, Stage>,
 }
 
@@ -85,10 +90,11 @@ impl Owner {
         };
         let (soonest_ms, looks) = (parked.iter().filter_map(patience).min().unwrap_or(u64::MAX), parked.len());
         self.schedule.queues.charge(LOOK_COST * looks);
-        let until_ms = self.running.upgrades.waiting.entry(id.clone()).or_insert(now_ms + PATIENCE_MS);
-        *until_ms = soonest_ms.min(*until_ms);
-        let until_ms = *until_ms;
-        let lingers = |holder: &&Handler| now_ms >= until_ms || holder.sleeps_past(until_ms);
+        let span = self.running.upgrades.waiting.entry(id.clone()).or_insert(now_ms..now_ms + PATIENCE_MS);
+        span.end = soonest_ms.min(span.end);
+        let (waited_ms, until_ms) = (now_ms - span.start, span.end);
+        let stranded = self.probe_for_holders(id, waited_ms + EARLIER_QUIET_MS, cx);
+        let lingers = |it: &&Handler| now_ms >= until_ms || it.sleeps_past(until_ms) || stranded == Some(it.id);
         let Some(holder) = self.holding_up_upgrade(id).find(lingers) else {
             return self.put_off_start(id, UPGRADE_TIMER, RECHECK_MS.min(until_ms - now_ms), cx);
         };
@@ -106,6 +112,24 @@ impl Owner {
         self.books.log_line(kind, id, true, text, cx);
         self.running.upgrades.put_off.insert(id.clone(), Stage::Lingering { holder });
         self.open_object(id, cx);
+    }
+
+    /// Asks each shard that the holders wait for whether it is there. Gives a holder whose shard is overdue.
+    fn probe_for_holders(&mut self, id: &Name, quiet_ms: u64, cx: &mut Context) -> Option<u64> {
+        let mut needs = BTreeMap::new();
+        for holder in self.holding_up_upgrade(id) {
+            for target in self.targets_of(holder) {
+                needs.entry(cx.link.routes.shard_of(target)).or_insert_with(|| (holder.id, target.clone()));
+            }
+        }
+        let since = cx.link.now.saturating_sub(quiet_ms * MS);
+        for (holder, target) in needs.into_values() {
+            let is_overdue = self.with_handler(holder, |owner, holder| owner.probe_shard(holder, &target, since, cx));
+            if is_overdue {
+                return Some(holder);
+            }
+        }
+        None
     }
 
     /// A handler that is no start has ended, and an upgrade may have been waiting for it.

@@ -70,6 +70,15 @@ impl Owner {
         }
     }
 
+    /// The turn that asked has been undone, and its next run must not find this place.
+    pub(super) fn leave_line_of_lock(&mut self, key: &LockKey, place: (u64, Ticket)) {
+        if let Some(line) = self.running.handlers.locks.get_mut(key)
+            && let Some(at) = line.iter().rposition(|other| *other == place)
+        {
+            line.remove(at);
+        }
+    }
+
     /// Gives a lock to a handler that waits for it, on all its branches that do.
     pub(super) fn grant_lock(&mut self, id: u64, name: &Name) -> bool {
         let Some(handler) = self.running.handlers.by_id.get_mut(&id) else { return false };

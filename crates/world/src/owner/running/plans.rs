@@ -168,7 +168,7 @@ impl Owner {
         // A run that sets its own timer is not in the table.
         for (run, _) in runs.into_iter().filter(|(_, timer)| timer == name) {
             let handler = self.running.handlers.by_id.get_mut(&run).expect("just found");
-            if handler.is_retried_by_hand() {
+            if handler.is_owed() && !handler.precedence.is_over {
                 continue;
             }
             let was_replaced = std::mem::replace(&mut handler.progress.is_replaced, true);

@@ -8,6 +8,7 @@ use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::Handler;
 use crate::owner::schedule::lanes::{Bar, Drafts, Followers, LaneId, Source};
+use crate::owner::triggers::listens::listen_of;
 use crate::owner::triggers::timers::is_timer;
 use crate::request::marks::Mark;
 use crate::tickets::RUN_AGAIN;
@@ -28,8 +29,10 @@ pub struct Precedence {
     bars_client: Option<Bar>,
     /// Its first turn has stood. If it starts again after a sleep, it has long since had its place.
     pub is_over: bool,
-    /// The number of an earlier delivery of its lane, which has failed while this handler waited for a lock.
-    pub(super) follows_retry: Option<u64>,
+    /// It is ending only to go behind a retry.
+    pub(super) gives_way: bool,
+    /// Its object's later timers do not begin until it has left its lane.
+    pub(super) holds_timers: bool,
     /// Its entry in `Handlers::latest`.
     pub(super) latest: Option<(LaneId, u64)>,
 }
@@ -58,6 +61,7 @@ impl Handler {
             (None, Some(from)) => {
                 (self.is_send() || self.mark() == Some(Mark::Leaf)).then_some(Source::Object(&from.0))
             }
+            (None, None) if listen_of(&self.start).is_some() => Some(Source::Listens),
             (None, None) => is_timer(&self.start).then_some(Source::Timers),
         }
     }
@@ -113,6 +117,19 @@ impl Owner {
         // Likewise, a withdrawal must find the offer that was sent before it.
         if handler.bar() != Bar::Handler {
             self.keep_place(handler);
+        }
+    }
+
+    /// For a new owner's handler whose first turn has stood. A reader may yet start again, so it is still the first of its lane.
+    pub(super) fn restore_place(&mut self, handler: &mut Handler) {
+        if handler.may_start_again() && handler.start.event.avatar.is_some() {
+            // Whether its client keeps an order is not logged. The requests of one that does not never look at the lane.
+            handler.session = handler.start.origin.as_ref().map(|origin| origin.session);
+        }
+        if handler.may_start_again() && !self.is_behind(handler) {
+            self.join_lane(handler);
+        } else {
+            handler.precedence.is_over = true;
         }
     }
 
@@ -210,8 +227,12 @@ impl Owner {
         if !handler.precedence.is_over {
             self.note_latest(handler);
         }
-        let over = Precedence { is_over: true, latest: handler.precedence.latest, ..Precedence::default() };
+        let Precedence { latest, gives_way, .. } = handler.precedence;
+        let over = Precedence { is_over: true, latest, gives_way, ..Precedence::default() };
         let was = std::mem::replace(&mut handler.precedence, over);
+        if was.holds_timers {
+            self.triggers.order.stir(&handler.start.event.object);
+        }
         let Some(lane) = was.lane else { return };
         // Others end as fast as they came, which says nothing of the lane.
         let was_slow = was.has_waited || handler.runs > 1;

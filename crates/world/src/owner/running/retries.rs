@@ -5,26 +5,23 @@
 //! meanwhile then *gives way*: it ends, and is tried again behind the failed one.
 
 use crate::context::Context;
-use crate::ledger::Awaited;
 use crate::owner::Owner;
+use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::Handler;
-use crate::owner::running::lingering::LOOK_COST;
 use crate::owner::schedule::lanes::{LaneId, Source};
 use crate::owner::triggers::listens::listen_of;
 use crate::owner::triggers::redelivery::{Retry, lane_of_handler};
 use crate::owner::triggers::timers::is_timer;
-use lanternfall_model::Code;
 use lanternfall_model::deliveries::Kind;
+use lanternfall_model::{Code, Error};
 
 impl Handler {
-    pub(super) fn is_retried_by_hand(&self) -> bool {
-        self.retry.as_deref().is_some_and(Retry::is_by_hand)
+    pub(super) fn is_owed(&self) -> bool {
+        self.retry.as_deref().is_some_and(Retry::is_owed)
     }
 
-    fn is_at_lock(&self) -> bool {
-        let waits = || self.progress.waits.iter().map(|wait| &wait.on);
-        (!self.progress.locks.is_empty() || waits().any(|on| matches!(on, Awaited::Lock(_))))
-            && !waits().any(Awaited::is_sleep)
+    fn retry_number(&self) -> Option<u64> {
+        self.retry.as_deref()?.number()
     }
 }
 
@@ -70,32 +67,55 @@ impl Owner {
             && self.retry_ahead_of_timer(&event.object, &event.name).is_some()
     }
 
-    /// A handler has failed after its first turn, and will be tried again as the delivery of this number.
+    pub(super) fn is_later_timer(&self, handler: &Handler) -> bool {
+        is_timer(&handler.start) && listen_of(&handler.start).is_none() && self.is_behind(handler)
+    }
+
+    /// There is no room for an undone turn to wait. A timer that failed now would be tried again before the earlier ones in its
+    /// lane. So it waits all the same, and no more of its object's timers begin until it has had its turn.
     #[cold]
-    pub(super) fn keep_later_ones_back(&mut self, failed: &Handler, number: u64) {
-        let (object, Some(lane)) = (&failed.start.event.object, self.ordered_lane(failed)) else { return };
-        self.schedule.queues.charge(LOOK_COST * self.handlers_of(object).count());
-        let is_later = |it: &&Handler| it.id > failed.id && it.is_at_lock() && self.ordered_lane(it) == Some(lane);
-        for later in Vec::from_iter(self.handlers_of(object).filter(is_later).map(|it| it.id)) {
-            self.running.handlers.get_mut(later).precedence.follows_retry = Some(number);
+    pub(super) fn wait_without_room(
+        &mut self,
+        handler: &mut Handler,
+        error: Error,
+        cx: &mut Context,
+    ) -> Result<Obstacle, Error> {
+        if !self.is_later_timer(handler) {
+            return Err(error);
+        }
+        self.triggers.order.hold(handler.start.event.object.clone());
+        handler.precedence.holds_timers = true;
+        self.wait_in_lane(handler, cx)
+    }
+
+    /// A handler that waits is about to be logged. If it could still fail with no effect, it takes its place among the retries
+    /// now, since a later one may fail first. One that sleeps keeps no order.
+    #[inline]
+    pub(super) fn keep_place_for_retry(&self, handler: &mut Handler) {
+        let keeps_order = !handler.progress.had_effect
+            && !handler.is_asleep()
+            && handler.retry.as_ref().is_none_or(|retry| retry.number().is_none() && !retry.is_by_hand())
+            && self.ordered_lane(handler).is_some();
+        if keeps_order && !handler.is_kept_for_retry() {
+            handler.retry = self.reserve_retry(&handler.start);
         }
     }
 
     #[inline]
     pub(super) fn must_give_way(&self, handler: &Handler) -> bool {
-        if self.books.undelivered.is_empty() || handler.progress.had_effect || handler.is_retried_by_hand() {
+        if self.books.undelivered.is_empty() || handler.progress.had_effect {
             return false;
         }
         let (id, Some(lane)) = (&handler.start.event.object, lane_of_handler(&handler.start)) else { return false };
-        let follows = |number: u64| Some(number) <= handler.precedence.follows_retry;
-        let is_in_lane = !handler.precedence.is_over || handler.is_kept_for_retry();
-        let own = handler.retry.as_deref().and_then(Retry::number);
-        match lane.0 {
-            Kind::Timer => self.retry_ahead_of_timer(id, &lane.1).is_some_and(follows),
-            Kind::Send if let Some(first) = self.first_retried(id, &lane) => {
-                Some(first.number) != own && (is_in_lane || follows(first.number))
-            }
-            _ => false,
+        let oldest = match lane.0 {
+            Kind::Timer => self.retry_ahead_of_timer(id, &lane.1),
+            Kind::Send => self.first_retried(id, &lane).map(|first| first.number),
+            _ => None,
+        };
+        match (oldest, handler.retry_number()) {
+            (Some(oldest), Some(own)) => oldest < own,
+            (Some(_), None) => lane.0 == Kind::Send && !handler.precedence.is_over,
+            (None, _) => false,
         }
     }
 
@@ -104,6 +124,7 @@ impl Owner {
     pub(super) fn give_way_to_retry(&mut self, handler: &mut Handler, cx: &mut Context) {
         // The number under which it was queued may be lower than the failed one's.
         handler.retry.take_if(|retry| retry.number().is_none());
+        handler.precedence.gives_way = true;
         self.end(handler, Err(Code::Overloaded.because("it waits for an earlier one that is being tried again")), cx);
     }
 }

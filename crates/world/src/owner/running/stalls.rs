@@ -50,13 +50,6 @@ impl Wait {
         has_failed && self.receipt.is_none() && self.letter.is_some_and(|letter| letter != SPENT)
     }
 
-    fn needs_only_time(&self) -> bool {
-        match &self.on {
-            Awaited::Turn(Err(error)) => is_outage(error),
-            on => matches!(on, Awaited::Receipt),
-        }
-    }
-
     /// A late receipt's error is news to the script, and may be the call's last word. Only an outage is kept from it.
     fn is_to_be_made_again(&self) -> bool {
         let Awaited::Turn(Err(error)) = &self.on else { return false };
@@ -83,15 +76,6 @@ impl Handler {
 impl Owner {
     pub(in crate::owner) fn unfinished_start(&self, id: &Name) -> Option<u64> {
         self.handlers_of(id).find(|handler| handler.start.is_init).map(|handler| handler.id)
-    }
-
-    /// Whether this is a start that has stalled on an error which time will not mend.
-    pub(super) fn is_broken_start(&self, id: u64) -> bool {
-        self.running.handlers.by_id.get(&id).is_some_and(|handler| {
-            handler.start.is_init
-                && self.books.start_timer(&handler.start.event.object).is_some()
-                && !handler.progress.waits.iter().any(Wait::needs_only_time)
-        })
     }
 
     pub(super) fn must_go_on(&self, handler: &Handler) -> bool {
@@ -162,7 +146,7 @@ impl Owner {
         if has_rivals {
             self.set_claim(handler, None);
         }
-        self.test_writes_behind(handler);
+        self.set_broken(handler, !is_outage(error));
         self.log_turns(handler, handler.progress.clone(), cx);
         self.start_failed(&handler.start.event.object, timer_for(&handler.start), error, cx);
     }
@@ -275,6 +259,7 @@ impl Owner {
     pub(super) fn try_stalled_again(&mut self, handler: &mut Handler, cx: &mut Context) {
         handler.drop_frame(cx);
         handler.is_retried = true;
+        self.set_broken(handler, false);
         self.wake_all(handler);
     }
 

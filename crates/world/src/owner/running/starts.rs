@@ -20,9 +20,12 @@ pub struct BrokenSleep {
 }
 
 impl Handler {
+    pub fn has_begun(&self) -> bool {
+        !self.progress.waits.is_empty() || self.draft.is_some() || matches!(self.frame, Frame::Suspended(_))
+    }
+
     pub(super) fn is_shelved(&self) -> bool {
-        let is_in_turn = self.draft.is_some() || matches!(self.frame, Frame::Suspended(_));
-        self.progress.waits.is_empty() && !is_in_turn && !self.start.is_init
+        !self.has_begun() && !self.start.is_init
     }
 
     /// For a start that is tried again. It gives its object the version of the code that it ends on, and `_upgrade` must know which.

@@ -74,7 +74,7 @@ impl Owner {
             {
                 Ok(self.await_room(handler, cx))
             }
-            _ if let Err(error) = self.may_suspend(handler) => Err(error),
+            _ if let Err(error) = self.may_suspend(handler) => self.wait_without_room(handler, error, cx),
             Reason::Gate(want) => self.wait_in_line(handler, want, cx),
             Reason::Lane => {
                 self.ask_ahead(handler, actions, cx);
@@ -135,12 +135,17 @@ impl Owner {
         }
     }
 
-    /// Takes a handler back to its start under a new id, so that nothing meant for the old run reaches it.
-    pub(in crate::owner) fn wind_back(&mut self, handler: &mut Handler, cx: &mut Context) {
+    /// Takes a handler back to its start.
+    pub(in crate::owner) fn forget_run(&mut self, handler: &mut Handler, cx: &mut Context) {
         self.drop_draft(handler, cx);
         self.set_claim(handler, None);
         self.release_all(handler, cx);
         self.forget_turns(handler, cx);
+    }
+
+    /// The same under a new id, so that nothing meant for the old run reaches it.
+    pub(in crate::owner) fn wind_back(&mut self, handler: &mut Handler, cx: &mut Context) {
+        self.forget_run(handler, cx);
         handler.cancel_alarm(&mut self.running.handlers.alarms);
         self.running.handlers.scenes.leave(handler);
         let id = self.running.handlers.next_id();

@@ -9,6 +9,7 @@
 //! | One of that client's avatars | That avatar's events and withdrawals |
 //! | Another object | Its sends, writes and declared calls |
 //! | The object's timers | Their runs, as they fell due |
+//! | The object's listens | Their runs, as they began |
 //!
 //! A lane has two parts. Its *drafts* run side by side, since most end in order by themselves: two purchases get their
 //! votes as they asked for them. `running::precedence` undoes one that would end early. A request that cannot be a draft,
@@ -36,6 +37,7 @@ pub enum Source<'a> {
     Avatar(u64, &'a Name),
     Object(&'a Name),
     Timers,
+    Listens,
 }
 
 /// What keeps a lane's later requests from starting.
@@ -134,6 +136,7 @@ impl Lanes {
             Source::Avatar(session, avatar) => (1, session, hash(avatar)),
             Source::Object(sender) => (2, 0, hash(sender)),
             Source::Timers => (3_u8, 0, 0),
+            Source::Listens => (4, 0, 0),
         };
         LaneId(self.hasher.hash_one((hash(object), sender)))
     }

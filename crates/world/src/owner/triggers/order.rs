@@ -8,6 +8,7 @@ use crate::ledger::{Timer, lane_of};
 use crate::owner::Owner;
 use crate::owner::schedule::lanes::Source;
 use crate::owner::schedule::queue::Work;
+use crate::owner::triggers::redelivery::is_owed;
 use crate::tickets::RUN_AGAIN;
 use lanternfall_model::deliveries::{Delivery, Kind, Stage};
 use lanternfall_model::messages::topic_of_run;
@@ -53,7 +54,7 @@ impl Order {
 }
 
 impl Owner {
-    fn retries_of_timers(&self, id: &Name) -> impl Iterator<Item = &Delivery> {
+    pub(super) fn retries_of_timers(&self, id: &Name) -> impl Iterator<Item = &Delivery> {
         let waiting = self.books.undelivered_of(id).into_iter().flat_map(|kept| kept.waiting_timers());
         waiting.filter(|it| it.stage == Stage::Retrying)
     }
@@ -66,7 +67,8 @@ impl Owner {
     /// The number of the oldest retry for which a run of this timer must wait. A listen's runs keep no order with timers.
     #[inline]
     pub(in crate::owner) fn retry_ahead_of_timer(&self, id: &Name, name: &Name) -> Option<u64> {
-        let holders = self.retries_of_timers(id).filter(|it| it.source != *name && self.holds_timers(id, it));
+        let holders =
+            self.retries_of_timers(id).filter(|it| (it.source != *name || is_owed(it)) && self.holds_timers(id, it));
         holders.map(|it| it.number).min().filter(|_| topic_of_run(name).is_none())
     }
 
@@ -84,6 +86,13 @@ impl Owner {
     /// The oldest handler of the object's timers whose first turn has not stood.
     fn first_draft_of_timers(&self, id: &Name) -> Option<u64> {
         self.schedule.lanes.drafts.get(&self.schedule.lanes.id(id, Source::Timers)).map(|drafts| drafts.first)
+    }
+
+    /// No retry is ahead of them any more, or their object is going. Each wakes the next.
+    pub(super) fn wake_drafts_of_timers(&mut self, id: &Name) {
+        if let Some((first, queue)) = self.first_draft_of_timers(id).zip(self.queue_of(id)) {
+            self.schedule.queues.push_resume(queue, first, RUN_AGAIN);
+        }
     }
 
     /// For a delivery whose try has just failed, and which is out of the ledger.
@@ -109,9 +118,7 @@ impl Owner {
             if oldest.is_some() {
                 continue;
             }
-            if let Some(first) = self.first_draft_of_timers(&id) {
-                self.schedule.queues.push_resume(queue, first, RUN_AGAIN);
-            }
+            self.wake_drafts_of_timers(&id);
             if self.triggers.order.is_held(&id) {
                 self.triggers.order.forget(&id);
                 let mut due = Vec::from_iter(self.due_timers(&id));

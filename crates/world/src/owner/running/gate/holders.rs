@@ -40,6 +40,8 @@ pub struct Holder {
     tenure: Tenure,
     source: Option<Source>,
     pub is_start: bool,
+    /// It is a start, and has stalled on an error that is no outage.
+    pub is_broken: bool,
     /// When a delete first gave up waiting for it.
     pub refused_delete_ms: Option<u64>,
 }
@@ -111,6 +113,7 @@ impl Holders {
                 tenure,
                 source,
                 is_start,
+                is_broken: false,
                 refused_delete_ms: None,
             };
             // A call back is newer than the holders below it, and a restore brings them back in any order.
@@ -158,6 +161,17 @@ impl Owner {
         }
     }
 
+    /// A start has stalled or goes on, which decides whether a write may pass it.
+    pub(in crate::owner) fn set_broken(&mut self, handler: &Handler, is_broken: bool) {
+        let key = key(&handler.start);
+        let Some(gate) = self.gates_mut().by_object.get_mut(&key) else { return };
+        if let Some(holder) = gate.holders.0.iter_mut().find(|holder| holder.handler == handler.id) {
+            holder.is_broken = is_broken;
+            gate.line.test_those_behind(handler.id);
+            self.gates_mut().stir(key);
+        }
+    }
+
     /// Takes the gate back from a handler that has ended no turn with it.
     pub(in crate::owner) fn let_go(&mut self, handler: &mut Handler) {
         if let Some(draft) = handler.draft.as_mut().filter(|draft| draft.seat.has_gate) {
@@ -177,6 +191,9 @@ impl Owner {
     pub(super) fn leave_holders(&mut self, key: &Key, handler: u64) {
         let gate = self.gate_mut(key);
         let was_inherited = gate.holders.get(handler).is_some_and(|holder| holder.tenure == Tenure::Inherited);
+        if gate.holders.is_only_a_draft(handler) {
+            gate.line.hurry_writes_behind(handler);
+        }
         gate.holders.0.retain(|holder| holder.handler != handler);
         gate.line.test_those_behind(handler);
         for next in Vec::from_iter(gate.holders.running().filter(|_| !was_inherited)) {

@@ -12,6 +12,7 @@ use super::want::{Keeps, Need};
 use crate::load::pace::Pace;
 use crate::request::Job;
 use lanternfall_model::Micros;
+use lanternfall_model::protocol::Op;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub enum Who {
@@ -22,6 +23,8 @@ pub enum Who {
 /// Under what a waiter is filed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Shelf {
+    /// It is to be tested before older waiters.
+    First,
     /// It is to be tested.
     Ready,
     /// It is to be tested once there is no holder.
@@ -154,6 +157,16 @@ impl Line {
         self.test_all_on(Shelf::Handler(handler));
     }
 
+    /// A draft has had the gate, and may have changed nothing. The writes that it has kept out go before the next draft, or
+    /// they would wait for a whole line of readers. Each takes no time.
+    pub fn hurry_writes_behind(&mut self, draft: u64) {
+        let is_write =
+            |place: &u64| matches!(&self.waiters[place].who, Who::Write(job) if !matches!(job.op, Op::Delete));
+        for place in Vec::from_iter(self.on(Shelf::Handler(draft)).filter(is_write)) {
+            self.file(place, Some(Shelf::First));
+        }
+    }
+
     /// The oldest that may be able to go.
     fn oldest_untested(&self, is_held: bool) -> Option<u64> {
         let at_gate = self.on(Shelf::Gate).next().filter(|_| !is_held);
@@ -162,7 +175,7 @@ impl Line {
 
     pub fn next_to_test(&self, is_held: bool) -> Option<u64> {
         let favoured = self.favoured.filter(|place| self.shelves.contains(&(Shelf::Ready, *place)));
-        favoured.or(self.oldest_untested(is_held)).filter(|_| self.woken.is_none())
+        favoured.or(self.on(Shelf::First).next()).or(self.oldest_untested(is_held)).filter(|_| self.woken.is_none())
     }
 
     /// An earlier waiter whose way may be free, given that there is no holder. The line wakes one at a time, so a handler

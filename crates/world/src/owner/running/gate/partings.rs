@@ -174,7 +174,7 @@ impl Owner {
         }
     }
 
-    /// A start runs inside any call that waits for it. So a letter that the start has caused gets that call's causes, if
+    /// A start runs inside any call or write that waits for it. So a letter that the start has caused gets that call's causes, if
     /// they make it a call back. Says whether they did.
     pub(super) fn lend_causes(&mut self, object: &Name, party: &Party, lent: &Callers) -> bool {
         let (Some(place), Some((key, gate))) = (self.place_in_line(party), self.gate_at(object)) else { return false };

@@ -93,7 +93,13 @@ impl Owner {
     }
 
     /// For a handler that has waited for an object since then. Asks a quiet shard whether it is there, and says whether it is overdue.
-    pub(super) fn probe_shard(&mut self, handler: &Handler, about: &Name, since: Micros, cx: &mut Context) -> bool {
+    pub(in crate::owner) fn probe_shard(
+        &mut self,
+        handler: &Handler,
+        about: &Name,
+        since: Micros,
+        cx: &mut Context,
+    ) -> bool {
         let shard = cx.link.routes.shard_of(about);
         let heard = self.gates().presences.0.get(&shard).copied().flatten();
         let quiet_ms = (cx.link.now - since.max(heard.unwrap_or(0))) / MS;

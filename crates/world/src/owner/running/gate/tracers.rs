@@ -298,7 +298,11 @@ impl Owner {
         }
         let job = self.job_of(object, party)?;
         match (party, job.caller.sender()) {
-            (Party::Write(_), _) => self.keeper_of(object, &job.op, job.callers()).map(Next::Keeper),
+            (Party::Write(_), _) => {
+                let keeper = self.keeper_of(object, &job.op, job.callers())?;
+                let is_start = self.running.handlers.by_id.get(&keeper).is_some_and(|it| it.start.is_init);
+                Some(if is_start { Next::Start(keeper) } else { Next::Keeper(keeper) })
+            }
             (Party::Parked(Line::Object(_), _), _) => self.unfinished_start(object).map(Next::Start),
             (_, sender) => {
                 let first = self.schedule.lanes.first_of_letters(object, sender?).map(Party::Handler);

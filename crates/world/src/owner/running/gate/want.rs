@@ -159,7 +159,7 @@ impl Owner {
             Need::Write(used) if !holders.clash_with(used) => true,
             Need::Write(_) => match asker.passes_start {
                 PassesStart::Never => false,
-                PassesStart::IfBroken => self.is_broken_start(top),
+                PassesStart::IfBroken => holders.get(top).is_some_and(|holder| holder.is_broken),
                 PassesStart::Always => holders.iter().any(|holder| holder.is_start),
             },
             Need::Receipts(..) | Need::Answer => true,

@@ -8,7 +8,6 @@ use super::want::{Asker, Need, PassesStart};
 use crate::context::Context;
 use crate::ledger::{Footprint, Mode, Part};
 use crate::owner::Owner;
-use crate::owner::running::handlers::Handler;
 use crate::request::{Caller, Job};
 use lanternfall_model::backup::Callers;
 use lanternfall_model::protocol::{Op, Write};
@@ -64,14 +63,6 @@ impl Owner {
         gate.handler_of(self.obstacle(gate, &asker, &need)?)
     }
 
-    /// A start has stalled, so a write that waits for it may now pass.
-    pub(in crate::owner) fn test_writes_behind(&mut self, start: &Handler) {
-        if let Some((key, _)) = self.gate_at(&start.start.event.object) {
-            self.gate_mut(&key).line.test_those_behind(start.id);
-            self.gates_mut().stir(key);
-        }
-    }
-
     #[inline]
     pub(in crate::owner) fn must_write_wait(&self, job: &Job) -> bool {
         let follows_client = || {
@@ -112,6 +103,10 @@ impl Owner {
         }
         if matches!(job.caller, Caller::Script { .. }) {
             self.trace_soon(key.clone());
+        }
+        // A new owner learns only at the start's next try whether it is broken.
+        if let PassesStart::IfBroken = passes_start(&job.op) {
+            self.hurry_start(&job.object, cx);
         }
         self.bar_lane(&job);
         let (place, used) = (self.running.handlers.next_id(), footprint_of(&job.op).expect("it is a write"));
