@@ -78,3 +78,16 @@ test("an error in one branch of an _init is not saved with another branch's call
     sim.spawn("house:wall", { state = { colour = "red" } })
     expect({ sim.send("house:door", "colour"), sim.get("town:smith").state.keys }, { "red", 1 })
 end)
+
+test("a callee of an _init that repeats its own call under the same key does not wait for itself", function()
+    sim.deploy("echo", [[
+        local function call(self) return world.call(self.id, "again", nil, { key = "once" }) end
+        return {
+            _init = function(self) self.state.code = call(self) end,
+            again = function(self) return select(2, pcall(call, self)).code end,
+        }
+    ]])
+    sim.spawn("cave:echo", { script = "echo" })
+    sim.advance(500)
+    expect(sim.get("cave:echo").state.code, "conflict")
+end)
