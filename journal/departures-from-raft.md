@@ -45,7 +45,8 @@ A quorum is three, of four voters or five. A member is *proven* once it has caug
 - A directory that has gone back misses a later map that only absent nodes have.
 - A member that has a child's copy but not its parent's split can, after a repeated split, append to copies that began from another state. That takes three bad disks in the parent.
 - While a group changes between four voters and five, a twin need not have been met by all but one.
-- Among four, a woken process can still be a witness beside a voter that never met its twin. With one old disk that loses changes ([bug 1017](bugs/1017-woken-twin-of-four.md)).
+- A woken process can still be a witness beside voters that never met its twin, which loses changes ([bug 1017](bugs/1017-woken-twin-of-four.md)).
+- A bar that only a cut-off node has is unknown to later ones ([bug 1019](bugs/1019-unsaved-bar-outlives-its-claim.md)).
 - A guest that is set back to a snapshot with its memory keeps its boot id, so no peer can tell ([bug 1016](bugs/1016-guest-set-back-with-its-memory.md)).
 
 ## Tests

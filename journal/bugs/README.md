@@ -302,8 +302,9 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1014](1014-lone-owner-forgets-the-time.md) | A stop was not made up if the owner had run alone before it | Fixed |
 | [1015](1015-one-fast-clock-delays-timers.md) | One fast wall clock delayed timers after a stop | Fixed |
 | [1016](1016-guest-set-back-with-its-memory.md) | A guest that is set back with its memory votes with an old log | Open |
-| [1017](1017-woken-twin-of-four.md) | Among four voters, a woken process and one old disk lose writes | Open |
+| [1017](1017-woken-twin-of-four.md) | A woken process is still a witness beside voters that never met its twin | Open |
 | [1018](1018-woken-process-is-shut-out.md) | A woken process is ignored by peers that have restarted since | Open |
+| [1019](1019-unsaved-bar-outlives-its-claim.md) | A bar that timed out can later take a shard's third copy | Open |
 | [1300](1300-a-write-during-a-start-is-lost.md) | An acknowledged write during an `_init` or `_upgrade` was lost | Fixed |
 | [1301](1301-a-handover-times-out-an-answered-wait.md) | A new owner timed out a call or read that had been answered | Fixed |
 | [1302](1302-a-slow-leaf-times-out-another-call.md) | A rival's slow call used up the timeout of a call to an idle object | Fixed |

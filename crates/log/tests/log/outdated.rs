@@ -268,3 +268,22 @@ fn a_node_that_has_run_since_its_disk_was_empty_does_not_lift_its_own_bar() {
     log.bar_disks(&bars);
     assert!(log.is_own_disk_barred() && log.marks_of_return().is_none());
 }
+
+#[test]
+fn a_woken_process_and_a_voter_that_was_replaced_rescue_no_old_group() {
+    let mut sim = cluster(4);
+    sim.part(&[1]);
+    let stalled = sim.start_twin(3);
+    replace(&mut sim, 0, 1, 4);
+    for (leaver, newcomer) in [(0, 5), (2, 6)] {
+        sim.kill(leaver);
+        replace(&mut sim, 0, leaver, newcomer);
+    }
+    (3..7).for_each(|id| sim.kill(id));
+    sim.run_for(10 * MS);
+    sim.cuts.clear();
+    sim.wake(stalled);
+    [0, 2].into_iter().for_each(|id| sim.declare_lost(id));
+    sim.run_for(5 * SECOND);
+    known_bug(1017, "revived", || assert!([1, 3].iter().all(|id| !sim.status(*id)[0].is_rescuing), "revived"));
+}
