@@ -8,13 +8,11 @@ A tester of handlers found it. A loop ran `while #queue > 0` on a local, made a 
 
 **Fix.** A field keeps one table, which thaws when a later turn fetches, assigns or moves it (`state/kept.rs`). Stores do the same.
 
-A rival's change is harder. In Luau an edit shows through an old name and a replacement does not, and the stored value does not say which it was.
-Updating the table in place would have made `self.state.round.id == round.id` always true. Refusing the whole table would have ended every slow loop over players whose scores change.
-So only a read whose answer differs is stopped (`outdated.rs`), by Luau's hook for debuggers.
+If the handler's own call or write has changed the table, a read whose answer differs is stopped (`outdated.rs`), by Luau's hook for debuggers. A rival's change is [bug 1217](1217-a-kept-table-hides-a-rivals-edit.md).
 
-The notes' format rose to 7, which handlers get once the world's upgrade is finished.
-A loop that removes from its own list used to run over a copy, and would now skip entries as in Luau. So a deploy refuses it, and a stored one keeps the old rules (`gaps/shifts.rs`).
+Only scripts that are deployed after the world's upgrade get these rules, with notes of format 7. A deploy refuses a waiting loop that removes from its own list (`gaps/shifts.rs`).
+The first fix gave the rules to stored scripts too, apart from such loops. A tester of the fix then showed three other payouts that counted on a copy, and paid the wrong players.
 
-**Cost.** Each wait compares the kept tables. A handler runs several times slower from when one of them is outdated. A kept table under a second name is now `invalid`, as it always was within a turn.
+**Cost.** Each holding wait compares the kept tables. A kept table under a second name is now `invalid`, as it always was within a turn. A stored script keeps the bug until it is changed and deployed.
 
 The tests are in `crates/script/tests/engine/names.rs`. `random_names.rs` beside it compares random handlers with stock Luau.

@@ -4,6 +4,9 @@
 //! not say which. So the handler may read only what is the same either way, and any other read starts it again or ends it with `conflict`.
 //! A loop that is under way goes on through the entries that it found.
 //!
+//! That holds until the handler first lets others in, and so for its own calls and writes. Rivals often replace a table that a sleeper has
+//! kept, and to stop it for that would end paid handlers that are right.
+//!
 //! Tables have no hook for reads, so Luau shows each instruction while there are any. No read gets another answer for that, and no
 //! `pcall` catches the error, so a replay need not know of it.
 
@@ -192,6 +195,6 @@ impl Context<'_> {
 
     #[inline(always)]
     pub fn watches_reads(&self) -> bool {
-        !self.run.outdated.is_empty() && self.host.is_some()
+        !self.run.outdated.is_empty() && self.host.is_some() && self.run.opened_in.is_none()
     }
 }

@@ -72,7 +72,7 @@ fn record_ledgers(record: &mut Record) {
 
 /// Either build may run the other's bytecode, and replay its notes.
 fn record_script(record: &mut Record) {
-    let script = compile("sampler", include_str!("sampler.luau")).unwrap();
+    let script = compile("sampler", include_str!("sampler.luau")).unwrap().keeping_tables(true);
     record.add("script compiled", digest(wire::encode(&script)));
 
     let (mut engine, host) = (Engine::new(None), &mut FixedHost(sample_state()));

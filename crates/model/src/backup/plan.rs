@@ -5,6 +5,7 @@ use super::file::{self, Header, Line, SetAside, Summary};
 use super::restoring::{Mail, Round, batched, history_rounds};
 use super::{Answer, Backup, Key, Plans, Script, Small, Source, Transfer, address_of, shard_addresses};
 use crate::protocol::{Op, Outcome, Reply};
+use crate::source::unmarked;
 use crate::{Code, Error, Items, Map, Name, Packed, Set, ShardMap, Slot, script_object_id};
 use std::collections::VecDeque;
 use std::io::{self, Read, Seek, SeekFrom};
@@ -159,7 +160,9 @@ fn deploys_of(script: &Script) -> Vec<&String> {
     let older = script.older.iter().rev().filter_map(|at| script.versions.get(*at));
     let last = Vec::from_iter(older.chain(&script.previous).chain([&script.source]));
     // A release's code and today's may be two versions of one source. They become one, in the later one's place.
-    let is_latest = |(at, source): &(usize, &String)| !script.versions[at + 1..].contains(source);
+    let is_latest = |(at, source): &(usize, &String)| {
+        script.versions[at + 1..].iter().all(|later| unmarked(later) != unmarked(source))
+    };
     let mut sources = Vec::from_iter(script.versions.iter().enumerate().filter(is_latest).map(|(_, source)| source));
     if !sources.ends_with(&last) {
         sources.extend(last);

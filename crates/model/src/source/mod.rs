@@ -16,6 +16,14 @@ const MODULE_MARK: &str = "\0module ";
 /// Deleting a script deploys this in its place.
 pub const DELETED_SOURCE: &str = "-- This script has been deleted.\nreturn {}\n";
 
+/// In a backup, this follows the source of a script whose tables last across turns. No source may hold a NUL of its own.
+pub const KEEPS_TABLES_MARK: &str = "\0keeps tables";
+
+/// A source without that mark.
+pub fn unmarked(source: &str) -> &str {
+    source.strip_suffix(KEEPS_TABLES_MARK).unwrap_or(source)
+}
+
 /// A file's text as if it had been saved with no byte order mark, and with LF at the end of each line.
 pub fn tidy(text: &str) -> String {
     text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n")

@@ -193,8 +193,7 @@ impl Engine {
             Ok(handler) => handler,
             Err(load) => return failed(load),
         };
-        let guards = &mut self.store.modules[handler.0.module].guards;
-        let keeps_last_rules = host.needs_last_format() || guards.shifts_under_a_loop(script, &event.name);
+        let keeps_last_rules = host.needs_last_format() || !script.keeps_tables();
         handler.0.run.notes.begin(if keeps_last_rules { Format::Fifth } else { Format::Current });
         self.run_slice(handler, Some(event), Some(host))
     }

@@ -7,7 +7,6 @@
 use super::changes::{Deed, Fault, Mistake};
 use super::values::{Key, Place, Symbol, symbol_of};
 use super::walk::{Waits, Walk};
-use crate::Script;
 use crate::context::Context;
 use crate::luau::{Stack, Val};
 use crate::meter::Stop;
@@ -77,13 +76,11 @@ struct Guarded {
     /// Whether it has met a gap, and followed the handler to its end.
     has_followed_gaps: bool,
     may_pass_sleeps: bool,
-    shifts_under_a_loop: bool,
 }
 
 /// What has been found for one loaded script. Most scripts never need any of it.
 pub struct Guards {
     source: Bytes,
-    may_have_shifts: bool,
     by_handler: Map<(Name, Waits), Guarded>,
     /// Of the walks that no turn has reported yet. A rival's change is not the handler's fault, so its budget does not pay.
     pub unreported_cost: u64,
@@ -91,12 +88,7 @@ pub struct Guards {
 
 impl Guards {
     pub fn new(source: Bytes) -> Guards {
-        Guards {
-            may_have_shifts: super::shifts::may_be_in(&source),
-            source,
-            by_handler: Map::default(),
-            unreported_cost: 0,
-        }
+        Guards { source, by_handler: Map::default(), unreported_cost: 0 }
     }
 
     /// Whether a handler that has had a gap may go on to an effect that the walk refuses.
@@ -108,14 +100,6 @@ impl Guards {
     /// but would make one moment of two for a handler that compares what it read before and after.
     pub fn may_pass_sleeps(&self, event: &str) -> bool {
         self.by_handler.get(&(Name::new(handler_of(event)), Waits::Unsure)).is_some_and(|it| it.may_pass_sleeps)
-    }
-
-    /// See `shifts`.
-    #[inline]
-    pub fn shifts_under_a_loop(&mut self, script: &Script, event: &str) -> bool {
-        self.may_have_shifts
-            && script.has_handler(handler_of(event))
-            && self.of(handler_of(event), Waits::Unsure).shifts_under_a_loop
     }
 
     fn of(&mut self, handler: &str, waits: Waits) -> &Guarded {
@@ -158,13 +142,7 @@ fn find_guarded(source: &[u8], handler: &str, waits: Waits) -> (Guarded, usize) 
     let has_followed_gaps = verdict.given_up_at.is_none() && verdict.first_gap.is_some();
     let may_pass_sleeps = !verdict.faults.is_empty() && !verdict.compares_ages;
     (
-        Guarded {
-            places,
-            premises: Vec::from_iter(premises),
-            has_followed_gaps,
-            may_pass_sleeps,
-            shifts_under_a_loop: !verdict.shifts.is_empty(),
-        },
+        Guarded { places, premises: Vec::from_iter(premises), has_followed_gaps, may_pass_sleeps },
         load_steps + verdict.steps,
     )
 }

@@ -1,7 +1,7 @@
 //! Finds a loop that waits, and also inserts into the list that it goes through or removes from it.
 //!
 //! As in plain Luau, it would skip or repeat entries. Up to version 0.2.0 it went through a copy after its first wait, so a deploy refuses
-//! it, and a stored one keeps that release's rules for tables.
+//! it, lest a script that counts on that change its meaning.
 
 use super::values::{Line, Place, ReadId, Value, Values};
 use super::walk::Walk;

@@ -36,12 +36,9 @@ fn a_replaced_state_keeps_its_fields_and_other_handlers_keep_their_state() {
     assert_eq!(rig.state(), json!({"purse": {"gold": 500}, "seen": true}));
 }
 
-/// The handler keeps `g` across a sleep, in which a rival changes it.
-fn beside_a_rival(table: &str, rest: &str, had_effect: bool) -> Step {
-    let mut rig = Rig::new(
-        &format!("local g = {table}; world.sleep(1, {{ hold = false }}); {}", rest.replace("AGAIN", table)),
-        json!({}),
-    );
+/// The handler keeps `g` across a call, whose call back changes it.
+fn after_a_call_back(table: &str, rest: &str, had_effect: bool) -> Step {
+    let mut rig = Rig::new(&format!("local g = {table}; {CALL}; {}", rest.replace("AGAIN", table)), json!({}));
     let set = |rig: &mut Rig, game: Json| {
         rig.host.store.set("g".into(), packed(game.clone()));
         rig.set(json!({ "g": game }));
@@ -57,7 +54,7 @@ fn beside_a_rival(table: &str, rest: &str, had_effect: bool) -> Step {
 const TABLES: [&str; 2] = ["self.state.g", "world.store('s'):get('g')"];
 
 #[test]
-fn a_kept_table_never_shows_what_a_rival_has_changed_as_it_was() {
+fn a_kept_table_never_shows_what_a_call_back_has_changed_as_it_was() {
     for rest in [
         "return g.ready",
         "return g.new",
@@ -76,20 +73,20 @@ fn a_kept_table_never_shows_what_a_rival_has_changed_as_it_was() {
         "AGAIN.name = 'own'; return g.name",
     ] {
         for table in TABLES {
-            assert!(matches!(beside_a_rival(table, rest, false), Step::Restart), "{table}: {rest}");
-            assert_error(beside_a_rival(table, rest, true).outcome(), Code::Conflict, "changed while");
+            assert!(matches!(after_a_call_back(table, rest, false), Step::Restart), "{table}: {rest}");
+            assert_error(after_a_call_back(table, rest, true).outcome(), Code::Conflict, "changed while");
         }
     }
 }
 
 #[test]
-fn a_kept_table_serves_for_all_that_a_rival_has_left_alone() {
+fn a_kept_table_serves_for_all_that_a_call_back_has_left_alone() {
     for (rest, result) in [
         ("return { g.name, g.rules, g.players[1], type(g) }", json!(["tag", {"n": 1}, "a", "table"])),
         ("local rules = g.rules; AGAIN.rules.n += 1; return rules.n", json!(2)),
     ] {
         for table in TABLES {
-            assert_eq!(beside_a_rival(table, rest, true).outcome(), Ok(result.clone()), "{table}: {rest}");
+            assert_eq!(after_a_call_back(table, rest, true).outcome(), Ok(result.clone()), "{table}: {rest}");
         }
     }
 }
@@ -150,5 +147,39 @@ fn a_stored_loop_that_removes_from_its_own_list_still_skips_nothing() {
     let body = format!(
         "local seen = ''; for _, w in self.state.q do {CALL}; seen ..= w; table.remove(self.state.q, 1) end; return seen"
     );
-    assert_eq!(Rig::new(&body, json!({"q": ["a", "b", "c"]})).run(), Ok(json!("abc")));
+    let mut rig = Rig::new(&body, json!({"q": ["a", "b", "c"]}));
+    rig.script = rig.script.keeping_tables(false);
+    assert_eq!(rig.run(), Ok(json!("abc")));
+}
+
+#[test]
+fn a_backup_keeps_a_scripts_rules_for_tables() {
+    for keeps in [false, true] {
+        let script = lanternfall_script::compile("s", "return {}").unwrap().keeping_tables(keeps);
+        let restored =
+            lanternfall_script::compile_for(lanternfall_script::Purpose::Restore, "s", &script.source_for_backup());
+        let restored = restored.unwrap().unversioned();
+        assert_eq!((restored.hash, restored.source, restored.bytecode), (script.hash, script.source, script.bytecode));
+    }
+}
+
+/// The handler has had an effect, and a rival sets `g` during its sleep.
+fn after_a_rival(body: &str) -> Json {
+    let mut rig = Rig::new(body, json!({"g": {"n": 1}}));
+    rig.host.had_effect = true;
+    let step = rig.start();
+    rig.set(json!({"g": {"n": 2}}));
+    rig.finish(step).unwrap()
+}
+
+#[test]
+fn a_sleeper_keeps_its_own_table_when_a_rival_stores_another() {
+    assert_eq!(after_a_rival("local mine = { n = 7 }; self.state.g = mine; world.sleep(1); return mine.n"), 7);
+}
+
+#[test]
+fn a_sleepers_table_shows_a_rivals_edit() {
+    lanternfall_known_bug::known_bug(1217, "it shows the old entry", || {
+        assert_eq!(after_a_rival("local g = self.state.g; world.sleep(1); return g.n"), 2, "it shows the old entry");
+    });
 }

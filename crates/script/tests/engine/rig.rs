@@ -197,7 +197,7 @@ impl Rig {
     pub fn module(source: &str, state: Json) -> Rig {
         Rig {
             engine: Engine::new(None),
-            script: compile("s", source).unwrap(),
+            script: compile("s", source).unwrap().keeping_tables(true),
             event: Invocation { object: "r:me".into(), name: "go".into(), ..Invocation::default() },
             host: Mock { state: packed(state), version: 1, ..Mock::default() },
             patches: Vec::new(),

@@ -70,10 +70,6 @@ struct Export<'a> {
     next: Option<u64>,
 }
 
-fn text(source: &[u8]) -> String {
-    String::from_utf8_lossy(source).into_owned()
-}
-
 /// A record counts by its encoding, so no part of one can make a page too large for its reader.
 fn add<T: serde::Serialize>(records: &mut Vec<T>, record: T, page_bytes: &mut usize) {
     *page_bytes += wire::size(&record);
@@ -115,13 +111,13 @@ impl Export<'_> {
                 versions_in(&object.state)
             };
             let Some(current) = versions.first().map(|current| &current.script) else { return };
-            let (creator, name, source) = (kind.creator.clone(), current.name.clone(), text(&current.source));
-            let previous = versions.get(1).map(|previous| text(&previous.script.source));
+            let (creator, name, source) = (kind.creator.clone(), current.name.clone(), current.source_for_backup());
+            let previous = versions.get(1).map(|previous| previous.script.source_for_backup());
             let place = |number| versions.iter().filter(|other| other.number < number).count();
             let older = versions.iter().skip(2).map(|version| place(version.number)).collect();
             versions.sort_by_key(|version| version.number);
             let state_versions = versions.iter().map(|version| version.script.state_version()).collect();
-            let versions = versions.iter().map(|version| text(&version.script.source)).collect();
+            let versions = versions.iter().map(|version| version.script.source_for_backup()).collect();
             let script = backup::Script { creator, name, source, previous, versions, older, state_versions };
             return add(&mut page.scripts, script, &mut page.bytes);
         }
@@ -241,7 +237,7 @@ impl Export<'_> {
             page.sources.push(backup::Source {
                 hash,
                 name,
-                text: text(&script.source),
+                text: script.source_for_backup(),
                 is_unversioned: script.state_version() == 1,
             });
         }

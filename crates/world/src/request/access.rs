@@ -58,7 +58,7 @@ pub fn deployer<'a>(holder: &'a Principal, id: &'a str, op: &Op) -> Option<&'a s
 }
 
 fn check_source(source: &str) -> Result<(), Error> {
-    if source.len() > limits::SOURCE_BYTES {
+    if lanternfall_model::source::unmarked(source).len() > limits::SOURCE_BYTES {
         return Err(Code::Limit.because(format!("a script's source may have {} bytes", limits::SOURCE_BYTES)));
     }
     Ok(())
