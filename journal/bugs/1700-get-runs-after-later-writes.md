@@ -1,9 +1,15 @@
 # Bug 1700: after a failover, a get ran after its client's later changes
 
-**Open.** Found by a tester who checked a record against every promise.
+**Found by** a tester who checked a record against every promise.
 
-A Rust client sends a get and then a delete without waiting. If the owner changes, the delete succeeds and the get says `not_found`. A get can likewise show later writes.
+A Rust client sent a get and then a delete without waiting. If the owner changed, the delete succeeded and the get said `not_found`. A get could likewise show later writes.
 
-**Cause.** A get's outcome is never logged. The new owner runs it again, but answers the later change from the log.
+**Cause.** A get's outcome was never logged. The new owner ran it again, but answered the later change from the log.
 
-**Tests.** `stories/overtaken_gets.rs`, marked as expected to fail.
+**Fix.** A request that is logged takes along its session's earlier unheard gets of that object, as it does events that changed nothing. No format changes.
+
+A get that still waits for a trade's verdict when the owner dies has no outcome to log. A session's other reads, such as stays and lists, are not logged either. Neither case was tried.
+
+**Tests.** `stories/overtaken_gets.rs`.
+
+**Cost.** Each get enters a set until it is heard, and a change behind an unheard get logs that view. No entry may grow without bound, so past 2 MiB of unheard outcomes a session's repeated gets of one object are logged as they come. None of this was timed.

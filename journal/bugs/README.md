@@ -395,13 +395,14 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1508](1508-deploy-skips-a-refused-script.md) | The command `deploy` skipped a file and exited with 0 | Fixed |
 | [1509](1509-calls-and-their-timeouts.md) | Calls outlasted their timeout or gave up early, and streams ended for good | Fixed |
 | [1510](1510-untrue-advice-on-upgrades-and-installs.md) | The status of an upgrade offered a way back that was gone, and the install from git failed | Fixed |
-| [1700](1700-get-runs-after-later-writes.md) | After a failover, a get ran after its client's later changes | Open |
+| [1700](1700-get-runs-after-later-writes.md) | After a failover, a get ran after its client's later changes | Fixed |
 | [1701](1701-addressed-emit-is-passed.md) | A stream shows an emit for one avatar after its object's later public one | Open |
 | [1702](1702-stream-shows-a-state-that-never-was.md) | A stream shows a write without the purchase before it, or two of a unique item | Open |
 | [1703](1703-late-frame-is-taken-for-new.md) | A late frame is taken for a new one, and a new one for late | Open |
 | [1704](1704-remade-object-comes-as-a-view.md) | An object that is made again while a region's stream reconnects comes as a view | Open |
 | [1705](1705-clients-see-part-of-the-failures.md) | Python and TypeScript list 1,000 failures and retry 10,000, with no sign of more | Open |
 | [1706](1706-stream-omits-avatars-after-a-crowd.md) | An avatar that found a stream full is left out after the crowd has gone | Open |
+| [1707](1707-dead-nodes-streams-still-count.md) | A dead node's streams count against their creator for longer than clients wait | Open |
 | [1708](1708-deploy-key-differs-on-the-command-line.md) | The command line cannot repeat a deploy over HTTP of a script with modules | Open |
 | [1314](1314-a-trade-with-a-spawn-ends-its-turn.md) | A turn stands though its first trade fails, if it spawned one of the parties | Open |
 | [1315](1315-emits-for-a-stalled-region-fill-a-channel.md) | Emits for a stalled region stopped a creator's calls in a healthy shard | Fixed |

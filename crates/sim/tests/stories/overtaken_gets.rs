@@ -3,7 +3,6 @@
 use crate::foresight::set;
 use crate::world::{World, world};
 use lanternfall_client::Call;
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::{Code, MS, Principal};
 use lanternfall_sim::cluster::Crash;
@@ -37,7 +36,7 @@ fn n_in(outcome: Outcome) -> Result<Json, Code> {
 fn a_get_finds_the_object_that_its_client_then_deletes() {
     let [read, deletion] = through_a_failover([GET, Op::Delete]);
     deletion.unwrap();
-    known_bug(1700, "it ran late", || assert_eq!(n_in(read), Ok(json!(0)), "it ran late"));
+    assert_eq!(n_in(read), Ok(json!(0)));
 }
 
 #[test]
@@ -45,5 +44,17 @@ fn each_get_shows_the_writes_before_it_and_none_after() {
     let [first, _, second, _, third] =
         through_a_failover([GET, set(json!({ "n": 1 })), GET, set(json!({ "n": 2 })), GET]);
     let shown = [first, second, third].map(|read| n_in(read).unwrap());
-    known_bug(1700, "it ran late", || assert_eq!(shown, [0, 1, 2], "it ran late"));
+    assert_eq!(shown, [0, 1, 2]);
+}
+
+#[test]
+fn megabytes_of_gets_keep_their_place() {
+    let ops: [Op; 202] = std::array::from_fn(|at| match at {
+        0 => set(json!({ "trail": "x".repeat(50_000) })),
+        201 => Op::Delete,
+        _ => GET,
+    });
+    let [_, reads @ .., deletion] = through_a_failover(ops);
+    deletion.unwrap();
+    assert_eq!(reads.map(|read| n_in(read).unwrap()), [0; 200]);
 }

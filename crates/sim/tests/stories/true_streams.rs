@@ -6,9 +6,9 @@ use lanternfall_client::session::{Event, RegionUpdate};
 use lanternfall_known_bug::known_bug;
 use lanternfall_model::presence::Placing;
 use lanternfall_model::protocol::{ObjectView, Op, Transfer};
-use lanternfall_model::{Items, MS, Offer, Principal, SECOND, limits};
+use lanternfall_model::{Items, MS, Offer, Principal, Role, SECOND, limits};
 use lanternfall_sim::Cluster;
-use lanternfall_sim::cluster::{ClientIndex, create_op, event_op};
+use lanternfall_sim::cluster::{Address, ClientIndex, Setup, create_op, event_op};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
 
@@ -138,4 +138,34 @@ fn an_avatar_that_found_a_stream_full_is_shown_once_there_is_room() {
     call_all(&mut cluster, &crowd[..2_000], &place(None));
     cluster.run_for(10 * SECOND);
     known_bug(1706, "one is left out", || assert_eq!(spawns(&cluster), all.len(), "one is left out"));
+}
+
+#[test]
+fn a_creator_resumes_a_stream_within_ten_seconds_of_losing_its_gateway() {
+    let mut cluster = Cluster::ready(Setup::on_machines(9, 9, 1));
+    let mia = Principal::new(Role::Creator, "mia".into());
+    let lost = cluster.add_client(mia.clone(), true);
+    cluster.run_for(SECOND);
+    // The owner's switch would notice the end of a link of its own.
+    let ways = cluster.ways_of(lost);
+    let hall = cluster.id_on((1..=9).find(|node| !ways.contains(node)).unwrap(), "hall");
+    (0..limits::STREAMS_PER_CREATOR).for_each(|tag| cluster.follow_region(lost, tag as u64, &hall));
+    cluster.run_for(SECOND);
+    let synced = updates(&cluster, lost).filter(|update| matches!(update, RegionUpdate::Synced { .. }));
+    assert_eq!(synced.count(), limits::STREAMS_PER_CREATOR);
+    for machine in cluster.machines() {
+        cluster.network.cut_one_way(Address::Client(lost), Address::Machine(machine));
+    }
+    ways.into_iter().for_each(|machine| cluster.kill_switch(machine));
+    cluster.run_for(9 * SECOND);
+    let next = cluster.add_client(mia.clone(), true);
+    cluster.follow_region(next, 0, &hall);
+    cluster.run_for(SECOND);
+    known_bug(1707, "a creator may have", || assert!(updates(&cluster, next).next().is_some()));
+
+    cluster.run_for(30 * SECOND);
+    let late = cluster.add_client(mia, true);
+    cluster.follow_region(late, 0, &hall);
+    cluster.run_for(SECOND);
+    assert!(updates(&cluster, late).next().is_some());
 }

@@ -89,8 +89,12 @@ impl Session {
             _ if self.has_heard(seq) || is_overtaken => Admission::TooOld,
             Ok(at) => self.unheard[at].outcome().cloned().map_or(Admission::Running, Admission::Answered),
             Err(at) => {
-                let object = object.filter(|object| !is_read || self.may_resend_change(*object));
-                Admission::New(self.unheard.insert(at, Taken::new(seq, object, is_read && object.is_some())))
+                let chained = object.filter(|object| !is_read || self.may_resend_change(*object));
+                let place = self.unheard.insert(at, Taken::new(seq, chained, is_read && chained.is_some()));
+                if let Some(object) = object.filter(|_| is_read) {
+                    self.unheard.note_get(at, object);
+                }
+                Admission::New(place)
             }
         }
     }

@@ -4,10 +4,11 @@
 //! finds its request by that. Logging an outcome must also find the session's earlier requests to the same object. For that,
 //! each request names the place of the last one before it in the same bucket of hashes, as in a compressor's hash chains.
 //! Nothing is ever unlinked: a chain ends at the first place that has left the array.
+//! Gets are kept in a set instead, since a search for changes would otherwise pass each of them.
 
 use crate::ledger::outcome_bytes;
 use lanternfall_model::protocol::Outcome;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::num::NonZeroU32;
 
 const LEAST_BUCKETS: usize = 32;
@@ -29,8 +30,10 @@ pub struct Taken {
     pub is_overtaken: bool,
     /// All earlier requests to its object are overtaken, so no search need go past it.
     has_overtaken: bool,
-    /// A read behind such requests. It overtakes them when it is answered, and no later request need look at it.
+    /// A read behind such requests. It overtakes them when it is answered, and no chain leads to it.
     pub is_read: bool,
+    /// The object of a get, whether or not it is behind such requests.
+    got: Option<ObjectHash>,
 }
 
 impl Taken {
@@ -65,6 +68,8 @@ pub struct Unheard {
     /// A session that changes nothing never links any.
     buckets: Vec<usize>,
     unlinked: usize,
+    /// The gets that are neither logged nor overtaken, by object and number.
+    gets: BTreeSet<(ObjectHash, u64)>,
     outcome_bytes: usize,
 }
 
@@ -121,6 +126,21 @@ impl Unheard {
         self.freed + at
     }
 
+    /// The request at `at` is a get, which must never run after a later change to its object.
+    pub fn note_get(&mut self, at: usize, object: ObjectHash) {
+        self.all[at].got = Some(object);
+        self.gets.insert((object, self.all[at].seq));
+    }
+
+    /// Whether one change may have to log any number of outcomes like this one. Not so for an object's first get.
+    pub fn may_pile_up(&self, at: usize) -> bool {
+        let taken = &self.all[at];
+        match taken.got {
+            Some(object) => self.gets.range((object, 0)..(object, taken.seq)).next().is_some(),
+            None => taken.object.is_some(),
+        }
+    }
+
     /// After a takeover, resends go in between the logged outcomes. Those have no objects, so no link has to change.
     #[cold]
     fn insert_between(&mut self, at: usize, taken: Taken) {
@@ -143,6 +163,9 @@ impl Unheard {
     pub fn free_below(&mut self, seq: u64) {
         while let Some(first) = self.all.front().filter(|first| first.seq < seq) {
             self.outcome_bytes -= first.outcome_bytes();
+            if let Some(object) = first.got {
+                self.gets.remove(&(object, first.seq));
+            }
             self.all.pop_front();
             self.freed += 1;
         }
@@ -154,6 +177,7 @@ impl Unheard {
         let before = self.all.len();
         self.all.retain(|taken| !is_heard(taken.seq));
         if self.all.len() < before {
+            self.gets.retain(|(_, seq)| !is_heard(*seq));
             self.outcome_bytes = self.all.iter().map(Taken::outcome_bytes).sum();
             self.unlink_all();
         }
@@ -224,6 +248,23 @@ impl Unheard {
                 break;
             }
             earlier.has_overtaken = true;
+        }
+        overtaken
+    }
+
+    /// The same for the earlier gets of its object.
+    pub fn overtake_gets(&mut self, at: usize) -> Vec<(u64, Outcome)> {
+        let (mut overtaken, own) = (Vec::new(), self.all[at].seq);
+        let Some(object) = self.all[at].object.or(self.all[at].got) else { return overtaken };
+        self.gets.remove(&(object, own));
+        while let Some(&(_, seq)) = self.gets.range((object, 0)..(object, own)).next_back() {
+            self.gets.remove(&(object, seq));
+            let at = self.position(seq).expect("a get leaves the set when it leaves the array");
+            let get = &mut self.all[at];
+            if get.is_unlogged {
+                overtaken.extend(get.outcome.clone().map(|outcome| (seq, outcome)));
+            }
+            (get.is_overtaken, get.is_unlogged) = (true, false);
         }
         overtaken
     }
