@@ -3,8 +3,8 @@
 use super::source::{Source, script_name};
 use super::with_room_to_compile;
 use lanternfall_model::source::Bundler;
-use lanternfall_model::{Code, Error};
-use lanternfall_script::{Finding, Purpose, compile_for};
+use lanternfall_model::{Code, Error, check_name};
+use lanternfall_script::Finding;
 use std::path::{Path, PathBuf};
 
 #[derive(Clone, PartialEq)]
@@ -81,10 +81,12 @@ impl Program {
         }
     }
 
-    /// Whether it is a table of handlers, whatever else `check` finds in it.
-    fn has_form_of_script(&self) -> bool {
-        let compiles = |bundle| with_room_to_compile(|| compile_for(Purpose::Restore, &self.name, bundle).is_ok());
-        self.bundle.as_deref().is_ok_and(compiles)
+    /// Whether it makes sense only inside another script. Any other problem is that of a script, and must be told.
+    fn cannot_stand_alone(&self) -> bool {
+        const SIGNS: [&str; 2] = ["a script must return its table of handlers", "the script has no handler `"];
+        self.bundle.is_err()
+            || check_name("script", &self.name).is_err()
+            || self.problems().iter().any(|it| SIGNS.iter().any(|sign| it.message.starts_with(sign)))
     }
 
     /// The scripts among these files, and the mere modules: those that another requires, and that cannot be scripts.
@@ -95,6 +97,6 @@ impl Program {
         let modules: Vec<PathBuf> = whole.flat_map(|it| &it.files[1..]).map(|(_, file)| file.path.clone()).collect();
         Ok(programs
             .into_iter()
-            .partition(|it| !modules.iter().any(|path| path == it.path()) || it.has_form_of_script()))
+            .partition(|it| !modules.iter().any(|path| path == it.path()) || !it.cannot_stand_alone()))
     }
 }

@@ -102,3 +102,18 @@ fn a_script_that_another_requires_is_never_skipped_for_its_problems() {
     assert_eq!(Visitor::operator(&cluster, 1).send("GET /v1/scripts/sign", "").status, 404);
     assert!(deploy("price", "return 5"));
 }
+
+/// Bug 1508.
+#[test]
+fn a_required_file_is_a_mere_module_only_if_it_cannot_stand_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    let door = "local part = require('./part')\nreturn { close = function() part.go() end }";
+    std::fs::write(folder.path().join("door.luau"), door).unwrap();
+    let passes = |part: &str| {
+        std::fs::write(folder.path().join("part.luau"), part).unwrap();
+        lanternfall().current_dir(&folder).args(["check", "door.luau", "part.luau"]).output().unwrap().status.success()
+    };
+    assert!(passes("return { go = function() world.after(100, 'close') end }"));
+    assert!(!passes("return { go = function() world.after(100, 'clos') end }"));
+    assert!(!passes("return { state_version = '2', _upgrade = function() end, go = function() end }"));
+}
