@@ -395,6 +395,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1508](1508-deploy-skips-a-refused-script.md) | The command `deploy` skipped a file and exited with 0 | Fixed |
 | [1509](1509-calls-and-their-timeouts.md) | Calls outlasted their timeout or gave up early, and streams ended for good | Fixed |
 | [1510](1510-untrue-advice-on-upgrades-and-installs.md) | The status of an upgrade offered a way back that was gone, and the install from git failed | Fixed |
+| [1511](1511-browsing-uses-up-the-keys.md) | Events that change nothing use up a token's room for results | Open |
 | [1700](1700-get-runs-after-later-writes.md) | After a failover, a get ran after its client's later changes | Fixed |
 | [1701](1701-addressed-emit-is-passed.md) | A stream shows an emit for one avatar after its object's later public one | Open |
 | [1702](1702-stream-shows-a-state-that-never-was.md) | A stream shows a write without the purchase before it, or two of a unique item | Open |

@@ -1,12 +1,15 @@
 """A frame's events, and how those without an outcome are sent again."""
 
 from collections.abc import Callable, Sequence
+from multiprocessing.pool import ThreadPool
 from typing import Any
 
 from .transport import TRANSIENT, FinalError
 from .values import FrameEvent, LanternfallError, Reply
 
 Outcome = Reply | LanternfallError
+# Each line that is being resent takes a thread and a connection.
+LINES_AT_ONCE = 256
 
 
 def _given(record: object) -> dict[str, Any]:
@@ -28,16 +31,27 @@ def _was_turned_away(outcome: Outcome) -> bool:
 def settle(
     events: Sequence[FrameEvent], firsts: Sequence[Outcome], resend: Callable[[FrameEvent], Outcome | None]
 ) -> list[Outcome]:
-    """Resends the open events in order, until one stays open, or `resend` has no time left and returns None.
+    """Resends the open events in lines, side by side: one for each avatar, and one for each object's events with none.
 
+    A line goes in order, until one stays open, or `resend` has no time left and returns None.
     One that was turned away stays so if it could land behind a later event of its avatar at its object.
     """
     last_taken = {(one.object, one.avatar): at for at, one in enumerate(events) if not _was_turned_away(firsts[at])}
     outcomes = list(firsts)
+    lines: dict[tuple[bool, str], list[int]] = {}
     for at, (event, first) in enumerate(zip(events, firsts, strict=True)):
         is_passed = _was_turned_away(first) and last_taken.get((event.object, event.avatar), at) > at
         if _is_open(first) and not is_passed:
-            outcomes[at] = resend(event) or first
+            lines.setdefault((bool(event.avatar), event.avatar or event.object), []).append(at)
+
+    def resend_line(line: list[int]) -> None:
+        for at in line:
+            outcomes[at] = resend(events[at]) or firsts[at]
             if _is_open(outcomes[at]):
                 break
+
+    if lines:
+        # A `ThreadPoolExecutor` takes no work in a program whose main thread has ended.
+        with ThreadPool(min(len(lines), LINES_AT_ONCE)) as pool:
+            pool.map(resend_line, lines.values(), chunksize=1)
     return outcomes

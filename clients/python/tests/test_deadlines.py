@@ -36,6 +36,32 @@ class Frames(unittest.TestCase):
             results = client.frame("r", 1, {}, events).results
         self.assertEqual([getattr(it, "code", None) for it in results], ["overloaded", None, None])
 
+    def test_lines_are_resent_side_by_side_and_an_open_event_stops_only_its_own(self) -> None:
+        client, together = Client(["http://127.0.0.1:1"], "token", timeout_s=60), threading.Barrier(4, timeout=30)
+        places = [("r:a", "ann"), ("r:a", "bo"), ("r:a", None), ("r:b", None), ("r:b", "ann"), ("r:b", "bo")]
+        events = [FrameEvent(id, "go", avatar=who, key=str(at)) for at, (id, who) in enumerate(places)]
+
+        def answer(*request: object, **_: object) -> object:
+            key = request[4]
+            if key in ("0", "1", "2", "3"):
+                together.wait()
+            if key in (None, "0"):
+                raise LanternfallError("refused", "no")
+            return {"result": None, "version": 1}
+
+        with patch.object(client._transport, "request", answer):
+            results = client.frame("r", 1, {}, events).results
+        self.assertEqual([getattr(it, "code", None) for it in results], ["refused", None, None, None, "refused", None])
+
+
+class Loads(unittest.TestCase):
+    def test_a_load_that_has_made_objects_is_not_called_refused(self) -> None:
+        client, refused = Client(["http://127.0.0.1:1"], "token", timeout_s=0.001), LanternfallError("refused", "", "k")
+        with patch.object(client._transport, "_attempt", side_effect=[refused, {}, refused, refused]):
+            for code in "refused", "timeout", "timeout":
+                with self.assertRaisesRegex(LanternfallError, f"^{code}: "):
+                    client.load(({"id": f"r:o{at}"} for at in range(5001)), key="k")
+
 
 @contextlib.contextmanager
 def node(*answers: list[str]) -> Iterator[str]:

@@ -2,11 +2,12 @@
 
 import type { Top, TopQuery, TraceQuery, Traces } from "./diagnosis.js";
 import { encode } from "./encode.js";
-import { type Failure, LanternfallError, mayPass, type Refusal } from "./errors.js";
+import { type Failure, inDoubt, LanternfallError, mayPass, type Refusal } from "./errors.js";
 import { byFetch, type Exchange } from "./exchange.js";
 import { type Outcome, settle } from "./frames.js";
 import { withWholeItems } from "./inventories.js";
 import { BriefKeys, isBrief, lastingKey } from "./keys.js";
+import { refuseUnknown } from "./options.js";
 import { objectUpdates, regionUpdates } from "./streams.js";
 import { FIRST_ATTEMPT_MS, type Query, type Request, type StreamEvent, Transport } from "./transport.js";
 import type {
@@ -88,8 +89,9 @@ export class Client {
   constructor(
     nodes: readonly string[],
     token: string,
-    { timeout_ms = 10_000, exchange = byFetch }: ClientOptions = {},
+    { timeout_ms = 10_000, exchange = byFetch, ...unknown }: ClientOptions = {},
   ) {
+    refuseUnknown(unknown);
     this.transport = new Transport(nodes, token, exchange);
     this.timeoutMs = timeout_ms;
   }
@@ -121,15 +123,17 @@ export class Client {
     return this.versionAfter({ method: "PATCH", path: route`/objects/${id}`, body: encode(write), key }, id);
   }
 
-  async delete(id: string, { key }: Keyed = {}): Promise<void> {
+  async delete(id: string, { key, ...unknown }: Keyed = {}): Promise<void> {
+    refuseUnknown(unknown);
     await this.change({ method: "DELETE", path: route`/objects/${id}`, key }, id);
   }
 
   /** Makes many objects, and returns how many. After a timeout, load the same ones with the error's `key`. */
   async load(
     objects: Iterable<NewObject & { id: string }> | AsyncIterable<NewObject & { id: string }>,
-    { key = lastingKey() }: Keyed = {},
+    { key = lastingKey(), ...unknown }: Keyed = {},
   ): Promise<number> {
+    refuseUnknown(unknown);
     let made = 0;
     for await (const lines of batches(objects)) {
       const request = {
@@ -140,6 +144,11 @@ export class Client {
         key,
       };
       await this.change(request).catch((error: Error) => {
+        if (made > 0 && error instanceof LanternfallError && mayPass(error) && error.code !== "timeout") {
+          // A refusal would promise that nothing was made.
+          this.transport.doubt(key);
+          error = inDoubt(key, error);
+        }
         error.message += ` (line 1 is object ${made + 1}, and none after object ${made + lines.length} was tried)`;
         throw error;
       });
@@ -174,18 +183,21 @@ export class Client {
   }
 
   /** Runs one again, or all that had no effect, and returns how many. */
-  async retryFailed(id: string, { number, key }: { number?: number } & Keyed = {}): Promise<number> {
+  async retryFailed(id: string, { number, key, ...unknown }: { number?: number } & Keyed = {}): Promise<number> {
+    refuseUnknown(unknown);
     return (await this.change<{ count: number }>({ method: "POST", path: `${failedPath(id, number)}/retry`, key }, id))
       .count;
   }
 
   /** Forgets one, or all that have failed for good, and returns how many. */
-  async clearFailed(id: string, { number, key }: { number?: number } & Keyed = {}): Promise<number> {
+  async clearFailed(id: string, { number, key, ...unknown }: { number?: number } & Keyed = {}): Promise<number> {
+    refuseUnknown(unknown);
     return (await this.change<{ count: number }>({ method: "DELETE", path: failedPath(id, number), key }, id)).count;
   }
 
   /** The creator's kept emits past the number `after`, or else all. It throws `expired` if some were dropped. */
-  async *feed({ after, creator }: { after?: number; creator?: string } = {}): AsyncGenerator<FeedEntry> {
+  async *feed({ after, creator, ...unknown }: { after?: number; creator?: string } = {}): AsyncGenerator<FeedEntry> {
+    refuseUnknown(unknown);
     for (;;) {
       const { entries } = await this.read<{ entries: FeedEntry[] }>(route`/feed`, { after, creator });
       if (entries.length === 0) return;
@@ -228,18 +240,21 @@ export class Client {
   }
 
   /** The current view, and then newer views and emits. It moves to another node by itself. */
-  watch(id: string, { signal }: Abortable = {}): AsyncGenerator<Update> {
+  watch(id: string, { signal, ...unknown }: Abortable = {}): AsyncGenerator<Update> {
+    refuseUnknown(unknown);
     return objectUpdates(this.stream({ method: "GET", path: route`/objects/${id}/watch` }, signal));
   }
 
   /** Like `watch`, for up to 1,000 objects on one connection. It waits for those that do not exist yet. */
-  watchAll(ids: readonly string[], { signal }: Abortable = {}): AsyncGenerator<Update> {
+  watchAll(ids: readonly string[], { signal, ...unknown }: Abortable = {}): AsyncGenerator<Update> {
+    refuseUnknown(unknown);
     const request = { method: "POST", path: route`/watch`, body: encode({ ids }) };
     return objectUpdates(this.stream(request, signal));
   }
 
   /** A `spawn` for each of the region's objects, `synced`, and then all that happens there. */
-  watchRegion(region: string, { signal }: Abortable = {}): AsyncGenerator<RegionUpdate> {
+  watchRegion(region: string, { signal, ...unknown }: Abortable = {}): AsyncGenerator<RegionUpdate> {
+    refuseUnknown(unknown);
     const request = { method: "GET", path: route`/regions/${region}/watch` };
     return regionUpdates(region, this.stream(request, signal));
   }
@@ -264,8 +279,9 @@ export class Client {
     region: string,
     number: number,
     positions: Positions,
-    { events = [] }: { events?: readonly FrameEvent[] } = {},
+    { events = [], ...unknown }: { events?: readonly FrameEvent[] } = {},
   ): Promise<FrameOutcome> {
+    refuseUnknown(unknown);
     const deadline = performance.now() + this.timeoutMs;
     // The caller's next step may change both while the keys are being made.
     const [head, copies] = [encode({ number, positions }), JSON.parse(encode(events)) as FrameEvent[]];
@@ -295,7 +311,8 @@ export class Client {
   }
 
   /** Ends the avatar's standing offer at the object. If this is true, no trade has used it or will. */
-  async withdraw(id: string, avatar: string, { key }: Keyed = {}): Promise<boolean> {
+  async withdraw(id: string, avatar: string, { key, ...unknown }: Keyed = {}): Promise<boolean> {
+    refuseUnknown(unknown);
     const request = { method: "DELETE", path: route`/objects/${id}/offers/${avatar}`, key };
     return (await this.change<{ withdrawn: boolean }>(request, id)).withdrawn;
   }
@@ -330,7 +347,8 @@ export class Client {
     }
   }
 
-  async deleteScript(name: string, { key }: Keyed = {}): Promise<void> {
+  async deleteScript(name: string, { key, ...unknown }: Keyed = {}): Promise<void> {
+    refuseUnknown(unknown);
     await this.change({ method: "DELETE", path: route`/scripts/${name}`, key });
   }
 
@@ -355,7 +373,8 @@ export class Client {
   }
 
   /** For operators. Suspends or resumes a creator. */
-  async setSuspended(creator: string, suspended: boolean, { key }: Keyed = {}): Promise<void> {
+  async setSuspended(creator: string, suspended: boolean, { key, ...unknown }: Keyed = {}): Promise<void> {
+    refuseUnknown(unknown);
     await this.change({ method: "PUT", path: route`/creators/${creator}`, body: encode({ suspended }), key });
   }
 

@@ -10,8 +10,9 @@ const wasTurnedAway = (outcome: Outcome): boolean => isOpen(outcome) && "code" i
 const placeOf = ({ object, avatar }: FrameEvent): string => `${object} ${avatar ?? ""}`;
 
 /**
- * Resends each open event once those before it at its object, and those of its avatar, have their outcomes. One that was
- * turned away stays so if it could land behind a later event of its avatar at its object.
+ * Resends the open events in lines, side by side: one for each avatar, and one for each object's events with none. A line
+ * goes in order, until one stays open. One that was turned away stays so if it could land behind a later event of its
+ * avatar at its object.
  */
 export function settle<Event extends FrameEvent>(
   events: readonly Event[],
@@ -23,10 +24,10 @@ export function settle<Event extends FrameEvent>(
   const outcomes = events.map((event, at) => {
     const first = firsts[at];
     if (!isOpen(first) || (wasTurnedAway(first) && (lastTaken.get(placeOf(event)) ?? at) > at)) return first;
-    const lines = event.avatar ? [event.object, event.avatar] : [event.object];
-    const earlier = Promise.all(lines.flatMap((line) => lastResends.get(line) ?? []));
-    const outcome = earlier.then(async (ends) => (ends.some(isOpen) ? first : ((await resend(event)) ?? first)));
-    for (const line of lines) lastResends.set(line, outcome);
+    const line = event.avatar ? `avatar ${event.avatar}` : `object ${event.object}`;
+    const earlier = Promise.resolve(lastResends.get(line));
+    const outcome = earlier.then(async (end) => (end && isOpen(end) ? first : ((await resend(event)) ?? first)));
+    lastResends.set(line, outcome);
     return outcome;
   });
   return Promise.all(outcomes);

@@ -5,6 +5,7 @@ import * as http from "node:http";
 import * as https from "node:https";
 import { Client } from "./client.js";
 import { type Exchange, NotSent } from "./exchange.js";
+import { refuseUnknown } from "./options.js";
 
 interface ClusterFile {
   nodes: { http: string }[];
@@ -15,8 +16,9 @@ interface ClusterFile {
 /** Uses the file's nodes and authority, and its token unless given another. */
 export async function fromClusterFile(
   path: string | URL = ".lanternfall/cluster.json",
-  { token, timeout_ms }: { token?: string; timeout_ms?: number } = {},
+  { token, timeout_ms, ...unknown }: { token?: string; timeout_ms?: number } = {},
 ): Promise<Client> {
+  refuseUnknown(unknown);
   const cluster: ClusterFile = JSON.parse(new TextDecoder().decode(await readFile(path)));
   const nodes = cluster.nodes.map((node) => node.http);
   return new Client(nodes, token ?? cluster.token, { timeout_ms, exchange: byNode(cluster.ca ?? undefined) });

@@ -138,6 +138,67 @@ test("a frame's events are resent in order, and none behind its avatar's next", 
   assert.deepEqual([applied, results[2].code], [["0", "1", "3"], "overloaded"]);
 });
 
+test("a frame's lines are resent side by side", async (scope) => {
+  const places = [["r:a", "ann"], ["r:a", "bo"], ["r:a"], ["r:b"]];
+  const events = places.map(([object, avatar], at) => ({ object, name: "go", avatar, key: `${at}` }));
+  const waiting = new Map();
+  const node = await serve(scope, ({ url, headers }, response) => {
+    if (url.includes("/frames")) return response.destroy();
+    waiting.set(headers["idempotency-key"], response);
+    if (waiting.size === events.length) waiting.forEach((it) => it.writableEnded || it.end('{"result": 1}'));
+  });
+  const { results } = await new Client([node], "token").frame("r", 1, {}, { events });
+  assert.deepEqual(
+    results.map(({ result }) => result),
+    [1, 1, 1, 1],
+  );
+});
+
+test("a load that has made objects is not called refused", async () => {
+  let tries = 0;
+  const refusal = { status: 503, text: ['{"error": {"code": "refused", "message": "no"}}'] };
+  const exchange = async () => (++tries === 2 ? { status: 200, text: ["{}"] } : refusal);
+  const client = new Client([nodes[0].http], "token", { timeout_ms: 1, exchange });
+  const objects = Array.from({ length: 5001 }, (_, at) => ({ id: `r:o${at}` }));
+  for (const code of ["refused", "timeout", "timeout"]) {
+    await assert.rejects(client.load(objects, { key: "k" }), { code, key: "k" });
+  }
+});
+
+test("an unknown option is refused, and never dropped", async () => {
+  await world.create("r:kept");
+  for (const [method, ...args] of [
+    ["delete", "r:kept"],
+    ["load", []],
+    ["retryFailed", "r:kept"],
+    ["clearFailed", "r:kept"],
+    ["feed"],
+    ["watch", "r:kept"],
+    ["watchAll", ["r:kept"]],
+    ["watchRegion", "r"],
+    ["frame", "r", 9, {}],
+    ["withdraw", "r:kept", "ann"],
+    ["deleteScript", "none"],
+    ["setSuspended", "rook", false],
+    ["get", "r:kept"],
+    ["send", "r:kept", "go"],
+    ["create", "r:new"],
+    ["transfer", "r:kept", "r:b", { coins: 1 }],
+    ["transfers", "r:kept"],
+    ["top"],
+    ["traces"],
+    ["place", "ann", "r"],
+    ["deploy", "none", "return {}"],
+    ["rollback", "none"],
+    ["setScript", "r:kept", "none"],
+    ["makeToken", "game", "north"],
+  ]) {
+    const call = async () => (await world[method](...args, { only_if: 9 }))?.next?.();
+    await assert.rejects(call, { code: "invalid", message: /only_if/ }, method);
+  }
+  assert.equal((await world.get("r:kept")).id, "r:kept");
+});
+
 test("a region's stream outlasts a limit, and a reader that is slow over a gap", async (scope) => {
   const synced = 'event: synced\ndata: {"region": "r"}\n\n';
   let [connections, last] = [0, undefined];
@@ -196,6 +257,14 @@ test("what JSON or a URL would change is refused, and moves nothing", async () =
     new Map([[1, 2]]),
     new Float32Array(3),
     new ArrayBuffer(3),
+    Buffer.from("ab"),
+    Object.create({ gold: 70 }),
+    new (class {
+      #gold = 70;
+      get gold() {
+        return this.#gold;
+      }
+    })(),
     new Date("soon"),
     Promise.resolve(1),
     new Error("no"),
