@@ -49,3 +49,19 @@ test("an upgrade does not begin a sleep again", function()
     sim.wait(lit)
     expect((sim.now() - began) // 500, 8)
 end)
+
+test("a mend that has failed does not shut out a lower version", function()
+    local function deploy_box(version: number, rest: string)
+        local saved = "self.state.n += 1; world.sleep(1)"
+        deploy(version, `look = function() return {version} end, _upgrade = function(self, event) {saved}; {rest} end`)
+    end
+    deploy_box(1, "")
+    sim.spawn("hall:it", { script = "it", state = { n = 0 } })
+    for version = 2, 3 do
+        deploy_box(version, "error('typo')")
+        expect_error("script_error", sim.send, "hall:it", "look")
+    end
+    deploy_box(2, "self.state.span = event.args")
+    expect(sim.send("hall:it", "look"), 2)
+    expect(sim.get("hall:it").state, { n = 1, span = { from = 1, to = 2 } })
+end)

@@ -96,7 +96,7 @@ impl Guards {
         !self.of(handler, Waits::Unsure).premises.is_empty()
     }
 
-    /// Whether a handler that starts again need not sleep again. That spares a crowd at a stored script with faults from queueing,
+    /// Whether a handler that starts again need not sleep again. That spares a crowd from queueing,
     /// but would make one moment of two for a handler that compares what it read before and after.
     pub fn may_pass_sleeps(&self, event: &str) -> bool {
         self.by_handler.get(&(Name::new(handler_of(event)), Waits::Unsure)).is_some_and(|it| it.may_pass_sleeps)
@@ -140,7 +140,7 @@ fn find_guarded(source: &[u8], handler: &str, waits: Waits) -> (Guarded, usize) 
     }
     let places = if places.len() > PLACES_MAX { vec![Vec::new()] } else { Vec::from_iter(places) };
     let has_followed_gaps = verdict.given_up_at.is_none() && verdict.first_gap.is_some();
-    let may_pass_sleeps = !verdict.faults.is_empty() && !verdict.compares_ages;
+    let may_pass_sleeps = (has_followed_gaps || !verdict.faults.is_empty()) && !verdict.compares_ages;
     (
         Guarded { places, premises: Vec::from_iter(premises), has_followed_gaps, may_pass_sleeps },
         load_steps + verdict.steps,
@@ -186,7 +186,7 @@ impl Context<'_> {
     /// Another handler has changed a part from the first value to the second, since this one saw it in that turn.
     #[cold]
     pub fn judge_change(&mut self, stack: Stack, part: Part, values: [&[u8]; 2], seen_in: u32) -> Change {
-        let Run { event, avatar, opened_in, last_gap_in, lost, notes, prefetch, unfounded, .. } = &mut *self.run;
+        let Run { event, avatar, opened_in, last_gap_in, lost, notes, prefetch, unfounded, state, .. } = &mut *self.run;
         if let Some(lost) = lost {
             lost.entries.note_change(part, values);
         }
@@ -210,7 +210,9 @@ impl Context<'_> {
                 unfounded.note(*deed, part);
             }
         }
-        let is_guarded = (follows_gap && !guarded.has_followed_gaps)
+        // The walk does not know that a table which is assigned to `self.state` becomes the state.
+        let is_followed = guarded.has_followed_gaps && !(state.replacement.is_some() && matches!(part, Part::Field(_)));
+        let is_guarded = (follows_gap && !is_followed)
             || guarded.places.iter().any(|place| may_show_at(place, &texts, part, values));
         if is_guarded && waits == Waits::All {
             let is_watched = self.watch_entries(part, values);
@@ -219,7 +221,8 @@ impl Context<'_> {
         if is_guarded { Change::Guarded } else { Change::Harmless }
     }
 
-    /// In place of a `conflict`. To start again loses nothing, and a replay never does.
+    /// In place of a `conflict`, and for any change to what another has changed, since the walk can miss a test.
+    /// To start again loses nothing, and a replay never does.
     #[cold]
     pub fn restart_unless_bound(&mut self, stack: Stack) -> Result<(), Stop> {
         let is_free = self.host.as_deref().is_some_and(|host| !host.has_had_effect());
@@ -233,6 +236,7 @@ impl Context<'_> {
     /// For an assignment to a part that another has changed. A replay goes by its notes, which a release may have made.
     #[cold]
     pub fn guard(&mut self, stack: Stack, part: Part, change: Change) -> Result<(), Error> {
+        self.restart_unless_bound(stack)?;
         let is_watched = self.run.watched.as_ref().is_some_and(|watched| watched.has_any_in(part));
         if self.run.notes.replaying() || change == Change::Guarded || is_watched {
             self.refuse_write(stack, part)

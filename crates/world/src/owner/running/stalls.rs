@@ -28,6 +28,7 @@ use crate::owner::running::backoff::is_outage;
 use crate::owner::running::handlers::{Frame, Handler};
 use crate::owner::running::turn::{Actions, Waiting};
 use crate::owner::running::waits::timeout_of;
+use crate::versions::UPGRADE;
 use lanternfall_model::{Code, Error, Name, limits};
 use lanternfall_script::{self as script, Answer, Engine, Host, Ticket};
 
@@ -245,8 +246,13 @@ impl Owner {
     pub(in crate::owner) fn retry_start(&mut self, id: u64, cx: &mut Context) {
         self.work_on(id, |owner, handler| {
             let newest = owner.code.scripts.kinds[handler.start.kind as usize].script.clone();
+            // A mend that has failed must not shut out a lower one. The replay checks the saved turns.
+            let lowest = match handler.start.event.name == UPGRADE {
+                true => owner.books.state_version_of(&handler.start.event.object).saturating_add(1),
+                false => u32::MAX,
+            };
             let is_successor = |script: &script::Script| {
-                script.state_version() >= handler.script.state_version()
+                script.state_version() >= lowest.min(handler.script.state_version())
                     && script.has_handler(&handler.start.event.name)
             };
             if let Some(script) = newest.filter(|script| is_successor(script)) {
