@@ -417,3 +417,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1323](1323-a-call-waits-for-itself-under-its-key.md) | A call joined the handler that had caused it, and an `_init` never ended | Fixed |
 | [1217](1217-a-kept-table-hides-a-rivals-edit.md) | A table that a sleeper has kept does not show a rival's edit | Open |
 | [1218](1218-a-sleeper-starts-again-without-end.md) | A sleeper can start again without end | Open |
+| [1220](1220-set-script-closes-an-object-with-a-sleeper.md) | After `set-script` to a higher `state_version`, a sleeper closes its object | Open |

@@ -233,3 +233,69 @@ fn a_new_object_gets_the_operators_script_once_its_creators_is_deleted() {
         plaza.cluster.call("r:kid", Op::Create(Box::new(made_by("mallory", "purse", json!({}))))).unwrap();
     });
 }
+
+fn rental(label: &str, version: u32) -> String {
+    format!(
+        "return {{ state_version = {version}, _upgrade = function() end, which = function() return '{label}' end,
+        rent = function(self) self.state.is_let = true world.sleep(60000) end }}"
+    )
+}
+
+fn rent_stall(cluster: &mut Cluster) {
+    cluster.begin_event("r:stall", "rent", json!(null));
+    cluster.run_for(SECOND);
+}
+
+fn code_of_stall(cluster: &mut Cluster) -> Result<serde_json::Value, Code> {
+    cluster.event("r:stall", "which", json!(null)).map_err(|error| error.code)
+}
+
+fn rented_stall_that_becomes_a_shop() -> Cluster {
+    let mut cluster = world();
+    for (name, label, version) in [("stall", "stall", 1), ("shop", "old shop", 1), ("shop", "shop", 2)] {
+        cluster.deploy(name, &rental(label, version)).unwrap();
+    }
+    cluster.create("r:stall", Some("stall"), json!({}), &[]).unwrap();
+    rent_stall(&mut cluster);
+    cluster.call("r:stall", Op::SetScript { script: "shop".into(), init: false }).unwrap();
+    cluster
+}
+
+#[test]
+fn a_waiting_upgrade_does_not_serve_the_past_of_a_new_script() {
+    let cluster = &mut rented_stall_that_becomes_a_shop();
+    assert_ne!(code_of_stall(cluster), Ok(json!("old shop")));
+    cluster.run_for(60 * SECOND);
+    assert_eq!(code_of_stall(cluster), Ok(json!("shop")));
+}
+
+#[test]
+fn an_object_is_served_while_the_upgrade_to_a_new_script_waits() {
+    lanternfall_known_bug::known_bug(1220, "Err(Conflict)", || {
+        assert_eq!(code_of_stall(&mut rented_stall_that_becomes_a_shop()), Ok(json!("stall")));
+    });
+}
+
+#[test]
+fn a_waiting_upgrade_serves_the_operators_script_only_if_the_object_has_run_it() {
+    for has_own in [true, false] {
+        let mut plaza = Plaza::new();
+        let change_own = |plaza: &mut Plaza, op| {
+            let request = plaza.as_mallory(&script_object_id("mallory", "stall"), op);
+            plaza.cluster.wait(request).unwrap();
+            plaza.cluster.run_for(SECOND);
+        };
+        plaza.cluster.deploy("stall", &rental("common", 1)).unwrap();
+        if has_own {
+            change_own(&mut plaza, Op::Deploy { source: rental("first", 1) });
+        }
+        plaza.cluster.call("r:stall", Op::Create(Box::new(made_by("mallory", "stall", json!({}))))).unwrap();
+        rent_stall(&mut plaza.cluster);
+        if has_own {
+            change_own(&mut plaza, Op::Delete);
+        }
+        change_own(&mut plaza, Op::Deploy { source: rental("second", 2) });
+        let expected = if has_own { Err(Code::Conflict) } else { Ok(json!("common")) };
+        assert_eq!(code_of_stall(&mut plaza.cluster), expected);
+    }
+}

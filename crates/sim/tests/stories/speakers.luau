@@ -11,6 +11,11 @@ function bank.sign_in_turn(self: any, event: any)
     self.state.trail ..= event.args
 end
 
+function bank.sign_later(self: any, event: any)
+    world.sleep(3000)
+    self.state.trail ..= event.args
+end
+
 function bank.occupy(self: any, event: any)
     world.lock("desk")
     self.state.is_occupied = true

@@ -233,3 +233,19 @@ fn a_restored_offer_still_binds_the_avatar_that_made_it() {
         assert_eq!(town.trail(), expected);
     }
 }
+
+#[test]
+fn a_sleeper_outlasts_its_avatars_stay_unless_it_has_named_that() {
+    for (names_stay, region) in [(false, "north"), (false, "south"), (true, "north"), (true, "south")] {
+        let mut town = Town::new(0);
+        let stay = town.place_ada("north").filter(|_| names_stay);
+        let sleeper = town.begin(town.north, event_op("sign_later", json!("n"), Some(&town.ada), None), stay);
+        town.cluster.run_for(SECOND);
+        if region == "north" {
+            town.cluster.fail_over(&town.bank);
+        }
+        town.place_ada(region);
+        let expected = if names_stay { (Some(Code::Conflict), "".into()) } else { (None, "n".into()) };
+        assert_eq!((code(town.cluster.wait(sleeper)), town.trail()), expected, "{names_stay}, {region}");
+    }
+}

@@ -1,7 +1,7 @@
 //! What a handler needs to know of its event's avatar, while it waits.
 //!
 //! **Its stay.** Until its first effect, a handler stands only in the stays that it began in. A speaker in another shard is
-//! followed meanwhile, and a turn that has no recent word of it waits for some.
+//! followed meanwhile, and a turn that has no recent word of it waits for some. A sleep ends this if no stay was named.
 //!
 //! **Which avatar it is.** An offer that names no stay could be used long after its avatar's name has passed to another
 //! player. So once a turn has ended with the offer unused, the avatar's shard is asked, and the answer is logged. An offer
