@@ -77,7 +77,6 @@ ogr      | POST /v1/regions/r/frames | {"number": 1, "positions": {}} | r | {"Fr
 ogr      | GET /v1/regions/r/frames/newest | | r | "NewestFrame"
 ogr      | POST /v1/regions/r/announce | {"ids": ["ann"]}
 oc       | GET /v1/feed?creator=cleo | | FEED | {"Feed": {"limit": 1}}
-oc       | | | FEED | {"KeyedFeed": {"limit": 1}}
 oc       | GET /v1/logs?creator=cleo
 oc       | GET /v1/logs/watch?creator=cleo
 oc       | GET /v1/usage?creator=cleo

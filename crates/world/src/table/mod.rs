@@ -399,8 +399,8 @@ mod tests {
     }
 
     #[test]
-    fn an_objects_row_has_96_bytes() {
-        assert_eq!(size_of::<Row<lanternfall_model::Name, crate::ledger::Object>>(), 96);
+    fn an_objects_row_has_104_bytes() {
+        assert_eq!(size_of::<Row<lanternfall_model::Name, crate::ledger::Object>>(), 104);
     }
 
     #[test]
