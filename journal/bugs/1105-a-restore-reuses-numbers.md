@@ -10,6 +10,6 @@ An `if_version` from after the backup matched in the restored world, and overwro
 
 A leap by a multiple of 2^32 would have needed no new field. But two restores within 71 minutes would then share their numbers.
 
-**Cost.** In a restored world versions take eight bytes. Every object has one more field in memory. Clients cannot tell a restore by a lower version. A cluster that is still in format 7 does not leap.
+**Cost.** In a restored world versions take eight bytes. Every object has one more field in memory, so its row takes 104 bytes in place of 96. Clients cannot tell a restore by a lower version. A cluster that is still in format 7 does not leap.
 
 **Tests.** The first two in `crates/sim/tests/stories/continued.rs`.

@@ -248,7 +248,8 @@ impl<'t> Walk<'t> {
             return;
         }
         self.charge(self.flow.size());
-        if let Some((branch, _)) = self.branches.running {
+        // A call to the handler's own object runs as a handler of its own, and not as part of the branch.
+        if let Some((branch, _)) = self.branches.running.filter(|_| self.deed != Deed::Call) {
             self.branches.changes.push((branch, place.clone()));
         }
         let checked = self.outdated_read_of(&place, |_| true);
