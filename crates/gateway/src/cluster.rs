@@ -111,11 +111,15 @@ async fn survey(gateway: &Gateway) -> Result<Value, Error> {
     let loads: Map<NodeId, NodeLoad> = gathered.loads.into_iter().map(|load| (load.id, load)).collect();
     let (mut waiting, mut waits_at) = (Vec::new(), Map::<NodeId, usize>::default());
     let unserved = lost::unserved(&map, &loads);
-    for shard in unserved.iter().filter(|shard| shard.lacks_quorum()) {
-        let down = Vec::from_iter(shard.nodes().into_iter().filter(|node| !loads.contains_key(node)));
+    // An owner takes a moment to notice that its followers are down, so the map's members are counted too.
+    let is_short = |shard: &&ShardInfo| shard.members.iter().filter(|it| loads.contains_key(it)).count() < QUORUM;
+    let by_map = map.shards.iter().filter(is_short).map(|shard| (shard.id, shard.members.iter().copied().collect()));
+    let by_voters = unserved.iter().filter(|shard| shard.lacks_quorum()).map(|shard| (shard.shard, shard.nodes()));
+    for (shard, nodes) in BTreeMap::from_iter(by_map.chain(by_voters)) {
+        let down = Vec::from_iter(nodes.iter().filter(|node| !loads.contains_key(node)));
         if !down.is_empty() {
-            shard.nodes().into_iter().for_each(|node| *waits_at.entry(node).or_default() += 1);
-            waiting.push(json!({ "shard": shard.shard, "down": down }));
+            nodes.iter().for_each(|node| *waits_at.entry(*node).or_default() += 1);
+            waiting.push(json!({ "shard": shard, "down": down }));
         }
     }
     let nodes = map.nodes.iter().map(|info| {

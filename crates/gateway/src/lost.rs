@@ -8,7 +8,7 @@ use crate::gather::Question;
 use axum::Json;
 use axum::extract::Path;
 use futures_util::future::try_join_all;
-use lanternfall_model::{Code, Error, Map, NodeId, QUORUM, Role, ShardId, ShardMap};
+use lanternfall_model::{Code, Error, Map, NodeId, Role, ShardId, ShardMap};
 use lanternfall_world::{Holdings, Inquest, Status, Unserved, Wait};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -63,10 +63,7 @@ pub fn unserved(map: &ShardMap, loads: &Map<NodeId, NodeLoad>) -> Vec<Unserved> 
     let holdings = Vec::from_iter(loads.values().filter_map(|load| load.shards.holdings.as_ref()));
     let served = BTreeSet::from_iter(loads.values().flat_map(|load| &load.shards.owned));
     let mut shards = lanternfall_world::unserved(map, &|node| loads.contains_key(&node), &holdings);
-    // An owner takes a moment to notice that its followers are down.
-    let has_nodes_enough =
-        |shard: &Unserved| shard.nodes().iter().filter(|it| loads.contains_key(it)).count() >= QUORUM;
-    shards.retain(|shard| !(served.contains(&shard.shard) && has_nodes_enough(shard)));
+    shards.retain(|shard| !served.contains(&shard.shard));
     shards
 }
 

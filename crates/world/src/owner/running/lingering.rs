@@ -19,9 +19,11 @@ use crate::owner::schedule::queue::Work;
 use crate::request::Caller;
 use crate::tickets::RUN_AGAIN;
 use lanternfall_model::{Code, MS, Map, Name, handler_of, limits};
+use lanternfall_script::Script;
 use lanternfall_script::TurnEnd;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 const PATIENCE_MS: u64 = limits::TIMEOUT_MS as u64;
 /// How often a waiting upgrade looks whether a holder has begun a long sleep.
@@ -213,6 +215,13 @@ impl Owner {
         for handler in crate::owner::running::handlers::in_order_of_arrival(held) {
             self.wake(handler, RUN_AGAIN);
         }
+    }
+
+    /// The code that serves the object while its upgrade waits.
+    #[cold]
+    pub(in crate::owner) fn last_code_for(&mut self, id: &Name, kind: u32, cx: &Context) -> Option<Arc<Script>> {
+        let holders = Vec::from_iter(self.holding_up_upgrade(id).map(|holder| holder.script.clone()));
+        self.last_fitting_code(id, kind, &holders, cx)
     }
 
     /// The handlers that must finish on the state as it is.
