@@ -419,3 +419,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1218](1218-a-sleeper-starts-again-without-end.md) | A sleeper can start again without end | Open |
 | [1220](1220-set-script-closes-an-object-with-a-sleeper.md) | After `set-script` to a higher `state_version`, a sleeper closes its object | Open |
 | [1512](1512-two-fixes-went-too-far.md) | A deploy refused a market that the release took, and `status` trusted an owner with no quorum | Fixed |
+| [2700](2700-history-check-is-blind-while-a-shard-is-down.md) | The history check never judged bystanders while a shard stayed down | Fixed |

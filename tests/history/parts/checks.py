@@ -596,11 +596,14 @@ def bystanders_are_not_delayed(h):
 
 def well_into_faults(h):
     for fault, *_ in h.lone_faults():
+        since, down = fault["t0"] + CARRY_ON_S, set(fault.get("down", []))
         for it in h.calls + h.library:
             if (
-                fault["t0"] + CARRY_ON_S <= it["t0"] <= fault["back"]
+                since <= it["t0"] <= fault["back"]
                 and it.get("needs")
+                and down.isdisjoint(it["needs"])
                 and it["node"] not in fault["failed"]
+                and not h.repeats_an_outcome(it, since)
             ):
                 yield fault, it
 

@@ -268,9 +268,13 @@ class Cluster:
 
         return dict(zip(ids, await asyncio.gather(*map(one, ids))))
 
-    async def owners(self, ids):
+    async def members(self, ids):
+        """Of each object's shard, the owner first."""
         answers = await asyncio.gather(*(self.must("GET", f"/v1/objects/{id}/owner") for id in ids))
-        return {id: answer["node"] for id, answer in zip(ids, answers)}
+        return {id: [answer["node"], *answer["followers"]] for id, answer in zip(ids, answers)}
+
+    async def owners(self, ids):
+        return {id: members[0] for id, members in (await self.members(ids)).items()}
 
     async def names_by_node(self, prefix, count):
         """`count` region names for each node, dealt in turn."""

@@ -12,6 +12,7 @@ from .cluster import Node, free_port, now
 from .history import CARRY_ON_S, RETURN_S
 
 LONE_S = CARRY_ON_S + 0.6  # how long a lone fault lasts
+DOWN_S = 60  # how long a shard stays down
 
 
 class Faults:
@@ -95,13 +96,13 @@ class Faults:
 
     async def lone_fault(self, name):
         """One part of a calm cluster fails, so the record can say who needed it."""
-        await self.loaded(LONE_S + RETURN_S + 1)
+        verb, part = name.split("-")
+        await self.loaded((DOWN_S if verb == "down" else LONE_S) + RETURN_S + 1)
         deadline = now() + 8
         while (owners := await self.cluster.owners(list(self.homes))) != self.homes and now() < deadline:
             await asyncio.sleep(0.2)
         is_settled, self.homes = owners == self.homes, owners
         await asyncio.sleep(0.4)
-        verb, part = name.split("-")
         machine = await self.director() if part == "director" else self.victim
         machines = [it for it in self.cluster.machines if it.zone == machine.zone] if part == "zone" else [machine]
         nodes = [node for it in machines for node in it.nodes]
@@ -111,6 +112,12 @@ class Faults:
         facts = {"name": name, "owners": owners, "failed": failed, "machine": machine.id}
         if verb == "pause":
             await self.pause(processes, LONE_S, **facts)
+        elif verb == "down":  # Two of four members are paused, so no failover helps.
+            members = await self.cluster.members(list(owners))
+            pair = next(it for it in members.values() if it[0] == nodes[0].id)[:2]
+            down = [id for id, it in members.items() if set(pair) <= set(it)]
+            paused = [it for it in self.cluster.nodes if it.id in pair]
+            await self.pause(paused, DOWN_S, **facts | {"failed": pair, "down": down, "machine": None})
         elif verb == "isolate":
             await self.cut(verb, self.across(machines), LONE_S, **facts)
         elif verb in ("mute", "deafen"):  # cut off one way

@@ -410,7 +410,13 @@ class FirstLoad(Recorder):
 
     def steady_work(self):
         nodes = self.cluster.nodes
-        work = [self.load(), self.library(), self.watch_machine(), self.follower(nodes[0]), self.follower(nodes[-2])]
+        work = [
+            self.load(self.plan.draws),
+            self.library(),
+            self.watch_machine(),
+            self.follower(nodes[0]),
+            self.follower(nodes[-2]),
+        ]
         return work + [self.reader(name, cell) for name in ("careful", "plain") for cell in self.cells[:2]]
 
     def stormy_work(self):

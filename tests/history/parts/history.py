@@ -103,12 +103,17 @@ class History:
             lambda it: it["pair"],
         )
 
+    def repeats_an_outcome(self, call, since):
+        """Whether it is a resend that got the outcome of a change which began before that time."""
+        return call.get("key") and is_outcome(call) and any(it["t0"] < since for it in self.tries[call["key"]])
+
     def stalled(self, t0, t1):
         return sum(max(0, min(t1, end) - max(t0, start)) for start, end in self.stalls)
 
     def lone_faults(self):
-        """Each with its span, and a test of whether some objects were all on other nodes."""
+        """Each with its span, and a test of whether some objects were all on other nodes, in shards that were up."""
         for fault in self.faults:
             if "owners" in fault:
-                spared = lambda ids, fault=fault: all(fault["owners"][id] not in fault["failed"] for id in ids)
+                hit = {id for id, owner in fault["owners"].items() if owner in fault["failed"]}
+                spared = (fault["owners"].keys() - hit - set(fault.get("down", []))).issuperset
                 yield fault, fault["t0"] - 0.05, fault["t1"] + RETURN_S, spared

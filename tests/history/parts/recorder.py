@@ -10,7 +10,7 @@ import threading
 import time
 
 from .cluster import now
-from .faults import Faults
+from .faults import DOWN_S, Faults
 from .history import HANG_SLACK
 
 HEALING_S = 5  # from this long after the last fault, every request must be served
@@ -23,7 +23,7 @@ class Recorder(Faults):
     def __init__(self, cluster, plan, workload, seed, relay=None):
         self.cluster, self.random, self.nemesis, self.relay = cluster, random.Random(seed), random.Random(seed), relay
         self.plan, self.workload, self.bench, self.bench_ends, self.outages = plan, workload, None, 0, 0
-        self.is_stormy = False
+        self.is_stormy, self.bench_s = False, BENCH_S + DOWN_S * ("down" in plan.lone)
         self.numbers, self.tasks, self.crashes = itertools.count(1), set(), []
         self.record = {
             name: []
@@ -78,9 +78,10 @@ class Recorder(Faults):
         self.record["calls"].append(call)
         return call
 
-    async def load(self, rate=400):
+    async def load(self, rate):
+        most_open = 2500 + rate * (self.bench_s - BENCH_S)  # What needs a shard that is down stays open.
         while True:
-            for _ in range(rate // 100 if len(self.tasks) < 2500 else 0):
+            for _ in range(rate // 100 if len(self.tasks) < most_open else 0):
                 self.spawn(self.draw())
             await asyncio.sleep(0.01)
 
@@ -97,7 +98,7 @@ class Recorder(Faults):
                     "--rate",
                     self.plan.rate,
                     "--seconds",
-                    BENCH_S,
+                    self.bench_s,
                     "--warm-up",
                     1,
                     "--apart",
@@ -114,7 +115,7 @@ class Recorder(Faults):
             if self.bench:
                 await self.bench
             self.victim = self.nemesis.choice(self.cluster.machines)
-            self.bench, self.bench_ends = self.spawn(run(self.victim)), now() + 1 + BENCH_S
+            self.bench, self.bench_ends = self.spawn(run(self.victim)), now() + 1 + self.bench_s
             self.bench_map = (await self.cluster.must("GET", "/v1/cluster"))["map_version"]
             await asyncio.sleep(3)
 

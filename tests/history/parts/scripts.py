@@ -32,7 +32,7 @@ function agent.look(self, event)
 end
 function agent.push(self, event) -- changes a cell under a key until it hears the outcome, and reads it back
     local it, retries = event.args, 0
-    local opts = { key = it.op, timeout_ms = 400, hold = false }
+    local opts = { key = it.op, timeout_ms = 400 }
     while true do
         local ok, got = pcall(function()
             if it.call then return world.call(it.id, "inc", it.op, opts) end
