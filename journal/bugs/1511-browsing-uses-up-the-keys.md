@@ -1,11 +1,14 @@
-# Bug 1511: events that change nothing use up a token's room for results
+# Bug 1511: events that changed nothing used up a token's room for results
 
-**Open.** Found by a tester of the clients.
+**Found by** a tester of the clients.
 
-On nodes of 1 GiB, a game server sent about 2,500 events that only return a menu of 8 KB. Further menus, and purchases with a result over 1 KiB, then got `overloaded`. Over a brief key's two minutes, that is some 20 events a second. By [the limits](../../docs/limits.md), large nodes take about 140.
+**How it showed.** On nodes of 1 GiB, a game server sent about 2,500 events that only return a menu of 8 KB. Further menus, and purchases with a result over 1 KiB, then got `overloaded`.
 
-**Cause.** The clients give every event a key. Since [bug 1501](1501-repeated-first-try-applies.md), the owner keeps that key with its whole result even if nothing changed, so that a late copy cannot apply.
+**Cause.** The clients give every event a brief key. Since [bug 1501](1501-repeated-first-try-applies.md), the owner kept that key with its whole result even if nothing changed, so that a late copy could not apply.
 
-**Way round.** Send such events over HTTP with no key, or read the menu from the object's state.
+**The fix.** The key stays, but a shard keeps only the newest of such results, in an eighth of its budget. Of the rest it keeps a digest (`callers/spares.rs`). A resend that finds a digest runs the handler again with all effects forbidden, and is answered only if the result has that digest. Otherwise it gets `expired`.
+Answering `expired` at once would have been simpler, but would fail resends of a menu that has not changed. Sharing equal results would not help a menu that differs for each avatar.
 
-**Test.** None yet. The room depends on a node's memory, and the tester's input takes 9 s on real nodes to fill it.
+**Tests.** `stories/browsing.rs`.
+
+**Cost.** A resend can get `expired` early, if its result has been pushed out and the handler would now give another. Until an upgrade from 0.2.0 is finished, it gets that whenever its result has been pushed out.

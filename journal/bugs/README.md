@@ -358,7 +358,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1417](1417-burns-and-trades.md) | A burn or an offer saw a trade as no order of handlers would | Fixed |
 | [1418](1418-results-fill-the-callees-shard.md) | Large results filled the shard that made them | Fixed |
 | [1419](1419-emits-feeds-and-failures.md) | Emits, a feed or one object's failures crowded out the rest | Fixed |
-| [1421](1421-refused-call-and-a-failover.md) | A call that a full shard has refused is not made again after a failover | Open |
+| [1421](1421-refused-call-and-a-failover.md) | A call that a full shard had refused was not made again after a failover | Fixed |
 | [1110](1110-a-failover-begins-a-sleep-again.md) | A sleeper that had started again slept once more after a failover | Fixed |
 | [1422](1422-rotation-shields-tokens.md) | A rotation shielded tokens from a revocation | Fixed |
 | [1208](1208-an-old-name-hides-changes.md) | A name for a table hid later changes, even the handler's own | Fixed |
@@ -395,7 +395,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1508](1508-deploy-skips-a-refused-script.md) | The command `deploy` skipped a file and exited with 0 | Fixed |
 | [1509](1509-calls-and-their-timeouts.md) | Calls outlasted their timeout or gave up early, and streams ended for good | Fixed |
 | [1510](1510-untrue-advice-on-upgrades-and-installs.md) | The status of an upgrade offered a way back that was gone, and the install from git failed | Fixed |
-| [1511](1511-browsing-uses-up-the-keys.md) | Events that change nothing use up a token's room for results | Open |
+| [1511](1511-browsing-uses-up-the-keys.md) | Events that changed nothing used up a token's room for results | Fixed |
 | [1700](1700-get-runs-after-later-writes.md) | After a failover, a get ran after its client's later changes | Fixed |
 | [1701](1701-addressed-emit-is-passed.md) | A stream shows an emit for one avatar after its object's later public one | Open |
 | [1702](1702-stream-shows-a-state-that-never-was.md) | A stream shows a write without the purchase before it, or two of a unique item | Open |

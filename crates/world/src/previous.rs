@@ -61,3 +61,8 @@ pub fn lacks_sightings(format: Format) -> bool {
 pub fn reports_only_when_idle(format: Format) -> bool {
     format <= PREVIOUS
 }
+
+/// A node of format 7 would take a key's digest for its result, so such a key keeps `expired` instead.
+pub fn lacks_digests(format: Format) -> bool {
+    format <= PREVIOUS
+}

@@ -299,12 +299,6 @@ fn a_handler_whose_write_call_or_trade_finds_no_room_at_its_target_finishes_once
             it.make_room();
             let counts = it.mall.counts(&it.seller);
             let listed = half_done(&mut it.mall.cluster, &it.seller).len();
-            // A new owner does not know that the letter was its object's last, so it cannot make it again.
-            if failing == "seller" && !way.starts_with("trade") {
-                assert_eq!((&counts[2], listed), (&json!(0), 1), "{way}");
-                assert_eq!(it.mall.cluster.field(&it.books, "taken"), 0, "{way}");
-                continue;
-            }
             assert_eq!((counts, listed), (json!([1, 1, 1]), 0), "{way}, {failing}");
             let taken = it.mall.cluster.field(&it.books, "taken").as_u64().unwrap();
             assert_eq!(taken + it.mall.cluster.count(&it.books, &format!("{:060}", 0)), 1, "{way}, {failing}");
@@ -370,15 +364,34 @@ fn a_crowds_refused_calls_are_made_again_in_order_and_new_ones_are_refused_meanw
 }
 
 #[test]
-fn a_refused_call_is_made_again_after_a_failover() {
-    lanternfall_known_bug::known_bug(1421, "it ended half-way", || {
+fn refused_calls_are_made_again_in_order_whenever_their_shard_changes_owner() {
+    for after_ms in [0, 1, 2, 3, 5, 8, 90, 1_000] {
         let mut it = Books::of("ann");
-        it.sell("call");
+        let large = |mark: usize| format!("{mark}{}", "x".repeat(30_000));
+        let sales = Vec::from_iter((0..4).map(|mark| it.post("file", &large(mark))));
+        it.mall.cluster.run_for(after_ms * MS);
+        it.mall.cluster.fail_over(&it.seller);
+        it.post("file", &large(4));
         it.mall.cluster.run_for(SECOND);
         it.mall.cluster.fail_over(&it.seller);
         it.make_room();
-        assert_eq!(it.mall.counts(&it.seller), json!([1, 1, 1]), "it ended half-way");
-    });
+        assert_eq!(Vec::from_iter(sales.into_iter().filter_map(|sale| code(it.mall.cluster.wait(sale)))), []);
+        assert_eq!(it.mall.cluster.field(&it.books, "marks"), "01234", "after {after_ms} ms");
+    }
+}
+
+#[test]
+fn a_refused_call_is_made_again_after_a_restore() {
+    let (mut it, random) = (Books::of("ann"), &mut fastrand::Rng::with_seed(1));
+    it.sell("call");
+    it.mall.cluster.run_for(SECOND);
+    let mut larger = Cluster::ready(Setup { snapshot_after_bytes: 8 << 20, ..Setup::new(5, 1) });
+    larger.restore(&back_up(&mut it.mall.cluster, random), random).unwrap();
+    let down = Vec::from_iter(larger.nodes().into_iter().filter(|node| !larger.host(*node).is_up()));
+    down.into_iter().for_each(|node| larger.start(node));
+    larger.run_for(15 * SECOND);
+    it.mall.cluster = larger;
+    assert_eq!((it.mall.counts(&it.seller), it.mall.cluster.field(&it.books, "taken")), (json!([1, 1, 1]), json!(1)));
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! The terms under which a suspended handler runs. They come from its request or its delivery, so no replay can tell them.
 
 use super::{Offerer, Progress};
+use lanternfall_model::Name;
 use lanternfall_model::deliveries::Delivery;
+use lanternfall_script::Ticket;
 use serde::{Deserialize, Serialize};
 use std::num::NonZeroU64;
 
@@ -18,6 +20,18 @@ pub struct Standing {
     pub delivery: Option<Box<Delivery>>,
     /// If it has started again, the sleeps that it has had, and need not have again.
     pub slept_ms: Vec<u64>,
+    /// `Reach::Detailed` stores these.
+    #[serde(skip)]
+    pub details: Vec<Detail>,
+}
+
+/// What only a few handlers have. A new kind goes at the end.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Detail {
+    /// A write or call that `to` had no room for. Its `place` in line is its first letter's number, until a later letter lands.
+    Refused { ticket: Ticket, to: Name, place: Option<u64> },
+    /// In memory, this is `Progress::successor`.
+    Successor(Name),
 }
 
 impl Progress {

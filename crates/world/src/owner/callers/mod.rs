@@ -10,6 +10,7 @@ pub mod forgetting;
 pub mod keys;
 pub mod refusing;
 pub mod shortcuts;
+pub mod spares;
 pub mod stays;
 pub mod whereabouts;
 
@@ -21,6 +22,7 @@ use std::cell::Cell;
 pub struct Callers {
     pub sessions: crate::sessions::Sessions,
     pub keys: keys::Keys,
+    pub spares: spares::Spares,
     pub deploys: deploys::Deploys,
     pub shortcuts: shortcuts::Shortcuts,
     pub whereabouts: whereabouts::Whereabouts,
