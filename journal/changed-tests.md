@@ -4,6 +4,24 @@ A fix may not weaken the test that it has to pass. So independent reviews, which
 They judged by reading, except where [a fault was planted](#planted-faults).
 Each verdict speaks of the bugs as they were then. Many have since been fixed, and [their list](bugs/README.md) says which.
 
+## From 5fe159e7 to 1d7699ed
+
+The reader wrote none of these changes, and went through every removed or altered line. None was seen to hide a loss. These were less strict than before:
+
+| Change | What it let through | What the reader asked for |
+|---|---|---|
+| The engine's tests ran only the new rules for tables | A fault in the rules of every stored script | Both rules |
+| `guard.rs`, `state.rs` and `determinism.rs` kept edits of a fix that was undone | An unused listing that is no read; a refused assignment that changes a table; fewer replays | The old cases and floor |
+| `accepted.luau` rewrote two programs | Their old shapes, as stored scripts | Those shapes, beside a rival |
+| `room.rs` posted again once all was calm | An old write that lands on a later one | A look before that post, and the old case of 500 ms |
+| `whole_restores` left out every overloaded watch | A restore that loses or invents such an entry | Only new entries, and only in a world with no room |
+| `gate` no longer looked at the callee's log | A call that ran twice or never; a timeout that never ends one | Both again |
+| The serial market excused `exists` beside any `decline` | That code from any cause | Its message, and a visit that raises it |
+| Python's `LostAnswers` made one attempt | A method whose own resend applies twice | Two |
+| The log's simulator restarted any superseded process | A node that exits for no reason | That it has had a twin |
+
+These were right, each under a rule that changed on purpose: the auction, a row's size, the stories of bug 1006 and of formats 6 and 7, `timer-order`, `starts-recover`, Python's `expired`, and the fault checker's melts.
+
 ## Since ffeeafc5
 
 The reader wrote none of these changes, and went through every removed or altered line of the tests and checkers. No existing workload changed. New constructors and removed marks are left out.

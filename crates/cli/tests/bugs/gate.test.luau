@@ -4,6 +4,7 @@ local CLERK = [[return {
     note = function() end,
     dawdle = function(_, event) world.sleep(event.args) end,
     relay = function() world.write("far:log", { add = { n = 1 } }) end,
+    stall = function() world.sleep(1000); world.write("far:log", { add = { n = 1 } }) end,
     peek = function(_, event)
         local n = world.read(event.from, event.args).state.n
         world.sleep(200)
@@ -137,8 +138,25 @@ do
         sim.advance(500)
         local shop = sim.get("near:shop")
         expect({ shop.state.n, shop.items.apple == nil }, { 1, name == "a trade with the target" })
+        expect(sim.get("far:clerk").items.apple == 1, name == "a trade with the target")
+        expect(sim.get("far:log").state.n or 0, if name == "a call that holds" then 1 else 0)
     end)
 end
+
+test("a call's timeout runs from the end of the declared call that it waited for", function()
+    open([[function shop.slow() world.call("far:clerk", "dawdle", 1500) end
+        function shop.try(self)
+            self.state.n += 1
+            local _, it = pcall(function() return world.call("sea:clerk", "stall", nil, { timeout_ms = 100 }) end)
+            return it.code
+        end]])
+    local slow = sim.start("near:shop", "slow", { avatar = "ada" })
+    sim.advance(20)
+    local began = sim.now()
+    expect(sim.send("near:shop", "try", { avatar = "bo" }), "timeout")
+    expect(sim.now() - began >= 1580 and sim.now() - began < 1650, true)
+    sim.wait(slow)
+end)
 
 test("a wait for a holder does not count towards a call's timeout", function()
     open([[function shop.hold(self) self.state.n += 1; world.sleep(1000, { hold = true }) end

@@ -19,6 +19,8 @@ pub struct Run<'a> {
     pub code: &'a Handler,
     pub lines: Vec<&'a Line>,
     pub buyer: usize,
+    /// The code that its visit has it raise.
+    pub raises: &'static str,
     pub origin: Origin,
     /// None if it is in doubt.
     pub answer: Option<Answer>,
@@ -111,6 +113,7 @@ impl<'a> Run<'a> {
             code,
             lines,
             buyer,
+            raises: "",
             origin,
             answer,
             began,
@@ -136,6 +139,7 @@ impl<'a> Run<'a> {
             answer: answer.map(|it| it.answer.clone()),
             began: tries.iter().map(|it| it.began).min().unwrap_or(0),
             ended: answer.map_or(Micros::MAX, |it| it.ended),
+            raises: visit.raises,
             ..Run::new(market, tag.to_string(), origin, (visit.shop, visit.buyer), visit.handler)
         }
     }
@@ -157,7 +161,13 @@ impl<'a> Run<'a> {
         });
         let (name, began) = (format!("{}/{}", self.name, self.events[at].line), self.began);
         let ended = if answer.is_some() { self.ended } else { Micros::MAX };
-        Some(Run { answer, began, ended, ..Run::new(market, name, origin, (shop, self.buyer), handler) })
+        Some(Run {
+            answer,
+            began,
+            ended,
+            raises: self.raises,
+            ..Run::new(market, name, origin, (shop, self.buyer), handler)
+        })
     }
 
     /// Joins its notes and its answer into one trail, and takes its sends out of the book.

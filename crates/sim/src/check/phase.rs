@@ -3,14 +3,13 @@
 //! A tick during a storm may be late for many reasons, so one timer is set before the storm and judged after it.
 
 use super::Verdict;
-use crate::cluster::{Cluster, MemberDelay, true_time_of};
+use crate::cluster::{Cluster, true_time_of};
 use lanternfall_model::{MS, Micros};
 use serde_json::json;
 
 const PERIOD: Micros = 1_700 * MS;
 
 pub fn start(cluster: &mut Cluster, actor: &str) -> Verdict {
-    cluster.member_delay = Some(MemberDelay { object: actor.into(), longest: None });
     cluster.event(actor, "start_beat", json!(PERIOD / MS)).map(drop).map_err(|error| error.to_string())
 }
 
@@ -23,8 +22,6 @@ pub fn check(cluster: &mut Cluster, actor: &str, has_wall_jumped: bool, slack: M
     // An owner whose clock stood still may have lost that time for good. That can only make ticks later.
     let own = cluster.freezes.iter().filter(|freeze| freeze.stopped_owner_of(actor));
     let lost: Micros = own.map(|freeze| freeze.until - freeze.from).sum();
-    // A spell with no owner is made up to within half a second and the delay between members.
-    let lost = lost + cluster.member_delay.take().and_then(|it| it.longest).map_or(0, |delay| 500 * MS + delay);
     let is_in_phase = ticks.iter().any(|tick| {
         // Clocks may be 1% wrong, and a handover may delay one of the last two ticks.
         let (late, error) = ((tick - set) % PERIOD, (tick - set) / 100 + slack);

@@ -98,12 +98,7 @@ fn contents(pages: &[Page]) -> Vec<(&'static str, Vec<u8>)> {
             all.push(("object", wire::encode(&(row, plans.awaits_init))));
         }
         all.extend(page.stores.iter().map(|part| ("store", wire::encode(part))));
-        // A restored watch runs at once, and is listed if its new world has no room for it to wait.
-        let is_new = |it: &Delivery| {
-            it.kind == Kind::Watch && it.error.as_ref().is_some_and(|error| error.code == Code::Overloaded)
-        };
-        let deliveries = page.deliveries.iter().filter(|(_, delivery)| !is_new(delivery));
-        all.extend(deliveries.map(|delivery| ("delivery", wire::encode(delivery))));
+        all.extend(page.deliveries.iter().map(|delivery| ("delivery", wire::encode(delivery))));
         all.extend(page.keys.iter().map(|it| ("key", wire::encode(&(it.hash, it.fingerprint, &it.outcome)))));
         all.extend(page.letters.iter().map(|it| ("letter", wire::encode(&(&it.from, &it.to, &it.body)))));
         all.extend(page.transfers.iter().map(|transfer| ("transfer", wire::encode(transfer))));
@@ -119,10 +114,20 @@ fn assert_comes_back(old: &mut Cluster, random: &mut Rng) -> Vec<&'static str> {
 }
 
 fn assert_comes_back_under(capacities: Capacities, old: &mut Cluster, random: &mut Rng) -> Vec<&'static str> {
+    let has_no_room = capacities == no_room();
     let (pages, mut new) = (back_up(old, random), one_shard(random.u64(..), capacities));
     new.restore(&pages, random).unwrap();
     new.run_for(SECOND);
-    let (before, after) = (contents(&pages), contents(&back_up(&mut new, random)));
+    let mut later = back_up(&mut new, random);
+    // A restored watch runs at once, and is listed if its new world has no room for it to wait.
+    let is_crowded_out = |entry @ (_, it): &(Name, Delivery)| {
+        has_no_room
+            && it.kind == Kind::Watch
+            && it.error.as_ref().is_some_and(|error| error.code == Code::Overloaded)
+            && !pages.iter().any(|page| page.deliveries.contains(entry))
+    };
+    later.iter_mut().for_each(|page| page.deliveries.retain(|entry| !is_crowded_out(entry)));
+    let (before, after) = (contents(&pages), contents(&later));
     let difference = before.iter().zip(&after).find(|(before, after)| before != after);
     assert_eq!((difference, before.len()), (None, after.len()), "seed {}", old.setup.seed);
     before.into_iter().map(|(kind, _)| kind).collect()
