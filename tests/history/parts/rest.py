@@ -54,7 +54,7 @@ async def come_to_rest(cluster, world):
                 await cluster.must("DELETE", f"{path}/{it['number']}")
         return taken
 
-    offices, rest = [id for id, it in world.items() if it.get("script") == "office"], {"listed": {}}
+    offices, rest = [id for id, it in world.items() if it.get("script") == "office"], {"listed": {}, "background": []}
     await asyncio.sleep(1)
     await left(GAUGES[:-1])
     rest["half_done"] = dict(zip(world, await asyncio.gather(*map(take_half_done, world))))
@@ -64,7 +64,7 @@ async def come_to_rest(cluster, world):
         await cluster.must("POST", f"/v1/objects/{id}/failed/retry")
     await left(GAUGES[:-1])
     if (await left(GAUGES, 1))["failed_deliveries"]:  # The background load's handlers can end half-way too.
-        ids, rest["background"] = await operators_objects(cluster), []
+        ids = await operators_objects(cluster)
         for at in range(0, len(ids), 100):
             rest["background"] += filter(None, await asyncio.gather(*map(take_half_done, ids[at : at + 100])))
     rest["left"] = await left(GAUGES, 1)

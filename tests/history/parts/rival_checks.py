@@ -354,6 +354,16 @@ def nothing_is_left(h):
     yield from rest_rules(h.end)
 
 
+@check(lambda r: r["final"]["background"].append([{"error": {"code": "overloaded"}}]))
+def background_handlers_run_to_their_end(h):
+    """A fault may time out a handler's own write or call. Nothing else may end one half-way, and its caller must hear."""
+    listed = [it for entries in h.final["background"] for it in entries]
+    for it in listed:
+        yield it["error"]["code"] == "timeout", f"a handler of the background load ended half-way: {it}"
+    errors = sum(row["errors"] for bench in h.benches for row in bench.get("timeline", []))
+    yield len(listed) <= errors, f"{len(listed)} handlers ended half-way, and only {errors} requests failed"
+
+
 @check(lambda r: last(r, "buy", lambda it: it.get("is_errand")).update(code="timeout"))
 def no_object_is_stuck(h):
     for it in h.calls:
