@@ -31,7 +31,7 @@ The world's id already ends each frame and has a record in the log, so the forma
 So operators who come from 7cc21189 run `upgrade finish` once, and a test on real processes can do the same with a single build. Format 6 itself was never released.
 
 **The record is read from the sources.** Tracing types through serde, or keeping golden bytes for each, needs a list that someone must extend. Many of the types are private, and a dozen have their own decoders.
-`syn` finds them all, in about a second. The price is that a renaming needs a line of explanation. The record cannot tell whether an explanation is true, so `scripts/test` also rolls from the last tagged release.
+`syn` finds them all, in about a second. The price is that a renaming needs a line of explanation. The record cannot tell whether an explanation is true, so `scripts/test` also rolls from the last release.
 
 **The commit is known only to the program's crate,** so a new commit rebuilds that one alone.
 
