@@ -3,6 +3,7 @@
 //! A tick during a storm may be late for many reasons, so one timer is set before the storm and judged after it.
 
 use super::Verdict;
+use super::progress::DRAINING;
 use crate::cluster::{Cluster, true_time_of};
 use lanternfall_model::{MS, Micros};
 use serde_json::json;
@@ -13,9 +14,24 @@ pub fn start(cluster: &mut Cluster, actor: &str) -> Verdict {
     cluster.event(actor, "start_beat", json!(PERIOD / MS)).map(drop).map_err(|error| error.to_string())
 }
 
+/// Runs until the object has been free for `span`. Sends and timers may hold it long after the last request is answered, and an
+/// event that reads the clock waits for them as a tick does.
+fn await_free_spell(cluster: &mut Cluster, actor: &str, span: Micros, slack: Micros) -> Verdict {
+    let (mut free_since, end) = (cluster.now(), cluster.now() + DRAINING);
+    while cluster.now() < free_since + span {
+        let asked_at = cluster.now();
+        if cluster.event(actor, "tell_time", json!(null)).is_err() || cluster.now() > asked_at + slack {
+            free_since = cluster.now();
+            require!(free_since < end, "{actor} is never free");
+        }
+        cluster.run_for(PERIOD / 10);
+    }
+    Ok(())
+}
+
 /// Stops the timer. A wall clock that has jumped leaves its phase open.
 pub fn check(cluster: &mut Cluster, actor: &str, has_wall_jumped: bool, slack: Micros) -> Verdict {
-    cluster.run_for(2 * PERIOD + slack);
+    await_free_spell(cluster, actor, 2 * PERIOD + slack, slack)?;
     let answer = cluster.event(actor, "stop_beat", json!(null)).map_err(|error| error.to_string())?;
     let times: Vec<u64> = serde_json::from_value(answer).map_err(|error| error.to_string())?;
     let [set, ticks @ ..] = &times.into_iter().map(true_time_of).collect::<Vec<_>>()[..] else { unreachable!() };

@@ -17,7 +17,7 @@ use std::ops::Range;
 
 const RECOVERY: Micros = 10 * SECOND;
 /// Handlers may queue for a lock behind calls that each wait in a circle for their whole timeout.
-const DRAINING: Micros = 120 * SECOND;
+pub const DRAINING: Micros = 120 * SECOND;
 /// The director takes its next step within this time.
 pub const PLANNING: Micros = 3 * SECOND;
 
@@ -206,13 +206,6 @@ pub fn await_idle(cluster: &mut Cluster, scripts: usize) -> Verdict {
     };
     let idle = cluster.poll_until(DRAINING, |cluster| busy(cluster, holds).is_empty());
     require!(idle, "memory does not return to its idle level: {:?}", busy(cluster, holds));
-    Ok(())
-}
-
-/// Sends and timers may keep an object's line long after the last request is answered.
-pub fn await_handlers(cluster: &mut Cluster) -> Verdict {
-    let have_ended = cluster.poll_until(DRAINING, |cluster| busy(cluster, |it| it.suspended_handlers > 0).is_empty());
-    require!(have_ended, "handlers do not end: {:?}", busy(cluster, is_working));
     Ok(())
 }
 

@@ -140,7 +140,6 @@ impl Cluster {
             true => self.contract.judge_beacon(flow, tag.serial),
             false => self.contract.judge_arrival(flow, tag.serial),
         };
-        self.note_member_delay(flow, tag.stamped_at, sent_after);
         self.mishaps.gaps += u64::from(verdict == Ok(true));
         for freeze in self.freezes.iter_mut().filter(|freeze| freeze.until <= self.now) {
             if matches!(flow.to, Address::Node(node) if freeze.nodes.contains(&node)) {

@@ -15,7 +15,6 @@ mod links;
 mod lost;
 mod machine;
 mod meddling;
-mod member_delay;
 mod network;
 mod packet;
 mod processor;
@@ -29,7 +28,6 @@ pub use disk::{SimDisk, Space};
 pub use host::{Crash, Frames, Host};
 pub use machine::Machine;
 pub use meddling::Fate;
-pub(crate) use member_delay::MemberDelay;
 pub use network::{Network, Weather};
 pub use packet::{Address, ClientIndex, MachineNumber, Packet};
 pub use processor::Processor;
@@ -229,7 +227,6 @@ pub struct Cluster {
     pub story: Vec<(Micros, String)>,
     pub mishaps: Mishaps,
     pub(crate) rare_faults: crate::report::RareFaults,
-    pub(crate) member_delay: Option<MemberDelay>,
     pub(crate) freezes: Vec<crate::faults::Freeze>,
     pub(crate) clock_checks: Vec<checks_of_clocks::ClockCheck>,
     now: Micros,
@@ -265,7 +262,6 @@ impl Cluster {
             story: Vec::new(),
             mishaps: Mishaps::default(),
             rare_faults: Default::default(),
-            member_delay: None,
             freezes: Vec::new(),
             clock_checks: Vec::new(),
             now: setup.begins_at,

@@ -318,6 +318,10 @@ function actor._beat(self: Self)
     end
 end
 
+function actor.tell_time(): number
+    return world.now()
+end
+
 function actor.stop_beat(self: Self): { number }
     world.cancel("_beat")
     return self.state.beats
