@@ -1,12 +1,18 @@
-# Bug 1314: a turn stands though its first trade fails, if it spawned one of the parties
+# Bug 1314: a turn stood though its first trade failed, if it had spawned one of the parties
 
-**Open.** A tester of handlers found it.
+**Fixed.** A tester of handlers found it.
 
-**How it shows.** A shop counts a sale, spawns a chest, and makes one trade with the buyer and the chest. The buyer cannot pay. The chest exists and the sale is counted. The error has `had_effect`, and the event is listed.
+**How it showed.** A shop counted a sale, spawned a chest, and made one trade with the buyer and the chest. The buyer could not pay. The chest existed and the sale was counted.
 
-**Cause.** A spawn exists only once its turn has ended, so `needs_spawn` ends the turn at a read of it or a trade with it.
+**Cause.** A party votes by a hold on its row in the ledger, and a spawn has no row until its turn ends. So the trade ended the turn.
 
-**Why it is open.** No fix was built. A party votes by a hold on its row in the ledger, so a draft would need a party with no row, and views of it too. Removing the chest afterwards would not undo its `_init`.
-A script avoids it by taking the payment before it spawns.
+**Fix.** The coordinator votes for such a party (`trading/spawned.rs`). The spawn, its hold, the verdict and the hold's release go into one log entry, so no format changes.
+The mark is part of the legs. So a later run of the turn, whose spawn has lost its name to a rival, does not take up that vote.
 
-**Test.** The last of `uses-of-a-fresh-spawn.test.luau`, marked as expected to fail.
+The first try left the release to the usual `Commit`. A count right after the trade then missed the items, since that read was older than the hold.
+
+A read of a spawn still ends the turn, and the manual now says so: a view has a version, which is the spawn's place in the log. So does such a trade inside `world.all`, as one after a mint does.
+
+**Tests.** `uses-of-a-fresh-spawn.test.luau`.
+
+**Cost.** Sales whose spawns take their names from a counter outdate each other, and go one at a time.

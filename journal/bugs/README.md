@@ -405,7 +405,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1706](1706-stream-omits-avatars-after-a-crowd.md) | An avatar that found a stream full is left out after the crowd has gone | Open |
 | [1707](1707-dead-nodes-streams-still-count.md) | A dead node's streams count against their creator for longer than clients wait | Open |
 | [1708](1708-deploy-key-differs-on-the-command-line.md) | The command line cannot repeat a deploy over HTTP of a script with modules | Open |
-| [1314](1314-a-trade-with-a-spawn-ends-its-turn.md) | A turn stands though its first trade fails, if it spawned one of the parties | Open |
+| [1314](1314-a-trade-with-a-spawn-ends-its-turn.md) | A turn stood though its first trade failed, if it had spawned one of the parties | Fixed |
 | [1315](1315-emits-for-a-stalled-region-fill-a-channel.md) | Emits for a stalled region stopped a creator's calls in a healthy shard | Fixed |
 | [1316](1316-waits-that-no-order-needs.md) | Events waited behind a stranded upgrade, and writes behind a line of readers | Fixed |
 | [1317](1317-a-retry-by-hand-repeats-or-reorders.md) | `failed --retry` repeated a watch's paid run, and gave a listener an old emit | Fixed |
@@ -415,6 +415,10 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1321](1321-a-takeover-moves-a-tick-past-a-timer.md) | A change of owner took a tick past a timer that was due before it | Fixed |
 | [1322](1322-missed-sleeps-delay-later-ones.md) | After a stop, each missed sleep delays later ones by a millisecond | Open |
 | [1323](1323-a-call-waits-for-itself-under-its-key.md) | A call joined the handler that had caused it, and an `_init` never ended | Fixed |
+| [2300](2300-a-removal-drops-failed-sends.md) | Removing an object dropped other objects' failed sends | Fixed |
+| [2301](2301-a-fired-timer-outlives-set-script.md) | A timer that had fired ran after `set-script --init` | Fixed |
+| [2302](2302-a-receipt-goes-to-the-wrong-half.md) | After a split, a call's receipt went to the wrong half | Fixed |
+| [2303](2303-orders-that-break-no-promise.md) | Five orders that were listed as bugs | No bug |
 | [1217](1217-a-kept-table-hides-a-rivals-edit.md) | A table that a sleeper has kept does not show a rival's edit | Open |
 | [1218](1218-a-sleeper-starts-again-without-end.md) | A sleeper can start again without end | Open |
 | [1220](1220-set-script-closes-an-object-with-a-sleeper.md) | After `set-script` to a higher `state_version`, a sleeper closes its object | Open |

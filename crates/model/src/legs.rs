@@ -19,6 +19,8 @@ pub struct Legs {
     list: List,
     /// Those of the given items that come into being with the verdict. A trade that has any is never saved.
     pub minted: Option<Arc<Items>>,
+    /// A bit for each leg whose party comes into being with the verdict. Such a trade is never saved either.
+    pub spawned: u8,
 }
 
 /// A handler's trade is copied several times, which must not allocate.
@@ -71,7 +73,7 @@ impl Legs {
         let legs = match legs.len() {
             0 => return Err(Code::Invalid.because("a trade needs a leg")),
             1 => Legs::from(legs.remove(0)),
-            _ => Legs { list: List::Several(legs.into()), minted: None },
+            _ => Legs { list: List::Several(legs.into()), minted: None, spawned: 0 },
         };
         // No total can be past a limit unless all the counts together are.
         let counts = legs.iter().flat_map(|leg| leg.give.iter().chain(leg.take.iter()));
@@ -159,7 +161,7 @@ impl Legs {
 impl From<Leg> for Legs {
     #[inline]
     fn from(leg: Leg) -> Legs {
-        Legs { list: List::One(leg), minted: None }
+        Legs { list: List::One(leg), minted: None, spawned: 0 }
     }
 }
 
@@ -212,7 +214,7 @@ impl<'de> de::Visitor<'de> for SavedLegs {
         if !(2..=limits::LEGS_PER_TRADE).contains(&legs.len()) {
             return Err(de::Error::invalid_length(legs.len(), &self));
         }
-        Ok(Legs { list: List::Several(legs.into()), minted: None })
+        Ok(Legs { list: List::Several(legs.into()), minted: None, spawned: 0 })
     }
 }
 

@@ -36,17 +36,113 @@ test("a view of it has its own version, which is newer than any earlier object's
     expect(sim.get("r:rose").state.height, 4)
 end)
 
-test(
-    "a first trade that fails undoes its turn, though one of its parties was spawned there",
-    require("./known_bug")(1314, "the failed sale is counted", function()
-        sim.deploy("shop", [[return { buy = function(self, event)
+local function open_shop(gems: number)
+    sim.deploy("chest", [[return { _init = function(self) self.state.found = world.count(self.id, "gem") end }]])
+    sim.deploy("shop", [[return {
+        buy = function(self, event)
             self.state.sold += 1
-            local chest = world.spawn({ name = "chest" })
+            local chest = world.spawn({ name = `chest{self.state.sold}`, script = "chest" })
             world.trade({ { with = event.avatar, take = { coins = 10 } }, { with = chest, give = { gem = 1 } } })
-        end }]])
-        sim.spawn("mall:shop", { script = "shop", state = { sold = 0 }, items = { gem = 1 } })
-        sim.spawn("ada", { items = { coins = 3 } })
-        expect_error("insufficient", sim.send, "mall:shop", "buy", { avatar = "ada", offer = { give = { coins = 10 } } })
-        assert(sim.get("mall:shop").state.sold == 0, "the failed sale is counted")
+            assert(event.args ~= "regret", "regret")
+        end,
+        fill = function(self, event)
+            self.state.sold += 1
+            pcall(world.spawn, { name = "box" })
+            world.trade({ { with = event.avatar, take = { coins = 10 } }, { with = "mall:box", give = { gem = 1 } } })
+        end,
+        hide = function(self, event)
+            self.state.sold += 1
+            local give = { gem = event.args.gems }
+            for kind = 1, event.args.kinds or 0 do
+                give[world.mint(`kind{kind}`)] = 1
+            end
+            world.trade({ with = world.spawn({ name = "box" }), give = give })
+        end,
+        forge = function(_, event)
+            local sword = world.mint("sword", { properties = { edge = 7 } })
+            world.trade({ with = event.avatar, give = { [sword] = 1 } })
+            return sword
+        end,
+        wrap = function(_, event)
+            local box, sword = world.spawn({ name = "box" }), event.offer.give
+            world.trade({ { with = box, give = sword }, { with = event.avatar, take = sword } })
+            return (world.item(box, (next(sword))))
+        end,
+    }]])
+    sim.spawn("mall:shop", { script = "shop", state = { sold = 0 }, items = { gem = gems } })
+end
+
+local function paying(avatar: string, args: string?)
+    return { avatar = avatar, args = args, offer = { give = { coins = 10 } } }
+end
+
+local function expect_no_sale(spawn: string)
+    expect({ sim.get("mall:shop").state.sold, sim.get("mall:shop").items.gem }, { 0, 1 })
+    expect_error("not_found", sim.get, spawn)
+    expect(#sim.failed("mall:shop"), 0)
+end
+
+test("a first trade that fails undoes its turn, though one of its parties was spawned there", function()
+    open_shop(1)
+    sim.spawn("ada", { items = { coins = 3 } })
+    expect_error("insufficient", sim.send, "mall:shop", "buy", paying("ada"))
+    expect_no_sale("mall:chest1")
+end)
+
+test("an error after such a trade undoes it", function()
+    open_shop(1)
+    sim.spawn("ada", { items = { coins = 10 } })
+    expect_error("script_error", sim.send, "mall:shop", "buy", paying("ada", "regret"))
+    expect_no_sale("mall:chest1")
+    expect(sim.get("ada").items.coins, 10)
+end)
+
+test("a trade with only a spawn undoes its turn too", function()
+    open_shop(1)
+    expect_error("insufficient", sim.send, "mall:shop", "hide", { args = { gems = 2 } })
+    expect_no_sale("mall:box")
+end)
+
+test("a unique item keeps its properties on its way into a spawn", function()
+    open_shop(1)
+    sim.spawn("ada")
+    local sword = sim.send("mall:shop", "forge", { avatar = "ada" })
+    local wrapped = sim.send("mall:shop", "wrap", { avatar = "ada", offer = { give = { [sword] = 1 } } })
+    expect(wrapped.properties, { edge = 7 })
+end)
+
+test("a rival may make the party while the trade waits", function()
+    open_shop(2)
+    sim.spawn("ada", { items = { coins = 10 } })
+    sim.spawn("bo", { items = { coins = 10 } })
+    sim.slow("ada", 100)
+    local first = sim.start("mall:shop", "fill", paying("ada"))
+    sim.send("mall:shop", "fill", paying("bo"))
+    sim.wait(first)
+    expect(sim.get("mall:box").items, { gem = 2 })
+end)
+
+for _, crash_ms in { 1, 12, 22, 25, 45, 70, 1000 } do
+    test(`each buyer who pays gets one full chest, with a crash after {crash_ms} ms`, function()
+        open_shop(10)
+        local sales = {}
+        for buyer = 1, 6 do
+            sim.spawn(`buyer{buyer}`, { items = { coins = if buyer % 3 == 0 then 3 else 10 } })
+        end
+        sim.slow("mall:shop", 20)
+        for buyer = 1, 6 do
+            sales[buyer] = sim.start("mall:shop", "buy", paying(`buyer{buyer}`))
+        end
+        sim.advance(crash_ms)
+        sim.crash("mall:shop")
+        for buyer, sale in sales do
+            expect((pcall(sim.wait, sale)), buyer % 3 ~= 0)
+        end
+        sim.advance(1000)
+        expect({ sim.get("mall:shop").state.sold, sim.get("mall:shop").items }, { 4, { gem = 6, coins = 40 } })
+        for number = 1, 4 do
+            local chest = sim.get(`mall:chest{number}`)
+            expect({ chest.items, chest.state }, { { gem = 1 }, { found = 1 } })
+        end
     end)
-)
+end

@@ -92,7 +92,7 @@ fn every_call_reaches_the_host() {
         r#"ms: 50, repeats: true, args: "x""#,
         "Sleep { ms: 1, hold: None }",
         r#"data: {"s":1}"#,
-        r#"give: Items({}), take: Items({"coins":2}) }), minted: None }, may_have_drawn: false, timeout_ms: 9"#,
+        r#"give: Items({}), take: Items({"coins":2}) }), minted: None, spawned: 0 }, may_have_drawn: false, timeout_ms: 9"#,
         r#"Count("a", "k"), max_age_ms: None"#,
         r#"Items("a"), max_age_ms: Some(5)"#,
         r#"if_version: Some(7) }, key: Some("k")"#,

@@ -26,8 +26,11 @@ const THING: &str = "return {
         self.state.n = (self.state.n or 0) + 1
         world.write(event.args.to, { set = { n = self.state.n } }, { timeout_ms = event.args.ms })
     end,
-    wait = function(_, event) return world.call(event.args.to, 'nap', event.args.ms, { timeout_ms = 60000 }) end,
-    nap = function(_, event) world.sleep(event.args) end,
+    wait = function(_, event)
+        local woke = world.call(event.args.to, 'nap', event.args.ms, { timeout_ms = 60000 })
+        return world.now() - woke
+    end,
+    nap = function(_, event) world.sleep(event.args) return world.now() end,
 }";
 
 /// Tellers in one shard, and a lamp for each in another. No letter gets through yet.
@@ -60,6 +63,15 @@ impl Town {
             self.cluster.add_node(node as _);
         }
         assert!(self.cluster.poll_until(40 * SECOND, |it| it.map().shards.len() == 2 * nodes && it.is_ready()));
+    }
+
+    /// Splits the tellers' shard, and returns while its halves are still on one node.
+    fn split_in_place(&mut self) {
+        self.cluster.join_five();
+        let has_split = |cluster: &Cluster| {
+            self.tellers.iter().any(|id| cluster.map().shard_of(id).id != cluster.map().shard_of(&self.tellers[0]).id)
+        };
+        assert!(self.cluster.poll_until(30 * SECOND, has_split));
     }
 
     fn begin(&mut self, teller: usize, name: &str, args: Json) -> RequestId {
@@ -101,18 +113,26 @@ fn a_slow_old_call_of_one_half_keeps_no_receipt_from_the_other() {
         let mut it = Town::new(0);
         let naps = (0..8).map(|n| (n, if n == slow { 50_000 } else { 700 }));
         let mut calls = Vec::from_iter(naps.map(|(n, ms)| it.begin(n, "wait", json!({ "to": it.lamps[n], "ms": ms }))));
-        // The halves are still on one node.
-        it.cluster.join_five();
-        let has_split = |cluster: &Cluster| {
-            it.tellers.iter().any(|id| cluster.map().shard_of(id).id != cluster.map().shard_of(&it.tellers[0]).id)
-        };
-        assert!(it.cluster.poll_until(30 * SECOND, has_split));
+        it.split_in_place();
         it.cluster.stop_intercepting();
         let began = it.cluster.now();
         calls.remove(slow);
         calls.into_iter().for_each(|call| drop(it.cluster.wait(call).unwrap()));
         let took_ms = (it.cluster.now() - began) / MS;
         assert!(took_ms < 3_000, "the quick calls took {took_ms} ms");
+    }
+}
+
+#[test]
+fn each_half_gets_the_receipts_of_its_own_old_calls_without_asking_again() {
+    let mut it = Town::new(0);
+    let calls = Vec::from_iter((0..8).map(|n| it.begin(n, "wait", json!({ "to": it.lamps[n], "ms": 2_150 }))));
+    it.split();
+    it.cluster.run_for(15 * SECOND);
+    it.cluster.stop_intercepting();
+    for call in calls {
+        let delay_ms = it.cluster.wait_for_result(call).unwrap();
+        assert!(delay_ms.as_f64().unwrap() < 50.0, "a receipt took {delay_ms} ms");
     }
 }
 

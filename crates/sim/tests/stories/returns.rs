@@ -29,6 +29,9 @@ const POT: &str = r#"return {
     look = function(_, event) world.read(event.args, { max_age_ms = 0 }) end,
     give_much = function(_, event) world.send(event.args, "nap", string.rep("x", 50000)) end,
     nap = function() world.sleep(100000) end,
+    deny = function() error({ code = "denied", message = "no" }) end,
+    give_many = function(_, event) for n = 1, 100 do world.send(event.args.to, "deny", event.args.first + n) end end,
+    vanish = function() world.destroy() end,
     give = function(_, event) world.send(event.args.to, event.args.name, 5) end,
 }"#;
 
@@ -201,4 +204,30 @@ fn sends_stay_on_their_way_back_while_their_senders_lists_are_full() {
         counts.push(count);
     }
     assert!(counts[0] * 50_000 < 3 << 20 && counts.iter().sum::<u64>() == 80, "{counts:?}");
+}
+
+#[test]
+fn sends_that_have_failed_go_back_too_however_many_they_are_and_however_their_object_goes() {
+    for (count, crashes) in [(100, false), (6_000, false), (6_000, true)] {
+        for way in ["delete", "vanish", "close"] {
+            let (mut cluster, pot, giver) = pot_and_giver(1);
+            for first in (0..count).step_by(100) {
+                cluster.event(&giver, "give_many", json!({ "to": pot, "first": first })).unwrap();
+            }
+            cluster.run_for(SECOND);
+            assert_eq!(count_listed(&mut cluster, &pot), count);
+            let removal = match way {
+                "delete" => cluster.begin(&pot, Op::Delete),
+                name => cluster.begin_event(&pot, name, json!(giver)),
+            };
+            if crashes {
+                cluster.run_for(3 * MS);
+                cluster.crash(1, Crash::PowerLoss);
+            }
+            cluster.wait(removal).unwrap();
+            cluster.run_for(3 * SECOND);
+            assert_eq!(count_listed(&mut cluster, &giver), count, "{way}, {crashes}");
+            assert_eq!(cluster.get(&pot).unwrap_err().code, Code::NotFound);
+        }
+    }
 }

@@ -73,6 +73,8 @@ pub struct Sessions {
     pub by_id: Map<u64, Session>,
     pub answering: VecDeque<u64>,
     pub accounts: Accounts,
+    /// For each running letter from before a split, by its session and number: the session of the half that waits for it.
+    pub channels_of_old: Map<(u64, u64), u64>,
     hasher: Seeded,
 }
 
@@ -237,6 +239,8 @@ impl Sessions {
 
     #[inline]
     pub fn add_answer(&mut self, id: u64, seq: u64, outcome: Outcome) {
+        let id =
+            if self.channels_of_old.is_empty() { id } else { self.channels_of_old.remove(&(id, seq)).unwrap_or(id) };
         if let Some(session) = self.by_id.get_mut(&id) {
             session.add_answer(id, seq, outcome, &mut self.answering);
         }

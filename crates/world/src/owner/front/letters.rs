@@ -152,14 +152,17 @@ impl Owner {
         let address = channel.address;
         let old = self.callers.sessions.by_id.entry(letter.session).or_default();
         old.sender.get_or_insert((0, Slot::MAX));
-        // The old session answers whichever half has written last, which for a resend may always be the other.
         if let Some(outcome) = old.unheard.position(seq).ok().and_then(|at| old.unheard[at].outcome().cloned()) {
             self.books.answer_after(u64::MAX, Answer { session: id, seq, outcome });
             return None;
         }
         self.open_batch(letter.session, address, 0, NEVER, 0);
         let origin = self.admit_letter(letter.session, seq);
-        self.callers.sessions.by_id.get_mut(&letter.session).expect("just opened").admitted = 0;
+        let old = self.callers.sessions.by_id.get_mut(&letter.session).expect("just opened");
+        old.admitted = 0;
+        if old.unheard.position(seq).is_ok() {
+            self.callers.sessions.channels_of_old.insert((letter.session, seq), id);
+        }
         origin
     }
 

@@ -130,7 +130,7 @@ impl Owner {
         if let Err(error) = self.check_removable(id, None, None) {
             return self.answer(job.origin, Err(error), Some(self.books.revision), cx);
         }
-        if self.has_too_many_sends(id) {
+        if self.has_too_many_sends(id) || self.has_too_many_failed_sends(id) {
             self.return_slice(id, cx);
             let queue = self.queue_of(id).expect("it is removable");
             return self.schedule.queues.put_back(queue, vec![Work::Request(job)], cx.link.now);

@@ -34,10 +34,10 @@ impl Owner {
         version
     }
 
-    /// `doomed` is as for `return_waiting_sends`.
+    /// `doomed` is as for `return_last_sends`.
     pub(in crate::owner) fn remove_object(&mut self, id: &Name, doomed: &Set<u64>, cx: &mut Context) {
         let creator = self.books.kind_of(self.books.objects.get(id).expect("the caller found it")).creator.clone();
-        self.return_waiting_sends(id, doomed, cx);
+        self.return_last_sends(id, doomed, cx);
         self.wake_scriptless(id, cx);
         self.objects.retries.forget(id);
         self.drop_timers(id);

@@ -12,7 +12,7 @@ use crate::owner::triggers::timers::timer_of;
 use crate::request::access::is_bare;
 use lanternfall_model::backup::with_avatar_mark;
 use lanternfall_model::messages::{split_topic, topic_of_run};
-use lanternfall_model::protocol::Reply;
+use lanternfall_model::protocol::{Outcome, Reply};
 use lanternfall_model::{Error, Map, Name, Packed, Set, handler_of, is_unnamed_timer_of, limits};
 use lanternfall_script::{Call, Invocation, Ticket};
 
@@ -146,7 +146,7 @@ impl Owner {
     }
 
     /// The object's handlers that timers started, each with its timer's name.
-    pub(super) fn runs_of_timers(&mut self, id: &Name) -> Vec<(u64, Name)> {
+    pub(in crate::owner) fn runs_of_timers(&mut self, id: &Name) -> Vec<(u64, Name)> {
         self.schedule.queues.charge(LOOK_COST * self.handlers_of(id).count());
         self.handlers_of(id).filter_map(|it| timer_of(&it.start).map(|(.., name)| (it.id, name))).collect()
     }
@@ -167,26 +167,47 @@ impl Owner {
         let runs = if is_running { self.runs_of_timers(id) } else { Vec::new() };
         // A run that sets its own timer is not in the table.
         for (run, _) in runs.into_iter().filter(|(_, timer)| timer == name) {
-            let handler = self.running.handlers.by_id.get_mut(&run).expect("just found");
-            if handler.is_owed() && !handler.precedence.is_over {
-                continue;
-            }
-            let was_replaced = std::mem::replace(&mut handler.progress.is_replaced, true);
-            if !handler.precedence.is_over && !handler.progress.had_effect {
-                setbacks = handler.recall.setbacks.saturating_add(1);
-                self.work_on(run, |owner, handler| {
-                    handler.drop_frame(cx);
-                    owner.end(handler, Ok(Reply::Version(0)), cx);
-                });
-            } else if !was_replaced && handler.logged.is_there {
-                self.amend_progress(run, |progress| progress.is_replaced = true, cx);
-            }
+            setbacks = self.replace_run(run, cx).unwrap_or(setbacks);
         }
         self.drop_retries_of_timer(id, name, cx);
         // A timer that each event sets to fire at once would otherwise never get to its end.
         if is_due_at_once && setbacks > 0 {
             self.triggers.timers.setbacks.insert((id.clone(), name.clone()), setbacks);
         }
+    }
+
+    /// If that drops a draft, returns the setbacks of its timer.
+    fn replace_run(&mut self, run: u64, cx: &mut Context) -> Option<u8> {
+        let handler = self.running.handlers.get_mut(run);
+        if handler.is_owed_draft() {
+            return None;
+        }
+        let was_replaced = std::mem::replace(&mut handler.progress.is_replaced, true);
+        if !handler.precedence.is_over && !handler.progress.had_effect {
+            let setbacks = handler.recall.setbacks.saturating_add(1);
+            self.end_draft(run, Ok(Reply::Version(0)), cx);
+            return Some(setbacks);
+        }
+        if !was_replaced && handler.logged.is_there {
+            self.amend_progress(run, |progress| progress.is_replaced = true, cx);
+        }
+        None
+    }
+
+    /// The same, but a draft that is owed fails with this error.
+    pub(in crate::owner) fn end_run_of_timer(&mut self, run: u64, error: &Error, cx: &mut Context) {
+        if self.running.handlers.by_id[&run].is_owed_draft() {
+            self.end_draft(run, Err(error.clone()), cx);
+        } else {
+            self.replace_run(run, cx);
+        }
+    }
+
+    fn end_draft(&mut self, run: u64, outcome: Outcome, cx: &mut Context) {
+        self.work_on(run, |owner, handler| {
+            handler.drop_frame(cx);
+            owner.end(handler, outcome, cx);
+        });
     }
 
     pub(in crate::owner) fn unwatch(&mut self, id: &Name, target: &Name, cx: &mut Context) {

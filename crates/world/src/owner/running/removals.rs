@@ -8,10 +8,33 @@
 
 use crate::context::Context;
 use crate::owner::Owner;
+use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::Handler;
-use lanternfall_model::{Name, Set};
+use crate::owner::running::turn::Actions;
+use lanternfall_model::{Error, Name, Set};
+use lanternfall_script::TurnEnd;
 
 impl Owner {
+    /// Whether a turn would destroy its object, and must first shorten its list of failures.
+    #[inline]
+    pub(super) fn must_return_sends(&self, handler: &Handler, end: &TurnEnd, actions: &Actions) -> bool {
+        !self.books.undelivered.is_empty()
+            && !matches!(end, TurnEnd::Failed { .. })
+            && actions.destroys()
+            && (handler.notes.is_empty() || handler.recall.opening.is_some())
+            && self.object_of(handler).is_some()
+            && self.has_too_many_failed_sends(&handler.start.event.object)
+    }
+
+    /// That turn has been undone. It runs again in the next step, with one slice fewer in its way.
+    #[cold]
+    pub(super) fn return_sends_first(&mut self, handler: &mut Handler, cx: &mut Context) -> Result<Obstacle, Error> {
+        let obstacle = self.await_news(handler, cx)?;
+        handler.patience_ends_ms = Some(self.books.due_in(0));
+        self.return_failed_slice(&handler.start.event.object, cx);
+        Ok(obstacle)
+    }
+
     /// A turn that has called `world.destroy` stands.
     pub(in crate::owner) fn destroy(&mut self, handler: &mut Handler, cx: &mut Context) {
         let id = handler.start.event.object.clone();

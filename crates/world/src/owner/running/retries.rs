@@ -16,8 +16,8 @@ use lanternfall_model::deliveries::Kind;
 use lanternfall_model::{Code, Error};
 
 impl Handler {
-    pub(super) fn is_owed(&self) -> bool {
-        self.retry.as_deref().is_some_and(Retry::is_owed)
+    pub(super) fn is_owed_draft(&self) -> bool {
+        !self.precedence.is_over && self.retry.as_deref().is_some_and(Retry::is_owed)
     }
 
     fn retry_number(&self) -> Option<u64> {

@@ -28,6 +28,8 @@ pub enum Reason {
     NewCode,
     Room,
     News,
+    /// It destroys an object whose list has more to give back than one log entry holds.
+    FailedSends,
     /// A start, or its callee, must not save this error.
     Outage(Error),
     /// No later run could stand either.
@@ -69,6 +71,7 @@ impl Owner {
             Reason::Retry => return self.give_way_to_retry(handler, cx),
             Reason::Room => Ok(self.await_room(handler, cx)),
             Reason::News => self.await_news(handler, cx),
+            Reason::FailedSends => self.return_sends_first(handler, cx),
             Reason::Gate(_)
                 if self.may_wait_for_room(handler) && self.lacks_only_room(|it| it.may_suspend(handler)) =>
             {

@@ -12,6 +12,7 @@
 
 use crate::context::Link;
 use crate::owner::trading::offers::Consent;
+use crate::owner::trading::spawned::own_vote;
 use crate::resends::Sent;
 use crate::{PeerMessage, Prepare, TradeId};
 use lanternfall_model::{Items, Name, ShardId};
@@ -42,14 +43,16 @@ pub struct Party {
     pub prepare: Prepare,
     pub consent: Consent,
     pub stage: Stage,
+    /// See `spawned`.
+    pub is_spawned: bool,
     /// Where its last `Prepare` went, and when.
     sent: Option<(ShardId, Sent)>,
 }
 
 impl Party {
     #[inline]
-    pub fn new(prepare: Prepare) -> Party {
-        Party { prepare, consent: Consent::Given, stage: Stage::Unasked, sent: None }
+    pub fn new(prepare: Prepare, is_spawned: bool) -> Party {
+        Party { prepare, consent: Consent::Given, stage: Stage::Unasked, is_spawned, sent: None }
     }
 
     #[inline]
@@ -69,7 +72,8 @@ impl Party {
     fn send(&mut self, link: &mut Link) {
         let to = link.routes.shard_of(&self.prepare.participant);
         self.sent = Some((to, link.sent()));
-        link.send_to_shard(to, PeerMessage::Prepare(self.prepare.clone()));
+        let prepare = self.prepare.clone();
+        link.send_to_shard(to, if self.is_spawned { own_vote(prepare) } else { PeerMessage::Prepare(prepare) });
     }
 
     /// Gives up its hold, or its place in the line.

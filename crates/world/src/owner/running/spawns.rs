@@ -1,0 +1,74 @@
+//! A turn's spawns, which exist only once the turn has ended.
+//!
+//! A first trade must not end its turn, even if it gives to one of them. So that leg is marked, and `trading::spawned` votes
+//! for it. The spawn and the verdict then go into one log entry.
+
+use crate::context::Context;
+use crate::owner::Owner;
+use crate::owner::running::handlers::Handler;
+use crate::owner::running::turn::{Actions, TurnHost, Waiting, spawn_id};
+use crate::versions::INIT;
+use lanternfall_model::protocol::Create;
+use lanternfall_model::{Name, Packed, Set};
+use lanternfall_script::Call;
+
+impl TurnHost<'_> {
+    /// Whether the turn must end before this call, since that is about one of its spawns. Otherwise marks a trade's legs.
+    pub(super) fn needs_spawn(&mut self, call: &mut Call) -> bool {
+        if !matches!(call, Call::Read { .. } | Call::Trade { .. }) {
+            return false;
+        }
+        let actions = &mut *self.actions;
+        actions.cost += 50 * (actions.calls.len() + call.targets().count()) as u64;
+        let spawned = actions.calls.iter().filter_map(|(_, call)| match call {
+            Call::Spawn { name, .. } => Some(spawn_id(&self.start.event.object, name)),
+            _ => None,
+        });
+        let spawned: Set<Name> = spawned.collect();
+        // Another branch could end the turn, and make the spawn, while this trade still took it to be new.
+        let commits_with_turn = matches!(actions.waiting, Waiting::Pauses | Waiting::TradePauses)
+            && !actions.has_traded_in_branch
+            && !actions.destroys();
+        match call {
+            Call::Trade { legs, .. } if commits_with_turn => {
+                legs.spawned = legs.parties().enumerate().map(|(at, id)| u8::from(spawned.contains(id)) << at).sum();
+                false
+            }
+            _ => call.targets().any(|id| spawned.contains(id)),
+        }
+    }
+}
+
+impl Owner {
+    pub(super) fn spawn(
+        &mut self,
+        handler: &Handler,
+        name: &str,
+        script: Option<Name>,
+        state: Packed,
+        cx: &mut Context,
+    ) {
+        let kind = self.kind(&self.books.kinds[handler.start.kind as usize].creator.clone(), &script, cx);
+        let child = spawn_id(&handler.start.event.object, name);
+        self.create(&child, kind, &Create { script, state, ..Create::default() }, cx);
+        // The state has the shape that this handler's code knows, whatever has been deployed since.
+        if kind == handler.start.kind {
+            self.set_state_version(&child, handler.script.state_version(), cx);
+            if self.code.scripts.is_deleted(kind) && !handler.script.has_handler(&INIT) {
+                self.open_object(&child, cx);
+            }
+        }
+    }
+
+    /// A turn stands, and its trade is about to commit.
+    #[inline]
+    pub(super) fn spawn_parties(&mut self, handler: &Handler, actions: &mut Actions, cx: &mut Context) {
+        if actions.spawns == 0 || handler.recall.trade.is_none_or(|number| self.trades.legs(number).spawned == 0) {
+            return;
+        }
+        for (_, call) in actions.calls.extract_if(.., |(_, call)| matches!(call, Call::Spawn { .. })) {
+            let Call::Spawn { name, script, state } = call else { unreachable!("just matched") };
+            self.spawn(handler, &name, script, state, cx);
+        }
+    }
+}
