@@ -74,7 +74,7 @@ pub struct Frame {
 ///
 /// The ids lie in one block and the points in another. So decoding is two copies, and one comparison shows that a frame
 /// has the same avatars as the last, which spares checking and hashing each id again.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, Hash, PartialEq)]
 pub struct Positions {
     ids: Bytes,
     points: Bytes,

@@ -44,7 +44,7 @@ pub enum News {
     },
     Absent(Name),
     Emit(Box<Emit>),
-    /// The owner shows no more first views until the client has read this far.
+    /// The owner shows no more views until the client has read this far.
     Paused,
     /// The round has shown every object, and no emit is dropped from here on.
     Synced,
@@ -55,6 +55,17 @@ pub enum News {
     /// The part's avatar is not in the region. If it comes, the round begins again.
     Away,
     Refused(Error),
+}
+
+impl News {
+    /// An emit was dropped, or a view is overdue. The round goes on, and says `Synced` again when it can.
+    ///
+    /// No object has this id, so a client of 0.2.0 passes over it.
+    pub const GAP: News = News::Absent(Name::new_static(""));
+
+    pub fn is_gap(&self) -> bool {
+        matches!(self, News::Absent(id) if id.is_empty())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -30,6 +30,11 @@ pub fn lacks_keyed_feeds(format: Format) -> bool {
     format <= PREVIOUS
 }
 
+/// An owner of format 7 passes on every emit for an avatar, so the emitter's owner must show none itself.
+pub fn passes_every_emit_on(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
 /// That of a backup of a world in this format.
 pub fn backup_format(format: Format) -> u32 {
     if format <= PREVIOUS { 6 } else { lanternfall_model::backup::file::FORMAT }

@@ -3,7 +3,7 @@
 use super::following::{Audiences, Feed, Update};
 use super::link::{Links, Opened};
 use super::pipeline::Outcomes;
-use super::regions::Inbox;
+use super::regions::{Inbox, Lag};
 use crate::session::{Event, RegionUpdate};
 use crate::{Call, Endpoint, Peek};
 use lanternfall_grid::{LinkId, StationId};
@@ -88,7 +88,8 @@ pub enum Command {
     Follow(Name, Arc<Feed>),
     Unfollow(Name, Arc<Feed>),
     FollowRegion(u64, Name, Option<Principal>, Arc<Inbox>),
-    ResumeRegion(u64),
+    /// Its reader has caught up from this lag.
+    ResumeRegion(u64, Lag),
     UnfollowRegion(u64),
     Announce(Name, Vec<Name>),
     OwnerOf(Name, oneshot::Sender<NodeId>),
@@ -245,7 +246,12 @@ impl Driver {
                 self.regions.insert(tag, inbox);
                 session.follow_region(now, tag, region, holder);
             }
-            Command::ResumeRegion(tag) => session.suspend_region(tag, false),
+            Command::ResumeRegion(tag, lag) => {
+                session.slow_region(tag, self.regions.get(&tag).is_some_and(|inbox| inbox.lag() > Lag::None));
+                if lag == Lag::Far {
+                    session.suspend_region(tag, false);
+                }
+            }
             Command::UnfollowRegion(tag) => {
                 self.regions.remove(&tag);
                 session.unfollow_region(tag);
@@ -337,7 +343,8 @@ impl Driver {
     fn deliver_to_region(&mut self, tag: u64, update: Result<RegionUpdate, Error>) {
         let Some(inbox) = self.regions.get(&tag) else { return };
         match update.map(|update| inbox.push(update)) {
-            Ok(must_suspend) if must_suspend => self.endpoint.session.suspend_region(tag, true),
+            Ok(Some(Lag::Far)) => self.endpoint.session.suspend_region(tag, true),
+            Ok(Some(Lag::Behind)) => self.endpoint.session.slow_region(tag, true),
             Ok(_) => {}
             Err(error) => inbox.end(error),
         }

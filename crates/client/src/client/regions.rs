@@ -1,4 +1,7 @@
-//! A region's stream, as a program reads it. One whose reader falls behind is suspended until that has read it all.
+//! A region's stream, as a program reads it.
+//!
+//! While the reader is behind, the owners keep their views. Emits still come, so a reader that falls far behind has its stream
+//! suspended. Both last until it has read all that has come.
 
 use super::Client;
 use super::driver::Command;
@@ -10,15 +13,24 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 /// The memory that one stream's unread updates may take.
-const UNREAD_BYTES: usize = 8 << 20;
+const UNREAD_BYTES: usize = 16 << 20;
+const BEHIND_BYTES: usize = 1 << 20;
 
 static LAST_TAG: AtomicU64 = AtomicU64::new(0);
+
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+pub enum Lag {
+    #[default]
+    None,
+    Behind,
+    Far,
+}
 
 #[derive(Default)]
 struct Unread {
     updates: VecDeque<RegionUpdate>,
     bytes: usize,
-    is_suspended: bool,
+    lag: Lag,
     end: Option<Error>,
 }
 
@@ -41,15 +53,22 @@ impl Inbox {
         self.unread.lock().expect("no holder of the lock panics")
     }
 
-    /// Says whether the stream must now be suspended.
-    pub(super) fn push(&self, update: RegionUpdate) -> bool {
+    pub(super) fn lag(&self) -> Lag {
+        self.unread().lag
+    }
+
+    /// Returns the reader's lag, if this makes it worse.
+    pub(super) fn push(&self, update: RegionUpdate) -> Option<Lag> {
         let mut unread = self.unread();
         unread.bytes += weight(&update);
         unread.updates.push_back(update);
         self.arrived.notify_one();
-        let must_suspend = unread.bytes > UNREAD_BYTES && !unread.is_suspended;
-        unread.is_suspended |= must_suspend;
-        must_suspend
+        unread.lag = match unread.lag {
+            Lag::None if unread.bytes > BEHIND_BYTES => Lag::Behind,
+            Lag::Behind if unread.bytes > UNREAD_BYTES => Lag::Far,
+            _ => return None,
+        };
+        Some(unread.lag)
     }
 
     pub(super) fn end(&self, error: Error) {
@@ -81,9 +100,8 @@ impl RegionStream {
         let mut unread = self.inbox.unread();
         let Some(update) = unread.updates.pop_front() else { return unread.end.clone().map(Err) };
         unread.bytes -= weight(&update);
-        if unread.is_suspended && unread.updates.is_empty() {
-            unread.is_suspended = false;
-            self.client.shared.post(Command::ResumeRegion(self.tag));
+        if unread.lag > Lag::None && unread.updates.is_empty() {
+            self.client.shared.post(Command::ResumeRegion(self.tag, std::mem::take(&mut unread.lag)));
         }
         Some(Ok(update))
     }

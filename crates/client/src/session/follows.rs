@@ -112,7 +112,7 @@ impl Follows {
         !self.added.is_empty()
     }
 
-    fn stop_awaiting(&mut self, id: &str) {
+    pub fn stop_awaiting(&mut self, id: &str) {
         self.awaited_bytes -= self.awaited.remove(id).unwrap_or(0);
     }
 

@@ -178,6 +178,11 @@ impl Session {
             return self.outbox.put(from, &ToNode::Unfollow { shard, ids: vec![id] });
         }
         let Some(followed) = lane.follows.if_taken(&id).filter(|_| is_from_owner) else { return };
+        if items_since == Some(ToClient::OVERDUE) {
+            // Other objects' first views must not wait for this one.
+            self.touch(shard).follows.stop_awaiting(&id);
+            return self.events.push_back(Event::Interrupted { id });
+        }
         let is_whole = followed.items.complete(version, object.as_mut().map(|view| &mut view.items), items_since);
         if !is_whole {
             // One that is not live is still owed a whole view.

@@ -38,6 +38,8 @@ pub struct Stream {
     acting_for: Option<Principal>,
     /// The numbers of its parts, by their regions.
     parts: BTreeMap<Name, u64>,
+    /// Present while its reader is behind: the rounds whose owners have paused, and have yet to be told to go on.
+    paused: Option<Vec<(NodeId, Round)>>,
 }
 
 #[derive(Default)]
@@ -115,6 +117,7 @@ impl Part {
 
     fn hear(&mut self, news: News, events: &mut VecDeque<Event>) {
         match news {
+            _ if news.is_gap() => events.push_back(self.missed()),
             News::Absent(id) => {
                 let shown = self.objects.remove(&id);
                 events.extend(shown.map(|_| self.event(RegionUpdate::Delete { id })));
@@ -200,7 +203,9 @@ impl Session {
         if let Err(error) = check_region(&region) {
             return self.events.push_back(Event::Region { tag, update: Err(error) });
         }
-        self.streams.by_tag.insert(tag, Stream { region: region.clone(), acting_for, parts: BTreeMap::new() });
+        self.streams
+            .by_tag
+            .insert(tag, Stream { region: region.clone(), acting_for, parts: BTreeMap::new(), paused: None });
         self.add_part(now, tag, region);
     }
 
@@ -211,7 +216,19 @@ impl Session {
         }
     }
 
-    /// Stops a stream whose reader is behind, with a `Missed` for each part, or lets it catch up.
+    /// Has the owners of a stream whose reader is behind keep their next views, or send them. Nothing is lost by that.
+    pub fn slow_region(&mut self, tag: u64, is_slowed: bool) {
+        let Some(stream) = self.streams.by_tag.get_mut(&tag) else { return };
+        if is_slowed {
+            stream.paused.get_or_insert_default();
+            return;
+        }
+        for (owner, round) in stream.paused.take().into_iter().flatten() {
+            self.outbox.put(owner, &ToNode::Stream(round, Ask::GoOn));
+        }
+    }
+
+    /// Stops a stream whose reader is far behind, with a `Missed` for each part, or lets it catch up.
     pub fn suspend_region(&mut self, tag: u64, is_suspended: bool) {
         for (region, number) in self.streams.by_tag.get(&tag).map(|stream| stream.parts.clone()).unwrap_or_default() {
             let mut part = self.remove_part(&region, number);
@@ -275,7 +292,10 @@ impl Session {
                 }
                 part.show(life, view, items, &mut self.events);
             }
-            News::Paused => self.outbox.put(from, &ToNode::Stream(round, Ask::GoOn)),
+            News::Paused => match self.streams.by_tag.get_mut(&tag).and_then(|stream| stream.paused.as_mut()) {
+                Some(paused) => paused.push((from, round)),
+                None => self.outbox.put(from, &ToNode::Stream(round, Ask::GoOn)),
+            },
             News::Avatars(avatars) => self.set_avatars(now, tag, avatars),
             News::Came(avatar) => self.add_avatar(now, tag, avatar),
             News::Went(avatar) => self.remove_avatar(tag, &avatar),

@@ -3,9 +3,8 @@
 use crate::frames::{frame, start, visits};
 use crate::world::World;
 use lanternfall_client::Call;
-use lanternfall_known_bug::known_bug;
-use lanternfall_model::{MS, Principal, SECOND};
-use lanternfall_sim::cluster::{Address, Fate};
+use lanternfall_model::{Code, MS, Name, Principal, SECOND};
+use lanternfall_sim::cluster::{Address, Cluster, Fate};
 
 #[test]
 fn a_frame_that_is_over_a_second_late_makes_no_visit() {
@@ -21,7 +20,7 @@ fn a_frame_that_is_over_a_second_late_makes_no_visit() {
     assert_eq!(visits(&mut cluster, &region), [1, 1]);
     cluster.let_go();
     let seen = visits(&mut cluster, &region);
-    known_bug(1703, "it came back", || assert_eq!(seen, [1, 1], "it came back"));
+    assert_eq!(seen, [1, 1], "it came back");
 }
 
 #[test]
@@ -35,5 +34,52 @@ fn a_sensor_sees_frames_that_count_anew_long_after_a_failover() {
     cluster.call(&region, frame(1, 1, 0.0)).unwrap();
     cluster.call(&region, frame(2, 1, 9.0)).unwrap();
     let seen = visits(&mut cluster, &region);
-    known_bug(1703, "a visit is lost", || assert_eq!(seen, [2, 2], "a visit is lost"));
+    assert_eq!(seen, [2, 2], "a visit is lost");
+}
+
+/// Frames 100 to 110 have put an avatar outside, and then a second has passed.
+fn after_a_quiet_second() -> (Cluster, Name) {
+    let (mut cluster, region) = start();
+    (100..=110).for_each(|number| drop(cluster.call(&region, frame(number, 1, 9.0)).unwrap()));
+    cluster.run_for(SECOND);
+    (cluster, region)
+}
+
+#[test]
+fn after_a_quiet_second_a_lower_number_is_taken_unless_it_fits_the_last_run() {
+    let (taken, late) = (Ok(()), Err(Code::Conflict));
+    for (number, x, expected) in
+        [(1, 9.0, taken), (100, 9.0, taken), (105, 0.0, taken), (105, 9.0, late), (99, 0.0, late)]
+    {
+        let (mut cluster, region) = after_a_quiet_second();
+        let outcome = cluster.call(&region, frame(number, 1, x)).map(drop).map_err(|error| error.code);
+        assert_eq!(outcome, expected, "frame {number} at {x}");
+    }
+}
+
+#[test]
+fn a_new_run_that_looks_late_is_taken_once_it_has_gone_on_for_a_second() {
+    let (mut cluster, region) = after_a_quiet_second();
+    let taken = Vec::from_iter((60..70).filter(|number| {
+        cluster.run_for(300 * MS);
+        cluster.call(&region, frame(*number, 1, 0.0)).is_ok()
+    }));
+    assert_eq!(taken, [64, 65, 66, 67, 68, 69]);
+}
+
+#[test]
+fn frames_that_are_resent_long_after_a_failover_repeat_no_visit() {
+    let (mut cluster, region) = start();
+    let slow = cluster.add_client(Principal::operator(), true);
+    let first = cluster.submit(slow, Call::new(region.clone(), frame(0, 1, 9.0)));
+    cluster.wait(first).unwrap();
+    cluster.intercept(move |packet| if packet.to == Address::Client(slow) { Fate::Drop } else { Fate::Pass });
+    let call = |(number, x)| Call::new(region.clone(), frame(number, 1, x)).timeout_ms(30_000);
+    let requests = [(1, 0.0), (2, 9.0)].map(|it| cluster.submit(slow, call(it)));
+    cluster.run_for(50 * MS);
+    cluster.fail_over(&region);
+    cluster.run_for(5 * SECOND);
+    cluster.stop_intercepting();
+    requests.into_iter().for_each(|request| drop(cluster.wait(request).unwrap()));
+    assert_eq!(visits(&mut cluster, &region), [1, 1]);
 }

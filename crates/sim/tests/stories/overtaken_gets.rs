@@ -3,6 +3,7 @@
 use crate::foresight::set;
 use crate::world::{World, world};
 use lanternfall_client::Call;
+use lanternfall_model::deliveries::FailedOp;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::{Code, MS, Principal};
 use lanternfall_sim::cluster::Crash;
@@ -57,4 +58,15 @@ fn megabytes_of_gets_keep_their_place() {
     let [_, reads @ .., deletion] = through_a_failover(ops);
     deletion.unwrap();
     assert_eq!(reads.map(|read| n_in(read).unwrap()), [0; 200]);
+}
+
+#[test]
+fn every_other_read_of_an_object_finds_it_too() {
+    let reads = [Op::Stay, Op::Stores, Op::Transfers { limit: 1, supply: false }, Op::Failed(FailedOp::List)];
+    for read in reads {
+        let [outcome, _] = through_a_failover([read.clone(), Op::Delete]);
+        assert!(outcome.is_ok(), "{read:?} got {outcome:?}");
+    }
+    let [absence, _] = through_a_failover([Op::Absence, Op::Delete]);
+    assert_eq!(absence.unwrap_err().code, Code::Exists);
 }

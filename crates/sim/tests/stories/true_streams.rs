@@ -2,13 +2,13 @@
 
 use crate::foresight::{market, set};
 use crate::world::{World, buy, world};
+use lanternfall_client::Call;
 use lanternfall_client::session::{Event, RegionUpdate};
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::presence::Placing;
-use lanternfall_model::protocol::{ObjectView, Op, Transfer};
-use lanternfall_model::{Items, MS, Offer, Principal, Role, SECOND, limits};
+use lanternfall_model::protocol::{ObjectView, Op, Supply, Transfer};
+use lanternfall_model::{Items, MS, Name, Offer, Principal, Role, SECOND, limits};
 use lanternfall_sim::Cluster;
-use lanternfall_sim::cluster::{Address, ClientIndex, Setup, create_op, event_op};
+use lanternfall_sim::cluster::{Address, ClientIndex, Fate, Setup, create_op, event_op};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
 
@@ -16,6 +16,15 @@ const TABLE: &str = "return {
     play = function(_, event)
         world.emit('your_turn', nil, { to = event.avatar })
         world.emit('game_over')
+    end,
+    count = function(_, event)
+        for n, to in event.args do
+            world.emit(`e{n}`, nil, if to == 'all' then nil else { to = to })
+        end
+    end,
+    fold = function(_, event)
+        world.emit('e1', nil, { to = event.args })
+        world.destroy()
     end,
     award = function(_, event)
         local cup = world.mint('cup', { properties = { year = 7 } })
@@ -87,7 +96,130 @@ fn an_emit_for_one_avatar_comes_before_its_objects_later_public_one() {
         _ => None,
     }));
     assert_eq!(heard.len(), 2);
-    known_bug(1701, "out of order", || assert_eq!(heard, ["your_turn", "game_over"], "out of order"));
+    assert_eq!(heard, ["your_turn", "game_over"], "out of order");
+}
+
+/// The names of the emits, and what else has come but views, past the first `skipped` updates.
+fn story(cluster: &Cluster, client: ClientIndex, skipped: usize) -> String {
+    let words = updates(cluster, client).skip(skipped).filter_map(|update| match update {
+        RegionUpdate::Emit(emit) => Some(emit.name.as_str()),
+        RegionUpdate::Missed { .. } => Some("missed"),
+        RegionUpdate::Synced { .. } => Some("synced"),
+        RegionUpdate::Delete { .. } => Some("delete"),
+        _ => None,
+    });
+    Vec::from_iter(words).join(" ")
+}
+
+/// A streamed region of node 1 with a table. Nodes 2 and 3 each own an avatar who is there, and node 4 one who is not.
+struct Party {
+    cluster: Cluster,
+    client: ClientIndex,
+    skipped: usize,
+    table: String,
+    avatars: [Name; 3],
+}
+
+fn party() -> Party {
+    let mut cluster = hall();
+    let inn = cluster.id_on(1, "inn");
+    let avatars = [(2, "ada"), (3, "bo"), (4, "cy")].map(|(node, name)| cluster.object_on(node, name, &[]));
+    for (avatar, region) in avatars.iter().zip([&inn, &inn, "hall"]) {
+        cluster.call(avatar, place(Some(region))).unwrap();
+    }
+    let table = format!("{inn}:table");
+    for id in [&table, &format!("{}:worn.hud", avatars[0])] {
+        cluster.create(id, Some("table"), json!({}), &[]).unwrap();
+    }
+    let client = watcher(&mut cluster, |cluster, client| cluster.follow_region(client, 1, &inn));
+    Party { skipped: updates(&cluster, client).count(), cluster, client, table, avatars }
+}
+
+#[test]
+fn emits_for_avatars_of_several_shards_keep_their_order_from_an_object_and_from_an_attachment() {
+    for is_worn in [false, true] {
+        let Party { mut cluster, client, skipped, table, avatars: [ada, bo, cy] } = party();
+        let speaker = if is_worn { format!("{ada}:worn.hud") } else { table };
+        cluster.event(&speaker, "count", json!(["all", bo, ada, cy, "all", bo, "nobody", ada, "all"])).unwrap();
+        cluster.run_for(500 * MS);
+        assert_eq!(story(&cluster, client, skipped), "e1 e2 e3 e5 e6 e8 e9", "from {speaker}");
+    }
+}
+
+#[test]
+fn an_emit_for_one_avatar_comes_before_its_objects_delete() {
+    let Party { mut cluster, client, skipped, table, avatars: [ada, ..] } = party();
+    cluster.event(&table, "fold", json!(ada)).unwrap();
+    cluster.run_for(500 * MS);
+    assert_eq!(story(&cluster, client, skipped), "e1 delete");
+}
+
+#[test]
+fn an_avatars_silent_shard_holds_up_later_emits_once_and_the_stream_says_what_it_drops() {
+    let Party { mut cluster, client, skipped, table, avatars: [ada, ..] } = party();
+    cluster.hold(|message| matches!(message, PeerMessage::Receipts { .. }));
+    cluster.event(&table, "count", json!([ada, "all"])).unwrap();
+    cluster.run_for(1_200 * MS);
+    cluster.event(&table, "count", json!([ada, ada, "all"])).unwrap();
+    cluster.run_for(100 * MS);
+    assert_eq!(story(&cluster, client, skipped), "missed e2 synced missed e3 synced");
+
+    // One that holds up no other is worth waiting for.
+    let skipped = updates(&cluster, client).count();
+    cluster.event(&table, "count", json!([ada])).unwrap();
+    cluster.run_for(2 * SECOND);
+    cluster.let_go();
+    cluster.run_for(3 * SECOND);
+    assert_eq!(story(&cluster, client, skipped), "e1");
+}
+
+#[test]
+fn a_view_whose_verdict_is_overdue_is_kept_from_old_and_new_readers_and_they_are_told() {
+    let (mut cluster, stall, buyer) = market();
+    cluster.call(&buyer, place(Some("hall"))).unwrap();
+    let readers = |cluster: &mut Cluster| {
+        let follower = watcher(cluster, |cluster, client| cluster.follow(client, &buyer));
+        (follower, watcher(cluster, |cluster, client| cluster.follow_region(client, 1, "hall")))
+    };
+    let early = readers(&mut cluster);
+    cluster.hold(|message| matches!(message, PeerMessage::Commit { .. }));
+    cluster.call(&stall, buy(&buyer, json!(null))).unwrap();
+    cluster.set_n(&buyer, 1);
+    let late = readers(&mut cluster);
+    cluster.run_for(500 * MS);
+    cluster.let_go();
+    cluster.run_for(3 * SECOND);
+    for (follower, streamer) in [early, late] {
+        let streamed = updates(&cluster, streamer).filter_map(|update| match update {
+            RegionUpdate::Spawn(view) | RegionUpdate::View(view) => Some(&**view),
+            _ => None,
+        });
+        for shown in [views(&cluster, follower), streamed.collect()] {
+            let written = shown.iter().find(|view| view.state.to_json()["n"] == 1).unwrap();
+            assert_eq!(written.items.count(b"apple"), 1);
+        }
+        assert!(cluster.followed(follower).iter().any(|(_, event)| matches!(event, Event::Interrupted { .. })));
+        assert!(story(&cluster, streamer, 0).ends_with("missed synced"));
+    }
+}
+
+#[test]
+fn views_keep_coming_while_purchases_and_writes_overlap_without_a_break() {
+    let (mut cluster, stall, buyer) = market();
+    for (id, item) in [(&stall, "apple"), (&buyer, "coins")] {
+        let supply = Supply { mint: Items::of([(item, 100_000)]), ..Supply::default() };
+        cluster.call(id, Op::Supply(Box::new(supply))).unwrap();
+    }
+    let client = watcher(&mut cluster, |cluster, client| cluster.follow(client, &buyer));
+    let tills = Vec::from_iter((0..20).map(|_| cluster.add_client(Principal::operator(), true)));
+    for (n, till) in (1..=3_000).zip(tills.iter().cycle()) {
+        cluster.submit(*till, Call::new(stall.clone(), buy(&buyer, json!(null))));
+        cluster.begin(&buyer, set(json!({ "n": n })));
+        cluster.run_for(MS / 2);
+        let shown = views(&cluster, client).last().unwrap().state.to_json()["n"].as_u64().unwrap();
+        assert!(n - shown < 1_500, "write {n} is made, and {shown} shown");
+    }
+    assert!(cluster.count(&buyer, "apple") > 100);
 }
 
 #[test]
@@ -96,7 +228,7 @@ fn a_view_with_a_write_has_the_purchase_that_was_answered_before_it() {
     let client = watcher(&mut cluster, |cluster, client| cluster.follow(client, &buyer));
     outrun_verdict(&mut cluster, (&stall, buy(&buyer, json!(null))), (&buyer, set(json!({ "n": 1 }))));
     let written = views(&cluster, client).into_iter().find(|view| view.state.to_json()["n"] == 1).unwrap();
-    known_bug(1702, "no purchase", || assert_eq!(written.items.count(b"apple"), 1, "no purchase"));
+    assert_eq!(written.items.count(b"apple"), 1, "no purchase");
 }
 
 #[test]
@@ -113,7 +245,7 @@ fn no_view_has_two_of_a_unique_item_that_leaves_and_comes_back() {
     let back = Transfer { to: bo, give: Items::NONE, take: Items::of([(cup, 1)]) };
     outrun_verdict(&mut cluster, (&table, away), (&ada, Op::Transfer(Box::new(back))));
     let most = views(&cluster, client).iter().map(|view| view.items.count(cup.as_bytes())).max().unwrap();
-    known_bug(1702, "2 cups", || assert_eq!(most, 1, "{most} cups"));
+    assert_eq!(most, 1, "{most} cups");
 }
 
 fn call_all(cluster: &mut Cluster, ids: &[String], op: &Op) {
@@ -137,7 +269,22 @@ fn an_avatar_that_found_a_stream_full_is_shown_once_there_is_room() {
     assert_eq!(spawns(&cluster), crowd.len());
     call_all(&mut cluster, &crowd[..2_000], &place(None));
     cluster.run_for(10 * SECOND);
-    known_bug(1706, "one is left out", || assert_eq!(spawns(&cluster), all.len(), "one is left out"));
+    assert_eq!(spawns(&cluster), all.len(), "one is left out");
+}
+
+#[test]
+fn a_creators_quiet_streams_do_not_give_way_to_one_too_many() {
+    let mut cluster = hall();
+    let client = cluster.add_client(Principal::new(Role::Creator, "mia".into()), true);
+    (0..limits::STREAMS_PER_CREATOR).for_each(|tag| cluster.follow_region(client, tag as u64, "hall"));
+    cluster.run_for(20 * SECOND);
+    cluster.follow_region(client, 99, "hall");
+    cluster.run_for(SECOND);
+    let ended = cluster.followed(client).iter().filter_map(|(_, event)| match event {
+        Event::Region { tag, update: Err(_) } => Some(*tag),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(ended), [99]);
 }
 
 #[test]
@@ -161,7 +308,7 @@ fn a_creator_resumes_a_stream_within_ten_seconds_of_losing_its_gateway() {
     let next = cluster.add_client(mia.clone(), true);
     cluster.follow_region(next, 0, &hall);
     cluster.run_for(SECOND);
-    known_bug(1707, "a creator may have", || assert!(updates(&cluster, next).next().is_some()));
+    assert!(updates(&cluster, next).next().is_some());
 
     cluster.run_for(30 * SECOND);
     let late = cluster.add_client(mia, true);

@@ -56,6 +56,7 @@ const CHORES: &[Chore] = &[
     punctual(|it| it.backups.deadline(), |it, cx| it.check_backups(cx)),
     punctual(|it| it.next_trade_work(), |it, cx| it.retry_trades(cx)),
     punctual(|it| at_once(!it.readers.unsettled.released.is_empty()), |it, cx| it.wake_settled(cx)),
+    punctual(|it| it.next_review_of_readers(), |it, cx| it.review_readers(cx)),
     punctual(|it| it.on_shard_clock(it.running.handlers.gates.next_ms()), |it, cx| it.move_lines(cx)),
     punctual(|it| it.schedule.queues.resting.next(), |it, _| it.schedule.queues.end_rests()),
     punctual(|it| it.schedule.lanes.deadline(), |it, cx| it.hurry_lanes(cx)),
@@ -109,6 +110,7 @@ impl Owner {
         }
         self.memory.waiting.forget_old_code();
         self.readers.expire(cx.link.now);
+        self.readers.streams.probe_creators(&mut cx.link);
         self.expire_settling(cx);
         self.front.addressed.age();
         self.sweep_lines(cx);

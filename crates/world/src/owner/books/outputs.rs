@@ -9,12 +9,20 @@ use crate::{Letters, PeerMessage};
 use lanternfall_model::protocol::Outcome;
 use lanternfall_model::{Micros, Name, NodeId, Packed, ShardId, prefetch_room};
 use lanternfall_script::Ticket;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 pub struct Answer {
     pub session: u64,
     pub seq: u64,
     pub outcome: Outcome,
+}
+
+/// The receipt for `letter` will say whether an emit's avatar is in the region `home`.
+pub struct Way {
+    pub letter: u64,
+    pub home: Name,
+    /// The clients that get the emit from here, unless all do.
+    pub only: Option<BTreeSet<crate::ClientId>>,
 }
 
 pub enum Outgoing {
@@ -37,6 +45,14 @@ pub enum Outgoing {
         region: Name,
         spell: u64,
         emit: Box<lanternfall_model::streams::Emit>,
+        /// The clients that get it from its object's owner.
+        except: Vec<crate::ClientId>,
+    },
+    /// An object's emit for an avatar. It takes its place on the object's streams, and waits there.
+    Awaited {
+        spell: u64,
+        emit: Box<lanternfall_model::streams::Emit>,
+        way: Box<Way>,
     },
     /// News of a region's avatars.
     Roster(Name, Box<lanternfall_model::streams::News>),

@@ -5,12 +5,14 @@
 //!
 //! Only an avatar's own shard knows where it is. That passes each emit on to the region's shard, whose streams show it to
 //! game servers. So a server hears it as soon as the avatar has been placed, even before a frame lists that avatar.
+//! `reading/homes.rs` has the exception: a stream that shows the emit's object gets it from that object's owner.
 
 use crate::Letter;
 use crate::context::{Context, Link};
 use crate::ledger::Effect;
 use crate::owner::Owner;
 use crate::owner::books::outputs::Outgoing;
+use crate::owner::reading::homes;
 use crate::request::{Caller, Job, JobFields};
 use lanternfall_model::messages::{
     FeedEntry, FeedPage, KeyedPage, Purpose, creator_of_feed, region_of_roster, roster_id,
@@ -84,12 +86,18 @@ impl Owner {
         let (Caller::Script { sender, .. }, Op::Event { name, args, .. }) = (&job.caller, &job.op) else {
             unreachable!("only a send has such a purpose")
         };
+        let mut reply = Reply::Version(0);
         let outcome = match Purpose::split(name) {
             Some((_, Purpose::Keep)) if creator_of_feed(&job.object) == Some(&sender.creator) => {
                 self.add_to_feed(&job.object, &sender.creator, args.clone(), cx);
                 Ok(())
             }
-            Some((_, Purpose::ToAvatar)) => self.pass_to_region(&job.object, &sender.creator, args, cx),
+            Some((_, Purpose::ToAvatar)) => {
+                if self.books.stay_of(&job.object).is_some_and(|stay| homes::is_home(args, &stay.region)) {
+                    reply = homes::AT_HOME;
+                }
+                self.pass_to_region(&job.object, &sender.creator, args, cx)
+            }
             Some((_, Purpose::Roster)) if region_of_roster(&job.object).is_some() => {
                 self.amend_roster(&job.object, &sender.object, args.clone(), cx);
                 Ok(())
@@ -100,7 +108,7 @@ impl Owner {
             }
             _ => Err(Code::Invalid.because("this letter has come to the wrong object")),
         };
-        self.answer_logged(job.origin, outcome.map(|()| Reply::Version(0)), cx);
+        self.answer_logged(job.origin, outcome.map(|()| reply), cx);
         self.books.end_turns();
     }
 
@@ -126,6 +134,9 @@ impl Owner {
         if count.emits > most && creator != OPERATOR {
             return Err(Code::Limit.because(format!("a creator may send an avatar {most} emits a second")));
         }
+        if homes::needs_no_copy(args, region_of(&roster)) {
+            return Ok(());
+        }
         // A shard knows its sessions of letters by its kinds.
         self.kind(creator, &None, cx);
         self.post_send((avatar.clone(), creator.clone()), roster, Purpose::ToRegion.mark(&name), args.clone(), cx);
@@ -137,7 +148,8 @@ impl Owner {
         let Some(spell) = self.readers.spell_of(region) else { return };
         let FeedEntry { id, name, data, .. } = entry_of(0, args);
         let emit = Box::new(Emit { id, name, data, to: Some(avatar.clone()) });
-        self.books.emit_with_turn(Outgoing::Addressed { region: region.clone(), spell, emit });
+        let except = homes::served_clients(args, region);
+        self.books.emit_with_turn(Outgoing::Addressed { region: region.clone(), spell, emit, except });
     }
 
     fn add_to_feed(&mut self, id: &Name, creator: &Name, entry: Packed, cx: &mut Context) {

@@ -6,21 +6,25 @@ use crate::request::{Caller, Job};
 use lanternfall_model::messages::roster_id;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::space::Frame;
-use lanternfall_model::{Code, Error, Micros, Name, Principal, Role};
+use lanternfall_model::{Code, Error, Micros, Name, Principal, Role, SECOND};
+
+/// For this long into a reign, a new request may carry a frame that the last owner has had, as when a proxy tries again.
+const HANDOVER_SPAN: Micros = 2 * SECOND;
 
 impl Owner {
     #[inline(never)]
     pub(super) fn perform_on_frames(&mut self, job: Job, cx: &mut Context) {
         let outcome = match &job.op {
-            Op::Frame(frame) => self.take_frame(&job.object, frame, cx),
+            Op::Frame(frame) => self.take_frame(&job, frame, cx),
             _ => self.show_frame(&job.object, cx),
         };
         self.answer(job.origin, outcome, Some(0), cx);
     }
 
-    fn take_frame(&mut self, region: &Name, frame: &Frame, cx: &mut Context) -> Outcome {
-        if let Some(arrived) = self.regions.take(region, frame, &mut cx.link)? {
-            self.queue_sweeps(region, &arrived, cx.link.now);
+    fn take_frame(&mut self, job: &Job, frame: &Frame, cx: &mut Context) -> Outcome {
+        let may_be_resent = job.may_predate_reign || cx.link.now < self.books.serving_since + HANDOVER_SPAN;
+        if let Some(arrived) = self.regions.take(&job.object, frame, may_be_resent, &mut cx.link)? {
+            self.queue_sweeps(&job.object, &arrived, cx.link.now);
         }
         Ok(Reply::Count(frame.positions.len() as u64))
     }

@@ -41,7 +41,7 @@ impl Owner {
     fn finish_get(&mut self, waiting: Box<(Job, Charge)>, since: Micros, cx: &mut Context) {
         let (id, now) = (waiting.0.object.clone(), cx.link.now);
         let has_time = !self.is_overdue(waiting.0.due_ms, &waiting.0.origin);
-        if has_time && self.books.doubts.is_overtaken(&id, self.books.holds_on(&id)) {
+        if has_time && self.books.doubts.is_overtaken(&id, self.books.row(&id)) {
             self.books.doubts.close(&id, now);
             self.readers.unsettled.add((&id, Goods::All), self.books.revision_of(&id), now, Settling::Request(waiting));
         } else {

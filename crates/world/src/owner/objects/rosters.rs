@@ -41,6 +41,7 @@ impl Owner {
             self.create_hidden(id, &OPERATOR.into(), Packed::EMPTY_MAP, cx);
         }
         let news = if value.is_nil() { News::Went(avatar.clone()) } else { News::Came(avatar.clone()) };
+        let has_gone = value.is_nil();
         self.record(Effect::Stored { id: id.clone(), store: AVATARS, key: avatar.clone(), value }, cx);
         // A restore must still find the object that it has yet to start.
         if self.books.store_of(id, &AVATARS).is_none() && !self.books.is_dormant(id) {
@@ -48,6 +49,10 @@ impl Owner {
         }
         if self.readers.streams.count_of(id) > 0 {
             self.books.emit_with_turn(Outgoing::Roster(region_of(id).into(), Box::new(news)));
+            // A stream forgets those for whom it had no room.
+            if has_gone && self.books.store_of(id, &AVATARS).is_some_and(|it| it.len() == limits::AVATARS_PER_STREAM) {
+                self.show_roster(region_of(id).into());
+            }
         }
     }
 

@@ -10,6 +10,9 @@
 use crate::ClientId;
 use crate::context::{Context, Link};
 use crate::owner::books::Books;
+use crate::owner::books::outputs::Way;
+use crate::owner::reading::emit_lines::{EmitLines, Next};
+use crate::owner::reading::kept_back::{KeptBack, PATIENCE, must_keep_back};
 use crate::table::PARTS;
 use indexmap::IndexSet;
 use lanternfall_model::items::SentInventories;
@@ -17,11 +20,14 @@ use lanternfall_model::messages::region_of_roster;
 use lanternfall_model::protocol::ToClient;
 use lanternfall_model::streams::{Ask, Emit, News, Part, Round};
 use lanternfall_model::{
-    ATTACHMENT_MARK, Code, Error, Map, Micros, Name, Principal, Role, Seeded, Set, format_name, is_of_avatar, limits,
-    region_of,
+    ATTACHMENT_MARK, Code, Error, Map, Micros, Name, Principal, Role, SECOND, Seeded, Set, format_name, is_of_avatar,
+    limits, region_of,
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::Excluded;
+
+/// A creator's stream that has left `Paused` unanswered for this long gives way to a new one. Its node may be dead.
+const SILENCE: Micros = 2 * SECOND;
 
 /// A connection, and its number for the part.
 type Key = (ClientId, u64);
@@ -31,10 +37,9 @@ enum Stage {
     Asked(Micros),
     /// Its avatar is not in the stream's region, so it shows nothing.
     Away,
-    /// It has shown the ids up to `after`, of which the client has yet to read `unread_bytes`.
+    /// It has shown the ids up to `after`.
     Listing {
         after: Option<Name>,
-        unread_bytes: usize,
     },
     /// The listing has left out what was deleted up to this revision, so that must be saved.
     Listed(u64),
@@ -66,6 +71,13 @@ struct Stream {
     sent: SentInventories,
     marked: Set<Name>,
     marked_in_order: VecDeque<Name>,
+    /// Of the views since the last `Paused`, and when that was sent if it has had no answer.
+    unread_bytes: usize,
+    paused_at: Option<Micros>,
+    kept_back: KeptBack,
+    /// Those of them that the listing has passed over.
+    unlisted: Set<Name>,
+    lines: EmitLines,
 }
 
 #[derive(Default)]
@@ -82,7 +94,13 @@ pub struct Streams {
     by_creator: Map<Name, usize>,
     /// Those that may have something to send.
     due: IndexSet<Key, Seeded>,
+    /// Those that have kept back a view or an emit, and are due again at the next review.
+    waiting: IndexSet<Key, Seeded>,
     index: Index,
+}
+
+fn too_many_for_creator() -> Error {
+    Code::Limit.because(format!("a creator may have {} streams of one shard's regions", limits::STREAMS_PER_CREATOR))
 }
 
 fn is_indexed(id: &str) -> bool {
@@ -122,6 +140,27 @@ impl Stream {
     /// A region may have an avatar's name, and that avatar's server need not be the region's.
     fn is_of_game_server(&self) -> bool {
         self.holder.role != Role::Creator && self.within.is_none()
+    }
+
+    /// Whether it shows the object to a game server of the region `home`.
+    fn shows_in(&self, home: &str, id: &str) -> bool {
+        let is_of_home = self.within.as_ref().unwrap_or(&self.region) == home;
+        self.holder.role != Role::Creator && is_of_home && self.is_showing() && self.may_show(id)
+    }
+
+    fn pause(&mut self, link: &mut Link) {
+        if self.paused_at.is_none() {
+            (self.paused_at, self.unread_bytes) = (Some(link.now), 0);
+            self.tell(News::Paused, link);
+        }
+    }
+
+    /// A stream that is not synced has promised nothing yet.
+    fn tell_of_gap(&mut self, link: &mut Link) {
+        if matches!(self.stage, Stage::Live) {
+            self.stage = Stage::Listed(0);
+            self.tell(News::GAP, link);
+        }
     }
 
     /// Where an avatar and a region have one name, the right to either gives none to the other.
@@ -174,8 +213,8 @@ impl Stream {
         if self.moved_at.is_some() {
             return;
         }
-        (self.sent, self.marked, self.marked_in_order) = Default::default();
-        self.stage = if is_there { Stage::Listing { after: None, unread_bytes: 0 } } else { Stage::Away };
+        (self.sent, self.marked, self.marked_in_order, self.kept_back, self.unlisted) = Default::default();
+        self.stage = if is_there { Stage::Listing { after: None } } else { Stage::Away };
         if !is_there {
             self.tell(News::Away, link);
         }
@@ -183,6 +222,13 @@ impl Stream {
 
     /// Says whether there is such an object.
     fn show(&mut self, id: &Name, books: &Books, link: &mut Link) -> bool {
+        if self.may_show(id) && must_keep_back(id, books) {
+            self.kept_back.add(id, link.now);
+            self.unlisted.extend(matches!(self.stage, Stage::Listing { .. }).then(|| id.clone()));
+            return true;
+        }
+        self.kept_back.remove(id);
+        self.unlisted.remove(id);
         if !self.may_show(id) {
             self.sent.forget(id);
             return false;
@@ -197,14 +243,19 @@ impl Stream {
             self.namesake.shown.insert(id.clone());
         }
         let items_since = self.sent.shorten(id, view.version, &mut view.items);
+        let before = link.client_bytes;
         self.tell(News::Object { life: object.life, items_since, view }, link);
+        self.unread_bytes += link.client_bytes - before;
+        if self.unread_bytes >= link.capacities.step_bytes {
+            self.pause(link);
+        }
         true
     }
 
     /// Shows first views until the node has sent its clients `end` bytes. Says whether only that has stopped it.
     fn list(&mut self, index: &Index, end: usize, books: &Books, link: &mut Link) -> bool {
-        while let Stage::Listing { after, unread_bytes } = &self.stage {
-            if *unread_bytes >= link.capacities.step_bytes {
+        while let Stage::Listing { after } = &self.stage {
+            if self.paused_at.is_some() {
                 return false;
             }
             if link.client_bytes >= end {
@@ -214,28 +265,61 @@ impl Stream {
                 self.stage = Stage::Listed(books.revision);
                 return false;
             };
-            let (before, unread_bytes) = (link.client_bytes, *unread_bytes);
             self.show(&id, books, link);
-            let unread_bytes = unread_bytes + link.client_bytes - before;
-            if unread_bytes >= link.capacities.step_bytes {
-                self.tell(News::Paused, link);
-            }
-            self.stage = Stage::Listing { after: Some(id), unread_bytes };
+            self.stage = Stage::Listing { after: Some(id) };
         }
         false
     }
 
     /// The same for the objects that have changed.
     fn show_marked(&mut self, end: usize, books: &Books, link: &mut Link) -> bool {
-        while let Some(id) = self.marked_in_order.pop_front_if(|_| link.client_bytes < end) {
+        while let Some(id) = self.marked_in_order.pop_front_if(|_| link.client_bytes < end && self.paused_at.is_none())
+        {
             // An emit may have shown it already.
             let is_owed = self.marked.remove(&id);
             let exists = !is_owed || self.show(&id, books, link);
-            if !exists {
+            if !exists && self.lines.has(&id) {
+                self.lines.push_end(id);
+            } else if !exists {
                 self.tell(News::Absent(id), link);
             }
         }
-        !self.marked.is_empty()
+        !self.marked.is_empty() && self.paused_at.is_none()
+    }
+
+    fn can_sync(&self, books: &Books, now: Micros) -> bool {
+        matches!(self.stage, Stage::Listed(revision) if revision <= books.saved_revision())
+            && self.marked.is_empty()
+            && self.unlisted.is_empty()
+            && !self.kept_back.has_overdue(now)
+    }
+
+    /// The client should have the object, and the change that an emit speaks of. Says whether its emits may go now.
+    fn show_before_emit(&mut self, id: &Name, books: &Books, link: &mut Link) -> bool {
+        if self.marked.contains(id) || matches!(self.stage, Stage::Listing { .. }) {
+            let exists = self.show(id, books, link);
+            if exists {
+                self.marked.remove(id);
+            }
+        }
+        let Some(since) = self.kept_back.since(id) else { return true };
+        let is_overdue = link.now >= since + PATIENCE;
+        if is_overdue {
+            self.tell_of_gap(link);
+        }
+        is_overdue
+    }
+
+    fn move_line(&mut self, id: &Name, books: &Books, link: &mut Link) {
+        let may_emit = self.show_before_emit(id, books, link);
+        while may_emit && let Some(next) = self.lines.pop(id, link.now) {
+            match next {
+                Next::Emit(emit) => self.tell(News::Emit(Box::new(emit)), link),
+                Next::End if books.saved_row(id).object.is_some() && self.may_show(id) => {}
+                Next::End => self.tell(News::Absent(id.clone()), link),
+                Next::Gap => self.tell_of_gap(link),
+            }
+        }
     }
 }
 
@@ -260,12 +344,13 @@ impl Streams {
             (Ask::Begin(_, part), None) => {
                 self.end(key);
                 let holder = part.acting_for.as_ref().filter(|_| holder.role == Role::Operator).unwrap_or(holder);
+                self.make_room(holder, link);
                 if let Err(error) = self.check_begin(holder, &part) {
                     link.send_to_client(client, &ToClient::Stream(round, News::Refused(error)));
                     return None;
                 }
                 let (holder, region, stage) = (holder.clone(), part.region, Stage::Asked(link.now));
-                let (sent, marked, marked_in_order) = Default::default();
+                let (sent, marked, marked_in_order, kept_back, unlisted, lines) = Default::default();
                 let (within, moved_at) = (part.within, None);
                 self.begin(Stream {
                     client,
@@ -280,14 +365,17 @@ impl Streams {
                     sent,
                     marked,
                     marked_in_order,
+                    unread_bytes: 0,
+                    paused_at: None,
+                    kept_back,
+                    unlisted,
+                    lines,
                 });
                 *books.wants_confirmation() = true;
                 return self.all.get(&key).filter(|it| it.is_of_game_server()).map(|it| it.region.clone());
             }
-            (Ask::GoOn, Some(Stream { round: own, stage: Stage::Listing { unread_bytes, .. }, .. }))
-                if *own == round =>
-            {
-                *unread_bytes = 0;
+            (Ask::GoOn, Some(stream)) if stream.round == round => {
+                stream.paused_at = None;
                 self.due.insert(key);
             }
             (Ask::End, known) if known.as_ref().is_none_or(|stream| stream.round == round) => self.end(key),
@@ -295,6 +383,24 @@ impl Streams {
             _ => {}
         }
         None
+    }
+
+    /// Asks the clients of creators' streams for a sign of life.
+    pub fn probe_creators(&mut self, link: &mut Link) {
+        let probed = self.all.values_mut().filter(|stream| stream.holder.role == Role::Creator && stream.is_showing());
+        probed.for_each(|stream| stream.pause(link));
+    }
+
+    /// Ends a silent stream of a creator who has no room for another.
+    fn make_room(&mut self, holder: &Principal, link: &mut Link) {
+        let is_full = |creator: &&Name| self.by_creator.get(*creator) >= Some(&limits::STREAMS_PER_CREATOR);
+        let Some(creator) = holder.as_creator().filter(is_full) else { return };
+        let is_silent = |stream: &Stream| stream.paused_at.is_some_and(|at| link.now >= at + SILENCE);
+        let mut own = self.all.iter().filter(|(_, stream)| stream.holder.as_creator() == Some(creator));
+        if let Some((&key, stream)) = own.find(|(_, stream)| is_silent(stream)) {
+            stream.tell(News::Refused(too_many_for_creator()), link);
+            self.end(key);
+        }
     }
 
     fn check_begin(&self, holder: &Principal, part: &Part) -> Result<(), Error> {
@@ -305,7 +411,7 @@ impl Streams {
         let own = holder.as_creator().and_then(|creator| self.by_creator.get(creator));
         let (most, most_of_region) = (limits::STREAMS_PER_CREATOR, limits::STREAMS_PER_REGION);
         if own.is_some_and(|own| *own >= most) {
-            return Err(Code::Limit.because(format!("a creator may have {most} streams of one shard's regions")));
+            return Err(too_many_for_creator());
         }
         // Creators leave room for game servers.
         let share = if holder.role == Role::Creator { 2 } else { 1 };
@@ -370,7 +476,7 @@ impl Streams {
             return;
         }
         self.for_each_of(region_of(id), |stream| {
-            if stream.is_showing() && stream.may_show(id) {
+            if stream.is_showing() && (stream.may_show(id) || stream.kept_back.since(id).is_some()) {
                 stream.mark(id);
             }
         });
@@ -384,22 +490,60 @@ impl Streams {
         });
     }
 
-    pub fn send_emit(&mut self, region: &str, spell: u64, emit: &Emit, books: &Books, link: &mut Link) {
-        self.for_each_of(region, |stream| {
-            let may_hear = if emit.to.is_some() { stream.is_of_game_server() } else { stream.may_show(&emit.id) };
-            if spell < stream.spell || !stream.is_showing() || !may_hear {
+    /// The clients with a stream that shows the object to a game server of the region `home`.
+    pub fn clients_showing(&self, home: &str, id: &str) -> BTreeSet<ClientId> {
+        let keys = self.by_region.get(region_of(id)).into_iter().flatten();
+        keys.filter(|key| self.all[*key].shows_in(home, id)).map(|(client, _)| *client).collect()
+    }
+
+    /// Sends an emit of one of this shard's objects. One for an avatar comes with its `way`.
+    pub fn send_emit(&mut self, spell: u64, emit: &Emit, way: Option<&Way>, books: &Books, link: &mut Link) {
+        self.for_each_of(region_of(&emit.id), |stream| {
+            let may_hear = way.is_none_or(|Way { home, only, .. }| {
+                stream.shows_in(home, &emit.id) && only.as_ref().is_none_or(|only| only.contains(&stream.client))
+            });
+            if spell < stream.spell || !stream.is_showing() || !stream.may_show(&emit.id) || !may_hear {
                 return;
             }
-            // The client should have the object, and the change that the emit speaks of.
-            let may_lack_view = stream.marked.contains(&emit.id) || matches!(stream.stage, Stage::Listing { .. });
-            if may_lack_view && region_of(&emit.id) == region {
-                let exists = stream.show(&emit.id, books, link);
-                if exists {
-                    stream.marked.remove(&emit.id);
-                }
+            let may_go = way.is_none() && !stream.lines.has(&emit.id) && stream.show_before_emit(&emit.id, books, link);
+            match may_go {
+                true => stream.tell(News::Emit(Box::new(emit.clone())), link),
+                false => stream.lines.push_emit(emit.clone(), way.map(|way| way.letter), link.now),
             }
-            stream.tell(News::Emit(Box::new(emit.clone())), link);
         });
+    }
+
+    /// The letter of an object's emit for an avatar has its receipt.
+    pub fn settle_emit(&mut self, (id, avatar): (&Name, &Name), letter: u64, is_at_home: bool) {
+        self.for_each_of(region_of(id), |stream| stream.lines.settle((id, avatar), letter, is_at_home));
+    }
+
+    /// Sends an emit that an avatar's shard has passed on, except to the clients that get it from its object's owner.
+    pub fn pass_emit_on(&mut self, (region, spell): (&str, u64), emit: &Emit, except: &[ClientId], link: &mut Link) {
+        self.for_each_of(region, |stream| {
+            let may_hear = stream.is_of_game_server() && stream.is_showing() && !except.contains(&stream.client);
+            if may_hear && spell >= stream.spell {
+                stream.tell(News::Emit(Box::new(emit.clone())), link);
+            }
+        });
+    }
+
+    pub(super) fn has_waits(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// Adds the objects whose views have been kept back for long.
+    pub(super) fn review(&mut self, slow: &mut Vec<Name>, link: &mut Link) {
+        for key in std::mem::take(&mut self.waiting) {
+            let Some(stream) = self.all.get_mut(&key) else { continue };
+            let overdue = stream.kept_back.review(link.now, slow);
+            match stream.stage {
+                _ if overdue.is_empty() => {}
+                Stage::Live => stream.tell_of_gap(link),
+                _ => stream.tell(News::GAP, link),
+            }
+            self.due.insert(key);
+        }
     }
 
     /// Needs the lease. Says whether it has left some work for the next step.
@@ -429,13 +573,18 @@ impl Streams {
             let before = link.client_bytes;
             let is_listing = stream.list(&self.index, listing_end, books, link);
             let is_behind = stream.show_marked(end, books, link);
-            if matches!(stream.stage, Stage::Listed(revision) if revision <= books.saved_revision()) && !is_behind {
+            stream.lines.pressing().iter().for_each(|id| stream.move_line(id, books, link));
+            if stream.can_sync(books, link.now) {
                 stream.stage = Stage::Live;
                 stream.tell(News::Synced, link);
             }
+            if !stream.kept_back.is_empty() || !stream.lines.is_empty() {
+                self.waiting.insert(key);
+            }
             has_more |= is_listing || is_behind;
             let awaits_move = stream.moved_at.or(stream.namesake.moved_at).is_some();
-            if is_listing || is_behind || awaits_move || matches!(stream.stage, Stage::Listed(_)) {
+            let awaits_save = matches!(stream.stage, Stage::Listed(revision) if revision > books.saved_revision());
+            if is_listing || is_behind || awaits_move || awaits_save {
                 // Those that have found no room go first in the next step.
                 if link.client_bytes == before { _ = self.due.insert(key) } else { served.push(key) }
             }

@@ -10,7 +10,7 @@ use crate::owner::books::outputs::Outgoing;
 use crate::owner::running::handlers::Handler;
 use crate::previous;
 use lanternfall_model::messages::{Purpose, feed_id};
-use lanternfall_model::{Name, Packed};
+use lanternfall_model::{Name, Packed, streams};
 use lanternfall_script::Emit;
 
 /// The letters that the emit needs, each with its receiver.
@@ -29,7 +29,11 @@ impl Owner {
             let has_serial = purpose == Purpose::Keep && !previous::lacks_keyed_feeds(cx.link.format);
             let serial = has_serial.then(|| ("serial", Packed::number(self.books.revision as f64)));
             let fields = [("id", id), ("name", name), ("data", emit.data.clone()), ("unix_ms", unix_ms)];
-            let args = Packed::map(fields.into_iter().chain(serial));
+            let place = (purpose == Purpose::ToAvatar).then(|| {
+                let (id, name, data) = (own.clone(), emit.name.clone(), emit.data.clone());
+                self.keep_place_for(streams::Emit { id, name, data, to: emit.to.clone() }, cx)
+            });
+            let args = Packed::map(fields.into_iter().chain(serial).chain(place.into_iter().flatten()));
             let sender = (own.clone(), self.books.kinds[kind].creator.clone());
             self.post_send(sender, to, purpose.mark(&emit.name), args, cx);
         }

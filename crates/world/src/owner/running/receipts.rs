@@ -43,6 +43,7 @@ impl Owner {
     pub fn handle_receipt(&mut self, number: u64, outcome: Outcome, cx: &mut Context) {
         let Some(letter) = self.books.outbox.get(&number).cloned() else { return };
         let Some((handler, ticket)) = letter.waiter else {
+            self.settle_if_emit(number, &letter, &outcome);
             if let Err(error) = outcome {
                 self.report_undelivered(&letter, &error, cx);
                 self.add_refused_send(

@@ -8,7 +8,8 @@
 //! by a creator who is far behind or banned, or for want of room.
 //!
 //! A new owner may be sent frames that the last one has swept, if their answers were lost. So for a second from its first frame, a
-//! sensor ignores the numbers up to that of its last report. It would otherwise report one visit twice.
+//! sensor ignores the numbers up to that of its last report, in frames that date from the failover. It would otherwise
+//! report one visit twice.
 
 use crate::context::Context;
 use crate::ledger::{Effect, Report, inside_bytes};
@@ -106,7 +107,7 @@ impl Group {
     /// Sweeps the first frame for a turn at most, up to a sensor whose digest differs. Gives that one, with its new digest.
     fn sweep(&mut self, frame: &Arrived, cost: &mut u64) -> Option<(SensorId, u64)> {
         let first_frame_at = *self.first_frame_at.get_or_insert(frame.at);
-        let may_be_resent = frame.at < first_frame_at + ORDER_SPAN;
+        let may_be_resent = frame.may_be_resent && frame.at < first_frame_at + ORDER_SPAN;
         for (sensor, armed) in self.sensors.range_mut((self.swept_up_to.take().map_or(Unbounded, Excluded), Unbounded))
         {
             let (digest, count) = frame.snapshot.digest(armed.sphere);
