@@ -300,7 +300,7 @@ paths:
     get:
       operationId: listFailed
       summary: The object's sends, timers and watches whose handlers have failed. For its creator and operators.
-      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/timeout"]
+      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/before", $ref: "#/components/parameters/timeout"]
       responses:
         "200":
           description: The latest 1,000 that have failed for good, oldest first, and the first of those that will be tried again.
@@ -322,7 +322,7 @@ paths:
     delete:
       operationId: clearFailed
       summary: Forget all that have failed for good.
-      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/key", $ref: "#/components/parameters/timeout"]
+      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/through", $ref: "#/components/parameters/key", $ref: "#/components/parameters/timeout"]
       responses:
         "200": { $ref: "#/components/responses/Count" }
         default: { $ref: "#/components/responses/Error" }
@@ -330,7 +330,7 @@ paths:
     post:
       operationId: retryFailed
       summary: Run again all that have failed with no effect.
-      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/key", $ref: "#/components/parameters/timeout"]
+      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/through", $ref: "#/components/parameters/key", $ref: "#/components/parameters/timeout"]
       responses:
         "200": { $ref: "#/components/responses/Count" }
         default: { $ref: "#/components/responses/Error" }
@@ -479,6 +479,7 @@ paths:
         "200":
           description: >
             Server-sent events. `spawn` is an Object that is new to the stream, and `view` a newer version of one.
+            A spawn also has `life`, a number that tells its object from an earlier one with the same id.
             `delete` is `{id}`, and `emit` is `{id, name, data, to?}`. After `synced`, which is `{region}`, every object has
             been shown and every emit will be, until a `missed` for that region.
           content: { text/event-stream: { schema: { type: string } } }
@@ -547,7 +548,7 @@ paths:
               additionalProperties: false
               required: [number, positions]
               properties:
-                number: { type: integer, minimum: 0, description: Rises with each frame. After a second with none it may begin again. }
+                number: { type: integer, minimum: 0, description: Rises with each frame. After a second with none it may begin again where it first began. }
                 positions: { $ref: "#/components/schemas/Positions" }
                 events:
                   type: array
@@ -1069,6 +1070,8 @@ components:
     id: { name: id, in: path, required: true, description: "`region:name` or `name`.", schema: { type: string, maxLength: 128 } }
     name: { name: name, in: path, required: true, schema: { type: string, maxLength: 64 } }
     replaces: { name: replaces, in: query, description: "The hash that must be current, or `none` for a new script. Otherwise the answer is `conflict`.", schema: { type: string, pattern: "^([0-9a-f]{8,32}|none)$" } }
+    before: { name: before, in: query, description: Only failures with lower numbers., schema: { type: integer } }
+    through: { name: through, in: query, description: Only failures up to this number., schema: { type: integer } }
     number: { name: number, in: path, required: true, schema: { type: integer } }
     region: { name: region, in: path, required: true, schema: { type: string } }
     token: { name: id, in: path, required: true, schema: { type: string, pattern: "^([0-9a-f]{16}|unlisted)$" } }
@@ -1134,10 +1137,10 @@ components:
         `missed` is `{id}`, and says that some emits may have been lost.
       content: { text/event-stream: { schema: { type: string } } }
     Count:
-      description: Saved. It says how many entries this was done to.
+      description: Saved. It says how many entries this was done to, up to 10,000. For the rest, pass `last` as `through` until the count is 0.
       content:
         application/json:
-          schema: { type: object, required: [count], properties: { count: { type: integer } } }
+          schema: { type: object, required: [count], properties: { count: { type: integer }, last: { type: integer } } }
     Error:
       description: Any failure.
       headers: { Retry-After: { description: "Seconds, with 429 and 503.", schema: { type: integer } } }

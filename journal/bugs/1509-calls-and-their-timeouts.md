@@ -11,6 +11,6 @@
 | A creator's streams ended with `limit` in a failover | The dead node's streams still counted | A stream that resumes tries again |
 | A slow TypeScript reader never got its region back | The timer of silence ran while the reader worked | It is stopped |
 
-**Tests.** Python's `test_deadlines.py`, and TypeScript's `resends.test.js`. The gateway's row has no test in the project yet.
+**Tests.** Python's `test_deadlines.py`, and TypeScript's `resends.test.js`. The gateway's row is in `http/deadlines.rs`.
 
 **Cost.** A call to a cluster that is down now takes its whole timeout.

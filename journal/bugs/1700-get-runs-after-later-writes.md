@@ -8,7 +8,9 @@ A Rust client sent a get and then a delete without waiting. If the owner changed
 
 **Fix.** A request that is logged takes along its session's earlier unheard gets of that object, as it does events that changed nothing. No format changes.
 
-A get that still waits for a trade's verdict when the owner dies has no outcome to log. A session's other reads, such as stays and lists, are not logged either. Neither case was tried.
+A get that still waits for a trade's verdict when the owner dies has no outcome to log. That was not tried.
+
+The first fix covered only gets. It now covers every read of one object, such as its stay, stores and transfers. Lists of a region or a creator have no place among one object's changes.
 
 **Tests.** `stories/overtaken_gets.rs`.
 

@@ -1,11 +1,19 @@
 # Bug 1701: a stream shows an emit for one avatar after its object's later public one
 
-**Open.** Found by a tester of presence.
+**Found by** a tester of presence.
 
 One turn emits with `to` and then without. The region's stream has the second first, and no `missed`. It takes no fault.
 
 **Cause.** A public emit leaves when its turn is saved. An addressed one takes two more logged letters, by way of its avatar's shard.
 
-**What was considered.** Later emits could wait for addressed ones. All who follow the object would then wait whenever that avatar's shard is down.
+**Fix.** The object's owner now shows an addressed emit itself, if the avatar is in the region whose streams show that object (`owner/reading/homes.rs`). The emit keeps its place in a line on each stream until its letter's receipt says where the avatar is (`emit_lines.rs`). That also orders emits for avatars of different shards, those of attachments, and the last emit before a `delete`.
 
-**Test.** `an_emit_for_one_avatar_comes_before_its_objects_later_public_one` in `stories/true_streams.rs`, marked as expected to fail.
+Later emits wait a second at most, and only once for a silent avatar. The emit that holds them up is then dropped, and the stream says `missed` and `synced` with no new listing. Creators' streams and watches of objects never wait. It begins with format 8.
+
+**What was considered.** Showing the emit at once to the avatars on the region's roster needs no wait, but a roster lags. Holding later emits until the second letter comes back leaves out attachments, whose two ways have different owners.
+
+**Tests.** `stories/true_streams.rs`.
+
+**Cost.** A public emit behind an addressed one waits for a commit of the avatar's shard. An outage of that shard that lasts over a second now loses addressed emits that used to come late, and so does a change of the object's own owner. Both say `missed`, but a Rust client of 0.2.0 does not hear the first. An emit within its region takes one letter less. None of this was timed.
+
+**Left.** An object that the stream does not show keeps its order only for each avatar.

@@ -406,6 +406,18 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1707](1707-dead-nodes-streams-still-count.md) | A dead node's streams count against their creator for longer than clients wait | Open |
 | [1708](1708-deploy-key-differs-on-the-command-line.md) | The command line cannot repeat a deploy over HTTP of a script with modules | Open |
 | [1314](1314-a-trade-with-a-spawn-ends-its-turn.md) | A turn stood though its first trade failed, if it had spawned one of the parties | Fixed |
+| [1701](1701-addressed-emit-is-passed.md) | A stream shows an emit for one avatar after its object's later public one | Fixed |
+| [1702](1702-stream-shows-a-state-that-never-was.md) | A stream shows a write without the purchase before it, or two of a unique item | Fixed |
+| [1703](1703-late-frame-is-taken-for-new.md) | A late frame is taken for a new one, and a new one for late | Fixed |
+| [1704](1704-remade-object-comes-as-a-view.md) | An object that is made again while a region's stream reconnects comes as a view | Fixed |
+| [1705](1705-clients-see-part-of-the-failures.md) | Python and TypeScript list 1,000 failures and retry 10,000, with no sign of more | Fixed |
+| [1706](1706-stream-omits-avatars-after-a-crowd.md) | An avatar that found a stream full is left out after the crowd has gone | Fixed |
+| [1707](1707-dead-nodes-streams-still-count.md) | A dead node's streams count against their creator for longer than clients wait | Fixed |
+| [1708](1708-deploy-key-differs-on-the-command-line.md) | The command line cannot repeat a deploy over HTTP of a script with modules | Fixed |
+| [2500](2500-a-slow-reader-has-its-region-listed-again.md) | A slow reader made the owner list its region again and again | Fixed |
+| [2501](2501-a-cut-off-node-is-slow-to-refuse.md) | A node that was cut off kept each request for half of its timeout | Fixed |
+| [2502](2502-python-merges-two-keys.md) | Python saved `{1: "a", "1": "b"}` as one field | Fixed |
+| [1314](1314-a-trade-with-a-spawn-ends-its-turn.md) | A turn stands though its first trade fails, if it spawned one of the parties | Open |
 | [1315](1315-emits-for-a-stalled-region-fill-a-channel.md) | Emits for a stalled region stopped a creator's calls in a healthy shard | Fixed |
 | [1316](1316-waits-that-no-order-needs.md) | Events waited behind a stranded upgrade, and writes behind a line of readers | Fixed |
 | [1317](1317-a-retry-by-hand-repeats-or-reorders.md) | `failed --retry` repeated a watch's paid run, and gave a listener an old emit | Fixed |

@@ -14,6 +14,7 @@ def _region_of(id: str) -> str:
 
 def updates(region: str, events: Iterable[tuple[str, Any]]) -> Iterator[tuple[str, RegionUpdate]]:
     versions: dict[str, int] = {}
+    lives: dict[str, int | None] = {}
     # The objects that only an earlier connection has shown.
     unconfirmed: dict[str, int] = {}
     for kind, data in events:
@@ -24,18 +25,25 @@ def updates(region: str, events: Iterable[tuple[str, Any]]) -> Iterator[tuple[st
                     unconfirmed[id] = version
                 else:
                     yield id, Delete()
-            versions = {}
+            versions, lives = {}, {id: lives[id] for id in unconfirmed}
         elif kind in ("spawn", "view"):
             shown = Object.from_json(data)
             earlier, versions[shown.id] = unconfirmed.pop(shown.id, None), shown.version
+            if earlier is not None and shown.version < earlier:
+                raise LanternfallError("denied", f"{shown.id} has gone back in time, as after a restore; watch it anew")
+            if kind == "spawn":
+                old, new = lives.get(shown.id), data.get("life")
+                lives[shown.id] = new
+                # A node of 0.2.0 names no life.
+                if None not in (earlier, old, new) and old != new:
+                    earlier = None
+                    yield shown.id, Delete()
             if kind == "spawn" and earlier is None:
                 yield shown.id, Spawn(shown)
             elif earlier is None or shown.version > earlier:
                 yield shown.id, View(shown.version, shown)
-            elif shown.version < earlier:
-                raise LanternfallError("denied", f"{shown.id} has gone back in time, as after a restore; watch it anew")
         elif kind == "delete":
-            del versions[data["id"]]
+            del versions[data["id"]], lives[data["id"]]
             yield data["id"], Delete()
         elif kind == "emit":
             yield data["id"], Emit.from_json(data)

@@ -6,7 +6,6 @@ import unittest
 from lanternfall import Client
 
 from .cluster import running_cluster
-from .known_bug import known_bug
 
 JAMMED = """return {
     post = function(self) for _ = 1, 300 do world.send(self.id, "_sort") end end,
@@ -27,9 +26,7 @@ class LongList(unittest.TestCase):
             self.assertLess(time.monotonic(), deadline, "the sends have not all failed")
             time.sleep(0.1)
         shown = len(client.failed("depot:chute"))
-        with known_bug(1705, "1000 != 10200"):
-            self.assertEqual(shown, total)
+        self.assertEqual(shown, total)
         client.write("depot:chute", set={"mended": True})
         retried = client.retry_failed("depot:chute")
-        with known_bug(1705, "10000 != 10200"):
-            self.assertEqual(retried, total)
+        self.assertEqual(retried, total)

@@ -6,7 +6,6 @@ from collections.abc import Iterator
 from lanternfall import Client, Delete, Missed, Spawn, Synced
 
 from .cluster import running_cluster
-from .known_bug import known_bug
 
 
 def kinds_until_synced(stream: Iterator[tuple[str, object]]) -> list[type]:
@@ -36,5 +35,4 @@ class DyingNode(unittest.TestCase):
         self.operator.delete("hall:door")
         self.operator.create("hall:door", creator="noor")
         kinds = kinds_until_synced(stream)
-        with known_bug(1704, "View"):
-            self.assertEqual(kinds, [Delete, Spawn])
+        self.assertEqual(kinds, [Delete, Spawn])

@@ -178,21 +178,30 @@ export class Client {
 
   /** What has failed for good at the object, and then what is still being retried. */
   async failed(id: string): Promise<Delivery[]> {
-    const { failed, retrying } = await this.read<Record<"failed" | "retrying", Delivery[]>>(failedPath(id));
-    return [...failed, ...retrying];
+    type Page = Record<"failed" | "retrying", Delivery[]> & { earlier: number };
+    let page: Page = await this.read(failedPath(id));
+    const entries = [...page.failed, ...page.retrying];
+    while (page.earlier > 0) {
+      const before = entries[0].number;
+      page = await this.read(failedPath(id), { before });
+      if (page.failed.some(({ number }) => number >= before)) {
+        throw new LanternfallError({ code: "refused", message: "this node's release lists only the latest failures" });
+      }
+      entries.unshift(...page.failed);
+    }
+    return entries;
   }
 
   /** Runs one again, or all that had no effect, and returns how many. */
   async retryFailed(id: string, { number, key, ...unknown }: { number?: number } & Keyed = {}): Promise<number> {
     refuseUnknown(unknown);
-    return (await this.change<{ count: number }>({ method: "POST", path: `${failedPath(id, number)}/retry`, key }, id))
-      .count;
+    return this.changeFailed({ method: "POST", path: `${failedPath(id, number)}/retry`, key });
   }
 
   /** Forgets one, or all that have failed for good, and returns how many. */
   async clearFailed(id: string, { number, key, ...unknown }: { number?: number } & Keyed = {}): Promise<number> {
     refuseUnknown(unknown);
-    return (await this.change<{ count: number }>({ method: "DELETE", path: failedPath(id, number), key }, id)).count;
+    return this.changeFailed({ method: "DELETE", path: failedPath(id, number), key });
   }
 
   /** The creator's kept emits past the number `after`, or else all. It throws `expired` if some were dropped. */
@@ -411,6 +420,25 @@ export class Client {
     const deadline = performance.now() + this.timeoutMs;
     const key = await this.keyFor(request.key, id);
     return this.transport.request({ ...request, key }, deadline - performance.now());
+  }
+
+  /** One request does only so many. The first one's key keeps the last number, and later ones go under `KEY#N`. */
+  private async changeFailed({ key = lastingKey(), ...request }: Request): Promise<number> {
+    type Done = { count: number; last?: number };
+    const first = await this.change<Done>({ ...request, key });
+    let [{ count }, done] = [first, first.count];
+    for (let part = 1; count > 0 && first.last !== undefined; part += 1) {
+      try {
+        ({ count } = await this.change<Done>({ ...request, query: { through: first.last }, key: `${key}#${part}` }));
+      } catch (error) {
+        // A destroyed object's id is known only while it has a list.
+        if (error instanceof LanternfallError && error.code === "not_found") break;
+        this.transport.doubt(key);
+        throw inDoubt(key, error as Error);
+      }
+      done += count;
+    }
+    return done;
   }
 
   /** Sends a frame's event by itself, unless the deadline has passed. */

@@ -31,24 +31,27 @@ export async function* objectUpdates(events: AsyncIterable<StreamEvent>): AsyncG
 }
 
 export async function* regionUpdates(region: string, events: AsyncIterable<StreamEvent>): AsyncGenerator<RegionUpdate> {
-  const versions = new Map<string, number>();
+  const shown = new Map<string, { version: number; life?: number }>();
   /** The objects that only an earlier connection has shown. */
   let unconfirmed: Set<string> | undefined;
   function* forget(ids: Iterable<string>): Generator<RegionUpdate> {
-    for (const id of ids) if (versions.delete(id)) yield { kind: "delete", id };
+    for (const id of ids) if (shown.delete(id)) yield { kind: "delete", id };
   }
   for await (const { kind, data } of events) {
     if (kind === "opened") {
       if (unconfirmed) yield { kind: "missed", region };
-      yield* forget([...versions.keys()].filter((id) => id.split(":")[0] !== region));
-      unconfirmed = new Set(versions.keys());
+      yield* forget([...shown.keys()].filter((id) => id.split(":")[0] !== region));
+      unconfirmed = new Set(shown.keys());
     } else if (kind === "spawn" || kind === "view") {
-      const object = data as WorldObject;
+      const { life, ...object } = data as WorldObject & { life?: number };
       const { id, version } = object;
-      const last = versions.get(id);
-      if (unconfirmed?.delete(id) && version < (last ?? 0)) throw wentBack(id);
-      versions.set(id, version);
-      if (version !== last) yield { kind: last === undefined ? "spawn" : "view", id, object };
+      const earlier = shown.get(id);
+      if (unconfirmed?.delete(id) && version < (earlier?.version ?? 0)) throw wentBack(id);
+      // A view names no life, and neither does a node of 0.2.0.
+      if (life !== undefined && life !== (earlier?.life ?? life)) yield* forget([id]);
+      const last = shown.get(id);
+      shown.set(id, { version, life: life ?? last?.life });
+      if (version !== last?.version) yield { kind: last ? "view" : "spawn", id, object };
     } else if (kind === "delete") {
       yield* forget([(data as { id: string }).id]);
     } else if (kind === "emit" || kind === "missed" || kind === "synced") {

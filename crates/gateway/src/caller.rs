@@ -21,7 +21,8 @@ use std::time::{Duration, Instant};
 
 /// Longer than a script's own default, so that a handler that waits out a timeout can still answer.
 const TIMEOUT_MS: u32 = 5_000;
-/// A node that has been held up needs a moment to learn of revocations. A request waits half its time for that.
+/// A node that has been held up needs a moment to learn of revocations. A request waits this long, or half its time.
+const DOUBT_WAIT: Duration = Duration::from_secs(1);
 const DOUBT_POLL: Duration = Duration::from_millis(10);
 const BOM: &[u8] = "\u{feff}".as_bytes();
 
@@ -87,7 +88,7 @@ impl Caller {
                 Err(failure)
                     if failure.error.code == Code::Refused
                         && gateway.reach.check().is_ok()
-                        && began.get_or_insert_with(Instant::now).elapsed() < patience / 2 =>
+                        && began.get_or_insert_with(Instant::now).elapsed() < DOUBT_WAIT.min(patience / 2) =>
                 {
                     tokio::time::sleep(DOUBT_POLL).await
                 }

@@ -4,9 +4,11 @@ use crate::caller::{Caller, unexpected};
 use crate::failure::Answer;
 use crate::objects::Id;
 use axum::Json;
-use axum::extract::Path;
+use axum::extract::{Path, Query};
+use lanternfall_model::Code;
 use lanternfall_model::deliveries::{FailedOp, Failures};
 use lanternfall_model::protocol::{Op, Reply};
+use lanternfall_world::lists_only_latest_failures;
 use serde::Deserialize;
 use serde_json::json;
 
@@ -16,22 +18,36 @@ pub struct Picked {
     number: Option<u64>,
 }
 
-pub async fn list(caller: Caller, Path(id): Path<Id>) -> Answer<Json<Failures>> {
-    match caller.read(id.checked()?, Op::Failed(FailedOp::List)).await? {
+#[derive(Deserialize)]
+pub struct Span {
+    before: Option<u64>,
+    through: Option<u64>,
+}
+
+pub async fn list(caller: Caller, Path(id): Path<Id>, Query(span): Query<Span>) -> Answer<Json<Failures>> {
+    if span.before.is_some() && lists_only_latest_failures(caller.gateway.map().await?.format) {
+        Err(Code::Refused.because("earlier failures can be listed once the upgrade is finished"))?;
+    }
+    match caller.read(id.checked()?, Op::Failed(span.before.map_or(FailedOp::List, FailedOp::ListBefore))).await? {
         Reply::Failed(failures) => Ok(Json(*failures)),
         _ => Err(unexpected().into()),
     }
 }
 
-pub async fn retry(caller: Caller, Path(Picked { id, number }): Path<Picked>) -> Answer {
-    change(caller, id, FailedOp::Retry(number)).await
+pub async fn retry(caller: Caller, Path(Picked { id, number }): Path<Picked>, Query(span): Query<Span>) -> Answer {
+    let all = FailedOp::RetryThrough(span.through.unwrap_or(u64::MAX));
+    change(caller, id, if number.is_some() { FailedOp::Retry(number) } else { all }).await
 }
 
-pub async fn clear(caller: Caller, Path(Picked { id, number }): Path<Picked>) -> Answer {
-    change(caller, id, FailedOp::Clear(number)).await
+pub async fn clear(caller: Caller, Path(Picked { id, number }): Path<Picked>, Query(span): Query<Span>) -> Answer {
+    let all = FailedOp::ClearThrough(span.through.unwrap_or(u64::MAX));
+    change(caller, id, if number.is_some() { FailedOp::Clear(number) } else { all }).await
 }
 
 async fn change(caller: Caller, id: Id, op: FailedOp) -> Answer {
-    let show = |reply: Reply| Some(json!({ "count": reply.count()? }));
+    let show = |reply| match reply {
+        Reply::CountOfAll { count, last } => Some(json!({ "count": count, "last": last })),
+        reply => Some(json!({ "count": reply.count()? })),
+    };
     caller.change(id.checked()?, Op::Failed(op), show).await
 }

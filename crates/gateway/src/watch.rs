@@ -14,7 +14,7 @@ use lanternfall_client::{RegionUpdate, Update};
 use lanternfall_model::items::SentInventories;
 use lanternfall_model::protocol::ObjectView;
 use lanternfall_model::{Code, Error, Name, Principal};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::sync::Arc;
 
@@ -139,14 +139,15 @@ pub async fn region(caller: Caller, Path(region): Path<Id>, Query(form): Query<F
     // A refusal is the first news, and should be the answer's status.
     let first = tokio::time::timeout(caller.timeout(), updates.next()).await;
     let first = first.map_err(|_| Code::Refused.because(format!("the owner of {region} could not be reached")))??;
+    let first = (Ok(first), updates.life());
     let rest = stream::unfold(Some(updates), async |updates| {
         let mut updates = updates?;
         let update = updates.next().await;
         let goes_on = update.is_ok();
-        Some((update, goes_on.then_some(updates)))
+        Some(((update, updates.life()), goes_on.then_some(updates)))
     });
     let (holder, mut sent) = (caller.holder.clone(), SentInventories::default());
-    let events = stream::iter([Ok(first)]).chain(rest).map(move |update| match update {
+    let events = stream::iter([first]).chain(rest).map(move |(update, life)| match update {
         Ok(update) => {
             match &update {
                 // A spawn is its object's first view, so it is noted and goes whole.
@@ -159,9 +160,19 @@ pub async fn region(caller: Caller, Path(region): Path<Id>, Query(form): Query<F
                 _ => {}
             }
             let (name, data) = update.to_json();
-            event(name, &data)
+            match life {
+                Some(life) => event(name, &Spawned { view: data, life }),
+                None => event(name, &data),
+            }
         }
         Err(error) => event("error", &json!({ "error": error })),
     });
     Ok(respond(&caller, place, events))
+}
+
+#[derive(Serialize)]
+struct Spawned<View> {
+    #[serde(flatten)]
+    view: View,
+    life: u32,
 }

@@ -123,6 +123,8 @@ pub enum FailedOp {
     /// As with no number, but none after this one. Repeating these until the count is 0 does a list of any length once.
     RetryThrough(u64),
     ClearThrough(u64),
+    /// As `List`, with only the failures before this one.
+    ListBefore(u64),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -35,6 +35,11 @@ pub fn passes_every_emit_on(format: Format) -> bool {
     format <= PREVIOUS
 }
 
+/// Format 7 has no `FailedOp::ListBefore`.
+pub fn lists_only_latest_failures(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
 /// That of a backup of a world in this format.
 pub fn backup_format(format: Format) -> u32 {
     if format <= PREVIOUS { 6 } else { lanternfall_model::backup::file::FORMAT }

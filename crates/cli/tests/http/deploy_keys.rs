@@ -2,7 +2,6 @@
 
 use crate::commands::{command, outcome};
 use crate::world::{self, Visitor};
-use lanternfall_known_bug::known_bug;
 
 #[test]
 fn the_command_repeats_a_deploy_over_http_of_a_script_with_a_module() {
@@ -13,5 +12,9 @@ fn the_command_repeats_a_deploy_over_http_of_a_script_with_a_module() {
         Visitor::operator(&cluster, 1).keyed("spring").send(&format!("PUT /v1/scripts/{name}"), text).ok()
     });
     let again = outcome(&mut command(&cluster, "deploy ferry.luau --key spring"));
-    known_bug(1708, "a different request", || assert_eq!(again, (0, first)));
+    assert_eq!(again, (0, first));
+
+    std::fs::write(cluster.dir().join("rates.luau"), "return { toll = 4 }").unwrap();
+    let (status, changed) = outcome(&mut command(&cluster, "deploy ferry.luau --key spring"));
+    assert_eq!((status, changed["error"]["code"].as_str()), (1, Some("invalid")));
 }

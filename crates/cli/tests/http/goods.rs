@@ -106,7 +106,9 @@ fn a_stream_carries_only_changed_items_if_it_is_asked_to_and_the_history_has_min
     let paths = ["objects/ada/watch", "watch?ids=ada&items=changed", "regions/ada/watch?items=changed"];
     let [mut whole, mut short, mut region] = paths.map(|path| game.watch(&format!("/v1/{path}")));
     let first = whole.next("view");
-    assert!(short.next("view") == first && region.next("spawn") == first);
+    let mut spawn = region.next("spawn");
+    assert!(spawn.as_object_mut().unwrap().remove("life").is_some());
+    assert!(short.next("view") == first && spawn == first);
     let mut expect_change = |items: Value, properties: Value| {
         assert!(whole.next("view") == game.get("/v1/objects/ada"));
         for view in [short.next("view"), region.next("view")] {

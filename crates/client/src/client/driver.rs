@@ -331,6 +331,7 @@ impl Driver {
                 }
                 Event::Emit { id, name, data } => self.audiences.tell(Update::Emit { id, name, data }),
                 Event::Region { tag, update } => self.deliver_to_region(tag, update),
+                Event::Life { tag, life } => _ = self.regions.get(&tag).map(|inbox| inbox.push_life(life)),
                 Event::Told { number, answer } => _ = self.inquirers.remove(&number).map(|it| it.send(answer)),
                 Event::Interrupted { id } => self.audiences.tell(Update::Missed { id }),
             }

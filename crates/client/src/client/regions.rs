@@ -12,8 +12,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-/// The memory that one stream's unread updates may take.
-const UNREAD_BYTES: usize = 16 << 20;
+/// The memory that one stream's unread updates may take. Views may fill twice as much, since all that an owner sends before
+/// it pauses must fit, however tiny its objects.
+const UNREAD_BYTES: usize = 8 << 20;
 const BEHIND_BYTES: usize = 1 << 20;
 
 static LAST_TAG: AtomicU64 = AtomicU64::new(0);
@@ -29,6 +30,8 @@ pub enum Lag {
 #[derive(Default)]
 struct Unread {
     updates: VecDeque<RegionUpdate>,
+    /// One for each `Spawn` among them.
+    lives: VecDeque<u32>,
     bytes: usize,
     lag: Lag,
     end: Option<Error>,
@@ -60,15 +63,20 @@ impl Inbox {
     /// Returns the reader's lag, if this makes it worse.
     pub(super) fn push(&self, update: RegionUpdate) -> Option<Lag> {
         let mut unread = self.unread();
+        let most = if matches!(update, RegionUpdate::Emit(_)) { UNREAD_BYTES } else { 2 * UNREAD_BYTES };
         unread.bytes += weight(&update);
         unread.updates.push_back(update);
         self.arrived.notify_one();
         unread.lag = match unread.lag {
             Lag::None if unread.bytes > BEHIND_BYTES => Lag::Behind,
-            Lag::Behind if unread.bytes > UNREAD_BYTES => Lag::Far,
+            Lag::Behind if unread.bytes > most => Lag::Far,
             _ => return None,
         };
         Some(unread.lag)
+    }
+
+    pub(super) fn push_life(&self, life: u32) {
+        self.unread().lives.push_back(life);
     }
 
     pub(super) fn end(&self, error: Error) {
@@ -82,6 +90,7 @@ pub struct RegionStream {
     client: Client,
     tag: u64,
     inbox: Arc<Inbox>,
+    life: Option<u32>,
 }
 
 impl RegionStream {
@@ -95,11 +104,17 @@ impl RegionStream {
         }
     }
 
+    /// If the last update was a `Spawn`, a number that tells its object from an earlier one with the same id.
+    pub fn life(&self) -> Option<u32> {
+        self.life
+    }
+
     /// Like `next`, without waiting.
     pub fn try_next(&mut self) -> Option<Result<RegionUpdate, Error>> {
         let mut unread = self.inbox.unread();
         let Some(update) = unread.updates.pop_front() else { return unread.end.clone().map(Err) };
         unread.bytes -= weight(&update);
+        self.life = unread.lives.pop_front_if(|_| matches!(update, RegionUpdate::Spawn(_)));
         if unread.lag > Lag::None && unread.updates.is_empty() {
             self.client.shared.post(Command::ResumeRegion(self.tag, std::mem::take(&mut unread.lag)));
         }
@@ -123,7 +138,7 @@ impl Client {
     pub fn follow_region_for(&self, region: &str, holder: Option<Principal>) -> RegionStream {
         let (tag, inbox) = (LAST_TAG.fetch_add(1, Relaxed), Arc::<Inbox>::default());
         self.shared.post(Command::FollowRegion(tag, region.into(), holder, inbox.clone()));
-        RegionStream { client: self.clone(), tag, inbox }
+        RegionStream { client: self.clone(), tag, inbox, life: None }
     }
 }
 

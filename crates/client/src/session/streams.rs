@@ -105,6 +105,7 @@ impl Part {
             Some(old) if old.life == life => events.push_back(self.event(RegionUpdate::View(view))),
             old => {
                 events.extend(old.map(|_| self.event(RegionUpdate::Delete { id })));
+                events.push_back(Event::Life { tag: self.tag, life });
                 events.push_back(self.event(RegionUpdate::Spawn(view)));
             }
         }

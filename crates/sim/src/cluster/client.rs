@@ -200,6 +200,7 @@ impl Cluster {
                     self.answered.push(tag as usize);
                 }
                 session::Event::KeyMade { tag, key } => self.requests[tag as usize].made_key = Some(key),
+                session::Event::Life { .. } => {}
                 followed => self.clients[client].followed.push((self.now, followed)),
             }
         }

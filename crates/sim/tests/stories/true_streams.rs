@@ -8,7 +8,7 @@ use lanternfall_model::presence::Placing;
 use lanternfall_model::protocol::{ObjectView, Op, Supply, Transfer};
 use lanternfall_model::{Items, MS, Name, Offer, Principal, Role, SECOND, limits};
 use lanternfall_sim::Cluster;
-use lanternfall_sim::cluster::{Address, ClientIndex, Fate, Setup, create_op, event_op};
+use lanternfall_sim::cluster::{Address, ClientIndex, Setup, create_op, event_op};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
 

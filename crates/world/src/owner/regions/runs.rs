@@ -30,7 +30,7 @@ pub struct Run {
     refused: Option<Refused>,
 }
 
-fn hash_of(frame: &Frame) -> u64 {
+fn hash_of_positions(frame: &Frame) -> u64 {
     Xxh3DefaultBuilder.hash_one(&frame.positions)
 }
 
@@ -43,7 +43,7 @@ impl Run {
         if self.recent.len() == REMEMBERED {
             self.recent.pop_front();
         }
-        self.recent.push_back((frame.number, hash_of(frame)));
+        self.recent.push_back((frame.number, hash_of_positions(frame)));
         self.refused = None;
     }
 
@@ -60,7 +60,8 @@ impl Run {
     pub fn is_ended_by(&self, frame: &Frame, now: Micros) -> bool {
         // A new owner joins a run half-way, so a number just below its first may well be late.
         let starts_over = frame.number == self.first || frame.number <= self.first / 2;
-        let differs = self.recent.iter().any(|(number, hash)| *number == frame.number && *hash != hash_of(frame));
+        let differs =
+            self.recent.iter().any(|(number, hash)| *number == frame.number && *hash != hash_of_positions(frame));
         let goes_on = |refused: &Refused| refused.count >= REFUSALS_OF_A_RUN && now >= refused.since + ORDER_SPAN;
         starts_over || differs || self.refusals_before(frame.number).is_some_and(goes_on)
     }
