@@ -1,6 +1,6 @@
 # Bug 1200: a sleeper that started again skipped its sleep
 
-**Fixed,** but for the wait by the clock, which is [1218](1218-a-sleeper-starts-again-without-end.md).
+**Fixed.** Accepted handlers no longer start again at all, since [1218](1218-a-sleeper-starts-again-without-end.md).
 
 A tester of handlers found it. An auction noted the bid, slept 2 s, counted the call, and sold if the bid was the same. A higher bid came, and it sold.
 A wait of one second by the clock never ended while another entry of its table was ticking.
@@ -11,7 +11,7 @@ A wait of one second by the clock never ended while another entry of its table w
 Others skip the sleeps that they have had. Always sleeping again was tried, and made 30 rivals take 15 s in place of one.
 
 **A wrong fix.** At first a handler started again only where it would otherwise raise `conflict`. A tester of the fixes then made accepted scripts pay twice.
-The check of sleeps misses a test of a loop's target, and a function that the state chooses, and only the restart had covered those. So it is back at any contested change. It does not cover a handler that has had an effect.
+The check of sleeps misses a test of a loop's target, and a function that the state chooses, and only the restart had covered those. So it came back at any contested change, until the check saw those. It did not cover a handler that has had an effect.
 
 **Cost.** Rivals that sleep again take a sleep each.
 

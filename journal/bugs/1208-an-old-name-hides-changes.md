@@ -13,6 +13,6 @@ If the handler's own call or write has changed the table, a read whose answer di
 Only scripts that are deployed after the world's upgrade get these rules, with notes of format 7. A deploy refuses a waiting loop that removes from its own list (`gaps/shifts.rs`).
 The first fix gave the rules to stored scripts too, apart from such loops. A tester of the fix then showed three other payouts that counted on a copy, and paid the wrong players.
 
-**Cost.** Each holding wait compares the kept tables. A kept table under a second name is now `invalid`, as it always was within a turn. A stored script keeps the bug until it is changed and deployed.
+**Cost.** Each holding wait compares the kept tables. A kept table under a second name is now `invalid`, as it always was within a turn. Stored scripts are [bug 2202](2202-a-stored-script-misses-its-own-change.md).
 
 The tests are in `crates/script/tests/engine/names.rs`. `random_names.rs` beside it compares random handlers with stock Luau.

@@ -361,6 +361,10 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1421](1421-refused-call-and-a-failover.md) | A call that a full shard had refused was not made again after a failover | Fixed |
 | [1110](1110-a-failover-begins-a-sleep-again.md) | A sleeper that had started again slept once more after a failover | Fixed |
 | [1422](1422-rotation-shields-tokens.md) | A rotation shielded tokens from a revocation | Fixed |
+| [2200](2200-a-send-to-itself-oversells.md) | A sleeper oversold by a send or a timer to its own object | Fixed |
+| [2201](2201-the-check-misses-tests.md) | The check of sleeps missed tests that were no plain condition | Fixed |
+| [2202](2202-a-stored-script-misses-its-own-change.md) | A script stored by 0.2.0 still missed its own changes without a word | Fixed |
+| [2203](2203-twin-scripts-swap-their-rules.md) | Two creators' copies of one script swapped their rules for tables | Fixed |
 | [1208](1208-an-old-name-hides-changes.md) | A name for a table hid later changes, even the handler's own | Fixed |
 | [1209](1209-a-replaced-state-empties-its-old-name.md) | Replacing `self.state` emptied its old name | Fixed |
 | [1210](1210-a-cleared-list-keeps-nulls.md) | A cleared list kept its length in nulls | Fixed |
@@ -381,7 +385,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1607](1607-console-misleads.md) | The console refused good tokens, showed old data as fresh, and lost edits | Fixed |
 | [1608](1608-console-small-faults.md) | Smaller faults of the console | Fixed |
 | [1609](1609-top-blames-idle-objects.md) | `top` counts reads of transfers as time in Luau | Open |
-| [1113](1113-a-sleep-under-a-lock-begins-again.md) | A stored handler that has started again under a lock sleeps again after a failover | Open |
+| [1113](1113-a-sleep-under-a-lock-begins-again.md) | A stored handler that had started again under a lock slept again after a failover | Fixed |
 | [1114](1114-an-upgrade-refuses-another-element.md) | A paid handler of 7cc21189 gets `conflict` for a rival's change elsewhere in a list or a stored table | Open |
 | [1216](1216-an-inherited-init-is-skipped.md) | An inherited `_init` was skipped without a word | Fixed |
 | [1500](1500-checker-expects-an-unsaved-sword.md) | The fault test failed now and then on a sword that no backup held | Fixed |
@@ -433,6 +437,8 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2303](2303-orders-that-break-no-promise.md) | Five orders that were listed as bugs | No bug |
 | [1217](1217-a-kept-table-hides-a-rivals-edit.md) | A table that a sleeper has kept does not show a rival's edit | Open |
 | [1218](1218-a-sleeper-starts-again-without-end.md) | A sleeper can start again without end | Open |
+| [1217](1217-a-kept-table-hides-a-rivals-edit.md) | A table that a sleeper had kept did not show a rival's edit | Fixed |
+| [1218](1218-a-sleeper-starts-again-without-end.md) | A sleeper could start again without end | Fixed |
 | [1220](1220-set-script-closes-an-object-with-a-sleeper.md) | After `set-script` to a higher `state_version`, a sleeper closes its object | Open |
 | [1512](1512-two-fixes-went-too-far.md) | A deploy refused a market that the release took, and `status` trusted an owner with no quorum | Fixed |
 | [2700](2700-history-check-is-blind-while-a-shard-is-down.md) | The history check never judged bystanders while a shard stayed down | Fixed |

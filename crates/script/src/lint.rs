@@ -51,7 +51,8 @@ pub fn lint(name: &str, source: &str) -> Vec<Finding> {
     findings
 }
 
-/// The writes and calls at which a handler goes one at a time, each with the reason and a remedy. In order of line.
+/// The writes and calls at which a handler goes one at a time, each with the reason and a remedy, and the reads whose
+/// meaning has changed since version 0.2.0. In order of line.
 pub fn notes(source: &str) -> Vec<Finding> {
     let mut heap = Heap::new(None);
     let Ok(script) = compile::compile_in(&mut heap, compile::Purpose::Restore, "script", source) else {
@@ -59,6 +60,7 @@ pub fn notes(source: &str) -> Vec<Finding> {
     };
     let Ok(loaded) = module::load(&mut heap, &script, Library::Current, Mode::Reload) else { return Vec::new() };
     let mut findings = plain::advice(&heap, &loaded.handlers, &script.handlers);
+    findings.extend(gaps::misled_looks(source));
     findings.sort();
     findings.dedup();
     findings

@@ -1,6 +1,4 @@
 -- A rival's change during a sleep must not make what came before the sleep happen after it.
-local known_bug = require("./known_bug")
-
 local function start(handlers: string, state: { [string]: any })
     sim.deploy("it", `return \{ {handlers} }`)
     sim.spawn("hall:it", { script = "it", state = state })
@@ -10,7 +8,7 @@ local function start(handlers: string, state: { [string]: any })
     return pending
 end
 
-test("an auction sells only after a whole sleep with no bid", function()
+test("an auction does not sell if a bid came during its sleep", function()
     local going = start(
         [[rival = function(self) self.state.lot.bid = 20 end,
         go = function(self)
@@ -21,12 +19,39 @@ test("an auction sells only after a whole sleep with no bid", function()
         end]],
         { lot = { bid = 10, calls = 0 } }
     )
-    local bid_at = sim.now()
-    expect(sim.wait(going), true)
-    assert(sim.now() - bid_at >= 600, "it sold too soon")
+    expect(sim.wait(going), false)
 end)
 
-test("a wait by the clock ends while its table keeps changing", known_bug(1218, 'expected "playing"', function()
+test("a sleeper tells what it found before from what it finds after", function()
+    local watching = start(
+        [[rival = function(self) self.state.door.open = true end,
+        go = function(self)
+            local was_open = self.state.door.open
+            world.sleep(600)
+            self.state.door.looks += 1
+            return not was_open and self.state.door.open
+        end]],
+        { door = { open = false, looks = 0 } }
+    )
+    expect(sim.wait(watching), true)
+end)
+
+test("a handler that every sleep outdates ends with an error", function()
+    local doubling = start(
+        [[rival = function() world.every(20, "_tick") end,
+        _tick = function(self) self.state.n += 1 end,
+        go = function(self)
+            local n = self.state.n
+            world.sleep(if n == 0 then 400 else 50, { hold = false })
+            self.state.n = 2 * n
+        end]],
+        { n = 0 }
+    )
+    local _, problem = pcall(sim.wait, doubling)
+    expect(problem.code, "conflict")
+end)
+
+test("a wait by the clock ends while its table keeps changing", function()
     local waiting = start(
         [[rival = function() world.every(300, "_tick") end,
         _tick = function(self) self.state.game.ticks += 1 end,
@@ -42,7 +67,7 @@ test("a wait by the clock ends while its table keeps changing", known_bug(1218, 
     sim.advance(1500)
     expect(sim.get("hall:it").state.game.phase, "playing")
     sim.wait(waiting)
-end))
+end)
 
 test("a handler that starts again sleeps again", function()
     local timing = start(

@@ -1,4 +1,4 @@
--- A deploy accepts these handlers, so only the running guard keeps two overlapping events from both winning.
+-- Tests that are hard to see. Either a deploy refuses the handler, or the running guard keeps two events from both winning.
 for name, body in
     {
         ["a test of a loop's target"] = [[
@@ -24,7 +24,11 @@ for name, body in
     }
 do
     test(`{name} lets one of two through`, function()
-        sim.deploy("it", `return \{ claim = function(self) {body} end }`)
+        local is_deployed, refusal = pcall(sim.deploy, "it", `return \{ claim = function(self) {body} end }`)
+        if not is_deployed then
+            assert(string.find(tostring(refusal), "relies on what line"), tostring(refusal))
+            return
+        end
         sim.spawn("fair:it", { script = "it", state = { claimed = { "bo" }, stock = 1 } })
         local first = sim.start("fair:it", "claim")
         sim.advance(200)

@@ -193,8 +193,8 @@ impl Engine {
             Ok(handler) => handler,
             Err(load) => return failed(load),
         };
-        let keeps_last_rules = host.needs_last_format() || !script.keeps_tables();
-        handler.0.run.notes.begin(if keeps_last_rules { Format::Fifth } else { Format::Current });
+        let format = if script.keeps_tables() { Format::Current } else { Format::CurrentWithCopies };
+        handler.0.run.notes.begin(if host.needs_last_format() { Format::Fifth } else { format });
         self.run_slice(handler, Some(event), Some(host))
     }
 

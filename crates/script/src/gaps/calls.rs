@@ -4,6 +4,7 @@ use super::changes::{ALL, Deed, Manner, Mistake};
 use super::effort;
 use super::expressions::builtin;
 use super::flow::{Flow, Gap, GapKind, Use};
+use super::kept::{Extent, Purpose};
 use super::values::{Closure, Key, Place, ReadId, Referent, TableId, Trend, Value, Values, symbol_of};
 use super::walk::{Exits, Waits, Walk};
 use lanternfall_model::source;
@@ -18,6 +19,10 @@ impl<'t> Walk<'t> {
         let is_callable =
             |it: &&Referent| matches!(it, Referent::Closure(_) | Referent::Builtin(..) | Referent::Table(_));
         let callees: Vec<_> = callee.referents.iter().filter(is_callable).collect();
+        // To choose a function by a value is to test that value.
+        if !callees.is_empty() && !callee.sources.is_empty() {
+            self.test(callee);
+        }
         match callees[..] {
             // It can only be a method of a string.
             [] => Values::many(self.compute(callee.key.symbol, arguments)),
@@ -126,6 +131,9 @@ impl<'t> Walk<'t> {
         let mut result = self.look_at(arguments);
         for function in arguments.all() {
             let called = self.run_closures(function, &Values::many(result.clone()));
+            if called.is_some() {
+                self.note_possible_use(&result.sources, Use::Tested);
+            }
             result.sources.extend(called.into_iter().flat_map(|called| called.sources));
         }
         result.sources.extend(self.run_metamethods(arguments).sources);
@@ -137,7 +145,7 @@ impl<'t> Walk<'t> {
     pub fn list(&mut self, over: &Values<'t>) -> Value<'t> {
         let mut listed = self.run_metamethods(over);
         for value in over.all() {
-            listed.sources.extend(self.look_into(value, 1));
+            listed.sources.extend(self.looking(Purpose::BeginsLoop, |walk| walk.look_into(value, 1)));
         }
         listed
     }
@@ -147,8 +155,9 @@ impl<'t> Walk<'t> {
         let (mut key, mut value) =
             (Value { sources: listed.sources.clone(), ..Value::data(self.unknown()) }, listed.clone());
         value.sources.clear();
+        self.loop_keys.insert(key.key.symbol);
         for table in over.all().filter(|it| it.size() > 0) {
-            value.absorb(self.index(table, &Value::data(key.key)));
+            value.absorb(self.looking(Purpose::NextMember, |walk| walk.index(table, &Value::data(key.key))));
             table.tables().for_each(|table| key.absorb(self.tables[table].keys.clone()));
         }
         for iterator in [over.get(0), listed] {
@@ -248,6 +257,7 @@ impl<'t> Walk<'t> {
                 Values::default()
             }
             "sort" => {
+                table.places().for_each(|list| self.note_edit(table, list.child(any_key.key), Extent::Shift));
                 let element = self.index(table, &any_key);
                 self.run_closures(arguments.get(1), &Values::many(element));
                 Values::default()
@@ -267,7 +277,7 @@ impl<'t> Walk<'t> {
                 Values::of([self.index(&own, &any_key)])
             }
             "clear" => {
-                let (nothing, manner) = (Value::default(), Manner::Edits { is_in_place: false });
+                let (nothing, manner) = (Value::default(), Manner::Clears);
                 table.places().for_each(|place| self.change_entry((table, place), &any_key, &nothing, manner));
                 Values::default()
             }
@@ -354,9 +364,9 @@ impl<'t> Walk<'t> {
         }
         let mut result = Value::data(self.unknown());
         let outer = self.deed;
-        // All that a call to the handler's own object does is part of that call.
+        // All that a call to the handler's own object does is part of that call, and likewise for a send or a timer.
         self.deed = match name {
-            _ if outer == Deed::Call => outer,
+            _ if outer == Deed::Call || self.later.is_some() => outer,
             "write" => Deed::Write,
             "call" => Deed::Call,
             "send" => Deed::Send,
@@ -371,10 +381,15 @@ impl<'t> Walk<'t> {
         if name == "call" && is_to_itself {
             result.sources = self.call_to_itself(arguments.get(1), arguments.get(2));
         }
+        self.follow_later_handlers(name, arguments);
         self.deed = outer;
         self.note_call_of_world(name);
-        if matches!(name, "read" | "read_all" | "count" | "items" | "item" | "write" | "call" | "trade") {
-            self.hold();
+        // Until its first trade, a handler's reads end no turn, and nor does that trade.
+        let only_pauses = self.waits == Waits::Turns && !self.flow.has_traded_or_waited;
+        match name {
+            "write" | "call" => self.hold(),
+            "read" | "read_all" | "count" | "items" | "item" | "trade" if !only_pauses => self.hold(),
+            _ => self.flow.has_traded_or_waited |= name == "trade",
         }
         if matches!(name, "read" | "read_all")
             && self.parts_of(arguments.get(0)).iter().any(|id| id.referents.contains(&Referent::OwnId))
@@ -465,6 +480,9 @@ impl<'t> Walk<'t> {
     }
 
     fn rest(&mut self, kind: GapKind, options: &Value<'t>) {
+        if self.waits == Waits::Turns {
+            return self.hold();
+        }
         let spelled = options.tables().map(|table| self.tables[table].fields.get("hold").map(|hold| hold.key));
         let spelled = spelled.map(|hold| {
             hold.filter(|hold| hold.is_constant || (self.waits != Waits::Unsure && *hold != Key::default()))
@@ -481,7 +499,7 @@ impl<'t> Walk<'t> {
     /// For a wait that lets no other handler in.
     fn hold(&mut self) {
         match self.waits {
-            Waits::All => self.pass(GapKind::Holding),
+            Waits::All | Waits::Turns => self.pass(GapKind::Holding),
             _ if self.branches.running.is_some() => self.pass(GapKind::BetweenBranches),
             _ => self.may_raise(),
         }
@@ -490,6 +508,7 @@ impl<'t> Walk<'t> {
     fn pass(&mut self, kind: GapKind) {
         self.charge(self.flow.size());
         self.flow.pass(Gap { kind, line: self.line });
+        self.kept.turn_began = self.reads.len();
         self.may_raise();
     }
 

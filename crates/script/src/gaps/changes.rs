@@ -2,6 +2,7 @@
 
 use super::effort;
 use super::flow::{Gap, GapKind, Use};
+use super::kept::{Extent, Purpose};
 use super::values::{Key, Line, Place, ReadId, Referent, Trend, Value};
 use super::walk::Walk;
 use std::collections::BTreeSet;
@@ -19,10 +20,12 @@ pub struct Read<'t> {
     pub uses: BTreeSet<(Use, Line)>,
     /// The reads from which the keys of its place are made.
     pub keyed_by: BTreeSet<ReadId>,
+    /// It stands for the number of a loop's rounds, in what those have worked out. Only a test of that counts.
+    pub is_tally: bool,
 }
 
 impl Read<'_> {
-    fn may_see(&self, changed: &Place) -> bool {
+    pub fn may_see(&self, changed: &Place) -> bool {
         self.place.may_meet(changed) && changed.0.len() <= self.place.0.len().saturating_add(self.depth)
     }
 
@@ -38,11 +41,14 @@ impl Read<'_> {
     }
 
     fn is_like(&self, other: &Read) -> bool {
-        (self.line, self.depth, self.place.0.len()) == (other.line, other.depth, other.place.0.len())
-            && self.place.may_meet(&other.place)
+        self.line == other.line && self.sees_the_same(other)
     }
 
-    fn is_tested(&self) -> bool {
+    fn sees_the_same(&self, other: &Read) -> bool {
+        (self.depth, self.place.0.len()) == (other.depth, other.place.0.len()) && self.place.may_meet(&other.place)
+    }
+
+    pub fn is_tested(&self) -> bool {
         self.uses.first().is_some_and(|(first, _)| *first == Use::Tested)
     }
 
@@ -61,6 +67,7 @@ pub enum Manner {
     Edits {
         is_in_place: bool,
     },
+    Clears,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -118,8 +125,16 @@ impl<'t> Walk<'t> {
     pub fn read(&mut self, place: Place<'t>, depth: usize, gap: Option<Gap>) -> ReadId {
         self.charge(8);
         self.flow.note_read(self.reads.len(), gap);
-        self.reads.push(Read { place, depth, line: self.line, uses: BTreeSet::new(), keyed_by: BTreeSet::new() });
+        let (uses, keyed_by) = Default::default();
+        self.reads.push(Read { place, depth, line: self.line, uses, keyed_by, is_tally: false });
         self.reads.len() - 1
+    }
+
+    /// A read that tells the handler nothing. The flow says which paths have come by it, and whether a gap has followed.
+    pub fn mark(&mut self, place: Place<'t>) -> ReadId {
+        let mark = self.read(place, 0, None);
+        self.flow.pass_through(mark);
+        mark
     }
 
     /// Reads a place in or at one that the handler holds as a table. That shows the state as it was when it was fetched.
@@ -132,7 +147,9 @@ impl<'t> Walk<'t> {
         let old = fetches.iter().filter_map(|read| Some((self.flow.gap_after(*read)?, *read))).max();
         let read = self.read(place, depth, old.map(|(gap, _)| gap));
         self.reads[read].keyed_by = self.keys_behind(&fetches);
+        self.note_use_of_state(table, false);
         if let Some((_, fetch)) = old {
+            self.note_look(fetch, &self.reads[read].place.clone(), depth);
             self.reads[read].line = self.reads[fetch].line;
             self.flow.inherit_action(read, fetch);
         }
@@ -146,7 +163,10 @@ impl<'t> Walk<'t> {
 
     pub fn fetch(&mut self, table: &Value<'t>, held: &Place<'t>, key: &Value<'t>) -> Value<'t> {
         let place = held.child(key.key);
-        let read = self.read_through(table, held, place.clone(), 0);
+        let is_its_length = |read: &ReadId| self.reads[*read].depth == 1 && self.reads[*read].place == *held;
+        let is_counter = self.loop_keys.contains(&key.key.symbol) && key.sources.iter().any(is_its_length);
+        let purpose = if is_counter { Purpose::NextMember } else { self.kept.purpose };
+        let read = self.looking(purpose, |walk| walk.read_through(table, held, place.clone(), 0));
         self.reads[read].keyed_by.extend(key.clone().sources);
         Value { sources: [read].into(), ..Value::of(Referent::Place(place.clone()), place.symbol()) }
     }
@@ -156,6 +176,7 @@ impl<'t> Walk<'t> {
         let mut sources = BTreeSet::new();
         for part in self.parts_of(value) {
             sources.extend(&part.sources);
+            part.tables().for_each(|table| self.note_look_at_own(table, None, depth));
             sources.extend(part.places().map(|place| self.read_through(&part, place, place.clone(), depth)));
         }
         sources
@@ -214,6 +235,7 @@ impl<'t> Walk<'t> {
         let (mut new, mut kept) = (Vec::new(), Vec::new());
         for read in self.sources_in(value) {
             match self.flow.gap_after(read) {
+                _ if self.reads[read].is_tally => {}
                 Some(gap) => kept.push((read, gap)),
                 None => new.push(read),
             }
@@ -241,6 +263,14 @@ impl<'t> Walk<'t> {
         }
         self.judge_keys(table, key, &held.child(key.key));
         self.change(held.child(key.key), value, manner);
+        let extent = match manner {
+            Manner::Sets if value.key == Key::default() => Extent::Removal,
+            Manner::Sets => Extent::Entry,
+            Manner::Inserts | Manner::Edits { .. } => Extent::Shift,
+            Manner::Clears => Extent::Clearing,
+        };
+        self.note_edit(table, held.child(key.key), extent);
+        self.note_home(value, &held.child(key.key));
     }
 
     pub fn change(&mut self, place: Place<'t>, value: &Value<'t>, manner: Manner) {
@@ -252,10 +282,11 @@ impl<'t> Walk<'t> {
         if let Some((branch, _)) = self.branches.running.filter(|_| self.deed != Deed::Call) {
             self.branches.changes.push((branch, place.clone()));
         }
-        let checked = self.outdated_read_of(&place, |_| true);
+        let checked = self.outdated_read_of(&place, |read| !self.reads[read].is_tally);
         let is_in_place = match manner {
             Manner::Inserts => true,
             Manner::Edits { is_in_place } => is_in_place,
+            Manner::Clears => false,
             // Any amount may be added to what is there now, as with `+=`.
             _ if self.is_made_from(&place, &Value { sources: value.base.clone(), ..Value::default() }) => true,
             // An edited copy of a table could replace the very entry that the handler has checked.
@@ -273,7 +304,7 @@ impl<'t> Walk<'t> {
             }
             Manner::Sets => value.trend,
             Manner::Inserts => Trend::Inserts,
-            Manner::Edits { .. } => Trend::Removes,
+            Manner::Edits { .. } | Manner::Clears => Trend::Removes,
         };
         if is_in_place {
             self.judge_update(&place, value, trend);
@@ -292,7 +323,7 @@ impl<'t> Walk<'t> {
 
     fn judge_overwrite(&mut self, place: &Place<'t>, value: &Value<'t>, checked: Option<(ReadId, Gap)>) {
         let (_, mut kept) = self.by_age(value);
-        kept.retain(|(read, gap)| gap.kind > GapKind::Holding || self.reads[*read].may_see(place));
+        kept.retain(|(read, gap)| gap.kind.lets_handlers_in() || self.reads[*read].may_see(place));
         let written_back = kept.iter().find(|(read, _)| self.reads[*read].may_see(place)).copied();
         if let Some(old) = written_back.or(checked.filter(|_| !self.flow.owns(place))) {
             self.fault(Mistake::Overwrites, place, old);
@@ -307,14 +338,26 @@ impl<'t> Walk<'t> {
         let is_undone = |walk: &Self, read| walk.flow.action_on(read).is_some_and(|first| trend.undoes(first));
         // To fetch a table tells nothing of its entries.
         let is_fetch = |read: &Read<'t>| read.depth == 0 && read.place == *place && value.tables().next().is_some();
-        let decides =
-            |read: ReadId| self.reads[read].is_tested() && !is_fetch(&self.reads[read]) && !is_undone(self, read);
+        let decides = |read: ReadId| {
+            let old = &self.reads[read];
+            old.is_tested() && !is_fetch(old) && !is_undone(self, read) && !self.is_searched_anew(old)
+        };
         let tested = self.outdated_read_of(place, decides).filter(|_| !self.flow.owns(place));
         let (_, kept) = self.by_age(value);
         let amount = kept.into_iter().find(|(read, _)| self.reads[*read].place == *place && !is_undone(self, *read));
         if let Some(old) = tested.or(amount) {
             self.fault(Mistake::TrustsOldRead, place, old);
         }
+    }
+
+    /// Whether an old test was a loop's, and another loop has tested the same since. No two rounds' tests are spelled the same.
+    fn is_searched_anew(&self, old: &Read<'t>) -> bool {
+        let is_of_loop =
+            |read: &Read| read.is_tally || read.place.0.iter().any(|key| self.loop_keys.contains(&key.symbol));
+        let is_same = |new: &Read| new.is_tested() && is_of_loop(new) && new.sees_the_same(old);
+        is_of_loop(old)
+            && effort::afford(self.flow.used.len())
+            && self.flow.used.keys().any(|new| is_same(&self.reads[*new]))
     }
 
     /// Two handlers that have read one debt would both pay it, unless each took it out of the state before its gap.
@@ -348,7 +391,7 @@ impl<'t> Walk<'t> {
 
     fn fault(&mut self, mistake: Mistake, place: &Place<'t>, (read, gap): (ReadId, Gap)) {
         self.charge(8 + self.reads[read].uses.len() + self.reads[read].keyed_by.len());
-        if self.given_up_at.is_some() {
+        if self.given_up_at.is_some() || self.is_free_of(read, place) {
             return;
         }
         let (deed, line, read) = (self.deed, self.line, self.reads[read].clone());
@@ -367,6 +410,7 @@ impl<'t> Walk<'t> {
         let outdated = self.flow.current().filter_map(|(read, gap)| Some((read, gap?)));
         outdated
             .filter(is_own)
+            .filter(|(read, _)| !self.is_free_of(*read, place))
             .filter(|(read, _)| self.reads[*read].may_see(place) && counts(*read) && !self.is_used_anew(*read, place))
             .max_by_key(|(read, gap)| (gap.kind, self.reads[*read].place.0.len()))
     }

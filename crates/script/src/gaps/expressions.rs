@@ -1,11 +1,13 @@
 //! What expressions give, and where assignments go.
 
 use super::changes::Manner;
+use super::effort;
 use super::flow::Use;
+use super::kept::replaced_state;
 use super::values::{
     Cell, Closure, Key, Line, Place, Referent, Scope, Table, TableId, Trend, Value, Values, Variable, symbol_of,
 };
-use super::walk::Walk;
+use super::walk::{Waits, Walk};
 use lanternfall_luau::syntax::{Binary, Expression, Form, Function, Local, Unary};
 use std::collections::BTreeSet;
 use std::mem;
@@ -168,7 +170,7 @@ impl<'t> Walk<'t> {
 
     fn binary(&mut self, operator: Binary, mut left: Value<'t>, right: &'t Expression) -> Value<'t> {
         let skipped = matches!(operator, Binary::And | Binary::Or).then(|| self.fork());
-        if skipped.is_some() && matches!(right.form, Form::Call(..) | Form::MethodCall(..)) {
+        if skipped.is_some() && ends_in_call(right) {
             self.note_possible_use(&left.sources, Use::Tested);
         }
         let right = self.value(right);
@@ -196,7 +198,14 @@ impl<'t> Walk<'t> {
         let is_new = |read: &usize| self.flow.gap_after(*read).is_none();
         self.compares_ages |= result.sources.iter().any(is_new) && !result.sources.iter().all(is_new);
         if is_equality && result.sources.iter().any(is_new) {
-            result.sources.retain(is_new);
+            let (new, mut old): (BTreeSet<_>, BTreeSet<_>) = result.sources.iter().copied().partition(is_new);
+            if effort::afford(old.len() * new.len()) {
+                old.retain(|old| !new.iter().any(|new| self.reads[*new].place.may_meet(&self.reads[*old].place)));
+            }
+            // To compare it with anything else is a test, which no repeat renews.
+            self.note_possible_use(&old, Use::Tested);
+            old.iter().for_each(|read| self.flow.note_read(*read, self.flow.gap_after(*read)));
+            result.sources = new;
         }
         let swapped = (symbols.1, symbols.0);
         let symbol = match operator {
@@ -262,6 +271,13 @@ impl<'t> Walk<'t> {
     }
 
     fn entry(&mut self, table: &Value<'t>, id: TableId, (key, name): (&Value<'t>, Option<&str>)) -> Value<'t> {
+        if !self.loop_keys.contains(&key.key.symbol) {
+            self.note_look_at_own(id, Some(key.key), 0);
+        }
+        // A `pcall` may be there to catch the lack of that entry.
+        if self.raised.is_some() && self.branches.running.is_none() {
+            self.note_possible_use(&key.sources, Use::Tested);
+        }
         let Table { fields, others, .. } = &self.tables[id];
         let mut found: Vec<_> = match name {
             Some(name) => fields.get(name).into_iter().chain(others).cloned().collect(),
@@ -384,6 +400,9 @@ impl<'t> Walk<'t> {
             if self.flow.assigned.get(&cell).unwrap_or(&self.variables[cell].value).referents.contains(&state) {
                 let mut value = self.variable(cell);
                 value.sources.insert(read);
+                if self.waits == Waits::Turns {
+                    value.key = replaced_state();
+                }
                 self.flow.assigned.insert(cell, value);
             }
         }
@@ -399,6 +418,15 @@ impl<'t> Walk<'t> {
 
 pub fn builtin<'t>(global: &'t str, member: Option<&'t str>) -> Value<'t> {
     Value::of(Referent::Builtin(global, member), symbol_of((global, member)))
+}
+
+fn ends_in_call(mut expression: &Expression) -> bool {
+    while let Form::Single(last) | Form::Unary(_, last) | Form::Binary(Binary::And | Binary::Or, _, last) =
+        &expression.form
+    {
+        expression = last;
+    }
+    matches!(expression.form, Form::Call(..) | Form::MethodCall(..))
 }
 
 fn length_of<'t>(table: u64) -> Key<'t> {

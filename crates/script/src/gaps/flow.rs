@@ -14,6 +14,12 @@ pub enum GapKind {
     Sleep,
 }
 
+impl GapKind {
+    pub fn lets_handlers_in(self) -> bool {
+        self > GapKind::Holding
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Gap {
     pub kind: GapKind,
@@ -44,6 +50,8 @@ enum Bearing {
 pub struct Flow<'t> {
     /// No path leads here.
     pub is_dead: bool,
+    /// On some path.
+    pub has_traded_or_waited: bool,
     /// The variables that have been assigned since they were declared.
     pub assigned: BTreeMap<Cell, Value<'t>>,
     /// The reads on any path, each with the gap that has followed it.
@@ -84,6 +92,7 @@ impl<'t> Flow<'t> {
         if other.is_dead {
             return;
         }
+        self.has_traded_or_waited |= other.has_traded_or_waited;
         for (cell, value) in &mut self.assigned {
             value.absorb(other.assigned.remove(cell).unwrap_or_else(|| variables[*cell].value.clone()));
         }
@@ -182,6 +191,7 @@ impl<'t> Flow<'t> {
     }
 
     pub fn pass(&mut self, gap: Gap) {
+        self.has_traded_or_waited = true;
         if gap.kind != GapKind::BetweenBranches {
             self.used.clear();
         }

@@ -7,6 +7,7 @@
 use super::changes::{Deed, Fault, Mistake};
 use super::values::{Key, Place, Symbol, symbol_of};
 use super::walk::{Waits, Walk};
+use crate::Finding;
 use crate::context::Context;
 use crate::luau::{Stack, Val};
 use crate::meter::Stop;
@@ -76,6 +77,8 @@ struct Guarded {
     /// Whether it has met a gap, and followed the handler to its end.
     has_followed_gaps: bool,
     may_pass_sleeps: bool,
+    /// Why it cannot run with tables that last one turn.
+    misled: Option<Finding>,
 }
 
 /// What has been found for one loaded script. Most scripts never need any of it.
@@ -116,6 +119,8 @@ fn find_guarded(source: &[u8], handler: &str, waits: Waits) -> (Guarded, usize) 
     let Some(files) = str::from_utf8(source).ok().and_then(super::parse) else { return Default::default() };
     let mut walk = Walk::load(&files);
     let (load_steps, verdict) = (walk.steps(), walk.handler(Key::text(handler), waits));
+    let misled = verdict.kept.first_misled().map(|(line, held)| (line, super::explain_misled(&held)));
+    let misled = super::locate(&files, Vec::from_iter(misled)).pop();
     let step = |key: &Key| match key.text {
         Some(text) => Step::Name(Name::new(text)),
         None if verdict.may_edit_event => Step::Any,
@@ -142,7 +147,7 @@ fn find_guarded(source: &[u8], handler: &str, waits: Waits) -> (Guarded, usize) 
     let has_followed_gaps = verdict.given_up_at.is_none() && verdict.first_gap.is_some();
     let may_pass_sleeps = (has_followed_gaps || !verdict.faults.is_empty()) && !verdict.compares_ages;
     (
-        Guarded { places, premises: Vec::from_iter(premises), has_followed_gaps, may_pass_sleeps },
+        Guarded { places, premises: Vec::from_iter(premises), has_followed_gaps, may_pass_sleeps, misled },
         load_steps + verdict.steps,
     )
 }
@@ -221,8 +226,17 @@ impl Context<'_> {
         if is_guarded { Change::Guarded } else { Change::Harmless }
     }
 
-    /// In place of a `conflict`, and for any change to what another has changed, since the walk can miss a test.
-    /// To start again loses nothing, and a replay never does.
+    /// Call it before a turn ends in a wait, or replaces the state. Nothing of a first turn stands if it fails.
+    #[inline]
+    pub fn refuse_if_misled(&mut self, stack: Stack) -> Result<(), Error> {
+        let is_due = self.run.notes.rules.refuse_misled() && self.run.turn == 0 && self.host.is_some();
+        let Some(guards) = self.guards.as_deref_mut().filter(|_| is_due) else { return Ok(()) };
+        let Some(finding) = &guards.of(handler_of(&self.run.event), Waits::Turns).misled else { return Ok(()) };
+        let error = Code::ScriptError.because(finding.to_error(&self.run.script).message);
+        Err(self.end_with(stack, error))
+    }
+
+    /// In place of a `conflict`. To start again loses nothing, and a replay never does.
     #[cold]
     pub fn restart_unless_bound(&mut self, stack: Stack) -> Result<(), Stop> {
         let is_free = self.host.as_deref().is_some_and(|host| !host.has_had_effect());
@@ -236,7 +250,6 @@ impl Context<'_> {
     /// For an assignment to a part that another has changed. A replay goes by its notes, which a release may have made.
     #[cold]
     pub fn guard(&mut self, stack: Stack, part: Part, change: Change) -> Result<(), Error> {
-        self.restart_unless_bound(stack)?;
         let is_watched = self.run.watched.as_ref().is_some_and(|watched| watched.has_any_in(part));
         if self.run.notes.replaying() || change == Change::Guarded || is_watched {
             self.refuse_write(stack, part)

@@ -11,7 +11,8 @@
 //!
 //! The last two may use no value that was read before the gap, except to ask whether it is still the same. Nor may the key
 //! of a change, or any call of `world` that has an effect, unless the handler took that value out of the state at once. What a loop's
-//! earlier round has used counts as read, unless this round stands on its own. A write or call to `self.id` is followed like any other code.
+//! earlier round has used counts as read, unless this round stands on its own. A write or call to `self.id` is followed like any other code,
+//! and so are the handlers that it has run `later`. Nor may it look at an entry of a `kept` table that others edit.
 //! A handler that is too intricate to follow is refused.
 //!
 //! Scripts that were stored before the walk refused them still run. So a node walks a handler again once something that it has read
@@ -23,6 +24,8 @@ mod effort;
 mod expressions;
 mod flow;
 mod guard;
+mod kept;
+mod later;
 mod premises;
 mod shifts;
 mod values;
@@ -35,9 +38,11 @@ pub use premises::Unfounded;
 use crate::Finding;
 use changes::{Fault, Mistake};
 use flow::{Flow, Gap, GapKind};
+use kept::{Kept, Look};
 use lanternfall_luau::syntax::{self, Function};
 use lanternfall_model::Name;
 use lanternfall_model::source::{self, Token};
+use std::collections::{BTreeMap, BTreeSet};
 use values::{Closure, Key, Line, Place, Scope, Symbol, Value, Values};
 use walk::{Waits, Walk};
 
@@ -66,6 +71,7 @@ fn parse(bundle: &str) -> Option<Vec<File<'_>>> {
 struct Verdict<'t> {
     faults: Vec<Fault<'t>>,
     shifts: Vec<(Line, Place<'t>)>,
+    kept: Kept<'t>,
     first_gap: Option<Gap>,
     may_edit_event: bool,
     compares_ages: bool,
@@ -111,9 +117,11 @@ impl<'t> Walk<'t> {
         self.tables.truncate(self.constant_tables);
         self.reads.clear();
         self.conjunctions.clear();
+        self.loop_keys.clear();
         Verdict {
             faults: std::mem::take(&mut self.faults),
             shifts: std::mem::take(&mut self.shifts).found,
+            kept: std::mem::take(&mut self.kept),
             first_gap: self.first_gap.take(),
             may_edit_event: std::mem::take(&mut self.may_edit_event),
             compares_ages: std::mem::take(&mut self.compares_ages),
@@ -133,8 +141,9 @@ pub fn refusals(bundle: &str) -> Vec<Finding> {
     let Some(files) = parse(bundle) else { return Vec::new() };
     let (mut walk, mut findings) = (Walk::load(&files), Vec::new());
     let (bare_gap, mut shifted) = (first_bare_gap(&files), Vec::new());
+    let (mut looks, mut edits) = (BTreeSet::new(), BTreeMap::new());
     for name in walk.handler_names() {
-        let Verdict { mut faults, shifts, first_gap, given_up_at, .. } = walk.handler(name, Waits::Open);
+        let Verdict { mut faults, shifts, kept, first_gap, given_up_at, .. } = walk.handler(name, Waits::Open);
         shifted.extend(shifts.into_iter().map(|(line, list)| {
             let remedy = "loop over a table.clone of it, or change it after the loop";
             (line, format!("this changes the length of {list} inside a loop over it, which would skip or repeat entries; {remedy}"))
@@ -143,6 +152,8 @@ pub fn refusals(bundle: &str) -> Vec<Finding> {
         if matches!(name.text, Some("_init" | "_upgrade")) {
             continue;
         }
+        looks.extend(kept.looks);
+        edits.extend(kept.edits);
         // Only a line's first fault is shown, and any other says more than this one.
         faults.sort_by_key(|fault| fault.mistake == Mistake::UsesOldKey);
         findings.extend(faults.iter().map(|fault| (fault.line, explain(&files, fault))));
@@ -157,6 +168,24 @@ pub fn refusals(bundle: &str) -> Vec<Finding> {
         }
     }
     findings.append(&mut shifted);
+    findings.extend(looks.iter().filter_map(|look| {
+        let (_, edited_at) = edits.iter().find(|(place, _)| look.may_miss(place))?;
+        Some((look.line, explain_look(&files, look, *edited_at)))
+    }));
+    locate(&files, findings)
+}
+
+/// The looks for which a handler is stopped if version 0.2.0 could have deployed its script.
+pub fn misled_looks(bundle: &str) -> Vec<Finding> {
+    let Some(files) = parse(bundle) else { return Vec::new() };
+    let mut walk = Walk::load(&files);
+    let found =
+        walk.handler_names().into_iter().filter_map(|name| walk.handler(name, Waits::Turns).kept.first_misled());
+    locate(&files, found.map(|(line, held)| (line, explain_misled(&held))).collect())
+}
+
+/// Keeps each line's first.
+fn locate(files: &[File], mut findings: Vec<(Line, String)>) -> Vec<Finding> {
     findings.sort_by_key(|(line, _)| *line);
     findings.dedup_by_key(|(line, _)| *line);
     let located = |(line, message): (Line, String)| Finding {
@@ -198,6 +227,21 @@ fn name_of(files: &[File], line: Line, from: Line) -> String {
         Some(module) => format!("line {} of {module}", line.number),
         None => format!("line {} of the script", line.number),
     }
+}
+
+fn explain_look(files: &[File], Look { line, held, gap, .. }: &Look, edited_at: Line) -> String {
+    let (gap_at, edited_at) = (name_of(files, gap.line, *line), name_of(files, edited_at, *line));
+    format!(
+        "this looks at {held} as it was before the wait on {gap_at}, and would miss what other handlers do to it on \
+         {edited_at}; fetch it again after the wait, or copy what you need before it, or give the wait {{ hold = false }} if this is safe"
+    )
+}
+
+fn explain_misled(held: &Place) -> String {
+    format!(
+        "this reads {held} by a name from before the handler changed it, which version 0.2.0 did not treat as Luau does. \
+         If the script was deployed before the upgrade, the handler fails until you have checked this line, and deployed a changed script"
+    )
 }
 
 fn explain(files: &[File], fault: &Fault) -> String {

@@ -35,8 +35,7 @@ impl<'t> Walk<'t> {
             return;
         }
         for place in list.places() {
-            let mark = self.read(place.clone(), 0, None);
-            self.flow.pass_through(mark);
+            let mark = self.mark(place.clone());
             self.shifts.marks.push(mark);
         }
     }

@@ -273,6 +273,8 @@ pub struct Table<'t> {
     /// The functions among `others`, as often as each was put there, since `world.all` runs each entry.
     pub functions: Vec<Referent<'t>>,
     pub metatable: Value<'t>,
+    /// A read that stands for its place in the state, once it has been put there.
+    pub home: Option<ReadId>,
 }
 
 impl<'t> Table<'t> {

@@ -1,8 +1,10 @@
 //! Follows a script's statements along all their paths at once.
 
-use super::changes::{Branches, Deed, Fault, Read};
+use super::changes::{ALL, Branches, Deed, Fault, Read};
 use super::effort;
 use super::flow::{Flow, Gap, Use};
+use super::kept::Kept;
+use super::later::Later;
 use super::shifts::Shifts;
 use super::values::{
     Cell, Closure, Key, Line, Outcome, ReadId, Referent, Scope, Symbol, Table, TableId, Value, Values, Variable,
@@ -30,6 +32,8 @@ pub enum Waits {
     Unsure,
     /// Those that hold the object too, for a release's handler.
     All,
+    /// Those that end a turn, for a script whose tables last only that long.
+    Turns,
 }
 
 /// The paths that have left the innermost loop or function early.
@@ -61,6 +65,9 @@ pub struct Walk<'t> {
     pub branches: Branches<'t>,
     /// The first read of the outermost loop that is being walked.
     pub loop_start: Option<ReadId>,
+    /// The symbols of the keys and counters that loops have given their rounds.
+    pub loop_keys: BTreeSet<Symbol>,
+    pub later: Option<Later>,
     /// What a running handler would be seen to do at this point.
     pub deed: Deed,
 
@@ -83,6 +90,7 @@ pub struct Walk<'t> {
 
     pub faults: Vec<Fault<'t>>,
     pub shifts: Shifts<'t>,
+    pub kept: Kept<'t>,
     /// The first that lets other handlers in.
     pub first_gap: Option<Gap>,
     /// It has stored into a table that the script has not made, and that is no part of the object.
@@ -226,14 +234,16 @@ impl<'t> Walk<'t> {
                 let sources = bounds.all().flat_map(|bound| &bound.sources).copied().collect();
                 self.note_use(&sources, Use::Tested);
                 let counter = Value { sources, ..Value::default() };
-                self.repeat_for(&[*name], &Values::default(), body, |walk| {
-                    Values::of([Value { key: walk.unknown(), ..counter.clone() }])
+                self.repeat_for(&[*name], (&Values::default(), &Value::default()), body, |walk| {
+                    let key = walk.unknown();
+                    walk.loop_keys.insert(key.symbol);
+                    Values::of([Value { key, ..counter.clone() }])
                 });
             }
             Statement::GenericFor(names, over, body) => {
                 let over = self.values(over);
                 let listed = self.list(&over);
-                self.repeat_for(names, &over, body, |walk| walk.next_entry(&over, &listed));
+                self.repeat_for(names, (&over, &listed), body, |walk| walk.next_entry(&over, &listed));
             }
             Statement::Break => {
                 let earlier = mem::take(&mut self.exits.broken);
@@ -245,6 +255,10 @@ impl<'t> Walk<'t> {
             }
             Statement::Return(results) => {
                 let results = self.values(results);
+                // The handler's result is sent whole.
+                if self.calls.len() == 1 {
+                    self.look_into(results.get(0), ALL);
+                }
                 self.finish(results);
             }
             Statement::Call(call) => _ = self.value(call),
@@ -316,20 +330,65 @@ impl<'t> Walk<'t> {
     fn repeat_for(
         &mut self,
         names: &[Local],
-        over: &Values<'t>,
+        (over, listed): (&Values<'t>, &Value<'t>),
         body: &'t Block,
         mut next: impl FnMut(&mut Self) -> Values<'t>,
     ) {
-        let first_read = self.reads.len();
+        let (tally, first_read) = (self.tally_of(listed), self.reads.len());
+        let (variables, tables, mut is_left_at_once) = (self.variables.len(), self.tables.len(), false);
         self.rounds(|walk| {
-            let ended = walk.fork();
+            let (ended, edits) = (walk.fork(), walk.edits.len());
             walk.begin_round(first_read..walk.reads.len());
             let values = next(walk);
             walk.declare_all(names, &values);
             walk.body(body);
             walk.judge_shifts(over, first_read);
+            walk.count_round(&tally, &ended, (variables, tables, edits));
+            is_left_at_once |= walk.flow.is_dead;
             ended
         });
+        // Such a loop asks whether its table is empty.
+        if is_left_at_once {
+            self.note_use(&tally, Use::Tested);
+        }
+    }
+
+    /// The reads that stand for the number of rounds over a listing.
+    fn tally_of(&mut self, listed: &Value<'t>) -> BTreeSet<ReadId> {
+        let listings =
+            listed.sources.iter().filter(|read| self.reads[**read].depth == 1 && !self.reads[**read].is_tally);
+        let places =
+            BTreeSet::from_iter(listings.map(|read| (self.reads[*read].place.clone(), self.flow.gap_after(*read))));
+        let tally = BTreeSet::from_iter(places.into_iter().map(|(place, gap)| self.read(place, 1, gap)));
+        tally.iter().for_each(|read| self.reads[*read].is_tally = true);
+        tally
+    }
+
+    /// All that a round has changed outside its loop is made from the number of rounds too, as after `count += 1`.
+    fn count_round(
+        &mut self,
+        tally: &BTreeSet<ReadId>,
+        before: &Flow<'t>,
+        (variables, tables, edits): (usize, usize, usize),
+    ) {
+        let is_changed = |cell: &Cell, now: &Value| before.assigned.get(cell).is_none_or(|old| old.key != now.key);
+        let add = |value: &mut Value| {
+            if effort::afford(tally.len()) {
+                value.sources.extend(tally);
+            }
+        };
+        if tally.is_empty() {
+            return;
+        }
+        self.flow
+            .assigned
+            .range_mut(..variables)
+            .filter(|(cell, now)| is_changed(cell, now))
+            .for_each(|(_, now)| add(now));
+        for table in BTreeSet::from_iter(self.edits[edits..].iter().filter(|table| **table < tables)) {
+            let Table { fields, others, .. } = &mut self.tables[*table];
+            fields.values_mut().chain(others).take_while(|_| !effort::is_spent()).for_each(add);
+        }
     }
 
     fn begin_round(&mut self, earlier_reads: Range<ReadId>) {
@@ -350,12 +409,15 @@ impl<'t> Walk<'t> {
         let (scope, start) = (self.scope, (self.variables.len(), self.tables.len(), self.edits.len()));
         let (mut ended, mut carried) = (Flow::dead(), self.carried(start));
         let outer_start = self.loop_start;
-        self.loop_start.get_or_insert(self.reads.len());
+        let first_read = self.reads.len();
+        self.loop_start.get_or_insert(first_read);
         while !self.flow.is_dead && self.given_up_at.is_none() {
             ended.join(round(self), &self.variables);
             self.scope = scope;
             let known = carried.len();
             carried.extend(self.carried(start));
+            // A round's reads are new even if their line has had others.
+            carried.extend((self.reads.len() > first_read).then_some(Symbol::default()));
             if carried.len() == known {
                 break;
             }

@@ -29,11 +29,14 @@ pub enum Format {
     Fifth,
     #[default]
     Current,
+    /// Today's, for a script that version 0.2.0 could have deployed.
+    CurrentWithCopies,
 }
 
 impl Format {
     pub fn of(notes: &[u8]) -> Option<Format> {
-        let all = [Format::First, Format::Second, Format::Third, Format::Fourth, Format::Fifth, Format::Current];
+        use Format::*;
+        let all = [First, Second, Third, Fourth, Fifth, Current, CurrentWithCopies];
         all.into_iter().find(|format| notes.first() == Some(&(*format as u8)))
     }
 }
@@ -68,6 +71,12 @@ impl Rules {
     #[inline(always)]
     pub fn judge_each_write(self) -> bool {
         self.have(Quirk::NoGate)
+    }
+
+    /// Whether a handler is stopped if its copies of tables would mislead it.
+    #[inline(always)]
+    pub fn refuse_misled(self) -> bool {
+        self.format == Format::CurrentWithCopies
     }
 
     /// Version 0.1 never held a vector, so a handler that is given one has outlived that version.

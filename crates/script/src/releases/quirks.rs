@@ -91,7 +91,8 @@ impl Rules {
             FewerLooks | FewerLimits | OwnDrawsOnly => self.format <= Format::Third,
             PausesCopyConstants | BareLostNotes | UnmarkedTables => self.format <= Format::Third,
             NoGate | OneLeg | NoGoods | PlainMessages | PagesSaveAllTables => self.format <= Format::Fourth,
-            TablesLastOneTurn | ShortListsKeepNulls => self.format <= Format::Fifth,
+            ShortListsKeepNulls => self.format <= Format::Fifth,
+            TablesLastOneTurn => self.format != Format::Current,
         }
     }
 

@@ -514,7 +514,7 @@ impl Context<'_> {
         let (turn, state) = (self.run.turn, &mut self.run.state);
         stack.meter().charge(state.fields.len() * 4);
         let (mut fingerprint, mut bytes, mut any_assigned) = (Fingerprint(0), 0, false);
-        let (mut met, mut changes_contested) = (Met::default(), false);
+        let mut met = Met::default();
         for field in state.fields.iter_mut().filter(|field| field.turn == Some(turn)) {
             if field.table.is_some() {
                 let value = field.current(stack, &mut met)?;
@@ -532,7 +532,6 @@ impl Context<'_> {
                 fingerprint = fingerprint.bytes(field.key.as_bytes()).bytes(field.value.bytes());
             }
             any_assigned |= field.assigned;
-            changes_contested |= field.assigned && field.change != Change::None;
             field.found = None;
             if let Some(table) = field.table.take_if(|_| !keeps_tables) {
                 let frozen = if will_resume { value::freeze_all(stack, stack.kept(&table)) } else { Ok(()) };
@@ -561,9 +560,6 @@ impl Context<'_> {
             })
         });
         state.forget_turn();
-        if changes_contested {
-            self.restart_unless_bound(stack)?;
-        }
         self.check_premises(stack, || any_assigned.then_some(Deed::Change))?;
         Ok((patch, fingerprint.finish()))
     }

@@ -34,6 +34,7 @@ impl Replacement {
 impl Context<'_> {
     pub fn assign_state(&mut self, stack: Stack, slot: Slot) -> Result<(), Error> {
         if self.run.notes.rules.have(Quirk::TablesLastOneTurn) || stack.is(slot, Known::StateProxy) {
+            self.refuse_if_misled(stack)?;
             return self.replace_state(stack, Some(slot)).map(|()| stack.freeze(slot));
         }
         let (earlier, fields) = (stack.known_table(Known::StateProxy), self.plain_state(stack)?.value());

@@ -2,6 +2,7 @@
 
 use crate::rig::*;
 use lanternfall_model::Code;
+use lanternfall_script::lint;
 use serde_json::{Value as Json, json};
 
 const CALL: &str = "world.call('r:a', 'f')";
@@ -178,8 +179,16 @@ fn a_sleeper_keeps_its_own_table_when_a_rival_stores_another() {
 }
 
 #[test]
-fn a_sleepers_table_shows_a_rivals_edit() {
-    lanternfall_known_bug::known_bug(1217, "it shows the old entry", || {
-        assert_eq!(after_a_rival("local g = self.state.g; world.sleep(1); return g.n"), 2, "it shows the old entry");
-    });
+fn a_sleepers_table_cannot_hide_a_rivals_edit() {
+    let findings = |rival: &str| {
+        let sleeper = "local g = self.state.g; world.sleep(1); return g.n";
+        lint("s", &format!("return {{ go = function(self) {sleeper} end,\nrival = function(self) {rival} end }}"))
+    };
+    for edit in ["self.state.g.n += 1", "table.clear(self.state.g)", "for _, it in self.state do it.n = 0 end"] {
+        assert!(matches!(&findings(edit)[..], [only] if only.message.contains("do to it on line 2")), "{edit}");
+    }
+    // In plain Luau too, these leave `g.n` as it was.
+    for other in ["self.state.g = { n = 2 }", "self.state.g.m += 1", "world.write(self.id, { set = { g = {} } })"] {
+        assert_eq!(findings(other), [], "{other}");
+    }
 }

@@ -27,6 +27,10 @@ const WORDS: [(&str, &[&str]); 7] = [
             "if get() <= 0 then return false end",
             "if seen <= 0 then return false end",
             "if not (get() > 0) then return false end",
+            "for _ = 1, 1 do if get() <= 0 then return false end end",
+            "if ({ [0] = function() return true end, print, print })[get()]() then return false end",
+            "local any = false; local _ = get() > 0 and not (function() any = true end)(); if not any then return false end",
+            "if seen == self.state.none then return false end",
         ],
     ),
     (
@@ -48,9 +52,13 @@ const WORDS: [(&str, &[&str]); 7] = [
 ];
 
 fn body(random: &mut Rng) -> String {
-    let (get, put) = random.choice(PLACES).unwrap();
+    let place = random.choice(PLACES).unwrap();
     let steps =
         "FIRST; GAP; local seen, left = get(), nil; TEST; world.sleep(1); AGAIN; GAP; TAKE; GAP; FILE; return true";
+    spelled(random, place, steps)
+}
+
+fn spelled(random: &mut Rng, (get, put): (&str, &str), steps: &str) -> String {
     format!(
         "local store, shelf = world.store('s'), self.state.t
         local function get() return {get} end
@@ -81,6 +89,11 @@ fn race(rig: &mut Rig, random: &mut Rng) -> (i64, i64) {
                 buyers.push((Some((handler, rig.host.waiting.pop().unwrap())), had_effect || has_changed))
             }
             Step::Restart => buyers.push((None, false)),
+            Step::Done(Json::Null) => {
+                rig.event.name = "take".into();
+                rig.run().unwrap();
+                rig.event.name = "go".into();
+            }
             Step::Done(result) => sold += i64::from(result == true),
             Step::Failed(error, _) => {
                 assert_eq!(error.code, Code::Conflict, "{error}");
@@ -89,6 +102,45 @@ fn race(rig: &mut Rig, random: &mut Rng) -> (i64, i64) {
         }
     }
     (sold, failed)
+}
+
+/// The sale is left to another handler, which the test runs as soon as the sleeper has asked for it.
+#[test]
+fn no_sleeper_has_a_later_handler_oversell() {
+    const ASKS: &[&str] = &[
+        "world.send(self.id, 'take')",
+        "world.after(0, 'take')",
+        "world.send('r:post', 'ship', nil, { reply = 'take' })",
+    ];
+    for seed in 0..1_000 {
+        let mut random = Rng::with_seed(seed);
+        let place = random.choice(PLACES).unwrap();
+        let steps =
+            fill(&mut random, "GAP; local seen = get(); TEST; world.sleep(1); AGAIN; ASK".into(), &[("ASK", ASKS)]);
+        let [go, take] = [&steps, "put(get() - 1)"].map(|steps| spelled(&mut random, place, steps));
+        let source = format!("return {{ go = function(self) {go} end, take = function(self) {take} end }}");
+        let mut rig = stocked(&source);
+        race(&mut rig, &mut random);
+        assert!((1..=STOCK).contains(&taken(&rig)), "seed {seed}: {source}");
+    }
+}
+
+fn stocked(source: &str) -> Rig {
+    let mut rig = Rig::module(source, json!({"n": STOCK, "t": {"n": STOCK}, "calls": 0, "none": 0, "orders": {}}));
+    rig.host.store.set("n".into(), packed(json!(STOCK)));
+    rig.host.store.set("t".into(), packed(json!({ "n": STOCK })));
+    rig
+}
+
+fn stored(rig: &Rig, key: &str) -> Json {
+    Packed::to_json(&rig.host.store.get(&key.into()))
+}
+
+fn taken(rig: &Rig) -> i64 {
+    let state = rig.state();
+    let stocks =
+        [&state["n"], &state["t"]["n"], &stored(rig, "n"), &stored(rig, "t")["n"]].map(|it| it.as_i64().unwrap());
+    stocks.iter().map(|stock| STOCK - stock).sum()
 }
 
 /// Those that a deploy refuses run too, as stored scripts would.
@@ -101,15 +153,11 @@ fn no_sleeper_loses_a_sale_or_an_order() {
         let body = body(&mut random);
         let is_accepted = lint("s", &handler(&body)).is_empty();
         accepted += u64::from(is_accepted);
-        let mut rig = Rig::new(&body, json!({"n": STOCK, "t": {"n": STOCK}, "calls": 0, "orders": {}}));
-        rig.host.store.set("n".into(), packed(json!(STOCK)));
-        rig.host.store.set("t".into(), packed(json!({ "n": STOCK })));
+        let mut rig = stocked(&handler(&body));
         let (sold, failed) = race(&mut rig, &mut random);
 
-        let (state, stored) = (rig.state(), |key: &str| Packed::to_json(&rig.host.store.get(&key.into())));
-        let stocks = [&state["n"], &state["t"]["n"], &stored("n"), &stored("t")["n"]].map(|it| it.as_i64().unwrap());
-        let taken: i64 = stocks.iter().map(|stock| STOCK - stock).sum();
-        let is_filed = |key: &String| state["orders"][key] != Json::Null || stored(key) != Json::Null;
+        let (state, taken) = (rig.state(), taken(&rig));
+        let is_filed = |key: &String| state["orders"][key] != Json::Null || stored(&rig, key) != Json::Null;
         let orders = (-4..STOCK).map(|left| format!("o{left}")).filter(is_filed).count() as i64;
         let is_right = taken <= STOCK && (sold..=sold + failed).contains(&taken) && orders == sold;
         assert!(

@@ -187,7 +187,7 @@ fn a_stored_sleeper_that_has_started_again_does_not_sleep_again_under_a_new_owne
 
 #[test]
 fn nor_does_one_that_has_slept_under_a_lock() {
-    lanternfall_known_bug::known_bug(1113, "it sleeps again", || start_again_and_fail_over("world.lock('well')"));
+    start_again_and_fail_over("world.lock('well')");
 }
 
 fn start_again_and_fail_over(before_sleep: &str) {

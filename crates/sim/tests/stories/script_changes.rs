@@ -299,3 +299,27 @@ fn a_waiting_upgrade_serves_the_operators_script_only_if_the_object_has_run_it()
         assert_eq!(code_of_stall(&mut plaza.cluster), expected);
     }
 }
+
+#[test]
+fn two_creators_copies_of_a_script_keep_their_own_rules_for_tables() {
+    const TILL: &str = "return { count = function(self)
+        self.state.line = { 'ada', 'bo' }
+        local line, count = self.state.line, 0
+        world.sleep(1, { hold = true })
+        table.clear(self.state.line)
+        for _ in line do count += 1 end
+        return count
+    end }";
+    let mut plaza = Plaza::new();
+    let stored = Op::RestoreScript { source: TILL.into(), is_unversioned: false };
+    plaza.cluster.call(&script_object_id("operator", "till"), stored).unwrap();
+    let request = plaza.as_mallory(&script_object_id("mallory", "till"), Op::Deploy { source: TILL.into() });
+    let cluster = &mut plaza.cluster;
+    cluster.wait(request).unwrap();
+    cluster.create("r:old", Some("till"), json!({}), &[]).unwrap();
+    cluster.call("r:new", Op::Create(Box::new(made_by("mallory", "till", json!({}))))).unwrap();
+    for _ in 0..2 {
+        assert_eq!(["r:old", "r:new"].map(|id| cluster.event(id, "count", json!(null)).unwrap()), [2, 0]);
+        cluster.fail_over("r:old");
+    }
+}

@@ -591,4 +591,99 @@ function script._init(self)
     end
 end
 
+local function has(list, wanted)
+    for _, each in list do
+        if each == wanted then
+            return true
+        end
+    end
+    return false
+end
+
+local function count(entries)
+    local found = 0
+    for _ in entries do
+        found += 1
+    end
+    return found
+end
+
+function script.searches_and_counts_again(self, event)
+    if has(self.state.guests, event.avatar) or count(self.state.guests) >= 8 then
+        return
+    end
+    world.sleep(100)
+    if has(self.state.guests, event.avatar) or count(self.state.guests) >= 8 then
+        return
+    end
+    table.insert(self.state.guests, event.avatar)
+end
+
+function script.only_tells_its_count(self, event)
+    local before = count(self.state.guests)
+    world.sleep(100)
+    table.insert(self.state.guests, event.avatar)
+    world.send(event.avatar, "hear", before)
+end
+
+function script._take_if_any(self, event)
+    if self.state.shelf[event.args] >= 1 then
+        self.state.shelf[event.args] -= 1
+    end
+end
+
+function script.leaves_its_test_to_a_timer(self, event)
+    if self.state.shelf[event.avatar] > 0 then
+        world.sleep(100)
+        world.after(0, "_take_if_any", event.avatar)
+    end
+end
+
+function script._cool(self, event)
+    self.state.cooling[event.args] = nil
+end
+
+function script.has_a_timer_clear_its_flag(self, event)
+    if not self.state.cooling[event.avatar] then
+        self.state.cooling[event.avatar] = true
+        world.sleep(100)
+        world.after(5000, "_cool", event.avatar)
+    end
+end
+
+function script.scores_a_point(self, event)
+    self.state.match.points += 1
+    self.state.players[event.args].points += 1
+end
+
+function script.keeps_what_no_handler_edits(self)
+    local match, players = self.state.match, self.state.players
+    for at = 1, #players do
+        world.sleep(match.pause_ms)
+        world.emit("turn", players[at].name)
+    end
+end
+
+function script.keeps_a_copy(self)
+    local before = table.clone(self.state.match)
+    world.sleep(100)
+    return self.state.match.points - before.points
+end
+
+function script.keeps_what_it_has_taken_out(self)
+    local match = self.state.match
+    self.state.match = { points = 0 }
+    world.sleep(100)
+    return match.points
+end
+
+function script.refunds_a_bid_that_was_replaced(self, event)
+    local bid = { who = event.avatar }
+    self.state.top = bid
+    world.sleep(100)
+    if self.state.top.who ~= bid.who then
+        world.trade({ with = bid.who, give = { coins = 10 } })
+    end
+end
+
 return script

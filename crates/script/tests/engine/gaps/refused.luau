@@ -468,4 +468,116 @@ for _, field in { "wood", "stone" } do
     end
 end
 
+function script._take(self)
+    self.state.stock -= 1 -- refused
+end
+
+function script.sells_by_a_send(self)
+    if self.state.stock > 0 then
+        world.sleep(100)
+        world.send(self.id, "_take")
+    end
+end
+
+function script._seat(self, event)
+    self.state.rider = event.args -- refused
+end
+
+function script._seat_soon(_, event)
+    world.every(100, "_seat", event.args)
+end
+
+function script.seats_by_two_timers(self, event)
+    if not self.state.rider then
+        world.sleep(100)
+        world.after(0, "_seat_soon", event.avatar)
+    end
+end
+
+function script._delivered(self)
+    self.state.stock -= 1 -- refused
+end
+
+function script.sells_in_a_reply(self, event)
+    if self.state.stock > 0 then
+        world.sleep(100)
+        world.send(event.args, "deliver", nil, { reply = "_delivered" })
+    end
+end
+
+function script.searches_by_a_loop(self, event)
+    for _, who in self.state.claimed do
+        if who == event.avatar then
+            return
+        end
+    end
+    world.sleep(100)
+    table.insert(self.state.claimed, event.avatar) -- refused
+end
+
+function script.counts_by_a_loop(self, event)
+    local count = 0
+    for _ in self.state.claimed do
+        count += 1
+    end
+    world.sleep(100)
+    if count < 8 then
+        table.insert(self.state.claimed, event.avatar) -- refused
+    end
+end
+
+function script.asks_a_loop_for_any(self, event)
+    for _ in self.state.claimed do
+        return
+    end
+    world.sleep(100)
+    table.insert(self.state.claimed, event.avatar) -- refused
+end
+
+function script.lets_the_state_choose_a_function(self)
+    local function sell()
+        world.sleep(100)
+        self.state.stock -= 1 -- refused
+    end
+    local steps = { [0] = print, sell }
+    steps[self.state.stock]()
+end
+
+function script.compares_an_old_value_with_another(self)
+    local stock = self.state.stock
+    world.sleep(100)
+    if stock ~= self.state.reserve then
+        self.state.stock -= 1 -- refused
+    end
+end
+
+function script.gets_ready(self, event)
+    self.state.game.ready = true
+    table.insert(self.state.game.players, event.avatar)
+    world.store("games"):get("tag").ready = true
+end
+
+function script.polls_a_kept_table(self)
+    local game, stored = self.state.game, world.store("games"):get("tag")
+    while not game.ready do -- refused
+        world.sleep(100)
+    end
+    print(stored.ready) -- refused
+    print(#game.players) -- refused
+    for _, player in game.players do -- refused
+        print(player)
+    end
+    world.emit("game", { game }) -- refused
+    return game -- refused
+end
+
+function script.polls_a_table_that_it_has_stored(self)
+    local game = { players = {} }
+    local players = game.players
+    self.state.game = game
+    world.sleep(100)
+    print(#players) -- refused
+    return game.ready -- refused
+end
+
 return script

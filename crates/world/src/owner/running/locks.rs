@@ -99,7 +99,7 @@ impl Owner {
     }
 
     /// Frees all of a handler's locks but the first `kept`.
-    pub(super) fn release_locks(&mut self, handler: &mut Handler, kept: usize) {
+    pub(in crate::owner) fn release_locks(&mut self, handler: &mut Handler, kept: usize) {
         for name in handler.progress.locks.split_off(kept) {
             let key = handler.start.lock_key(&name);
             // The line may still name handlers that have stopped waiting.

@@ -4,8 +4,11 @@ use crate::context::Context;
 use crate::owner::Owner;
 use crate::owner::running::handlers::{Frame, Handler};
 use crate::owner::running::turn::{TurnHost, Waiting};
-use lanternfall_model::Name;
+use lanternfall_model::{Code, Name};
 use lanternfall_script::{Call, Engine};
+
+/// A handler that sleeps anew can be outdated anew, by every tick of a timer.
+const SLOW_RESTARTS_MAX: u8 = 32;
 
 /// The sleeps and locks that a handler has had before it started again. Its new first turn runs straight through them, so
 /// it is a draft like any other. If that turn ends in a wait, the rest of the handler sleeps and locks as usual.
@@ -18,14 +21,19 @@ pub struct Rests {
 }
 
 impl Handler {
-    /// For a run of its first turn. Under a new owner it has had its sleeps, and must take its locks anew.
+    /// For a run of its first turn. A new owner finds them in the log.
     #[inline]
     pub(super) fn rests(&mut self) -> Option<Box<Rests>> {
         if let Frame::Saved(_) = self.frame {
-            let sleeps_ms = self.slept_ms();
-            self.recall.rests = (!sleeps_ms.is_empty()).then(|| Box::new(Rests { sleeps_ms, locks: Vec::new() }));
+            let (sleeps_ms, locks) = (self.slept_ms(), self.progress.locks.clone());
+            let has_any = !sleeps_ms.is_empty() || !locks.is_empty();
+            self.recall.rests = has_any.then(|| Box::new(Rests { sleeps_ms, locks }));
         }
         self.recall.rests.clone()
+    }
+
+    pub(super) fn locks_had(&self) -> Vec<Name> {
+        self.recall.rests.as_ref().map(|rests| rests.locks.clone()).unwrap_or_default()
     }
 
     pub(super) fn slept_ms(&self) -> Vec<u64> {
@@ -63,6 +71,13 @@ impl Owner {
         engine: &mut Engine,
         cx: &mut Context,
     ) {
+        handler.recall.slow_restarts += u8::from(sleeps_ms.is_empty());
+        if handler.recall.slow_restarts > SLOW_RESTARTS_MAX {
+            let advice = "use only what you read after the wait, or give the sleep or lock { hold = true }";
+            let error = Code::Conflict.because(format!("others kept changing what this handler had read; {advice}"));
+            handler.recall.slow_restarts = 0;
+            return self.fail(handler, error, None, cx);
+        }
         let locks = std::mem::take(&mut handler.progress.locks);
         self.wind_back(handler, cx);
         handler.progress.locks = locks.clone();

@@ -1,0 +1,90 @@
+//! New handlers of a script that version 0.2.0 deployed, whose tables last one turn.
+
+use crate::rig::*;
+use lanternfall_model::Code;
+use lanternfall_script::notes;
+use serde_json::json;
+
+fn spelled(body: &str) -> String {
+    body.replace("CALL", "world.call('r:a', 'f')")
+        .replace("TRADE", "world.trade({ with = 'ada', give = { coins = 1 } })")
+}
+
+fn stored(body: &str) -> Rig {
+    let mut rig = Rig::new(&spelled(body), json!({"q": ["a", "b"], "t": {"n": 1, "m": 1}, "l": ["a", null]}));
+    rig.host.store.set("t".into(), packed(json!({"n": 1})));
+    Rig { script: rig.script.keeping_tables(false), ..rig }
+}
+
+fn is_noted(body: &str) -> bool {
+    notes(&handler(&spelled(body))).iter().any(|note| note.message.contains("version 0.2.0"))
+}
+
+#[test]
+fn one_that_would_miss_its_own_change_fails_in_its_first_turn() {
+    for body in [
+        "local q = self.state.q; while #q > 0 do CALL; TRADE; table.remove(self.state.q, 1) end",
+        "local q = self.state.q; for _ = 1, #q do print(q[1]); CALL; table.remove(self.state.q, 1) end",
+        "local q = self.state.q; CALL; table.insert(self.state.q, 'c'); for _, who in q do print(who) end",
+        "local t = self.state.t; CALL; self.state.t.n += 1; return t.n",
+        "local t = self.state.t; TRADE; TRADE; self.state.t.n += 1; return t",
+        "CALL; local t = {}; self.state.u = t; CALL; self.state.u.n = 1; return t.n",
+        "local s = world.store('s'); local t = s:get('t'); CALL; s:get('t').n += 1; return t.n",
+        "local old = self.state; self.state = { purse = {} }; self.state.purse.t = old.t",
+        "local old = self.state; pcall(function() self.state = {}; for k, v in old do self.state[k] = v end end)",
+    ] {
+        let mut rig = stored(body);
+        assert!(is_noted(body), "{body}");
+        assert_error(rig.start().outcome(), Code::ScriptError, "s:2: this reads");
+        assert!(rig.patches.is_empty(), "{body}");
+    }
+}
+
+#[test]
+fn others_get_the_results_that_they_had() {
+    for (body, result) in [
+        ("local t = self.state.t; CALL; self.state.t.n += 1; return t.m", json!(1)),
+        ("local t = self.state.t; self.state.t.n += 1; CALL; return t.n", json!(2)),
+        ("local t = self.state.t; CALL; self.state.t = { n = 2 }; return t.n", json!(1)),
+        ("local t = world.store('s'):get('t'); CALL; t.n += 1; return t.n", json!(2)),
+        ("local t = self.state.t; CALL; self.state.u = t; return self.state.u.n", json!(1)),
+        ("local s = self.state; self.state = { n = 1 }; s.n += 1; return self.state.n", json!(2)),
+        ("local s = self.state; if not s.n then self.state = { n = 1 } end; return s.n", json!(1)),
+        (
+            "local q, r = self.state.q, ''; for i = 1, #q do r ..= q[i]; CALL; table.remove(self.state.q, 1) end; return r",
+            json!("ab"),
+        ),
+        (
+            "local q, r = self.state.q, ''; CALL; table.clear(self.state.q); for _, w in q do r ..= w end; return r",
+            json!("ab"),
+        ),
+    ] {
+        assert!(!is_noted(body), "{body}");
+        assert_eq!(stored(body).run(), Ok(result), "{body}");
+    }
+    assert!(
+        !is_noted("local t = self.state.t; TRADE; self.state.t.n += 1; print(t.n); CALL"),
+        "one trade ends no turn"
+    );
+}
+
+#[test]
+fn one_that_began_before_the_upgrade_goes_on_as_it_began() {
+    let mut rig =
+        stored("local t = self.state.t; table.clear(self.state.l); CALL; self.state.t.n += 1; CALL; return t.n");
+    rig.host.needs_last_format = true;
+    let handler = rig.start().waits();
+    rig.host.needs_last_format = false;
+    let handler = rig.as_format(handler, Some(FIFTH_FORMAT));
+    assert_eq!(rig.finish(Step::Waits(handler)), Ok(json!(1)));
+}
+
+#[test]
+fn a_cleared_list_loses_its_nulls_and_that_replays() {
+    let mut rig = stored("table.clear(self.state.l); CALL");
+    let mut handler = rig.start().waits();
+    assert_eq!(rig.state()["l"], json!([]));
+    rig.engine.take_notes(&mut handler, &mut rig.notes);
+    let handler = rig.as_format(handler, Some(rig.notes[0]));
+    rig.finish(Step::Waits(handler)).unwrap();
+}
