@@ -240,7 +240,7 @@ fn explain_look(files: &[File], Look { line, held, gap, .. }: &Look, edited_at: 
 fn explain_misled(held: &Place) -> String {
     format!(
         "this reads {held} by a name from before the handler changed it, which version 0.2.0 did not treat as Luau does. \
-         If the script was deployed before the upgrade, the handler fails until you have checked this line, and deployed a changed script"
+         If the script was deployed before the upgrade, the handler fails; fetch the table again here, or keep a table.clone"
     )
 }
 

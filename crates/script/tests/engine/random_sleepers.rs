@@ -20,7 +20,19 @@ const PLACES: [(&str, &str); 5] = [
 /// A sale takes one from the stock, and files an order under what is left.
 const WORDS: [(&str, &[&str]); 7] = [
     ("FIRST", &["", "", "self.state.calls += 1", "put(math.min(9, get() + 0))", "put(get() + 1 - 1)", "print(get())"]),
-    ("AGAIN", &["", "TEST", "TEST", "seen = get(); TEST", "print(get())", "if get() ~= seen then return false end"]),
+    (
+        "AGAIN",
+        &[
+            "",
+            "TEST",
+            "TEST",
+            "TEST",
+            "TEST",
+            "seen = get(); TEST",
+            "print(get())",
+            "if get() ~= seen then return false end",
+        ],
+    ),
     (
         "TEST",
         &[
@@ -59,12 +71,17 @@ fn body(random: &mut Rng) -> String {
 }
 
 fn spelled(random: &mut Rng, (get, put): (&str, &str), steps: &str) -> String {
+    // Most handlers spell all their tests alike.
+    let mut steps = fill(random, steps.into(), &WORDS[..2]);
+    if random.u8(..4) > 0 {
+        steps = steps.replace("TEST", &fill(random, "TEST".into(), &WORDS));
+    }
     format!(
         "local store, shelf = world.store('s'), self.state.t
         local function get() return {get} end
         local function put(v) {put} end
         {}",
-        fill(random, steps.into(), &WORDS)
+        fill(random, steps, &WORDS)
     )
 }
 
