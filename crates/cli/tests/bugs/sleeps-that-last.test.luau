@@ -20,6 +20,7 @@ test("an auction does not sell if a bid came during its sleep", function()
         { lot = { bid = 10, calls = 0 } }
     )
     expect(sim.wait(going), false)
+    expect(sim.get("hall:it").state.lot, { bid = 20, calls = 1 })
 end)
 
 test("a sleeper tells what it found before from what it finds after", function()

@@ -19,7 +19,8 @@ pub fn record(record: &mut Record) {
     repeat_hashes_from(0);
     record_bytes(record);
     record_ledgers(record);
-    record_script(record);
+    record_script(record, "script", false);
+    record_script(record, "marked script", true);
 }
 
 fn sample_state() -> Packed {
@@ -71,11 +72,11 @@ fn record_ledgers(record: &mut Record) {
 }
 
 /// Either build may run the other's bytecode, and replay its notes.
-fn record_script(record: &mut Record) {
-    let script = compile("sampler", include_str!("sampler.luau")).unwrap().keeping_tables(true);
-    record.add("script compiled", digest(wire::encode(&script)));
+fn record_script(record: &mut Record, subject: &str, is_after_finish: bool) {
+    let script = compile("sampler", include_str!("sampler.luau")).unwrap().keeping_tables(is_after_finish);
+    record.add(format!("{subject} compiled"), digest(wire::encode(&script)));
 
-    let (mut engine, host) = (Engine::new(None), &mut FixedHost(sample_state()));
+    let (mut engine, host) = (Engine::new(None), &mut FixedHost { state: sample_state(), is_after_finish });
     for name in &script.handlers {
         let event = Invocation { object: "r:me".into(), name: name.clone(), ..Invocation::default() };
         let mut turn = engine.start(&script, &event, host);
@@ -93,20 +94,24 @@ fn record_script(record: &mut Record) {
             TurnEnd::Failed { error, .. } => panic!("{name} failed: {error}"),
             _ => panic!("{name} neither ended nor slept"),
         };
-        record.add(format!("script {name}"), fact);
+        record.add(format!("{subject} {name}"), fact);
     }
 }
 
 /// It has one state, and answers everything at once but a sleep.
-struct FixedHost(Packed);
+struct FixedHost { state: Packed, is_after_finish: bool }
 
 impl Host for FixedHost {
     fn object(&self) -> (&Packed, u64) {
-        (&self.0, 1)
+        (&self.state, 1)
+    }
+
+    fn needs_last_format(&self) -> bool {
+        !self.is_after_finish
     }
 
     fn call(&mut self, _: Ticket, call: Call) -> Option<Answer> {
-        let view = |id: Name| View { id, creator: "bo".into(), state: self.0.clone(), version: 7, age_ms: 3 };
+        let view = |id: Name| View { id, creator: "bo".into(), state: self.state.clone(), version: 7, age_ms: 3 };
         Some(Ok(match call {
             Call::Sleep { .. } => return None,
             Call::Read { query: Query::State(id), .. } => Answered::View(view(id)),

@@ -67,8 +67,10 @@ impl Context<'_> {
             return;
         }
         let seen = seen.filter(|(_, _, turn, _)| *turn <= gap_in && *turn < self.run.turn);
-        let seen =
+        let mut seen =
             Vec::from_iter(seen.map(|(store, key, turn, value)| (store.cloned(), key.clone(), turn, value.clone())));
+        // The error names the first.
+        seen.sort_unstable_by(|one, other| (&one.0, &one.1).cmp(&(&other.0, &other.1)));
         let read_again = std::mem::take(&mut self.run.unfounded.deeds);
         for (store, key, turn, value) in &seen {
             let part = match store {

@@ -139,6 +139,17 @@ fn a_stored_loop_cannot_clear_what_only_an_earlier_round_has_used() {
 }
 
 #[test]
+fn a_stored_loop_cannot_bound_what_a_rival_has_changed_since_its_test() {
+    for body in [
+        "while self.state.n < 3 do world.sleep(1); self.state.n = math.min(3, self.state.n + 5) end",
+        "for _ = 1, 5 do if self.state.n <= 0 then break end; world.sleep(1); self.state.n = math.max(0, self.state.n - 3) end",
+    ] {
+        assert_error(outcome_beside_a_rival(body), Code::Conflict, "self.state.n changed");
+        Rig::new(body, json!({"n": 1})).run().unwrap();
+    }
+}
+
+#[test]
 fn a_hold_that_turns_out_to_be_nil_is_a_gap() {
     let body = "local n = self.state.n; world.sleep(1, { hold = event.args })
         print(self.state.n); self.state.n = n + 1; world.sleep(1)";

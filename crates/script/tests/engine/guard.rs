@@ -30,7 +30,18 @@ fn is_refused(body: &str, place: (&str, &str)) -> bool {
 
 /// The number is 1, and another makes it 2 during the first `wait()`. Returns how the handler ended and the number.
 fn contested(body: &str, place: (&str, &str), had_effect: bool) -> (Step, Json) {
-    let mut rig = Rig::new(&spelled(body, place), json!({}));
+    let [old, new] = [false, true].map(|keeps| contested_under(keeps, body, place, had_effect));
+    let gist = |(step, number): &(Step, Json)| match step {
+        Step::Done(result) => format!("{result}, {number}"),
+        Step::Failed(error, _) => format!("{error}, {number}"),
+        _ => format!("it starts again, {number}"),
+    };
+    assert_eq!(gist(&old), gist(&new), "under the two rules for tables: {body} on {place:?}");
+    new
+}
+
+fn contested_under(keeps_tables: bool, body: &str, place: (&str, &str), had_effect: bool) -> (Step, Json) {
+    let mut rig = Rig::new(&spelled(body, place), json!({})).keeping_tables(keeps_tables);
     let set_all = |rig: &mut Rig, n: u8| {
         rig.set(json!({"n": n, "t": {"n": n}}));
         rig.host.store.set("n".into(), packed(json!(n)));
@@ -276,10 +287,15 @@ fn a_branch_cannot_write_back_over_its_sibling() {
 
 #[test]
 fn a_field_that_a_listing_lacked_has_been_read() {
-    let mut rig = Rig::new("assert(not next(self.state)); world.sleep(1); self.state.n += 1", json!({}));
-    let handler = rig.start().waits();
-    rig.set(json!({"n": 1}));
-    assert!(matches!(rig.resume(handler, 0), Step::Restart));
+    for body in [
+        "assert(not next(self.state)); world.sleep(1); self.state.n += 1",
+        "local _ = next(self.state); world.sleep(1); self.state.n = 2",
+    ] {
+        let mut rig = Rig::new(body, json!({}));
+        let handler = rig.start().waits();
+        rig.set(json!({"n": 1}));
+        assert!(matches!(rig.resume(handler, 0), Step::Restart), "{body}");
+    }
 }
 
 #[test]

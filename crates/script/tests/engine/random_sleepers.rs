@@ -49,6 +49,7 @@ const WORDS: [(&str, &[&str]); 7] = [
         "TAKE",
         &[
             "put(get() - 1); left = get()",
+            "left = get() - 1; put(left)",
             "put(get() - 1); left = seen - 1",
             "left = seen - 1; put(left)",
             "left = get() - 1; GAP; put(left)",

@@ -14,6 +14,18 @@ pub const FOURTH_FORMAT: u8 = 5;
 pub const FIFTH_FORMAT: u8 = 6;
 pub const FORMAT: u8 = 7;
 
+thread_local! {
+    static KEEPS_TABLES: std::cell::Cell<bool> = const { std::cell::Cell::new(true) };
+}
+
+/// Runs a test with scripts that version 0.2.0 has deployed, and then with new ones. It is told whether they keep their tables.
+pub fn under_both_rules(test: impl Fn(bool)) {
+    for keeps in [false, true] {
+        KEEPS_TABLES.set(keeps);
+        test(keeps);
+    }
+}
+
 pub fn packed(json: Json) -> Packed {
     Packed::from_json(&json)
 }
@@ -197,7 +209,7 @@ impl Rig {
     pub fn module(source: &str, state: Json) -> Rig {
         Rig {
             engine: Engine::new(None),
-            script: compile("s", source).unwrap().keeping_tables(true),
+            script: compile("s", source).unwrap().keeping_tables(KEEPS_TABLES.get()),
             event: Invocation { object: "r:me".into(), name: "go".into(), ..Invocation::default() },
             host: Mock { state: packed(state), version: 1, ..Mock::default() },
             patches: Vec::new(),
@@ -210,6 +222,11 @@ impl Rig {
     #[track_caller]
     pub fn new(body: &str, state: Json) -> Rig {
         Rig::module(&handler(body), state)
+    }
+
+    /// With false, it is a script that version 0.2.0 has deployed.
+    pub fn keeping_tables(self, keeps: bool) -> Rig {
+        Rig { script: self.script.keeping_tables(keeps), ..self }
     }
 
     /// Runs a turn to its end, and applies its patch.

@@ -13,7 +13,7 @@ fn spelled(body: &str) -> String {
 fn stored(body: &str) -> Rig {
     let mut rig = Rig::new(&spelled(body), json!({"q": ["a", "b"], "t": {"n": 1, "m": 1}, "l": ["a", null]}));
     rig.host.store.set("t".into(), packed(json!({"n": 1})));
-    Rig { script: rig.script.keeping_tables(false), ..rig }
+    rig.keeping_tables(false)
 }
 
 fn is_noted(body: &str) -> bool {

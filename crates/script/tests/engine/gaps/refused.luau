@@ -468,14 +468,24 @@ for _, field in { "wood", "stone" } do
     end
 end
 
-function script._take(self)
+function script.poisons_after_an_old_test(self)
+    for _ = 1, 5 do
+        if self.state.health <= 0 then
+            break
+        end
+        world.sleep(1000)
+        self.state.health = math.max(0, self.state.health - 3) -- refused
+    end
+end
+
+function script._take_later(self)
     self.state.stock -= 1 -- refused
 end
 
 function script.sells_by_a_send(self)
     if self.state.stock > 0 then
         world.sleep(100)
-        world.send(self.id, "_take")
+        world.send(self.id, "_take_later")
     end
 end
 
