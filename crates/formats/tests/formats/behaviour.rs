@@ -99,7 +99,10 @@ fn record_script(record: &mut Record, subject: &str, is_after_finish: bool) {
 }
 
 /// It has one state, and answers everything at once but a sleep.
-struct FixedHost { state: Packed, is_after_finish: bool }
+struct FixedHost {
+    state: Packed,
+    is_after_finish: bool,
+}
 
 impl Host for FixedHost {
     fn object(&self) -> (&Packed, u64) {

@@ -132,10 +132,10 @@ fn history(seed: u64, crashes: bool) -> (String, Vec<u64>, usize) {
 fn a_replayed_handler_goes_on_as_if_nothing_had_happened() {
     under_both_rules(|_| {
         let mut all_replays = 0;
-        for seed in 0..1_500 {
+        for seed in 0..1_800 {
             let ((expected, ..), (found, _, replays)) = (history(seed, false), history(seed, true));
             assert_eq!(expected, found, "seed {seed}");
-            all_replays += replays; println!("ZZ {}", expected.chars().filter(|c| !c.is_numeric()).take(70).collect::<String>());
+            all_replays += replays;
         }
         assert!(all_replays > 750, "{all_replays}");
     });

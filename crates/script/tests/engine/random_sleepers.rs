@@ -77,6 +77,10 @@ fn spelled(random: &mut Rng, (get, put): (&str, &str), steps: &str) -> String {
     if random.u8(..4) > 0 {
         steps = steps.replace("TEST", &fill(random, "TEST".into(), &WORDS));
     }
+    // And some sleep only once.
+    if random.u8(..4) == 0 {
+        steps = steps.replace("GAP", "");
+    }
     format!(
         "local store, shelf = world.store('s'), self.state.t
         local function get() return {get} end

@@ -173,7 +173,7 @@ fn a_table_from_an_earlier_turn_is_frozen() {
         let wait_first = "local n = world.call('a', 'f', 1); self.state.t['x'] = n";
         assert!(with_change(wait_first, json!({}), true).0.outcome().is_ok());
         let body = "local t = self.state.t; world.sleep(1); local _, e = pcall(function() t.x = 9 end)
-        self.state.t.x += 1; return { e.code, t.x }";
+        local kept = t.x; self.state.t.x += 1; return { e.code, kept }";
         let (step, rig) = with_change(body, json!({"t": {"x": 5}}), true);
         assert_eq!(step.outcome().unwrap(), json!(["conflict", 1]));
         assert_eq!(rig.state()["t"]["x"], 6);
