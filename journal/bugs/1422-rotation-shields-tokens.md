@@ -10,4 +10,4 @@
 
 **Tests.** The last in `crates/cli/tests/http/tokens.rs`.
 
-**Cost.** That refusal. Revoking Eve now ends the new `ci` too. Where the asker becomes the maker, revoking the asker still ends the children too, though it never saw them.
+**Cost.** Revoking Eve now ends the new `ci` too. [Bug 2402](2402-revoking-a-rotator-ends-others-tokens.md) has since removed the refusal.

@@ -356,6 +356,11 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1415](1415-full-queue-ends-a-paid-handler.md) | A full queue ended a handler that had been paid | Fixed |
 | [1416](1416-refused-calls-of-a-crowd.md) | Calls that a full shard had refused ended their handlers | Fixed |
 | [1417](1417-burns-and-trades.md) | A burn or an offer saw a trade as no order of handlers would | Fixed |
+| [2401](2401-calls-offer-binds-a-later-object.md) | A call's offer spent the items of a later object of its caller's name | Fixed |
+| [2402](2402-revoking-a-rotator-ends-others-tokens.md) | Revoking a token that had rotated another ended tokens that it had never seen | Fixed |
+| [2403](2403-transfer-names-a-later-version.md) | A transfer's answer named a later write's version | Fixed |
+| [2404](2404-quotas-and-lines-end-a-paid-handler.md) | A full quota, or a full line at its callee, ended a handler that had been paid | Fixed |
+| [2405](2405-failover-binds-a-sleeper-to-its-stay.md) | A failover bound a sleeper to a stay that it had not named | Fixed |
 | [1418](1418-results-fill-the-callees-shard.md) | Large results filled the shard that made them | Fixed |
 | [1419](1419-emits-feeds-and-failures.md) | Emits, a feed or one object's failures crowded out the rest | Fixed |
 | [1421](1421-refused-call-and-a-failover.md) | A call that a full shard had refused was not made again after a failover | Fixed |

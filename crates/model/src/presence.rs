@@ -91,7 +91,7 @@ impl Warrant {
         match self.stay.checked_sub(IS_OF_MAKING).filter(|_| self.regions.is_unscoped()) {
             None => self.check(avatar, present),
             Some(version) if made_by <= version => Ok(()),
-            Some(_) => Err(Code::Denied.because(format!("the offer may be from a deleted avatar named {avatar}"))),
+            Some(_) => Err(Code::Denied.because(format!("the offer may be from an earlier object named {avatar}"))),
         }
     }
 

@@ -72,6 +72,11 @@ pub fn reports_only_when_idle(format: Format) -> bool {
     format <= PREVIOUS
 }
 
+/// A director of format 7 would not end a token's wards with it.
+pub fn lacks_wards(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
 /// A node of format 7 would take a key's digest for its result, so such a key keeps `expired` instead.
 pub fn lacks_digests(format: Format) -> bool {
     format <= PREVIOUS

@@ -269,12 +269,42 @@ fn a_keyed_change_to_the_tokens_is_refused_when_resent_with_another_token() {
 fn a_rotation_shields_no_token_from_the_revocation_of_an_ancestor() {
     let cluster = Cluster::start(4);
     let root = cluster.file.token.clone();
-    let [eve, bob] = ["eve", "bob"].map(|name| make(&cluster, &root, "operator", name));
-    let ci = make(&cluster, &eve, "operator", "ci");
-    let game = make(&cluster, &ci, "game", "north");
-    let rotate = format!("POST /v1/tokens/{}/rotate", id_of(&ci));
-    let statuses = [&bob, &root].map(|asker| Visitor::holding(&cluster, 1, asker).send(&rotate, "").status);
-    cluster.ok(1, "DELETE", &format!("/v1/tokens/{}", id_of(&eve)), "");
-    expect(&cluster, &[&root, &bob], &[&eve, &ci, &game]);
-    assert_eq!(statuses, [409, 200]);
+    let bob = make(&cluster, &root, "operator", "bob");
+    for asker in [&bob, &root] {
+        let eve = make(&cluster, &root, "operator", "eve");
+        let ci = make(&cluster, &eve, "operator", "ci");
+        let game = make(&cluster, &ci, "game", "north");
+        rotate(&cluster, asker, &ci);
+        cluster.ok(1, "DELETE", &format!("/v1/tokens/{}", id_of(&eve)), "");
+        expect(&cluster, &[&root, &bob], &[&eve, &ci, &game]);
+    }
+}
+
+fn rotate(cluster: &Cluster, asker: &str, old: &str) -> String {
+    let rotated = Visitor::holding(cluster, 1, asker).send(&format!("POST /v1/tokens/{}/rotate", id_of(old)), "");
+    rotated.ok()["token"].as_str().unwrap().to_owned()
+}
+
+#[test]
+fn the_children_of_a_rotated_token_fall_with_its_successor_and_not_with_whoever_rotated_it() {
+    let cluster = Cluster::start(4);
+    let root = cluster.file.token.clone();
+    for revokes_bob in [true, false] {
+        let [eve, bob, ci] = ["eve", "bob", "ci"].map(|name| make(&cluster, &root, "operator", name));
+        let early = make(&cluster, &ci, "game", "early");
+        let second = rotate(&cluster, &eve, &ci);
+        let (early, middle) = (rotate(&cluster, &root, &early), make(&cluster, &second, "game", "middle"));
+        let third = rotate(&cluster, &bob, &second);
+        let late = make(&cluster, &third, "game", "late");
+        let revoke = |token: &str| cluster.ok(1, "DELETE", &format!("/v1/tokens/{}", id_of(token)), "");
+        if revokes_bob {
+            revoke(&bob);
+            expect(&cluster, &[&early, &middle], &[&third, &late]);
+            revoke(&eve);
+            expect(&cluster, &[&early], &[&middle]);
+        } else {
+            revoke(&third);
+            expect(&cluster, &[&eve, &bob], &[&early, &middle, &late]);
+        }
+    }
 }

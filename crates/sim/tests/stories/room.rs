@@ -7,7 +7,7 @@ use crate::strangers::{code, made_by};
 use crate::world::{World, world_of};
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Create, Op};
-use lanternfall_model::{Code, Items, MS, Name, SECOND, format_name};
+use lanternfall_model::{Code, Items, MS, Name, Principal, SECOND, format_name};
 use lanternfall_sim::cluster::RequestId;
 use lanternfall_sim::{Cluster, Setup};
 use serde_json::{Value as Json, json};
@@ -324,6 +324,18 @@ fn a_refused_write_is_made_again_but_never_after_a_rivals_that_was_on_its_way() 
     let error = it.mall.cluster.wait(first).unwrap_err();
     assert_eq!((error.code, error.had_effect), (Code::Limit, true));
     assert_eq!(half_done(&mut it.mall.cluster, &it.seller).len(), 1);
+
+    let mut it = Books::of("ann");
+    let first = it.post("mirror", &large);
+    it.mall.cluster.run_for(500 * MS);
+    let second = it.post("mirror", "newer");
+    it.mall.cluster.run_for(500 * MS);
+    it.make_room();
+    let error = it.mall.cluster.wait(second).unwrap_err();
+    assert_eq!((error.code, error.had_effect, code(it.mall.cluster.wait(first))), (Code::Overloaded, false, None));
+    assert!(it.mall.cluster.field(&it.books, "load") == large);
+    assert_eq!(it.mall.cluster.field(&it.seller, "paid"), 1);
+    assert_eq!(half_done(&mut it.mall.cluster, &it.seller).len(), 0);
 }
 
 #[test]
@@ -331,7 +343,10 @@ fn a_refused_write_never_lands_after_a_later_letter_of_its_object() {
     for first in ["mirror", "mirror_later", "mirror_and_record"] {
         for (second, fails_over) in [("pass_on", false), ("send_on", false), ("pass_on", true)] {
             let mut it = Books::of("ann");
-            it.post(first, &"x".repeat(30_000));
+            let (large, case) = ("x".repeat(30_000), format!("{first}, {second}, {fails_over}"));
+            it.post(first, &large);
+            let observer = it.mall.cluster.add_client(Principal::operator(), false);
+            it.mall.cluster.follow(observer, &it.books);
             it.mall.cluster.run_for(20 * SECOND);
             it.mall.cluster.call(&it.hoard, Op::Delete).unwrap();
             let later = it.post(second, "newer");
@@ -340,11 +355,15 @@ fn a_refused_write_never_lands_after_a_later_letter_of_its_object() {
                 it.mall.cluster.fail_over(&it.seller);
             }
             it.mall.cluster.run_for(11 * SECOND);
-            if code(it.mall.cluster.wait(later)) == Some(Code::Overloaded) {
-                it.post(second, "newer");
-                it.mall.cluster.run_for(11 * SECOND);
-            }
-            assert!(it.mall.cluster.field(&it.books, "load") == "newer", "{first}, {second}, {fails_over}");
+            assert_eq!(half_done(&mut it.mall.cluster, &it.seller).len(), 0, "{case}");
+            // The later handler has had no effect, so it is refused while the first one's write waits.
+            assert_eq!(code(it.mall.cluster.wait(later)), Some(Code::Overloaded), "{case}");
+            assert!(it.mall.cluster.field(&it.books, "load") == large, "{case}");
+            assert!(!format!("{:?}", it.mall.cluster.followed(observer)).contains("newer"), "{case}");
+            it.post(second, "newer");
+            it.mall.cluster.run_for(11 * SECOND);
+            assert!(it.mall.cluster.field(&it.books, "load") == "newer", "{case}");
+            assert!(format!("{:?}", it.mall.cluster.followed(observer)).contains("newer"), "{case}");
         }
     }
 }

@@ -16,6 +16,11 @@ function bank.sign_later(self: any, event: any)
     self.state.trail ..= event.args
 end
 
+function bank.sign_later_in_turn(self: any, event: any)
+    world.lock("desk")
+    bank.sign_later(self, event)
+end
+
 function bank.occupy(self: any, event: any)
     world.lock("desk")
     self.state.is_occupied = true

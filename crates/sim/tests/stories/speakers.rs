@@ -249,3 +249,20 @@ fn a_sleeper_outlasts_its_avatars_stay_unless_it_has_named_that() {
         assert_eq!((code(town.cluster.wait(sleeper)), town.trail()), expected, "{names_stay}, {region}");
     }
 }
+
+#[test]
+fn a_failover_during_its_wait_for_a_lock_binds_no_sleeper_to_a_stay_that_it_has_not_named() {
+    let mut town = Town::new(0);
+    town.place_ada("north");
+    town.cluster.begin_event(&town.bank, "occupy", json!(5_000));
+    town.cluster.run_for(100 * MS);
+    let (sleeper, began_ms) = (
+        town.begin(town.north, event_op("sign_later_in_turn", json!("n"), Some(&town.ada), None), None),
+        town.cluster.unix_ms(),
+    );
+    town.cluster.run_for(100 * MS);
+    town.cluster.fail_over(&town.bank);
+    town.cluster.run_for((began_ms + 6_500 - town.cluster.unix_ms()) * MS);
+    town.place_ada("south");
+    assert_eq!((code(town.cluster.wait(sleeper)), town.trail()), (None, "n".into()));
+}

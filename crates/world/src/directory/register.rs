@@ -2,12 +2,18 @@
 //!
 //! Nodes check tokens alone, against their list of revoked numbers. The register is what lets the director put a
 //! token's descendants on that list, in the same log entry as the token itself.
+//!
+//! A rotation's new token must fall with the asker, who has seen it. The old one's children must fall with their ancestors, and
+//! not with the asker. If one maker cannot say both, the children pass to the old token's maker, and are the new one's *wards*:
+//! they end when it is revoked by name. Wards are a table in a field of their own, which 0.2.0 passes over.
 
+use crate::previous;
 use lanternfall_model::directory::Revocations;
 use lanternfall_model::tokens::{
     ERAS, SERIAL_BITS, TOKENS_OBJECT, TokenHolder, TokenId, TokenRecord, TokenReply, TokenRequest, UNLISTED_TOKENS,
 };
-use lanternfall_model::{Code, Error, Name, Packed, Set, Value, limits, wire};
+use lanternfall_model::{Code, Error, Format, Name, Packed, Set, Value, limits, wire};
+use std::collections::BTreeMap;
 
 pub const TOKENS_ID: Name = Name::new_static(TOKENS_OBJECT);
 /// Lower numbers are the nodes' own.
@@ -20,6 +26,7 @@ pub struct Register<'a> {
     pub table: &'a Packed,
     pub revoked: &'a Revocations,
     pub unix_ms: u64,
+    pub format: Format,
 }
 
 /// What a request does.
@@ -27,12 +34,21 @@ pub struct Register<'a> {
 pub struct Amendment {
     pub reply: TokenReply,
     written: Vec<TokenRecord>,
+    wards: Vec<(u64, Vec<u64>)>,
     /// The tokens that it revokes.
     pub ended: Vec<u64>,
 }
 
 fn field_of(number: u64) -> String {
     format!("{number:016x}")
+}
+
+fn wards_field(number: u64) -> String {
+    field_of(number) + "+"
+}
+
+fn number_in(field: &[u8]) -> Option<u64> {
+    u64::from_str_radix(str::from_utf8(field).ok()?, 16).ok()
 }
 
 fn decode(value: &[u8]) -> Option<TokenRecord> {
@@ -44,9 +60,14 @@ impl Amendment {
     pub fn patch(&self) -> Packed {
         let encode = |record| Packed::build(|writer| writer.text(&wire::encode(record)));
         let written = self.written.iter().map(|record| (field_of(record.number), encode(record)));
-        let removed = self.ended.iter().map(|number| (field_of(*number), Packed::NIL));
-        let fields: std::collections::BTreeMap<_, _> = written.chain(removed).collect();
-        Packed::map(fields.iter().map(|(field, value)| (field.as_str(), value.clone())))
+        let table = |fields: BTreeMap<String, Packed>| {
+            Packed::map(fields.iter().map(|(field, value)| (field.as_str(), value.clone())))
+        };
+        let wards = self.wards.iter().map(|(number, wards)| {
+            (wards_field(*number), table(wards.iter().map(|ward| (field_of(*ward), Packed::number(1.0))).collect()))
+        });
+        let removed = self.ended.iter().flat_map(|number| [field_of(*number), wards_field(*number)]);
+        table(written.chain(wards).chain(removed.map(|field| (field, Packed::NIL))).collect())
     }
 }
 
@@ -62,7 +83,7 @@ impl Register<'_> {
             }
             TokenRequest::Make { holder, asker, signer } => {
                 self.check_asker(*asker, Some(*signer))?;
-                if self.table.fields().count() >= limits::TOKENS {
+                if self.table.fields().filter_map(|(field, _)| number_in(field)).count() >= limits::TOKENS {
                     return Err(Code::Limit.because(format!("a cluster may have {} live tokens", limits::TOKENS)));
                 }
                 self.make(holder.clone(), *asker, *signer, random, &mut amendment);
@@ -72,15 +93,26 @@ impl Register<'_> {
                 let old = self.record(*number);
                 let holder = old.as_ref().map(|old| &old.holder).or(holder.as_ref());
                 let holder = holder.filter(|_| !self.is_revoked(number)).ok_or_else(|| unknown(*number))?;
-                let maker = self.maker_of_successor(*number, old.as_ref().and_then(|old| old.made_by), *asker)?;
-                let made_by = Some(self.make(holder.clone(), maker, *signer, random, &mut amendment));
-                let children = self.records().filter(|it| it.made_by.is_some_and(|maker| maker.number == *number));
-                amendment.written.extend(children.map(|child| TokenRecord { made_by, ..child }));
+                let old_maker = old.as_ref().and_then(|old| old.made_by);
+                let common_maker = self.common_maker(*number, old_maker, *asker);
+                if common_maker.is_none() && previous::lacks_wards(self.format) {
+                    return Err(Code::Conflict.because("that token has made others; rotate it with itself or one that it descends from, or finish the upgrade first"));
+                }
+                let new = self.make(holder.clone(), common_maker.unwrap_or(*asker), *signer, random, &mut amendment);
+                let children =
+                    Vec::from_iter(self.records().filter(|it| it.made_by.is_some_and(|maker| maker.number == *number)));
+                let wards =
+                    Vec::from_iter(children.iter().map(|child| child.number).filter(|_| common_maker.is_none()));
+                amendment.wards = self.wards_after_rotation(*number, new.number, &wards);
+                let made_by = if common_maker.is_some() { Some(new) } else { old_maker };
+                amendment.written.extend(children.into_iter().map(|child| TokenRecord { made_by, ..child }));
                 amendment.ended = vec![*number];
             }
             TokenRequest::Revoke { number, asker } => {
                 self.check_asker(*asker, None)?;
-                let family = self.family(*number, *asker);
+                let wards = self.wards().filter(|(it, _)| it == number).flat_map(|(_, wards)| wards);
+                let wards = wards.filter(|ward| asker.is_none_or(|asker| asker.number != *ward));
+                let family = self.family(wards.chain([*number]), *asker);
                 let spared = asker.and_then(|asker| self.record(asker.number));
                 let orphan = spared.filter(|it| it.made_by.is_some_and(|maker| maker.is_among(|n| family.contains(n))));
                 let made_by = self.record(*number).and_then(|record| record.made_by);
@@ -106,28 +138,41 @@ impl Register<'_> {
         Ok(amendment)
     }
 
-    /// The new token of a rotation must fall with the asker, who has seen it. The old one's children pass to it, and must still
-    /// fall with the old one's maker. A token has one maker, so that is the lower of the two.
-    fn maker_of_successor(
-        &self,
-        old: u64,
-        maker: Option<TokenId>,
-        asker: Option<TokenId>,
-    ) -> Result<Option<TokenId>, Error> {
+    /// The maker that a rotation's new token can have, if the old one's children are to pass to it.
+    fn common_maker(&self, old: u64, maker: Option<TokenId>, asker: Option<TokenId>) -> Option<Option<TokenId>> {
         let is_under =
-            |token: Option<TokenId>, head: u64| token.is_some_and(|it| self.family(head, None).contains(&it.number));
-        let has_children = self.family(old, None).len() > 1;
+            |token: Option<TokenId>, head: u64| token.is_some_and(|it| self.family([head], None).contains(&it.number));
         if is_under(asker, old) {
             // One that comes from the old token cannot also be its successor's maker.
-            Ok(maker)
-        } else if !has_children || maker.is_none_or(|maker| is_under(asker, maker.number)) {
-            Ok(asker)
-        } else if asker.is_none_or(|asker| is_under(maker, asker.number)) {
-            Ok(maker)
+            Some(maker)
+        } else if self.family([old], None).len() == 1 {
+            Some(asker)
         } else {
-            Err(Code::Conflict
-                .because("that token has made others; rotate it with itself, or one that it descends from"))
+            asker.is_none_or(|asker| is_under(maker, asker.number)).then_some(maker)
         }
+    }
+
+    /// Each token that has wards, with those that are live.
+    fn wards(&self) -> impl Iterator<Item = (u64, Vec<u64>)> {
+        self.table.fields().filter_map(|(field, value)| {
+            let (number, table) = (number_in(field.strip_suffix(b"+")?)?, Packed::from_bytes(value));
+            let wards = table.fields().filter_map(|(ward, _)| number_in(ward)).filter(|ward| !self.is_revoked(ward));
+            Some((number, wards.collect()))
+        })
+    }
+
+    /// The lists that change. The new token gets the old one's wards and `more`, and they take its place as another's ward.
+    fn wards_after_rotation(&self, old: u64, new: u64, more: &[u64]) -> Vec<(u64, Vec<u64>)> {
+        let (mut own, mut changed) = (more.to_vec(), Vec::new());
+        for (number, wards) in self.wards() {
+            if number == old {
+                own.extend(wards);
+            } else if wards.contains(&old) {
+                changed.push((number, [&wards, more, &[new]].concat()));
+            }
+        }
+        changed.extend((!own.is_empty()).then_some((new, own)));
+        changed
     }
 
     /// The root token has no record. Its number is the signer of the others.
@@ -156,11 +201,11 @@ impl Register<'_> {
         }
     }
 
-    /// A token and its descendants, but for those from `spared` down.
-    fn family(&self, head: u64, spared: Option<TokenId>) -> Set<u64> {
+    /// Some tokens and their descendants, but for those from `spared` down.
+    fn family(&self, heads: impl IntoIterator<Item = u64>, spared: Option<TokenId>) -> Set<u64> {
         let others = self.records().filter(|record| spared.is_none_or(|spared| spared.number != record.number));
         let links: Vec<_> = others.filter_map(|record| Some((record.made_by?, record.number))).collect();
-        let mut family = Set::from_iter([head]);
+        let mut family = Set::from_iter(heads);
         loop {
             let children = links.iter().filter(|(maker, _)| maker.is_among(|number| family.contains(number)));
             let new: Vec<_> = children.map(|(_, child)| *child).filter(|child| !family.contains(child)).collect();

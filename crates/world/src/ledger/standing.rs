@@ -32,6 +32,8 @@ pub enum Detail {
     Refused { ticket: Ticket, to: Name, place: Option<u64> },
     /// In memory, this is `Progress::successor`.
     Successor(Name),
+    /// Its request has not named its `stay`, so its first sleep lets go of that.
+    UnnamedStay,
 }
 
 impl Progress {

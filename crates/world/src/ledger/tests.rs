@@ -127,3 +127,13 @@ fn a_half_that_was_kept_for_a_takeover_gives_a_cut_only_its_own_objects() {
     let objects = &upper.cut(1).unwrap().objects;
     assert!(!objects.is_empty() && objects.iter().all(|(id, _)| upper.has_slot(lanternfall_model::slot_of(id))));
 }
+
+#[test]
+fn a_timer_keeps_what_it_owes_and_has_the_released_bytes_if_that_is_nothing() {
+    for (every_ms, owed_ms) in [(None, 0), (Some(50), 0), (Some(50), -7)] {
+        let timer = Timer { owed_ms, ..Timer::new("_tick".into(), 9, every_ms, Packed::NIL) };
+        let bytes = wire::encode(&timer);
+        assert!(wire::decode::<Timer>(&bytes).unwrap() == timer);
+        assert_eq!(bytes == wire::encode(&(&timer.name, 9_u64, every_ms, &timer.args)), owed_ms == 0);
+    }
+}

@@ -3,7 +3,7 @@
 use crate::context::Context;
 use crate::ledger::Origin;
 use crate::owner::Owner;
-use crate::request::Job;
+use crate::request::{Caller, Job};
 use lanternfall_model::{Code, Error};
 
 pub fn too_late() -> Error {
@@ -13,6 +13,8 @@ pub fn too_late() -> Error {
 impl Owner {
     /// Answers a request that did nothing, because of the state at revision `needs`.
     pub(in crate::owner) fn refuse(&mut self, mut job: Job, error: Error, needs: u64, cx: &mut Context) {
+        let error =
+            if let Caller::Script { .. } = job.caller { self.as_shortage_at(&job.object, error) } else { error };
         let error = self.free_key(&mut job.origin, error, cx);
         self.answer(job.origin, Err(error), Some(needs), cx);
     }

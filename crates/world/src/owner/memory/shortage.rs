@@ -18,6 +18,31 @@ pub fn short_creator(error: &Error) -> Option<&Name> {
 }
 
 impl Owner {
+    /// For one of a creator's quotas. Any of its objects can make room there, so a handler that must finish waits for that.
+    #[inline]
+    pub(in crate::owner) fn check_share(
+        &self,
+        has_room: bool,
+        creator: &Name,
+        why: impl FnOnce() -> String,
+    ) -> Result<(), Error> {
+        match has_room || self.memory.budget.is_supposed_endless {
+            true => Ok(()),
+            false => Err(Code::Limit.because(why()).caused_by(Cause::NoRoom(creator.clone()))),
+        }
+    }
+
+    /// The runtime has refused work at this object. If that was for load, the error names the object's creator, whose own
+    /// handlers then make their write or call again.
+    pub(in crate::owner) fn as_shortage_at(&self, id: &Name, error: Error) -> Error {
+        match self.books.objects.get(id) {
+            Some(object) if error.code == Code::Overloaded && *error.cause() == Cause::Other => {
+                error.caused_by(Cause::NoRoom(self.books.kind_of(object).creator.clone()))
+            }
+            _ => error,
+        }
+    }
+
     /// For one of a creator's queues, which drain by themselves. A handler that must finish waits for that, as for memory.
     #[inline]
     pub(in crate::owner) fn check_queue(&self, has_room: bool, creator: &Name, why: &str) -> Result<(), Error> {

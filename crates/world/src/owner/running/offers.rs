@@ -8,10 +8,13 @@ use crate::ledger::Awaited;
 use crate::owner::Owner;
 use crate::owner::running::turn::{Actions, TurnHost};
 use crate::owner::trading::offers::{End, Standing};
+use crate::previous::lacks_sightings;
 use crate::tickets::NO_TICKET;
+use lanternfall_model::presence::Warrant;
 use lanternfall_model::stores::OFFERS;
-use lanternfall_model::{Code, Error, Leg, Legs, Name, Packed, limits};
+use lanternfall_model::{Code, Error, Leg, Legs, Name, Offer, Packed, limits};
 use lanternfall_script::{Call, Ticket};
+use std::sync::Arc;
 
 /// A full object frees so many ended offers at once, so that not every new one pays for the search.
 const FREED_AT_ONCE: usize = 32;
@@ -98,6 +101,12 @@ impl TurnHost<'_> {
 }
 
 impl Owner {
+    /// A callee may use a call's offer long after its caller has gone. It takes from no object that is made after now.
+    pub(super) fn bound_to_caller(&self, offer: Offer, cx: &Context) -> Offer {
+        let warrant = (!lacks_sightings(cx.link.format)).then(|| Arc::new(Warrant::of_making(self.books.revision)));
+        Offer { warrant, ..offer }
+    }
+
     /// The turn has been told of a trade that will commit with it.
     #[inline]
     pub(super) fn use_up_offers(&self, trade: u64, actions: &mut Actions) {

@@ -89,6 +89,8 @@ pub struct Trades {
     pub(super) reviews: VecDeque<(Micros, u64)>,
     /// Transfers' commits. Those that have been answered since the last check are here too.
     pub(super) unapplied: Vec<(Sent, ShardId, TradeId)>,
+    /// The keys that `note_applied` has logged in this reign, oldest first.
+    pub(super) applied: VecDeque<u128>,
 }
 
 impl Trades {

@@ -1,0 +1,77 @@
+-- A shop that is paid first, and then needs something that others have used up.
+
+local pages = world.store("pages")
+local shop = {}
+
+local ways: { [string]: (any, string) -> () } = {
+    call = function(_, bank)
+        world.call(bank, "book", nil, { timeout_ms = 30_000 })
+    end,
+    keyed_call = function(_, bank)
+        world.call(bank, "book", nil, { key = "sale" })
+    end,
+    write = function(_, bank)
+        world.write(bank, { add = { booked = 1 } }, { timeout_ms = 30_000 })
+    end,
+    grow = function(self)
+        self.state.load = string.rep("x", 60_000)
+    end,
+    store = function()
+        pages:set("page", string.rep("x", 60_000))
+    end,
+    send = function(_, bank)
+        world.send(bank, "book")
+    end,
+}
+
+function shop.sell(self: any, event: any)
+    self.state.paid += 1
+    world.sleep(100)
+    ways[event.args.way](self, event.args.bank)
+    self.state.done += 1
+end
+
+function shop.book(self: any): string
+    self.state.booked += 1
+    return string.rep("x", 8_000)
+end
+
+function shop.book_under(_, event: any)
+    world.call(event.args.bank, "book", nil, { key = event.args.key })
+end
+
+function shop.fill(self: any, event: any)
+    ways[event.args](self, "")
+end
+
+function shop.send_in_vain()
+    world.send("nowhere:sign", "book", string.rep("x", 60_000))
+end
+
+function shop.audit(self: any)
+    self.state.booked += 1
+    world.sleep(2_000, { hold = true })
+    self.state.booked -= 1
+end
+
+function shop._init(self: any)
+    if self.state.is_slow then
+        world.sleep(2_000)
+    end
+end
+
+function shop.order(_, event: any)
+    pcall(world.call, event.args, "charge_later", nil, { offer = { give = { coins = 10 } }, key = "order", timeout_ms = 100 })
+end
+
+function shop.order_and_wait(_, event: any)
+    world.call(event.args, "charge_later", nil, { offer = { give = { coins = 10 } }, key = "order", timeout_ms = 30_000 })
+end
+
+function shop.charge_later(self: any, event: any)
+    world.sleep(8_000)
+    world.trade({ with = event.from, take = { coins = 10 } })
+    self.state.paid += 1
+end
+
+return shop

@@ -1,0 +1,113 @@
+//! A handler that has been paid outlasts every quota and queue that other work has filled. And only the object that has made
+//! an offer pays on it.
+
+use crate::half_done::half_done;
+use crate::restore::back_up;
+use crate::strangers::made_by;
+use crate::world::{World, world_of};
+use lanternfall_model::limits::Capacities;
+use lanternfall_model::protocol::{Create, Op, Transfer};
+use lanternfall_model::{Items, MS, SECOND};
+use lanternfall_sim::{Cluster, Setup};
+use serde_json::json;
+
+const SHOP: &str = "fair:shop";
+const HOARD: &str = "fair:hoard";
+const BANK: &str = "books:bank";
+
+fn make(cluster: &mut Cluster, id: &str, is_slow: bool, coins: u64) {
+    let create = made_by("ann", "shop", json!({ "paid": 0, "done": 0, "booked": 0, "is_slow": is_slow }));
+    let items = Items::of([("coins", coins)].into_iter().filter(|_| coins > 0));
+    cluster.call(id, Op::Create(Box::new(Create { items, ..create }))).unwrap();
+}
+
+fn town(capacities: Capacities) -> Cluster {
+    let mut cluster = world_of(Setup { capacities, snapshot_after_bytes: 8 << 20, ..Setup::new(5, 1) });
+    cluster.deploy("shop", include_str!("paid.luau")).unwrap();
+    [SHOP, HOARD, BANK].into_iter().for_each(|id| make(&mut cluster, id, false, 0));
+    cluster
+}
+
+fn sell(cluster: &mut Cluster, way: &str) {
+    cluster.begin_event(SHOP, "sell", json!({ "way": way, "bank": BANK }));
+    cluster.run_for(SECOND);
+}
+
+/// How many of the shop's sales have been paid, have finished, and have ended half-way.
+fn sales(cluster: &mut Cluster) -> serde_json::Value {
+    json!([cluster.field(SHOP, "paid"), cluster.field(SHOP, "done"), half_done(cluster, SHOP).len()])
+}
+
+#[test]
+fn a_paid_handler_waits_until_its_creators_quota_has_room() {
+    for way in ["grow", "store"] {
+        let mut cluster =
+            town(Capacities { creator_bytes: 100_000, creator_store_bytes: 100_000, ..Capacities::default() });
+        cluster.event(HOARD, "fill", json!(way)).unwrap();
+        sell(&mut cluster, way);
+        assert_eq!(sales(&mut cluster), json!([1, 0, 0]), "{way}");
+        cluster.call(HOARD, Op::Delete).unwrap();
+        cluster.run_for(11 * SECOND);
+        assert_eq!(sales(&mut cluster), json!([1, 1, 0]), "{way}");
+    }
+}
+
+#[test]
+fn a_paid_handler_waits_while_the_keys_of_its_calls_have_no_room() {
+    let roomy = Capacities::default();
+    for capacities in [Capacities { keys_per_holder: 1, ..roomy }, Capacities { key_outcome_bytes: 8_000, ..roomy }] {
+        let mut cluster = town(capacities);
+        cluster.event(HOARD, "book_under", json!({ "bank": BANK, "key": "earlier" })).unwrap();
+        sell(&mut cluster, "keyed_call");
+        assert_eq!((sales(&mut cluster), cluster.field(BANK, "booked")), (json!([1, 0, 0]), json!(1)));
+    }
+}
+
+#[test]
+fn a_paid_handler_outlasts_a_full_line_at_its_callee() {
+    for way in ["call", "write"] {
+        let mut cluster = town(Capacities { parked_per_object: 1, ..Capacities::default() });
+        if way == "call" {
+            cluster.call(BANK, Op::Delete).unwrap();
+            make(&mut cluster, BANK, true, 0);
+        } else {
+            cluster.begin_event(BANK, "audit", json!(null));
+        }
+        cluster.begin_event(HOARD, "sell", json!({ "way": way, "bank": BANK }));
+        cluster.run_for(200 * MS);
+        sell(&mut cluster, way);
+        cluster.run_for(11 * SECOND);
+        assert_eq!((sales(&mut cluster), cluster.field(BANK, "booked")), (json!([1, 1, 0]), json!(2)), "{way}");
+    }
+}
+
+#[test]
+fn the_offer_of_a_call_binds_no_later_object_of_its_callers_name() {
+    const GUARD: &str = "gate:guard";
+    for fault in ["none", "failover", "restore"] {
+        for is_replaced in [false, true] {
+            let mut cluster = town(Capacities::default());
+            make(&mut cluster, GUARD, false, 10);
+            cluster.event(GUARD, "order", json!(SHOP)).unwrap();
+            if is_replaced {
+                let transfer = Transfer { to: BANK.into(), give: Items::of([("coins", 10)]), take: Items::NONE };
+                cluster.call(GUARD, Op::Transfer(Box::new(transfer))).unwrap();
+                cluster.call(GUARD, Op::Delete).unwrap();
+                make(&mut cluster, GUARD, false, 10);
+            }
+            if fault == "failover" {
+                cluster.fail_over(SHOP);
+            } else if fault == "restore" {
+                let random = &mut fastrand::Rng::with_seed(1);
+                let pages = back_up(&mut cluster, random);
+                cluster = Cluster::ready(Setup::new(4, 1));
+                cluster.restore(&pages, random).unwrap();
+            }
+            cluster.run_for(10 * SECOND);
+            let left = cluster.count(GUARD, "coins");
+            assert_eq!(left, if is_replaced { 10 } else { 0 }, "{fault}");
+            // A second try under its key is still the same request.
+            assert_eq!(cluster.event(GUARD, "order_and_wait", json!(SHOP)).is_ok(), !is_replaced, "{fault}");
+        }
+    }
+}
