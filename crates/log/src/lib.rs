@@ -7,7 +7,7 @@
 //! owner sends them (`group::compaction`). One that is about to take over loads the state from those (`group::loading`).
 //!
 //! raft-rs decides what is committed and who may lead. It is never ticked: all timers are ours, and run on the clock.
-//! Seven guards around it make it safe when a process is paused or one member's disk goes back in time:
+//! Eight guards around it make it safe when a process is paused or one member's disk goes back in time:
 //!
 //! 1. Nothing said by or to an earlier boot of a node is believed (`links`).
 //! 2. A member votes once in a term, even for the same candidate (`group::election`).
@@ -16,6 +16,7 @@
 //! 5. An owner delivers an entry only once it is on its own disk, and steps down if that disk fails.
 //! 6. A member that has restarted follows only an owner whose term others have confirmed since (`group::rejoining`).
 //! 7. Members that cannot vouch for their membership first hear the nodes that the map names (`group::consulting`).
+//! 8. A process that has been out of touch counts as restarted, until it knows that no other took its place (`group::lapses`).
 //!
 //! A member is a copy on one particular disk (`membership`), so a node that has lost its disk is a stranger to its
 //! groups until their owners have replaced the old member with a new one. Two such disks in one group cost time

@@ -4,18 +4,18 @@
 //! accepted only when it answers our challenge, which changes with each acceptance. A boot that had ended before its
 //! successor was accepted never saw the new challenge.
 //!
-//! But a boot may only have stalled, while another was started on a copy of its folder. It can answer any challenge when it wakes,
-//! and has an old log without having restarted. So a boot that has been replaced is never taken back, and one that sees that it
-//! has been says no more under that id.
+//! But a boot may only have stalled, while another was started on a copy of its folder. It can answer any challenge when it wakes.
+//! So a boot that has been replaced is never taken back. It is told so, and goes on under a new id. So does a boot whose clock is far
+//! behind what a peer has seen of it, as in a guest that was set back with its memory. `group::lapses` covers peers that cannot tell.
 
 use crate::{
     membership::DiskId,
     message::{Condition, Health, Item, Message},
-    timing::{MEMBER_SILENT, PATIENCE_MAX, QUIET_LINK},
+    timing::{DRIFT, LAPSE, MEMBER_SILENT, PATIENCE_MAX, QUIET_LINK},
     vitals::median,
 };
 use lanternfall_model::{Map, Micros, NodeId};
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::Range};
 
 /// A message is closed once it carries this much.
 const MESSAGE_BYTES: usize = 128 << 10;
@@ -24,16 +24,22 @@ const MESSAGE_BYTES: usize = 128 << 10;
 struct Link {
     boot: Option<u64>,
     replaced_boots: Vec<u64>,
-    /// How many boots of this node the peer's had met, once it had accepted this one.
-    accepted_as: Option<u32>,
+    /// One of those has spoken, and the next message refuses it.
+    refused_boot: Option<u64>,
     heard_at: Option<Micros>,
     meetings: u32,
     their_challenge: u64,
     condition: Condition,
     /// The peer's clock in its last message, and when that came.
     clock: Option<(Micros, Micros)>,
+    /// This node's clock when that message left, or earlier.
+    echo: Micros,
     round_trip: Option<Micros>,
     sent_at: Micros,
+    /// The last span of `LAPSE` or more in which this boot sent the peer nothing.
+    own_gap: Range<Micros>,
+    /// The peer's clock in the last message before such a gap in those that came.
+    clock_before_gap: Micros,
     /// A boot that has not answered this one, and its challenge, which the next message answers.
     stranger: Option<(u64, u64)>,
     items: Vec<Item>,
@@ -44,22 +50,27 @@ struct Link {
 impl Link {
     fn hear(&mut self, now: Micros, challenge: u64, message: &Message) {
         (self.their_challenge, self.condition) = (challenge, message.condition);
-        if message.echo.is_some() {
-            self.accepted_as = Some(message.meetings);
-        }
         // Pieces of snapshots give way to all else, so their times say nothing of a commit's.
         if !message.is_bulk() {
+            if let Some((before, _)) = self.clock.filter(|(before, _)| message.clock.saturating_sub(*before) >= LAPSE) {
+                self.clock_before_gap = before;
+            }
             self.clock = Some((message.clock, now));
+            self.echo = message.echo.unwrap_or(0);
             self.round_trip = message.echo.map(|echo| now.saturating_sub(echo));
         }
     }
 
-    /// Whether the sender is older than the boot that is accepted. That one has met this boot of this node, so no later one can have met another.
-    fn is_from_earlier_boot(&self, message: &Message) -> bool {
-        let has_met_another = message.meetings > u32::from(message.echo.is_some());
-        self.boot.is_some_and(|boot| boot != message.boot)
-            && (has_met_another || self.replaced_boots.contains(&message.boot))
+    /// Whether the peer has seen this boot's clock run on to a time that is still far off.
+    fn shows_lost_time(&self, now: Micros, message: &Message) -> bool {
+        let silence = self.clock.map_or(0, |(_, at)| now - at);
+        message.echo.is_some_and(|echo| echo >= now + LAPSE + silence / DRIFT)
     }
+}
+
+/// The answer that tells a boot that it has been replaced. Its challenges count up from its id, so this is none of them.
+fn refusal_of(boot: u64) -> u64 {
+    boot.wrapping_sub(1)
 }
 
 pub enum Verdict {
@@ -69,6 +80,8 @@ pub enum Verdict {
     NewBoot,
     /// The peer has accepted another boot of this node since this one.
     Superseded,
+    /// This process has stood still with its clock, or has been set back.
+    LostTime,
 }
 
 pub struct Links {
@@ -86,20 +99,25 @@ impl Links {
     pub fn judge(&mut self, now: Micros, from: NodeId, message: &Message) -> Verdict {
         let link = self.links.entry(from).or_default();
         link.heard_at = Some(now);
-        if link.boot == Some(message.boot) && link.accepted_as.is_some_and(|count| message.meetings > count) {
+        if message.answer == refusal_of(self.boot) {
             return Verdict::Superseded;
-        } else if link.is_from_earlier_boot(message) {
+        } else if link.replaced_boots.contains(&message.boot) {
+            link.refused_boot = Some(message.boot);
+            self.greet(now, from);
             return Verdict::Stale;
         }
         let challenge = message.boot.wrapping_add(message.meetings.into());
         let answered = message.answer.wrapping_sub(self.boot);
         if link.boot == Some(message.boot) && answered <= link.meetings.into() {
+            if link.shows_lost_time(now, message) {
+                return Verdict::LostTime;
+            }
             link.hear(now, challenge, message);
             Verdict::Current
         } else if answered == u64::from(link.meetings) {
             link.replaced_boots.extend(link.boot.replace(message.boot));
-            link.accepted_as = None;
             link.meetings += 1;
+            (link.clock, link.clock_before_gap) = (None, 0);
             link.hear(now, challenge, message);
             link.items.clear();
             link.bulk_items.clear();
@@ -137,7 +155,28 @@ impl Links {
 
     /// Whether the node is known to refuse this one's earlier boots.
     pub fn is_accepted_by(&self, node: NodeId) -> bool {
-        self.links.get(&node).is_some_and(|link| link.accepted_as.is_some())
+        self.links.get(&node).is_some_and(|link| link.round_trip.is_some())
+    }
+
+    pub fn clock_before_gap(&self, node: NodeId) -> Micros {
+        self.links.get(&node).map_or(0, |link| link.clock_before_gap)
+    }
+
+    /// Whether this boot remembers that it sent the node nothing at that time.
+    pub fn was_silent_at(&self, node: NodeId, clock: Micros) -> bool {
+        self.links.get(&node).is_some_and(|link| link.own_gap.contains(&clock))
+    }
+
+    pub fn echo_from(&self, node: NodeId) -> Micros {
+        self.links.get(&node).map_or(0, |link| link.echo)
+    }
+
+    pub fn greet_all(&mut self) {
+        let mut met = Vec::from_iter(self.links.keys().copied());
+        met.sort_unstable();
+        for node in met {
+            self.queue(node);
+        }
     }
 
     pub fn own_boot(&self) -> u64 {
@@ -186,6 +225,9 @@ impl Links {
     pub fn seal(&mut self, now: Micros, disk: DiskId, condition: Condition) {
         for to in self.queued.drain(..) {
             let link = self.links.get_mut(&to).expect("a queued link exists");
+            if now >= link.sent_at + LAPSE {
+                link.own_gap = link.sent_at + 1..now;
+            }
             (link.is_queued, link.sent_at) = (false, now);
             let echo = link.clock.map(|(theirs, at)| theirs.saturating_add(now - at));
             let (boot, meetings) = (self.boot, link.meetings);
@@ -195,6 +237,9 @@ impl Links {
                     Message { boot, meetings, answer, disk, condition, clock: now, echo, unix_ms: 0, items },
                 ))
             };
+            if let Some(refused) = link.refused_boot.take() {
+                pack(refusal_of(refused), None, Vec::new());
+            }
             if let Some((stranger, challenge)) = link.stranger.take() {
                 pack(challenge, echo.filter(|_| link.boot == Some(stranger)), Vec::new());
             } else if link.items.is_empty() && link.bulk_items.is_empty() {

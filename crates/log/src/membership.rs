@@ -130,6 +130,11 @@ impl Membership {
         self.voter_sets().map(|voters| reached_by(witnesses_needed(voters), voters, &value)).min().unwrap_or(0)
     }
 
+    /// Whether the chosen voters and one other would be a quorum of either set.
+    pub fn is_quorum_with_one_more(&self, is_chosen: impl Fn(&Member) -> bool) -> bool {
+        self.voter_sets().any(|voters| voters.iter().filter(|voter| is_chosen(voter)).count() + 1 >= QUORUM)
+    }
+
     /// A decision needs a quorum of each.
     pub fn voter_sets(&self) -> impl Iterator<Item = &[Member]> {
         [&self.voters[..], &self.outgoing[..]].into_iter().filter(|voters| !voters.is_empty())

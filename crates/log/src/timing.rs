@@ -36,6 +36,11 @@ pub const FALLEN_BEHIND: Micros = 2 * SECOND;
 /// A group that counts on a seat writes to it more often than this, with an owner or without.
 pub const SEAT_MISSED: Micros = 500 * MS;
 
+/// A process that has heard no other for this long may have been replaced.
+pub const LAPSE: Micros = SECOND;
+/// Two clocks that are each within 1% of true time part by less than one in this many.
+pub const DRIFT: Micros = 40;
+
 /// Two members go on alone once the other two's nodes have said for this long, and lately, that their copies are lost.
 pub const RESCUE_AFTER: Micros = 3 * SECOND;
 pub const STANDING_LIFE: Micros = 5 * SECOND;

@@ -64,6 +64,11 @@ impl World {
         self.id == World::UNNAMED && !matches!(self.late_id, LateId::Settled(_))
     }
 
+    /// A node of format 7 cannot read `Body::WantNews`.
+    pub(crate) fn can_ask_for_news(self) -> bool {
+        self.format > Format(7)
+    }
+
     /// The id that an operator is shown.
     pub fn shown_id(self) -> WorldId {
         if let LateId::Settled(id) = self.late_id { id } else { self.id }

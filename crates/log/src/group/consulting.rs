@@ -2,7 +2,7 @@
 //!
 //! Witnesses know of every change of members, so their election needs no one else. Without witnesses, all who agree may
 //! remember a group that has long moved on, and a lost copy says nothing of where it went. The same holds for a group's first
-//! election, since a parent that has gone back repeats its splits.
+//! election, since a parent that has gone back repeats its splits, and for a rescue, which rests on only two members' proofs.
 //!
 //! Such a candidate also needs a word from each node that the shard may have moved to: that it has no copy, or that it knows
 //! of no commit which the candidate lacks. A node is excused only while an operator has declared it lost.
@@ -59,7 +59,7 @@ impl Group {
     }
 
     fn must_consult(&self, cx: &Context) -> bool {
-        !self.has_witnesses(cx) || self.committed() == Position::ORIGIN.index
+        !self.has_witnesses(cx) || self.needs_rescue(cx) || self.committed() == Position::ORIGIN.index
     }
 
     /// A node that may have a later history than all who have voted.

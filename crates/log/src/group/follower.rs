@@ -62,6 +62,9 @@ impl Group {
         if (self.raft.state, self.raft.term, self.raft.leader_id) != (StateRole::Follower, term, from.raft_id()) {
             return false;
         }
+        if term > self.heard_stamp.0 {
+            self.note_news((term, stamp));
+        }
         self.heard_stamp = self.heard_stamp.max((term, stamp));
         self.promise(cx, from);
         self.heard_commit = commit;

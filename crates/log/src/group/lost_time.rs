@@ -9,11 +9,9 @@
 //! those two may have stood still with the owner, and the other still shows the pause. If there are no such two, the owner steps down.
 
 use super::Group;
-use crate::{context::Context, membership::Replica};
+use crate::{context::Context, membership::Replica, timing::DRIFT};
 use lanternfall_model::{MS, Micros, SECOND};
 
-/// Two clocks that are each within 1% of true time part by less than one in this many.
-const DRIFT: Micros = 40;
 const SLACK: Micros = 2 * MS;
 /// A follower whose echoes are this far behind the others' has been away. Until then drift can hide about 15 ms.
 const AWAY: Micros = 500 * MS;

@@ -8,54 +8,91 @@
 //! The forgotten vote may also be part of an election that is still under way. That needs one of the witnesses as well, so a
 //! candidate counts no voter that has heard a newer stamp than its trial knew of (`tally`).
 //!
-//! The member's earlier process may only have stalled, and still count itself proven. Whoever has met the new one refuses it
-//! (`links`). So among five, the new one follows no owner while two other voters have not met it: with those, the old one has a quorum.
+//! The member's earlier process may only have stalled, and must be able to learn that it was replaced (`lapses`). So the
+//! witnesses also note the meeting. And an owner that is no witness itself, or lets members rejoin for their votes, commits nothing
+//! until that process could find no quorum which has not heard of the reign.
 
 use super::Group;
-use crate::{context::Context, membership::Replica, message::Body};
-use lanternfall_model::{Micros, NodeId, QUORUM, VOTERS};
+use crate::{
+    context::Context,
+    membership::{Member, Replica},
+    timing::{DRIFT, LAPSE},
+};
+use lanternfall_model::Micros;
 
 impl Group {
-    /// Another process has acted in this seat, so this copy is as good as an old disk after a restart.
-    pub fn forfeit_proof(&mut self, cx: &mut Context) {
-        self.renounce(cx, "another process has run as this node");
+    /// More may have been done in this seat than this process knows, so its copy is as good as an old disk after a restart.
+    pub fn forfeit_proof(&mut self, cx: &mut Context, cause: &str) {
+        self.renounce(cx, cause);
         self.step_down(cx);
         self.held.clear();
         self.raft.msgs.clear();
-        (self.is_caught_up, self.is_new, self.catch_up_to) = (false, false, None);
+        self.drop_proof();
         (self.election, self.tally) = Default::default();
         self.await_owner(cx);
     }
 
-    /// For a member that is not proven.
-    pub(super) fn may_follow(&self, cx: &Context, body: &Body) -> bool {
-        let Some(lets_rejoin) = body.lets_rejoin() else { return true };
-        lets_rejoin && (!self.membership.is_voter(self.me) || self.has_shut_out_earlier_boots(cx))
+    fn drop_proof(&mut self) {
+        (self.is_caught_up, self.is_new, self.catch_up_to, self.lapse) = (false, false, None, None);
     }
 
-    /// Its own membership may be too old to name anyone who runs, so the map's will do.
-    fn has_shut_out_earlier_boots(&self, cx: &Context) -> bool {
-        let is_unaware = |node: &NodeId| {
-            *node != self.me.node && !cx.links.is_accepted_by(*node) && !self.is_declared_lost(cx, *node)
-        };
-        let are_aware = |nodes: &[NodeId]| nodes.iter().filter(|node| is_unaware(node)).count() + 1 < QUORUM;
-        let voters = Vec::from_iter(self.membership.voters.iter().map(|voter| voter.replica.node));
-        let listed = Some(cx.listing.members(self.shard)).filter(|listed| !listed.is_empty()).unwrap_or(&voters);
-        listed.len() == VOTERS || are_aware(listed) || (voters.len() > VOTERS && are_aware(&voters))
+    /// Whether an earlier process that woke now would find its proof lapsed, or be refused by a member of every quorum.
+    pub(super) fn has_outlasted_earlier_boot(&self, cx: &Context) -> bool {
+        let is_unaware = |voter: &Member| voter.replica.node != cx.node && !cx.links.is_accepted_by(voter.replica.node);
+        cx.since(cx.booted_at) > LAPSE + LAPSE / DRIFT || !self.membership.is_quorum_with_one_more(is_unaware)
+    }
+
+    /// Whether this member followed that reign before its proof lapsed. An owner that had met a twin since would refuse this boot.
+    pub(super) fn has_lapsed_in(&self, term: u64) -> bool {
+        self.lapse.is_some() && self.heard_stamp.0 == term
+    }
+
+    /// The owner of `term` lets this member rejoin. Under a later owner than its last, it must catch up to be proven again.
+    pub(super) fn rejoin(&mut self, term: u64) {
+        if self.lapse.is_none() || term < self.raft.term {
+            return;
+        }
+        match self.has_lapsed_in(term) {
+            true => self.lapse = None,
+            false => self.drop_proof(),
+        }
     }
 
     pub(super) fn may_rejoin(&self, member: Replica) -> bool {
-        self.owner.as_ref().and_then(|owner| owner.peer(member)).is_some_and(|peer| peer.doubted_since.is_none())
+        let peer = self.owner.as_ref().and_then(|owner| owner.peer(member));
+        self.lapse.is_none() && peer.is_some_and(|peer| peer.doubted_since.is_none())
+    }
+
+    /// Lets the owner commit, once too few voters have missed its reign to be a quorum with a woken process.
+    pub(super) fn check_announcement(&mut self, cx: &mut Context) {
+        let Some(owner) = self.owner.as_ref().filter(|owner| !owner.is_announced) else { return };
+        let is_unaware = |voter: &Member| {
+            owner.peer(voter.replica).is_some_and(|peer| peer.stamp == 0) && self.lost_for(cx, voter).is_none()
+        };
+        if !self.membership.is_quorum_with_one_more(is_unaware) {
+            self.owner.as_mut().expect("checked above").is_announced = true;
+            // The echoes make up for the acknowledgements that were passed over.
+            self.beat(cx, true);
+        }
     }
 
     /// Lets those rejoin whose boots the latest echoes cover.
     pub(super) fn end_doubts(&mut self, cx: &mut Context) {
-        let Some(owner) = self.owner.as_mut().filter(|owner| owner.handover.is_none()) else { return };
+        let Some(owner) = self.owner.as_mut().filter(|owner| owner.handover.is_none() && self.lapse.is_none()) else {
+            return;
+        };
         if owner.peers.iter().all(|peer| peer.doubted_since.is_none()) {
             return;
         }
         let stamp = |voter| if voter == self.me { Micros::MAX } else { owner.peer(voter).map_or(0, |peer| peer.stamp) };
-        let witnessed_at = self.membership.witnessed_value(stamp);
+        let noted = |voter| {
+            owner
+                .peer(voter)
+                .map(|peer| peer.noted)
+                .filter(|noted| *noted < owner.met_at && cx.world.can_ask_for_news())
+        };
+        let covered = |voter| noted(voter).map_or(stamp(voter), |noted| stamp(voter).min(noted.saturating_sub(1)));
+        let witnessed_at = self.membership.witnessed_value(covered);
         let mut waiting = Vec::new();
         for peer in owner.peers.iter_mut().filter(|peer| peer.doubted_since.is_some_and(|at| at <= witnessed_at)) {
             peer.doubted_since = None;

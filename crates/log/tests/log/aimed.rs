@@ -186,6 +186,35 @@ impl Plot {
         self.mend(0, None);
     }
 
+    /// The twin serves while the group moves, elects and restarts. Those that miss all that then meet the first process.
+    fn wake_a_twin_late(&mut self) {
+        let (listed, members) = (self.sim.listed(0), self.members(0));
+        let (twin, (away, rest)) = (members[0], members[1..].split_at(members.len() - 3));
+        let old_disk = self.sim.node(rest[0]).disk.clone();
+        let target = if self.sim.random.chance(50) { self.with_newcomer(&listed, away[0]) } else { listed };
+        away.iter().for_each(|id| self.sim.cut_both_ways(twin, *id));
+        self.sim.order_move(0, &target);
+        self.pass(100 * MS);
+        let stalled = self.sim.start_twin(twin);
+        for id in away {
+            let most = self.sim.random.pick(&[5 * MS, 400 * MS, 2 * SECOND]);
+            self.pass(most);
+            self.sim.part(&[*id]);
+        }
+        self.sim.run_for(1100 * MS);
+        self.pass(SECOND);
+        target.iter().filter(|id| !away.contains(id)).for_each(|id| self.sim.kill(*id));
+        self.sim.run_for(20 * MS);
+        self.sim.cuts.clear();
+        self.sim.wake(stalled);
+        if self.sim.random.chance(50) {
+            self.sim.replace_disk(rest[0], old_disk);
+        }
+        self.pass(3 * SECOND);
+        target.iter().for_each(|id| self.sim.start(*id));
+        self.mend(0, Some(&target));
+    }
+
     fn repeat_a_split(&mut self) {
         let (child, members) = (ShardId::from(CHILD), self.members(0));
         let (old_disks, gone, behind) = (copies(&mut self.sim, &members[..2]), members[2], &members[3..]);
@@ -234,13 +263,14 @@ fn run(seed: u64) {
     plot.sim.is_founded = true;
     for _ in 0..8 {
         plot.archive.push(copies(&mut plot.sim, &Vec::from_iter(0..NODES)));
-        let episode = plot.sim.random.below(10);
+        let episode = plot.sim.random.below(12);
         plot.sim.say(format_args!("episode {episode}, on {:?}", plot.sim.listed(0)));
         match episode {
             0..3 => plot.cut_in_mid_move(),
             3..7 => plot.lose_a_member(),
             7..9 => plot.set_disks_back(),
-            _ => plot.wake_a_twin(),
+            9 => plot.wake_a_twin(),
+            _ => plot.wake_a_twin_late(),
         }
     }
     if plot.sim.random.chance(30) {

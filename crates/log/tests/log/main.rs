@@ -13,5 +13,6 @@ mod pieces;
 mod random;
 mod sick;
 mod sim;
+mod twins;
 mod two_disks;
 mod worlds;

@@ -1,10 +1,9 @@
 //! Members that remember a group which has moved on. The simulator checks at each step that nothing is lost.
 
 use crate::sim::{MemoryDisk, Setup, Sim};
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::{MS, NodeId, SECOND, ShardId};
 
-fn cluster(voters: NodeId) -> Sim {
+pub fn cluster(voters: NodeId) -> Sim {
     let mut sim = Sim::settled(1, Setup { nodes: 9, voters, snapshot_after_bytes: 1 << 20, ..Setup::default() });
     sim.is_founded = true;
     sim.run_for(SECOND);
@@ -151,38 +150,6 @@ fn a_split_that_is_made_again_founds_no_second_group() {
 }
 
 #[test]
-fn a_process_that_wakes_after_its_twin_has_served_elects_no_one() {
-    for (has_zone_restarted, is_zone_cut_from_twin) in [(false, false), (true, false), (false, true)] {
-        let mut sim = cluster(5);
-        if is_zone_cut_from_twin {
-            [3, 4].into_iter().for_each(|id| sim.cut_both_ways(2, id));
-        }
-        let stalled = sim.start_twin(2);
-        sim.run_for(SECOND);
-        for id in [3, 4].into_iter().filter(|_| has_zone_restarted) {
-            sim.kill(id);
-            sim.start(id);
-            sim.run_for(SECOND);
-        }
-        sim.part(&[3, 4]);
-        sim.run_for(SECOND);
-        [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
-        sim.run_for(10 * MS);
-        sim.cuts.clear();
-        sim.wake(stalled);
-        sim.run_for(5 * SECOND);
-        // A twin that the zone never met has saved nothing, so the first process may go on.
-        assert_eq!(sim.owner(0).is_some(), is_zone_cut_from_twin);
-        if has_zone_restarted {
-            // No one who runs can tell it why it is refused.
-            sim.kill(2);
-        }
-        sim.start_all();
-        sim.settle();
-    }
-}
-
-#[test]
 fn a_node_that_is_back_on_a_disk_which_was_replaced_long_ago_holds_up_no_election() {
     let mut sim = cluster(4);
     let old = copies(&mut sim, &[3]);
@@ -192,19 +159,6 @@ fn a_node_that_is_back_on_a_disk_which_was_replaced_long_ago_holds_up_no_electio
     }
     black_out(&mut sim, old, &[0, 1, 2, 3]);
     sim.wait(10 * SECOND, 20 * MS, |sim| sim.owner(0).is_some());
-}
-
-#[test]
-fn a_guest_that_is_set_back_with_its_memory_elects_no_one() {
-    // The same seed gives the same process, as a snapshot would.
-    let (mut sim, snapshot) = (cluster(5), cluster(5).start_twin(2));
-    sim.part(&[3, 4]);
-    sim.run_for(SECOND);
-    [0, 1].into_iter().for_each(|id| sim.kill(id));
-    sim.run_for(10 * MS);
-    sim.cuts.clear();
-    sim.wake(snapshot);
-    known_bug(1016, "lost an acknowledged entry", || sim.run_for(5 * SECOND));
 }
 
 #[test]
@@ -229,61 +183,10 @@ fn a_refusal_for_an_old_term_does_not_clear_the_node_that_gives_it() {
 }
 
 #[test]
-fn among_four_a_process_that_wakes_after_its_twin_is_no_witness() {
-    let mut sim = cluster(4);
-    let old = sim.node(1).disk.clone();
-    sim.cut_both_ways(2, 3);
-    let stalled = sim.start_twin(2);
-    sim.run_for(SECOND);
-    sim.part(&[3]);
-    sim.run_for(SECOND);
-    [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
-    sim.run_for(10 * MS);
-    sim.cuts.clear();
-    sim.wake(stalled);
-    sim.replace_disk(1, old);
-    known_bug(1017, "lost an acknowledged entry", || sim.run_for(5 * SECOND));
-}
-
-#[test]
-fn a_process_that_wakes_is_taken_back_by_peers_that_have_restarted_and_met_its_twin() {
-    let mut sim = cluster(4);
-    let stalled = sim.start_twin(2);
-    for id in [0, 1, 3] {
-        sim.settle();
-        sim.kill(id);
-        sim.start(id);
-    }
-    sim.settle();
-    sim.wake(stalled);
-    sim.run_for(20 * SECOND);
-    known_bug(1018, "shut out", || assert!(sim.is_whole(), "shut out"));
-}
-
-#[test]
 fn a_node_that_has_run_since_its_disk_was_empty_does_not_lift_its_own_bar() {
     let mut sim = cluster(4);
     let bars = sim.process(0).log.bars_for(3, &[], true);
     let log = &mut sim.process(3).log;
     log.bar_disks(&bars);
     assert!(log.is_own_disk_barred() && log.marks_of_return().is_none());
-}
-
-#[test]
-fn a_woken_process_and_a_voter_that_was_replaced_rescue_no_old_group() {
-    let mut sim = cluster(4);
-    sim.part(&[1]);
-    let stalled = sim.start_twin(3);
-    replace(&mut sim, 0, 1, 4);
-    for (leaver, newcomer) in [(0, 5), (2, 6)] {
-        sim.kill(leaver);
-        replace(&mut sim, 0, leaver, newcomer);
-    }
-    (3..7).for_each(|id| sim.kill(id));
-    sim.run_for(10 * MS);
-    sim.cuts.clear();
-    sim.wake(stalled);
-    [0, 2].into_iter().for_each(|id| sim.declare_lost(id));
-    sim.run_for(5 * SECOND);
-    known_bug(1017, "revived", || assert!([1, 3].iter().all(|id| !sim.status(*id)[0].is_rescuing), "revived"));
 }

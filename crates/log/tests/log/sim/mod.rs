@@ -431,6 +431,7 @@ impl Sim {
             self.spread_bars(marks);
         }
         if self.process(id).log.is_superseded() {
+            assert!(self.node(id).has_had_twin || self.garble.is_some(), "node {id} gave way to no twin");
             self.kill(id);
         }
     }

@@ -97,6 +97,7 @@ pub struct Node {
     pub clock_rate: u64,
     pub notes: Vec<String>,
     pub steps: u64,
+    pub has_had_twin: bool,
 }
 
 impl Node {

@@ -81,6 +81,7 @@ impl Sim {
     pub fn start_twin(&mut self, id: NodeId) -> Stalled {
         let node = self.node(id);
         let (process, disk) = (node.process.take().unwrap(), node.disk.clone());
+        node.has_had_twin = true;
         let stalled = Stalled { id, process, disk, clock: (node.clock_offset, node.clock_rate) };
         self.start(id);
         stalled

@@ -1,0 +1,57 @@
+//! What a node does when it finds that more may have happened in its name than it knows of.
+
+use super::Log;
+use crate::{
+    Machine,
+    message::{Body, Item},
+    timing::LAPSE,
+};
+use lanternfall_model::NodeId;
+
+impl<M: Machine> Log<M> {
+    /// Lets every proof lapse, if no peer has been believed for long (`group::lapses`).
+    pub(super) fn note_silence(&mut self) {
+        if self.cx.since(self.cx.in_touch_at) >= LAPSE {
+            self.cx.silence = self.cx.in_touch_at..self.cx.now;
+            // Whoever has met a twin says so now, and not once this process is relied on again.
+            self.cx.links.greet_all();
+            self.groups.touch_each(|group| {
+                group.let_proof_lapse(&mut self.cx);
+                true
+            });
+        }
+    }
+
+    /// Whether the peer has heard something from this boot that it does not remember saying.
+    pub(super) fn has_forgotten(&self, peer: NodeId, item: &Item) -> bool {
+        match &item.body {
+            Body::News(news) => self.cx.links.was_silent_at(peer, news.clock_before_gap),
+            Body::Beat(beat) => self.groups.all.get(&item.shard).is_some_and(|group| {
+                group.replica().seat == item.to
+                    && beat.term >= group.term()
+                    && beat.matched > group.last_position().index
+            }),
+            _ => false,
+        }
+    }
+
+    /// The twin may have ended, so this process goes on as if it had restarted. If the twin runs, it does the same, and has the last word.
+    pub(super) fn give_way_to_twin(&mut self) {
+        self.times_superseded += 1;
+        self.begin_anew("another process has run as this node");
+    }
+
+    pub(super) fn begin_anew(&mut self, cause: &str) {
+        self.cx.note(format!("{cause}, so this process catches up as if its disk were old"));
+        self.cx.begin_new_boot();
+        self.groups.touch_each(|group| {
+            group.forfeit_proof(&mut self.cx, cause);
+            true
+        });
+    }
+
+    /// Whether other processes have twice taken this one's place. It then takes no further part.
+    pub fn is_superseded(&self) -> bool {
+        self.times_superseded > 1
+    }
+}

@@ -1,0 +1,199 @@
+//! Processes that wake after their node has run elsewhere, and pauses that only look like that.
+
+use crate::outdated::{cluster, replace};
+use crate::sim::Sim;
+use lanternfall_known_bug::known_bug;
+use lanternfall_model::{MS, SECOND};
+
+#[test]
+fn a_process_that_wakes_after_its_twin_has_served_elects_no_one() {
+    for (has_zone_restarted, is_zone_cut_from_twin) in [(false, false), (true, false), (false, true)] {
+        let mut sim = cluster(5);
+        if is_zone_cut_from_twin {
+            [3, 4].into_iter().for_each(|id| sim.cut_both_ways(2, id));
+        }
+        let stalled = sim.start_twin(2);
+        sim.run_for(SECOND);
+        for id in [3, 4].into_iter().filter(|_| has_zone_restarted) {
+            sim.kill(id);
+            sim.start(id);
+            sim.run_for(SECOND);
+        }
+        sim.part(&[3, 4]);
+        sim.run_for(SECOND);
+        [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
+        sim.run_for(10 * MS);
+        sim.cuts.clear();
+        sim.wake(stalled);
+        sim.run_for(5 * SECOND);
+        assert_eq!(sim.owner(0), None);
+        sim.start_all();
+        sim.settle();
+    }
+}
+
+#[test]
+fn a_guest_that_is_set_back_with_its_memory_elects_no_one() {
+    // The same seed gives the same process, as a snapshot would.
+    let (mut sim, snapshot) = (cluster(5), cluster(5).start_twin(2));
+    sim.part(&[3, 4]);
+    sim.run_for(SECOND);
+    [0, 1].into_iter().for_each(|id| sim.kill(id));
+    sim.run_for(10 * MS);
+    sim.cuts.clear();
+    sim.wake(snapshot);
+    sim.run_for(5 * SECOND);
+    assert_eq!(sim.owner(0), None);
+    sim.start_all();
+    sim.settle();
+}
+
+#[test]
+fn among_four_a_process_that_wakes_after_its_twin_is_no_witness() {
+    let mut sim = cluster(4);
+    let old = sim.node(1).disk.clone();
+    sim.cut_both_ways(2, 3);
+    let stalled = sim.start_twin(2);
+    sim.run_for(SECOND);
+    sim.part(&[3]);
+    sim.run_for(SECOND);
+    [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
+    sim.run_for(10 * MS);
+    sim.cuts.clear();
+    sim.wake(stalled);
+    sim.replace_disk(1, old);
+    sim.run_for(5 * SECOND);
+}
+
+#[test]
+fn a_process_that_wakes_is_taken_back_by_peers_that_have_restarted_and_met_its_twin() {
+    let mut sim = cluster(4);
+    let stalled = sim.start_twin(2);
+    for id in [0, 1, 3] {
+        sim.settle();
+        sim.kill(id);
+        sim.start(id);
+    }
+    sim.settle();
+    sim.wake(stalled);
+    sim.run_for(20 * SECOND);
+    assert!(sim.is_whole(), "shut out");
+}
+
+#[test]
+fn a_woken_process_and_a_voter_that_was_replaced_rescue_no_old_group() {
+    let mut sim = cluster(4);
+    sim.part(&[1]);
+    let stalled = sim.start_twin(3);
+    replace(&mut sim, 0, 1, 4);
+    for (leaver, newcomer) in [(0, 5), (2, 6)] {
+        sim.kill(leaver);
+        replace(&mut sim, 0, leaver, newcomer);
+    }
+    (3..7).for_each(|id| sim.kill(id));
+    sim.run_for(10 * MS);
+    sim.cuts.clear();
+    sim.wake(stalled);
+    [0, 2].into_iter().for_each(|id| sim.declare_lost(id));
+    sim.run_for(5 * SECOND);
+    assert!([1, 3].iter().all(|id| !sim.status(*id)[0].is_rescuing), "revived");
+}
+
+#[test]
+fn a_woken_process_elects_no_one_with_a_voter_that_has_left() {
+    let mut sim = cluster(5);
+    [3, 4].into_iter().for_each(|id| sim.cut_both_ways(2, id));
+    let stalled = sim.start_twin(2);
+    sim.kill(2);
+    sim.part(&[4]);
+    replace(&mut sim, 0, 4, 5);
+    // The twin's witnesses are nodes 0, 1 and 5.
+    sim.part(&[3]);
+    sim.start(2);
+    assert_commits(&mut sim);
+    [0, 1, 2, 5].into_iter().for_each(|id| sim.kill(id));
+    sim.run_for(10 * MS);
+    sim.cuts.clear();
+    sim.wake(stalled);
+    sim.run_for(5 * SECOND);
+    assert_eq!(sim.owner(0), None);
+    sim.start_all();
+    sim.settle();
+}
+
+#[test]
+fn two_woken_processes_do_not_vouch_for_each_other() {
+    let mut sim = cluster(4);
+    sim.part(&[3]);
+    let stalled = [1, 2].map(|id| {
+        let stalled = sim.start_twin(id);
+        sim.run_for(2 * SECOND);
+        assert_commits(&mut sim);
+        stalled
+    });
+    [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
+    sim.run_for(10 * MS);
+    sim.cuts.clear();
+    stalled.into_iter().for_each(|stalled| sim.wake(stalled));
+    sim.run_for(5 * SECOND);
+    assert_eq!(sim.owner(0), None);
+    sim.start(0);
+    sim.settle();
+}
+
+#[test]
+fn pauses_with_no_twin_do_not_make_a_bare_quorum_wait_for_the_dead() {
+    for (voters, paused) in [4, 5].into_iter().flat_map(|voters| (1..8).map(move |paused| (voters, paused))) {
+        let mut sim = cluster(voters);
+        (3..voters).for_each(|id| sim.kill(id));
+        sim.run_for(2 * SECOND);
+        for id in (0..3).filter(|id| paused >> id & 1 == 1) {
+            sim.node(id).paused_until = sim.now + 5 * SECOND;
+            sim.run_for(1500 * MS);
+        }
+        sim.run_for(4 * SECOND);
+        assert_commits(&mut sim);
+    }
+}
+
+#[test]
+fn a_guest_that_is_set_back_with_its_memory_hears_so_and_catches_up() {
+    for is_clock_set_back in [false, true] {
+        let (mut sim, snapshot) = (cluster(4), cluster(4).start_twin(2));
+        sim.run_for(2 * SECOND);
+        sim.wake(snapshot);
+        if is_clock_set_back {
+            sim.node(2).clock_offset -= 1900 * MS;
+        }
+        sim.run_for(SECOND);
+        assert!(sim.node(2).notes.iter().any(|note| note.contains("as if its disk were old")));
+        sim.kill(3);
+        assert_commits(&mut sim);
+    }
+}
+
+#[test]
+fn a_guest_that_is_set_back_to_an_outage_of_the_same_zone_elects_no_one() {
+    let in_outage = || {
+        let mut sim = cluster(5);
+        sim.part(&[3, 4]);
+        sim.run_for(2 * SECOND);
+        sim
+    };
+    let (mut sim, snapshot) = (in_outage(), in_outage().start_twin(2));
+    sim.cuts.clear();
+    sim.part(&[0, 1]);
+    sim.run_for(2 * SECOND);
+    assert_commits(&mut sim);
+    [2, 3, 4].into_iter().for_each(|id| sim.kill(id));
+    sim.run_for(10 * MS);
+    sim.cuts.clear();
+    sim.wake(snapshot);
+    known_bug(1016, "diverged", || sim.run_for(5 * SECOND));
+}
+
+#[track_caller]
+fn assert_commits(sim: &mut Sim) {
+    let before = sim.histories[&0].acknowledged;
+    sim.wait(SECOND, MS, |sim| sim.histories[&0].acknowledged > before + 2);
+}
