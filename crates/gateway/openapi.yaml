@@ -963,6 +963,14 @@ paths:
                           type: array
                           description: Those shards that could never be rebuilt if all their absent nodes were declared lost.
                           items: { type: integer }
+                        obstacle:
+                          type: string
+                          enum: [too_few_nodes, older_build]
+                          description: Why no node can be declared lost now, or only one at a time.
+                  ended:
+                    type: array
+                    description: The shards that have lost three copies, and cannot be rebuilt from the disks in use.
+                    items: { type: integer }
                   map_version: { type: integer }
         default: { $ref: "#/components/responses/Error" }
   /v1/cluster/found:

@@ -172,6 +172,46 @@ fn three_members_of_a_shard_are_not_advised_lost_and_a_refusal_bars_none() {
 }
 
 #[test]
+fn with_half_of_the_nodes_down_status_advises_empty_folders_and_that_serves_again() {
+    let mut cluster = filled(&["--nodes", "4", "--shards-per-node", "1"]);
+    (3..=4).for_each(|node| cluster.kill(node));
+    wait_for("the advice", || status(&cluster).contains("start a node with an empty folder").then_some(()));
+    assert!(!status(&cluster).contains("--lost"));
+    (3..=4).for_each(|node| fs::remove_dir_all(&cluster.node(node).dir).unwrap());
+    cluster.restart_all(&[3, 4]);
+    assert_all_hold(&cluster, 3, 0);
+
+    (2..=4).for_each(|node| cluster.kill(node));
+    (2..=4).for_each(|node| fs::remove_dir_all(&cluster.node(node).dir).unwrap());
+    cluster.start_all(&[2, 3, 4]);
+    wait_for("the last resort", || status(&cluster).contains("lack three of their copies").then_some(()));
+}
+
+#[test]
+fn the_drain_of_one_of_two_lost_nodes_ends_and_names_the_other() {
+    let mut cluster = filled(&["--nodes", "6", "--shards-per-node", "1"]);
+    (5..=6).for_each(|node| cluster.kill(node));
+    let attempt = || String::from_utf8(drain(&cluster, 5).arg("--lost").output().unwrap().stderr).unwrap();
+    let error = wait_for("the bar", || Some(attempt()).filter(|error| !error.contains("still answers")));
+    assert!(error.contains("are barred, but") && error.contains("`lanternfall drain 6 --lost`"), "{error}");
+    assert!(drain(&cluster, 5).args(["6", "--lost"]).status().unwrap().success());
+    assert_all_hold(&cluster, 1, 0);
+}
+
+#[test]
+fn a_word_that_too_few_nodes_could_save_bars_no_disk() {
+    let mut cluster = filled(&["--nodes", "5", "--shards-per-node", "1"]);
+    let obstacles = [2, 3].map(|node| cluster.node(node).dir.join("map.draft"));
+    obstacles.iter().for_each(|obstacle| wait_for("the last save", || fs::create_dir(obstacle).ok()));
+    cluster.kill(5);
+    let declare = || cluster.request(1, "POST", "/v1/cluster/nodes/5/lost?timeout_ms=2000", &[], "").0;
+    wait_for("the timeout", || (declare() == 504).then_some(()));
+    obstacles.iter().for_each(|obstacle| fs::remove_dir(obstacle).unwrap());
+    cluster.restart(5);
+    assert_all_hold(&cluster, 5, 0);
+}
+
+#[test]
 fn a_bar_is_not_answered_before_most_nodes_have_saved_it() {
     let mut cluster = filled(&["--nodes", "5", "--shards-per-node", "1"]);
     // A folder in the place of the map's draft makes each save fail.

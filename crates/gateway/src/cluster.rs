@@ -135,9 +135,10 @@ async fn survey(gateway: &Gateway) -> Result<Value, Error> {
     });
     let (nodes, machines, shards) = (Vec::from_iter(nodes), machines::survey(&map, &loads), map.shards.len());
     let placed = with_voters(&map, loads.values().flat_map(|load| load.shards.voters.clone()).collect());
+    let ended = Vec::from_iter(unserved.iter().filter(|shard| shard.has_ended()).map(|shard| shard.shard));
     let bare_names = BareNames::merge(loads.values().map(|load| &load.bare_names));
     Ok(
-        json!({ "nodes": nodes, "machines": machines, "shards": shards, "waiting": waiting, "awaited": lost::awaited(&unserved, &loads), "doubled": doubled_shards(&placed), "vital_zones": vital_zones(&placed), "bare_names": bare_names, "map_version": map.version }),
+        json!({ "nodes": nodes, "machines": machines, "shards": shards, "waiting": waiting, "awaited": lost::awaited(&map, &unserved, &loads), "ended": ended, "doubled": doubled_shards(&placed), "vital_zones": vital_zones(&placed), "bare_names": bare_names, "map_version": map.version }),
     )
 }
 

@@ -48,7 +48,7 @@ pub use diagnosis::Recordings;
 pub use failure::Refusal;
 pub use gather::Inquiry;
 pub use log_ring::LogRing;
-pub use lost::Awaited;
+pub use lost::{Awaited, Obstacle};
 pub use machines::MachineLoad;
 pub use metrics::note_sync;
 pub use objects::NewObject;

@@ -9,7 +9,7 @@ use axum::Json;
 use axum::extract::Path;
 use futures_util::future::try_join_all;
 use lanternfall_model::{Code, Error, Map, NodeId, Role, ShardId, ShardMap};
-use lanternfall_world::{Holdings, Inquest, Status, Unserved, Wait};
+use lanternfall_world::{Holdings, Inquest, Node, Status, Unserved, Wait};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
@@ -57,6 +57,17 @@ pub struct Awaited {
     /// Those of them that could never be rebuilt if all their absent nodes were declared lost.
     #[serde(default)]
     pub beyond_rescue: BTreeSet<ShardId>,
+    /// What else stands in the way of declaring all absent nodes lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub obstacle: Option<Obstacle>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Obstacle {
+    TooFewNodes,
+    /// Some nodes take the word for only one node at a time.
+    OlderBuild,
 }
 
 pub fn unserved(map: &ShardMap, loads: &Map<NodeId, NodeLoad>) -> Vec<Unserved> {
@@ -68,11 +79,19 @@ pub fn unserved(map: &ShardMap, loads: &Map<NodeId, NodeLoad>) -> Vec<Unserved> 
 }
 
 /// A shard waits for a node if its restarted members say so, or if it has no quorum and that node is not known to be lost.
-pub fn awaited(unserved: &[Unserved], loads: &Map<NodeId, NodeLoad>) -> Vec<Awaited> {
+pub fn awaited(map: &ShardMap, unserved: &[Unserved], loads: &Map<NodeId, NodeLoad>) -> Vec<Awaited> {
+    let obstacle = match Inquest::can_be_held_by(map, loads.len()) {
+        true => loads.values().any(|load| load.shards.holdings.is_none()).then_some(Obstacle::OlderBuild),
+        false => Some(Obstacle::TooFewNodes),
+    };
     let mut all = BTreeMap::<NodeId, Awaited>::new();
     let mut note = |node: NodeId, shard: ShardId, is_at_stake: bool| {
-        let awaited =
-            all.entry(node).or_insert_with(|| Awaited { node, up: loads.contains_key(&node), ..Awaited::default() });
+        let awaited = all.entry(node).or_insert_with(|| Awaited {
+            node,
+            up: loads.contains_key(&node),
+            obstacle,
+            ..Awaited::default()
+        });
         awaited.shards.insert(shard);
         awaited.at_stake.extend(is_at_stake.then_some(shard));
     };
@@ -105,25 +124,29 @@ pub async fn declare(caller: Caller, Path(nodes): Path<String>) -> Answer<Json<V
     caller.require(Role::Operator, "declare a node lost")?;
     let (gateway, nodes) = (&caller.gateway, nodes_in(&nodes)?);
     let claim = getrandom::u64().expect("the system has randomness");
-    let barred = bar(gateway, claim, nodes).await;
+    let barred = bar(gateway, claim, nodes, caller.timeout()).await;
     if barred.is_err() {
         // The claim would otherwise hold up other words until it lapses.
         drop(gateway.gather(&Question::Claim { claim, nodes: Vec::new() }).await);
     }
     let (numbers, needed) = barred?;
+    save(gateway, numbers, needed, caller.timeout()).await?;
+    Ok(Json(json!({})))
+}
+
+async fn save(gateway: &Gateway, numbers: Vec<u64>, needed: usize, timeout: Duration) -> Result<(), Error> {
     let save = Question::SaveBars(numbers);
     let saving = async {
         while !gateway.gather(&save).await.is_ok_and(|gathered| gathered.savers >= needed) {
             tokio::time::sleep(SAVE_POLL).await;
         }
     };
-    let unsaved = |_| Code::Timeout.because("too few nodes have saved the bar, so a restart may lift it; ask again");
-    tokio::time::timeout(caller.timeout(), saving).await.map_err(unsaved)?;
-    Ok(Json(json!({})))
+    let unsaved = |_| Code::Timeout.because("too few nodes have saved the word, so it may not hold; ask again");
+    tokio::time::timeout(timeout, saving).await.map_err(unsaved)
 }
 
 /// Gives the bars, and how many nodes must save them.
-async fn bar(gateway: &Gateway, claim: u64, nodes: Vec<NodeId>) -> Result<(Vec<u64>, usize), Error> {
+async fn bar(gateway: &Gateway, claim: u64, nodes: Vec<NodeId>, timeout: Duration) -> Result<(Vec<u64>, usize), Error> {
     let mut absences = Vec::new();
     for nodes in nodes.chunks(ASKED_AT_ONCE) {
         let ask = |node| async move { gateway.gather(&Question::AbsenceOf(node)).await.map(|it| (node, it.absences)) };
@@ -131,7 +154,10 @@ async fn bar(gateway: &Gateway, claim: u64, nodes: Vec<NodeId>) -> Result<(Vec<u
     }
     let testimonies = gateway.gather(&Question::Claim { claim, nodes }).await?.testimonies;
     let inquest = Inquest { claim, absences, testimonies };
-    let declared = gateway.ask_core(move |core| Ok((core.declare_lost(&inquest)?, inquest.nodes_needed(core.map()))));
+    let check = move |core: &mut Node| (core.check_word(&inquest), inquest.nodes_needed(core.map()), inquest);
+    let (notices, needed, inquest) = gateway.ask_core(check).await?;
+    save(gateway, notices?, needed, timeout).await?;
+    let declared = gateway.ask_core(move |core| core.declare_lost(&inquest));
     // The core may yet get to it.
-    declared.await.map_err(|error| Code::Timeout.because(error.message))?
+    Ok((declared.await.map_err(|error| Code::Timeout.because(error.message))??, needed))
 }

@@ -157,7 +157,7 @@ impl Tokens {
         let (holder, id) = self.read(token)?;
         self.check_bearer(self.bearer(id, marks_of(&holder)))?;
         if !has_list && id.number != NODES {
-            let why = "this node has just started or is cut off, or waits for `lanternfall found`, and cannot tell which tokens are revoked";
+            let why = "this node has just started or is cut off, or waits for `lanternfall found`, and cannot tell which tokens are revoked. If other nodes are down, start them, or run `lanternfall status --credentials FOLDER`";
             return Err(Code::Refused.because(why).caused_by(Cause::CutOff));
         }
         Ok((holder, id))

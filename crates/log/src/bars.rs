@@ -32,6 +32,11 @@ impl Bars {
         disks.iter().copied().chain(blanket).chain(marks).collect()
     }
 
+    /// It is saved before the node is declared lost, and means nothing once the node's marks have moved on.
+    pub fn notice(&self, world: World, node: NodeId) -> u64 {
+        BanMarks::of(&format!("notice of {}", self.marks(world, node).next())).next()
+    }
+
     pub fn covers_any_disk_of(&self, world: World, node: NodeId) -> bool {
         self.0.contains(&blanket(self.marks(world, node).next()))
     }

@@ -92,6 +92,11 @@ impl Unserved {
         self.sets.iter().any(|set| set.iter().filter(|(_, copy)| *copy == Copy::AtHand).count() < QUORUM)
     }
 
+    /// Whether it can never be rebuilt from the disks that are left.
+    pub fn has_ended(&self) -> bool {
+        self.sets.iter().any(|set| set.iter().filter(|(_, copy)| *copy == Copy::Gone).count() >= QUORUM)
+    }
+
     /// Whether it could never be rebuilt without these nodes' disks. That takes a member of every quorum that it has had.
     pub fn would_end_without(&self, nodes: &[NodeId], already_lost: &[NodeId]) -> bool {
         self.sets.iter().any(|set| {

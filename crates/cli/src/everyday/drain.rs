@@ -1,10 +1,10 @@
 //! `lanternfall drain`: takes nodes out of the cluster, and with `--lost` first tells it that their disks are gone.
 
 use super::doubt::{Once, new_key};
-use super::{Common, http::Http};
+use super::{Common, http::Http, secret::Secret};
 use crate::terminal::warn;
 use lanternfall_client::{Call, Client};
-use lanternfall_gateway::Awaited;
+use lanternfall_gateway::{Awaited, Obstacle};
 use lanternfall_model::protocol::{Admin, Op};
 use lanternfall_model::{Code, Error, MAP_OBJECT, NodeId};
 use lanternfall_world::orders_to_drain;
@@ -13,6 +13,7 @@ use serde_json::{Value as Json, json};
 use std::time::Duration;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const STUCK_AFTER: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,11 +31,13 @@ pub struct Args {
     #[arg(long)]
     no_wait: bool,
     #[command(flatten)]
+    secret: Secret,
+    #[command(flatten)]
     pub(super) once: Once,
 }
 
 /// What `status` says of a node that shards wait for. Its command names all that are away, since the drain of one may wait for another.
-pub fn advice(Awaited { node, up, shards, at_stake, beyond_rescue }: &Awaited, all: &[Awaited]) -> String {
+pub fn advice(Awaited { node, up, shards, at_stake, beyond_rescue, obstacle }: &Awaited, all: &[Awaited]) -> String {
     if *up {
         let remedy = "Its log may say why. If its folder is from another world, start it with an empty one";
         return format!("{} shards wait for the vote of node {node}, though it runs. {remedy}", shards.len());
@@ -47,15 +50,22 @@ pub fn advice(Awaited { node, up, shards, at_stake, beyond_rescue }: &Awaited, a
             shards.len()
         );
     }
+    if *obstacle == Some(Obstacle::TooFewNodes) {
+        return format!(
+            "{} shards are not served until node {node} is back. No node can be declared lost until over half of them answer. Start \
+             every node that you can. Where a disk is gone for good, start a node with an empty folder at its address",
+            shards.len()
+        );
+    }
     let risk = match at_stake.len() {
         0 => "That loses nothing, unless other nodes were started on old copies of their folders".to_owned(),
         count => format!(
             "That may lose acknowledged changes: in {count} of those shards, another node was started on an old copy of its folder"
         ),
     };
-    let away = Vec::from_iter(
-        all.iter().filter(|other| !other.up && other.beyond_rescue.is_empty()).map(|other| other.node.to_string()),
-    );
+    let is_named =
+        |other: &&Awaited| !other.up && other.beyond_rescue.is_empty() && (obstacle.is_none() || other.node == *node);
+    let away = Vec::from_iter(all.iter().filter(is_named).map(|other| other.node.to_string()));
     format!(
         "{} shards are not served until node {node} is back. Start every node that you can. If the disks of the rest are \
          gone for good, run `lanternfall drain {} --lost`. {risk}",
@@ -64,14 +74,35 @@ pub fn advice(Awaited { node, up, shards, at_stake, beyond_rescue }: &Awaited, a
     )
 }
 
-pub async fn run(Args { nodes, lost, no_wait, once }: Args, common: &Common) -> anyhow::Result<()> {
+pub async fn run(Args { nodes, lost, no_wait, secret, once }: Args, common: &Common) -> anyhow::Result<()> {
     if once.key.is_some() && (lost || nodes.len() > 1) {
         Err(Code::Invalid
             .because("--key names the drain of one node, without --lost; a drain is safe to repeat anyway"))?;
     }
-    if lost {
-        declare_lost(&nodes, &common.http()?)?;
+    if !lost {
+        return drain(nodes, false, no_wait, once, common).await;
     }
+    let (common, http, _) = secret.sign_in(common)?;
+    declare_lost(&nodes, &http)?;
+    tokio::select! {
+        drained = drain(nodes.clone(), true, no_wait, once, &common) => drained,
+        stuck = until_stuck(&nodes, &http) => Err(stuck.into()),
+    }
+}
+
+/// Ends once other absent nodes have long held up the drain.
+async fn until_stuck(nodes: &[NodeId], http: &Http) -> Error {
+    loop {
+        tokio::time::sleep(STUCK_AFTER).await;
+        let Ok(Overview { awaited, .. }) = http.get("/v1/cluster", &[]) else { continue };
+        if let Some(other) = awaited.iter().find(|other| !other.up && !nodes.contains(&other.node)) {
+            let advice = advice(other, &awaited);
+            return Code::Timeout.because(format!("the disks of nodes {nodes:?} are barred, but their drain has not ended, so run it again later. {advice}"));
+        }
+    }
+}
+
+async fn drain(nodes: Vec<NodeId>, lost: bool, no_wait: bool, once: Once, common: &Common) -> anyhow::Result<()> {
     let client = common.client().await?;
     let leaving = if lost {
         begin_for_lost(nodes, &client, common).await?

@@ -18,6 +18,7 @@ pub mod load;
 mod logs;
 pub mod objects;
 mod scripts;
+mod secret;
 mod status;
 pub mod tokens;
 mod top;
@@ -111,7 +112,7 @@ pub struct With<T: clap::Args> {
     common: Common,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Common options")]
 pub struct Common {
     /// The cluster's file [default: .lanternfall/cluster.json, in this folder or the nearest above]

@@ -1,6 +1,6 @@
 //! `lanternfall status`.
 
-use super::Common;
+use super::{Common, secret::Secret};
 use crate::terminal::{say, say_json, say_table};
 use lanternfall_gateway::{Awaited, Build, MachineLoad};
 use lanternfall_model::Code;
@@ -23,6 +23,8 @@ pub struct Args {
     /// Print every node and script, not only the first 20 of each
     #[arg(long)]
     all: bool,
+    #[command(flatten)]
+    secret: Secret,
 }
 
 #[derive(Default, Deserialize)]
@@ -54,8 +56,7 @@ struct Doubled {
 }
 
 pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
-    let http = common.http()?;
-    let is_operator = http.get::<Json>("/v1/whoami", &[])?["role"] == "operator";
+    let (_, http, is_operator) = args.secret.sign_in(common)?;
     let sees_few = |status: &Json| {
         status["nodes"]
             .as_array()
@@ -76,6 +77,8 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         let awaited = Option::<Vec<Awaited>>::deserialize(&status["awaited"])?.unwrap_or_default();
         let bare_names = Option::<BareNames>::deserialize(&status["bare_names"])?.unwrap_or_default();
         let risks = awaited.iter().map(|node| super::drain::advice(node, &awaited)).chain(describe_doubled(&doubled));
+        let ended = Option::<Vec<u32>>::deserialize(&status["ended"])?.unwrap_or_default();
+        let risks = describe_ended(&ended).into_iter().chain(risks);
         let vital_zones = Option::<BTreeMap<String, usize>>::deserialize(&status["vital_zones"])?.unwrap_or_default();
         let risks = risks.chain(
             vital_zones.iter().map(|(zone, shards)| format!("{shards} shards would stop without zone {zone:?}")),
@@ -90,6 +93,12 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     } else {
         Err(Code::Refused.because(format!("no answer from node {}", down.join(", "))).into())
     }
+}
+
+fn describe_ended(shards: &[u32]) -> Option<String> {
+    let advice = "If that lasts, start their nodes on the folders that they had before, or restore a backup";
+    (!shards.is_empty())
+        .then(|| format!("shards {shards:?} lack three of their copies, and cannot be rebuilt. {advice}"))
 }
 
 fn describe_bare_names(BareNames { count, first }: &BareNames, rows: usize) -> Option<String> {

@@ -35,6 +35,15 @@ impl<M: Machine> Log<M> {
         self.cx.bars.to_declare(self.cx.world, node, disks, covers_unknown)
     }
 
+    /// The number that says that a node's bar may follow.
+    pub fn notice_of_bar(&self, node: NodeId) -> u64 {
+        self.cx.bars.notice(self.cx.world, node)
+    }
+
+    pub fn is_declared_lost(&self, node: NodeId) -> bool {
+        !self.cx.bars.is_empty() && self.cx.bars.is_lost(self.cx.world, node)
+    }
+
     pub fn holdings(&self) -> Holdings {
         let (cx, groups) = (&self.cx, self.groups.all.iter());
         let voter = |&Member { replica, disk }: &Member| Voter {
@@ -52,7 +61,7 @@ impl<M: Machine> Log<M> {
             owned: groups.clone().filter(|(_, group)| group.is_reigning()).map(|(&shard, _)| shard).collect(),
             copies: groups.map(|(&shard, group)| (shard, group.replica().seat)).collect(),
             ownerless: ownerless.collect(),
-            lost: cx.listing.nodes().filter(|node| !cx.bars.is_empty() && cx.bars.is_lost(cx.world, *node)).collect(),
+            lost: cx.listing.nodes().filter(|node| self.is_declared_lost(*node)).collect(),
         }
     }
 

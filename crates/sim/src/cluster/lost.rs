@@ -19,11 +19,10 @@ impl Cluster {
         self.nodes().into_iter().filter_map(|node| self.host_mut(node).node_mut().map(&question)).collect()
     }
 
-    /// It needs a node that can check the operator's token.
+    /// It goes to a node that can check the operator's token, or else uses the cluster's secret.
     pub fn declare_all_lost(&mut self, lost: &[NodeId]) -> Result<(), Error> {
-        let ways_in = self.ask_all(|core| core.knows_revocations().then(|| core.holdings().node));
-        let node =
-            ways_in.into_iter().flatten().next().ok_or_else(|| Code::Refused.because("no node can check a token"))?;
+        let ways_in = self.ask_all(|core| (!core.knows_revocations(), core.holdings().node));
+        let (_, node) = ways_in.into_iter().min().ok_or_else(|| Code::Refused.because("no node runs"))?;
         let claim = self.now();
         let testimonies = self.ask_all(|core| core.claim_lost(claim, lost.to_vec()));
         let absences = lost.iter().map(|&lost| (lost, self.ask_all(|core| core.absence_of(lost)))).collect();

@@ -231,10 +231,6 @@ impl Faults {
         self.agenda.values().any(|(is_errand, _)| !is_errand)
     }
 
-    fn last_fault_ends_at(&self) -> Micros {
-        self.agenda.iter().rfind(|(_, (is_errand, _))| !is_errand).map_or(0, |((at, _), _)| *at)
-    }
-
     /// Plans the next look at something that the operator is waiting for.
     pub fn soon(&mut self, cluster: &Cluster, deed: impl FnOnce(&mut Faults, &mut Cluster) + 'static) {
         self.errand_at(cluster.now() + 20 * MS, deed);

@@ -12,8 +12,6 @@ use lanternfall_model::{MS, Map, Micros, NodeId, NodeInfo, Principal, SECOND, Sh
 
 /// Longer than any limit on waiting that members or nodes have had.
 const LATENESS: Micros = 45 * SECOND;
-/// The survivors have this long after the last fault, if that is later.
-const RECOVERY: Micros = 15 * SECOND;
 const POLL: Micros = 200 * MS;
 /// A copy that counts as caught up has synced whatever was committed this long ago.
 const SYNCED_AFTER: Micros = 2_500 * MS;
@@ -25,10 +23,7 @@ struct Plot {
     absent: NodeId,
     old_disks: [(NodeId, SimDisk); 2],
     operator: ClientIndex,
-    /// No fault begins after this.
     storm_ends: Micros,
-    /// When the last fault ends. That is known once the storm has ended, and bad weather can outlast it by 100 s.
-    calm_at: Option<Micros>,
 }
 
 impl Faults {
@@ -40,7 +35,7 @@ impl Faults {
             let mut members = cluster.map().shard_of(actor).members.clone();
             faults.rng.shuffle(&mut members);
             let old_disks = [members[0], members[1]].map(|node| (node, cluster.host(node).disk.clone()));
-            let plot = Plot { absent: members.remove(3), old_disks, operator, storm_ends, calm_at: None };
+            let plot = Plot { absent: members.remove(3), old_disks, operator, storm_ends };
             let later = cluster.now() + faults.rng.u64(..storm / 2);
             if faults.rng.u8(..3) == 0 {
                 members[2..].iter().for_each(|behind| faults.keep_down(cluster, *behind, later - cluster.now()));
@@ -76,11 +71,9 @@ impl Faults {
     }
 
     /// `earlier` has the commit indexes of a look at which all was well too.
-    fn await_survivors(&mut self, cluster: &mut Cluster, mut plot: Plot, earlier: Option<Map<ShardId, u64>>) {
+    fn await_survivors(&mut self, cluster: &mut Cluster, plot: Plot, earlier: Option<Map<ShardId, u64>>) {
+        assert!(cluster.now() < plot.storm_ends + LATENESS, "the shards of node {} do not recover", plot.absent);
         if cluster.now() > plot.storm_ends {
-            let calm_at = *plot.calm_at.get_or_insert(self.last_fault_ends_at());
-            let due = (plot.storm_ends + LATENESS).max(calm_at + RECOVERY);
-            assert!(cluster.now() < due, "the shards of node {} do not recover", plot.absent);
             // One that found its disk full would stay down until all heals.
             cluster.nodes().into_iter().filter(|node| *node != plot.absent).for_each(|node| cluster.start(node));
         }

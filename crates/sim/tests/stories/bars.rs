@@ -4,6 +4,7 @@ use crate::lost::{assert_served, black_out, drain, filled};
 use lanternfall_model::protocol::{Admin, Op, Reply};
 use lanternfall_model::{Code, MAP_OBJECT, NodeId, SECOND};
 use lanternfall_sim::cluster::{Cluster, Crash, Setup, node_info};
+use lanternfall_world::Inquest;
 
 fn lose(cluster: &mut Cluster, nodes: &[NodeId]) {
     nodes.iter().for_each(|node| cluster.crash(*node, Crash::PowerLoss));
@@ -64,6 +65,28 @@ fn a_word_that_is_under_way_at_other_nodes_counts_until_it_lapses() {
     assert_eq!(cluster.declare_lost(6).unwrap_err().code, Code::Refused);
     cluster.run_for(21 * SECOND);
     cluster.declare_lost(6).unwrap();
+}
+
+#[test]
+fn a_bar_that_only_an_absent_node_has_still_counts_when_its_claim_has_lapsed() {
+    let (mut cluster, _) = filled(Setup::new(9, 1));
+    lose(&mut cluster, &[4, 5, 6]);
+    let (mut absences, mut testimonies) = (Vec::new(), Vec::new());
+    for node in [1, 2, 3, 7, 8] {
+        let core = cluster.host_mut(node).node_mut().unwrap();
+        absences.push(core.absence_of(4));
+        testimonies.push(core.claim_lost(77, vec![4]));
+    }
+    let inquest = Inquest { claim: 77, absences: vec![(4, absences)], testimonies };
+    let notices = cluster.host_mut(1).node_mut().unwrap().check_word(&inquest).unwrap();
+    for node in [1, 2, 3, 7, 8] {
+        cluster.host_mut(node).node_mut().unwrap().save_bars(&notices);
+    }
+    cluster.network.cut(&[1], &Vec::from_iter(2..=9));
+    cluster.host_mut(1).node_mut().unwrap().declare_lost(&inquest).unwrap();
+    cluster.run_for(21 * SECOND);
+    cluster.crash(1, Crash::Kill);
+    assert!(cluster.declare_all_lost(&[5, 6]).unwrap_err().message.contains("nodes [4] are being declared lost"));
 }
 
 #[test]

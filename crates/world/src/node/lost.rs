@@ -7,6 +7,9 @@
 //! A bar cannot be undone, so it is checked first, for all its nodes together. Over half of the cluster must answer, and each node
 //! that does notes a *claim* on those that are to be barred. Of two words at once, one therefore knows of the other.
 //!
+//! A claim lapses, but a bar that only a cut-off node has may surface at any time. So over half of the nodes first save a *notice*
+//! of each bar, and a later word counts on no absent node of which there is one.
+//!
 //! A shard that has lost two disks has no owner to report, and may be the directory's. So the member that leads its rescue
 //! chooses a *stand-in* for one of them itself. With that third copy the shard is served, and the director does the rest.
 
@@ -47,6 +50,11 @@ pub struct Inquest {
 }
 
 impl Inquest {
+    /// Whether so many nodes are enough to declare another lost.
+    pub fn can_be_held_by(map: &ShardMap, answers: usize) -> bool {
+        answers >= directory::lists_to_read(map)
+    }
+
     fn check_silence(map: &ShardMap, node: NodeId, absences: &[Absence]) -> Result<(), Error> {
         // A shard that has gone back may count on a node that has left the map.
         if !(1..=map.plan.last_node).contains(&node) {
@@ -61,7 +69,7 @@ impl Inquest {
                  with an empty folder in its place"
             )));
         }
-        if absences.len() < directory::lists_to_read(map) {
+        if !Inquest::can_be_held_by(map, absences.len()) {
             let (heard, all) = (absences.len(), map.nodes.len());
             return Err(Code::Refused.because(format!(
                 "only {heard} of {all} nodes answer, so node {node} may be running beyond a cut in the network; start more, \
@@ -117,8 +125,14 @@ impl Inquest {
             )));
         }
         lost.extend(Set::from_iter(self.testimonies.iter().flat_map(|testimony| &testimony.claimed)));
-        if shards.iter().any(|shard| shard.would_end_without(&nodes, &lost)) {
-            return Err(Code::Refused.because("other nodes of the same shard are being declared lost just now"));
+        if let Some(ended) = shards.iter().find(|shard| shard.would_end_without(&nodes, &lost)) {
+            let others =
+                Vec::from_iter(ended.absent().into_iter().filter(|node| !nodes.contains(node) && lost.contains(node)));
+            return Err(Code::Refused.because(format!(
+                "nodes {others:?} are being declared lost too, by a request that is under way or timed out, and shard {} would \
+                 lose a third copy. Start them first",
+                ended.shard
+            )));
         }
         Ok(())
     }
@@ -137,18 +151,26 @@ impl Node {
     pub fn claim_lost(&mut self, claim: u64, nodes: Vec<NodeId>) -> Testimony {
         let now = self.cx.link.now;
         self.claims.retain(|other, (_, noted_at)| *other != claim && now < *noted_at + CLAIM_LIFE);
-        let claimed =
-            self.claims.values().flat_map(|(nodes, _)| nodes).filter(|it| !nodes.contains(it)).copied().collect();
+        let has_notice = |node: &NodeId| self.bulletins.revoked.contains(&self.log.notice_of_bar(*node));
+        let noticed = self.map().nodes.iter().map(|node| node.id).filter(has_notice);
+        let claimed = self.claims.values().flat_map(|(nodes, _)| nodes).copied().chain(noticed);
+        let claimed = claimed.filter(|node| !nodes.contains(node)).collect();
         self.claims.insert(claim, (nodes, now));
         Testimony { holdings: self.holdings(), claimed }
     }
 
-    /// Bars all the nodes or none. It gives the numbers that other nodes are to save.
-    pub fn declare_lost(&mut self, inquest: &Inquest) -> Result<Vec<u64>, Error> {
+    /// Gives the notices that other nodes must save before `declare_lost`.
+    pub fn check_word(&self, inquest: &Inquest) -> Result<Vec<u64>, Error> {
         inquest.check(self.map())?;
         if self.claims.get(&inquest.claim).is_none_or(|(_, noted_at)| self.cx.link.now > noted_at + CLAIM_LIFE / 2) {
             return Err(Code::Refused.because("the other nodes took too long to answer"));
         }
+        Ok(inquest.absences.iter().map(|(node, _)| self.log.notice_of_bar(*node)).collect())
+    }
+
+    /// Bars all the nodes or none. It gives the numbers that other nodes are to save.
+    pub fn declare_lost(&mut self, inquest: &Inquest) -> Result<Vec<u64>, Error> {
+        self.check_word(inquest)?;
         // A node of 0.2.0 that came back on an empty disk would never say so, and would be refused once it is upgraded.
         let covers_unknown = !previous::may_have_nodes_that_note_no_claim(self.map().format);
         let mut numbers = Vec::new();
@@ -160,7 +182,7 @@ impl Node {
         Ok(numbers)
     }
 
-    /// Takes the result of another node's `declare_lost`, and says whether it is on this node's disk yet.
+    /// Takes the result of a node's `check_word` or `declare_lost`, and says whether it is on this node's disk yet.
     pub fn save_bars(&mut self, numbers: &[u64]) -> bool {
         self.handle_bulletin(Bulletin::Revoked(numbers.to_vec()));
         let mut unsaved = self.bulletins.revoked.numbers().iter().skip(self.bulletins.saved.count());
