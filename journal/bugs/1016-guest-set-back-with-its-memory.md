@@ -1,14 +1,21 @@
 # Bug 1016: a guest that is set back with its memory votes with an old log
 
-**Open.** A tester of disks read it beside [bug 1002](1002-woken-twin-votes.md), and the log's simulator shows it. It was not tried on a real guest.
+**Partly fixed.** A tester of disks read it beside [bug 1002](1002-woken-twin-votes.md), and the log's simulator showed it. It was not tried on a real guest.
 
-One of five voters is snapshotted with its memory. A zone of two is cut off, and writes are acknowledged. The two other holders stop, the guest is set back, and it elects an owner with the zone.
+One of five voters was snapshotted with its memory. A zone of two was cut off, and writes were acknowledged. The two other holders stopped, the guest was set back, and it elected an owner with the zone.
 
-**Cause.** The process keeps its boot id and its proof. To itself and to the zone, it looks exactly like one whose machine was paused with its clock, and that one must be able to vote.
+**Cause.** The process kept its boot id and its proof.
 
-**What was considered.** Peers could notice that its clock has gone back, but only those that heard it after the snapshot, and here none of those runs. It could give up its proof whenever its wall clock jumps.
-A pause or a step of the clocks on three machines would then stop every shard that has an absent member. Neither was built.
+**Fix.** If its clock has been put forward, it sees a silence, and [its proof lapses](../lapses.md). The proof does not hold again while two voters that it had been hearing stay unheard.
+It goes on as a new boot on an old disk if a peer has seen its clock a second further on, has heard it during that silence, or has its word for an entry that it lacks.
 
-Restart the node before such a guest gets its network back. It is then an old disk like any other.
+**Cost.** Among five, a shard waits if two members fail while a third is paused. A hidden pause of a second counts as a restart. So does a jump of a peer's monotonic clock by that much.
 
-**Test.** `a_guest_that_is_set_back_with_its_memory_elects_no_one` in `crates/log/tests/log/outdated.rs` is marked as expected to fail.
+## Left
+
+The snapshot is taken while some members are away. They come back and save changes with the guest, just as the others lose touch with it. Then they go again, and the guest is set back among those others.
+
+To all three that are left, this run is the same as a pause of one node during an outage of the rest. To refuse it, a shard would have to stop for good at any such pause, until an operator came.
+The same goes for a guest that is set back by less than a second. Restart the node before such a guest gets its network back.
+
+**Tests.** Three in `crates/log/tests/log/twins.rs` begin with `a_guest_that_is_set_back`. The one for an outage of the same zone is marked as expected to fail.

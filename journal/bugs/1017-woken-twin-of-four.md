@@ -1,14 +1,15 @@
-# Bug 1017: a woken process is still a witness beside voters that never met its twin
+# Bug 1017: a woken process was still a witness beside voters that never met its twin
 
-**Open.** A tester of the fix of [bug 1002](1002-woken-twin-votes.md) showed three ways in on real processes. In each, a node stalls, its twin saves writes and ends, and the first process wakes.
+**Fixed.** A tester of the fix of [bug 1002](1002-woken-twin-votes.md) showed three ways in on real processes. In each, a node stalled, its twin saved writes and ended, and the first process woke.
 
-- Among four, one voter was away meanwhile, and another starts on an old disk. The three elect an owner that lacks the writes.
-- Among four, the voter that was away has been replaced, and the other two disks are barred. The two count as witnesses, so they consult no map, and rescue the shard that they remember. The woken process has the only old disk.
-- Among five, during a move, the twin is content that the map's members have met it. The leaver has not, and elects with the woken process and one more.
+- Among four, one voter was away meanwhile, and another started on an old disk. The three elected an owner that lacked the writes.
+- Among four, the voter that was away had been replaced, and the other two disks were barred. The two rescued the shard that they remembered.
+- Among five, during a move, the leaver had never met the twin. It elected with the woken process and one more.
 
-**Cause.** The woken process keeps its proof until a peer that has met the twin tells it otherwise.
+**Cause.** The woken process kept its proof until a peer that had met the twin told it otherwise. Peers forget that when they restart, and may never have met it.
 
-The rule for five would not help among four: it allows one voter to be unaware, or a restarted member could not serve while another is absent. No other fix has been tried.
-Consulting the map before every rescue should close the second way, and counting the voters as well as the map's members the third.
+**Fix.** The burden is turned round: [a proof lapses](../lapses.md) after a second in which its process has heard no one. Every rescue also consults the map.
 
-**Tests.** Two in `crates/log/tests/log/outdated.rs` are marked as expected to fail, for the first two ways. The third has none.
+**Cost.** A shard waits for an absent member if a second was paused or cut off while a third restarted, or while the owner changed without it. There are two new messages.
+
+**Tests.** `crates/log/tests/log/twins.rs` has a story for each way, and one with two twins. `wake_a_twin_late` in `aimed.rs` draws them at random.

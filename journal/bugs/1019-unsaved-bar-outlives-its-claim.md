@@ -1,9 +1,17 @@
-# Bug 1019: a bar that timed out can later take a shard's third copy
+# Bug 1019: a bar that timed out could later take a shard's third copy
 
-**Open.** A tester of the fix of [bug 1005](1005-bars-take-a-third-copy.md) showed it on real processes.
+**Fixed.** A tester of the fix of [bug 1005](1005-bars-take-a-third-copy.md) showed it on real processes.
 
-A node is cut off in the middle of a bar, answers `timeout`, and keeps the bar. Its claim lapses on the others after 20 s, and two more of the shard's disks are barred there. Once the cut heals, the first bar spreads, and the shard has one copy.
+A node was cut off in the middle of a bar, answered `timeout`, and kept the bar. Its claim lapsed on the others after 20 s, and two more of the shard's disks were barred there. Once the cut healed, the first bar spread, and the shard had one copy.
 
 **Cause.** A claim has a lifetime, and the bar that it stands for has none.
 
-No fix has been tried, and no test shows it yet.
+**Fix.** No node has a bar until over half of the nodes have saved a notice of it. Every later word hears of that notice, and counts the node as lost while it is absent. A notice is one more number among the revocations, so no format changes.
+
+**Weighed.** To count every absent node as lost needs no state. But one shard that is beyond rescue would then block the bars that others wait for.
+
+**Cost.** `drain --lost` takes about a second longer. After a word that timed out and was never repeated, that node must be up before two of its partners can be barred.
+
+**Left.** A node with a notice counts while it runs. If its hidden bar surfaces in the seconds of a rescue that rests on it, the shard is left with one copy. This was reasoned, and not seen.
+
+**Tests.** `a_bar_that_only_an_absent_node_has_still_counts_when_its_claim_has_lapsed` in `crates/sim/tests/stories/bars.rs`, and `a_word_that_too_few_nodes_could_save_bars_no_disk` in `crates/cli/tests/membership.rs`.

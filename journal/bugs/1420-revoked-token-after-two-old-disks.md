@@ -1,11 +1,16 @@
-# Bug 1420: in a small cluster, two old disks revive a revoked token
+# Bug 1420: two old disks revived a revoked token
 
 **Found by** a tester of the known limits.
 
-**How it showed.** Of four nodes, one is away during a revocation. After a stop of all, it starts with two others on old disks, and the fourth stays down. The token works until the fourth is back.
+**How it showed.** Of four nodes, one was away during a revocation. After a stop of all, it started with two others on old disks, and the fourth stayed down. The token worked until the fourth was back.
 
-**Cause.** Over half of the nodes may vouch for a list, and none of these three has the revocation.
+**Cause.** A bare majority could vouch for a list. It includes only two of the nodes that saved a revocation, in a cluster of any size.
 
-**Why it is open.** The three cannot tell this from a plain power cut that has destroyed the fourth machine. If they refused all tokens until it came, no operator could declare it lost. If a revocation waited for all four, none would be answered while a node was down. A fix needs a way to declare a disk lost with the cluster's secret in place of a token. That was not built.
+**The fix.** If two of such a majority may have restarted, one more node must answer or have been declared lost. Until then no token is taken.
+`status` and `drain --lost` then sign in with the cluster's secret, as `token recover` does.
 
-**Tests.** `two_old_disks_revive_no_token_in_a_cluster_of_four` in `stories/tokens.rs`, which is marked.
+**Weighed.** Letting operators' tokens do just those two things would have kept the runbook as it was. But a revoked one could then bar the only disk that knew of its revocation.
+
+**Cost.** After a power cut that leaves a bare majority, such as three of four, the operator needs the credentials, and the console does not work.
+
+**Tests.** `two_old_disks_revive_no_token_in_a_cluster_of_four` in `stories/tokens.rs`, and `after_a_blackout_status_asks_for_the_word_that_bars_a_dead_nodes_disk` in `crates/cli/tests/membership.rs`.

@@ -301,10 +301,12 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1013](1013-status-misses-a-moving-shard.md) | A shard that stopped in mid-move was missing from `status` | Fixed |
 | [1014](1014-lone-owner-forgets-the-time.md) | A stop was not made up if the owner had run alone before it | Fixed |
 | [1015](1015-one-fast-clock-delays-timers.md) | One fast wall clock delayed timers after a stop | Fixed |
-| [1016](1016-guest-set-back-with-its-memory.md) | A guest that is set back with its memory votes with an old log | Open |
-| [1017](1017-woken-twin-of-four.md) | A woken process is still a witness beside voters that never met its twin | Open |
-| [1018](1018-woken-process-is-shut-out.md) | A woken process is ignored by peers that have restarted since | Open |
-| [1019](1019-unsaved-bar-outlives-its-claim.md) | A bar that timed out can later take a shard's third copy | Open |
+| [1016](1016-guest-set-back-with-its-memory.md) | A guest that is set back with its memory votes with an old log | Partly fixed |
+| [1017](1017-woken-twin-of-four.md) | A woken process is still a witness beside voters that never met its twin | Fixed |
+| [1018](1018-woken-process-is-shut-out.md) | A woken process is ignored by peers that have restarted since | Fixed |
+| [1019](1019-unsaved-bar-outlives-its-claim.md) | A bar that timed out can later take a shard's third copy | Fixed |
+| [2000](2000-status-advises-a-refused-word.md) | `status` advised a `--lost` that would be refused | Fixed |
+| [2001](2001-drain-of-one-lost-node-hangs.md) | `drain --lost` of one of two lost nodes never ended | Fixed |
 | [1300](1300-a-write-during-a-start-is-lost.md) | An acknowledged write during an `_init` or `_upgrade` was lost | Fixed |
 | [1301](1301-a-handover-times-out-an-answered-wait.md) | A new owner timed out a call or read that had been answered | Fixed |
 | [1302](1302-a-slow-leaf-times-out-another-call.md) | A rival's slow call used up the timeout of a call to an idle object | Fixed |
@@ -350,7 +352,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1410](1410-node-serves-a-suspended-creator.md) | A node served a suspended creator | Fixed |
 | [1411](1411-joiners-get-too-large-a-budget.md) | Nodes that joined got too large a budget | Fixed |
 | [1412](1412-trades-refused-wrongly.md) | Three trades were refused that should have passed | Fixed |
-| [1420](1420-revoked-token-after-two-old-disks.md) | In a small cluster, two old disks revive a revoked token | Open |
+| [1420](1420-revoked-token-after-two-old-disks.md) | Two old disks revived a revoked token | Fixed |
 | [1413](1413-servers-spoke-for-any-avatar.md) | A game server acted for avatars that it did not have | Fixed |
 | [1414](1414-offer-spent-anothers-coins.md) | An offer spent the coins of a later avatar of the same name | Fixed |
 | [1415](1415-full-queue-ends-a-paid-handler.md) | A full queue ended a handler that had been paid | Fixed |
