@@ -449,3 +449,8 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1220](1220-set-script-closes-an-object-with-a-sleeper.md) | After `set-script` to a higher `state_version`, a sleeper closes its object | Open |
 | [1512](1512-two-fixes-went-too-far.md) | A deploy refused a market that the release took, and `status` trusted an owner with no quorum | Fixed |
 | [2700](2700-history-check-is-blind-while-a-shard-is-down.md) | The history check never judged bystanders while a shard stayed down | Fixed |
+| [2100](2100-an-older-cluster-takes-a-newer-backup.md) | A cluster of the older format took a newer backup | Fixed |
+| [2101](2101-a-backup-tears-a-resume.md) | A backup held half of a resumption | Fixed |
+| [2600](2600-commands-overwrite-an-operators-files.md) | Commands overwrote the live token and the cluster's secret | Fixed |
+| [2601](2601-a-half-done-load-says-refused.md) | The command `load` called a half-done load refused | Fixed |
+| [2602](2602-names-are-not-checked.md) | Commands took a mistyped name, or refused a right one | Fixed |

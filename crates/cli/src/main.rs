@@ -9,6 +9,7 @@ mod demo;
 mod everyday;
 mod memory;
 mod operator;
+mod replacing;
 mod sim;
 mod sim_scale;
 mod terminal;

@@ -135,3 +135,59 @@ fn a_load_refuses_a_line_that_repeats_a_field() {
     cluster.refuses("load o.jsonl", "duplicate field `items`");
     cluster.refuses("get ada", "not_found");
 }
+
+#[test]
+fn up_keeps_whichever_operator_token_is_live() {
+    for stale in ["credentials/operator.token", "cluster.json"] {
+        let mut cluster = Cluster::start(4);
+        let (path, old) = (cluster.dir().join(stale), cluster.saved_token());
+        let before = fs::read(&path).unwrap();
+        let live = cluster.run(&format!("token rotate {ROOT}"));
+        wait_for("the old token to end", || (!cluster.takes(&old)).then_some(()));
+        fs::write(path, before).unwrap();
+        cluster.kill_all_and_restart();
+        assert_eq!(cluster.saved_token(), live, "{stale}");
+    }
+}
+
+#[test]
+fn a_file_is_replaced_only_by_one_of_its_kind() {
+    let cluster = Cluster::start(4);
+    let out = "cluster-file --hosts hosts --credentials credentials --plaintext --out";
+    for (command, other) in [("backup", "cluster.json"), ("token game north --client-file", "backup"), (out, "backup")]
+    {
+        let own = command.split(' ').next().unwrap();
+        File::create(cluster.dir().join(own)).unwrap();
+        for _ in 0..2 {
+            cluster.run(&format!("{command} {own}"));
+        }
+        for file in [other, "credentials/cluster.secret", "credentials/operator.token", "up.json"] {
+            let before = fs::read(cluster.dir().join(file)).unwrap();
+            cluster.refuses(&format!("{command} {file}"), "holds something else");
+            assert!(fs::read(cluster.dir().join(file)).unwrap() == before, "{command} {file}");
+        }
+    }
+}
+
+#[test]
+fn a_mistyped_feed_or_region_is_not_shown_as_empty_or_as_another() {
+    let cluster = Cluster::start(4);
+    cluster.run("spawn den:till --creator rook");
+    cluster.refuses("list den:till", "region");
+    cluster.refuses("feed --creator rok", "no creator named rok");
+    assert_eq!(
+        ["feed --creator rook", "feed --creator operator", "list den"].map(|it| cluster.run(it)),
+        ["", "", "den:till"]
+    );
+}
+
+#[test]
+fn a_creator_who_has_only_a_script_can_be_suspended() {
+    let cluster = Cluster::start(4);
+    let token = cluster.run("token creator wren");
+    let bearer = format!("Bearer {token}");
+    assert_eq!(cluster.request(1, "PUT", "/v1/scripts/lamp", &[("authorization", &bearer)], "return {}").0, 200);
+    cluster.run(&format!("token revoke {token}"));
+    cluster.run("creator suspend wren");
+    assert_eq!(cluster.run("creator suspended"), "wren");
+}

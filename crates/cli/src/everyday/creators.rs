@@ -65,24 +65,32 @@ pub async fn run(Args { action }: Args, common: &Common) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Fails for a name that has no object, token or suspension. Says whether it has objects, if that was found in time.
-async fn check_known(client: &Client, name: &Name, common: &Common) -> anyhow::Result<Option<bool>> {
+/// Fails for a name that has no object, token, script or suspension. Says whether it has objects, if that was found in time.
+pub async fn check_known(client: &Client, name: &Name, common: &Common) -> anyhow::Result<Option<bool>> {
     check_name("creator", name)?;
     let has_objects = tokio::time::timeout(SEARCH_TIME, has_objects(client, name)).await.ok().and_then(Result::ok);
     if has_objects == Some(true) || client.suspended().await.is_ok_and(|names| names.contains(name)) {
         return Ok(has_objects);
     }
-    let listed = Http::new(common.cluster_file()?, SEARCH_TIME).and_then(|http| tokens::listed(&http)).ok();
-    let has_token = listed.map(|all| all.iter().any(|it| it["role"] == "creator" && it["name"] == name.as_str()));
-    match (has_token, has_objects) {
+    let has_more = Http::new(common.cluster_file()?, SEARCH_TIME).and_then(|http| has_token_or_script(&http, name));
+    match (has_more.ok(), has_objects) {
         (Some(true), _) => {}
         (Some(false), Some(false)) => {
-            let why = format!("no creator named {name} has a token, an object or a suspension, so nothing was changed");
+            let why = format!("no creator named {name} has a token, an object, a script or a suspension");
             return Err(Code::NotFound.because(why).into());
         }
         _ => warn(format_args!("warning: no token or object of {name} was found in time; check the name")),
     }
     Ok(has_objects)
+}
+
+fn has_token_or_script(http: &Http, name: &str) -> anyhow::Result<bool> {
+    if tokens::listed(http)?.iter().any(|it| it["role"] == "creator" && it["name"] == name) {
+        return Ok(true);
+    }
+    let page: serde_json::Value = http.get("/v1/scripts", &[("creator", name.into())])?;
+    anyhow::ensure!(page["complete"] == true, "some shards did not answer");
+    Ok(page["scripts"].as_array().into_iter().flatten().any(|it| it["creator"] == name))
 }
 
 /// A long listing must outlast a shard that splits, or is busy for a moment.

@@ -118,8 +118,12 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let mut after = args.cursor.as_ref().map(saved).transpose()?.flatten().max(args.after);
     let (client, service) = (common.client().await?, args.post.map(|url| Service::new(url, common.timeout())));
     let creator = args.creator.as_deref().or(client.holder().creator()).unwrap_or(&client.holder().name);
+    let mut may_be_mistyped = after.is_none() && creator != client.holder().name;
     loop {
         let page = next_page(&client, creator, after, args.follow).await?;
+        if std::mem::take(&mut may_be_mistyped) && page.entries.is_empty() {
+            super::creators::check_known(&client, &creator.into(), common).await?;
+        }
         for entry in &page.entries {
             if let Some(service) = &service {
                 service.deliver(creator, entry).await;

@@ -56,21 +56,26 @@ pub struct Loaded {
     pub failure: Option<Error>,
 }
 
+impl Loaded {
+    fn check_whole(&self, total: usize) -> Result<(), Error> {
+        let &Loaded { created, in_doubt, failure: Some(Error { code, ref message, .. }), .. } = self else {
+            return Ok(());
+        };
+        // A code that turns a request away would promise that no line was created.
+        let code = if in_doubt > 0 || (created > 0 && code.is_turned_away()) { Code::Timeout } else { code };
+        let unsure = if in_doubt > 0 { format!(", {in_doubt} more may have been") } else { String::new() };
+        let advice = "--skip-existing makes the rest";
+        Err(code.because(format!("{message}; {created} of {total} objects were created{unsure}, and {advice}")))
+    }
+}
+
 pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let file = open(&args.file).with_context(|| format!("cannot read {}", args.file.display()))?;
     let total = check(&file).map_err(|error| error.code.because(format!("{}; nothing was created", error.message)))?;
     let client = common.client().await?;
-    let Loaded { created, skipped, in_doubt, failure } =
-        create_all(&client, from_start(&file)?, total, args.skip_existing, common.timeout_ms).await;
-    if let Some(Error { code, message, .. }) = failure {
-        let advice = "--skip-existing makes the rest";
-        let (code, unsure) = match in_doubt {
-            0 => (code, String::new()),
-            _ => (Code::Timeout, format!(", {in_doubt} more may have been")),
-        };
-        let message = format!("{message}; {created} of {total} objects were created{unsure}, and {advice}");
-        return Err(code.because(message).into());
-    }
+    let loaded = create_all(&client, from_start(&file)?, total, args.skip_existing, common.timeout_ms).await;
+    loaded.check_whole(total)?;
+    let Loaded { created, skipped, .. } = loaded;
     let also = if skipped > 0 { format!(", and skipped {skipped} that exist") } else { String::new() };
     common.answer(json!({ "created": created, "skipped": skipped }), format!("created {created} objects{also}"));
     Ok(())
@@ -228,4 +233,15 @@ pub async fn create_all(
     progress.finish_and_clear();
     loaded.failure = failures.into_iter().min_by_key(|(number, _)| *number).map(|(_, error)| error);
     loaded
+}
+
+#[test]
+fn a_load_is_called_turned_away_only_if_it_has_made_nothing() {
+    let code_after = |created, code: Code| {
+        Loaded { created, failure: Some(code.because("no")), ..Loaded::default() }.check_whole(9).unwrap_err().code
+    };
+    for code in [Code::Refused, Code::Overloaded] {
+        assert_eq!([code_after(0, code), code_after(1, code)], [code, Code::Timeout]);
+    }
+    assert_eq!(code_after(1, Code::Exists), Code::Exists);
 }

@@ -376,6 +376,7 @@ pub struct List {
 }
 
 pub async fn list(args: List, common: &Common) -> anyhow::Result<()> {
+    lanternfall_model::streams::check_region(&args.region)?;
     let client = common.client().await?;
     let mut after = Name::default();
     loop {

@@ -166,6 +166,7 @@ impl Delivery {
             "{} is the cluster's file, whose token would be lost: give --client-file another",
             path.display()
         );
+        crate::replacing::check_cluster_file(path)?;
         check_writable(path)
     }
 

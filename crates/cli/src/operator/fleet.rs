@@ -5,8 +5,6 @@ use super::settings::{Founding, HOSTS_HELP, Tuning};
 use crate::everyday::tokens::is_live;
 use crate::terminal::{say, warn};
 use anyhow::{Result, ensure};
-use lanternfall_client::ClusterFile;
-use lanternfall_model::Role;
 use lanternfall_server::{
     credentials::Credentials,
     files::write_private,
@@ -94,11 +92,8 @@ pub fn run_cluster_file(args: ClusterFileArgs) -> Result<()> {
         say(serde_json::to_string_pretty(&cluster)?);
         return Ok(());
     };
-    // After `token rotate`, the file may hold the only copy of the live token. The credentials keep theirs in any case.
-    if let Ok(ClusterFile { token, .. }) = ClusterFile::read(path)
-        && token != cluster.token
-        && let Ok(grant) = Credentials::read(&args.founding.security.credentials)?.tokens().check(&token)
-        && grant.holder.role == Role::Operator
+    crate::replacing::check_cluster_file(path)?;
+    if let Some(token) = args.founding.other_operator_token(path)?
         && is_live(cluster.with_token(&token), ANSWER_TIMEOUT) != Some(false)
     {
         warn(format_args!(

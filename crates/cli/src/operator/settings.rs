@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use clap::value_parser;
 use lanternfall_client::{ClusterFile, ClusterMachine, ClusterNode};
-use lanternfall_model::{MS, Map, Micros, NodeId};
+use lanternfall_model::{MS, Map, Micros, NodeId, Role};
 use lanternfall_server::credentials::Credentials;
 use lanternfall_server::hosts::{DEFAULT_SHARDS_PER_NODE, Hosts};
 use std::path::{Path, PathBuf};
@@ -81,6 +81,15 @@ impl Founding {
         });
         let ca = (!self.security.plaintext).then(|| credentials.authority()).transpose()?;
         Ok(ClusterFile { token: credentials.operator_token()?, nodes: nodes.collect(), machines: Vec::new(), ca })
+    }
+
+    /// The operator token of an earlier cluster file, if the credentials have signed it but hold another. After `token rotate`,
+    /// either may be the only live one.
+    pub fn other_operator_token(&self, earlier: &Path) -> Result<Option<String>> {
+        let credentials = Credentials::read(&self.security.credentials)?;
+        let Ok(ClusterFile { token, .. }) = ClusterFile::read(earlier) else { return Ok(None) };
+        let is_operators = credentials.tokens().check(&token).is_ok_and(|grant| grant.holder.role == Role::Operator);
+        Ok((is_operators && token != credentials.operator_token()?).then_some(token))
     }
 
     /// Fills in a founder's folder under `dir`, and its command.

@@ -4,6 +4,7 @@ use super::children::{Children, Switches};
 use super::settings::{CELL_SIZE_HELP, Founding, Security, Tuning, node_dir};
 use crate::everyday::found::{Attempt, Step};
 use crate::everyday::http::Http;
+use crate::everyday::tokens::is_live;
 use crate::terminal::{say, warn};
 use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
@@ -110,9 +111,10 @@ pub fn start(args: &Args) -> Result<Running> {
     if let Some(node) = (1..=shape.nodes.into()).find(|node| Folder::is_in_use(&node_dir(dir, *node))) {
         bail!("node {node} of {} is running already: stop it, or choose another --dir", dir.display());
     }
-    let path = dir.join("cluster.json");
+    // `cluster.json` says that the nodes serve. Until then another file keeps its token, and serves `found`.
+    let (path, early_path) = (dir.join("cluster.json"), dir.join("starting.json"));
     if path.exists() {
-        fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+        fs::rename(&path, &early_path).with_context(|| format!("cannot remove {}", path.display()))?;
     }
 
     let ports = shape.claim_ports()?;
@@ -124,9 +126,8 @@ pub fn start(args: &Args) -> Result<Running> {
     }
     founding.plan_machines(&mut cluster, &args.tuning)?;
     let mut children = Children::start(&mut cluster, dir, Switches::StayDown)?;
-    // `cluster.json` says that the nodes serve, so `found` needs another file until then.
-    let early_path = dir.join("starting.json");
-    write_json(&early_path, &cluster)?;
+    let other_token = founding.other_operator_token(&early_path)?;
+    write_json(&early_path, &cluster.with_token(other_token.as_ref().unwrap_or(&cluster.token)))?;
     let founding = shape.is_new.then(|| begin_founding(&cluster)).transpose()?;
     let file_to_found = (!shape.is_new).then_some(early_path.as_path());
     ensure!(children.wait_until_ready(file_to_found)?, "interrupted before the nodes were ready");
@@ -135,11 +136,14 @@ pub fn start(args: &Args) -> Result<Running> {
         thread.join().expect("founding does not panic");
     }
     write_json(&dir.join("up.json"), &Shape { is_new: false, ..shape })?;
-    fs::remove_file(&early_path).with_context(|| format!("cannot remove {}", early_path.display()))?;
     cluster.nodes.retain(|node| children.is_running(node.pid));
     cluster.machines.retain(|machine| cluster.nodes.iter().any(|node| node.machine == machine.id));
     ensure!(!cluster.nodes.is_empty(), "every node has been drained");
-    write_json(&path, &cluster)?;
+    if let Some(token) = other_token.filter(|it| is_live(cluster.with_token(it), ANSWER_TIMEOUT) != Some(false)) {
+        cluster.token = token;
+    }
+    write_json(&early_path, &cluster)?;
+    fs::rename(&early_path, &path).with_context(|| format!("cannot write {}", path.display()))?;
     Ok(Running { cluster, path, children, _ports: ports })
 }
 

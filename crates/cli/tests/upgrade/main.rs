@@ -249,6 +249,15 @@ fn the_last_releases_world_stays_in_the_older_format_until_the_finish_and_a_powe
 }
 
 #[test]
+fn a_cluster_whose_upgrade_is_unfinished_refuses_a_newer_backup() {
+    let (newer, older) = (Cluster::start(4), Cluster::start_in(releases().last().unwrap().0, &[]));
+    let file = newer.dir().join(BACKUP);
+    run_on(&newer, "backup", &file);
+    let told = cluster::refusal(lanternfall().arg("restore").arg(file).arg("--cluster").arg(older.path()));
+    assert!(told.contains("upgrade finish"), "{told}");
+}
+
+#[test]
 fn every_released_versions_backup_restores_with_everything_in_it() {
     let folders: Vec<_> = releases().filter(|(folder, _)| folder.path().join(BACKUP).exists()).collect();
     assert!(!folders.is_empty());

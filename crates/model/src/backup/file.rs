@@ -34,6 +34,13 @@ pub struct Header {
     pub suspended_creators: Vec<Name>,
 }
 
+/// Whether it looks like a backup of any format, whole or not.
+pub fn begins_a_backup(input: impl io::Read) -> io::Result<bool> {
+    let mut start = Vec::new();
+    io::Read::read_to_end(&mut input.take(64), &mut start)?;
+    Ok(String::from_utf8_lossy(&start).contains(r#""lanternfall_backup""#))
+}
+
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Line {

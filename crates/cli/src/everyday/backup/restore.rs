@@ -33,6 +33,12 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let file = load::open(&args.file).with_context(|| format!("cannot read {}", args.file.display()))?;
     let mut restore = Restore::read(file)?;
     let client = common.client().await?;
+    let (format, newest) = (restore.header.format, lanternfall_world::backup_format(client.map().format));
+    if format > newest {
+        let advice = "upgrade its nodes, and run `lanternfall upgrade finish` first";
+        let message = format!("the backup has format {format}, and this cluster takes up to {newest}: {advice}");
+        return Err(Code::Conflict.because(message).into());
+    }
     if let found @ 1.. = count(&client, common.timeout_ms as u32).await? {
         let message = format!("a restore needs an empty cluster, and this one has {found} objects and scripts");
         return Err(Code::Exists.because(message).into());

@@ -22,12 +22,13 @@ use tokio::sync::{mpsc, oneshot};
 are on their way, transfer history, idempotency keys, the list of tokens and revocations."
 )]
 pub struct Args {
-    /// Where to write it. An existing file is replaced only by a complete backup
+    /// Where to write it. An earlier backup is replaced only by a complete one, and no other file is
     file: PathBuf,
 }
 
 pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let path = destination(&args.file)?;
+    crate::replacing::check_backup(&path)?;
     // Most backups begin on a timer, and one that meets a restart of the whole cluster should not be lost.
     let (cluster, timeout_ms) = (common.cluster_file()?, common.timeout_ms as u32);
     let client = patiently(common.timeout(), async || common.connect(&cluster).await).await?;
@@ -39,6 +40,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let (mut cutter, mut shards) = (Cutter::new(getrandom::u64()?), shard_addresses(&client.map()));
     let saving = async {
         let partial = Partial::beside(&path)?;
+        let header = register::add_lists(&client, header, common.timeout()).await?;
         let (cut, frozen_for) = cut_the_world(&client, &mut cutter, timeout_ms).await?;
         shards.clone_from(&cut.shards);
         // No one waits for the rest, so nodes on this machine go first. The threads that start from now on inherit this.
@@ -94,10 +96,8 @@ async fn save(
 ) -> anyhow::Result<Summary> {
     let Directory { map, revoked } = cut.captures.iter().find_map(|it| it.directory.clone()).unwrap_or_default();
     let format = lanternfall_world::backup_format(map.format.max(client.map().format));
-    let (unix_ms, tokens) =
-        (jiff::Timestamp::now().as_millisecond(), patiently(PATIENCE, async || register::read(client).await).await?);
-    let suspended_creators = patiently(PATIENCE, async || client.suspended().await).await?;
-    let header = Header { format, unix_ms, revoked_tokens: revoked.into(), tokens, suspended_creators, ..header };
+    let header = Header { format, unix_ms: jiff::Timestamp::now().as_millisecond(), ..header };
+    let header = register::as_at_cut(register::add_lists(client, header, PATIENCE).await?, revoked.into());
     let unwritable = || format!("cannot write {}", path.display());
     let mut writer = Writer::begin(partial.output()?, header).with_context(unwritable)?;
     writer.summary.trades_paused_ms = frozen_for.as_millis() as u64;
