@@ -10,4 +10,4 @@
 
 **Test.** `a_stop_takes_no_tick_past_a_timer_that_is_due_just_before_it`, in `stories/stops.rs`.
 
-**Cost.** Such an object's beat slips by under a second, or on one machine by the stop. Its repeating timers are logged once more at the takeover.
+**Cost.** Such an object's beat slips by under a second, or on one machine by the stop, [until that timer has fired](2701-a-beat-slips-for-good.md). Its repeating timers are logged once more at the takeover.

@@ -454,3 +454,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2600](2600-commands-overwrite-an-operators-files.md) | Commands overwrote the live token and the cluster's secret | Fixed |
 | [2601](2601-a-half-done-load-says-refused.md) | The command `load` called a half-done load refused | Fixed |
 | [2602](2602-names-are-not-checked.md) | Commands took a mistyped name, or refused a right one | Fixed |
+| [2701](2701-a-beat-slips-for-good.md) | A repeating timer lost its beat for good | Fixed |

@@ -50,6 +50,11 @@ pub fn may_have_nodes_that_note_no_claim(format: Format) -> bool {
     format <= PREVIOUS
 }
 
+/// A node of format 7 cannot read a timer that is off its beat.
+pub fn lacks_owed_beats(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
 /// An owner of format 7 leaves its successor to guess a freeze from its wall clock.
 pub fn may_have_owners_that_log_no_freeze(format: Format) -> bool {
     format <= PREVIOUS

@@ -270,6 +270,22 @@ fn a_timer_that_is_set_just_after_a_freeze_does_not_make_the_freeze_up() {
 }
 
 #[test]
+fn ticks_that_a_stop_has_left_behind_a_timer_regain_their_beat() {
+    for machines in [1, 4] {
+        let (mut cluster, id) = with_clock(Cluster::ready(Setup::on_machines(4, machines, 1)));
+        let began = set(&mut cluster, &id, &["after"], 19_990 * MS) - 19_990 * MS;
+        let first_tick = set(&mut cluster, &id, &["every"], 10 * SECOND);
+        for _ in 0..2 {
+            stop_for(&mut cluster, SECOND, |_| {});
+        }
+        cluster.run_to(began + 45 * SECOND);
+        let (rang, ticks) = (times(&mut cluster, &id, "rang")[0], times(&mut cluster, &id, "ticked"));
+        assert!(ticks.len() == 4 && (ticks[0]..=ticks[1]).contains(&rang), "{rang} among {ticks:?}");
+        assert!(ticks[3].abs_diff(first_tick + 30 * SECOND) < 30 * MS, "{ticks:?} from {first_tick}");
+    }
+}
+
+#[test]
 fn a_stop_takes_no_tick_past_a_timer_that_is_due_just_before_it() {
     let round = "return {
         begin = function(_, event) world.after(19990, '_end'); world.every(event.args, '_tick') end,
