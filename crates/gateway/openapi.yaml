@@ -251,6 +251,24 @@ paths:
           description: The key.
           content: { application/json: { schema: { type: object, required: [key], properties: { key: { type: string } } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/objects/{id}/keys:
+    post:
+      operationId: findTakenKeys
+      summary: Under which of your keys a request to this object is running or has an outcome. It changes nothing.
+      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/timeout"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [keys], properties: { keys: { type: array, maxItems: 1000, items: { type: string } } } }
+            example: { keys: [order-7] }
+      responses:
+        "200":
+          description: One answer for each key.
+          content:
+            application/json:
+              schema: { type: object, required: [taken], properties: { taken: { type: array, items: { type: boolean } } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/objects/{id}/owner:
     get:
       operationId: getOwner

@@ -12,4 +12,8 @@ The first fix ordered too much, as a tester showed: Python had one line for a fr
 
 **Cost.** Each resend waits for the end of the one before it in its line. Different avatars' resends may change places. Python takes a thread for each line, up to 256.
 
-**Left.** If the owner turns one event away, takes the next, and the frame's whole answer is then lost, the client cannot know, and its resend lands late. That was only read, and needs an order that the owner keeps.
+**A lost answer.** If the owner turned one event away and took the next, and the frame's whole answer was lost, the resend landed late. Before it resends an event that has a later one of its avatar at that object, a client now asks which of their keys are taken (`POST /v1/objects/{id}/keys`). One that has been passed is not sent again. It gets `timeout`, since a copy of the frame may still be on its way. TypeScript's `frames.test.js` shows this for both clients. It costs one more request for each such avatar and object, and needs format 8.
+
+An order that the owner keeps was considered. But an event can be turned away after its successor has begun, and a record of that in memory dies with the node that lost the answer.
+
+**Left.** A copy of the frame that arrives after the client's question is not covered. That takes a very late or repeated frame and an overload together, and was only read.

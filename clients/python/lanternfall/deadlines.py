@@ -2,24 +2,26 @@
 
 import io
 import socket
-import time
 from collections.abc import Callable
 from http.client import HTTPResponse
 from typing import Any, cast
 
 
+def limit_next_step(sock: socket.socket, left_s: float) -> None:
+    if left_s <= 0:
+        raise TimeoutError("timed out")
+    sock.settimeout(left_s)
+
+
 class _TimedReader(io.RawIOBase):
-    def __init__(self, reader: io.BufferedReader, set_timeout: Callable[[float], None], deadline: float) -> None:
-        self._reader, self._set_timeout, self._deadline = reader, set_timeout, deadline
+    def __init__(self, reader: io.BufferedReader, sock: socket.socket, time_left: Callable[[], float]) -> None:
+        self._reader, self._sock, self._time_left = reader, sock, time_left
 
     def readable(self) -> bool:
         return True
 
     def readinto(self, buffer: Any) -> int:
-        left_s = self._deadline - time.monotonic()
-        if left_s <= 0:
-            raise TimeoutError("timed out")
-        self._set_timeout(left_s)
+        limit_next_step(self._sock, self._time_left())
         return self._reader.readinto1(buffer)
 
     def close(self) -> None:
@@ -27,12 +29,12 @@ class _TimedReader(io.RawIOBase):
         super().close()
 
 
-def responses_until(deadline: float) -> type[HTTPResponse]:
-    """A connection's `response_class`. The deadline is a time of `time.monotonic`."""
+def responses_within(time_left: Callable[[], float]) -> type[HTTPResponse]:
+    """A connection's `response_class`. `time_left` gives the seconds that the next read may take."""
 
     def respond(sock: socket.socket, **options: Any) -> HTTPResponse:
         response = HTTPResponse(sock, **options)
-        response.fp = io.BufferedReader(_TimedReader(response.fp, sock.settimeout, deadline))
+        response.fp = io.BufferedReader(_TimedReader(response.fp, sock, time_left))
         return response
 
     return cast(type[HTTPResponse], respond)

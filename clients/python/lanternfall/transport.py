@@ -20,7 +20,7 @@ from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnec
 from typing import Any
 from urllib.parse import urlencode, urlsplit
 
-from .deadlines import responses_until
+from .deadlines import limit_next_step, responses_within
 from .values import LanternfallError
 
 # A node that is silent for this long has probably stopped. Later attempts wait longer, for slow handlers.
@@ -79,6 +79,17 @@ class _Connections:
         for connection in itertools.chain.from_iterable(self.idle.values()):
             connection.close()
         self.idle = {}
+
+
+class _StreamPatience:
+    """How long one of a stream's connections may be silent. The client gives up at `deadline` unless it serves."""
+
+    def __init__(self, deadline: float) -> None:
+        self._opens_by = min(deadline, time.monotonic() + FIRST_ATTEMPT_S)
+        self.is_open = self.has_served = False
+
+    def time_left(self) -> float:
+        return STREAM_SILENCE_S if self.is_open else self._opens_by - time.monotonic()
 
 
 class Transport:
@@ -178,22 +189,24 @@ class Transport:
 
         Each connection after the first begins with an event named `reconnected`.
         """
-        failing_since, headers = None, self._headers
+        deadline, headers = time.monotonic() + timeout_s, self._headers
         for node in itertools.count(self._preferred):
-            connection = self._connect(node % len(self._nodes), FIRST_ATTEMPT_S)
+            patience = _StreamPatience(deadline)
+            connection = self._connect(node % len(self._nodes), max(0.001, patience.time_left()))
+            connection.response_class = responses_within(patience.time_left)
             problem, process = "the stream ended", os.getpid()
             try:
                 connection.request("GET" if body is None else "POST", path, body, headers)
-                socket = connection.sock
                 response = connection.getresponse()
                 if response.status != 200:
                     raise _read_error(response)
-                socket.settimeout(STREAM_SILENCE_S)
+                patience.is_open = True
                 if headers is not self._headers:
                     yield "reconnected", None
-                for event in _parse_events(response):
+                # A child that was forked meanwhile must leave this connection to its parent.
+                for event in _parse_events(response) if os.getpid() == process else ():
                     # With this, the next node says what may have been missed.
-                    failing_since, headers = None, {**self._headers, "Last-Event-ID": "1"}
+                    patience.has_served, headers = True, {**self._headers, "Last-Event-ID": "1"}
                     yield event
                     if os.getpid() != process:
                         break
@@ -207,8 +220,9 @@ class Transport:
                 problem = str(error)
             finally:
                 connection.close()
-            failing_since = failing_since or time.monotonic()
-            if time.monotonic() - failing_since > timeout_s:
+            if patience.has_served:
+                deadline = time.monotonic() + timeout_s
+            elif time.monotonic() + PAUSE_S_MIN * 5 >= deadline:
                 raise LanternfallError("timeout", f"no node serves the stream: {problem}")
             time.sleep(PAUSE_S_MIN * 5)
 
@@ -222,15 +236,16 @@ class Transport:
         self, node: int, method: str, target: str, body: bytes | None, key: str | None, timeout_s: float
     ) -> Any:
         headers = self._headers if key is None else {**self._headers, "Idempotency-Key": _key_header(key)}
-        own = self._own
+        own, deadline = self._own, time.monotonic() + timeout_s
         with own.lock:
             idle = own.idle.get(node)
             connection = idle.pop() if idle else self._connect(node, timeout_s)
         try:
             connection.timeout = timeout_s
-            connection.response_class = responses_until(time.monotonic() + timeout_s)
-            if connection.sock:
-                connection.sock.settimeout(timeout_s)
+            connection.response_class = responses_within(lambda: deadline - time.monotonic())
+            if not connection.sock:
+                connection.connect()
+            limit_next_step(connection.sock, deadline - time.monotonic())
             connection.request(method, target, body, headers)
             response = connection.getresponse()
             error = None if response.status < 300 else _read_error(response, key)

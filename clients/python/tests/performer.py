@@ -33,4 +33,5 @@ def perform(client: Client) -> None:
 
 
 if __name__ == "__main__":
-    perform(Client.from_cluster_file(sys.argv[1], token=sys.argv[2]))
+    file, token, timeout_ms = [*sys.argv[1:], "10000"][:3]
+    perform(Client.from_cluster_file(file, token=token, timeout_s=int(timeout_ms) / 1000))

@@ -2,6 +2,7 @@
 
 import unittest
 from collections.abc import Iterator
+from unittest.mock import patch
 
 from lanternfall import Client, Delete, Missed, Spawn, Synced
 
@@ -36,3 +37,12 @@ class DyingNode(unittest.TestCase):
         self.operator.create("hall:door", creator="noor")
         kinds = kinds_until_synced(stream)
         self.assertEqual(kinds, [Delete, Spawn])
+
+    def test_a_child_that_is_forked_at_a_reconnection_reads_nothing_of_its_parents_connection(self) -> None:
+        client = self.client_of_doomed_node(self.cluster.token, 30)
+        events = client._transport.events("/v1/regions/hall/watch", None, 30)
+        next(events)
+        self.cluster.kill(self.cluster.nodes[self.doomed]["id"])
+        self.assertIn(("reconnected", None), events)
+        with patch("os.getpid", return_value=0):
+            self.assertEqual(next(events), ("reconnected", None))

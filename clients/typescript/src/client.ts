@@ -310,7 +310,12 @@ export class Client {
       });
     const firsts = results.map((it, at) => ("error" in it ? this.transport.judge(it, keyed[at].key) : it));
     return {
-      results: await settle(keyed, firsts, (event) => this.resend(event, deadline)),
+      results: await settle(
+        keyed,
+        firsts,
+        (event) => this.resend(event, deadline),
+        (some) => this.areTaken(some, deadline),
+      ),
       positions_error: positions_error && new LanternfallError(positions_error),
     };
   }
@@ -447,6 +452,16 @@ export class Client {
     if (leftMs <= 0) return undefined;
     const request = { method: "POST", path: route`/objects/${object}/events/${name}`, body: encode(event), key };
     return this.transport.request<Reply>(request, leftMs).catch((error: LanternfallError) => error);
+  }
+
+  private async areTaken(events: FrameEvent[], deadline: number): Promise<boolean[] | undefined> {
+    const body = encode({ keys: events.map(({ key }) => key) });
+    const request = { method: "POST", path: route`/objects/${events[0].object}/keys`, body };
+    return this.transport.request<{ taken: boolean[] }>(request, deadline - performance.now()).then(
+      ({ taken }) => taken,
+      // The object may be gone, or the world's upgrade not finished.
+      (error: LanternfallError) => (mayPass(error) ? undefined : []),
+    );
   }
 
   private async versionAfter(request: Request, id: string): Promise<number> {

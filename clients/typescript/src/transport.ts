@@ -128,16 +128,16 @@ export class Transport {
 
   /** Server-sent events from whichever node has them, until `signal` aborts or no node has served for `timeoutMs`. */
   async *events(request: Request, timeoutMs: number, signal?: AbortSignal): AsyncGenerator<StreamEvent> {
-    let [headers, heardAt] = [this.headers, performance.now()];
+    let [headers, deadline] = [this.headers, performance.now() + timeoutMs];
     for (let node = this.preferred; !signal?.aborted; node = (node + 1) % this.nodes.length) {
-      let problem: unknown = "the stream ended";
+      let [problem, hasServed]: [unknown, boolean] = ["the stream ended", false];
       try {
-        for await (const event of this.eventsFrom(this.nodes[node], request, headers, signal)) {
+        for await (const event of this.eventsFrom(this.nodes[node], request, headers, deadline, signal)) {
           if (signal?.aborted) return;
           yield event;
           if (event.kind === "opened") continue;
           // With this header, the next node says what may have been missed.
-          [headers, heardAt] = [{ ...this.headers, "Last-Event-ID": "1" }, performance.now()];
+          [headers, hasServed] = [{ ...this.headers, "Last-Event-ID": "1" }, true];
         }
       } catch (error) {
         if (error instanceof LanternfallError && !mayPass(error)) {
@@ -147,7 +147,9 @@ export class Transport {
         problem = error;
       }
       if (signal?.aborted) return;
-      if (performance.now() - heardAt > timeoutMs) {
+      if (hasServed) {
+        deadline = performance.now() + timeoutMs;
+      } else if (performance.now() + PAUSE_MS_MIN * 5 >= deadline) {
         throw new LanternfallError({ code: "timeout", message: `no node serves the stream: ${problem}` });
       }
       await sleep(PAUSE_MS_MIN * 5);
@@ -158,12 +160,13 @@ export class Transport {
     node: string,
     { method, path, query, body }: Request,
     headers: Record<string, string>,
+    opensBy: number,
     signal?: AbortSignal,
   ): AsyncGenerator<StreamEvent> {
     const stop = new AbortController();
     const abort = (): void => stop.abort();
     signal?.addEventListener("abort", abort);
-    let silence = setTimeout(abort, STREAM_SILENCE_MS);
+    let silence = setTimeout(abort, Math.min(STREAM_SILENCE_MS, opensBy - performance.now()));
     try {
       const response = await this.exchange(node + target(path, query), { method, headers, body, signal: stop.signal });
       if (response.status !== 200) {

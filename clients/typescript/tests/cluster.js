@@ -15,7 +15,7 @@ import { fromClusterFile } from "lanternfall/node";
 export const REPOSITORY = fileURLToPath(new URL("../../..", import.meta.url));
 export const PROGRAM = process.env.LANTERNFALL ?? join(REPOSITORY, "target/debug/lanternfall");
 
-const newFolder = () => mkdtempSync(join(tmpdir(), "lanternfall-client-"));
+export const newFolder = () => mkdtempSync(join(tmpdir(), "lanternfall-client-"));
 
 /** It runs until the test or file whose `after` is given ends. */
 export const startCluster = (scope, ...options) => startIn(newFolder(), scope, options);

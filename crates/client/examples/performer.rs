@@ -3,10 +3,11 @@
 use lanternfall_client::model::presence::Placing;
 use lanternfall_client::model::protocol::{Key, Op};
 use lanternfall_client::model::space::Frame;
-use lanternfall_client::model::{Error, Items};
+use lanternfall_client::model::{Error, Items, limits};
 use lanternfall_client::{Call, Client, ClusterFile, Event, Following, RegionStream, RegionUpdate, Update};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use std::time::Duration;
 
 fn parsed<T: DeserializeOwned>(value: &Value) -> T {
     T::deserialize(value).expect("the cases give arguments of the right shape")
@@ -39,6 +40,7 @@ impl Stream {
 
 struct Performer {
     client: Client,
+    timeout_ms: u32,
     stream: Option<Stream>,
 }
 
@@ -59,7 +61,7 @@ impl Performer {
             "write" => match key {
                 Some(key) => {
                     let call = Call::new(id, Op::Write(parsed(&options))).key(Key::Caller(parsed(&key)));
-                    client.request(call).await.map(|_| Value::Null)?
+                    client.request(call.timeout_ms(self.timeout_ms)).await.map(|_| Value::Null)?
                 }
                 None => json!(client.write(id, parsed(&options)).await?),
             },
@@ -110,9 +112,13 @@ impl Performer {
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let [_, file, token] = &std::env::args().collect::<Vec<_>>()[..] else { Err("give a cluster file and a token")? };
-    let client = Client::connect(&ClusterFile::read(file)?.with_token(token)).await?;
-    let mut performer = Performer { client, stream: None };
+    let [_, file, token, timeout_ms @ ..] = &std::env::args().collect::<Vec<_>>()[..] else {
+        Err("give a cluster file and a token")?
+    };
+    let mut client = Client::connect(&ClusterFile::read(file)?.with_token(token)).await?;
+    let timeout_ms = timeout_ms.first().map_or(Ok(limits::DEFAULT_TIMEOUT_MS), |ms| ms.parse())?;
+    client = client.with_timeout(Duration::from_millis(timeout_ms.into()));
+    let mut performer = Performer { client, timeout_ms, stream: None };
     for line in std::io::stdin().lines() {
         let (call, args, options): (String, Value, Value) = serde_json::from_str(&line?)?;
         match performer.perform(&call, &args, options).await {

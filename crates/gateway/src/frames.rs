@@ -6,6 +6,7 @@
 use crate::caller::{Caller, unexpected};
 use crate::failure::{Answer, Refusal};
 use crate::keys;
+use crate::objects::Id;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::Path;
@@ -14,7 +15,9 @@ use lanternfall_model::presence::check_bare;
 use lanternfall_model::protocol::{Key, Op, Outcome, Reply};
 use lanternfall_model::space::{Frame, Positions};
 use lanternfall_model::{Code, Error, Name, Offer, Packed, check_id, limits, region_of, whole};
+use lanternfall_world::cannot_tell_taken_keys;
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 use std::time::Instant;
 
 #[derive(Deserialize)]
@@ -123,6 +126,26 @@ pub async fn take(caller: Caller, Path(region): Path<Name>, body: Body) -> Answe
     let answers = caller.gateway.sessions.ask_in_order(caller.holder.role, calls).await;
     let results = answers.into_iter().zip(needs_keys).map(|(answer, needs)| EventResult::of(answer, needs)).collect();
     Ok(Json(Taken { results, positions_error }))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct KeysBody {
+    keys: Vec<String>,
+}
+
+/// A caller who has lost a frame's answer must not resend an event that was turned away, if a later one was taken.
+pub async fn taken_keys(caller: Caller, Path(id): Path<Id>, body: Body) -> Answer<Json<Value>> {
+    let KeysBody { keys } = caller.json(body).await?;
+    let keys = keys.iter().map(|key| keys::parse(key.as_bytes())).collect::<Result<_, _>>()?;
+    if cannot_tell_taken_keys(caller.gateway.map().await?.format) {
+        Err(Code::Conflict.because("keys can be looked up once the upgrade is finished"))?;
+    }
+    let Reply::Result { result, .. } = caller.read(id.checked()?, Op::TakenKeys(keys)).await? else {
+        Err(unexpected())?
+    };
+    let taken = Vec::from_iter(result.to_json().as_str().ok_or_else(unexpected)?.chars().map(|digit| digit == '1'));
+    Ok(Json(json!({ "taken": taken })))
 }
 
 #[derive(Serialize)]

@@ -50,6 +50,7 @@ fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/objects/{id}/failed/{number}", delete(failed::clear))
         .route("/v1/objects/{id}/failed/{number}/retry", post(failed::retry))
         .route("/v1/objects/{id}/key", get(objects::key))
+        .route("/v1/objects/{id}/keys", post(frames::taken_keys))
         .route("/v1/objects/{id}/owner", get(objects::owner))
         .route("/v1/objects/{id}/transfers", get(objects::transfers))
         .route("/v1/objects/{id}/watch", get(watch::one))

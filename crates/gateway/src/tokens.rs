@@ -155,7 +155,8 @@ impl Tokens {
 
     fn identify_if(&self, has_list: bool, token: &str) -> Result<(TokenHolder, TokenId), Error> {
         let (holder, id) = self.read(token)?;
-        self.check_bearer(self.bearer(id, marks_of(&holder)))?;
+        // An old list is right about a revocation, but a suspension may have ended since.
+        self.check_bearer(self.bearer(id, marks_of(&holder).filter(|_| has_list)))?;
         if !has_list && id.number != NODES {
             let why = "this node has just started or is cut off, or waits for `lanternfall found`, and cannot tell which tokens are revoked. If other nodes are down, start them, or run `lanternfall status --credentials FOLDER`";
             return Err(Code::Refused.because(why).caused_by(Cause::CutOff));
@@ -274,6 +275,18 @@ mod tests {
         assert!(Tokens::new(b"another").check(&token).is_err());
         tokens.revoke([77]);
         assert!(tokens.check(&token).is_err());
+    }
+
+    #[test]
+    fn an_old_list_denies_a_revoked_token_but_cannot_tell_whether_a_suspension_has_ended() {
+        let tokens = Tokens::new(b"secret");
+        let [suspended, revoked] =
+            [77, 78].map(|id| tokens.token_of(&TokenHolder::new(TokenRole::Creator, "ann".into()), id));
+        tokens.revoke([78, BanMarks::of("ann").next()]);
+        let codes = || [&suspended, &revoked].map(|token| tokens.check(token).unwrap_err().code);
+        assert_eq!(codes(), [Code::Denied, Code::Denied]);
+        tokens.doubt();
+        assert_eq!(codes(), [Code::Refused, Code::Denied]);
     }
 
     #[test]

@@ -40,6 +40,11 @@ pub fn lists_only_latest_failures(format: Format) -> bool {
     format <= PREVIOUS
 }
 
+/// Format 7 has no `Op::TakenKeys`.
+pub fn cannot_tell_taken_keys(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
 /// That of a backup of a world in this format.
 pub fn backup_format(format: Format) -> u32 {
     if format <= PREVIOUS { 6 } else { lanternfall_model::backup::file::FORMAT }

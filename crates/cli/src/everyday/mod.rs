@@ -5,6 +5,7 @@
 
 mod avatars;
 mod backup;
+mod connect;
 pub mod creators;
 mod deploy;
 mod doubt;
@@ -163,11 +164,7 @@ impl Common {
     }
 
     async fn connect(&self, cluster: &ClusterFile) -> Result<Client, Error> {
-        let client = Client::connect(cluster).await.map_err(|error| match error.code {
-            Code::Refused => error.code.because(format!("{}; is the cluster running?", error.message)),
-            _ => error,
-        })?;
-        Ok(client.with_timeout(self.timeout()))
+        connect::within(cluster, self.timeout()).await
     }
 
     fn http(&self) -> anyhow::Result<http::Http> {

@@ -1,10 +1,12 @@
-//! A node that cannot tell which tokens are revoked keeps a request only briefly, and within its deadline.
+//! Nodes and commands keep to a request's deadline.
 
-use crate::cluster::{Cluster, signal, wait_for};
+use crate::cluster::{Cluster, lanternfall, signal, wait_for};
 use crate::cut_off::Resumed;
 use crate::world::Visitor;
 use rustix::process::Signal;
 use serde_json::json;
+use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
@@ -48,4 +50,16 @@ fn the_wait_counts_towards_the_deadline() {
         });
         (status == 504 && began.elapsed() < Duration::from_secs(3) + outage * 3 / 4).then_some(())
     });
+}
+
+/// Bug 2505.
+#[test]
+fn a_command_gives_its_node_less_time_than_it_has_itself() {
+    let (node, folder) = (TcpListener::bind("127.0.0.1:0").unwrap(), tempfile::tempdir().unwrap());
+    let (path, http) = (folder.path().join("cluster.json"), format!("http://{}", node.local_addr().unwrap()));
+    std::fs::write(&path, json!({ "token": "none", "nodes": [{ "http": http }] }).to_string()).unwrap();
+    let mut listing = lanternfall().args(["scripts", "--timeout-ms=4000", "--cluster"]).arg(path).spawn().unwrap();
+    let request = BufReader::new(node.accept().unwrap().0).lines().next().unwrap().unwrap();
+    listing.kill().and(listing.wait()).unwrap();
+    assert!(request.contains("timeout_ms=3000"), "{request}");
 }

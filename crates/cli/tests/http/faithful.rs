@@ -123,3 +123,23 @@ fn only_an_error_that_every_try_would_get_is_final() {
     let write = ["write", "ann", "--set", "{}", "--key", &late, "--cluster"];
     assert_eq!(lanternfall().args(write).arg(cluster.path()).output().unwrap().status.code(), Some(3));
 }
+
+/// Bug 2503.
+#[test]
+fn an_avatars_event_sees_the_purchase_before_it_in_its_frame() {
+    const GATE: &str = "return {
+        buy = function(self, event) world.trade({ with = event.avatar, take = { coins = 1 } }); self.state.paid = true end,
+        enter = function(self) return self.state.paid end,
+    }";
+    let cluster = world::start();
+    cluster.ok(1, "PUT", "/v1/scripts/gate", GATE);
+    for region in (0..5).map(|number| format!("fair{number}")) {
+        let gate = format!("{region}:gate");
+        cluster.ok(1, "PUT", &format!("/v1/objects/{gate}"), json!({ "script": "gate" }));
+        let buy = json!({ "object": gate, "name": "buy", "avatar": "ann", "offer": { "give": { "coins": 1 } } });
+        let events = [buy, json!({ "object": gate, "name": "enter", "avatar": "ann" })];
+        let frame = json!({ "number": 1, "positions": {}, "events": events });
+        let taken = Visitor::operator(&cluster, 1).send(&format!("POST /v1/regions/{region}/frames"), frame).ok();
+        assert_eq!(taken["results"][1]["result"], true, "{taken}");
+    }
+}

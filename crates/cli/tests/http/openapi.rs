@@ -100,6 +100,7 @@ fn every_documented_operation_answers_as_documented() {
         ("put", "/v1/objects/{id}/script", "/v1/objects/r:b/script", r#"{"script": "stall"}"#),
         ("delete", "/v1/scripts/{name}", "/v1/scripts/stall", ""),
         ("get", "/v1/objects/{id}/key", "/v1/objects/nobody/key", ""),
+        ("post", "/v1/objects/{id}/keys", "/v1/objects/ann/keys", r#"{"keys": ["order-7"]}"#),
         ("get", "/v1/nodes", "", ""),
         ("get", "/v1/cluster", "", ""),
         ("post", "/v1/cluster/found", "", r#"{"world": 7}"#),

@@ -62,6 +62,7 @@ oc       | DELETE /v1/objects/r:door/failed
 oc       | POST /v1/objects/r:door/failed/retry
 oc       | DELETE /v1/objects/r:door/failed/1 | | r:door | {"Failed": {"Clear": 1}}
 oc       | POST /v1/objects/r:door/failed/1/retry | | r:door | {"Failed": {"Retry": 1}}
+ogrcd    | POST /v1/objects/r:door/keys | {"keys": ["k"]} | r:door | {"TakenKeys": [{"Caller": "k"}]}
 ogrcd    | GET /v1/objects/r:door/stores | | r:door | "Stores"
 ogrcd    | GET /v1/objects/r:door/stores/open | | r:door | {"Store": ["open", "Count"]}
 oc       | GET /v1/objects/r:door/stores/_shut/ann | | r:door | {"Store": ["_shut", "Count"]}

@@ -3,7 +3,7 @@
 use super::driver::{Command, Mailbox};
 use crate::transport::{self, Dialer, Hello, NODE_FRAME_BYTES, Stream, Welcome};
 use lanternfall_grid::{LinkId, StationId, Wires};
-use lanternfall_model::{Code, Error, Map, Principal, ShardMap};
+use lanternfall_model::{Cause, Code, Error, Map, Principal, ShardMap};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::{io, time::Duration};
@@ -45,7 +45,7 @@ impl Network {
         let address = self.via.get(address).map_or(address, String::as_str);
         let outcome = timeout(OPEN_TIMEOUT, self.shake_hands(address, wants_map)).await;
         let outcome = outcome.unwrap_or_else(|late| Err(late.into()));
-        outcome.map_err(|cause| Code::Refused.because(format!("cannot reach the node at {address}: {cause}")))?
+        outcome.map_err(|cause| unreachable(address, &cause))?
     }
 
     async fn shake_hands(&self, address: &str, wants_map: bool) -> io::Result<Result<Opened, Error>> {
@@ -92,11 +92,25 @@ impl Network {
             }
             match timeout(OPEN_STAGGER, attempts.join_next()).await {
                 Ok(None) => return Err(failure),
-                Ok(Some(Ok(Err(error)))) if error.code == Code::Refused => failure = error,
+                Ok(Some(Ok(Err(error)))) if error.code == Code::Refused => {
+                    if *failure.cause() != Cause::CutOff {
+                        failure = error;
+                    }
+                }
                 Ok(Some(Ok(answer))) => return answer,
                 Ok(Some(Err(_))) | Err(_) => {}
             }
         }
+    }
+}
+
+/// The cause is `CutOff` if a node may well be running there, so that another try is worth making.
+fn unreachable(address: &str, cause: &io::Error) -> Error {
+    use io::ErrorKind::{BrokenPipe, ConnectionReset, TimedOut, UnexpectedEof};
+    let error = Code::Refused.because(format!("cannot reach the node at {address}: {cause}"));
+    match cause.kind() {
+        BrokenPipe | ConnectionReset | TimedOut | UnexpectedEof => error.caused_by(Cause::CutOff),
+        _ => error,
     }
 }
 

@@ -157,6 +157,9 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
             let mut regions = placing.region.iter().chain(placing.from.iter().flatten());
             check_bare("avatar", id).and(regions.try_for_each(|region| check_bare("region", region)))
         }
+        Op::TakenKeys(keys) if keys.len() > limits::FRAME_EVENTS => {
+            Err(Code::Limit.because(format!("a request may ask for {} keys", limits::FRAME_EVENTS)))
+        }
         Op::Store(read) => check_name("store", &read.0).and(read.1.check()),
         Op::SetScript { script, .. } => check_name("script", script),
         Op::Scripts(query) => allow(
@@ -224,6 +227,7 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
         | Op::Delete
         | Op::Get { .. }
         | Op::Stores
+        | Op::TakenKeys(_)
         | Op::Absence
         | Op::Failed(_)
         | Op::List { .. }
@@ -276,7 +280,7 @@ pub fn check_object(caller: &Caller, id: &str, op: &Op, creator: &str) -> Result
         }
         (_, Op::Place(_) | Op::Stay) => check_avatar(id, creator),
         (_, Op::Store(read)) if !is_private(read.0.as_bytes()) => Ok(()),
-        (Caller::Script { .. }, _) | (_, Op::Get { .. } | Op::Stores) => Ok(()),
+        (Caller::Script { .. }, _) | (_, Op::Get { .. } | Op::Stores | Op::TakenKeys(_)) => Ok(()),
         (Caller::Client(Principal { role: Role::Game, .. }, _), Op::Event { .. } | Op::Withdraw { .. }) => Ok(()),
         (Caller::Client(Principal { role: Role::Game, .. }, _), _) if let Some(write) = write_in(op) => {
             let is_private = write.set.has_private_field() || write.add.has_private_field();

@@ -8,7 +8,7 @@ use crate::owner::schedule::queue::Work;
 use crate::request::write::patch_of;
 use crate::request::{Caller, Job, no_such_object};
 use lanternfall_model::protocol::{Op, Outcome, Reply, Revision, Supply, Write};
-use lanternfall_model::{Code, Error, Name, OPERATOR, SCRIPT_PREFIX, check_new_id};
+use lanternfall_model::{Code, Error, Name, OPERATOR, Packed, SCRIPT_PREFIX, check_new_id};
 use lanternfall_script::Script;
 use std::sync::Arc;
 
@@ -83,6 +83,7 @@ impl Owner {
             Op::Frame(_) | Op::NewestFrame => unreachable!("`begin` does these"),
             Op::Source => self.source(id),
             Op::Withdraw { avatar } => Ok(Reply::Count(self.withdraw_offer(id, avatar, cx).into())),
+            Op::TakenKeys(_) => return self.show_taken_keys(job, cx),
             Op::Stores => self.list_stores(id, &job.caller),
             Op::Store(read) => self.show_store(id, &read.0, &read.1, &job.caller),
             Op::Admin(admin) => self.administer(admin, cx),
@@ -96,6 +97,15 @@ impl Owner {
             _ => Some(before),
         };
         self.answer(job.origin, outcome, unlogged, cx);
+    }
+
+    fn show_taken_keys(&mut self, mut job: Job, cx: &mut Context) {
+        let Op::TakenKeys(keys) = &mut job.op else { unreachable!("`perform` has matched it") };
+        // They leave the request, since each look at a key encodes that.
+        let keys = std::mem::take(keys);
+        let taken = String::from_iter(keys.iter().map(|key| if self.is_key_taken(&job, key) { '1' } else { '0' }));
+        let reply = Reply::Result { result: Packed::text(&taken), version: 0 };
+        self.answer(job.origin, Ok(reply), Some(self.books.revision), cx);
     }
 
     fn write(&mut self, id: &Name, write: &Write, cx: &Context) -> Outcome {

@@ -61,6 +61,10 @@ impl Handler {
             (None, Some(from)) => {
                 (self.is_send() || self.mark() == Some(Mark::Leaf)).then_some(Source::Object(&from.0))
             }
+            // A gateway's client has no order of its own.
+            (None, None) if let (Some(origin), Some(avatar)) = (&self.start.origin, &event.avatar) => {
+                Some(Source::Avatar(origin.session, avatar))
+            }
             (None, None) if listen_of(&self.start).is_some() => Some(Source::Listens),
             (None, None) => is_timer(&self.start).then_some(Source::Timers),
         }

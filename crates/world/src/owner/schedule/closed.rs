@@ -51,7 +51,8 @@ impl JobFields {
             return false;
         };
         let is_letter = matches!(self.caller, Caller::Script { .. });
-        self.sent_by() == other.sent_by() && (is_letter || (self.is_ordered && avatar == other_avatar))
+        self.sent_by() == other.sent_by()
+            && (is_letter || ((self.is_ordered || avatar.is_some()) && avatar == other_avatar))
     }
 }
 

@@ -176,6 +176,11 @@ impl Owner {
     #[inline]
     pub(in crate::owner) fn lane_ahead_of(&mut self, job: &Job, is_call_back: bool) -> Option<LaneId> {
         let lanes = &self.schedule.lanes;
+        // A gateway's callers know nothing of each other, but each avatar's events keep their order.
+        if let (false, None, Op::Event { avatar: Some(avatar), .. }) = (lanes.barred.is_empty(), job.source(), &job.op)
+        {
+            return self.if_barred(lanes.id(&job.object, Source::Avatar(job.origin.session, avatar)), None);
+        }
         match (job.source()?, &job.op) {
             (Source::Object(sender), _) => self.lane_ahead_of_letter(job, sender, is_call_back),
             _ if lanes.barred.is_empty() => None,
