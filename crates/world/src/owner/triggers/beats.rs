@@ -27,7 +27,7 @@ fn would_reorder(timers: &[Timer], sooner_ms: impl Fn(&Timer) -> i64) -> bool {
 }
 
 /// Whole periods make no difference to a beat.
-fn off_beat_ms(timer: &Timer) -> i64 {
+pub(super) fn off_beat_ms(timer: &Timer) -> i64 {
     timer.owed_ms % timer.every_ms.unwrap_or(1).max(1) as i64
 }
 
