@@ -160,7 +160,7 @@ The design says that they may not, so each of these is a bug unless its "Against
 | L2 | A burn or delete waits for a trade with a failed node, and so do its client's later requests to that object. | The same | Design 5 | Scene `isolation-behind-a-burn` |
 | L3 | Events wait for their avatar's earlier event, and sends for their pair's earlier send, whatever that one needs. | The same | Design 5 | Scene `isolation-behind-an-avatar` |
 | L4 | 200,000 answers or 64 MiB behind one waiting request hold up all of that client's requests to the shard. | The same | Design 5 | None |
-| L5 | `_upgrade` waits a minute for older handlers, and the object's events wait for it. | The same | Design 5 | Scene `isolation-behind-an-upgrade` |
+| L5 | `_upgrade` waits a minute for older handlers, and the object's events wait for it, unless those need a failed server. | The same | Design 5 | Scene `isolation-behind-an-upgrade` |
 | L6 | A trade for scarce items can lose to rivals until its deadline. | The same; script-api | Design 5 | None |
 | L7 | A backup holds up trades, scripts' messages and reads of traded items for 1 s a try, so it spreads one server's pause to all. | The same; operations | Design 5 | Scene `isolation-during-backup` |
 | L8 | One quota of 32 MiB covers a creator's undelivered sends to all shards. | limits | Design 5 | Scene `isolation-behind-sends` |

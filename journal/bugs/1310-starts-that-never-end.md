@@ -9,7 +9,7 @@
 | A branch's `not_found` came back at every try | It was saved with another branch's call | In a start, an error that nothing will catch fails the turn at once |
 
 Running one upgrade's call inside the other would open both with no error, but would show it state of the old shape.
-An `_init` that also changes its object before such a write still repeats that write. Its error now says how to mend it.
+An `_init` that also changes its object before such a write is [bug 2304](2304-a-start-repeats-a-lost-write.md).
 
 **Tests.** `starts-come-to-an-end.test.luau`.
 

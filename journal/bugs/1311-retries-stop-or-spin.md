@@ -3,7 +3,7 @@
 **Fixed.** Testers of handlers and of the known bugs found them.
 
 **The refused write.** A send that lost a race for `if_version` was listed after one try. Any posted letter counted as an effect, since later sends may have passed meanwhile.
-The owner now notes the last handler to leave each lane. If that is the failed one, it is tried again. Otherwise it would land out of order, so it is still listed, as it is after a failover.
+The owner now notes the last handler to leave each lane. If that is the failed one, it is tried again. Otherwise it would land out of order, so it is still listed, as it is after a failover, unless it holds its object.
 
 **`_missed`.** It ran over 140,000 times in a second, because its listener was already queued for the next emit. It now waits for the next news of its topic, 2 s at most, and its success clears its entry.
 

@@ -1,6 +1,8 @@
 # Bug 311: an object that drains for an upgrade holds events for a failed server
 
-**A rule.** `_upgrade` [stands in line](../removals-and-starts.md), and outwaits sleepers.
+**Fixed.** A slow shard answers probes, and a failed one does not. While a holder needs a shard that has left them unanswered for 250 ms, no handler is held, and those that were run on the old code.
+The node begins to probe after 500 ms of silence, so an event that comes just as a shard fails can still be held for a second. The upgrade waits for that holder in any case.
+The test is `an_event_is_not_held_for_an_upgrade_that_waits_for_a_lost_shard`, in `stories/needs.rs`.
 
 The rest of this page is of 7cc21189. It is a cost of the fix of [bug 61](61-upgrade-never-comes.md).
 

@@ -1,6 +1,10 @@
 # Bug 380: a question to a failed callee delays its client's later requests
 
-**Open.** No fix is left to try that risks no wrong answer. An independent review of changed tests found it. A client's next call to a healthy object waits until the failed callee has a new owner, or until the first call's timeout. On 62b93f0 it took 3 or 4 ms.
+**Partly fixed.** The wait now ends once the callee's shard has answered no probe for 2 s (`Link::is_down`). A caller that then keeps anyone back gets `timeout`, with nothing done, which keeps both order and atomicity.
+Failing it sooner would turn every failover and slow line into errors, so the first 2 s remain. A first try counted each owner's own unanswered questions, which were too few to show an outage.
+The tests are in `stories/outages.rs`. The cost is that such a caller may fail before a long `timeout_ms` is over.
+
+The rest of this page is about those first 2 s. No fix is left to try that risks no wrong answer. An independent review of changed tests found it. A client's next call to a healthy object waits until the failed callee has a new owner, or until the first call's timeout. On 62b93f0 it took 3 or 4 ms.
 
 **Cause.** A "count, call, return" first asks its callee whether it can call back, with its turn undone ([bug 19](19-call-back-oversells.md)). Its client's later requests to the object stand behind it
 ([bug 120](120-a-callers-place-is-lost.md)), until it hears. Only the callee's node knows the answer, so each way to save that time brings back a wrong answer:

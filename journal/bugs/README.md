@@ -129,7 +129,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [304](304-empty-queue-refuses-its-worker.md) | A worker that had seen an empty queue could not take its head | [Refused at deploy](../check-of-sleeps.md) |
 | [305](305-waiting-call-back-is-refused.md) | A call back that had to wait was refused, though an order fitted | Fixed |
 | [310](310-small-trades-wait-behind-a-large-one.md) | Small trades wait behind a large one that needs a failed server | Fixed |
-| [311](311-upgrade-holds-events-for-a-failed-server.md) | An object that drains for an upgrade holds events for a failed server | A rule |
+| [311](311-upgrade-holds-events-for-a-failed-server.md) | An object that drains for an upgrade holds events for a failed server | Fixed |
 | [312](312-held-events-outlast-a-closed-object.md) | Events that were held for an upgrade hung when a deploy closed their object | Fixed |
 | [320](320-hidden-pause-looks-like-strain.md) | After a pause that its clock hid, a node seemed strained for minutes | Fixed |
 | [321](321-peeks-of-a-lost-shard-fill-the-pools.md) | Peeks that waited for a lost shard got all other peeks refused | Fixed |
@@ -440,12 +440,20 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1319](1319-a-failover-lets-a-send-pass-a-reader.md) | After a failover, a handler that started again was passed by the next of its lane | Fixed |
 | [1320](1320-a-second-takeover-reorders-timers.md) | Two changes of owner in quick succession reordered timers that were waiting | Fixed |
 | [1321](1321-a-takeover-moves-a-tick-past-a-timer.md) | A change of owner took a tick past a timer that was due before it | Fixed |
-| [1322](1322-missed-sleeps-delay-later-ones.md) | After a stop, each missed sleep delays later ones by a millisecond | Open |
+| [1322](1322-missed-sleeps-delay-later-ones.md) | After a stop, each missed sleep delayed later ones by a millisecond | Fixed |
 | [1323](1323-a-call-waits-for-itself-under-its-key.md) | A call joined the handler that had caused it, and an `_init` never ended | Fixed |
 | [2300](2300-a-removal-drops-failed-sends.md) | Removing an object dropped other objects' failed sends | Fixed |
 | [2301](2301-a-fired-timer-outlives-set-script.md) | A timer that had fired ran after `set-script --init` | Fixed |
 | [2302](2302-a-receipt-goes-to-the-wrong-half.md) | After a split, a call's receipt went to the wrong half | Fixed |
 | [2303](2303-orders-that-break-no-promise.md) | Five orders that were listed as bugs | No bug |
+| [2304](2304-a-start-repeats-a-lost-write.md) | A start that had changed something repeated a lost `if_version` for ever | Fixed |
+| [2305](2305-a-key-keeps-a-retry-failing.md) | A call's key kept a send failing for a day | Fixed |
+| [2306](2306-a-send-with-a-reply-passes-a-retry.md) | A send with a reply passed one that was tried again | Fixed |
+| [2307](2307-a-tick-waits-for-itself.md) | A slow timer's next tick stopped all of its object's timers | Fixed |
+| [2308](2308-an-upgrade-reorders-and-drops-waiters.md) | An upgrade reordered the handlers that it started again, and could drop a timer | Fixed |
+| [2309](2309-writes-wait-for-starts-in-a-circle.md) | Writes that waited for starts closed objects for good | Fixed |
+| [2310](2310-askers-slow-a-healthy-line.md) | Handlers that needed a failed shard got healthy events refused, or kept them back | Fixed |
+| [2311](2311-a-shortage-loses-its-cause.md) | A paid handler ended half-way if its callee was refused for room in turn | Fixed |
 | [1217](1217-a-kept-table-hides-a-rivals-edit.md) | A table that a sleeper has kept does not show a rival's edit | Open |
 | [1218](1218-a-sleeper-starts-again-without-end.md) | A sleeper can start again without end | Open |
 | [1217](1217-a-kept-table-hides-a-rivals-edit.md) | A table that a sleeper had kept did not show a rival's edit | Fixed |

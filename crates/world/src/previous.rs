@@ -65,6 +65,11 @@ pub fn may_have_owners_that_log_no_freeze(format: Format) -> bool {
     format <= PREVIOUS
 }
 
+/// Format 7 has no `Effect::CalendarAtOnce`.
+pub fn paces_missed_sleeps(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
 /// Format 7 has no `Admin::DrainAll`.
 pub fn drains_one_node_at_a_time(format: Format) -> bool {
     format <= PREVIOUS

@@ -16,6 +16,10 @@ pub const SILENCE: Micros = 500 * MS;
 const GUESS_SILENCE: Micros = 100 * MS;
 /// Sending to a dead node may cause a reset each time.
 const RESET_INTERVAL: Micros = 50 * MS;
+/// A shard counts as down once its owner has answered no probe for this long, which makes 2 s with the silence before.
+pub const DOWN: Micros = 1_500 * MS;
+/// If no one has probed it for a while, it may be back. It then has this long to say so.
+const RETURN: Micros = 250 * MS;
 /// How often all that is unanswered is looked through, and at most after losses.
 const CHECK_INTERVAL: Micros = 50 * MS;
 const LOSS_CHECK_INTERVAL: Micros = 2 * MS;
@@ -39,6 +43,15 @@ struct ShardLosses {
     rerouted: u64,
     /// When the owner last answered a probe.
     confirmed_at: Micros,
+    probing: Option<Probing>,
+}
+
+/// Probes that have had no answer.
+#[derive(Clone, Copy)]
+struct Probing {
+    first: Micros,
+    first_since_break: Micros,
+    last: Micros,
 }
 
 /// Losses are numbered, and each field has the latest of its kind.
@@ -66,7 +79,8 @@ impl Resends {
 
     /// The shard has a new reign, or new members or slots.
     pub fn note_rerouted(&mut self, shard: ShardId) {
-        self.by_shard.entry(shard).or_default().rerouted = self.next_loss();
+        let (loss, of_shard) = (self.next_loss(), self.by_shard.entry(shard).or_default());
+        (of_shard.rerouted, of_shard.probing) = (loss, None);
     }
 
     pub fn note_all_lost(&mut self) {
@@ -74,8 +88,29 @@ impl Resends {
     }
 
     pub fn note_confirmed(&mut self, shard: ShardId, now: Micros) {
-        self.by_shard.entry(shard).or_default().confirmed_at = now;
+        let of_shard = self.by_shard.entry(shard).or_default();
+        (of_shard.confirmed_at, of_shard.probing) = (now, None);
         self.check_soon();
+    }
+
+    /// Something that was sent to the shard is overdue, so it is being probed.
+    pub fn note_overdue(&mut self, shard: ShardId, now: Micros) {
+        let probing = &mut self.by_shard.entry(shard).or_default().probing;
+        let probing = probing.get_or_insert(Probing { first: now, first_since_break: now, last: now });
+        if now > std::mem::replace(&mut probing.last, now) + DOWN {
+            probing.first_since_break = now;
+        }
+    }
+
+    /// Whether the shard has answered nothing since it was last probed.
+    pub fn is_suspected(&self, shard: ShardId) -> bool {
+        self.by_shard.get(&shard).is_some_and(|of_shard| of_shard.probing.is_some())
+    }
+
+    /// For how long it has left probes unanswered, if it has lately had the time to answer one.
+    pub fn outage_of(&self, shard: ShardId, now: Micros) -> Option<Micros> {
+        let Probing { first, first_since_break, last } = self.by_shard.get(&shard)?.probing?;
+        (last >= first_since_break + RETURN && now <= last + DOWN).then_some(last - first)
     }
 
     fn next_loss(&mut self) -> u64 {

@@ -387,7 +387,7 @@ class Scenes:
         await asyncio.gather(*self.later)
 
     async def behind_an_upgrade(self):
-        """A handler that has had an effect waits for node 3. After a deploy, only its own object's events may wait for it."""
+        """A handler that has had an effect waits for node 3. A deploy must not make the object's other events wait for it."""
 
         async def deploy():
             source = PROP.replace(
@@ -401,9 +401,9 @@ class Scenes:
             await asyncio.sleep(0.03)
             deployed = await deploy()
             await asyncio.sleep(0.03)
-            blinking = asyncio.ensure_future(self.event(bell, "blink"))
-            self.later.append(asyncio.ensure_future(self.follows(scene, ringing, blinking)))
+            self.later.append(ringing)
             others = await asyncio.gather(
+                self.event(bell, "blink"),
                 self.event(twin, "blink"),
                 self.nodes[1].http("PATCH", f"/v1/objects/{bell}", self.cluster.token, {"add": {"n": 1}}),
                 self.nodes[1].http("GET", f"/v1/objects/{bell}", self.cluster.token),

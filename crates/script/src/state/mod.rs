@@ -150,6 +150,12 @@ impl State {
         self.field(key).is_some_and(|field| look_alike(field.value.bytes(), value.bytes()))
     }
 
+    /// The fields that this turn, which has ended, gave values to.
+    pub fn assigned_in(&self, turn: u32) -> Vec<(Name, Packed)> {
+        let assigned = self.fields.iter().filter(|field| field.turn == Some(turn) && field.assigned);
+        assigned.map(|field| (field.key.clone(), field.value.clone())).collect()
+    }
+
     fn field(&self, key: &str) -> Option<&Field> {
         self.fields.binary_search_by(|field| field.key.as_str().cmp(key)).ok().map(|at| &self.fields[at])
     }

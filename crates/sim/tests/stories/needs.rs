@@ -206,17 +206,20 @@ fn an_event_that_is_held_for_an_upgrade_is_answered_when_a_deploy_closes_its_obj
 }
 
 #[test]
-fn an_event_that_is_held_for_an_upgrade_is_served_once_the_calls_to_a_lost_shard_have_timed_out() {
-    let mut fair = Fair::with_script(KEPT_ELSEWHERE);
-    let [gate, other] = fair.gates.clone();
-    fair.drain(&gate, event("pester", json!(fair.lost)));
-    let greet = fair.begin(&gate, event("greet", json!(other)));
-    let wait = fair.time_of(greet);
-    assert!(fair.cluster.wait(greet).is_ok() && wait < 2 * DEADLINE, "{} ms", wait / MS);
+fn an_event_is_not_held_for_an_upgrade_that_waits_for_a_lost_shard() {
+    // One that writes twice also holds its object.
+    for (holder, most) in [("greet", PROMPT), ("pester", 2 * DEADLINE)] {
+        let mut fair = Fair::with_script(KEPT_ELSEWHERE);
+        let [gate, other] = fair.gates.clone();
+        fair.drain(&gate, event(holder, json!(fair.lost)));
+        let greet = fair.begin(&gate, event("greet", json!(other)));
+        let wait = fair.time_of(greet);
+        assert!(fair.cluster.wait(greet).is_ok() && wait < most, "{} ms", wait / MS);
+    }
 }
 
 #[test]
-fn an_event_waits_behind_an_upgrade_only_until_the_holder_ahead_of_that_has_timed_out() {
+fn an_event_waits_only_briefly_for_an_upgrade_that_a_lost_shard_puts_off() {
     let mut fair = Fair::with_script(KEPT_ELSEWHERE);
     let gate = fair.gates[0].clone();
     fair.begin(&gate, event("greet", json!(fair.lost)));
@@ -224,7 +227,7 @@ fn an_event_waits_behind_an_upgrade_only_until_the_holder_ahead_of_that_has_time
     fair.deploy_upgrade();
     let knock = fair.begin(&gate, event("knock", json!(null)));
     let wait = fair.time_of(knock);
-    assert!(fair.cluster.wait(knock).is_ok() && wait < DEADLINE, "{} ms", wait / MS);
+    assert!(fair.cluster.wait(knock).is_ok() && wait < 150 * MS, "{} ms", wait / MS);
 }
 
 /// The lost shard's coordinator gets a hold after the large trade has begun to wait, which is then never decided.

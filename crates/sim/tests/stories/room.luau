@@ -87,6 +87,12 @@ local ways: { [string]: (any, any, string) -> () } = {
     call = function(_, args, load)
         world.call(args.to, "keep", load)
     end,
+    call_of_a_clerk = function(_, args, load)
+        world.call(args.clerk, "hand_on", { to = args.to, load = load })
+    end,
+    keyed_call = function(_, args)
+        world.call(args.to, "take", nil, { key = args.key })
+    end,
     sleeping_call = function(_, args, load)
         world.call(args.to, "take_slowly", load)
     end,
@@ -167,6 +173,10 @@ function till.take_then_keep(self: any, event: any)
     local _, refusal = pcall(pages.set, pages, "kept", event.args)
     world.write(event.from, { add = { thanks = 1 } })
     error(refusal)
+end
+
+function till.hand_on(_, event: any)
+    world.call(event.args.to, "keep", event.args.load)
 end
 
 function till.feign(_, event: any)

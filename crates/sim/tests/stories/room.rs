@@ -433,6 +433,35 @@ fn a_refusal_by_the_target_is_not_waited_out_if_it_is_caught_or_a_strangers_or_n
 }
 
 #[test]
+fn a_refusal_is_waited_out_though_it_comes_through_a_callee() {
+    let mut it = Books::of("ann");
+    let far = it.mall.cluster.object_on(3, "office", &[]);
+    let args = json!({ "way": "call_of_a_clerk", "clerk": it.mall.till_in(&far, "clerk"), "to": it.books, "ms": 1 });
+    it.mall.cluster.begin_event(&it.seller, "sell", args);
+    it.mall.cluster.run_for(SECOND);
+    it.make_room();
+    assert_eq!((it.mall.counts(&it.seller), it.mall.cluster.field(&it.books, "taken")), (json!([1, 1, 1]), json!(1)));
+}
+
+#[test]
+fn a_call_is_made_again_if_its_callees_upgrade_had_no_room() {
+    let mut mall = Mall::new(1);
+    let keep = "keep = function(self) self.state.taken = 1 end";
+    mall.cluster.deploy("depot", &format!("return {{ {keep} }}")).unwrap();
+    let (depot, far) = (format!("{}:depot", mall.region), mall.cluster.object_on(2, "far", &[]));
+    mall.cluster.call(&depot, Op::Create(Box::new(made_by("ann", "depot", json!({}))))).unwrap();
+    let upgrade = "_upgrade = function(self) self.state.load = string.rep('x', 60000) end";
+    mall.cluster.deploy("depot", &format!("return {{ state_version = 2, {keep}, {upgrade} }}")).unwrap();
+    let (seller, (_, _, hoard)) = (mall.till_in(&far, "seller"), mall.sell_in_a_full_shard("caught"));
+    mall.cluster.begin_event(&seller, "sell", json!({ "way": "call", "to": depot, "ms": 1 }));
+    mall.cluster.run_for(3 * SECOND);
+    assert_eq!(mall.counts(&seller), json!([1, 1, 0]));
+    mall.cluster.call(&hoard, Op::Delete).unwrap();
+    mall.cluster.run_for(11 * SECOND);
+    assert_eq!(mall.counts(&seller), json!([1, 1, 1]));
+}
+
+#[test]
 fn a_callee_that_has_had_an_effect_is_not_called_again() {
     let mut it = Books::of("ann");
     let sale = it.sell("half_a_call");

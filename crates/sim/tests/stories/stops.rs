@@ -305,20 +305,18 @@ fn a_stop_takes_no_tick_past_a_timer_that_is_due_just_before_it() {
 
 #[test]
 fn a_crowd_of_missed_sleeps_delays_no_sleep_that_is_due_seconds_later() {
-    lanternfall_known_bug::known_bug(1322, "woke at", || {
-        let crowd = "return {
+    let crowd = "return {
             crowd = function(self, event) for at = 1, 1000 do world.send(self.id, '_nap', event.args + 20 * at) end end,
             _nap = function(_, event) world.sleep(event.args) end,
         }";
-        let (mut cluster, id) = with_clock(world());
-        let crowd_id = format!("{id}:crowd");
-        cluster.deploy("crowd", crowd).unwrap();
-        cluster.create(&crowd_id, Some("crowd"), json!({}), &[]).unwrap();
-        for thousand in 1..=6 {
-            cluster.event(&crowd_id, "crowd", json!(thousand * 30_000)).unwrap();
-        }
-        let due = set(&mut cluster, &id, &["sleep"], HOUR + 6 * SECOND);
-        stop_for(&mut cluster, HOUR, |_| {});
-        assert_end_at(&mut cluster, &id, &["woke"], due);
-    });
+    let (mut cluster, id) = with_clock(world());
+    let crowd_id = format!("{id}:crowd");
+    cluster.deploy("crowd", crowd).unwrap();
+    cluster.create(&crowd_id, Some("crowd"), json!({}), &[]).unwrap();
+    for thousand in 1..=6 {
+        cluster.event(&crowd_id, "crowd", json!(thousand * 30_000)).unwrap();
+    }
+    let due = set(&mut cluster, &id, &["sleep"], HOUR + 6 * SECOND);
+    stop_for(&mut cluster, HOUR, |_| {});
+    assert_end_at(&mut cluster, &id, &["woke"], due);
 }

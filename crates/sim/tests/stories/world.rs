@@ -19,6 +19,13 @@ pub fn world_of(setup: Setup) -> Cluster {
     cluster
 }
 
+/// The first so many, unless `FIRST_SEED` or `SEEDS` asks for others.
+pub fn seeds(count: u64) -> Range<u64> {
+    let number = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
+    let first = number("FIRST_SEED", 0);
+    first..first + number("SEEDS", count)
+}
+
 pub fn buy(buyer: &str, args: Json) -> Op {
     let offer = Offer::new(Items::of([("coins", 10)]), Items::of([("apple", 1)]));
     event_op("buy", args, Some(buyer), Some(offer))

@@ -95,6 +95,8 @@ impl Owner {
             self.refuse_version_in_doubt(job, cx);
         } else if matches!(job.op, Op::Delete) && self.must_write_wait(&job) {
             self.refuse_delete(job, cx);
+        } else if job.sender().is_some() && self.is_write_kept_out(&job) {
+            self.refuse_for_stalled_start(job, cx);
         } else {
             self.perform_settled(job, cx.link.now, cx);
         }

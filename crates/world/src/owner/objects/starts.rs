@@ -10,7 +10,7 @@ use crate::owner::Owner;
 use crate::owner::schedule::queue::Work;
 use crate::versions::UPGRADE;
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{Code, Map, Name, Packed};
+use lanternfall_model::{Code, Error, Map, Name, Packed};
 
 const BACKOFF: Backoff = Backoff { first_ms: 1_000, longest_ms: 60_000, tries_per_doubling: 1 };
 
@@ -80,16 +80,19 @@ impl Owner {
         self.unpark(id, &self.books.creator_of(id), cx.link.now);
     }
 
-    /// Answers the events that wait for a start, each with a message for its creator, and plans another try.
+    /// Answers the events that wait for a start, each with an error for its creator, and plans another try.
     pub(in crate::owner) fn turn_events_away(
         &mut self,
         id: &Name,
         timer: Name,
-        code: Code,
         cx: &mut Context,
-        message: impl Fn(Option<&Name>) -> String,
+        error: impl Fn(Option<&Name>) -> Error,
     ) {
-        let retry_ms = self.objects.retries.next_ms(id);
+        let (code, mut retry_ms) = (error(None).code, self.objects.retries.next_ms(id));
+        // Starts that have lost one race would otherwise meet again at every try.
+        if code == Code::Conflict {
+            retry_ms -= cx.link.random.u64(..retry_ms / 4);
+        }
         self.put_off_start(id, timer, retry_ms, cx);
         // No one would send a send again, and a fault must not lose it.
         let may_pass = code.is_worth_rerun();
@@ -98,7 +101,7 @@ impl Owner {
             match work {
                 Work::Request(job) if may_pass && job.is_send() => sends.push(job),
                 Work::Request(job) if matches!(job.op, Op::Event { .. }) => {
-                    let error = code.because(message(crate::request::access::asker_of(&job.caller)));
+                    let error = error(crate::request::access::asker_of(&job.caller));
                     self.refuse(job, error, self.books.revision, cx);
                 }
                 other => self.schedule.queues.park(id).push(other),

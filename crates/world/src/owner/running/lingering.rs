@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | Waiting | Wait for the upgrade | One would time out, or a holder needs a shard that is silent |
 //! | Lingering | Run on the earlier code | The holder that ended the wait has ended |
-//! | Draining | The same, but one whose first turn ends in a wait is undone, and *held* for the new code | No holder is left |
+//! | Draining | The same, but one whose first turn ends in a wait is undone, and *held* for the new code | No holder is left, or one needs a shard that is silent |
 //!
 //! The earlier code is the last that was deployed for the object's `state_version`, which need not be any holder's.
 //! No caller is kept past its deadline for that, so only sends, timers and watches are held for long.
@@ -28,6 +28,7 @@ use std::sync::Arc;
 const PATIENCE_MS: u64 = limits::TIMEOUT_MS as u64;
 /// How often a waiting upgrade looks whether a holder has begun a long sleep.
 const RECHECK_MS: u64 = 100;
+const HELD_RECHECK_MS: u64 = 250;
 /// What an event keeps of its time, to run on the earlier code.
 const MARGIN_MS: u64 = 500;
 /// A script's call does not say how long it will wait.
@@ -74,6 +75,11 @@ impl Handler {
         self.dropped_at_ms().map(|due_ms| due_ms.saturating_sub(MARGIN_MS))
     }
 
+    /// When one that is held runs again, to see whether it still must be. Those with no caller are woken instead.
+    pub fn next_look_ms(&self, now_ms: u64) -> Option<u64> {
+        self.held_until_ms().filter(|ms| *ms > now_ms).map(|ms| ms.min(now_ms + HELD_RECHECK_MS))
+    }
+
     fn sleeps_past(&self, ms: u64) -> bool {
         self.progress.waits.iter().any(|wait| wait.on.is_sleep() && wait.due_ms > ms)
     }
@@ -95,7 +101,8 @@ impl Owner {
         let span = self.running.upgrades.waiting.entry(id.clone()).or_insert(now_ms..now_ms + PATIENCE_MS);
         span.end = soonest_ms.min(span.end);
         let (waited_ms, until_ms) = (now_ms - span.start, span.end);
-        let stranded = self.probe_for_holders(id, waited_ms + EARLIER_QUIET_MS, cx);
+        let stranded =
+            self.stranded_holder(id, cx).or_else(|| self.probe_for_holders(id, waited_ms + EARLIER_QUIET_MS, cx));
         let lingers = |it: &&Handler| now_ms >= until_ms || it.sleeps_past(until_ms) || stranded == Some(it.id);
         let Some(holder) = self.holding_up_upgrade(id).find(lingers) else {
             return self.put_off_start(id, UPGRADE_TIMER, RECHECK_MS.min(until_ms - now_ms), cx);
@@ -108,7 +115,7 @@ impl Owner {
             let message = format!(
                 "the _upgrade of {id} waits for a run of {name} to end, and no code for its state_version is at hand"
             );
-            return self.close_object(id, UPGRADE_TIMER, Code::Conflict, cx, |_| message.clone());
+            return self.close_object(id, UPGRADE_TIMER, &Code::Conflict.because(&*message), cx, |_| message.clone());
         }
         let text = format!("_upgrade waits for a run of {name} to end, and until then the earlier code serves {id}");
         self.books.log_line(kind, id, true, text, cx);
@@ -132,6 +139,12 @@ impl Owner {
             }
         }
         None
+    }
+
+    /// One that waits for a shard which has stopped answering.
+    fn stranded_holder(&self, id: &Name, cx: &Context) -> Option<u64> {
+        let is_out = |target: &Name| cx.link.resends.outage_of(cx.link.routes.shard_of(target), cx.link.now).is_some();
+        self.holding_up_upgrade(id).find(|holder| self.targets_of(holder).any(is_out)).map(|holder| holder.id)
     }
 
     /// A handler that is no start has ended, and an upgrade may have been waiting for it.
@@ -172,6 +185,10 @@ impl Owner {
         };
         let stage = match stage {
             Stage::Lingering { holder } if self.running.handlers.by_id.contains_key(&holder) => return,
+            Stage::Draining { .. } if let Some(holder) = self.stranded_holder(id, cx) => {
+                self.wake_held(id);
+                Stage::Lingering { holder }
+            }
             Stage::Draining { until_ms } if self.books.now_ms < until_ms => return,
             Stage::Draining { .. } => {
                 self.wake_held(id);
@@ -188,7 +205,7 @@ impl Owner {
 
     /// Whether a first turn that has ended must wait for the new code: it could become a holder, or only that has its handler.
     #[inline]
-    pub(super) fn is_for_new_code(&self, handler: &Handler, end: &TurnEnd) -> bool {
+    pub(super) fn is_for_new_code(&self, handler: &Handler, end: &TurnEnd, cx: &Context) -> bool {
         let id = &handler.start.event.object;
         let put_off =
             (!self.running.upgrades.put_off.is_empty()).then(|| self.running.upgrades.put_off.get(id)).flatten();
@@ -204,7 +221,9 @@ impl Owner {
             Some(ms) => ms > self.books.now_ms && !self.holding_up_upgrade(id).any(|holder| holder.sleeps_past(ms)),
             None => handler.start.origin.is_none(),
         };
-        let would_hold = matches!((put_off, end), (Stage::Draining { .. }, TurnEnd::Suspended { .. })) && has_time();
+        let would_hold = matches!((put_off, end), (Stage::Draining { .. }, TurnEnd::Suspended { .. }))
+            && has_time()
+            && self.stranded_holder(id, cx).is_none();
         // A holder may be waiting for its call back.
         (is_new || would_hold)
             && self.caller_of(handler.id, &handler.start, handler.progress.callers.as_deref()).is_none()

@@ -194,9 +194,10 @@ impl Owner {
         None
     }
 
-    /// The same, but a draft that is owed fails with this error.
+    /// The same, but a draft that is owed fails with this error, unless it stands for a sleeper that an upgrade has shelved.
     pub(in crate::owner) fn end_run_of_timer(&mut self, run: u64, error: &Error, cx: &mut Context) {
-        if self.running.handlers.by_id[&run].is_owed_draft() {
+        let handler = &self.running.handlers.by_id[&run];
+        if handler.is_owed_draft() && !handler.is_shelved() {
             self.end_draft(run, Err(error.clone()), cx);
         } else {
             self.replace_run(run, cx);

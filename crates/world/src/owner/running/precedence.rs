@@ -13,6 +13,7 @@ use crate::owner::triggers::timers::is_timer;
 use crate::request::marks::Mark;
 use crate::tickets::RUN_AGAIN;
 use lanternfall_model::{Code, Error, MS};
+use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 
 /// A shorter lane says too little about its pace to refuse anyone.
@@ -134,6 +135,29 @@ impl Owner {
             self.join_lane(handler);
         } else {
             handler.precedence.is_over = true;
+            // Nothing of its lane passes a holder. Of any other handler, the log does not say.
+            if handler.has_gate() {
+                self.note_latest(handler);
+            }
+        }
+    }
+
+    /// These have been shelved, and have got new ids in their order of arrival. Some had left their lanes, perhaps for a lock,
+    /// and must get back in front of the later ones that had not.
+    pub(super) fn rejoin_lanes(&mut self, shelved: Vec<u64>) {
+        let mut lanes = BTreeSet::new();
+        for id in shelved {
+            self.with_handler(id, |owner, handler| {
+                owner.join_lane(handler);
+                lanes.extend(handler.precedence.lane);
+            });
+        }
+        for lane in lanes {
+            let Drafts { first, rest } = self.schedule.lanes.drafts.get_mut(&lane).expect("just joined");
+            let Some(later) = rest.as_mut().map(|rest| &mut rest.handlers) else { continue };
+            later.push_front(*first);
+            later.make_contiguous().sort_unstable();
+            *first = later.pop_front().expect("just pushed");
         }
     }
 

@@ -76,7 +76,9 @@ impl Owner {
         };
         let Some(waiter) = self.running.handlers.by_id.get_mut(&handler) else { return self.remove_letter(number, cx) };
         let (may_stall, is_opening) = (waiter.may_stall(), waiter.recall.opening_letter() == Some(number));
-        let may_repeat = receipt.has_done_nothing() && waiter.progress.trace != Trace::Nothing;
+        // A callee with no effect does not wait for room, but its caller may.
+        let may_repeat =
+            receipt.has_done_nothing() && (waiter.progress.trace != Trace::Nothing || waiter.start.depth > 0);
         let answer = if may_repeat { answer } else { answer.map_err(for_good) };
         // A start has no offer, and its errors are logged without passing through the script.
         let answer = answer.map_err(|error| if waiter.start.is_init { error.with_draw(false) } else { error });

@@ -5,12 +5,13 @@
 //! meanwhile then *gives way*: it ends, and is tried again behind the failed one.
 
 use crate::context::Context;
+use crate::ledger::Trace;
 use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::Handler;
 use crate::owner::schedule::lanes::{LaneId, Source};
 use crate::owner::triggers::listens::listen_of;
-use crate::owner::triggers::redelivery::{Retry, lane_of_handler};
+use crate::owner::triggers::redelivery::{Retry, lane_of_handler, lane_to_follow};
 use crate::owner::triggers::timers::is_timer;
 use lanternfall_model::deliveries::Kind;
 use lanternfall_model::{Code, Error};
@@ -18,6 +19,11 @@ use lanternfall_model::{Code, Error};
 impl Handler {
     pub(super) fn is_owed_draft(&self) -> bool {
         !self.precedence.is_over && self.retry.as_deref().is_some_and(Retry::is_owed)
+    }
+
+    /// Whether a call's failure may have the handler make that call again. Its key must then not keep the failure.
+    pub(super) fn may_be_tried_again(&self) -> bool {
+        self.may_stall() || (lane_of_handler(&self.start).is_some() && self.progress.trace == Trace::Nothing)
     }
 
     fn retry_number(&self) -> Option<u64> {
@@ -106,7 +112,7 @@ impl Owner {
         if self.books.undelivered.is_empty() || handler.progress.had_effect {
             return false;
         }
-        let (id, Some(lane)) = (&handler.start.event.object, lane_of_handler(&handler.start)) else { return false };
+        let (id, Some(lane)) = (&handler.start.event.object, lane_to_follow(&handler.start)) else { return false };
         let oldest = match lane.0 {
             Kind::Timer => self.retry_ahead_of_timer(id, &lane.1),
             Kind::Send => self.first_retried(id, &lane).map(|first| first.number),

@@ -24,6 +24,7 @@ use crate::context::Context;
 use crate::ledger::{Awaited, Receipt, SPENT, Wait};
 use crate::owner::Owner;
 use crate::owner::objects::starts::timer_for;
+use crate::owner::reading::reads::ReadAttempt;
 use crate::owner::running::backoff::is_outage;
 use crate::owner::running::handlers::{Frame, Handler};
 use crate::owner::running::turn::{Actions, Waiting};
@@ -35,14 +36,18 @@ use lanternfall_script::{self as script, Answer, Engine, Host, Ticket};
 const NOT_AGAIN: &str = "that call has had effects, and is not made again: deploy code that catches its error, or \
                          start over with `set-script --init`";
 
-const SAME_AGAIN: &str = "the same call is made again: if it names an `if_version`, deploy code that catches its error and \
-                          reads anew in a loop";
+const SAME_AGAIN: &str = "it is tried again: if a write keeps failing for its `if_version`, deploy code that catches its \
+                          error and reads anew in a loop";
 
 /// For a start that has failed with `conflict`.
 pub enum Renewal {
     Wanted,
     /// It is being replayed on other notes than these, which are the log's.
     Tried(Vec<u8>),
+    /// These are the steps of `lost_races`.
+    Reading(ReadAttempt),
+    Revising(script::Revision),
+    Declined,
 }
 
 impl Wait {
@@ -104,9 +109,13 @@ impl Owner {
     /// Keeps a handler whose turn has failed for another try.
     #[cold]
     pub(super) fn stall(&mut self, handler: &mut Handler, error: &Error, cx: &mut Context) {
-        if let Some(Renewal::Tried(notes)) = handler.renewal.take().map(|renewal| *renewal) {
-            handler.notes = notes;
-            return self.wake_all(handler);
+        match handler.renewal.take().map(|renewal| *renewal) {
+            Some(Renewal::Tried(notes)) => {
+                handler.notes = notes;
+                return self.wake_all(handler);
+            }
+            Some(Renewal::Revising(_)) => return self.replay_as(handler, Renewal::Declined, cx),
+            _ => {}
         }
         if handler.script.hash != handler.start.script {
             handler
@@ -197,7 +206,7 @@ impl Owner {
         if !self.must_go_on(handler) {
             return true;
         }
-        if handler.is_retried && self.renew_reads(handler, cx) {
+        if handler.is_retried && (self.renew_reads(handler, cx) || self.revise_lost_write(handler, cx)) {
             return false;
         }
         if std::mem::take(&mut handler.is_retried) {
@@ -224,17 +233,23 @@ impl Owner {
 
     /// A retried start has been replayed. Says whether it must be replayed once more.
     fn renew_reads(&mut self, handler: &mut Handler, cx: &mut Context) -> bool {
-        let (Some(renewal), Frame::Suspended(frame)) = (handler.renewal.take(), &handler.frame) else { return false };
+        let renewal = handler.renewal.take_if(|renewal| matches!(**renewal, Renewal::Wanted | Renewal::Tried(_)));
+        let (Some(renewal), Frame::Suspended(frame)) = (renewal, &handler.frame) else { return false };
         if let Renewal::Tried(_) = *renewal {
             handler.logged.bytes = 0;
             return false;
         }
         let state = &self.object_of(handler).expect("it must go on").state;
         let Some(notes) = frame.notes_on(state, &handler.notes) else { return false };
-        handler.renewal = Some(Box::new(Renewal::Tried(std::mem::replace(&mut handler.notes, notes))));
+        let saved = std::mem::replace(&mut handler.notes, notes);
+        self.replay_as(handler, Renewal::Tried(saved), cx);
+        true
+    }
+
+    pub(super) fn replay_as(&mut self, handler: &mut Handler, renewal: Renewal, cx: &mut Context) {
+        handler.renewal = Some(Box::new(renewal));
         handler.drop_frame(cx);
         self.wake_all(handler);
-        true
     }
 
     fn await_same_letter(&mut self, handler: &mut Handler, ticket: Ticket, cx: &mut Context) {

@@ -5,11 +5,13 @@
 use crate::context::Context;
 use crate::ledger::{INIT_TIMER, Start};
 use crate::owner::Owner;
+use crate::owner::memory::shortage::short_creator;
 use crate::owner::objects::starts::timer_for;
 use crate::owner::running::handlers::{Frame, Handler, in_order_of_arrival};
+use crate::owner::triggers::timers::is_timer;
 use crate::tickets::START_AGAIN;
 use crate::versions::{INIT, UPGRADE};
-use lanternfall_model::{Code, Error, Name, Packed};
+use lanternfall_model::{Cause, Code, Error, Name, Packed};
 use lanternfall_script::Script;
 use std::sync::Arc;
 
@@ -73,7 +75,7 @@ impl Owner {
     pub(in crate::owner) fn start_failed(&mut self, id: &Name, name: Name, error: &Error, cx: &mut Context) {
         let handler = if name == INIT_TIMER { INIT } else { UPGRADE };
         let creator = self.books.creator_of(id);
-        self.close_object(id, name, error.code, cx, |asker| {
+        self.close_object(id, name, error, cx, |asker| {
             // The message may repeat private fields.
             let is_foreign = asker.is_some_and(|asker| *asker != creator);
             let why = if is_foreign { "its creator's log says why" } else { &error.message };
@@ -93,14 +95,17 @@ impl Owner {
         &mut self,
         id: &Name,
         timer: Name,
-        code: Code,
+        failure: &Error,
         cx: &mut Context,
         message: impl Fn(Option<&Name>) -> String,
     ) {
         // It is the start that has had an effect, and not those who wait for it.
-        let code = if code == Code::Partial { Code::Refused } else { code };
-        self.refuse_shelved(id, |asker| code.because(message(asker)), cx);
-        self.turn_events_away(id, timer, code, cx, message);
+        let code = if failure.code == Code::Partial { Code::Refused } else { failure.code };
+        // A caller that must finish waits for the room that the start has lacked.
+        let cause = short_creator(failure).cloned().map_or(Cause::Other, Cause::NoRoom);
+        let error = |asker: Option<&Name>| code.because(message(asker)).caused_by(cause.clone());
+        self.refuse_shelved(id, error, cx);
+        self.turn_events_away(id, timer, cx, error);
     }
 
     pub(in crate::owner) fn shelve_drafts(&mut self, id: &Name, cx: &mut Context) {
@@ -110,9 +115,14 @@ impl Owner {
 
     pub(in crate::owner) fn shelve_those(&mut self, id: &Name, is_meant: fn(&Handler) -> bool, cx: &mut Context) {
         let drafts = self.handlers_of(id).filter(|handler| is_meant(handler));
-        for draft in in_order_of_arrival(drafts) {
-            self.work_on(draft, |owner, handler| owner.shelve(handler, cx));
+        let mut drafts = in_order_of_arrival(drafts);
+        for draft in &mut drafts {
+            self.work_on(*draft, |owner, handler| {
+                owner.shelve(handler, cx);
+                *draft = handler.id;
+            });
         }
+        self.rejoin_lanes(drafts);
     }
 
     /// Undoes all of a handler that has had no effect.
@@ -121,6 +131,10 @@ impl Owner {
         handler.drop_frame(cx);
         self.wind_back(handler, cx);
         handler.first_id = None;
+        // Its first turn had ended, so setting its timer again must not drop it.
+        if handler.precedence.is_over && handler.retry.is_none() && is_timer(&handler.start) {
+            handler.retry = self.reserve_retry(&handler.start);
+        }
         self.log_start(handler, cx);
         // One that has slept takes its place again as a new one would.
         handler.precedence.is_over = false;

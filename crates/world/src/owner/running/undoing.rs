@@ -162,7 +162,7 @@ impl Owner {
         self.step_aside(handler, cx);
         self.keep_place(handler);
         self.keep_open(handler, cx);
-        handler.patience_ends_ms = handler.held_until_ms().filter(|ms| *ms > self.books.now_ms);
+        handler.patience_ends_ms = handler.next_look_ms(self.books.now_ms);
         Obstacle::Upgrade
     }
 }

@@ -114,7 +114,9 @@ impl Owner {
 
     fn log_calendar(&mut self, calendar: Calendar, cx: &Context) {
         if calendar != self.books.calendar {
-            self.record(Effect::Calendar(calendar), cx);
+            let effect =
+                if previous::paces_missed_sleeps(cx.link.format) { Effect::Calendar } else { Effect::CalendarAtOnce };
+            self.record(effect(calendar), cx);
         }
     }
 

@@ -8,7 +8,6 @@ use crate::ledger::{Timer, lane_of};
 use crate::owner::Owner;
 use crate::owner::schedule::lanes::Source;
 use crate::owner::schedule::queue::Work;
-use crate::owner::triggers::redelivery::is_owed;
 use crate::tickets::RUN_AGAIN;
 use lanternfall_model::deliveries::{Delivery, Kind, Stage};
 use lanternfall_model::messages::topic_of_run;
@@ -67,8 +66,7 @@ impl Owner {
     /// The number of the oldest retry for which a run of this timer must wait. A listen's runs keep no order with timers.
     #[inline]
     pub(in crate::owner) fn retry_ahead_of_timer(&self, id: &Name, name: &Name) -> Option<u64> {
-        let holders =
-            self.retries_of_timers(id).filter(|it| (it.source != *name || is_owed(it)) && self.holds_timers(id, it));
+        let holders = self.retries_of_timers(id).filter(|it| self.holds_timers(id, it));
         holders.map(|it| it.number).min().filter(|_| topic_of_run(name).is_none())
     }
 

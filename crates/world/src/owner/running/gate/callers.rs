@@ -8,6 +8,7 @@ use crate::context::Context;
 use crate::ledger::{Awaited, Footprint, Progress, Role};
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
+use crate::owner::schedule::queue::Work;
 use crate::request::marks::Mark;
 use lanternfall_model::backup::Callers;
 use lanternfall_model::{Items, Name, limits};
@@ -137,6 +138,12 @@ impl Owner {
 
     /// A handler tries a call again under its key. Calls back that came since it gave up on the last try may go in.
     pub(in crate::owner) fn await_again(&mut self, caller: &Handler) {
+        if caller.start.is_init {
+            let (queue, queues) = (self.queue_of_handler(caller), &mut self.schedule.queues);
+            let parked =
+                queues.take_parked(&(&caller.start.event.object).into(), .., |job| caller.is_among(job.callers()));
+            queues.put_back(queue, parked.into_iter().map(Work::Request).collect(), queues.rounds.now);
+        }
         let Some(gate) = self.gates().of(&caller.start).filter(|_| !caller.notes.is_empty()) else { return };
         let is_caused = |who: &Who| match who {
             Who::Handler(id) => caller.is_among(self.running.handlers.by_id[id].progress.callers.as_deref()),

@@ -84,7 +84,17 @@ impl Line {
 
     /// About how long a newcomer would wait.
     pub fn wait_time(&self) -> Micros {
-        self.pace.turn_time() * (self.waiters.len() - self.askers - self.writes) as u64
+        self.pace.turn_time() * self.turn_takers() as u64
+    }
+
+    /// How many wait to be served one at a time.
+    pub fn turn_takers(&self) -> usize {
+        self.waiters.len() - self.askers - self.writes
+    }
+
+    /// Whether any later waiter waits for this one.
+    pub fn keeps_back_others(&self, place: u64) -> bool {
+        self.on(Shelf::Waiter(place)).next().is_some()
     }
 
     pub fn get(&self, place: u64) -> Option<&Waiter> {

@@ -8,7 +8,8 @@
 //!
 //! A question is in no log, and its asker takes nothing for it, so an object that has failed delays no other client. The
 //! script's author cannot see this wait, so the asker's own client's later events and writes stay behind it. Once it
-//! is overdue, an event for one avatar is passed by those for others.
+//! is overdue, an event for one avatar is passed by those for others. The rest may not pass it, so once the shard is down
+//! its call times out as soon as it keeps anyone back.
 
 use super::sharing::OVERDUE_MS;
 use super::want::{CallId, Want};
@@ -58,6 +59,11 @@ impl Handler {
 
     pub fn inquiry(&self) -> Option<Inquiry> {
         self.is_asking().then_some(Inquiry::Question).or(self.open_knock().map(|_| Inquiry::Knock))
+    }
+
+    pub(super) fn asks_in_vain(&self, cx: &mut Context) -> bool {
+        let open = self.asking().and_then(|asking| asking.open.as_ref());
+        open.is_some_and(|((about, _), _)| cx.link.is_down(cx.link.routes.shard_of(about)))
     }
 
     pub(super) fn question_overdue_at_ms(&self) -> Option<u64> {

@@ -146,6 +146,9 @@ impl Owner {
         let mut keepers = Vec::from_iter(letters.iter().filter_map(keeper).chain(gate.knocks.first_keeper()));
         keepers.sort_unstable();
         keepers.dedup();
+        // A start runs inside a write that waits for it, so that tracer begins at the write.
+        let mut parties = letters.iter().map(|(_, letter)| letter);
+        let behind_start = parties.find(|it| matches!(self.next_of(&key.0, it), Some(Next::Start(_)))).cloned();
 
         let tracing = &mut self.gates_mut().open(key.clone()).tracing;
         let next_ms = (!letters.is_empty() || !keepers.is_empty()).then_some(now_ms + tracing.pause_ms);
@@ -155,8 +158,8 @@ impl Owner {
         }
         // A letter may be able to pass by now, since a holder that has looked can be passed once it has ended a turn.
         letters.into_iter().for_each(|(place, _)| self.test_again(key.clone(), place));
-        for keeper in keepers {
-            self.trace_through(&key.0, (Party::Handler(keeper), Approach::Other), Tracer::default(), cx);
+        for first in keepers.into_iter().map(Party::Handler).chain(behind_start) {
+            self.trace_through(&key.0, (first, Approach::Other), Tracer::default(), cx);
         }
     }
 
@@ -186,13 +189,14 @@ impl Owner {
             let is_round = leg.contains(&party);
             leg.push(party.clone());
             let lent = tracer.lent.take();
+            let is_at_gate = !is_round && matches!(awaited, Next::Keeper(_) | Next::Start(_));
+            let is_let_in = is_at_gate && lent.as_ref().is_some_and(|lent| self.lend_causes(object, &party, lent));
+            if is_let_in {
+                return;
+            }
             match awaited {
                 _ if is_round => {}
                 Next::Keeper(keeper) => {
-                    let is_let_in = lent.as_ref().is_some_and(|lent| self.lend_causes(object, &party, lent));
-                    if is_let_in {
-                        return;
-                    }
                     // A holder waits only for its own calls back.
                     tracer.lent = lent.filter(|_| self.handler_of(&party).is_some_and(Handler::has_gate));
                     next = Some((Party::Handler(keeper), Approach::Gate));

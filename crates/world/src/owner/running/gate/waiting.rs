@@ -51,6 +51,8 @@ struct TimedCall {
     spent_ms: u64,
     /// Since when its time has been running.
     since_ms: Option<u64>,
+    /// Its target's shard is down.
+    is_hopeless: bool,
 }
 
 impl Seat {
@@ -62,11 +64,24 @@ impl Seat {
         runs.then_some(now_ms + call.timeout_ms.saturating_sub(call.spent_ms))
     }
 
+    /// Fails the call at which it waits, and says whether it has. A script that keeps trying is paced.
+    fn give_up_call(&mut self) -> bool {
+        let is_repeat = self.calls.iter().any(|call| call.is_hopeless);
+        let call = self.calls.last_mut().expect("it waits");
+        call.is_hopeless = !is_repeat || call.spent_ms >= QUESTION_CHECK_MS;
+        call.is_hopeless
+    }
+
     /// Takes what a call has spent in the line from its time, and fails it if none is left.
     #[inline]
     pub fn charge_wait(&self, ticket: Ticket, call: &mut Call) -> Result<(), Error> {
         let Some(timed) = self.calls.iter().find(|timed| timed.id == CallId::of(ticket, call)) else { return Ok(()) };
         if let Some(timeout_ms) = timeout_of(call) {
+            if timed.is_hopeless {
+                return Err(
+                    Code::Timeout.because("its target's server has not answered for seconds; it has done nothing")
+                );
+            }
             if timed.spent_ms >= u64::from(*timeout_ms) {
                 return Err(Code::Timeout.because("its time ran out before it could be made; it has done nothing"));
             }
@@ -101,15 +116,23 @@ impl Owner {
         seat.has_waited |= !matches!(want.need, Need::Answer);
         let (id, left_ms) = want.call.unwrap_or((CallId::default(), u32::MAX));
         let spent_ms = seat.calls.extract_if(.., |call| call.id == id).next().map_or(0, |call| call.spent_ms);
-        seat.calls.push(TimedCall { id, timeout_ms: spent_ms + u64::from(left_ms), spent_ms, since_ms: None });
+        seat.calls.push(TimedCall {
+            id,
+            timeout_ms: spent_ms + u64::from(left_ms),
+            spent_ms,
+            since_ms: None,
+            is_hopeless: false,
+        });
 
-        let client = client.filter(|_| seat.leads_client);
+        // Its read or trade would let its client's later requests pass, and so does its wait for that.
+        let client = client.filter(|_| seat.leads_client && !matches!(want.need, Need::Receipts(..)));
         let (key, place) = (key(&handler.start), handler.place());
         if handler.start.event.from.is_some() && !matches!(want.need, Need::Answer) {
             self.trace_soon(key.clone());
         }
         let line = &mut self.gates_mut().open(key.clone()).line;
-        if line.is_empty() {
+        // Those who wait for answers say nothing of the pace, however long they have been there.
+        if line.turn_takers() == 0 {
             (line.served, line.pace) = (cx.link.now, Pace::default());
         }
         line.join(place, Who::Handler(handler.id), want.need, client);
@@ -191,7 +214,7 @@ impl Owner {
         let Waiter { who, need, .. } = gate.line.get(place).expect("it is in the line");
         let (asker, due_ms) = match who {
             Who::Handler(id) => (Asker::of(&self.running.handlers.by_id[id]), None),
-            Who::Write(job) => (Asker::of_write(job), self.due_ms_of_write(job)),
+            Who::Write(job) => (Asker::of_write(job), self.due_ms_of_write(gate, job, cx.link.now)),
         };
         let handler = asker.handler;
         let Some(blocker) = self.blocker(gate, place, &asker, need) else { return self.let_in(key, place) };
@@ -231,6 +254,14 @@ impl Owner {
             if blocker == Blocker::Answer && is_overdue {
                 self.note_overdue_question(&handler, cx);
             }
+            let keeps_back = self.gates().by_object[key].line.keeps_back_others(place);
+            if blocker == Blocker::Answer
+                && handler.asks_in_vain(cx)
+                && keeps_back
+                && handler.draft().seat.give_up_call()
+            {
+                alarms[0] = Some(now_ms);
+            }
             if lets_go {
                 self.let_go(&mut handler);
             }
@@ -243,6 +274,11 @@ impl Owner {
         let line = &mut self.gate_mut(key).line;
         line.file(place, Some(shelf));
         line.set_bars(place, !is_overdue || insists);
+        if let Blocker::Waiter(ahead) = blocker
+            && matches!(line.need_at(ahead), Some(Need::Answer))
+        {
+            self.test_again(key.clone(), ahead);
+        }
         None
     }
 

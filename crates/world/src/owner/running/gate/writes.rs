@@ -3,6 +3,7 @@
 //! A delete is a write of everything. It waits for half of its time at most, and then gets `conflict`. A handler that runs
 //! away must not keep its object for ever, so a delete passes a holder that has turned one down a minute before.
 
+use super::Gate;
 use super::line::{Client, Shelf, Who};
 use super::want::{Asker, Need, PassesStart};
 use crate::context::Context;
@@ -11,9 +12,13 @@ use crate::owner::Owner;
 use crate::request::{Caller, Job};
 use lanternfall_model::backup::Callers;
 use lanternfall_model::protocol::{Op, Write};
-use lanternfall_model::{Error, Name};
+use lanternfall_model::{Error, MS, Micros, Name};
 
 const SPARED_MS: u64 = 60_000;
+/// A script's write has no deadline, and takes room in a channel that healthy objects share. So it waits only this long for
+/// a start that has stalled. While the start runs, it looks again now and then.
+const STALL_PATIENCE_MS: u64 = 5_000;
+const STALL_CHECK_MS: u64 = 1_000;
 
 impl Asker<'_> {
     pub fn of_write(job: &Job) -> Asker<'_> {
@@ -93,6 +98,13 @@ impl Owner {
         self.refuse(job, error, self.books.revision, cx);
     }
 
+    pub(in crate::owner) fn refuse_for_stalled_start(&mut self, job: Job, cx: &mut Context) {
+        let error =
+            Error::conflict_at(&job.object, "has an _init or _upgrade that keeps failing, and holds these fields");
+        self.unbar_lane(&job);
+        self.refuse(job, error, self.books.revision, cx);
+    }
+
     pub(in crate::owner) fn put_off_write(&mut self, mut job: Job, cx: &mut Context) {
         if let (Op::Delete, Some(due_ms)) = (&job.op, &mut job.due_ms) {
             *due_ms -= due_ms.saturating_sub(self.books.now_ms) / 2;
@@ -117,7 +129,11 @@ impl Owner {
     }
 
     /// When a waiting write is given up. A resend under its key may have put that off.
-    pub(super) fn due_ms_of_write(&self, job: &Job) -> Option<u64> {
+    pub(super) fn due_ms_of_write(&self, gate: &Gate, job: &Job, now: Micros) -> Option<u64> {
+        if job.sender().is_some() && gate.holders.iter().any(|holder| holder.is_start) {
+            let least_ms = if self.books.start_timer(&job.object).is_some() { 0 } else { STALL_CHECK_MS };
+            return Some(self.books.now_ms + STALL_PATIENCE_MS.saturating_sub((now - job.arrived) / MS).max(least_ms));
+        }
         let resent_ms = if matches!(job.op, Op::Delete) { 0 } else { self.callers.keys.awaited_until(&job.origin) };
         job.due_ms.map(|due_ms| due_ms.max(resent_ms))
     }

@@ -1,0 +1,9 @@
+# Bug 2310: handlers that needed a failed shard got healthy events refused, or kept them back
+
+**Fixed.** The history check found both, with a shard that stayed down for a minute.
+
+**The refusals.** Events got "too many events wait their turn". A line measures its pace from one turn to the next, and starts anew when it is empty. Handlers that kept asking the failed shard never left it empty, so idle time counted as a slow turn. They no longer count.
+
+**The waits.** A reader that had once stood behind its client's question went on keeping that client's order, also while it waited 2 s for its object's letters to the failed shard. It now lets later requests pass, as its read would.
+
+**Tests.** `outages-spare-a-clients-requests.test.luau`. The fix costs nothing.
