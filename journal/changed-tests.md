@@ -16,7 +16,7 @@ The reader wrote none of these changes, and went through every removed or altere
 | `room.rs` posted again once all was calm | An old write that lands on a later one | A look before that post, and the old case of 500 ms |
 | `whole_restores` left out every overloaded watch | A restore that loses or invents such an entry | Only new entries, and only in a world with no room |
 | `gate` no longer looked at the callee's log | A call that ran twice or never; a timeout that never ends one | Both again |
-| The serial market excused `exists` beside any `decline` | That code from any cause | Its message, and a visit that raises it |
+| The serial market excused `exists` beside any `decline` | That code from any cause | Its message, where the caller may see that, and a visit that raises it |
 | Python's `LostAnswers` made one attempt | A method whose own resend applies twice | Two |
 | The log's simulator restarted any superseded process | A node that exits for no reason | That it has had a twin |
 
