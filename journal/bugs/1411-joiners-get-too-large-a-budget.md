@@ -11,3 +11,5 @@
 **Tests.** The test in `crates/server/src/memory.rs`, and `a_shard_takes_up_a_new_budget_in_the_middle_of_a_reign` in `crates/sim/tests/stories/neighbours.rs`.
 
 **Cost.** A budget now also falls at once when the cluster shrinks.
+
+The tester's script still fails, because it takes the last four lines that name a budget for four nodes'. A node now logs each change. Taken by node, the last lines all say 1,066 MiB.

@@ -11,3 +11,5 @@
 **Tests.** Those about emits, a feed and refused sends in `stories/neighbours.rs`.
 
 **Cost.** Under a budget of 256 MiB, a feed keeps less than 64 MiB.
+
+The tester's script for emits now fails in its set-up: the flooding creator gets `overloaded` for its ninth screen. With the screens made before the stream is opened, all 100 of the other creator's emits arrive, and 27 on 0.2.0.

@@ -11,4 +11,4 @@ Keeping the refused letter in the outbox would have needed no new record, but a 
 
 **Tests.** `refused_calls_are_made_again_in_order_whenever_their_shard_changes_owner` and the next in `stories/room.rs`.
 
-**Cost.** One more record for each refusal. It works once an upgrade from 0.2.0 is finished.
+**Cost.** One more record for each refusal. It works once an upgrade from 0.2.0 is finished. [Bug 2400](2400-refused-call-is-passed.md) is what is left.

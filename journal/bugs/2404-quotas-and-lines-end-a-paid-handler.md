@@ -1,6 +1,6 @@
 # Bug 2404: a full quota, or a full line at its callee, ended a handler that had been paid
 
-**Found by** a tester of the core, and by listing every refusal.
+**Found by** a tester of the core, and by [listing every refusal](../refusals.md).
 
 **How it showed.** A shop took a coin and called its bank. The call got `overloaded`, because 10,000 requests waited for the bank's `_upgrade`, or because the keys of the shop's creator had no room. The sale ended half-way. A creator's quotas of objects, stores and watches did the same with `limit`, and on large nodes those come before the budget.
 

@@ -363,6 +363,11 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2403](2403-transfer-names-a-later-version.md) | A transfer's answer named a later write's version | Fixed |
 | [2404](2404-quotas-and-lines-end-a-paid-handler.md) | A full quota, or a full line at its callee, ended a handler that had been paid | Fixed |
 | [2405](2405-failover-binds-a-sleeper-to-its-stay.md) | A failover bound a sleeper to a stay that it had not named | Fixed |
+| [2406](2406-calls-time-out-in-a-surge.md) | In a surge, paid handlers' calls timed out while they waited their turn | Fixed |
+| [2407](2407-one-object-fills-a-channel.md) | One object that answered no write stopped its creator's letters to its whole shard | Fixed |
+| [2408](2408-restored-calls-fill-the-keys.md) | Restored calls used up their creator's room for keys | Fixed |
+| [2409](2409-bounds-too-large-for-a-small-node.md) | Two bounds on what a creator can pin did not shrink with the node | Fixed |
+| [2400](2400-refused-call-is-passed.md) | A refused call is given up if a later letter lands first | Open |
 | [1418](1418-results-fill-the-callees-shard.md) | Large results filled the shard that made them | Fixed |
 | [1419](1419-emits-feeds-and-failures.md) | Emits, a feed or one object's failures crowded out the rest | Fixed |
 | [1421](1421-refused-call-and-a-failover.md) | A call that a full shard had refused was not made again after a failover | Fixed |

@@ -87,6 +87,11 @@ pub fn reports_only_when_idle(format: Format) -> bool {
     format <= PREVIOUS
 }
 
+/// Format 7 has no `LettersQueued`, so a call's time runs while it waits in a line.
+pub fn lacks_word_of_queues(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
 /// A director of format 7 would not end a token's wards with it.
 pub fn lacks_wards(format: Format) -> bool {
     format <= PREVIOUS

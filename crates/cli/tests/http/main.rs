@@ -41,6 +41,7 @@ mod roles;
 mod scripts;
 mod slow_readers;
 mod stores;
+mod surge;
 mod tokens;
 mod turns;
 mod uploads;

@@ -86,4 +86,16 @@ function neighbour.plant(self: any, event: any)
     end
 end
 
+function neighbour.recite(): string
+    return string.rep("x", 60_000)
+end
+
+function neighbour.pry(_, event: any)
+    local ids = {}
+    for number = 1, 1_000 do
+        ids[number] = `{event.args}-{number}`
+    end
+    pcall(world.read_all, ids)
+end
+
 return neighbour

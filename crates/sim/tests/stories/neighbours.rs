@@ -2,9 +2,11 @@
 
 use crate::strangers::{code, made_by};
 use crate::world::{World, world_of};
+use lanternfall_client::Call;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{MS, Name, NodeId, SECOND, format_name};
+use lanternfall_model::{MS, Name, NodeId, Principal, Role, SECOND, format_name};
+use lanternfall_sim::cluster::{Address, ClientIndex, Fate, event_op};
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
@@ -185,4 +187,38 @@ fn a_feed_leaves_its_creators_objects_room_to_grow() {
     let shop = house(&mut cluster, node, "wren", 0);
     (0..200).for_each(|_| _ = cluster.event(&shop, "report", json!(null)).unwrap());
     assert_grows(&mut cluster, &shop);
+}
+
+#[test]
+fn creators_whose_clients_hear_no_answers_share_half_of_a_budget() {
+    let mut cluster = small_street();
+    let houses = ["rook", "crow", "wren"].map(|creator| {
+        (cluster.add_client(Principal::new(Role::Creator, creator.into()), false), house(&mut cluster, 1, creator, 0))
+    });
+    let recite = |cluster: &mut Cluster, (client, id): &(ClientIndex, Name)| {
+        cluster.submit(*client, Call::new(id.clone(), event_op("recite", json!(null), None, None)))
+    };
+    for house in &houses {
+        let first = recite(&mut cluster, house);
+        cluster.wait(first).unwrap();
+    }
+    let deaf = [houses[0].0, houses[1].0].map(Address::Client);
+    cluster.intercept(move |packet| if deaf.contains(&packet.to) { Fate::Hold } else { Fate::Pass });
+    (0..200).for_each(|number| _ = recite(&mut cluster, &houses[number % 2]));
+    cluster.run_for(500 * MS);
+    let bytes = cluster.host(1).status().unwrap().gauges.shard_bytes as usize;
+    assert!((BUDGET / 4..BUDGET * 5 / 8).contains(&bytes), "{bytes} bytes");
+    let heard = recite(&mut cluster, &houses[2]);
+    cluster.wait(heard).unwrap();
+}
+
+#[test]
+fn a_small_node_soon_drops_a_flood_of_small_replicas() {
+    let mut cluster = small_street();
+    let (spy, far) = (house(&mut cluster, 1, "rook", 0), house(&mut cluster, 2, "rook", 0));
+    (0..50).for_each(|round| _ = cluster.event(&spy, "pry", json!(format!("{far}-{round}"))).unwrap());
+    let replicas = |cluster: &Cluster| cluster.host(1).status().unwrap().gauges.replicas;
+    assert!(replicas(&cluster) > 30_000);
+    cluster.run_for(4 * SECOND);
+    assert!(replicas(&cluster) < 20_000, "{}", replicas(&cluster));
 }

@@ -19,8 +19,14 @@ local ways: { [string]: (any, string) -> () } = {
     store = function()
         pages:set("page", string.rep("x", 60_000))
     end,
-    send = function(_, bank)
-        world.send(bank, "book")
+    toil = function(_, bank)
+        world.call(bank, "toil", nil, { hold = false })
+    end,
+    relay = function(_, bank)
+        world.call("lane:broker", "relay", bank, { hold = false })
+    end,
+    ponder = function(_, bank)
+        world.call(bank, "ponder", nil, { hold = false })
     end,
 }
 
@@ -44,13 +50,32 @@ function shop.fill(self: any, event: any)
     ways[event.args](self, "")
 end
 
-function shop.send_in_vain()
-    world.send("nowhere:sign", "book", string.rep("x", 60_000))
+function shop.toil(self: any): number
+    local sum = 0
+    for step = 1, 1e6 do
+        sum += step
+    end
+    self.state.booked += 1
+    return sum
 end
 
-function shop.audit(self: any)
+function shop.ponder(self: any)
+    local booked = self.state.booked
+    world.sleep(10, { hold = true })
+    self.state.booked = booked + 1
+end
+
+function shop.relay(self: any, event: any)
+    ways.ponder(self, event.args)
+end
+
+function shop.tally(_, event: any)
+    world.write(event.args, { add = { booked = 1 } })
+end
+
+function shop.audit(self: any, event: any)
     self.state.booked += 1
-    world.sleep(2_000, { hold = true })
+    world.sleep(event.args or 2_000, { hold = true })
     self.state.booked -= 1
 end
 

@@ -9,6 +9,7 @@ use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Create, Op, Transfer};
 use lanternfall_model::{Items, MS, SECOND};
 use lanternfall_sim::{Cluster, Setup};
+use lanternfall_world::PeerMessage;
 use serde_json::json;
 
 const SHOP: &str = "fair:shop";
@@ -79,6 +80,53 @@ fn a_paid_handler_outlasts_a_full_line_at_its_callee() {
         cluster.run_for(11 * SECOND);
         assert_eq!((sales(&mut cluster), cluster.field(BANK, "booked")), (json!([1, 1, 0]), json!(2)), "{way}");
     }
+}
+
+#[test]
+fn paid_handlers_calls_do_not_time_out_in_a_line_that_moves_but_do_once_its_server_is_silent() {
+    for (way, is_cut_off) in [("toil", false), ("ponder", false), ("relay", false), ("ponder", true)] {
+        let mut cluster = town(Capacities::default());
+        make(&mut cluster, "lane:broker", false, 0);
+        // A step does a bounded amount of work, so this gives the bank a capacity.
+        cluster.setup.step_gap = if way == "toil" { 4 * MS } else { cluster.setup.step_gap };
+        (0..400).for_each(|_| _ = cluster.begin_event(SHOP, "sell", json!({ "way": way, "bank": BANK })));
+        cluster.run_for(2_500 * MS);
+        let done = cluster.field(SHOP, "done").as_u64().unwrap();
+        assert!((1..400).contains(&done), "{way}: {done} are done, so there is no long line");
+        if is_cut_off {
+            cluster.hold(|it| matches!(it, PeerMessage::Receipts { .. } | PeerMessage::LettersQueued { .. }));
+            cluster.run_for(2_200 * MS);
+            assert!(!half_done(&mut cluster, SHOP).is_empty());
+        } else {
+            cluster.run_for(60 * SECOND);
+            assert_eq!(sales(&mut cluster), json!([400, 400, 0]), "{way}");
+        }
+    }
+}
+
+#[test]
+fn an_object_that_answers_no_write_leaves_room_for_the_letters_to_its_neighbours() {
+    let mut cluster = town(Capacities { queued_messages: 8, ..Capacities::default() });
+    make(&mut cluster, "books:stuck", false, 0);
+    cluster.begin_event("books:stuck", "audit", json!(600_000));
+    (0..10).for_each(|_| _ = cluster.event(HOARD, "tally", json!("books:stuck")).unwrap_err());
+    sell(&mut cluster, "write");
+    assert_eq!(sales(&mut cluster), json!([1, 1, 0]));
+}
+
+#[test]
+fn the_keys_that_a_backup_gives_to_open_calls_take_no_room_from_their_creators() {
+    let (capacities, random) =
+        (Capacities { key_outcome_bytes: 8_000, ..Capacities::default() }, &mut fastrand::Rng::with_seed(1));
+    let mut cluster = town(capacities);
+    cluster.begin_event(BANK, "audit", json!(null));
+    sell(&mut cluster, "call");
+    let pages = back_up(&mut cluster, random);
+    let mut cluster = Cluster::ready(Setup { capacities, ..Setup::new(4, 1) });
+    cluster.restore(&pages, random).unwrap();
+    cluster.run_for(5 * SECOND);
+    assert_eq!(sales(&mut cluster), json!([1, 1, 0]));
+    cluster.event(HOARD, "book_under", json!({ "bank": BANK, "key": "later" })).unwrap();
 }
 
 #[test]

@@ -339,6 +339,19 @@ fn a_refused_write_is_made_again_but_never_after_a_rivals_that_was_on_its_way() 
 }
 
 #[test]
+fn a_paid_handler_finishes_though_a_later_write_was_on_its_way_when_its_own_was_refused() {
+    lanternfall_known_bug::known_bug(2400, "it ended half-way", || {
+        let mut it = Books::of("ann");
+        let first = it.post("mirror", &"x".repeat(30_000));
+        it.post("mirror", "newer");
+        it.mall.cluster.run_for(500 * MS);
+        it.make_room();
+        assert_eq!(code(it.mall.cluster.wait(first)), None, "it ended half-way");
+        assert_eq!(it.mall.cluster.field(&it.books, "load"), "newer");
+    });
+}
+
+#[test]
 fn a_refused_write_never_lands_after_a_later_letter_of_its_object() {
     for first in ["mirror", "mirror_later", "mirror_and_record"] {
         for (second, fails_over) in [("pass_on", false), ("send_on", false), ("pass_on", true)] {

@@ -202,12 +202,12 @@ impl Sessions {
     }
 
     /// Counts a session towards its creator's account, unless that is overdrawn.
-    pub fn open_account(&mut self, id: u64, creator: &Name, heard: u64) -> Result<(), Error> {
+    pub fn open_account(&mut self, id: u64, creator: &Name, heard: u64, shard_bytes: usize) -> Result<(), Error> {
         if let Some(session) = self.by_id.get_mut(&id) {
             session.hear(heard);
             session.settle(&mut self.accounts);
         }
-        self.accounts.check(creator)?;
+        self.accounts.check(creator, shard_bytes)?;
         let session = self.by_id.entry(id).or_default();
         session.account.get_or_insert_with(|| Account::of(creator));
         session.settle(&mut self.accounts);

@@ -4,7 +4,7 @@
 //! A guest is in turn at only a few hosts at once, so a flood to thousands of them does not lengthen their round.
 
 use crate::request::Job;
-use lanternfall_model::{Map, Name};
+use lanternfall_model::{Map, Micros, Name};
 use std::collections::VecDeque;
 
 const HOSTS_AT_ONCE: usize = 8;
@@ -28,6 +28,10 @@ impl Guests {
 
     pub fn has_room(&self, guest: &Name, line_length: usize) -> bool {
         self.lines.get(guest).is_none_or(|line| line.len() < line_length)
+    }
+
+    pub fn requests_if_late(&self, time: Micros) -> impl Iterator<Item = &Job> {
+        self.lines.values().filter(move |line| line.front().is_some_and(|job| job.arrived <= time)).flatten()
     }
 
     pub fn has_line(&self, guest: &Name) -> bool {

@@ -6,6 +6,7 @@ use super::questions::Asking;
 use super::want::{Asker, Blocker, CallId, Keeps, Need, Want};
 use super::{Key, LOOK_COST, key};
 use crate::context::Context;
+use crate::ledger::Origin;
 use crate::load::pace::Pace;
 use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
@@ -163,6 +164,15 @@ impl Owner {
         // With no margin, a line that is always full would serve each caller just as it gives up.
         let is_too_long = gate.is_some_and(|gate| self.is_due_within(handler, 2 * gate.line.wait_time()));
         if is_too_long { Err(too_many(&handler.start.event.object)) } else { Ok(()) }
+    }
+
+    /// The requests that wait at gates whose lines have moved since then.
+    pub(in crate::owner) fn waiters_in_lines_served_since(&self, time: Micros) -> impl Iterator<Item = &Origin> {
+        let moving = self.gates().by_object.values().filter(move |gate| gate.line.served >= time);
+        moving.flat_map(|gate| gate.line.iter()).filter_map(|(_, waiter)| match &waiter.who {
+            Who::Handler(id) => self.running.handlers.by_id.get(id)?.start.origin.as_ref(),
+            Who::Write(job) => Some(&job.origin),
+        })
     }
 
     /// Does what is due at all gates, and returns those whose lines may move.
