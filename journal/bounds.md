@@ -48,3 +48,14 @@ Each of a switch's buffers has a thirty-second of its memory.
 
 Operators and game servers are trusted, and three of their bounds are fixed: 64 MiB of unheard answers for each session, their keys for avatars, and the 200,000 places of a queue.
 A node of under 2 GiB can run out of memory before it reaches those.
+
+## Memory after an overload
+
+It does not come back, but it levels off. Four nodes on four cores ran `bench workloads/market --objects 20000`, calmly and then sixteen times for 5 s at `--rate 400000`.
+Each overload had about 200,000 purchases and half a million refusals.
+
+| After | The calm run | 1 overload | 2 | 4 | 8 | 12 | 16 | 130 idle seconds |
+|---|---|---|---|---|---|---|---|---|
+| The nodes' anonymous memory, in MiB | 131 | 445 | 469 | 552 | 599 | 622 | 625 | 623 |
+
+The last four overloads added 3 MiB, where single readings differ by up to 20. So no request leaves anything behind. Tables that keep their largest size would explain the rest, but no heap profile was taken.
