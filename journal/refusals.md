@@ -34,6 +34,7 @@ A handler that has had an effect is not subject to its client's deadline, the pa
 | `limit` | Its creator's objects have used 1,000 script names, or its party's inventory is full | Nothing frees the first, and only that player the second. |
 | The one that it waits out | It has kept others waiting for ten minutes, or such handlers fill a quarter of the budget | It may be in the way of the handler that would make room. |
 | The same | A later letter has passed its refused one | [Bug 2400](bugs/2400-refused-call-is-passed.md) |
+| The same | Its refused callee has drawn a random number | A second draw could be a better one. |
 | `partial` | A keyed callee has had its effect, and the keys' reserve cannot hold its result | The result is gone. |
 
 Calls' keys last a day. So once they are full, a shop that is paid before its keyed call loses one sale in each ten minutes, and its other buyers are refused.

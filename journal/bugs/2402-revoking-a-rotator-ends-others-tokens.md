@@ -8,6 +8,8 @@
 
 **The fix.** Where one maker cannot say both, the children pass to the old token's maker, and the register lists them as the new token's *wards*. They end when it is revoked by name, and not when it falls with the asker. A second maker in each record would have changed what released clients decode.
 
-**Tests.** The last two in `crates/cli/tests/http/tokens.rs`. The first of them expected the refusal, and now checks that this rotation too shields no token.
+**A mistake in the first fix.** A tester found that a token which revoked its own maker did not take its place as a ward. It now does.
+
+**Tests.** The last three in `crates/cli/tests/http/tokens.rs`. The first of them expected the refusal, and now checks that this rotation too shields no token.
 
 **Cost.** `token list` shows such a child under the old token's maker. A restore with `--keep-tokens` keeps only what that list shows. Until an upgrade from 0.2.0 is finished, such a rotation is refused.

@@ -8,6 +8,8 @@
 
 **The fix.** Every refusal of a script's write or call for load names the target's creator (`as_shortage_at`). The quotas go through `check_share`, which does both. An `overloaded` that a script raises itself is not waited out.
 
+A tester then found that a refused mint did not wait, which is mended too.
+
 **Tests.** The first three in `stories/paid.rs`.
 
 **Cost.** At a quota, a paid handler now holds its object until there is room, or until it has kept others waiting for ten minutes.

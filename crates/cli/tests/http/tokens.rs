@@ -308,3 +308,14 @@ fn the_children_of_a_rotated_token_fall_with_its_successor_and_not_with_whoever_
         }
     }
 }
+
+#[test]
+fn a_token_that_has_revoked_its_maker_still_falls_with_a_rotated_ancestor() {
+    let cluster = Cluster::start(4);
+    let [eve, ci] = ["eve", "ci"].map(|name| make(&cluster, &cluster.file.token, "operator", name));
+    let old = make(&cluster, &ci, "operator", "deployer");
+    let (new, ci) = (make(&cluster, &old, "operator", "deployer"), rotate(&cluster, &eve, &ci));
+    Visitor::holding(&cluster, 1, &new).send(&format!("DELETE /v1/tokens/{}", id_of(&old)), "").ok();
+    cluster.ok(1, "DELETE", &format!("/v1/tokens/{}", id_of(&ci)), "");
+    expect(&cluster, &[&eve], &[&old, &new]);
+}

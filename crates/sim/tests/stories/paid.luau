@@ -16,11 +16,19 @@ local ways: { [string]: (any, string) -> () } = {
     grow = function(self)
         self.state.load = string.rep("x", 60_000)
     end,
+    mint = function()
+        for _ = 1, 60 do
+            world.mint("sword", { properties = { rune = string.rep("x", 900) } })
+        end
+    end,
     store = function()
         pages:set("page", string.rep("x", 60_000))
     end,
     toil = function(_, bank)
         world.call(bank, "toil", nil, { hold = false })
+    end,
+    caught = function(_, bank)
+        pcall(world.call, bank, "ponder", nil, { hold = false })
     end,
     relay = function(_, bank)
         world.call("lane:broker", "relay", bank, { hold = false })

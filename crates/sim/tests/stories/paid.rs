@@ -41,10 +41,10 @@ fn sales(cluster: &mut Cluster) -> serde_json::Value {
 
 #[test]
 fn a_paid_handler_waits_until_its_creators_quota_has_room() {
-    for way in ["grow", "store"] {
+    for way in ["grow", "store", "mint"] {
         let mut cluster =
             town(Capacities { creator_bytes: 100_000, creator_store_bytes: 100_000, ..Capacities::default() });
-        cluster.event(HOARD, "fill", json!(way)).unwrap();
+        cluster.event(HOARD, "fill", json!(if way == "mint" { "grow" } else { way })).unwrap();
         sell(&mut cluster, way);
         assert_eq!(sales(&mut cluster), json!([1, 0, 0]), "{way}");
         cluster.call(HOARD, Op::Delete).unwrap();
@@ -102,6 +102,15 @@ fn paid_handlers_calls_do_not_time_out_in_a_line_that_moves_but_do_once_its_serv
             assert_eq!(sales(&mut cluster), json!([400, 400, 0]), "{way}");
         }
     }
+}
+
+#[test]
+fn a_call_whose_timeout_is_caught_gets_that_on_time_in_a_line_that_moves() {
+    let mut cluster = town(Capacities::default());
+    (0..400).for_each(|_| _ = cluster.begin_event(SHOP, "sell", json!({ "way": "caught", "bank": BANK })));
+    cluster.run_for(2_500 * MS);
+    assert!(cluster.field(BANK, "booked") != 400);
+    assert_eq!(sales(&mut cluster), json!([400, 400, 0]));
 }
 
 #[test]

@@ -115,8 +115,9 @@ impl Register<'_> {
                 let family = self.family(wards.chain([*number]), *asker);
                 let spared = asker.and_then(|asker| self.record(asker.number));
                 let orphan = spared.filter(|it| it.made_by.is_some_and(|maker| maker.is_among(|n| family.contains(n))));
-                let made_by = self.record(*number).and_then(|record| record.made_by);
-                amendment.written.extend(orphan.map(|orphan| TokenRecord { made_by, ..orphan }));
+                if let Some(orphan) = orphan {
+                    self.adopt(orphan, &family, &mut amendment);
+                }
                 amendment.ended = family.into_iter().collect();
                 amendment.ended.sort_unstable();
             }
@@ -173,6 +174,19 @@ impl Register<'_> {
         }
         changed.extend((!own.is_empty()).then_some((new, own)));
         changed
+    }
+
+    /// The asker has outlived its maker. It must still fall with all that would have ended that one.
+    fn adopt(&self, mut orphan: TokenRecord, ended: &Set<u64>, amendment: &mut Amendment) {
+        let mut ancestors = Set::default();
+        while let Some(maker) = orphan.made_by.take_if(|maker| maker.is_among(|number| ended.contains(number)))
+            && ancestors.insert(maker.number)
+        {
+            orphan.made_by = self.record(maker.number).and_then(|record| record.made_by);
+        }
+        let guardians = self.wards().filter(|(_, wards)| wards.iter().any(|ward| ancestors.contains(ward)));
+        amendment.wards.extend(guardians.map(|(number, wards)| (number, [wards, vec![orphan.number]].concat())));
+        amendment.written.push(orphan);
     }
 
     /// The root token has no record. Its number is the signer of the others.

@@ -80,7 +80,10 @@ impl TurnHost<'_> {
         if minted.is_empty() && burned.is_empty() {
             return Ok(Answered::Value(Packed::NIL));
         }
-        self.check_supply(&minted, &burned)?;
+        if let Err(error) = self.check_supply(&minted, &burned) {
+            self.actions.was_short_of_room |= self.owner.is_own_shortage(self.start.kind, &error);
+            return Err(error);
+        }
         self.actions.calls.retain(|(_, call)| !matches!(call, Call::Supply { .. }));
         self.actions.calls.push((ticket, Call::Supply { minted, burned }));
         Ok(Answered::Value(Packed::NIL))

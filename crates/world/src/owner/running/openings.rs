@@ -91,6 +91,7 @@ impl Owner {
     fn answer_call(&mut self, handler: &mut Handler, ticket: Ticket, engine: &mut Engine, cx: &mut Context) {
         self.note_stack(handler, ticket, engine, cx);
         let (frame, before) = (handler.take_frame(), self.books.revision);
+        self.review_queued_call(handler, ticket, || engine.catches(&frame, ticket), cx);
         let mut paused = handler.draft.as_mut().and_then(|draft| draft.paused.take());
         if paused.is_some() {
             self.end_pause(handler, ticket, cx);
