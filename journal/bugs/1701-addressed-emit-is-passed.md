@@ -10,10 +10,12 @@ One turn emits with `to` and then without. The region's stream has the second fi
 
 Later emits wait a second at most, and only once for a silent avatar. The emit that holds them up is then dropped, and the stream says `missed` and `synced` with no new listing. Creators' streams and watches of objects never wait. It begins with format 8.
 
+**What the first fix broke.** Where an object changed from the old way to the new, its first new emit could pass its last old one. The simulator found that at the finish of an upgrade (seed 81000867), where the old emit now gives `missed`. A review then found it where a stream takes on an attachment's wearer. There the first new emit waits until its own copy has reached the region.
+
 **What was considered.** Showing the emit at once to the avatars on the region's roster needs no wait, but a roster lags. Holding later emits until the second letter comes back leaves out attachments, whose two ways have different owners.
 
 **Tests.** `stories/true_streams.rs`.
 
 **Cost.** A public emit behind an addressed one waits for a commit of the avatar's shard. An outage of that shard that lasts over a second now loses addressed emits that used to come late, and so does a change of the object's own owner. Both say `missed`, but a Rust client of 0.2.0 does not hear the first. An emit within its region takes one letter less. None of this was timed.
 
-**Left.** An object that the stream does not show keeps its order only for each avatar.
+**Left.** An object that the stream does not show keeps its order only for each avatar. In the moment after a placing, an attachment's emit for an avatar of another shard may pass the one before it. That was only read.

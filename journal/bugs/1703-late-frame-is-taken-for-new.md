@@ -1,6 +1,6 @@
 # Bug 1703: a late frame is taken for a new one, and a new one for late
 
-**Found by** testers of presence and of the known issues.
+**Partly fixed.** Found by testers of presence and of the known issues.
 
 - A frame that comes over a second after its successor puts avatars back, and a sensor reports a visit that never was.
 - However long after a failover a game server begins to count anew, sensors ignore its first second.
@@ -17,4 +17,4 @@ A sensor now skips inherited numbers only in frames that were first sent before 
 
 **Cost.** A hash of each frame, and 2 KiB for each region. A game server that begins again in the middle of its old numbers can lose a second of positions.
 
-**Left.** A late copy of a run's first frame is byte for byte what a restarted server sends, so it is taken after a quiet second. So is a late frame at an owner that has had no other. The manual states the rule.
+**Left.** A late copy of a run's first frame is byte for byte what a restarted server sends, so it is taken after a quiet second. So is a late frame at an owner that has had no other. The last of the tests is marked for that.

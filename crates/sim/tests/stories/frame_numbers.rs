@@ -3,6 +3,7 @@
 use crate::frames::{frame, start, visits};
 use crate::world::World;
 use lanternfall_client::Call;
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::{Code, MS, Name, Principal, SECOND};
 use lanternfall_sim::cluster::{Address, Cluster, Fate};
 
@@ -82,4 +83,15 @@ fn frames_that_are_resent_long_after_a_failover_repeat_no_visit() {
     cluster.stop_intercepting();
     requests.into_iter().for_each(|request| drop(cluster.wait(request).unwrap()));
     assert_eq!(visits(&mut cluster, &region), [1, 1]);
+}
+
+#[test]
+fn a_late_copy_of_a_runs_first_frame_makes_no_visit() {
+    let (mut cluster, region) = start();
+    cluster.call(&region, frame(1, 1, 0.0)).unwrap();
+    cluster.call(&region, frame(2, 1, 9.0)).unwrap();
+    cluster.run_for(SECOND);
+    _ = cluster.call(&region, frame(1, 1, 0.0));
+    let seen = visits(&mut cluster, &region);
+    known_bug(1703, "it came back", || assert_eq!(seen, [1, 1], "it came back"));
 }

@@ -21,14 +21,14 @@ fn restart(cluster: &mut Cluster, node: NodeId, formats: Formats) {
     cluster.start(node);
 }
 
-fn roll(cluster: &mut Cluster, formats: Formats) {
+pub fn roll(cluster: &mut Cluster, formats: Formats) {
     for node in cluster.nodes() {
         restart(cluster, node, formats);
         await_ready(cluster);
     }
 }
 
-fn finish(cluster: &mut Cluster) {
+pub fn finish(cluster: &mut Cluster) {
     cluster.call(MAP_OBJECT, finish_op(cluster)).unwrap();
     cluster.run_for(SECOND);
 }

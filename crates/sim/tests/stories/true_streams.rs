@@ -1,14 +1,16 @@
 //! A stream shows all that happens, in its order, and only states that an object has had.
 
 use crate::foresight::{market, set};
-use crate::world::{World, buy, world};
+use crate::rolling::{finish, roll};
+use crate::world::{World, buy, world, world_of};
 use lanternfall_client::Call;
 use lanternfall_client::session::{Event, RegionUpdate};
 use lanternfall_model::presence::Placing;
 use lanternfall_model::protocol::{ObjectView, Op, Supply, Transfer};
-use lanternfall_model::{Items, MS, Name, Offer, Principal, Role, SECOND, limits};
+use lanternfall_model::{Items, MS, Name, Offer, Principal, Role, SECOND, limits, region_of};
 use lanternfall_sim::Cluster;
 use lanternfall_sim::cluster::{Address, ClientIndex, Setup, create_op, event_op};
+use lanternfall_sim::rolling::{NEWER, OLDER};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
 
@@ -22,6 +24,7 @@ const TABLE: &str = "return {
             world.emit(`e{n}`, nil, if to == 'all' then nil else { to = to })
         end
     end,
+    whisper = function(_, event) world.emit(`e{event.args}`, nil, { to = event.avatar }) end,
     fold = function(_, event)
         world.emit('e1', nil, { to = event.args })
         world.destroy()
@@ -121,7 +124,11 @@ struct Party {
 }
 
 fn party() -> Party {
-    let mut cluster = hall();
+    party_in(world())
+}
+
+fn party_in(mut cluster: Cluster) -> Party {
+    cluster.deploy("table", TABLE).unwrap();
     let inn = cluster.id_on(1, "inn");
     let avatars = [(2, "ada"), (3, "bo"), (4, "cy")].map(|(node, name)| cluster.object_on(node, name, &[]));
     for (avatar, region) in avatars.iter().zip([&inn, &inn, "hall"]) {
@@ -144,6 +151,41 @@ fn emits_for_avatars_of_several_shards_keep_their_order_from_an_object_and_from_
         cluster.run_for(500 * MS);
         assert_eq!(story(&cluster, client, skipped), "e1 e2 e3 e5 e6 e8 e9", "from {speaker}");
     }
+}
+
+#[test]
+fn an_attachments_emits_for_its_wearer_keep_their_order_while_the_stream_takes_that_avatar_on() {
+    let Party { mut cluster, client, skipped, table, avatars: [.., cy] } = party();
+    let hud = format!("{cy}:worn.hud");
+    cluster.create(&hud, Some("table"), json!({}), &[]).unwrap();
+    cluster.call(&cy, place(Some(region_of(&table)))).unwrap();
+    for n in 0..200 {
+        cluster.begin(&hud, event_op("whisper", json!(n), Some(&cy), None));
+        cluster.run_for(MS / 5);
+    }
+    cluster.run_for(500 * MS);
+    let heard = story(&cluster, client, skipped);
+    assert_eq!(
+        Vec::from_iter(heard.split(' ').filter_map(|word| word[1..].parse::<u32>().ok())),
+        Vec::from_iter(0..200)
+    );
+}
+
+#[test]
+fn an_emit_from_before_an_upgrades_finish_does_not_come_behind_a_later_one() {
+    let mut cluster = world_of(Setup { formats: OLDER, ..Setup::new(5, 1) });
+    roll(&mut cluster, NEWER);
+    cluster.run_for(10 * SECOND);
+    let Party { mut cluster, client, skipped, table, avatars: [ada, ..] } = party_in(cluster);
+    cluster.hold(|message| {
+        matches!(message, PeerMessage::Letters(batch) if batch.letters.iter().any(|(_, it)| it.to.contains(':')))
+    });
+    cluster.call(&table, event_op("whisper", json!(1), Some(&ada), None)).unwrap();
+    finish(&mut cluster);
+    cluster.call(&table, event_op("whisper", json!(2), Some(&ada), None)).unwrap();
+    cluster.run_for(500 * MS);
+    cluster.let_go();
+    assert_eq!(story(&cluster, client, skipped), "e2 missed synced");
 }
 
 #[test]

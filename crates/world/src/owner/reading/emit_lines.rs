@@ -34,6 +34,8 @@ pub struct EmitLines {
     by_object: BTreeMap<Name, Line>,
     /// Nothing waits for these again until their shards have answered.
     silent_avatars: Set<Name>,
+    /// Whether any emit for an avatar has kept a place here.
+    pub has_kept_place: bool,
 }
 
 impl EmitLines {
@@ -55,6 +57,7 @@ impl EmitLines {
         let line = self.by_object.entry(emit.id.clone()).or_default();
         let awaited = letter.zip(emit.to.clone()).map(|(letter, avatar)| Awaited { letter, avatar, since: now });
         line.awaited += usize::from(awaited.is_some());
+        self.has_kept_place |= awaited.is_some();
         line.entries.push_back((Next::Emit(emit), awaited));
     }
 

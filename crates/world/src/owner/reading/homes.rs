@@ -4,7 +4,8 @@
 //! The letter names the home, and its receipt says whether the avatar is there. Any other emit is passed on by the avatar's shard.
 //!
 //! A stream gets its part for an avatar a moment after that avatar has come. So an attachment's emit is passed on in either
-//! case, and names the clients that need no copy.
+//! case, and names the clients that need no copy. The first emit that a client gets from here must not pass the last that it gets
+//! from there, so it keeps its place until its own copy has reached the region.
 
 use crate::context::Context;
 use crate::owner::Owner;
@@ -13,12 +14,32 @@ use crate::{ClientId, Letter, previous};
 use lanternfall_model::messages::Purpose;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::streams::Emit;
-use lanternfall_model::{Name, Packed, Value, is_of_avatar, region_of};
+use lanternfall_model::{Map, Name, Packed, Value, is_of_avatar, region_of};
+use std::collections::BTreeSet;
 
 /// The receipt for an emit whose avatar is in its object's home.
 pub const AT_HOME: Reply = Reply::Version(1);
 const HOME: &str = "home";
 const SERVED: &str = "served";
+/// The number of the first letter, in an emit that waits for its copy.
+const PLACE: &str = "place";
+
+/// By attachment and avatar, the clients that got the last emit from here. The second map is the older.
+#[derive(Default)]
+pub struct LastServed([Map<(Name, Name), BTreeSet<ClientId>>; 2]);
+
+impl LastServed {
+    /// Forgets what was there at the last call.
+    pub fn age(&mut self) {
+        self.0[1] = std::mem::take(&mut self.0[0]);
+    }
+
+    /// Says whether some of the clients may have had the last emit by way of the region.
+    fn replace(&mut self, pair: (Name, Name), clients: &BTreeSet<ClientId>) -> bool {
+        let older = self.0[1].remove(&pair);
+        self.0[0].insert(pair, clients.clone()).or(older).is_some_and(|last| !clients.is_subset(&last))
+    }
+}
 
 fn text_in<'a>(args: &'a Packed, field: &str) -> Option<&'a str> {
     if let Value::Text(text) = Value::read(args.field(field.as_bytes())) { str::from_utf8(text).ok() } else { None }
@@ -47,16 +68,22 @@ impl Owner {
             return Vec::new();
         }
         let (mut home, mut only, mut fields) = (Name::from(region_of(&emit.id)), None, Vec::new());
+        let letter = self.books.revision + 1;
         if is_of_avatar(&emit.id) {
             let Some(stay) = self.books.stay_of(&home) else { return fields };
             home = stay.region.clone();
             let clients = self.readers.streams.clients_showing(&home, &emit.id);
             fields.push((SERVED, Packed::text(&Vec::from_iter(clients.iter().map(ClientId::to_string)).join(" "))));
+            // Only the avatar's own shard hears of the copy's arrival.
+            if let Some(avatar) = emit.to.clone().filter(|avatar| self.books.has_object_slot(avatar)) {
+                let is_first = self.readers.last_served.replace((emit.id.clone(), avatar), &clients);
+                fields.extend(is_first.then(|| (PLACE, Packed::text(&letter.to_string()))));
+            }
             only = Some(clients);
         }
         fields.push((HOME, Packed::text(&home)));
         if let Some(spell) = self.readers.spell_of(&emit.id) {
-            let way = Box::new(Way { letter: self.books.revision + 1, home, only });
+            let way = Box::new(Way { letter, home, only });
             self.books.emit_with_turn(Outgoing::Awaited { spell, emit: Box::new(emit), way });
         }
         fields
@@ -65,11 +92,18 @@ impl Owner {
     /// For the receipt of any send.
     #[inline]
     pub(in crate::owner) fn settle_if_emit(&mut self, number: u64, letter: &Letter, outcome: &Outcome) {
-        if self.readers.streams.count_of(&letter.sender.object) > 0
-            && let Op::Event { name, .. } = &letter.op
-            && let Some((_, Purpose::ToAvatar)) = Purpose::split(name)
-        {
-            self.readers.streams.settle_emit((&letter.sender.object, &letter.to), number, *outcome == Ok(AT_HOME));
+        let Op::Event { name, args, .. } = &letter.op else { return };
+        match Purpose::split(name) {
+            Some((_, Purpose::ToAvatar)) if *outcome == Ok(AT_HOME) && text_in(args, PLACE).is_some() => {}
+            Some((_, Purpose::ToAvatar)) => {
+                self.readers.streams.settle_emit((&letter.sender.object, &letter.to), number, *outcome == Ok(AT_HOME));
+            }
+            Some((_, Purpose::ToRegion)) if is_home(args, region_of(&letter.to)) => {
+                if let (Some(id), Some(Ok(first))) = (text_in(args, "id"), text_in(args, PLACE).map(str::parse)) {
+                    self.readers.streams.settle_emit((&id.into(), &letter.sender.object), first, true);
+                }
+            }
+            _ => {}
         }
     }
 }

@@ -522,7 +522,13 @@ impl Streams {
     pub fn pass_emit_on(&mut self, (region, spell): (&str, u64), emit: &Emit, except: &[ClientId], link: &mut Link) {
         self.for_each_of(region, |stream| {
             let may_hear = stream.is_of_game_server() && stream.is_showing() && !except.contains(&stream.client);
-            if may_hear && spell >= stream.spell {
+            if !may_hear || spell < stream.spell {
+                return;
+            }
+            // Such an emit is from before an upgrade was finished, and later ones may have passed it.
+            if stream.lines.has_kept_place && region_of(&emit.id) == region && !is_of_avatar(&emit.id) {
+                stream.tell_of_gap(link);
+            } else {
                 stream.tell(News::Emit(Box::new(emit.clone())), link);
             }
         });
