@@ -377,6 +377,8 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2201](2201-the-check-misses-tests.md) | The check of sleeps missed tests that were no plain condition | Fixed |
 | [2202](2202-a-stored-script-misses-its-own-change.md) | A script stored by 0.2.0 still missed its own changes without a word | Fixed |
 | [2203](2203-twin-scripts-swap-their-rules.md) | Two creators' copies of one script swapped their rules for tables | Fixed |
+| [2204](2204-an-upgrade-ends-a-bounded-loop.md) | A stored loop that 0.2.0 allowed ended half-way at any change of a rival | Fixed |
+| [2205](2205-a-call-back-passes-for-a-rival.md) | A stored handler was stopped for its own call back's change | Fixed |
 | [1208](1208-an-old-name-hides-changes.md) | A name for a table hid later changes, even the handler's own | Fixed |
 | [1209](1209-a-replaced-state-empties-its-old-name.md) | Replacing `self.state` emptied its old name | Fixed |
 | [1210](1210-a-cleared-list-keeps-nulls.md) | A cleared list kept its length in nulls | Fixed |

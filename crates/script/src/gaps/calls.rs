@@ -13,6 +13,7 @@ use std::{mem, ptr};
 
 /// A function that calls itself is followed this deep, so that one level can meet what the last has left.
 const RECURSION_MAX: usize = 2;
+const UNBOUNDED: [f64; 2] = [f64::NEG_INFINITY, f64::INFINITY];
 
 impl<'t> Walk<'t> {
     pub fn call(&mut self, callee: &Value<'t>, arguments: &Values<'t>) -> Values<'t> {
@@ -55,7 +56,13 @@ impl<'t> Walk<'t> {
             Referent::Builtin("math", Some("random")) => Values::of([walk.look_at(arguments)]),
             Referent::Builtin("math", name @ Some("min" | "max" | "clamp")) => {
                 let trend = arguments.all().map(|it| it.trend).find(|trend| *trend != Trend::Unknown);
-                Values::of([Value { trend: trend.unwrap_or_default(), ..walk.compute(name, arguments) }])
+                let bound = |at, side: usize| arguments.get(at).bounds.unwrap_or(UNBOUNDED)[side];
+                let bounds = Some(match name {
+                    Some("min") => [0, 1].map(|side| bound(0, side).min(bound(1, side))),
+                    Some("max") => [0, 1].map(|side| bound(0, side).max(bound(1, side))),
+                    _ => [bound(1, 0), bound(2, 1)],
+                });
+                Values::of([Value { trend: trend.unwrap_or_default(), bounds, ..walk.compute(name, arguments) }])
             }
             Referent::Builtin(library, name) => Values::many(walk.compute((library, name), arguments)),
             Referent::Table(table) if let Some(function) = walk.metamethod(table, "__call") => {
@@ -360,6 +367,10 @@ impl<'t> Walk<'t> {
             _ => {
                 let given = self.look_at(arguments);
                 self.note_use(&given.sources, Use::Given);
+                for read in given.sources.iter().filter(|read| name == "trade" && self.flow.gap_after(**read).is_none())
+                {
+                    self.reads[*read].is_traded = true;
+                }
             }
         }
         let mut result = Value::data(self.unknown());

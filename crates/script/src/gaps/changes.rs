@@ -22,6 +22,8 @@ pub struct Read<'t> {
     pub keyed_by: BTreeSet<ReadId>,
     /// It stands for the number of a loop's rounds, in what those have worked out. Only a test of that counts.
     pub is_tally: bool,
+    /// It has gone into a trade before any gap.
+    pub is_traded: bool,
 }
 
 impl Read<'_> {
@@ -77,6 +79,8 @@ pub enum Mistake {
     StoresOldValue,
     /// It updates in place, for a reason that may no longer hold.
     TrustsOldRead,
+    /// The same in a loop's round, with a result between these bounds. That loses only a change which has passed them.
+    BoundsLate([f64; 2]),
     /// It gives a value that it has kept to a function of `world` that has an effect.
     SendsOldValue,
     /// It changes an entry that such a value has chosen.
@@ -84,7 +88,7 @@ pub enum Mistake {
 }
 
 /// A kind of effect, as far as a node tells them apart.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub enum Deed {
     /// To the handler's own state or stores.
     #[default]
@@ -126,7 +130,7 @@ impl<'t> Walk<'t> {
         self.charge(8);
         self.flow.note_read(self.reads.len(), gap);
         let (uses, keyed_by) = Default::default();
-        self.reads.push(Read { place, depth, line: self.line, uses, keyed_by, is_tally: false });
+        self.reads.push(Read { place, depth, line: self.line, uses, keyed_by, is_tally: false, is_traded: false });
         self.reads.len() - 1
     }
 
@@ -334,6 +338,7 @@ impl<'t> Walk<'t> {
 
     /// An update in place loses no other, but two that one test has let through may take the last apple twice.
     fn judge_update(&mut self, place: &Place<'t>, value: &Value<'t>, trend: Trend) {
+        let (_, kept) = self.by_age(value);
         // Having taken an apple at once, a handler may put one back later.
         let is_undone = |walk: &Self, read| walk.flow.action_on(read).is_some_and(|first| trend.undoes(first));
         // To fetch a table tells nothing of its entries.
@@ -343,10 +348,12 @@ impl<'t> Walk<'t> {
             old.is_tested() && !is_fetch(old) && !is_undone(self, read) && !self.is_searched_anew(old)
         };
         let tested = self.outdated_read_of(place, decides).filter(|_| !self.flow.owns(place));
-        let (_, kept) = self.by_age(value);
         let amount = kept.into_iter().find(|(read, _)| self.reads[*read].place == *place && !is_undone(self, *read));
         if let Some(old) = tested.or(amount) {
-            self.fault(Mistake::TrustsOldRead, place, old);
+            let is_of_loop = |first| self.outdated_read_of(place, |read| read < first && decides(read)).is_none();
+            let is_step = amount.is_none() && matches!(trend, Trend::Adds(_) | Trend::Subtracts(_));
+            let bounds = value.bounds.filter(|_| is_step && self.loop_start.is_some_and(is_of_loop));
+            self.fault(bounds.map_or(Mistake::TrustsOldRead, Mistake::BoundsLate), place, old);
         }
     }
 

@@ -68,7 +68,9 @@ impl<'t> Walk<'t> {
             }
             Form::Nil => Value::default(),
             Form::Boolean(value) => Value::data(Key::constant(value)),
-            Form::Number(value) => Value::data(Key::constant((value + 0.0).to_bits())),
+            Form::Number(value) => {
+                Value { bounds: Some([*value; 2]), ..Value::data(Key::constant((value + 0.0).to_bits())) }
+            }
             Form::Text(text) => {
                 self.charge(text.len() / 16);
                 Value::data(str::from_utf8(text).map_or_else(|_| Key::constant(text), Key::text))

@@ -72,6 +72,8 @@ enum Step {
 struct Guarded {
     /// Those at which it refuses some change. An empty one stands for all.
     places: Vec<Vec<Step>>,
+    /// Those that are guarded only while their numbers are out of these bounds.
+    bounded: Vec<(Vec<Step>, [f64; 2])>,
     /// Its other refused effects, each with the place whose old value it rests on.
     premises: Vec<(Deed, Vec<Step>)>,
     /// Whether it has met a gap, and followed the handler to its end.
@@ -84,6 +86,7 @@ struct Guarded {
 /// What has been found for one loaded script. Most scripts never need any of it.
 pub struct Guards {
     source: Bytes,
+    may_have_gaps: Option<bool>,
     by_handler: Map<(Name, Waits), Guarded>,
     /// Of the walks that no turn has reported yet. A rival's change is not the handler's fault, so its budget does not pay.
     pub unreported_cost: u64,
@@ -91,12 +94,14 @@ pub struct Guards {
 
 impl Guards {
     pub fn new(source: Bytes) -> Guards {
-        Guards { source, by_handler: Map::default(), unreported_cost: 0 }
+        Guards { source, may_have_gaps: None, by_handler: Map::default(), unreported_cost: 0 }
     }
 
-    /// Whether a handler that has had a gap may go on to an effect that the walk refuses.
-    pub(super) fn has_premises(&mut self, handler: &str) -> bool {
-        !self.of(handler, Waits::Unsure).premises.is_empty()
+    /// Whether a handler may have a gap, and go on to an effect that the walk refuses.
+    pub(super) fn has_premises(&mut self, handler: &str, has_had_gap: bool) -> bool {
+        let has = |word: &str| memchr::memmem::find(&self.source, word.as_bytes()).is_some();
+        (has_had_gap || *self.may_have_gaps.get_or_insert_with(|| has("sleep") || has("world.lock")))
+            && !self.of(handler, Waits::Unsure).premises.is_empty()
     }
 
     /// Whether a handler that starts again need not sleep again. That spares a crowd from queueing,
@@ -129,12 +134,15 @@ fn find_guarded(source: &[u8], handler: &str, waits: Waits) -> (Guarded, usize) 
     let steps = |place: &Place| Vec::from_iter(place.0.iter().map(step));
     // A start may need a write to mend it, and a holding wait is a gap only for the plain writes that a release let in.
     let guards_all = waits != Waits::All && !matches!(handler, "_init" | "_upgrade");
-    let (mut places, mut premises) = (BTreeSet::new(), BTreeSet::new());
-    for Fault { mistake, deed, place, .. } in &verdict.faults {
+    let (mut places, mut premises, mut bounded) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+    for Fault { mistake, deed, place, read, .. } in &verdict.faults {
         match (mistake, deed) {
             (Mistake::Overwrites, Deed::Change) => places.insert(steps(place)),
             _ if !guards_all => continue,
             (Mistake::TrustsOldRead, Deed::Change) => places.insert(steps(place)),
+            (Mistake::BoundsLate(bounds), Deed::Change) => bounded.insert((steps(place), bounds.map(f64::to_bits))),
+            // The price that it has been paid stays what it was.
+            (Mistake::SendsOldValue, _) if read.is_traded => continue,
             // A copy in a place that the handler has not read overwrites no change.
             (Mistake::StoresOldValue, _) => continue,
             _ => premises.insert((*deed, steps(place))),
@@ -143,11 +151,13 @@ fn find_guarded(source: &[u8], handler: &str, waits: Waits) -> (Guarded, usize) 
     if premises.len() > PLACES_MAX || (guards_all && verdict.given_up_at.is_some()) {
         premises = Deed::ALL.map(|deed| (deed, Vec::new())).into();
     }
-    let places = if places.len() > PLACES_MAX { vec![Vec::new()] } else { Vec::from_iter(places) };
+    let places = if places.len() + bounded.len() > PLACES_MAX { vec![Vec::new()] } else { Vec::from_iter(places) };
+    let bounded =
+        bounded.into_iter().take(PLACES_MAX).map(|(place, bounds)| (place, bounds.map(f64::from_bits))).collect();
     let has_followed_gaps = verdict.given_up_at.is_none() && verdict.first_gap.is_some();
     let may_pass_sleeps = (has_followed_gaps || !verdict.faults.is_empty()) && !verdict.compares_ages;
     (
-        Guarded { places, premises: Vec::from_iter(premises), has_followed_gaps, may_pass_sleeps, misled },
+        Guarded { places, bounded, premises: Vec::from_iter(premises), has_followed_gaps, may_pass_sleeps, misled },
         load_steps + verdict.steps,
     )
 }
@@ -165,7 +175,17 @@ fn texts_of<'a>(avatar: &'a Option<Name>, args: &'a Packed) -> Vec<(Symbol, &'a 
 }
 
 /// Whether a change of `part` from `old` to `new` may show at this place.
-fn may_show_at(place: &[Step], event: &[(Symbol, &[u8])], part: Part, [mut old, mut new]: [&[u8]; 2]) -> bool {
+fn may_show_at(place: &[Step], event: &[(Symbol, &[u8])], part: Part, values: [&[u8]; 2]) -> bool {
+    change_at(place, event, part, values).is_some()
+}
+
+/// If so, the new value there, or else of the table around its first unknown key.
+fn change_at<'a>(
+    place: &[Step],
+    event: &[(Symbol, &[u8])],
+    part: Part,
+    [mut old, mut new]: [&'a [u8]; 2],
+) -> Option<&'a [u8]> {
     let mut keys = place.iter().map(|step| match step {
         Step::Name(name) => Some(name.as_bytes()),
         Step::Computed(symbol) => event.iter().find(|(known, _)| known == symbol).map(|(_, text)| *text),
@@ -177,14 +197,14 @@ fn may_show_at(place: &[Step], event: &[(Symbol, &[u8])], part: Part, [mut old, 
         Part::Store(store) => &["store", store],
     };
     if own_keys.iter().any(|own| keys.next().flatten().is_some_and(|key| key != own.as_bytes())) {
-        return false;
+        return None;
     }
     for key in keys.map_while(|key| key) {
         let (Value::Map(old_fields), Value::Map(new_fields)) = (Value::read(old), Value::read(new)) else { break };
         let entry = |(name, value)| (name == key).then_some(value);
         [old, new] = [old_fields, new_fields].map(|mut fields| fields.find_map(entry).unwrap_or_default());
     }
-    !look_alike(old, new)
+    (!look_alike(old, new)).then_some(new)
 }
 
 impl Context<'_> {
@@ -207,7 +227,9 @@ impl Context<'_> {
             false => return Change::Harmless,
         };
         let guarded = guards.of(handler_of(event), waits);
-        let count = guarded.places.len() + guarded.premises.len();
+        let count = guarded.places.len() + guarded.bounded.len() + guarded.premises.len();
+        let own = unfounded.own_value(part, seen_in);
+        let values = [own.as_ref().map_or(values[0], Packed::bytes), values[1]];
         let texts = if count == 0 { Vec::new() } else { texts_of(avatar, &prefetch.args) };
         stack.meter().charge(count * (values[0].len() + 8 * prefetch.args.bytes().len()) / 4);
         for (deed, place) in guarded.premises.iter().filter(|_| follows_gap) {
@@ -217,7 +239,12 @@ impl Context<'_> {
         }
         // The walk does not know that a table which is assigned to `self.state` becomes the state.
         let is_followed = guarded.has_followed_gaps && !(state.replacement.is_some() && matches!(part, Part::Field(_)));
+        let is_out_of_bounds = |(place, [least, most]): &(Vec<Step>, [f64; 2])| {
+            let new = change_at(place, &texts, part, values).map(Value::read);
+            matches!(new, Some(Value::Number(number)) if !(*least..=*most).contains(&number))
+        };
         let is_guarded = (follows_gap && !is_followed)
+            || guarded.bounded.iter().any(is_out_of_bounds)
             || guarded.places.iter().any(|place| may_show_at(place, &texts, part, values));
         if is_guarded && waits == Waits::All {
             let is_watched = self.watch_entries(part, values);

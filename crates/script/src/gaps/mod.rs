@@ -250,7 +250,9 @@ fn explain(files: &[File], fault: &Fault) -> String {
     let problem = match mistake {
         Mistake::Overwrites => format!("this changes {place}, which {read_at} read"),
         Mistake::StoresOldValue => format!("this sets {place} from {}, which {read_at} read", read.place),
-        Mistake::TrustsOldRead => format!("this update of {place} relies on what {read_at} read there"),
+        Mistake::TrustsOldRead | Mistake::BoundsLate(_) => {
+            format!("this update of {place} relies on what {read_at} read there")
+        }
         Mistake::UsesOldKey => format!("this changes an entry that is chosen by {place}, which {read_at} read"),
         Mistake::SendsOldValue => format!("this passes on {place}, which {read_at} read"),
     };

@@ -1,25 +1,46 @@
 //! Stops a stored handler's effect that a deploy would refuse, once the value that it rests on has changed.
 //!
-//! The handler need not read that value again, so each is compared when a wait ends. Nothing can catch the stop, and so the
-//! notes need not hold it.
+//! The handler need not read that value again, so each is compared when a wait ends. What changes during a write or call that
+//! holds the object is the handler's own doing, by a call back.
 
 use super::{Deed, Part, lost_update};
 use crate::Call;
 use crate::context::Context;
 use crate::luau::Stack;
+use crate::notes::Tag;
 use crate::releases::Quirk;
+use crate::run::Run;
 use crate::value::look_alike;
-use lanternfall_model::{Error, handler_of};
+use lanternfall_model::{Error, Name, Packed, handler_of};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::mem;
 
 /// The effects that a handler may no longer have, each with the name of a part that has changed under it.
 #[derive(Default)]
 pub struct Unfounded {
     deeds: Vec<(Deed, String)>,
-    /// The same for parts that the handler has not read again. A replay would not find those, so each review begins anew.
-    reviewed: Vec<(Deed, String)>,
+    review: Review,
+}
+
+/// What is known of the parts that the handler has not read again. A replay would not find that, so it is noted when it changes.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Review {
+    deeds: Vec<(Deed, String)>,
+    /// What its calls back have left, by the store, the key and the turn that last saw it.
+    own_values: BTreeMap<(Option<Name>, Name, u32), Packed>,
 }
 
 impl Unfounded {
+    pub fn own_value(&self, part: Part, seen_in: u32) -> Option<Packed> {
+        let (store, key) = match part {
+            Part::Field(field) => (None, Name::new(field)),
+            Part::Key(store, key) => (Some(store.clone()), key.clone()),
+            Part::Store(store) => (Some(store.clone()), Name::default()),
+        };
+        self.review.own_values.get(&(store, key, seen_in)).cloned()
+    }
+
     pub fn note(&mut self, deed: Deed, part: Part) {
         if self.deeds.iter().all(|(known, _)| *known != deed) {
             self.deeds.push((deed, part.name()));
@@ -29,12 +50,13 @@ impl Unfounded {
     #[inline]
     pub fn clear(&mut self) {
         self.deeds.clear();
-        self.reviewed.clear();
+        self.review.deeds.clear();
+        self.review.own_values.clear();
     }
 
     #[inline]
     fn all(&self) -> impl Iterator<Item = &(Deed, String)> {
-        self.deeds.iter().chain(&self.reviewed)
+        self.deeds.iter().chain(&self.review.deeds)
     }
 }
 
@@ -55,34 +77,57 @@ impl Deed {
 }
 
 impl Context<'_> {
-    /// Judges all that has changed of what the handler had seen by the turn of its last gap.
+    /// When a wait has ended: judges all that has changed of what the handler has seen.
+    #[inline]
+    pub fn review_premises(&mut self, stack: Stack) -> Result<(), Error> {
+        let is_guarded = self.can_be_outdated() && !self.run.notes.rules.have(Quirk::NoGuard);
+        let Run { notes, unfounded, event, last_gap_in, called_in, state, stores, .. } = &mut *self.run;
+        if notes.is_next(Tag::Review) {
+            unfounded.review = notes.replay(Tag::Review)?;
+        }
+        let guards = self.guards.as_deref_mut().filter(|_| is_guarded && last_gap_in.or(*called_in).is_some());
+        let has_seen_any = || state.sightings().next().is_some() || stores.is_some();
+        if guards.is_some_and(|it| has_seen_any() && it.has_premises(handler_of(event), last_gap_in.is_some())) {
+            self.compare_premises(stack);
+        }
+        Ok(())
+    }
+
     #[cold]
-    pub fn review_premises(&mut self, stack: Stack, gap_in: u32) {
-        let is_guarded = self.host.is_some() && !self.run.notes.rules.have(Quirk::NoGuard);
-        let Some(guards) = self.guards.as_deref_mut().filter(|_| is_guarded) else { return };
+    fn compare_premises(&mut self, stack: Stack) {
         let fields = self.run.state.sightings().map(|(key, turn, value)| (None, key, turn, value));
         let keys = self.run.stores.iter().flat_map(|stores| stores.sightings());
-        let mut seen = fields.chain(keys.map(|(store, key, turn, value)| (Some(store), key, turn, value))).peekable();
-        if seen.peek().is_none() || !guards.has_premises(handler_of(&self.run.event)) {
-            return;
-        }
-        let seen = seen.filter(|(_, _, turn, _)| *turn <= gap_in && *turn < self.run.turn);
-        let mut seen =
-            Vec::from_iter(seen.map(|(store, key, turn, value)| (store.cloned(), key.clone(), turn, value.clone())));
-        // The error names the first.
-        seen.sort_unstable_by(|one, other| (&one.0, &one.1).cmp(&(&other.0, &other.1)));
-        let read_again = std::mem::take(&mut self.run.unfounded.deeds);
-        for (store, key, turn, value) in &seen {
+        let seen = fields.chain(keys.map(|(store, key, turn, value)| (Some(store), key, turn, value)));
+        let seen = seen.filter(|(_, _, turn, _)| *turn < self.run.turn);
+        let seen = BTreeMap::from_iter(
+            seen.map(|(store, key, turn, value)| ((store.cloned(), key.clone(), turn), value.clone())),
+        );
+        let Run { turn, called_in, opened_in, last_gap_in, .. } = *self.run;
+        let was_held = called_in.is_some_and(|called| called + 1 == turn) && opened_in < called_in;
+        let (before, unfounded) = (self.run.unfounded.review.clone(), &mut self.run.unfounded);
+        mem::swap(&mut unfounded.deeds, &mut unfounded.review.deeds);
+        for (sighting @ (store, key, turn), value) in &seen {
             let part = match store {
                 None => Part::Field(key),
                 Some(store) if key.is_empty() => Part::Store(store),
                 Some(store) => Part::Key(store, key),
             };
-            if let Some(now) = self.glance_at(part).filter(|now| !look_alike(value.bytes(), now.bytes())) {
-                self.judge_change(stack, part, [value.bytes(), now.bytes()], *turn);
+            let known = before.own_values.get(sighting).unwrap_or(value);
+            let Some(now) = self.glance_at(part).filter(|now| !look_alike(known.bytes(), now.bytes())) else {
+                continue;
+            };
+            if was_held {
+                self.run.unfounded.review.own_values.insert(sighting.clone(), now);
+            } else if last_gap_in >= Some(*turn) {
+                self.judge_change(stack, part, [known.bytes(), now.bytes()], *turn);
             }
         }
-        self.run.unfounded.reviewed = std::mem::replace(&mut self.run.unfounded.deeds, read_again);
+        let Run { unfounded: Unfounded { deeds, review }, notes, .. } = &mut *self.run;
+        mem::swap(deeds, &mut review.deeds);
+        review.own_values.retain(|sighting, _| seen.contains_key(sighting));
+        if *review != before && !notes.rules.have(Quirk::NoReviewNotes) {
+            stack.meter().allocated_outside(notes.put(Tag::Review, review));
+        }
     }
 
     /// Call it before an effect.

@@ -150,6 +150,8 @@ pub struct Value<'t> {
     /// If it is some value plus or minus an amount, or with text appended, the sources of that value alone.
     pub base: BTreeSet<ReadId>,
     pub trend: Trend,
+    /// If it is a number, or `math.min`, `max` or `clamp` has made it: the least and the most that it can be, as far as those are constants.
+    pub bounds: Option<[f64; 2]>,
 }
 
 impl Clone for Value<'_> {
@@ -191,6 +193,7 @@ impl<'t> Value<'t> {
         if self.trend != other.trend {
             self.trend = Trend::Unknown;
         }
+        self.bounds.take_if(|own| Some(*own) != other.bounds);
         self.referents.extend(other.referents);
         self.sources.extend(other.sources);
     }

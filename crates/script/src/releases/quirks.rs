@@ -63,6 +63,8 @@ pub enum Quirk {
     TablesLastOneTurn,
     /// A list kept the nulls at its end when entries were removed.
     ShortListsKeepNulls,
+    /// Nothing noted who had changed what a handler had seen.
+    NoReviewNotes,
 }
 
 /// Words of a `conflict`, and what they were under a quirk, newest first. A handler may keep a message, so its replay must
@@ -91,7 +93,7 @@ impl Rules {
             FewerLooks | FewerLimits | OwnDrawsOnly => self.format <= Format::Third,
             PausesCopyConstants | BareLostNotes | UnmarkedTables => self.format <= Format::Third,
             NoGate | OneLeg | NoGoods | PlainMessages | PagesSaveAllTables => self.format <= Format::Fourth,
-            ShortListsKeepNulls => self.format <= Format::Fifth,
+            ShortListsKeepNulls | NoReviewNotes => self.format <= Format::Fifth,
             TablesLastOneTurn => self.format != Format::Current,
         }
     }

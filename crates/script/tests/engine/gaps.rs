@@ -139,14 +139,13 @@ fn a_stored_loop_cannot_clear_what_only_an_earlier_round_has_used() {
 }
 
 #[test]
-fn a_stored_loop_cannot_bound_what_a_rival_has_changed_since_its_test() {
-    for body in [
-        "while self.state.n < 3 do world.sleep(1); self.state.n = math.min(3, self.state.n + 5) end",
-        "for _ = 1, 5 do if self.state.n <= 0 then break end; world.sleep(1); self.state.n = math.max(0, self.state.n - 3) end",
-    ] {
-        assert_error(outcome_beside_a_rival(body), Code::Conflict, "self.state.n changed");
-        Rig::new(body, json!({"n": 1})).run().unwrap();
-    }
+fn a_stored_loop_is_stopped_only_if_its_bound_would_cut_a_rivals_change() {
+    let healing =
+        |cap| format!("while self.state.n < 3 do world.sleep(1); self.state.n = math.min({cap}, self.state.n + 5) end");
+    assert_error(outcome_beside_a_rival(&healing(3)), Code::Conflict, "self.state.n changed");
+    outcome_beside_a_rival(&healing(9)).unwrap();
+    let poison = "for _ = 1, 1 do if self.state.n <= 0 then break end; world.sleep(1); self.state.n = math.max(0, self.state.n - 3) end";
+    assert_eq!(outcome_beside_a_rival(&format!("{poison}; return self.state.n")), Ok(json!(2)));
 }
 
 #[test]

@@ -88,3 +88,30 @@ fn a_cleared_list_loses_its_nulls_and_that_replays() {
     let handler = rig.as_format(handler, Some(rig.notes[0]));
     rig.finish(Step::Waits(handler)).unwrap();
 }
+
+/// `t.n` changes during the wait of this number, and a failover follows each.
+fn with_a_change_in(wait: usize, body: &str) -> Result<(), Code> {
+    let mut rig = stored(&format!("local n = self.state.t.n; {body}; world.after(1, 'go', n)"));
+    rig.host.had_effect = true;
+    let (mut step, mut waits) = (rig.start(), 0..);
+    while let Step::Waits(mut handler) = step {
+        if waits.next() == Some(wait) {
+            rig.set(json!({"t": {"n": 2}}));
+        }
+        rig.engine.take_notes(&mut handler, &mut rig.notes);
+        let handler = rig.as_format(handler, Some(rig.notes[0]));
+        step = rig.resume(handler, 0);
+    }
+    step.outcome().map(drop).map_err(|error| error.code)
+}
+
+#[test]
+fn an_effect_is_stopped_for_a_rivals_change_and_not_for_a_call_backs() {
+    let outcomes = [0, 1, 2].map(|wait| with_a_change_in(wait, "CALL; world.sleep(1); CALL; world.sleep(1)"));
+    assert_eq!(outcomes, [Ok(()), Err(Code::Conflict), Ok(())]);
+}
+
+#[test]
+fn a_price_that_has_been_paid_may_be_passed_on() {
+    assert_eq!(with_a_change_in(1, "world.trade({ with = 'ada', take = { coins = n } }); world.sleep(1)"), Ok(()));
+}
