@@ -1,10 +1,13 @@
-# Bug 1220: after `set-script` to a higher `state_version`, a sleeper closes its object
+# Bug 1220: after `set-script` to a higher `state_version`, a sleeper closed its object
 
-**Open.** A tester of the fix of [bug 1211](1211-an-upgrade-revives-replaced-code.md) found it.
+**Fixed.** A tester of the fix of [bug 1211](1211-an-upgrade-revives-replaced-code.md) found it.
 
-An object has a sleeping handler that has had an effect, and is given a script with a higher `state_version`. Its events get `conflict` until the sleeper ends, and then it upgrades. Version 0.2 served them on the sleeper's code.
-The same follows if the new script's version is raised later in that sleep, or if the script is deleted and deployed again with a higher one.
+An object had a sleeping handler with an effect, and was given a script with a higher `state_version`. Its events got `conflict` until the sleeper ended. Version 0.2 served them on the sleeper's code.
 
-**Cause.** Nothing stored says which code an object ran last. The sleeper's may have been replaced since, and the new script's earlier versions may never have been the object's. Either guess can run the wrong code, so the object refuses. A fix must keep that code in the ledger.
+**Cause.** Nothing stored said which script an object had run last, so the object refused.
 
-The marked test is `an_object_is_served_while_the_upgrade_to_a_new_script_waits`, in `crates/sim/tests/stories/script_changes.rs`.
+**Fix.** A suspended handler's progress names the script that has taken its object over, by a `set-script` or by a deploy that fits the state. Events run on the last fitting version of that, or else of the handler's own script (`code/earlier.rs`).
+
+**Cost.** A `set-script` logs a record for each suspended handler of its object. Deleted code still serves nothing, so after a delete and a deploy with a higher version, events get `conflict` until the sleeper ends.
+
+The tests are `an_object_is_served_while_the_upgrade_to_a_new_script_waits` and the next, in `crates/sim/tests/stories/script_changes.rs`.

@@ -1,6 +1,6 @@
 # Bug 132: a script that crashed or hung one node took its heirs too
 
-**Partly fixed.** A condemned version's other handlers end half-way, and two creators can take a shared script from all. Found while fixing bugs 49 and 50.
+**Fixed.** Found while fixing bugs 49 and 50.
 
 **How it showed.** In bugs 49 and 50, the handler was in the log. Each new owner ran it again, so a shard lost its quorum, and a restart did
 not help. Mending those holes would not stop the next one.
@@ -17,7 +17,7 @@ again in the same process. The node then refuses that hash to that creator, and 
 | The node starts itself | `up` and `host` restart no node, and two dead members of four stop a shard |
 | CPU time, counted a little at each look | A paused or starved node uses none, and a hypervisor's pause counts once |
 | A signal from another process blames no one | An operator may ask for a core dump at any moment |
-| By hash | Any changed version runs at once, and handlers that wait in the old one stay refused |
+| By hash | Any changed version runs at once |
 | For one creator, and for all once it has struck for two | An independent review found that a hash alone let one creator stop a shared script, or another's copy of the text. With no second step, a shared script would strike once for each of its users |
 | Others only remember it for a minute | There is no list to merge, and lifting it needs only the nodes that were struck |
 
@@ -25,19 +25,16 @@ An heir that takes over from a stuck owner is stuck too, until its own sentry ac
 The collector's work belongs to no script, and is not watched.
 
 **Tests.** `crates/server/tests/sentry.rs` plants an abort, a panic, a stack overflow and an endless loop in a real process, and checks that a
-pause, an outside signal and an abort outside scripts blame no one. `crates/sim/tests/stories/condemned.rs` covers the other nodes, and marks the two things that are left. An abort, a panic and an
+pause, an outside signal and an abort outside scripts blame no one. `crates/sim/tests/stories/condemned.rs` covers the other nodes, and the handlers that go on. An abort, a panic and an
 endless loop were also planted in `print` on a cluster of five, behind repeating timers on three objects. Two or three nodes started again, and all of
 another creator's 24 doors answered within 1.6 s, or 3.2 s for the loop. They did after a restart of all nodes too.
 
 **Cost.** A message between nodes, a file, a thread, and an uncontended lock for each load and slice. A crash that is not the script's fault, such
-as a failed allocation, condemns the script that was running. Two creators together can still condemn a shared script. A condemned handler that has had an effect ends half-way.
+as a failed allocation, condemns the script that was running. A script can strike three times in place of once. A condemned run that has had an effect ends half-way, and is listed.
 
-**Why a condemned handler cannot be finished.** Its next turn needs its code, and after a failover so does its replay, which runs all that it has done again. Nothing tells which of a version's handlers
-would strike. Keeping them waiting would hold their locks and their objects' upgrades for good, since a handler never moves to other code. So each ends as one that has spent its budget does:
-earlier turns stand, no trade is left in half, and its caller and the creator's log get the error.
-
-No fix is left to try for either. To finish such a handler, or to go on serving a shared script, is to run code that has struck a node, and each further strike takes a shard's owner away.
-Both need a hole like bug 49 or 50 first, and none is known.
+**The other handlers.** The first fix refused the whole version, so paid handlers ended half-way, and two creators could take all of a shared script from the rest.
+A strike now names its handler, and after a first turn its run, by a hash of the event. Only that run and new runs of that handler are refused.
+After three different strikes the whole version is, since ten thousand sleepers could otherwise each crash a node. Keeping those waiting would hold their locks and their objects' upgrades for good.
 
 **Independent review of the clock.** An abort and an endless loop were planted in `print` again, behind timers on three objects of five real nodes. All 24 doors answered within 1 s and 5 s,
 and after a restart of all nodes. The operator deleted one of the objects, and a changed version ran at once. A sound slice of 0.2 s was then stopped for 4 s at a time, and run for only 20 ms in

@@ -107,7 +107,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [120](120-a-callers-place-is-lost.md) | A client's later request passed its "count, call, return" | Fixed |
 | [130](130-length-of-table-with-gaps.md) | `#` of a table with gaps could differ in a replay | **Partly fixed** |
 | [131](131-call-stacks-were-not-counted.md) | Call stacks counted against no budget | Fixed |
-| [132](132-poison-spreads.md) | A script that crashed or hung one node took its heirs too | **Partly fixed** |
+| [132](132-poison-spreads.md) | A script that crashed or hung one node took its heirs too | Fixed |
 | [140](140-callees-gift-escapes-its-caller.md) | An item that a callee gave its caller landed outside the caller's order | Fixed |
 | [141](141-slow-creator-blocks-a-channel.md) | Sends that another creator was slow to take held up their creator's writes and calls | Fixed |
 | [150](150-data-in-transit-has-no-budget.md) | Data in transit was in no memory budget | Fixed |
@@ -379,6 +379,8 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2203](2203-twin-scripts-swap-their-rules.md) | Two creators' copies of one script swapped their rules for tables | Fixed |
 | [2204](2204-an-upgrade-ends-a-bounded-loop.md) | A stored loop that 0.2.0 allowed ended half-way at any change of a rival | Fixed |
 | [2205](2205-a-call-back-passes-for-a-rival.md) | A stored handler was stopped for its own call back's change | Fixed |
+| [2206](2206-a-dropped-version-closes-an-object.md) | Eight higher versions closed an object that had a sleeper | Fixed |
+| [2207](2207-the-sentry-needs-memory.md) | The sentry could not record a script that had used up the memory | Fixed |
 | [1208](1208-an-old-name-hides-changes.md) | A name for a table hid later changes, even the handler's own | Fixed |
 | [1209](1209-a-replaced-state-empties-its-old-name.md) | Replacing `self.state` emptied its old name | Fixed |
 | [1210](1210-a-cleared-list-keeps-nulls.md) | A cleared list kept its length in nulls | Fixed |
@@ -465,7 +467,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1218](1218-a-sleeper-starts-again-without-end.md) | A sleeper can start again without end | Open |
 | [1217](1217-a-kept-table-hides-a-rivals-edit.md) | A table that a sleeper had kept did not show a rival's edit | Fixed |
 | [1218](1218-a-sleeper-starts-again-without-end.md) | A sleeper could start again without end | Fixed |
-| [1220](1220-set-script-closes-an-object-with-a-sleeper.md) | After `set-script` to a higher `state_version`, a sleeper closes its object | Open |
+| [1220](1220-set-script-closes-an-object-with-a-sleeper.md) | After `set-script` to a higher `state_version`, a sleeper closed its object | Fixed |
 | [1512](1512-two-fixes-went-too-far.md) | A deploy refused a market that the release took, and `status` trusted an owner with no quorum | Fixed |
 | [2700](2700-history-check-is-blind-while-a-shard-is-down.md) | The history check never judged bystanders while a shard stayed down | Fixed |
 | [2100](2100-an-older-cluster-takes-a-newer-backup.md) | A cluster of the older format took a newer backup | Fixed |

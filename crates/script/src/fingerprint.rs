@@ -3,10 +3,20 @@
 //! Every call pays for it, so it takes whole words. Hashing the call's encoding cost four times as much.
 
 use crate::luau::ends;
-use crate::{Call, Query};
+use crate::{Call, Invocation, Query};
 use lanternfall_model::space::Sphere;
 use lanternfall_model::{Leg, Name, Offer, protocol::Write};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+impl Invocation {
+    /// Tells one run of a handler from others, alike on every node.
+    #[inline]
+    pub fn fingerprint(&self) -> u64 {
+        let of_names =
+            Fingerprint(0).name(&self.object).name(&self.name).option(self.avatar.as_ref(), Fingerprint::name);
+        of_names.bytes(self.args.bytes()).0
+    }
+}
 
 #[derive(Clone, Copy)]
 pub struct Fingerprint(pub u64);

@@ -51,6 +51,18 @@ pub fn lint(name: &str, source: &str) -> Vec<Finding> {
     findings
 }
 
+/// Whether a file makes sense only as a module: it returns no table, or names a handler that it lacks.
+pub fn needs_a_script(name: &str, source: &str) -> bool {
+    let Ok(units) = compile::to_units(source) else { return false };
+    match compile::vet(&mut Heap::new(None), compile::Purpose::Deploy, name, source, &units) {
+        Ok(script) => {
+            let handlers = Vec::from_iter(script.handlers.into_iter().map(String::from));
+            units.iter().any(|unit| !unknown_handlers(&handlers, unit).is_empty())
+        }
+        Err(findings) => findings.iter().any(|finding| finding.message == module::NO_TABLE),
+    }
+}
+
 /// The writes and calls at which a handler goes one at a time, each with the reason and a remedy, and the reads whose
 /// meaning has changed since version 0.2.0. In order of line.
 pub fn notes(source: &str) -> Vec<Finding> {

@@ -1,6 +1,6 @@
 //! Says which script the engine is working for, so that another thread can name it if that work never ends.
 
-use lanternfall_model::{Code, Error, Map, Name};
+use lanternfall_model::{Code, Error, Map, Name, Set};
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -12,29 +12,75 @@ pub struct Culprit {
     pub creator: Name,
 }
 
-/// By hash, the creator to whom a script is refused. One creator cannot take a shared script from the others. Once it has
-/// struck for two it is refused to all (`None`), or it would strike for each of its users in turn.
+/// What the engine is doing with a script.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Task {
+    /// Such as its top-level code, which every handler needs.
+    Whole,
+    FirstTurn {
+        handler: Name,
+    },
+    /// A later turn or a replay. See `Invocation::fingerprint`.
+    Run {
+        handler: Name,
+        event: u64,
+    },
+}
+
+impl Task {
+    /// Whether it may do again what has struck in the other.
+    fn repeats(&self, struck: &Task) -> bool {
+        match (self, struck) {
+            (Task::FirstTurn { handler }, Task::Run { handler: other, .. }) => handler == other,
+            _ => self == struck,
+        }
+    }
+}
+
+/// A crash or a hang.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Strike {
+    pub culprit: Culprit,
+    pub task: Task,
+}
+
+/// After strikes in so many tasks, nothing of a version runs. Each of its sleepers could otherwise strike in turn.
+const TASKS_MAX: usize = 3;
+
+/// The strikes of each hash. They stop only the same tasks, so that other handlers which have been paid can finish.
+///
+/// One creator cannot take a shared script from the others. What has struck for two is refused to all, or it would strike for
+/// each of its users in turn.
 #[derive(Default)]
-pub(crate) struct Refused(Map<u128, Option<Name>>);
+pub(crate) struct Refused(Map<u128, Vec<Strike>>);
 
 impl Refused {
-    pub fn new(culprits: impl Iterator<Item = Culprit>) -> Refused {
-        let mut refused = Refused::default();
-        for Culprit { hash, creator } in culprits {
-            refused.0.entry(hash).or_insert_with(|| Some(creator.clone())).take_if(|first| *first != creator);
+    pub fn new(strikes: impl Iterator<Item = Strike>) -> Refused {
+        let mut by_hash = Map::<u128, Vec<Strike>>::default();
+        for strike in strikes {
+            by_hash.entry(strike.culprit.hash).or_default().push(strike);
         }
-        refused
+        for strikes in by_hash.values_mut() {
+            if Set::from_iter(strikes.iter().map(|strike| &strike.task)).len() >= TASKS_MAX {
+                strikes.iter_mut().for_each(|strike| strike.task = Task::Whole);
+            }
+        }
+        Refused(by_hash)
     }
 
     #[inline]
-    pub fn covers(&self, hash: u128, creator: &Name) -> bool {
-        self.0.get(&hash).is_some_and(|only| only.as_ref().is_none_or(|only| only == creator))
+    pub fn covers(&self, hash: u128, creator: &Name, task: &Task) -> bool {
+        self.0.get(&hash).is_some_and(|strikes| {
+            let alike = strikes.iter().filter(|strike| strike.task == Task::Whole || task.repeats(&strike.task));
+            let mut creators = alike.map(|strike| &strike.culprit.creator);
+            creators.next().is_some_and(|first| first == creator || creators.any(|other| other != first))
+        })
     }
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Suspect {
-    pub culprit: Culprit,
+    pub strike: Strike,
     pub script: Name,
     pub object: Name,
 }
@@ -92,7 +138,7 @@ impl Drop for Piece {
 #[cold]
 pub fn condemned(script: &str) -> Error {
     Code::ScriptError.because(format!(
-        "this version of script {script} has crashed or hung a server, so it is no longer run; deploy a changed one, and \
+        "this version of script {script} has crashed or hung a server, so this handler is not run; deploy a changed one, and \
          tell the operator"
     ))
 }

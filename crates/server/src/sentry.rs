@@ -3,18 +3,24 @@
 //!
 //! The budgets should make this needless. It is here so that a hole in them costs one script, and not the world.
 
-use crate::{files::write_private, spawn_essential};
+use crate::spawn_essential;
 use anyhow::{Context, Result};
-use lanternfall_script::{Culprit, Running, Suspect};
+use lanternfall_script::{Culprit, Running, Strike, Suspect, Task};
+use rustix::fs::{Mode, OFlags};
+use std::convert::Infallible;
+use std::fmt::Write as _;
+use std::fs::File;
+use std::io::Write as _;
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::{self, Command};
 use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
 use std::time::Duration;
 use std::{env, fs, io, mem, ptr, thread};
 
-/// In the node's folder. A line for each script: its hash, the creator, its name and the object.
+/// In the node's folder. A line for each strike: the script's hash, the creator, its name, the object, and the words of the `Task`.
 const FILE: &str = "condemned";
+const LINE_BYTES: usize = 4 << 10;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// Of the core's own CPU time, so that a paused or starved node blames no one. A sound piece of work takes a few milliseconds.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
@@ -28,7 +34,7 @@ static HAS_CRASHED: AtomicBool = AtomicBool::new(false);
 /// The core's thread keeps it for as long as it runs scripts, so that a panic passes it.
 pub struct Sentry {
     /// The scripts that have struck this node.
-    pub condemned: Vec<Culprit>,
+    pub condemned: Vec<Strike>,
 }
 
 impl Sentry {
@@ -39,15 +45,18 @@ impl Sentry {
             Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
             read => String::from_utf8_lossy(&read.with_context(|| format!("cannot read {}", path.display()))?).into(),
         };
-        let culprit_in = |line: &str| {
-            let mut words = line.trim_start_matches('\u{feff}').split_whitespace();
-            let culprit =
-                Culprit { hash: u128::from_str_radix(words.next()?, 16).ok()?, creator: words.next()?.into() };
+        let strikes = lines.lines().filter_map(|line| {
+            let strike = strike_in(line)?;
             tracing::warn!(script = line, file = %path.display(), "this script has crashed or hung the node, and is refused");
-            Some(culprit)
-        };
-        let condemned = lines.lines().filter_map(culprit_in).collect();
-        let watch = Watch { core_clock: own_cpu_clock()?, program: env::current_exe()?, path, lines };
+            Some(strike)
+        });
+        let condemned = strikes.collect();
+        let (mut restart, mut words) = (Command::new(env::current_exe()?), env::args_os());
+        restart.arg0(words.next().unwrap_or_default()).args(words);
+        let dir = File::open(dir).with_context(|| format!("cannot open {}", dir.display()))?;
+        let mut line = String::with_capacity(LINE_BYTES);
+        line.extend((!lines.is_empty() && !lines.ends_with('\n')).then_some('\n'));
+        let watch = Watch { core_clock: own_cpu_clock()?, restart, dir, line };
         spawn_essential("sentry", move || watch.run())?;
         CORE_THREAD.store(rustix::thread::gettid().as_raw_nonzero().get(), Ordering::Relaxed);
         catch_crashes()?;
@@ -71,15 +80,27 @@ fn hand_crash_over() {
     }
 }
 
+fn strike_in(line: &str) -> Option<Strike> {
+    let mut words = line.trim_start_matches('\u{feff}').split_whitespace();
+    let culprit = Culprit { hash: u128::from_str_radix(words.next()?, 16).ok()?, creator: words.next()?.into() };
+    let task = match (words.nth(2).map(Into::into), words.next().and_then(|it| u64::from_str_radix(it, 16).ok())) {
+        (Some(handler), Some(event)) => Task::Run { handler, event },
+        (Some(handler), None) => Task::FirstTurn { handler },
+        (None, _) => Task::Whole,
+    };
+    Some(Strike { culprit, task })
+}
+
+/// It has all that it needs beforehand, since the core may have used up the memory, or crashed inside the allocator.
 struct Watch {
     core_clock: libc::clockid_t,
-    program: PathBuf,
-    path: PathBuf,
-    lines: String,
+    restart: Command,
+    dir: File,
+    line: String,
 }
 
 impl Watch {
-    fn run(self) {
+    fn run(mut self) {
         let (mut last, mut spent) = ((None, Duration::ZERO), Duration::ZERO);
         loop {
             thread::sleep(LOOK_INTERVAL);
@@ -93,24 +114,28 @@ impl Watch {
                 piece.filter(|_| has_crashed || spent >= STUCK_AFTER).and_then(|it| RUNNING.suspect(it))
             {
                 let Err(error) = self.start_again(&suspect, if has_crashed { "crashed" } else { "stuck" });
-                tracing::error!("{error:#}");
+                _ = writeln!(io::stderr(), "cannot write `{FILE}` and start again: {}", error.kind());
                 process::exit(1);
             }
         }
     }
 
     /// To the disk and the other nodes, this is a kill and a restart.
-    fn start_again(
-        &self,
-        Suspect { culprit, script, object }: &Suspect,
-        how: &str,
-    ) -> Result<std::convert::Infallible> {
-        let line = format!("{:032x} {} {script} {object}", culprit.hash, culprit.creator);
-        tracing::error!(script = line, "the core has {how} in a script, so the node starts again and refuses it");
-        write_private(&self.path, &self.lines.lines().chain([&*line, ""]).collect::<Vec<_>>().join("\n"))?;
-        let mut words = env::args_os();
-        Err(Command::new(&self.program).arg0(words.next().unwrap_or_default()).args(words).exec())
-            .with_context(|| format!("cannot start {} again", self.program.display()))
+    fn start_again(&mut self, Suspect { strike, script, object }: &Suspect, how: &str) -> io::Result<Infallible> {
+        let (Strike { culprit, task }, line) = (strike, &mut self.line);
+        _ = write!(line, "{:032x} {} {script} {object}", culprit.hash, culprit.creator);
+        _ = match task {
+            Task::Whole => writeln!(line),
+            Task::FirstTurn { handler } => writeln!(line, " {handler}"),
+            Task::Run { handler, event } => writeln!(line, " {handler} {event:016x}"),
+        };
+        _ = write!(io::stderr(), "the core has {how} in a script, so the node starts again and refuses it: {line}");
+        let flags = OFlags::WRONLY | OFlags::APPEND | OFlags::CREATE | OFlags::CLOEXEC;
+        let mut file = File::from(rustix::fs::openat(&self.dir, FILE, flags, Mode::RUSR | Mode::WUSR)?);
+        file.write_all(line.as_bytes())?;
+        file.sync_all()?;
+        self.dir.sync_all()?;
+        Err(self.restart.exec())
     }
 }
 

@@ -4,13 +4,33 @@
 use lanternfall_model::{Name, Packed};
 use lanternfall_script::{Answer, Call, Engine, Host, Invocation, Ticket, TurnEnd, compile};
 use lanternfall_server::sentry::{RUNNING, Sentry};
+use std::alloc::{GlobalAlloc, Layout, System};
 use std::os::unix::process::ExitStatusExt;
 use std::process::{self, Command, Output};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{env, hint::black_box, thread};
 
 const FAULT: &str = "LANTERNFALL_TEST_FAULT";
 const FOLDER: &str = "LANTERNFALL_TEST_FOLDER";
+
+#[global_allocator]
+static MEMORY: Exhaustible = Exhaustible { is_used_up: AtomicBool::new(false) };
+
+struct Exhaustible {
+    is_used_up: AtomicBool,
+}
+
+// SAFETY: it only fails, or passes each call on.
+#[allow(unsafe_code)]
+unsafe impl GlobalAlloc for Exhaustible {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        if self.is_used_up.load(Ordering::Relaxed) { std::ptr::null_mut() } else { unsafe { System.alloc(layout) } }
+    }
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe { System.dealloc(block, layout) }
+    }
+}
 
 /// Its `print` has the fault.
 struct Faulty(Packed);
@@ -23,6 +43,10 @@ impl Host for Faulty {
     fn print(&mut self, fault: &str) {
         match fault {
             "abort" => process::abort(),
+            "memory" => {
+                MEMORY.is_used_up.store(true, Ordering::Relaxed);
+                black_box(Box::new(0));
+            }
             "panic" => panic!("planted"),
             "overflow" => _ = overflow(0),
             "loop" => loop {
@@ -90,7 +114,7 @@ fn main() {
         return;
     }
     thread::scope(|scope| {
-        for fault in ["abort", "panic", "overflow", "loop"] {
+        for fault in ["abort", "memory", "panic", "overflow", "loop"] {
             scope.spawn(move || {
                 let (output, list) = with_fault(fault);
                 let lives = "sound ran\nsound ran\nfaulty refused\nsound ran\n";
@@ -99,7 +123,7 @@ fn main() {
                     (Some(0), lives),
                     "{fault}"
                 );
-                assert!(list.ends_with(" ada faulty yard:gate\n") && list.lines().count() == 1, "{fault}: {list}");
+                assert!(list.ends_with(" ada faulty yard:gate go\n") && list.lines().count() == 1, "{fault}: {list}");
             });
         }
         for (fault, signal) in [("pause", None), ("kill", Some(libc::SIGABRT)), ("outside", Some(libc::SIGABRT))] {

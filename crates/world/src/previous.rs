@@ -75,6 +75,11 @@ pub fn drains_one_node_at_a_time(format: Format) -> bool {
     format <= PREVIOUS
 }
 
+/// Format 7 has no `PeerMessage::Struck`.
+pub fn condemns_whole_scripts(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
 /// Format 7 has no `WantSighting`, so an avatar of another shard is checked only by a trade that takes from it.
 #[inline]
 pub fn lacks_sightings(format: Format) -> bool {

@@ -20,6 +20,9 @@ pub const FIELDS: [&str; limits::SCRIPT_VERSIONS] =
 
 const NUMBERS: &str = "_numbers";
 
+/// Absent until a version is dropped that was the last of its `state_version`.
+const DROPPED: &str = "_dropped";
+
 pub struct Version {
     /// A later deploy has a higher one. A rollback changes none.
     pub number: u64,
@@ -50,11 +53,20 @@ pub fn versions_in(state: &Packed) -> Vec<Version> {
     FIELDS.iter().zip(numbers).map_while(version).collect()
 }
 
-pub fn state_of(versions: &[Version]) -> Packed {
+/// Each `state_version` that has no version left, with the hash of its last. A suspended handler may still have that code.
+pub fn dropped_in(state: &Packed) -> Vec<(u32, u128)> {
+    match Value::read(state.field(DROPPED.as_bytes())) {
+        Value::Text(bytes) => wire::decode(bytes).expect("the owner encoded this"),
+        _ => Vec::new(),
+    }
+}
+
+pub fn state_of(versions: &[Version], dropped: &[(u32, u128)]) -> Packed {
+    let dropped = (!dropped.is_empty()).then(|| (DROPPED, text(&wire::encode(&dropped))));
     let numbers = (NUMBERS, text(&wire::encode(&Vec::from_iter(versions.iter().map(|version| version.number)))));
     let scripts = FIELDS.into_iter().zip(versions).map(|(field, it)| (field, text(&wire::encode(&it.script))));
     let mark = is_deleted(&versions[0].script).then(|| (DELETED, Packed::number(1.0)));
-    Packed::map(scripts.chain([numbers]).chain(mark))
+    Packed::map(scripts.chain([numbers]).chain(mark).chain(dropped))
 }
 
 pub fn stored(state: &Packed, field: &str) -> Option<Script> {

@@ -83,10 +83,9 @@ impl Program {
 
     /// Whether it makes sense only inside another script. Any other problem is that of a script, and must be told.
     fn cannot_stand_alone(&self) -> bool {
-        const SIGNS: [&str; 2] = ["a script must return its table of handlers", "the script has no handler `"];
-        self.bundle.is_err()
-            || check_name("script", &self.name).is_err()
-            || self.problems().iter().any(|it| SIGNS.iter().any(|sign| it.message.starts_with(sign)))
+        let Ok(bundle) = &self.bundle else { return true };
+        check_name("script", &self.name).is_err()
+            || with_room_to_compile(|| lanternfall_script::needs_a_script(&self.name, bundle))
     }
 
     /// The scripts among these files, and the mere modules: those that another requires, and that cannot be scripts.

@@ -10,11 +10,11 @@ use crate::plain::{self, Ahead};
 use crate::preludes::{self, Preludes};
 use crate::releases::{Format, Quirk};
 use crate::run::{Run, SliceEnd};
-use crate::running::{self, Culprit, Piece, Refused, Running, Suspect};
+use crate::running::{self, Culprit, Piece, Refused, Running, Strike, Suspect, Task};
 use crate::store::{FEW_STRINGS, FailedLoad, Holding, ModuleId, Store};
 use crate::{Answer, Call, Host, Invocation, Looks, Script, StoreRead, Ticket, Turn, TurnEnd};
 use lanternfall_model::stores::StoreQuery;
-use lanternfall_model::{Name, Packed};
+use lanternfall_model::{Name, Packed, handler_of};
 use replay::Replay;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -43,12 +43,23 @@ struct Parts {
     engine: u64,
     module: ModuleId,
     library: Library,
+    /// The fingerprint of its event.
+    event: u64,
     holding: Holding,
     /// The cost of loading and replaying, which the next slice reports.
     unreported_cost: u64,
     run: Run,
     /// While the handler is replayed: what it needs to start again, since a release's may need other guesses.
     replay: Option<Box<Replay>>,
+}
+
+impl Parts {
+    /// Of its next slice.
+    #[inline]
+    fn task(&self) -> Task {
+        let (run, handler) = (&self.run, Name::new(handler_of(&self.run.event)));
+        if run.is_past_first_turn() { Task::Run { handler, event: self.event } } else { Task::FirstTurn { handler } }
+    }
 }
 
 impl Handler {
@@ -153,22 +164,28 @@ impl Engine {
         self.store.work_clock = Some(clock);
     }
 
-    /// Fails the handlers of these scripts, and of no others. One that waits fails when it would go on.
-    pub fn refuse(&mut self, culprits: impl Iterator<Item = Culprit>) {
-        self.refused = Refused::new(culprits);
+    /// Fails the handlers that could repeat these, and no others. One that waits fails when it would go on.
+    pub fn refuse(&mut self, strikes: impl Iterator<Item = Strike>) {
+        self.refused = Refused::new(strikes);
     }
 
     #[inline]
-    fn begin_work(&self, hash: u128, creator: &Name, script: &Name, object: &Name) -> Option<Piece> {
+    fn begin_work(&self, hash: u128, creator: &Name, script: &Name, object: &Name, task: Task) -> Option<Piece> {
         self.running.map(|running| {
             let culprit = Culprit { hash, creator: creator.clone() };
-            running.begin(Suspect { culprit, script: script.clone(), object: object.clone() })
+            running.begin(Suspect { strike: Strike { culprit, task }, script: script.clone(), object: object.clone() })
         })
     }
 
     #[inline]
-    fn begin_work_on(&self, Handler(parts): &Handler) -> Option<Piece> {
-        self.begin_work(self.store.modules[parts.module].hash, &parts.run.creator, &parts.run.script, &parts.run.object)
+    fn begin_work_on(&self, Handler(parts): &Handler, task: Task) -> Option<Piece> {
+        self.begin_work(
+            self.store.modules[parts.module].hash,
+            &parts.run.creator,
+            &parts.run.script,
+            &parts.run.object,
+            task,
+        )
     }
 
     /// Finds or loads a script. The work for it lasts as long as the `Piece`.
@@ -180,10 +197,10 @@ impl Engine {
         creator: &Name,
         object: &Name,
     ) -> Result<(ModuleId, u64, Option<Piece>), FailedLoad> {
-        if self.refused.covers(script.hash, creator) {
+        if self.refused.covers(script.hash, creator, &Task::Whole) {
             return Err((running::condemned(&script.name), 0));
         }
-        let piece = self.begin_work(script.hash, creator, &script.name, object);
+        let piece = self.begin_work(script.hash, creator, &script.name, object, Task::Whole);
         self.store.module_for(script, library).map(|(module, cost)| (module, cost, piece))
     }
 
@@ -256,7 +273,7 @@ impl Engine {
 
     /// All that a suspended handler can do after its one wait, if that code is plain. Also returns the cost.
     pub fn ahead(&self, handler: &Handler) -> (Option<Ahead>, u64) {
-        let _piece = self.begin_work_on(handler);
+        let _piece = self.begin_work_on(handler, handler.0.task());
         plain::ahead(&self.store.heaps[self.store.modules[handler.0.module].heap], &handler.0.run)
     }
 
@@ -314,6 +331,7 @@ impl Engine {
         let module = &self.store.modules[module];
         (parts.run.handlers, parts.run.usage.longest_string) = (module.handlers.alias(), module.longest_string);
         parts.run.object = event.object.clone();
+        (parts.run.event, parts.event) = (event.name.clone(), event.fingerprint());
         parts.run.script = script.name.clone();
         parts.run.creator = creator.clone();
         parts.run.max_age_ms = script.max_age_ms;
@@ -322,12 +340,13 @@ impl Engine {
 
     fn run_slice(&mut self, mut handler: Handler, event: Option<&Invocation>, host: Option<&mut dyn Host>) -> Turn {
         assert_eq!(handler.0.engine, self.id, "a handler must go back to its own engine");
-        if self.refused.covers(self.store.modules[handler.0.module].hash, &handler.0.run.creator) {
+        let task = handler.0.task();
+        if self.refused.covers(self.store.modules[handler.0.module].hash, &handler.0.run.creator, &task) {
             let error = running::condemned(&handler.0.run.script);
             self.retire(handler, false);
             return failed((error, 0));
         }
-        let _piece = self.begin_work_on(&handler);
+        let _piece = self.begin_work_on(&handler, task);
         let Parts { module: module_id, library, holding, unreported_cost, run, .. } = &mut *handler.0;
         let module = &mut self.store.modules[*module_id];
         let heap = &mut self.store.heaps[module.heap];

@@ -2,10 +2,10 @@
 
 use crate::half_done::half_done;
 use crate::strangers::{Plaza, event, made_by};
-use lanternfall_known_bug::known_bug;
+use crate::world::World;
 use lanternfall_model::protocol::{Op, Reply};
-use lanternfall_model::{Code, OPERATOR, SECOND};
-use lanternfall_script::Culprit;
+use lanternfall_model::{Code, OPERATOR, Packed, SECOND};
+use lanternfall_script::{Culprit, Invocation, Strike, Task};
 use lanternfall_sim::Cluster;
 use serde_json::json;
 
@@ -13,12 +13,23 @@ const POISON: &str = "return { ask = function() return 1 end, linger = function(
     self.state.began = true; world.sleep(2000); self.state.ended = true
 end }";
 
-/// As if the script had struck node 3 for each of these creators.
-fn condemn(cluster: &mut Cluster, hash: &str, creators: &[&str]) {
+/// As if the script had struck node 3 for each of these creators, in these tasks.
+fn strike<'a>(cluster: &mut Cluster, hash: &str, tasks: impl IntoIterator<Item = (&'a str, Task)>) {
     let hash = u128::from_str_radix(hash, 16).unwrap();
-    let culprits = creators.iter().map(|&creator| Culprit { hash, creator: creator.into() }).collect();
-    cluster.host_mut(3).node_mut().unwrap().condemn(culprits);
+    let strikes =
+        tasks.into_iter().map(|(creator, task)| Strike { culprit: Culprit { hash, creator: creator.into() }, task });
+    cluster.host_mut(3).node_mut().unwrap().condemn(strikes.collect());
     cluster.run_for(SECOND);
+}
+
+/// The same in its top-level code.
+fn condemn(cluster: &mut Cluster, hash: &str, creators: &[&str]) {
+    strike(cluster, hash, creators.iter().map(|creator| (*creator, Task::Whole)));
+}
+
+fn lingering(id: &str, number: u8) -> Task {
+    let (object, name, args) = (id.into(), "linger".into(), Packed::number(number.into()));
+    Task::Run { handler: "linger".into(), event: Invocation { object, name, args, ..Default::default() }.fingerprint() }
 }
 
 #[test]
@@ -44,25 +55,29 @@ fn a_handler_that_has_had_an_effect_ends_whole_though_another_of_its_script_stri
     let (vat, cluster) = (plaza.id("vat"), &mut plaza.cluster);
     let Ok(Reply::Deployed { hash }) = cluster.deploy("poison", POISON) else { panic!("it is sound") };
     cluster.create(&vat, Some("poison"), json!({}), &[]).unwrap();
-    let request = cluster.begin(&vat, event("linger", json!(null)));
+    let [struck, other] = [1, 2].map(|number| cluster.begin(&vat, event("linger", json!(number))));
     cluster.run_for(SECOND / 10);
-    condemn(cluster, &hash, &[OPERATOR]);
-    cluster.run_for(3 * SECOND);
-    let state = cluster.get(&vat).unwrap().state.to_json();
-    assert_eq!(state["began"], true);
-    assert!(cluster.wait(request).unwrap_err().had_effect && half_done(cluster, &vat).len() == 1);
-    known_bug(132, "it ended half-way", || assert_eq!(state["ended"], true, "it ended half-way"));
+    strike(cluster, &hash, [(OPERATOR, lingering(&vat, 1))]);
+    cluster.fail_over(&vat);
+    assert!(cluster.wait(struck).unwrap_err().had_effect && half_done(cluster, &vat).len() == 1);
+    cluster.wait(other).unwrap();
+    assert_eq!(cluster.get(&vat).unwrap().state.to_json(), json!({ "began": true, "ended": true }));
+    assert_eq!(cluster.event(&vat, "linger", json!(3)).unwrap_err().code, Code::ScriptError);
+    assert_eq!(cluster.event(&vat, "ask", json!(null)), Ok(json!(1)));
+
+    strike(cluster, &hash, [1, 2, 3].map(|number| (OPERATOR, lingering(&vat, number))));
+    assert_eq!(cluster.event(&vat, "ask", json!(null)).unwrap_err().code, Code::ScriptError);
 }
 
 #[test]
-fn a_creator_keeps_a_shared_script_that_has_struck_only_for_others() {
+fn a_creator_loses_only_the_handler_of_a_shared_script_that_has_struck_for_two_others() {
     let mut plaza = Plaza::new();
     let (id, cluster) = (plaza.id("eve"), &mut plaza.cluster);
     let Ok(Reply::Deployed { hash }) = cluster.deploy("poison", POISON) else { panic!("it is sound") };
     cluster.call(&id, Op::Create(Box::new(made_by("eve", "poison", json!({}))))).unwrap();
-    condemn(cluster, &hash, &["cleo", "dan"]);
-    let answer = cluster.event(&id, "ask", json!(null));
-    known_bug(132, "crashed or hung", || assert_eq!(answer, Ok(json!(1))));
+    strike(cluster, &hash, ["cleo", "dan"].map(|creator| (creator, Task::FirstTurn { handler: "linger".into() })));
+    assert_eq!(cluster.event(&id, "ask", json!(null)), Ok(json!(1)));
+    assert_eq!(cluster.event(&id, "linger", json!(null)).unwrap_err().code, Code::ScriptError);
 }
 
 #[test]

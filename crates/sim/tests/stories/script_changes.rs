@@ -271,9 +271,47 @@ fn a_waiting_upgrade_does_not_serve_the_past_of_a_new_script() {
 
 #[test]
 fn an_object_is_served_while_the_upgrade_to_a_new_script_waits() {
-    lanternfall_known_bug::known_bug(1220, "Err(Conflict)", || {
-        assert_eq!(code_of_stall(&mut rented_stall_that_becomes_a_shop()), Ok(json!("stall")));
-    });
+    is_served_by(&mut rented_stall_that_becomes_a_shop(), "stall");
+}
+
+/// Also after a failover, and after a restore.
+fn is_served_by(cluster: &mut Cluster, label: &str) {
+    assert_eq!(code_of_stall(cluster), Ok(json!(label)));
+    cluster.fail_over("r:stall");
+    assert_eq!(code_of_stall(cluster), Ok(json!(label)), "after a failover");
+    assert_eq!(code_of_stall(&mut crate::restore::restored(cluster)), Ok(json!(label)), "after a restore");
+}
+
+fn deploy_rentals(cluster: &mut Cluster, versions: &[(&str, &str, u32)]) {
+    for (name, label, version) in versions {
+        cluster.deploy(name, &rental(label, *version)).unwrap();
+        cluster.run_for(SECOND);
+    }
+}
+
+#[test]
+fn a_waiting_upgrade_is_served_by_the_script_that_took_over_last() {
+    let cluster = &mut rented_stall_that_becomes_a_shop();
+    deploy_rentals(cluster, &[("kiosk", "kiosk", 1)]);
+    for script in ["kiosk", "shop"] {
+        cluster.call("r:stall", set_script(script)).unwrap();
+    }
+    is_served_by(cluster, "kiosk");
+    deploy_rentals(cluster, &[("shop", "small shop", 1), ("shop", "shop", 2)]);
+    is_served_by(cluster, "small shop");
+}
+
+#[test]
+fn a_sleepers_code_serves_once_its_script_has_dropped_it_unless_it_had_been_replaced() {
+    for (last, expected) in [("stall", Ok(json!("stall"))), ("mended stall", Err(Code::Conflict))] {
+        let cluster = &mut world();
+        deploy_rentals(cluster, &[("stall", "stall", 1)]);
+        cluster.create("r:stall", Some("stall"), json!({}), &[]).unwrap();
+        rent_stall(cluster);
+        deploy_rentals(cluster, &[("stall", last, 1)]);
+        deploy_rentals(cluster, &Vec::from_iter((2..12).map(|version| ("stall", "later", version))));
+        assert_eq!(code_of_stall(cluster), expected);
+    }
 }
 
 #[test]

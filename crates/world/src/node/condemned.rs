@@ -5,18 +5,18 @@
 //! go to the witnesses. A node that has forgotten too early becomes a witness itself.
 
 use super::Node;
-use crate::PeerMessage;
+use crate::{PeerMessage, previous};
 use lanternfall_model::{MS, Map, Micros, NodeId, SECOND};
-use lanternfall_script::{Culprit, Running};
+use lanternfall_script::{Culprit, Running, Strike, Task};
 
 const TELLING_INTERVAL: Micros = 200 * MS;
 const HEARSAY_LIFE: Micros = 60 * SECOND;
 
 #[derive(Default)]
 pub struct Condemned {
-    witnessed: Vec<Culprit>,
+    witnessed: Vec<Strike>,
     /// Each with the time when it is forgotten.
-    heard: Map<Culprit, Micros>,
+    heard: Map<Strike, Micros>,
     next_check: Micros,
 }
 
@@ -38,14 +38,18 @@ impl Node {
     }
 
     /// The scripts that have struck this node.
-    pub fn condemn(&mut self, culprits: Vec<Culprit>) {
-        self.condemned.witnessed = culprits;
+    pub fn condemn(&mut self, strikes: Vec<Strike>) {
+        self.condemned.witnessed = strikes;
         self.refuse_condemned();
     }
 
     pub(super) fn hear_of_condemned(&mut self, culprits: Vec<Culprit>) {
+        self.hear_of_strikes(culprits.into_iter().map(|culprit| Strike { culprit, task: Task::Whole }).collect());
+    }
+
+    pub(super) fn hear_of_strikes(&mut self, strikes: Vec<Strike>) {
         let until = self.cx.link.now + HEARSAY_LIFE;
-        self.condemned.heard.extend(culprits.into_iter().map(|culprit| (culprit, until)));
+        self.condemned.heard.extend(strikes.into_iter().map(|strike| (strike, until)));
         self.refuse_condemned();
     }
 
@@ -59,7 +63,12 @@ impl Node {
         self.refuse_condemned();
         if !self.condemned.witnessed.is_empty() {
             let everyone: Vec<NodeId> = self.map().nodes.iter().map(|node| node.id).collect();
-            self.cx.link.multicast(&everyone, PeerMessage::Condemned(self.condemned.witnessed.clone()));
+            let strikes = self.condemned.witnessed.clone();
+            let message = match previous::condemns_whole_scripts(self.cx.link.format) {
+                true => PeerMessage::Condemned(strikes.into_iter().map(|strike| strike.culprit).collect()),
+                false => PeerMessage::Struck(strikes),
+            };
+            self.cx.link.multicast(&everyone, message);
         }
     }
 
