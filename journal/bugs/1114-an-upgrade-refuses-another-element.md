@@ -1,11 +1,13 @@
-# Bug 1114: a paid handler of 7cc21189 gets `conflict` for a rival's change elsewhere in a list or a stored table
+# Bug 1114: a paid handler of 7cc21189 got `conflict` for a rival's change elsewhere in a list or a stored table
 
-**Open.** It is what [bug 1111](1111-an-upgrade-refuses-another-entry.md) has left.
+**Fixed.** It is what [bug 1111](1111-an-upgrade-refuses-another-entry.md) had left, and its review found it.
 
-Such a handler tests an element under a computed index, and waits for a call during the upgrade. If another element changes meanwhile, it cannot set its own. By the code, the same holds inside a table under a store's key.
+Such a handler tested an element under a computed index, and waited for a call during the upgrade. If another element changed meanwhile, it could not set its own. The same held inside a table under a store's key.
 
-**Cause.** These are still frozen whole. A list's elements move without being written, and a store's tables are saved by the path that also guards `set`.
+**Cause.** Only a field's named entries were watched, and these were still frozen whole.
 
-**A fix,** not yet tried, would count `table.insert`, `remove` and `sort` as writes of every element, and tell a saved table from a `set`.
+**Fix.** Elements are watched by their index, as in that release's replays. So are stored tables: only a `set` of another table replaces all their entries.
 
-**Test.** The last in `crates/script/tests/engine/releases.rs` is marked.
+**Cost.** An element that the handler itself moves is not followed.
+
+**Test.** The last in `crates/script/tests/engine/releases.rs`.

@@ -11,4 +11,4 @@ The shop was also right beside a rival, so a value that has gone into a trade be
 
 **Cost.** A node walks each handler that reads and then calls, if its script can sleep. Before the upgrade is finished there is no such note, so a failover can still confuse the two kinds of change.
 
-The tests are the last two in `crates/script/tests/engine/stored_scripts.rs`.
+The tests are those with `with_a_change_in`, in `crates/script/tests/engine/stored_scripts.rs`.

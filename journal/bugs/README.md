@@ -381,6 +381,8 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2205](2205-a-call-back-passes-for-a-rival.md) | A stored handler was stopped for its own call back's change | Fixed |
 | [2206](2206-a-dropped-version-closes-an-object.md) | Eight higher versions closed an object that had a sleeper | Fixed |
 | [2207](2207-the-sentry-needs-memory.md) | The sentry could not record a script that had used up the memory | Fixed |
+| [2208](2208-a-wide-state-stalls-the-core.md) | The guard of sleeps did quadratic work that no one paid for | Fixed |
+| [2209](2209-two-slips-of-the-creators-tools.md) | `sim.feed` could lack the last emit, and `check` missed a sensor's misspelt handler | Fixed |
 | [1208](1208-an-old-name-hides-changes.md) | A name for a table hid later changes, even the handler's own | Fixed |
 | [1209](1209-a-replaced-state-empties-its-old-name.md) | Replacing `self.state` emptied its old name | Fixed |
 | [1210](1210-a-cleared-list-keeps-nulls.md) | A cleared list kept its length in nulls | Fixed |
@@ -402,7 +404,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1608](1608-console-small-faults.md) | Smaller faults of the console | Fixed |
 | [1609](1609-top-blames-idle-objects.md) | `top` counts reads of transfers as time in Luau | Open |
 | [1113](1113-a-sleep-under-a-lock-begins-again.md) | A stored handler that had started again under a lock slept again after a failover | Fixed |
-| [1114](1114-an-upgrade-refuses-another-element.md) | A paid handler of 7cc21189 gets `conflict` for a rival's change elsewhere in a list or a stored table | Open |
+| [1114](1114-an-upgrade-refuses-another-element.md) | A paid handler of 7cc21189 got `conflict` for a rival's change elsewhere in a list or a stored table | Fixed |
 | [1216](1216-an-inherited-init-is-skipped.md) | An inherited `_init` was skipped without a word | Fixed |
 | [1500](1500-checker-expects-an-unsaved-sword.md) | The fault test failed now and then on a sword that no backup held | Fixed |
 | [1501](1501-repeated-first-try-applies.md) | A request applied after it had been answered otherwise | Fixed |

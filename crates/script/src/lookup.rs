@@ -25,6 +25,19 @@ impl Lookup {
     }
 
     pub fn find(&mut self, stack: Stack, state: &Packed, key: &str) -> Range<u32> {
+        let meter = stack.meter();
+        self.search(state, key, |cost| meter.charge(cost), |bytes| meter.allocated_outside(bytes))
+    }
+
+    /// The same, for another payer of the work and the memory.
+    #[inline(always)]
+    pub fn search(
+        &mut self,
+        state: &Packed,
+        key: &str,
+        charge: impl FnOnce(usize),
+        allocated: impl FnOnce(usize),
+    ) -> Range<u32> {
         let bytes = state.bytes();
         let range = |part: &[u8]| {
             let start = (part.as_ptr().addr() - bytes.as_ptr().addr()) as u32;
@@ -32,13 +45,13 @@ impl Lookup {
         };
         self.scans += 1;
         if self.scans <= SCANS_BEFORE_INDEX {
-            stack.meter().charge(bytes.len() / 8);
+            charge(bytes.len() / 8);
             let value = state.field(key.as_bytes());
             return if value.is_empty() { 0..0 } else { range(value) };
         }
         if self.index.is_empty() {
             self.index.extend(state.fields().map(|(key, value)| (range(key), range(value))));
-            stack.meter().allocated_outside(size_of_val(&self.index[..]));
+            allocated(size_of_val(&self.index[..]));
         }
         let found = self.index.binary_search_by(|(name, _)| part(state, name.clone()).cmp(key.as_bytes()));
         found.map_or(0..0, |at| self.index[at].1.clone())

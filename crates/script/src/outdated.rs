@@ -12,6 +12,7 @@
 
 use crate::context::Context;
 use crate::gaps::{Part, lost_update};
+use crate::lookup::Lookup;
 use crate::luau::{Kind, Read, Ref, Stack, Val};
 use crate::meter::Stop;
 use crate::paths::{Key, Path, entries, get};
@@ -128,8 +129,9 @@ impl Context<'_> {
         let stored = self.run.stores.iter().flat_map(|stores| stores.tables_before(self.run.turn));
         let kept = self.run.state.kept_tables().chain(stored);
         let kept = kept.filter_map(|(part, table, value)| Some((Path::of(part)?, stack.kept(table), value.clone())));
+        let lookup = &mut Lookup::default();
         for (path, table, value) in Vec::from_iter(kept) {
-            if let Some(now) = self.glance_at(path.part()).filter(|now| *now != value) {
+            if let Some(now) = self.glance_at(path.part(), lookup).filter(|now| *now != value) {
                 self.run.outdated.compare(stack, path.part(), table, [value.bytes(), now.bytes()])?;
             }
         }
@@ -142,7 +144,7 @@ impl Context<'_> {
             Some(store) => self.run.stores.as_ref()?.present(stack, (store, &path.root), self.run.turn),
             None => self.run.state.present(stack, &path.root, self.run.turn),
         };
-        match own.or_else(|| self.glance_at(path.part()).map(Present::Value))? {
+        match own.or_else(|| self.glance_at(path.part(), &mut Lookup::default()).map(Present::Value))? {
             Present::Table(root) => value::encode(stack, follow(stack, root, &path.keys), 0, None).ok(),
             Present::Value(root) => {
                 stack.meter().charge(root.bytes().len() / 16);

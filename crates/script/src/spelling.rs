@@ -36,7 +36,7 @@ fn reply_in<'t, 'a>(table: &'t Tokens<'a>) -> Option<&'t Tokens<'a>> {
 pub struct NamedHandler<'a> {
     pub line: u32,
     pub name: &'a str,
-    /// Cancelling a timer that only an earlier version of the script set is no mistake.
+    /// Ending a timer or a sensor that only an earlier version of the script set is no mistake.
     pub may_be_absent: bool,
 }
 
@@ -54,7 +54,7 @@ pub fn named_handlers<'a>(tokens: &Tokens<'a>) -> Vec<NamedHandler<'a>> {
             return None;
         };
         let argument = match (*call, &arguments(rest)[..]) {
-            ("cancel", [name, ..]) | ("after" | "every" | "watch", [_, name, ..]) => *name,
+            ("cancel" | "sense", [name, ..]) | ("after" | "every" | "watch", [_, name, ..]) => *name,
             ("listen", [_, _, name]) => *name,
             ("send", [_, _, _, options]) => reply_in(options)?,
             (
@@ -64,7 +64,11 @@ pub fn named_handlers<'a>(tokens: &Tokens<'a>) -> Vec<NamedHandler<'a>> {
             _ => return None,
         };
         let [(line, Token::Text(name))] = argument else { return None };
-        Some(NamedHandler { line: *line, name, may_be_absent: *call == "cancel" })
+        Some(NamedHandler {
+            line: *line,
+            name,
+            may_be_absent: *call == "cancel" || (*call == "sense" && arguments(rest).len() < 3),
+        })
     };
     (0..tokens.len()).filter_map(named).collect()
 }

@@ -263,6 +263,8 @@ impl SimWorld {
     }
 
     fn whole_feed(&mut self) -> Result<Json, Error> {
+        // A kept emit reaches the feed's shard after its event is answered.
+        self.cluster.run_for(SETTLE);
         let mut all: Vec<FeedEntry> = Vec::new();
         loop {
             let read = Op::Feed { after: all.last().map(|entry| entry.number), limit: u32::MAX };

@@ -277,12 +277,7 @@ impl Context<'_> {
     /// For an assignment to a part that another has changed. A replay goes by its notes, which a release may have made.
     #[cold]
     pub fn guard(&mut self, stack: Stack, part: Part, change: Change) -> Result<(), Error> {
-        let is_watched = self.run.watched.as_ref().is_some_and(|watched| watched.has_any_in(part));
-        if self.run.notes.replaying() || change == Change::Guarded || is_watched {
-            self.refuse_write(stack, part)
-        } else {
-            Ok(())
-        }
+        if self.run.notes.replaying() || change == Change::Guarded { self.refuse_write(stack, part) } else { Ok(()) }
     }
 
     /// For the table of such a part, which the script is about to get.

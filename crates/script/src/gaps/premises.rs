@@ -6,6 +6,7 @@
 use super::{Deed, Part, lost_update};
 use crate::Call;
 use crate::context::Context;
+use crate::lookup::Lookup;
 use crate::luau::Stack;
 use crate::notes::Tag;
 use crate::releases::Quirk;
@@ -106,6 +107,7 @@ impl Context<'_> {
         let was_held = called_in.is_some_and(|called| called + 1 == turn) && opened_in < called_in;
         let (before, unfounded) = (self.run.unfounded.review.clone(), &mut self.run.unfounded);
         mem::swap(&mut unfounded.deeds, &mut unfounded.review.deeds);
+        let lookup = &mut Lookup::default();
         for (sighting @ (store, key, turn), value) in &seen {
             let part = match store {
                 None => Part::Field(key),
@@ -113,7 +115,7 @@ impl Context<'_> {
                 Some(store) => Part::Key(store, key),
             };
             let known = before.own_values.get(sighting).unwrap_or(value);
-            let Some(now) = self.glance_at(part).filter(|now| !look_alike(known.bytes(), now.bytes())) else {
+            let Some(now) = self.glance_at(part, lookup).filter(|now| !look_alike(known.bytes(), now.bytes())) else {
                 continue;
             };
             if was_held {

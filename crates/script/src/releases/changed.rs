@@ -104,17 +104,23 @@ impl ChangedEntries {
 }
 
 impl Context<'_> {
-    /// Watches a field if only named entries of it have changed, and says whether. A list's entries move without being written.
+    /// Watches a field or a key if only entries of it have changed, and says whether.
     pub fn watch_entries(&mut self, part: Part, values: [&[u8]; 2]) -> bool {
         let mut found = ChangedEntries::default();
         found.note_change(part, values);
-        let is_named = |path: &Path| !path.keys.is_empty() && path.keys.iter().all(|key| matches!(key, Key::Field(_)));
-        let can_watch = matches!(part, Part::Field(_)) && found.changed.iter().all(is_named);
+        let can_watch = !matches!(part, Part::Store(_)) && found.changed.iter().all(|path| !path.keys.is_empty());
         if can_watch {
             found.changed.extend(self.run.watched.take().into_iter().flat_map(|earlier| earlier.changed));
             self.run.watched = Some(Box::new(found));
         }
         can_watch
+    }
+
+    /// For an assignment of a whole field or key, which would replace every watched entry in it.
+    #[inline]
+    pub fn check_replacement(&mut self, stack: Stack, part: Part) -> Result<(), Error> {
+        let is_watched = self.run.watched.as_ref().is_some_and(|watched| watched.has_any_in(part));
+        if is_watched && !self.run.notes.replaying() { self.refuse_write(stack, part) } else { Ok(()) }
     }
 
     /// For a write to any table. An error is raised in its place.

@@ -357,6 +357,7 @@ impl Context<'_> {
         }
         if let change @ (Change::Harmless | Change::Guarded) = self.run.state.fields[at].change {
             self.guard(stack, Part::Field(key), change)?;
+            self.check_replacement(stack, Part::Field(key))?;
         }
         let field = &mut self.run.state.fields[at];
         if field.latest.is_some() {

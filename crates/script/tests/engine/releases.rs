@@ -330,15 +330,36 @@ fn a_handler_of_7cc21189_is_replayed_with_the_list_of_options_that_it_was_told()
 
 #[test]
 fn a_handler_of_7cc21189_may_set_its_own_element_of_a_list_that_a_rival_has_changed_during_its_call() {
-    let body = "local seat = self.state.next
-        if self.state.seats[seat] ~= '' then return end
-        world.call('depot', 'ship')
-        self.state.seats[seat] = 'ada'";
-    let mut rig = Rig::new(body, json!({"next": 2, "seats": ["", ""]}));
-    rig.host.had_effect = true;
-    let handler = rig.start().waits();
-    let handler = rig.as_format(handler, Some(FOURTH_FORMAT));
-    rig.set(json!({"seats": ["bo", ""]}));
-    let code = rig.resume(handler, 0).outcome().err().map(|error| error.code);
-    lanternfall_known_bug::known_bug(1114, "Some(Conflict)", || assert_eq!(code, None));
+    let (field, key) = ("self.state.seats", "world.store('s'):get('seats')");
+    for (seats, write, replaces_all) in [
+        (field, "seats[seat] = 'ada'", false),
+        (key, "seats[seat] = 'ada'", false),
+        (key, "seats[seat] = 'ada'; world.store('s'):set('seats', seats)", false),
+        (key, "world.store('s'):set('seats', { '', 'ada' })", true),
+    ] {
+        for (rivals, is_free) in [(json!(["bo", ""]), true), (json!(["", "bo"]), false)] {
+            let body = format!(
+                "local seat = self.state.next
+                if {seats}[seat] ~= '' then return end
+                world.call('depot', 'ship')
+                local is_written = pcall(function() local seats = {seats}; {write} end)
+                world.call('depot', 'bill')
+                return {{ is_written, {seats} }}"
+            );
+            let mut rig = Rig::new(&body, json!({"next": 2}));
+            let set = |rig: &mut Rig, seats: &serde_json::Value| {
+                rig.set(json!({ "seats": seats }));
+                rig.host.store.set("seats".into(), packed(seats.clone()));
+            };
+            set(&mut rig, &json!(["", ""]));
+            rig.host.had_effect = true;
+            let handler = rig.start().waits();
+            let handler = rig.as_format(handler, Some(FOURTH_FORMAT));
+            set(&mut rig, &rivals);
+            let handler = rig.resume(handler, 0).waits();
+            let handler = rig.as_format(handler, Some(FOURTH_FORMAT));
+            let expected = if is_free && !replaces_all { json!([true, ["bo", "ada"]]) } else { json!([false, rivals]) };
+            assert_eq!(rig.resume(handler, 0).outcome(), Ok(expected), "{seats}: {write}");
+        }
+    }
 }

@@ -115,3 +115,14 @@ fn an_effect_is_stopped_for_a_rivals_change_and_not_for_a_call_backs() {
 fn a_price_that_has_been_paid_may_be_passed_on() {
     assert_eq!(with_a_change_in(1, "world.trade({ with = 'ada', take = { coins = n } }); world.sleep(1)"), Ok(()));
 }
+
+#[test]
+fn the_search_for_what_has_changed_is_charged_by_its_length() {
+    let [small, large] = [0, 60_000].map(|bytes| {
+        let mut rig = stored("local n = self.state.t.n; world.sleep(1); world.after(1, 'go', n)");
+        rig.set(json!({ "a": "a".repeat(bytes) }));
+        rig.run().unwrap();
+        rig.slice_costs[1]
+    });
+    assert!(large > small + 5_000, "{large} against {small}");
+}

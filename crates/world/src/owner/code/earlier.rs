@@ -60,6 +60,7 @@ impl Owner {
         if kind.code.is_none() || !self.has_current_copy(position, cx) {
             return None;
         }
+        self.schedule.queues.charge(copies_of(&kind.creator, name, cx).map(|(_, state)| state.bytes().len() / 4).sum());
         let mut copies = copies_of(&kind.creator, name, cx)
             .map(|(_, state)| Vec::from_iter(FIELDS.iter().map_while(|field| stored(state, field))));
         if let Some(script) = copies.next()?.into_iter().find(fits) {
