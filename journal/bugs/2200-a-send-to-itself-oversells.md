@@ -6,8 +6,8 @@ A tester of the fix of [1201](1201-the-check-of-sleeps-misses-updates.md) found 
 
 **Cause.** The check of sleeps followed a call or write to the handler's own object, and nothing that runs later.
 
-**Fix.** It also follows a send to `self.id`, a timer and a reply, and what those ask for in turn (`gaps/later.rs`). Their changes are judged against the sleeper's old tests, unless they test the place themselves.
-In a stored script the send or timer is stopped if the value has changed.
+**Fix.** It also follows a send to `self.id`, a timer and a reply, and what those ask for in turn (`gaps/later.rs`). Their changes are judged against the sleeper's old tests, unless their own test of the place lets them, or the sleeper has claimed a flag.
+A stored sleeper starts again if the value has changed. One that has had an effect goes on: the first fix stopped it, and a tester showed a paid round that then never ended.
 
 **Cost.** A longer walk for such sleepers. Two handlers with no sleep can still both pass a test before either's timer runs, as they would if they ran one at a time.
 

@@ -383,6 +383,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2207](2207-the-sentry-needs-memory.md) | The sentry could not record a script that had used up the memory | Fixed |
 | [2208](2208-a-wide-state-stalls-the-core.md) | The guard of sleeps did quadratic work that no one paid for | Fixed |
 | [2209](2209-two-slips-of-the-creators-tools.md) | `sim.feed` could lack the last emit, and `check` missed a sensor's misspelt handler | Fixed |
+| [2210](2210-a-handlers-code-is-not-kept.md) | A node crashed on a handler whose code its shard had forgotten | Fixed |
 | [1208](1208-an-old-name-hides-changes.md) | A name for a table hid later changes, even the handler's own | Fixed |
 | [1209](1209-a-replaced-state-empties-its-old-name.md) | Replacing `self.state` emptied its old name | Fixed |
 | [1210](1210-a-cleared-list-keeps-nulls.md) | A cleared list kept its length in nulls | Fixed |

@@ -3,6 +3,7 @@ test("the feed has an emit as soon as its event is answered", function()
     for count = 1, 20 do
         local id = `fair{count}:it`
         sim.spawn(id, { script = "it" })
+        sim.slow(id, 2)
         sim.send(id, "sell")
         expect(#sim.feed(), count)
     end

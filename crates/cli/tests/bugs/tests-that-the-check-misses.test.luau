@@ -12,6 +12,16 @@ for name, body in
                 [0] = function() end,
             }
             return phases[self.state.stock]()]],
+        ["a lookup that raises"] = [[
+            local prize = ({ { prize = true } })[self.state.stock].prize
+            world.sleep(600)
+            self.state.stock -= 1
+            return prize]],
+        ["the same after a look at the clock"] = [[
+            local prize = world.now() and ({ { prize = true } })[self.state.stock].prize
+            world.sleep(600)
+            self.state.stock -= 1
+            return prize]],
         ["a test of a table that has become the state"] = [[
             local state = table.clone(self.state)
             state.label = "stall"

@@ -130,6 +130,7 @@ impl<'t> Walk<'t> {
     /// Reads all of the arguments, and returns data that is made from them.
     fn look_at(&mut self, arguments: &Values<'t>) -> Value<'t> {
         let sources = arguments.all().flat_map(|argument| self.look_into(argument, ALL)).collect();
+        self.note_ages(&sources);
         Value { sources, ..Value::data(self.unknown()) }
     }
 
@@ -255,6 +256,9 @@ impl<'t> Walk<'t> {
         if matches!(name, "insert" | "remove" | "clear") {
             self.note_shift(table);
         }
+        if name == "sort" || (name == "insert" && arguments.first.len() > 2) {
+            table.places().for_each(|list| self.note_edit(table, list.child(any_key.key), Extent::Shift));
+        }
         match name {
             "insert" => {
                 let element = arguments.get(arguments.first.len().max(2) - 1);
@@ -264,7 +268,6 @@ impl<'t> Walk<'t> {
                 Values::default()
             }
             "sort" => {
-                table.places().for_each(|list| self.note_edit(table, list.child(any_key.key), Extent::Shift));
                 let element = self.index(table, &any_key);
                 self.run_closures(arguments.get(1), &Values::many(element));
                 Values::default()

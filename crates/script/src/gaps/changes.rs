@@ -98,6 +98,9 @@ pub enum Deed {
     Send,
     Trade,
     Other,
+    /// A send or a timer that has the handler's own object change. That only starts a handler again, since two that ran one
+    /// at a time could both have asked for it too.
+    Later,
 }
 
 impl Deed {
@@ -112,6 +115,8 @@ pub struct Fault<'t> {
     pub line: Line,
     pub read: Read<'t>,
     pub gap: Gap,
+    /// It is in a handler that this one has run later.
+    pub is_later: bool,
 }
 
 /// Of the `world.all` that is being walked. A fault between branches counts only if another branch changes its place.
@@ -153,7 +158,7 @@ impl<'t> Walk<'t> {
         self.reads[read].keyed_by = self.keys_behind(&fetches);
         self.note_use_of_state(table, false);
         if let Some((_, fetch)) = old {
-            self.note_look(fetch, &self.reads[read].place.clone(), depth);
+            self.note_look_at_fetched(fetch, read);
             self.reads[read].line = self.reads[fetch].line;
             self.flow.inherit_action(read, fetch);
         }
@@ -183,6 +188,7 @@ impl<'t> Walk<'t> {
             part.tables().for_each(|table| self.note_look_at_own(table, None, depth));
             sources.extend(part.places().map(|place| self.read_through(&part, place, place.clone(), depth)));
         }
+        self.note_ages(&sources);
         sources
     }
 
@@ -268,9 +274,10 @@ impl<'t> Walk<'t> {
         self.judge_keys(table, key, &held.child(key.key));
         self.change(held.child(key.key), value, manner);
         let extent = match manner {
-            Manner::Sets if value.key == Key::default() => Extent::Removal,
+            Manner::Sets if value.key == Key::default() => Extent::Resizing,
             Manner::Sets => Extent::Entry,
-            Manner::Inserts | Manner::Edits { .. } => Extent::Shift,
+            Manner::Inserts => Extent::Resizing,
+            Manner::Edits { .. } => Extent::Shift,
             Manner::Clears => Extent::Clearing,
         };
         self.note_edit(table, held.child(key.key), extent);
@@ -287,6 +294,9 @@ impl<'t> Walk<'t> {
             self.branches.changes.push((branch, place.clone()));
         }
         let checked = self.outdated_read_of(&place, |read| !self.reads[read].is_tally);
+        if checked.is_some_and(|(_, gap)| gap.kind.lets_handlers_in()) {
+            self.doubts.insert(place.clone());
+        }
         let is_in_place = match manner {
             Manner::Inserts => true,
             Manner::Edits { is_in_place } => is_in_place,
@@ -361,7 +371,13 @@ impl<'t> Walk<'t> {
     fn is_searched_anew(&self, old: &Read<'t>) -> bool {
         let is_of_loop =
             |read: &Read| read.is_tally || read.place.0.iter().any(|key| self.loop_keys.contains(&key.symbol));
-        let is_same = |new: &Read| new.is_tested() && is_of_loop(new) && new.sees_the_same(old);
+        // A round's own test counts for what that round changes.
+        let is_of_search = |read: &Read| {
+            read.is_tally
+                || self.loop_start.is_some()
+                || read.place.0.iter().any(|key| self.search_keys.contains(&key.symbol))
+        };
+        let is_same = |new: &Read| new.is_tested() && is_of_loop(new) && is_of_search(new) && new.sees_the_same(old);
         is_of_loop(old)
             && effort::afford(self.flow.used.len())
             && self.flow.used.keys().any(|new| is_same(&self.reads[*new]))
@@ -402,7 +418,7 @@ impl<'t> Walk<'t> {
             return;
         }
         let (deed, line, read) = (self.deed, self.line, self.reads[read].clone());
-        let fault = Fault { mistake, deed, place: place.clone(), line, read, gap };
+        let fault = Fault { mistake, deed, place: place.clone(), line, read, gap, is_later: self.later.is_some() };
         match self.branches.running.filter(|_| gap.kind == GapKind::BetweenBranches) {
             Some((branch, _)) => self.branches.faults.push((branch, fault)),
             None => self.faults.push(fault),

@@ -5,7 +5,7 @@ use super::effort;
 use super::flow::Use;
 use super::kept::replaced_state;
 use super::values::{
-    Cell, Closure, Key, Line, Place, Referent, Scope, Table, TableId, Trend, Value, Values, Variable, symbol_of,
+    Cell, Closure, Key, Line, Place, ReadId, Referent, Scope, Table, TableId, Trend, Value, Values, Variable, symbol_of,
 };
 use super::walk::{Waits, Walk};
 use lanternfall_luau::syntax::{Binary, Expression, Form, Function, Local, Unary};
@@ -184,6 +184,7 @@ impl<'t> Walk<'t> {
             let parts = [left.outcome(is_and), right.outcome(is_and)];
             let both = symbol_of((Binary::And, parts[0].symbol, parts[1].symbol));
             left.absorb(right);
+            self.note_ages(&left.sources);
             left.key = Key::computed(if is_and { both } else { !both });
             self.conjunctions.insert(left.outcome(is_and), parts);
             return left;
@@ -196,9 +197,9 @@ impl<'t> Walk<'t> {
         let operands = Values::of([left, right]);
         let mut result = self.run_metamethods(&operands);
         result.sources.extend(operands.all().flat_map(|operand| &operand.sources));
+        self.note_ages(&result.sources);
         // To ask whether a value is still the same is no use of the old one.
         let is_new = |read: &usize| self.flow.gap_after(*read).is_none();
-        self.compares_ages |= result.sources.iter().any(is_new) && !result.sources.iter().all(is_new);
         if is_equality && result.sources.iter().any(is_new) {
             let (new, mut old): (BTreeSet<_>, BTreeSet<_>) = result.sources.iter().copied().partition(is_new);
             if effort::afford(old.len() * new.len()) {
@@ -225,6 +226,12 @@ impl<'t> Walk<'t> {
         Value { key: Key::computed(symbol), base, trend, ..result }
     }
 
+    /// For a value that is made from these reads.
+    pub fn note_ages(&mut self, reads: &BTreeSet<ReadId>) {
+        let is_new = |read: &ReadId| self.flow.gap_after(*read).is_none();
+        self.compares_ages |= reads.iter().any(is_new) && !reads.iter().all(is_new);
+    }
+
     fn either(&mut self, [condition, first, second]: &'t [Expression; 3]) -> Value<'t> {
         let condition = self.value(condition);
         let otherwise = self.test(&condition);
@@ -237,6 +244,9 @@ impl<'t> Walk<'t> {
     }
 
     pub fn index(&mut self, table: &Value<'t>, key: &Value<'t>) -> Value<'t> {
+        if let Some(home) = self.kept.homes.get(&table.key.symbol).copied().filter(|_| table.referents.is_empty()) {
+            self.note_look(home, &self.reads[home].place.child(key.key), 0);
+        }
         let found: Vec<_> = table.referents.iter().map(|referent| self.index_one(table, referent, key)).collect();
         let mut value = Value::any_of(found).unwrap_or_default();
         if !value.key.is_constant || !key.key.is_constant {
@@ -300,6 +310,9 @@ impl<'t> Walk<'t> {
         }
         self.charge(1 + key.size() + value.size());
         self.edits.push(id);
+        if let Some(home) = self.tables[id].home {
+            self.note_home(&value, &self.reads[home].place.child(key.key));
+        }
         let table = &mut self.tables[id];
         if let Some(name) = key.key.text {
             let earlier = table.fields.remove(name);

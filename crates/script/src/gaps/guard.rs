@@ -55,6 +55,8 @@ pub enum Change {
     #[default]
     None,
     Harmless,
+    /// The walk has found no fault, but may have missed a test. To change the part starts the handler again, if it can be.
+    Doubtful,
     /// This handler could overwrite it.
     Guarded,
 }
@@ -72,6 +74,7 @@ enum Step {
 struct Guarded {
     /// Those at which it refuses some change. An empty one stands for all.
     places: Vec<Vec<Step>>,
+    doubts: Vec<Vec<Step>>,
     /// Those that are guarded only while their numbers are out of these bounds.
     bounded: Vec<(Vec<Step>, [f64; 2])>,
     /// Its other refused effects, each with the place whose old value it rests on.
@@ -135,10 +138,11 @@ fn find_guarded(source: &[u8], handler: &str, waits: Waits) -> (Guarded, usize) 
     // A start may need a write to mend it, and a holding wait is a gap only for the plain writes that a release let in.
     let guards_all = waits != Waits::All && !matches!(handler, "_init" | "_upgrade");
     let (mut places, mut premises, mut bounded) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
-    for Fault { mistake, deed, place, read, .. } in &verdict.faults {
+    for Fault { mistake, deed, place, read, is_later, .. } in &verdict.faults {
         match (mistake, deed) {
             (Mistake::Overwrites, Deed::Change) => places.insert(steps(place)),
             _ if !guards_all => continue,
+            _ if *is_later => premises.insert((Deed::Later, steps(place))),
             (Mistake::TrustsOldRead, Deed::Change) => places.insert(steps(place)),
             (Mistake::BoundsLate(bounds), Deed::Change) => bounded.insert((steps(place), bounds.map(f64::to_bits))),
             // The price that it has been paid stays what it was.
@@ -154,10 +158,20 @@ fn find_guarded(source: &[u8], handler: &str, waits: Waits) -> (Guarded, usize) 
     let places = if places.len() + bounded.len() > PLACES_MAX { vec![Vec::new()] } else { Vec::from_iter(places) };
     let bounded =
         bounded.into_iter().take(PLACES_MAX).map(|(place, bounds)| (place, bounds.map(f64::from_bits))).collect();
+    let doubts =
+        if verdict.doubts.len() > PLACES_MAX { vec![Vec::new()] } else { verdict.doubts.iter().map(steps).collect() };
     let has_followed_gaps = verdict.given_up_at.is_none() && verdict.first_gap.is_some();
     let may_pass_sleeps = (has_followed_gaps || !verdict.faults.is_empty()) && !verdict.compares_ages;
     (
-        Guarded { places, bounded, premises: Vec::from_iter(premises), has_followed_gaps, may_pass_sleeps, misled },
+        Guarded {
+            places,
+            doubts,
+            bounded,
+            premises: Vec::from_iter(premises),
+            has_followed_gaps,
+            may_pass_sleeps,
+            misled,
+        },
         load_steps + verdict.steps,
     )
 }
@@ -211,6 +225,7 @@ impl Context<'_> {
     /// Another handler has changed a part from the first value to the second, since this one saw it in that turn.
     #[cold]
     pub fn judge_change(&mut self, stack: Stack, part: Part, values: [&[u8]; 2], seen_in: u32) -> Change {
+        let has_learnt = self.run.has_learnt();
         let Run { event, avatar, opened_in, last_gap_in, lost, notes, prefetch, unfounded, state, .. } = &mut *self.run;
         if let Some(lost) = lost {
             lost.entries.note_change(part, values);
@@ -227,7 +242,7 @@ impl Context<'_> {
             false => return Change::Harmless,
         };
         let guarded = guards.of(handler_of(event), waits);
-        let count = guarded.places.len() + guarded.bounded.len() + guarded.premises.len();
+        let count = guarded.places.len() + guarded.doubts.len() + guarded.bounded.len() + guarded.premises.len();
         let own = unfounded.own_value(part, seen_in);
         let values = [own.as_ref().map_or(values[0], Packed::bytes), values[1]];
         let texts = if count == 0 { Vec::new() } else { texts_of(avatar, &prefetch.args) };
@@ -250,7 +265,15 @@ impl Context<'_> {
             let is_watched = self.watch_entries(part, values);
             return if is_watched { Change::Harmless } else { Change::Guarded };
         }
-        if is_guarded { Change::Guarded } else { Change::Harmless }
+        // A handler that would have to sleep anew does so only for an entry that it has read, and may change.
+        let is_doubtful = follows_gap
+            && ((guarded.may_pass_sleeps && !has_learnt)
+                || guarded.doubts.iter().any(|place| may_show_at(place, &texts, part, values)));
+        match (is_guarded, is_doubtful) {
+            (true, _) => Change::Guarded,
+            (_, true) => Change::Doubtful,
+            _ => Change::Harmless,
+        }
     }
 
     /// Call it before a turn ends in a wait, or replaces the state. Nothing of a first turn stands if it fails.
@@ -263,7 +286,7 @@ impl Context<'_> {
         Err(self.end_with(stack, error))
     }
 
-    /// In place of a `conflict`. To start again loses nothing, and a replay never does.
+    /// In place of a `conflict`, and for a doubtful change. To start again loses nothing, and a replay never does.
     #[cold]
     pub fn restart_unless_bound(&mut self, stack: Stack) -> Result<(), Stop> {
         let is_free = self.host.as_deref().is_some_and(|host| !host.has_had_effect());
@@ -277,6 +300,9 @@ impl Context<'_> {
     /// For an assignment to a part that another has changed. A replay goes by its notes, which a release may have made.
     #[cold]
     pub fn guard(&mut self, stack: Stack, part: Part, change: Change) -> Result<(), Error> {
+        if change == Change::Doubtful {
+            self.restart_unless_bound(stack)?;
+        }
         if self.run.notes.replaying() || change == Change::Guarded { self.refuse_write(stack, part) } else { Ok(()) }
     }
 

@@ -9,14 +9,15 @@
 
 use super::changes::ALL;
 use super::flow::Gap;
-use super::values::{Key, Line, Place, ReadId, TableId, Value, symbol_of};
+use super::values::{Key, Line, Place, ReadId, Referent, Symbol, TableId, Trend, Value, symbol_of};
 use super::walk::{Waits, Walk};
+use std::collections::BTreeMap;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Extent {
     Entry,
-    /// It takes one entry out, and moves no other.
-    Removal,
+    /// It adds or removes one entry, and moves no other.
+    Resizing,
     /// It may move any element of a list.
     Shift,
     Clearing,
@@ -56,7 +57,7 @@ impl Look<'_> {
     fn surely_misses(&self, edited: &Place, extent: Extent) -> bool {
         let is_of_length = self.depth == 1;
         let shows = match extent {
-            Extent::Entry | Extent::Removal if !is_of_length => self.place.holds(edited),
+            Extent::Entry | Extent::Resizing if !is_of_length => self.place.holds(edited),
             _ => extent != Extent::Entry,
         };
         self.held.holds(edited) && self.reaches(edited) && shows
@@ -76,9 +77,15 @@ pub struct Kept<'t> {
     pub looks: Vec<Look<'t>>,
     pub edits: Vec<(Place<'t>, Line)>,
     pub purpose: Purpose,
+    /// As a table's `home`, for parts of the event and for answers.
+    pub homes: BTreeMap<Symbol, ReadId>,
+    /// And for the tables that these reads have fetched, and that have been stored again.
+    new_homes: BTreeMap<ReadId, ReadId>,
     /// The rest is only for `Waits::Turns`.
     pub turn_began: ReadId,
     own_edits: Vec<OwnEdit>,
+    /// Each own edit that came before a loop over its kept table, with that loop's first read.
+    before_loops: Vec<(ReadId, ReadId)>,
     missed_edit: Option<(Line, Place<'t>)>,
     replaced_state_read_at: Option<Line>,
     changes_replaced_state: bool,
@@ -110,22 +117,44 @@ impl<'t> Walk<'t> {
         let Some(gap) = self.flow.gap_after(fetch).filter(|_| self.kept.purpose != Purpose::NextMember) else { return };
         let held = self.reads[fetch].place.clone();
         // What it has taken out of the state is its own.
-        if self.flow.action_on(fetch).is_some() || held == Place::state() {
+        if self.flow.action_on(fetch).is_some_and(|action| action != Trend::Inserts) || held == Place::state() {
             return;
         }
-        self.charge(8 + self.kept.own_edits.len());
+        self.charge(8 + self.kept.own_edits.len() + self.kept.before_loops.len());
         let look = Look { line: self.line, held, place: place.clone(), depth, gap };
-        let is_missed = |edit: &OwnEdit| {
+        let (place_of, begins_loop) =
+            (|mark: ReadId| &self.reads[mark].place, self.kept.purpose == Purpose::BeginsLoop);
+        let since = self.kept.own_edits.iter().filter(|edit| fetch < edit.mark && self.flow.has_made(edit.mark));
+        let is_replacement = |edit: &&OwnEdit| place_of(edit.mark).holds(&look.held);
+        let unseen =
+            Vec::from_iter(since.take_while(|edit| !is_replacement(edit)).filter(|edit| fetch < edit.turn_began));
+        let is_missed = |edit: &&OwnEdit| {
             // No one means to go through a list that they have just cleared.
-            let is_meant = edit.extent == Extent::Clearing && self.kept.purpose == Purpose::BeginsLoop;
-            let is_later = fetch < edit.turn_began && self.flow.has_made(edit.mark);
-            is_later && !is_meant && look.surely_misses(&self.reads[edit.mark].place, edit.extent)
+            !(edit.extent == Extent::Clearing && begins_loop) && look.surely_misses(place_of(edit.mark), edit.extent)
         };
-        if self.kept.own_edits.iter().any(is_missed) {
+        let is_member = look.held.0.iter().any(|key| self.loop_keys.contains(&key.symbol));
+        let is_met = |(mark, first): &(ReadId, ReadId)| is_member && fetch >= *first && look.may_miss(place_of(*mark));
+        let is_misled = unseen.iter().any(is_missed) || self.kept.before_loops.iter().any(is_met);
+        let inside = unseen.iter().filter(|edit| begins_loop && look.held.holds(place_of(edit.mark)));
+        self.kept.before_loops.extend(inside.map(|edit| (edit.mark, self.reads.len())));
+        if is_misled {
             self.kept.missed_edit.get_or_insert((look.line, look.held));
         } else if gap.kind.lets_handlers_in() {
             self.kept.looks.push(look);
         }
+    }
+
+    pub fn note_look_at_fetched(&mut self, fetch: ReadId, read: ReadId) {
+        let home = self
+            .kept
+            .new_homes
+            .get(&fetch)
+            .copied()
+            .filter(|home| self.flow.gap_after(*home).is_some())
+            .unwrap_or(fetch);
+        let keys = self.reads[read].place.0[self.reads[fetch].place.0.len()..].iter();
+        let place = keys.fold(self.reads[home].place.clone(), |place, key| place.child(*key));
+        self.note_look(home, &place, self.reads[read].depth);
     }
 
     /// The same for a table that the handler has made, and may have put into the state.
@@ -138,8 +167,20 @@ impl<'t> Walk<'t> {
 
     /// The tables in a value now lie at this place.
     pub fn note_home(&mut self, value: &Value<'t>, place: &Place<'t>) {
+        if !Place::state().holds(place) {
+            return;
+        }
+        if value.size() == 0 && !value.key.is_constant && value.key != Key::default() {
+            let home = self.mark(place.clone());
+            self.kept.homes.insert(value.key.symbol, home);
+        }
+        let is_fetch = |read: &ReadId| value.referents.contains(&Referent::Place(self.reads[*read].place.clone()));
+        if let Some(fetch) = value.sources.iter().copied().rfind(is_fetch) {
+            let home = self.mark(place.clone());
+            self.kept.new_homes.insert(fetch, home);
+        }
         for table in value.tables() {
-            if table >= self.constant_tables && self.tables[table].home.is_none() && Place::state().holds(place) {
+            if table >= self.constant_tables && self.tables[table].home.is_none() {
                 self.tables[table].home = Some(self.mark(place.clone()));
                 let fields = self.tables[table].fields.iter().map(|(name, inner)| (Key::text(name), inner));
                 let entries = fields.chain(self.tables[table].others.iter().map(|inner| (Key::default(), inner)));

@@ -38,8 +38,17 @@ impl<'t> Walk<'t> {
         }
         self.charge(self.flow.size());
         let old = self.flow.current().filter(|(_, gap)| gap.is_some_and(|gap| gap.kind.lets_handlers_in()));
+        let old = Vec::from_iter(old.map(|(read, _)| read));
+        // One that has tested a flag and set it at once keeps its rivals out.
+        let is_flag = |read: &ReadId| {
+            let is_shared = self.reads[*read].place.0.iter().all(|key| key.is_constant);
+            is_shared && self.reads[*read].is_tested() && self.flow.owns(&self.reads[*read].place)
+        };
+        if old.iter().any(is_flag) {
+            return;
+        }
         let is_open_test = |read: &ReadId| self.reads[*read].is_tested() && self.flow.action_on(*read).is_none();
-        let old_tests = BTreeSet::from_iter(old.map(|(read, _)| read).filter(is_open_test));
+        let old_tests = BTreeSet::from_iter(old.into_iter().filter(is_open_test));
         if !old_tests.is_empty() && matches!(self.waits, Waits::Open | Waits::Unsure) {
             self.later = Some(Later { old_tests, first_read: self.reads.len(), names: [name.key.symbol].into() });
             self.walk_aside(name);
@@ -59,13 +68,14 @@ impl<'t> Walk<'t> {
         self.may_edit_event = may_edit_event;
     }
 
-    /// Whether a later handler may change this place whatever an old read has shown. One that tests the place stands on its own.
+    /// Whether a later handler may change this place whatever an old read has shown. It may if its own test of the place lets it.
     pub fn is_free_of(&self, read: ReadId, place: &Place<'t>) -> bool {
         self.later.as_ref().is_some_and(|later| {
-            let mut own = self.flow.used.range(later.first_read..).map(|(own, _)| &self.reads[*own]);
+            let mut own =
+                self.flow.conditions.iter().flat_map(|(_, outcome)| outcome.sources.range(later.first_read..));
             !later.old_tests.contains(&read)
-                || !effort::afford(self.flow.used.len())
-                || own.any(|own| own.is_tested() && own.may_see(place))
+                || !effort::afford(self.flow.size())
+                || own.any(|own| self.reads[*own].may_see(place))
         })
     }
 }

@@ -70,6 +70,7 @@ fn parse(bundle: &str) -> Option<Vec<File<'_>>> {
 /// What the walk has found in one handler.
 struct Verdict<'t> {
     faults: Vec<Fault<'t>>,
+    doubts: BTreeSet<Place<'t>>,
     shifts: Vec<(Line, Place<'t>)>,
     kept: Kept<'t>,
     first_gap: Option<Gap>,
@@ -118,8 +119,10 @@ impl<'t> Walk<'t> {
         self.reads.clear();
         self.conjunctions.clear();
         self.loop_keys.clear();
+        self.search_keys.clear();
         Verdict {
             faults: std::mem::take(&mut self.faults),
+            doubts: std::mem::take(&mut self.doubts),
             shifts: std::mem::take(&mut self.shifts).found,
             kept: std::mem::take(&mut self.kept),
             first_gap: self.first_gap.take(),

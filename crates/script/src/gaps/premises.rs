@@ -140,6 +140,9 @@ impl Context<'_> {
 
     #[cold]
     fn stop_if_unfounded(&mut self, stack: Stack, deed: Option<Deed>) -> Result<(), Error> {
+        if matches!(deed, Some(Deed::Send | Deed::Other)) && self.run.unfounded.all().any(|it| it.0 == Deed::Later) {
+            self.restart_unless_bound(stack)?;
+        }
         let changed = self.run.unfounded.all().find(|(known, _)| Some(*known) == deed).filter(|_| self.host.is_some());
         let Some(error) = changed.map(|(_, name)| lost_update(name)) else { return Ok(()) };
         self.restart_unless_bound(stack)?;

@@ -7,7 +7,7 @@ use super::kept::Kept;
 use super::later::Later;
 use super::shifts::Shifts;
 use super::values::{
-    Cell, Closure, Key, Line, Outcome, ReadId, Referent, Scope, Symbol, Table, TableId, Value, Values, Variable,
+    Cell, Closure, Key, Line, Outcome, Place, ReadId, Referent, Scope, Symbol, Table, TableId, Value, Values, Variable,
     symbol_of,
 };
 use lanternfall_luau::syntax::{Block, Expression, Form, Function, Local, Statement};
@@ -67,6 +67,8 @@ pub struct Walk<'t> {
     pub loop_start: Option<ReadId>,
     /// The symbols of the keys and counters that loops have given their rounds.
     pub loop_keys: BTreeSet<Symbol>,
+    /// Those of rounds that may end their loop, or change a variable outside it.
+    pub search_keys: BTreeSet<Symbol>,
     pub later: Option<Later>,
     /// What a running handler would be seen to do at this point.
     pub deed: Deed,
@@ -89,6 +91,8 @@ pub struct Walk<'t> {
     pub handlers: Value<'t>,
 
     pub faults: Vec<Fault<'t>>,
+    /// The places that it changes after a gap, and has read before. Such a read may be a test that the walk cannot see.
+    pub doubts: BTreeSet<Place<'t>>,
     pub shifts: Shifts<'t>,
     pub kept: Kept<'t>,
     /// The first that lets other handlers in.
@@ -343,6 +347,13 @@ impl<'t> Walk<'t> {
             walk.declare_all(names, &values);
             walk.body(body);
             walk.judge_shifts(over, first_read);
+            let is_changed =
+                |(cell, now): (&Cell, &Value)| ended.assigned.get(cell).is_none_or(|old| old.key != now.key);
+            if walk.flow.conditions.len() > ended.conditions.len()
+                || walk.flow.assigned.range(..variables).any(is_changed)
+            {
+                walk.search_keys.insert(values.get(0).key.symbol);
+            }
             walk.count_round(&tally, &ended, (variables, tables, edits));
             is_left_at_once |= walk.flow.is_dead;
             ended

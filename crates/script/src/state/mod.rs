@@ -331,7 +331,7 @@ impl Context<'_> {
                 stack.push(value);
                 if value.table().is_some() {
                     field.table = Some(stack.keep(-1));
-                    if let change @ (Change::Harmless | Change::Guarded) = field.change {
+                    if let change @ (Change::Harmless | Change::Doubtful | Change::Guarded) = field.change {
                         self.guard_table(stack, value, Part::Field(key), change)?;
                     }
                 }
@@ -355,7 +355,7 @@ impl Context<'_> {
             self.refuse_lost_update(stack, key, &seen)?;
             self.run.state.fields[at].found = Some(seen);
         }
-        if let change @ (Change::Harmless | Change::Guarded) = self.run.state.fields[at].change {
+        if let change @ (Change::Harmless | Change::Doubtful | Change::Guarded) = self.run.state.fields[at].change {
             self.guard(stack, Part::Field(key), change)?;
             self.check_replacement(stack, Part::Field(key))?;
         }
@@ -521,7 +521,7 @@ impl Context<'_> {
         let (turn, state) = (self.run.turn, &mut self.run.state);
         stack.meter().charge(state.fields.len() * 4);
         let (mut fingerprint, mut bytes, mut any_assigned) = (Fingerprint(0), 0, false);
-        let mut met = Met::default();
+        let (mut met, mut has_doubt) = (Met::default(), false);
         for field in state.fields.iter_mut().filter(|field| field.turn == Some(turn)) {
             if field.table.is_some() {
                 let value = field.current(stack, &mut met)?;
@@ -539,6 +539,7 @@ impl Context<'_> {
                 fingerprint = fingerprint.bytes(field.key.as_bytes()).bytes(field.value.bytes());
             }
             any_assigned |= field.assigned;
+            has_doubt |= field.assigned && field.change >= Change::Doubtful;
             field.found = None;
             if let Some(table) = field.table.take_if(|_| !keeps_tables) {
                 let frozen = if will_resume { value::freeze_all(stack, stack.kept(&table)) } else { Ok(()) };
@@ -567,6 +568,9 @@ impl Context<'_> {
             })
         });
         state.forget_turn();
+        if has_doubt {
+            self.restart_unless_bound(stack)?;
+        }
         self.check_premises(stack, || any_assigned.then_some(Deed::Change))?;
         Ok((patch, fingerprint.finish()))
     }

@@ -141,10 +141,9 @@ fn a_write_that_is_made_from_the_second_look_or_from_neither_goes_through() {
         // The last place's key is not known to be the one that is set.
         for &place in &PLACES[..4] {
             assert!(!is_refused(body, place), "{body} on {place:?}");
-            for had_effect in [false, true] {
-                let (step, number) = contested(body, place, had_effect);
-                assert_eq!((step.outcome(), number), (Ok(Json::Null), json!(expected)), "{body} on {place:?}");
-            }
+            assert!(matches!(contested(body, place, false).0, Step::Restart), "{body} on {place:?}");
+            let (step, number) = contested(body, place, true);
+            assert_eq!((step.outcome(), number), (Ok(Json::Null), json!(expected)), "{body} on {place:?}");
         }
     }
 }

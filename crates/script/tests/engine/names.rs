@@ -192,3 +192,19 @@ fn a_sleepers_table_cannot_hide_a_rivals_edit() {
         assert_eq!(findings(other), [], "{other}");
     }
 }
+
+#[test]
+fn nor_can_one_that_has_come_into_the_state_in_another_way() {
+    for (start, place) in [
+        ("local g = self.state.g; g.m += 1; self.state.g = g", "g"),
+        ("local g = self.state.next; self.state.next = nil; self.state.g = g", "g"),
+        ("local g = self.state.all[1]; table.insert(self.state.all, {})", "all[1]"),
+        ("local g = event.args; self.state.g = g", "g"),
+        ("local all, g = {}, {}; self.state.all = all; all.g = g", "all.g"),
+    ] {
+        let (sleeper, rival) = (format!("{start}; world.sleep(1); return g.n"), format!("self.state.{place}.n = 1"));
+        let source =
+            format!("return {{ go = function(self, event) {sleeper} end, rival = function(self) {rival} end }}");
+        assert_eq!(lint("s", &source).len(), 1, "{start}");
+    }
+}

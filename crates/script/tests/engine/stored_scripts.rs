@@ -27,6 +27,9 @@ fn one_that_would_miss_its_own_change_fails_in_its_first_turn() {
         "local q = self.state.q; for _ = 1, #q do print(q[1]); CALL; table.remove(self.state.q, 1) end",
         "local q = self.state.q; CALL; table.insert(self.state.q, 'c'); for _, who in q do print(who) end",
         "local t = self.state.t; CALL; self.state.t.n += 1; return t.n",
+        "local q = self.state.q; self.state.q = q; while #q > 0 do CALL; table.remove(self.state.q, 1) end",
+        "local q = self.state.q; local function due() for at, it in q do if not it.paid then return at end end end; \
+         while true do local at = due(); if not at then break end; CALL; self.state.q[at].paid = true end",
         "local t = self.state.t; TRADE; TRADE; self.state.t.n += 1; return t",
         "CALL; local t = {}; self.state.u = t; CALL; self.state.u.n = 1; return t.n",
         "local s = world.store('s'); local t = s:get('t'); CALL; s:get('t').n += 1; return t.n",
@@ -45,6 +48,8 @@ fn others_get_the_results_that_they_had() {
     for (body, result) in [
         ("local t = self.state.t; CALL; self.state.t.n += 1; return t.m", json!(1)),
         ("local t = self.state.t; self.state.t.n += 1; CALL; return t.n", json!(2)),
+        ("local t = self.state.t; CALL; self.state.t = {}; self.state.t.n = 2; return t.n", json!(1)),
+        ("local q = self.state.q; CALL; table.insert(self.state.q, 'c'); return q[2]", json!("b")),
         ("local t = self.state.t; CALL; self.state.t = { n = 2 }; return t.n", json!(1)),
         ("local t = world.store('s'):get('t'); CALL; t.n += 1; return t.n", json!(2)),
         ("local t = self.state.t; CALL; self.state.u = t; return self.state.u.n", json!(1)),

@@ -361,3 +361,16 @@ fn two_creators_copies_of_a_script_keep_their_own_rules_for_tables() {
         cluster.fail_over("r:old");
     }
 }
+
+#[test]
+fn a_handler_that_began_on_code_which_its_shard_had_forgotten_outlasts_its_owner() {
+    let cluster = &mut world();
+    deploy_rentals(cluster, &[("stall", "stall", 1)]);
+    cluster.create("r:stall", Some("stall"), json!({}), &[]).unwrap();
+    rent_stall(cluster);
+    cluster.deploy("stall", &rental("mended stall", 1).replace("is_let", "is_let_again")).unwrap();
+    deploy_rentals(cluster, &[("stall", "shop", 2)]);
+    cluster.run_for(15 * SECOND);
+    rent_stall(cluster);
+    is_served_by(cluster, "mended stall");
+}

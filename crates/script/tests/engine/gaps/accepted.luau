@@ -651,6 +651,18 @@ function script.has_a_timer_clear_its_flag(self, event)
     end
 end
 
+function script._end_round(self)
+    self.state.players, self.state.phase = {}, "lobby"
+end
+
+function script.claims_a_round_and_has_a_timer_end_it(self)
+    if self.state.phase == "lobby" and #self.state.players >= 2 then
+        self.state.phase = "running"
+        world.sleep(100)
+        world.after(5000, "_end_round")
+    end
+end
+
 function script.scores_a_point(self, event)
     self.state.match.points += 1
     self.state.players[event.args].points += 1

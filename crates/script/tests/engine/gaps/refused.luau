@@ -479,6 +479,9 @@ function script.poisons_after_an_old_test(self)
 end
 
 function script._take_later(self)
+    if self.state.stock < 5 then
+        world.emit("low")
+    end
     self.state.stock -= 1 -- refused
 end
 
@@ -522,6 +525,11 @@ function script.searches_by_a_loop(self, event)
         end
     end
     world.sleep(100)
+    for _, who in self.state.claimed do
+        if who ~= "host" then
+            world.emit("joined", who)
+        end
+    end
     table.insert(self.state.claimed, event.avatar) -- refused
 end
 
