@@ -6,6 +6,10 @@ use lanternfall_model::backup::file::begins_a_backup;
 use std::fs::File;
 use std::path::Path;
 
+pub fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
 fn check(path: &Path, kind: &str, is_of_kind: impl FnOnce() -> Result<bool>) -> Result<()> {
     let has_contents = path.metadata().is_ok_and(|it| it.is_file() && it.len() > 0);
     ensure!(

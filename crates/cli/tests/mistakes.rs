@@ -191,3 +191,42 @@ fn a_creator_who_has_only_a_script_can_be_suspended() {
     cluster.run("creator suspend wren");
     assert_eq!(cluster.run("creator suspended"), "wren");
 }
+
+#[test]
+fn up_spares_another_clusters_files() {
+    for name in ["hosts", "cluster.json", "starting.json"] {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join(name), "mine\n").unwrap();
+        // No node could start on these ports.
+        let told = refusal(lanternfall().args(["up", "--port", "65535", "--dir"]).arg(folder.path()));
+        assert!(told.contains(&format!("{name} was not made by `up`")), "{told}");
+        assert_eq!(fs::read_to_string(folder.path().join(name)).unwrap(), "mine\n");
+    }
+}
+
+#[test]
+fn a_feeds_cursor_spares_other_files_and_is_tried_before_any_entry_is_given() {
+    let cluster = Cluster::start(4);
+    let script = "return { sell = function() world.emit('sale', 1, { keep = true }) end }";
+    for (name, text) in [("sales.new", "mine"), ("till.luau", script)] {
+        fs::write(cluster.dir().join(name), text).unwrap();
+    }
+    cluster.run("deploy till.luau");
+    cluster.run("spawn fair:till --script till");
+    cluster.run("send fair:till sell");
+    wait_for("the sale", || cluster.run("feed --cursor sales").contains("sale").then_some(()));
+    assert_eq!(fs::read_to_string(cluster.dir().join("sales.new")).unwrap(), "mine");
+    let output = cluster.typed("feed --cursor nowhere/sales").output().unwrap();
+    assert_eq!((output.status.code(), output.stdout.len()), (Some(1), 0));
+}
+
+#[test]
+fn a_drain_begins_though_its_key_has_come_from_a_backup() {
+    let [old, new] = [5, 5].map(Cluster::start);
+    old.run("drain 5 --key repair --no-wait");
+    old.run("backup world.jsonl");
+    new.run(&format!("restore {}", old.dir().join("world.jsonl").display()));
+    new.run("drain 5 --key repair --no-wait");
+    let count_nodes = || new.ok(1, "GET", "/v1/cluster", "")["nodes"].as_array().unwrap().len();
+    wait_for("the node to leave", || (count_nodes() == 4).then_some(()));
+}

@@ -1,8 +1,7 @@
 // The console takes every good token, shows nothing old as fresh, and keeps its user's edits.
 
 import assert from "node:assert/strict";
-import { knownBug } from "./known-bug.js";
-import { deploy, edition, inBrowser, lanternfall, openTab, press, see, signIn } from "./stage.js";
+import { deploy, edition, inBrowser, lanternfall, openTab, press, see, signalNode, signIn } from "./stage.js";
 
 inBrowser("a token with regions signs in", async (page) => {
   await signIn(page, lanternfall("token", "game", "g2", "--regions", "north-*"));
@@ -127,11 +126,41 @@ inBrowser("nodes are square, and long state stays in its column", async (page, g
   assert.equal(await page.$eval("td", (cell) => getComputedStyle(cell).overflowX), "hidden");
 });
 
-inBrowser("reading an avatar's transfers is not time in Luau", () =>
-  knownBug(1609, "an avatar with no script", async () => {
-    for (let reads = 0; reads < 20; reads += 1) lanternfall("transfers", "bo");
-    /** @type {{ rows: { object: string, script_ms: number }[] }} */
-    const { rows } = JSON.parse(lanternfall("top", "-n", "1000", "--json"));
-    assert.equal(rows.find((row) => row.object === "bo")?.script_ms ?? 0, 0, "an avatar with no script ran Luau");
-  }),
-);
+inBrowser("reading an avatar's transfers is not time in Luau", async () => {
+  for (let reads = 0; reads < 20; reads += 1) lanternfall("transfers", "bo");
+  /** @type {{ rows: { object: string, script_ms: number }[] }} */
+  const { rows } = JSON.parse(lanternfall("top", "-n", "1000", "--json"));
+  assert.equal(rows.find((row) => row.object === "bo")?.script_ms ?? 0, 0, "an avatar with no script ran Luau");
+});
+
+inBrowser("an object whose stream is cut is called old, and gets a gap when it is back", async (page, go) => {
+  lanternfall("spawn", "cellar:cask", "--state", '{"pints": 71}');
+  // The page's node still answers all else, as behind a proxy that drops long connections.
+  await page.evaluate(() => {
+    const plain = fetch;
+    window.fetch = (path, options) => {
+      const link = new AbortController();
+      if (path === "/v1/watch") addEventListener("cut", () => link.abort());
+      return plain(path, { ...options, signal: AbortSignal.any([link.signal, options?.signal ?? link.signal]) });
+    };
+  });
+  await go("objects/cellar:cask");
+  await see(page, ".state", "71");
+  await page.route("**/v1/watch", (route) => route.abort());
+  await page.evaluate(() => dispatchEvent(new Event("cut")));
+  lanternfall("write", "cellar:cask", "--set", '{"pints": 35}');
+  await see(page, ".problem", "may be old");
+  await page.unroute("**/v1/watch");
+  await see(page, ".state", "35");
+  await see(page, ".feed", "Emits may be missing");
+  await page.locator(".problem").waitFor({ state: "detached" });
+});
+
+inBrowser("an object whose shard has no owner is called old until that is back", async (page, go) => {
+  await go("objects/ada");
+  await see(page, "dd", "coins");
+  const others = [2, 3, 4];
+  others.forEach((id) => signalNode(id, "SIGSTOP"));
+  await see(page, ".problem", "may be old").finally(() => others.forEach((id) => signalNode(id, "SIGCONT")));
+  await page.locator(".problem", { hasText: "may be old" }).waitFor({ state: "detached" });
+});

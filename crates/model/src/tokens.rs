@@ -179,6 +179,8 @@ pub enum TokenRequest {
     ListRevoked {
         from: usize,
     },
+    /// Puts back, for some tokens that rotations have made, the others that end when they are revoked.
+    RestoreWards(Vec<(u64, Vec<u64>)>),
 }
 
 impl TokenRequest {

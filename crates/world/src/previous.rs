@@ -50,6 +50,11 @@ pub fn backup_format(format: Format) -> u32 {
     if format <= PREVIOUS { 6 } else { lanternfall_model::backup::file::FORMAT }
 }
 
+/// Format 7 has no `Backup::Lists`, so its backups have the tokens and suspensions of a moment after the cut.
+pub fn lacks_lists_of_cuts(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
 /// A node of format 7 answers only `Question::AbsenceOf` when another is declared lost.
 pub fn may_have_nodes_that_note_no_claim(format: Format) -> bool {
     format <= PREVIOUS

@@ -108,7 +108,15 @@ async fn drain(nodes: Vec<NodeId>, lost: bool, no_wait: bool, once: Once, common
         begin_for_lost(nodes, &client, common).await?
     } else {
         for admin in orders_to_drain(&client.map(), &nodes)? {
-            once.request(&client, common.call(MAP_OBJECT, Op::Admin(Box::new(admin)))).await?;
+            let call = common.call(MAP_OBJECT, Op::Admin(Box::new(admin)));
+            once.request(&client, call.clone()).await?;
+            // A restore brings back the key's outcome, and not the drain that it stands for.
+            if once.key.is_some()
+                && let Err(error) = client.request(call).await
+                && error.code != Code::NotFound
+            {
+                return Err(error.into());
+            }
         }
         nodes
     };

@@ -1,14 +1,18 @@
 //! Prints a creator's kept emits, or posts them to a web service. Nodes never dial out, so this command does it for them.
 
 use super::Common;
+use crate::replacing::folder_of;
 use crate::terminal::{self, warn};
 use anyhow::Context;
 use lanternfall_client::{Client, transport};
 use lanternfall_model::messages::{FeedEntry, KeyedEntry, KeyedPage};
 use lanternfall_model::{Code, Error, limits};
-use std::io::ErrorKind;
+use std::fs::Permissions;
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use tempfile::NamedTempFile;
 use ureq::http::Uri;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
@@ -50,12 +54,16 @@ fn read_cursor(path: &Path) -> anyhow::Result<Option<u64>> {
     }
 }
 
+fn draft_beside(path: &Path) -> io::Result<NamedTempFile> {
+    tempfile::Builder::new().permissions(Permissions::from_mode(0o666)).tempfile_in(folder_of(path))
+}
+
 /// A crash leaves the old number or the new one. The old one only has some entries posted again.
-fn save_cursor(path: &Path, number: u64) -> std::io::Result<()> {
-    let draft = path.with_added_extension("new");
-    std::fs::write(&draft, format!("{number}\n"))?;
-    std::fs::File::open(&draft)?.sync_all()?;
-    std::fs::rename(draft, path)
+fn save_cursor(path: &Path, number: u64) -> io::Result<()> {
+    let mut draft = draft_beside(path)?;
+    writeln!(draft, "{number}")?;
+    draft.as_file().sync_all()?;
+    Ok(draft.persist(path).map(drop)?)
 }
 
 struct Service {
@@ -116,6 +124,9 @@ async fn next_page(client: &Client, creator: &str, after: Option<u64>, follows: 
 pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let saved = |path: &PathBuf| read_cursor(path).with_context(|| format!("{} is no cursor", path.display()));
     let mut after = args.cursor.as_ref().map(saved).transpose()?.flatten().max(args.after);
+    if let Some(path) = &args.cursor {
+        draft_beside(path).with_context(|| format!("cannot write {}", path.display()))?;
+    }
     let (client, service) = (common.client().await?, args.post.map(|url| Service::new(url, common.timeout())));
     let creator = args.creator.as_deref().or(client.holder().creator()).unwrap_or(&client.holder().name);
     let mut may_be_mistyped = after.is_none() && creator != client.holder().name;

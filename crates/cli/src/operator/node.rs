@@ -73,7 +73,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// This very program, even after an upgrade has replaced its file.
-fn compiler() -> process::Command {
+pub fn compiler() -> process::Command {
     let mut command = process::Command::new("/proc/self/exe");
     command.arg0("lanternfall").arg("compile-scripts");
     // The allocator's usual reserve of 1 GiB would alone exceed the child's limit on memory.

@@ -105,6 +105,7 @@ pub fn run(args: Args) -> Result<()> {
 pub fn start(args: &Args) -> Result<Running> {
     let dir = &args.dir;
     let mut shape = Shape::settle(args)?;
+    check_for_foreign_files(dir)?;
     let lock = fs::create_dir_all(dir).and_then(|()| File::open(dir));
     let lock = lock.with_context(|| format!("cannot make {}", dir.display()))?;
     ensure!(lock.try_lock().is_ok(), "another `lanternfall up` is starting in {}", dir.display());
@@ -145,6 +146,17 @@ pub fn start(args: &Args) -> Result<Running> {
     write_json(&early_path, &cluster)?;
     fs::rename(&early_path, &path).with_context(|| format!("cannot write {}", path.display()))?;
     Ok(Running { cluster, path, children, _ports: ports })
+}
+
+/// A folder that `up` has never used may have another cluster's files, under the names that it writes.
+fn check_for_foreign_files(dir: &Path) -> Result<()> {
+    let is_own = dir.join("up.json").exists()
+        || fs::read_to_string(dir.join("hosts")).is_ok_and(|hosts| hosts.starts_with("127.0.0.1 machine=local-1 "));
+    let mut files = ["hosts", "cluster.json", "starting.json"].into_iter().map(|name| dir.join(name));
+    match files.find(|file| !is_own && file.exists()) {
+        Some(file) => bail!("{} was not made by `up`, which would replace it: choose another --dir", file.display()),
+        None => Ok(()),
+    }
 }
 
 fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {

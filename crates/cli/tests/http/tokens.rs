@@ -319,3 +319,15 @@ fn a_token_that_has_revoked_its_maker_still_falls_with_a_rotated_ancestor() {
     cluster.ok(1, "DELETE", &format!("/v1/tokens/{}", id_of(&ci)), "");
     expect(&cluster, &[&eve], &[&old, &new]);
 }
+
+#[test]
+fn kept_tokens_still_fall_with_the_successor_of_their_maker() {
+    let old = Cluster::start(4);
+    let [ops, peer] = ["ops", "peer"].map(|name| make(&old, &old.file.token, "operator", name));
+    let game = make(&old, &ops, "game", "north");
+    let (new_ops, heir) = (&rotate(&old, &peer, &ops), heir_of(&old));
+    restore(&heir, &back_up(&old), &["--keep-tokens"]);
+    expect(&heir, &[new_ops, &game], &[&ops]);
+    run(&heir, &["token", "revoke", new_ops]);
+    expect(&heir, &[&peer], &[new_ops, &game]);
+}

@@ -32,6 +32,9 @@ pub struct Header {
     pub signer: Option<u64>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub suspended_creators: Vec<Name>,
+    /// As in `TokenRequest::RestoreWards`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub wards: Vec<(u64, Vec<u64>)>,
 }
 
 /// Whether it looks like a backup of any format, whole or not.

@@ -35,6 +35,7 @@ pub use restoring::{is_restored_key, pieces_of};
 use crate::deliveries::Delivery;
 use crate::directory::Directory;
 use crate::protocol::{Outcome, TransferRecord, Write};
+use crate::tokens::TokenRecord;
 use crate::{Code, Items, Name, Offer, Packed, Reign, Set, ShardMap, Slot, format_name, slot_of};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -112,6 +113,20 @@ pub enum Backup {
     /// Small requests for one shard, each with its object. The owner stops at the first that it cannot do at once, and says
     /// in `Reply::Version` how many it has done.
     Batch(Vec<(Name, Small)>),
+    /// For the directory's shard. `Reply::Result` has the encoding of the cut's [`Lists`] from this byte on, as text, and its
+    /// whole length as the version.
+    Lists {
+        take: u64,
+        from: usize,
+    },
+}
+
+/// What the directory keeps beside its map and revocations.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Lists {
+    pub tokens: Vec<TokenRecord>,
+    pub wards: Vec<(u64, Vec<u64>)>,
+    pub suspended_creators: Vec<Name>,
 }
 
 /// The requests that a restore may have for every object.

@@ -2,7 +2,7 @@
 
 use super::blocks::{BLOCK_BYTES, Block, Extent, Scanner, map_in_parallel, place};
 use super::file::{self, Header, Line, SetAside, Summary};
-use super::restoring::{Mail, Round, batched, history_rounds};
+use super::restoring::{Mail, Round, are_inseparable, batched, history_rounds};
 use super::{Answer, Backup, Key, Plans, Script, Small, Source, Transfer, address_of, shard_addresses};
 use crate::protocol::{Op, Outcome, Reply};
 use crate::source::unmarked;
@@ -307,7 +307,15 @@ impl<F: Read + Seek + Send> Restore<F> {
         {
             // By itself each finds its shard after a split, waits for its script, or gets an error of its own.
             let done = if let Ok(Reply::Version(done)) = outcome { *done as usize } else { 0 };
-            return self.leftovers.extend(batch.iter().skip(done).cloned().map(|(id, it)| (id, Backup::Small(it))));
+            for run in batch.get(done..).unwrap_or_default().chunk_by(are_inseparable) {
+                match run {
+                    [(object, _), _, ..] if *object != id => {
+                        self.leftovers.push((object.clone(), Backup::Batch(run.into())))
+                    }
+                    _ => self.leftovers.extend(run.iter().cloned().map(|(id, it)| (id, Backup::Small(it)))),
+                }
+            }
+            return;
         }
         let Err(error) = outcome else { return };
         if let (Op::Backup(request), Code::Conflict) = (&op, error.code) {

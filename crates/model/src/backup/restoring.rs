@@ -35,7 +35,12 @@ pub fn pieces_of(request: Backup) -> Vec<Backup> {
     (0..).step_by(PIECE_BYTES).zip(whole.chunks(PIECE_BYTES)).map(piece).collect()
 }
 
-/// Puts the small requests for each shard in batches of at most so many. `addresses` are the map's.
+/// Timers that tie fire in the order of their arrival, so one object's must stay in one batch.
+pub fn are_inseparable(first: &(Name, Small), second: &(Name, Small)) -> bool {
+    matches!((first, second), ((id, Small::Timer(_)), (next, Small::Timer(_))) if id == next)
+}
+
+/// Puts the small requests for each shard in batches of about so many. `addresses` are the map's.
 pub fn batched(requests: Round, batch_len: usize, map: &ShardMap, addresses: &[Name]) -> Round {
     let (mut round, mut open) = (Round::new(), Map::<&Name, (Vec<(Name, Small)>, usize)>::default());
     for (id, request) in requests {
@@ -43,17 +48,18 @@ pub fn batched(requests: Round, batch_len: usize, map: &ShardMap, addresses: &[N
             round.push((id, request));
             continue;
         };
-        let address = address_of(slot_of(&id), addresses, map);
+        let (address, next) = (address_of(slot_of(&id), addresses, map), (id, small));
         let (batch, bytes) = open.entry(address).or_default();
-        *bytes += id.len() + wire::size(&small);
-        batch.push((id, small));
-        if batch.len() >= batch_len || *bytes >= BATCH_BYTES {
+        let is_full = batch.len() >= batch_len || *bytes >= BATCH_BYTES;
+        if is_full && batch.last().is_some_and(|last| !are_inseparable(last, &next)) {
             round.push((address.clone(), Backup::Batch(std::mem::take(batch))));
             *bytes = 0;
         }
+        *bytes += wire::size(&next);
+        batch.push(next);
     }
     let rest = addresses.iter().filter_map(|address| Some((address.clone(), open.remove(address)?.0)));
-    round.extend(rest.filter(|(_, batch)| !batch.is_empty()).map(|(address, batch)| (address, Backup::Batch(batch))));
+    round.extend(rest.map(|(address, batch)| (address, Backup::Batch(batch))));
     round
 }
 

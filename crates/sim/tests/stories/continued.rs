@@ -1,15 +1,19 @@
 //! A restored world continues the old one, which has gone on after its backup, and whose clients remember that.
 
+use crate::backup::ask;
 use crate::interrupted::{DESK, OFFICE, failures, place, world};
 use crate::restore::{back_up, restore, restored};
 use crate::world::World;
 use fastrand::Rng;
 use lanternfall_client::Call;
-use lanternfall_model::backup::{PAGE_BYTES, Page, Row};
+use lanternfall_model::backup::{Backup, FREEZE_MS, Lists, PAGE_BYTES, Page, Row, address_of, shard_addresses};
 use lanternfall_model::messages::{KeyedPage, feed_id};
-use lanternfall_model::protocol::{Create, Op, Reply, Transfer};
+use lanternfall_model::protocol::{Admin, Create, Op, Reply, Transfer};
 use lanternfall_model::space::{Sensor, Sphere};
-use lanternfall_model::{Code, Error, Items, MS, Name, OPERATOR, Packed, Principal, Role, SECOND, format_name, wire};
+use lanternfall_model::{
+    Code, Error, Items, MAP_OBJECT, MS, Name, OPERATOR, Packed, Principal, Role, SECOND, Value, format_name, slot_of,
+    wire,
+};
 use lanternfall_sim::cluster::{Cluster, Setup, file_of};
 use lanternfall_world::PeerMessage;
 use serde_json::{Value as Json, json};
@@ -147,4 +151,84 @@ fn an_inventory_that_is_far_past_its_limit_comes_back() {
         vec![row]
     });
     assert!(pages.iter().flat_map(|page| &page.rows).any(|row| row.object.items == items));
+}
+
+fn world_with(script: &str, ids: &[&str]) -> Cluster {
+    let mut cluster = Cluster::ready(Setup::new(5, 1));
+    cluster.deploy("plain", script).unwrap();
+    for id in ids {
+        cluster.create(id, Some("plain"), json!({ "trail": "" }), &[]).unwrap();
+    }
+    cluster
+}
+
+#[test]
+fn what_a_suspended_handler_goes_on_to_emit_has_one_key_in_both_worlds_if_it_is_the_same() {
+    let script = "return { sell = function(self)
+        self.state.sold = (self.state.sold or 0) + 1
+        world.sleep(2000)
+        for _, data in { 'loaf', 'loaf', self.state.trail } do world.emit('sale', data, { keep = true }) end
+    end, mark = function(self) self.state.trail = 'marked' end }";
+    let old = &mut world_with(script, &[DESK]);
+    (0..2).for_each(|_| _ = old.begin_event(DESK, "sell", Json::Null));
+    old.run_for(100 * MS);
+    let new = &mut restored(&mut restored(old));
+    new.event(DESK, "mark", Json::Null).unwrap();
+    let [old, new] = [old, new].map(|cluster| {
+        cluster.run_for(3 * SECOND);
+        BTreeSet::from_iter(feed_keys(cluster).unwrap())
+    });
+    assert_eq!((old.len(), new.len(), old.intersection(&new).count()), (6, 6, 4));
+}
+
+#[test]
+fn replies_with_large_and_small_results_keep_their_order() {
+    let script = "return {
+        ask = function(_, event) for n = 1, 8 do world.send(event.args, 'slow', n, { reply = '_got' }) end end,
+        slow = function(self, event)
+            self.state.is_busy = true
+            world.sleep(3000)
+            return { event.args, string.rep('x', event.args % 2 * 20000) }
+        end,
+        _got = function(self, event) self.state.trail ..= event.args.result[1] end,
+    }";
+    let old = &mut world_with(script, &[DESK, OFFICE]);
+    old.event(DESK, "ask", json!(OFFICE)).unwrap();
+    old.run_for(100 * MS);
+    for cluster in [&mut restored(old), old] {
+        cluster.run_for(4 * SECOND);
+        assert_eq!(cluster.field(DESK, "trail"), "12345678");
+    }
+}
+
+#[test]
+fn timers_that_tie_keep_their_order_though_they_fill_several_batches() {
+    let script = "return {
+        set = function() for n = 1, 9 do world.after(5000, '_ring', n, { id = 9 - n }) end end,
+        _ring = function(self, event) self.state.trail ..= event.args end,
+    }";
+    let old = &mut world_with(script, &[DESK]);
+    old.event(DESK, "set", Json::Null).unwrap();
+    for cluster in [&mut restored(old), old] {
+        cluster.run_for(6 * SECOND);
+        assert_eq!(cluster.field(DESK, "trail"), "123456789");
+    }
+}
+
+#[test]
+fn a_cut_lists_the_creators_that_were_suspended_at_its_moment() {
+    let cluster = &mut world();
+    let ban = |cluster: &mut Cluster, creator: &str, is_banned| {
+        cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Ban { creator: creator.into(), is_banned }))).unwrap()
+    };
+    ban(cluster, "rook", true);
+    let shard = address_of(slot_of(MAP_OBJECT), &shard_addresses(cluster.map()), cluster.map()).clone();
+    for request in [Backup::Freeze { take: 1, ms: FREEZE_MS }, Backup::Capture { take: 1 }] {
+        ask(cluster, &shard, request).unwrap();
+    }
+    ban(cluster, "rook", false);
+    ban(cluster, "wren", true);
+    let Ok(Reply::Result { result, .. }) = ask(cluster, &shard, Backup::Lists { take: 1, from: 0 }) else { panic!() };
+    let Value::Text(bytes) = result.value() else { panic!("no lists") };
+    assert_eq!(wire::decode::<Lists>(bytes).unwrap().suspended_creators, ["rook"]);
 }

@@ -1,6 +1,6 @@
 //! A game server speaks only for the avatars that it has, at any object. An offer binds only the avatar that made it.
 
-use crate::restore::back_up;
+use crate::restore::{back_up, restored};
 use crate::strangers::code;
 use crate::world::{World, world};
 use lanternfall_client::Call;
@@ -265,4 +265,19 @@ fn a_failover_during_its_wait_for_a_lock_binds_no_sleeper_to_a_stay_that_it_has_
     town.cluster.run_for((began_ms + 6_500 - town.cluster.unix_ms()) * MS);
     town.place_ada("south");
     assert_eq!((code(town.cluster.wait(sleeper)), town.trail()), (None, "n".into()));
+}
+
+#[test]
+fn an_offer_that_was_not_bound_at_a_backup_takes_nothing_from_a_later_avatar() {
+    for (is_replaced, expected) in [(true, "denied"), (false, "paid")] {
+        let mut town = Town::new(if is_replaced { 0 } else { 10 });
+        town.cluster.hold(|message| matches!(message, lanternfall_world::PeerMessage::Sighting { .. }));
+        town.charge_in(20_000);
+        if is_replaced {
+            town.replace_ada();
+        }
+        town.cluster = restored(&mut restored(&mut town.cluster));
+        town.cluster.run_for(21 * SECOND);
+        assert_eq!(town.trail(), expected);
+    }
 }

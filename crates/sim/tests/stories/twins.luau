@@ -61,7 +61,7 @@ function steps.ask(step: any)
 end
 
 function steps.timer(step: any)
-    world.after(step.ms, "echo", step)
+    world.after(step.ms, "echo", step, { id = step.name })
 end
 
 function steps.watch(step: any)
@@ -84,10 +84,47 @@ function steps.voucher(step: any)
     world.send(world.spawn({ name = step.name, script = "twin" }), "redeem", step)
 end
 
+function steps.listen(step: any)
+    world.listen(step.to, "cry", "_overhear")
+end
+
+function steps.ticks(step: any)
+    world.every(10 + step.ms, "_tick", step.name, { id = step.name })
+end
+
+function steps.retried_send(step: any)
+    world.send(step.to, "unbar", step)
+    world.send(step.to, "knock", step)
+end
+
+function steps.returned_send(step: any)
+    world.send(world.spawn({ name = step.name, script = "sprout", state = { ms = step.ms } }), "knock", step.name)
+end
+
+function steps.start(step: any)
+    world.spawn({ name = step.name, script = "sprout", state = { ms = step.ms, to = step.to } })
+end
+
+function steps.offer(step: any)
+    return world.call(step.to, "take", step, { offer = { give = { coins = 1 } }, timeout_ms = 50000, hold = false })
+end
+
+function steps.charge(_: any, event: any)
+    return (pcall(world.trade, { with = event.avatar, take = { coins = 1 } }, { timeout_ms = 50000 }))
+end
+
+function steps.draw(step: any)
+    world.call(step.to, "draw", nil, { key = step.name, timeout_ms = 50000, hold = false })
+end
+
+function steps.forge(step: any)
+    world.mint("sword", { properties = { name = step.name } })
+end
+
 function twin.run(_: any, event: any)
     local results = {}
     for _, step in event.args do
-        results[step.name] = steps[step.kind](step)
+        results[step.name] = steps[step.kind](step, event)
         mark(step.name)
     end
     return results
@@ -100,7 +137,9 @@ function twin.echo(_: any, event: any)
 end
 
 function twin.queue(self: any, event: any)
-    world.lock("booth", { hold = false })
+    for number = 1, event.args.locks do
+        world.lock(`booth{number}`, { hold = false })
+    end
     twin.echo(self, event)
 end
 
@@ -112,6 +151,64 @@ end
 function twin.redeem(_: any, event: any)
     world.destroy()
     return world.call(event.args.to, "echo", event.args, { timeout_ms = 50000 })
+end
+
+function twin.unbar(_: any, event: any)
+    world.after(event.args.ms, "echo", event.args, { id = event.args.name })
+end
+
+function twin.knock(_: any, event: any)
+    if not world.store("marks"):get(`echo {event.args.name}`) then
+        error({ code = "stale", message = "not yet" })
+    end
+    mark(`knock {event.args.name}`)
+end
+
+function twin.take(_: any, event: any)
+    world.sleep(event.args.ms, { hold = false })
+    world.trade({ with = event.from, take = { coins = 1 } }, { timeout_ms = 50000 })
+end
+
+function twin.draw()
+    return math.random()
+end
+
+function twin.sense(_: any, event: any)
+    for number = 1, event.args do
+        world.sense(`_sense{number}`, vector.zero, number)
+    end
+end
+
+for number = 1, 64 do
+    twin[`_sense{number}`] = function(_: any, event: any)
+        mark(`sensor {number}: {#event.args.entered} entered and {#event.args.left} left`)
+    end
+end
+
+-- With `stores`, it also takes as many stores and watches as an object may have.
+function twin.hoard(_: any, event: any)
+    for number = event.args.first, event.args.last do
+        world.after(1e9, "_see", string.rep("x", 400), { id = number })
+    end
+    for number = 1, event.args.stores or 0 do
+        world.store(string.format("%064d", number)):set(string.rep("k", 128), number)
+        world.watch(`nowhere:{number}`, "_see")
+    end
+end
+
+function twin.cry(self: any)
+    world.emit("cry", self.id)
+end
+
+function twin._overhear(_: any, event: any)
+    mark(`heard {event.args.data}`)
+end
+
+function twin._tick(_: any, event: any)
+    mark(`tick {event.args}`)
+    if world.store("marks"):get(`tick {event.args}`) == 3 then
+        world.cancel("_tick", event.args)
+    end
 end
 
 function twin._hear(_: any, event: any)

@@ -2,17 +2,17 @@
 
 use crate::backup::DORMANT_UNTIL_MS;
 use crate::backup::frame::HandlerFrame;
-use crate::directory::MAP_ID;
+use crate::directory::{self, BANS_ID, Bans, MAP_ID, Register, TOKENS_ID};
 use crate::ledger::{
     Hold, INIT_TIMER, KeyClaim, Ledger, Object, SavedHandler, SavedKey, Timer, TimerSet, Verdict, Watch, is_start_timer,
 };
 use crate::table::{Key, PARTS, Table};
 use crate::versions::versions_in;
 use crate::{Letter, Sender};
-use lanternfall_model::backup::{Answer, Body, LetterId, PAGE_BYTES, Page, Row};
+use lanternfall_model::backup::{Answer, Body, LetterId, Lists, PAGE_BYTES, Page, Row};
 use lanternfall_model::messages::creator_of_feed;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
-use lanternfall_model::{Code, Error, Name, backup, format_name, slot_of, wire};
+use lanternfall_model::{Code, Error, Format, Name, Packed, backup, format_name, slot_of, wire};
 use std::cell::LazyCell;
 use std::sync::Arc;
 
@@ -32,6 +32,7 @@ pub fn page(ledger: &Ledger, take: u64, at: u64) -> Result<(Page, Option<u64>), 
         let from = at.max(part << 32);
         match part / PARTS as u64 {
             0 if part == 0 => export.history(from),
+            0 if part == 1 => export.departed(from),
             0 => {}
             1 => export.part(objects, from, Export::object),
             2 => export.part(keys, from, Export::key),
@@ -52,6 +53,17 @@ pub fn page(ledger: &Ledger, take: u64, at: u64) -> Result<(Page, Option<u64>), 
     match export.page.rows.iter().find(is_dormant) {
         Some(row) => Err(Code::Invalid.because(format!("a restore has not finished with {}", row.id))),
         None => Ok((export.page, export.next)),
+    }
+}
+
+pub fn lists(ledger: &Ledger, format: Format) -> Lists {
+    let state_of = |id| ledger.objects.get(&id).map_or(Packed::EMPTY_MAP, |object| object.state.clone());
+    let revoked = &ledger.objects.get(&MAP_ID).map(|map| directory::decode(&map.state)).unwrap_or_default().revoked;
+    let register = Register { table: &state_of(TOKENS_ID), revoked, unix_ms: ledger.unix_ms, format };
+    Lists {
+        tokens: register.records().collect(),
+        wards: register.wards().collect(),
+        suspended_creators: Bans(state_of(BANS_ID)).names().map(Name::from).collect(),
     }
 }
 
@@ -99,6 +111,10 @@ impl Export<'_> {
                 add(&mut page.transfers, transfer, &mut page.bytes);
             }
         });
+    }
+
+    fn departed(&mut self, from: u64) {
+        self.rows(self.ledger.departures_as_keys(), from, |export, claim| export.claimed(claim, Ok(Reply::Version(0))));
     }
 
     fn object(&mut self, id: &Name, object: &Object) {

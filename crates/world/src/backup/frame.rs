@@ -120,7 +120,8 @@ mod tests {
         let mut writer = Writer::begin(Vec::new(), Header::default()).unwrap();
         writer.write_page(Page { handlers, sources, ..Page::default() }).unwrap();
         let file = std::io::Cursor::new(writer.finish().unwrap().0);
-        Restore::read_with(file, crate::check_record).unwrap().set_aside.into_iter().map(|it| it.why).collect()
+        let read = Restore::read_with(file, |line| crate::check_record(line, &mut lanternfall_script::compile_for));
+        read.unwrap().set_aside.into_iter().map(|it| it.why).collect()
     }
 
     #[test]

@@ -8,13 +8,37 @@ pub mod frame;
 
 use lanternfall_model::backup::file::Line;
 use lanternfall_model::{Error, limits};
+use lanternfall_script::{Purpose, Script};
 
 pub const DORMANT_UNTIL_MS: u64 = limits::COUNT_END;
 
+type Compile<'a> = &'a mut dyn FnMut(Purpose, &str, &str) -> Result<Script, Error>;
+
 /// What an owner checks of a record at a restore, beyond what the file's reader can.
-pub fn check_record(line: &Line) -> Result<(), Error> {
+pub fn check_record(line: &Line, compile: Compile) -> Result<(), Error> {
+    let mut check_code = |name, source| compile(Purpose::Restore, name, source).map(drop);
     match line {
         Line::Handler { object, frame, .. } => frame::HandlerFrame::decode(object, frame).map(drop),
+        Line::Script(script) => script.versions.iter().try_for_each(|source| check_code(&script.name, source)),
+        Line::Source(source) => check_code(&source.name, &source.text),
         _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lanternfall_model::backup;
+
+    #[test]
+    fn the_read_back_refuses_any_version_of_a_script_that_a_restore_could_not_compile() {
+        let check = |older: &str| {
+            let (creator, name, source) = ("cy".into(), "bell".into(), String::from("return {}"));
+            let (previous, versions) = (Some(older.into()), vec![older.into(), source.clone()]);
+            let script =
+                backup::Script { creator, name, source, previous, versions, older: vec![], state_versions: vec![] };
+            check_record(&Line::Script(script), &mut lanternfall_script::compile_for).is_ok()
+        };
+        assert_eq!(["return { ring = function() end }", "return {"].map(check), [true, false]);
     }
 }

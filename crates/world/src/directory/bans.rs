@@ -16,9 +16,12 @@ pub struct BanChange {
 }
 
 impl Bans {
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.0.fields().filter_map(|(name, _)| str::from_utf8(name).ok())
+    }
+
     pub fn page(&self, after: &str) -> Vec<Name> {
-        let names = self.0.fields().filter_map(|(name, _)| str::from_utf8(name).ok());
-        names.filter(|name| *name > after).take(limits::LIST_PAGE).map(Name::from).collect()
+        self.names().filter(|name| *name > after).take(limits::LIST_PAGE).map(Name::from).collect()
     }
 
     pub fn change(&self, creator: &str, is_banned: bool, revoked: &Revocations) -> Result<BanChange, Error> {

@@ -124,6 +124,9 @@ impl Register<'_> {
             TokenRequest::Restore(records) => {
                 amendment.written.extend(records.iter().filter(|record| !self.is_revoked(&record.number)).cloned());
             }
+            TokenRequest::RestoreWards(wards) => {
+                amendment.wards.extend(wards.iter().filter(|(number, _)| !self.is_revoked(number)).cloned());
+            }
             TokenRequest::ListRevoked { from } => {
                 amendment.reply.revoked.extend(self.revoked.numbers().iter().skip(*from).take(REVOKED_PAGE));
             }
@@ -154,7 +157,7 @@ impl Register<'_> {
     }
 
     /// Each token that has wards, with those that are live.
-    fn wards(&self) -> impl Iterator<Item = (u64, Vec<u64>)> {
+    pub fn wards(&self) -> impl Iterator<Item = (u64, Vec<u64>)> {
         self.table.fields().filter_map(|(field, value)| {
             let (number, table) = (number_in(field.strip_suffix(b"+")?)?, Packed::from_bytes(value));
             let wards = table.fields().filter_map(|(ward, _)| number_in(ward)).filter(|ward| !self.is_revoked(ward));
@@ -195,7 +198,7 @@ impl Register<'_> {
         number == UNLISTED_TOKENS || (is_known && !self.is_revoked(&number))
     }
 
-    fn records(&self) -> impl Iterator<Item = TokenRecord> {
+    pub fn records(&self) -> impl Iterator<Item = TokenRecord> {
         self.table.fields().filter_map(|(_, value)| decode(value))
     }
 

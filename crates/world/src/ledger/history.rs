@@ -67,6 +67,11 @@ impl History {
         self.full.iter().map(|chunk| &**chunk).chain([self.newest.as_slice()])
     }
 
+    /// A scan takes about a nanosecond for each byte.
+    pub fn scan_cost(&self) -> u64 {
+        self.chunks().map(|chunk| chunk.len() as u64).sum()
+    }
+
     /// Every row, oldest first, in runs that are cheap to skip.
     pub fn runs(&self) -> impl Iterator<Item = impl Iterator<Item = Transfer>> {
         let transfer = |row: Row| Transfer { id: String::from_utf8_lossy(row.0).into(), record: record_of(row) };

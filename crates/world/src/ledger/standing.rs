@@ -34,6 +34,8 @@ pub enum Detail {
     Successor(Name),
     /// Its request has not named its `stay`, so its first sleep lets go of that.
     UnnamedStay,
+    /// In memory, this is `Progress::serial`.
+    Serial(u64),
 }
 
 impl Progress {

@@ -1,6 +1,6 @@
 //! The records that a restore cannot take.
 
-use super::partial::folder_of;
+use crate::replacing::folder_of;
 use crate::terminal::{escaped, warn};
 use anyhow::Context;
 use lanternfall_model::backup::file::SetAside;

@@ -1,10 +1,14 @@
 //! A backup is written beside its path, and takes that path only once it has been read back whole.
 
 use super::aside;
+use crate::replacing::folder_of;
 use anyhow::{Context, bail};
+use lanternfall_model::Error;
 use lanternfall_model::backup::Restore;
-use lanternfall_model::backup::file::SetAside;
+use lanternfall_model::backup::file::{Line, SetAside};
+use lanternfall_script::Compiler;
 use rustix::fs::{AtFlags, CWD, linkat};
+use std::cell::RefCell;
 use std::fs::{File, Permissions};
 use std::io::{self, Seek, Write};
 use std::os::fd::AsRawFd;
@@ -37,10 +41,6 @@ impl Write for Output {
     }
 }
 
-pub fn folder_of(path: &Path) -> &Path {
-    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
-}
-
 /// The file that a backup to `path` replaces. A link stays, and leads to the new file.
 pub fn destination(path: &Path) -> anyhow::Result<PathBuf> {
     const LINKS_FOLLOWED: usize = 40;
@@ -50,6 +50,14 @@ pub fn destination(path: &Path) -> anyhow::Result<PathBuf> {
     let follow = |link: &PathBuf| link.read_link().ok().map(|target| folder_of(link).join(target));
     let end = std::iter::successors(Some(path.into()), follow).take(LINKS_FOLLOWED).find(|it| !it.is_symlink());
     end.with_context(|| format!("{} is a loop of links", path.display()))
+}
+
+/// Creators' code is compiled in a child process, as at a node.
+fn check_record(line: &Line) -> Result<(), Error> {
+    thread_local!(static COMPILER: RefCell<Compiler> = Compiler::new(crate::operator::node::compiler).into());
+    lanternfall_world::check_record(line, &mut |purpose, name, source| {
+        COMPILER.with_borrow_mut(|compiler| compiler.compile_for(purpose, name, source))
+    })
 }
 
 impl Partial {
@@ -80,7 +88,7 @@ impl Partial {
     /// Syncs the file, and returns the records that a restore could not take.
     pub fn read_back(&self) -> anyhow::Result<Vec<SetAside>> {
         self.0.sync_all().context("cannot write the new file")?;
-        let read = Restore::read_with(&self.0, lanternfall_world::check_record);
+        let read = Restore::read_with(&self.0, check_record);
         Ok(read.context("the new file does not read back")?.set_aside)
     }
 

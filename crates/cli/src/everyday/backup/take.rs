@@ -7,10 +7,10 @@ use crate::everyday::Common;
 use anyhow::Context;
 use futures_util::future::join_all;
 use lanternfall_client::Client;
-use lanternfall_model::Error;
 use lanternfall_model::backup::file::{Header, Summary, Writer};
-use lanternfall_model::backup::{Backup, Cut, Cutter, FREEZE_MS, KEEP_MS, Round, shard_addresses};
+use lanternfall_model::backup::{Backup, Captured, Cut, Cutter, FREEZE_MS, KEEP_MS, Lists, Round, shard_addresses};
 use lanternfall_model::directory::Directory;
+use lanternfall_model::{Error, MAP_OBJECT, slot_of};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use tokio::signal::unix::{SignalKind, signal};
@@ -40,7 +40,6 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let (mut cutter, mut shards) = (Cutter::new(getrandom::u64()?), shard_addresses(&client.map()));
     let saving = async {
         let partial = Partial::beside(&path)?;
-        let header = register::add_lists(&client, header, common.timeout()).await?;
         let (cut, frozen_for) = cut_the_world(&client, &mut cutter, timeout_ms).await?;
         shards.clone_from(&cut.shards);
         // No one waits for the rest, so nodes on this machine go first. The threads that start from now on inherit this.
@@ -94,10 +93,14 @@ async fn save(
     partial: Partial,
     path: &Path,
 ) -> anyhow::Result<Summary> {
-    let Directory { map, revoked } = cut.captures.iter().find_map(|it| it.directory.clone()).unwrap_or_default();
-    let format = lanternfall_world::backup_format(map.format.max(client.map().format));
-    let header = Header { format, unix_ms: jiff::Timestamp::now().as_millisecond(), ..header };
-    let header = register::as_at_cut(register::add_lists(client, header, PATIENCE).await?, revoked.into());
+    let has_map = |(_, it): &(_, &Captured)| (it.first_slot..=it.last_slot).contains(&slot_of(MAP_OBJECT));
+    let (shard, captured) = cut.shards.iter().zip(&cut.captures).find(has_map).expect("a cut covers the world");
+    let Directory { map, revoked } = captured.directory.clone().unwrap_or_default();
+    let (format, unix_ms) = (map.format.max(client.map().format), jiff::Timestamp::now().as_millisecond());
+    let Lists { tokens, wards, suspended_creators } =
+        patiently(PATIENCE, async || register::lists_at_cut(client, shard, cut.take, format).await).await?;
+    let (format, revoked_tokens) = (lanternfall_world::backup_format(format), revoked.into());
+    let header = Header { format, unix_ms, revoked_tokens, tokens, wards, suspended_creators, ..header };
     let unwritable = || format!("cannot write {}", path.display());
     let mut writer = Writer::begin(partial.output()?, header).with_context(unwritable)?;
     writer.summary.trades_paused_ms = frozen_for.as_millis() as u64;

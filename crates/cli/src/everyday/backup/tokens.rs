@@ -84,8 +84,7 @@ pub async fn settle(saved: &Header, keeps: bool, mut client: Client, common: &Co
             client.request(register::revoke(sparing(record.number))).await?;
         }
     }
-    let calls =
-        if keeps { register::restore(&saved.tokens, &saved.revoked_tokens) } else { vec![register::revoke(RETIRED)] };
+    let calls = if keeps { register::restore(saved) } else { vec![register::revoke(RETIRED)] };
     Ok(Settlement { client, calls, advice: advice(saved, keeps, has_old_credentials) })
 }
 

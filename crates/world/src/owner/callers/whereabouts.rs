@@ -125,7 +125,7 @@ impl Owner {
 
     pub fn show_avatar(&mut self, to: NodeId, asking: Asking, avatar: Name, cx: &Context) {
         let (stay, needs) = (self.books.stay_of(&avatar).cloned(), self.books.revision_of(&avatar));
-        let freed_ms_ago = self.books.departed.freed_ms_ago(&avatar, self.books.now_ms);
+        let freed_ms_ago = self.books.freed_ms_ago(&avatar, self.books.now_ms);
         let sighting = Box::new(Sighting { avatar, stay, revision: needs, freed_ms_ago });
         self.books.emit_read(cx.link.now, needs, Outgoing::ToNode(to, PeerMessage::Sighting { asking, sighting }));
     }

@@ -80,6 +80,15 @@ impl JobFields {
     }
 }
 
+/// Names a kept emit in any world. Those from before format 8 have none.
+fn emit_key(entry: &FeedEntry, args: &Packed) -> Option<u128> {
+    if let Value::Text(key) = Value::read(args.field(b"key")) {
+        return u128::from_str_radix(str::from_utf8(key).ok()?, 16).ok();
+    }
+    let serial = number_in(args.field(b"serial"));
+    (serial > 0).then(|| xxh3_128(&wire::encode(&(&entry.id, serial, entry.unix_ms))))
+}
+
 impl Owner {
     #[inline(never)]
     pub(super) fn take_for_purpose(&mut self, job: Job, cx: &mut Context) {
@@ -202,8 +211,8 @@ impl Owner {
                 break;
             }
             bytes += entry_bytes(&key, &args);
-            let (entry, serial) = (entry_of(number_of(&key), &args), number_in(args.field(b"serial")));
-            keys.push((serial > 0).then(|| xxh3_128(&wire::encode(&(&entry.id, serial, entry.unix_ms)))));
+            let entry = entry_of(number_of(&key), &args);
+            keys.push(emit_key(&entry, &args));
             entries.push(entry);
         }
         self.schedule.queues.charge(2 * bytes);

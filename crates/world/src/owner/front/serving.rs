@@ -8,6 +8,7 @@ use crate::request::{Caller, Job};
 use crate::tickets::START_AGAIN;
 use crate::{Cost, Output, Sample};
 use lanternfall_model::directory::Revocations;
+use lanternfall_model::protocol::Op;
 use lanternfall_model::{Micros, Name};
 use lanternfall_script::Engine;
 
@@ -24,6 +25,8 @@ struct Bill {
     prepaid: i64,
     object: Name,
     is_new_request: bool,
+    /// It reads the history, for which its queue pays as if that were full.
+    is_scan: bool,
 }
 
 impl Owner {
@@ -67,7 +70,8 @@ impl Owner {
                 _ => {}
             }
             let (logged, traffic) = (self.books.unsaved_bytes(), share.map_or(0, |_| self.traffic(cx)));
-            let mut bill = Bill { payer: position, prepaid: 0, object: Name::default(), is_new_request: false };
+            let mut bill =
+                Bill { payer: position, prepaid: 0, object: Name::default(), is_new_request: false, is_scan: false };
             let messages = self.messages(cx);
             let script_units = self.run_piece(position, next, &mut bill, engine, cx);
             (self.memory.budget.is_under_way, self.memory.budget.is_exempt) = (false, false);
@@ -81,7 +85,11 @@ impl Owner {
             self.schedule.queues.all[position].end_piece(next, units);
             spent += units;
             let (messages, is_new_request) = (self.messages(cx).saturating_sub(messages), bill.is_new_request);
-            let cost = Cost { units, script_units, messages, logged_bytes, is_new_request };
+            let mut cost = Cost { units, script_units, messages, logged_bytes, is_new_request };
+            if bill.is_scan {
+                let scanned = script_units.min(self.books.history.scan_cost());
+                (cost.units, cost.script_units) = (units - script_units + scanned, 0);
+            }
             let weight = cx.sampler.draw(cost.cpu_ns());
             if let Some(weight) = weight.filter(|_| !bill.object.is_empty()) {
                 let [creator, payer] = [position, bill.payer].map(|it| self.schedule.queues.all[it].creator.clone());
@@ -164,7 +172,7 @@ impl Owner {
     fn run_request(&mut self, mut job: Job, bill: &mut Bill, engine: &mut Engine, cx: &mut Context) -> u64 {
         self.books.objects.take_hint(&job.row);
         (bill.object, bill.is_new_request) = (job.object.clone(), !job.was_served);
-        job.was_served = true;
+        (job.was_served, bill.is_scan) = (true, matches!(job.op, Op::Transfers { .. }));
         if let Caller::Client(..) = job.caller {
             bill.prepaid = PREPAID_BYTES;
         }
