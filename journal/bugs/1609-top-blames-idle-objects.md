@@ -6,6 +6,8 @@
 
 **Cause.** A read of transfers returns the flat `SCAN_COST` of 2 ms (`owner/front/requests.rs`), which `serving.rs` books as script time.
 
-**The fix.** None yet. The queue should still be charged that much, while the sample gets the real cost.
+**The fix.** The queue is still charged that much. The sample gets a nanosecond for each byte of the shard's history, and none of it in Luau.
 
-**Tests.** "reading an avatar's transfers is not time in Luau" in `crates/console/tests/honesty.test.js`, marked as a known bug.
+**Tests.** "reading an avatar's transfers is not time in Luau" in `crates/console/tests/honesty.test.js`.
+
+**Cost.** None.

@@ -4,9 +4,10 @@
 
 **Cause.** The marks came from the cut, and the lists of tokens and suspensions were read after it.
 
-**Fix.** The lists are read before and after the cut, and the cut's marks decide which entries stay. Taking them from the cut's own ledger would need a new message.
-A token that is both made and ended between the two readings is in neither, like any that was made after the backup.
+**Fix.** `Backup::Lists` reads both from the cut's own ledger. A world that is still in 0.2.0's format has no such request, and is backed up as by that release.
 
-**Cost.** Two more reads for each backup.
+A first fix read the lists before and after the cut, and let the marks decide. It missed a creator with no token who was suspended and resumed between the readings.
 
-**Test.** `the_lists_of_a_backup_agree_with_its_marks` in `crates/cli/src/everyday/backup/register.rs`. It tests the choice, and not the race.
+**Cost.** The directory's owner encodes the lists once for each backup, in one step.
+
+**Test.** `a_cut_lists_the_creators_that_were_suspended_at_its_moment`, in `crates/sim/tests/stories/continued.rs`.

@@ -12,4 +12,4 @@
 
 **Tests.** The last three in `crates/cli/tests/http/tokens.rs`. The first of them expected the refusal, and now checks that this rotation too shields no token.
 
-**Cost.** `token list` shows such a child under the old token's maker. A restore with `--keep-tokens` keeps only what that list shows. Until an upgrade from 0.2.0 is finished, such a rotation is refused.
+**Cost.** `token list` shows such a child under the old token's maker. Until an upgrade from 0.2.0 is finished, such a rotation is refused.

@@ -403,7 +403,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1606](1606-follow-drops-lines-after-a-clock-is-mended.md) | `logs --follow` dropped lines after a clock was put back | Fixed |
 | [1607](1607-console-misleads.md) | The console refused good tokens, showed old data as fresh, and lost edits | Fixed |
 | [1608](1608-console-small-faults.md) | Smaller faults of the console | Fixed |
-| [1609](1609-top-blames-idle-objects.md) | `top` counts reads of transfers as time in Luau | Open |
+| [1609](1609-top-blames-idle-objects.md) | `top` counts reads of transfers as time in Luau | Fixed |
 | [1113](1113-a-sleep-under-a-lock-begins-again.md) | A stored handler that had started again under a lock slept again after a failover | Fixed |
 | [1114](1114-an-upgrade-refuses-another-element.md) | A paid handler of 7cc21189 got `conflict` for a rival's change elsewhere in a list or a stored table | Fixed |
 | [1216](1216-an-inherited-init-is-skipped.md) | An inherited `_init` was skipped without a word | Fixed |
@@ -476,4 +476,10 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2600](2600-commands-overwrite-an-operators-files.md) | Commands overwrote the live token and the cluster's secret | Fixed |
 | [2601](2601-a-half-done-load-says-refused.md) | The command `load` called a half-done load refused | Fixed |
 | [2602](2602-names-are-not-checked.md) | Commands took a mistyped name, or refused a right one | Fixed |
+| [2102](2102-a-restore-reorders-timers-and-replies.md) | A restore reordered tied timers, and large replies | Fixed |
+| [2103](2103-a-sleepers-sale-is-posted-twice.md) | A suspended handler's sale was posted from both worlds | Fixed |
+| [2104](2104-a-backup-forgets-freed-names-and-wards.md) | A backup forgot freed names and wards | Fixed |
+| [2105](2105-the-read-back-compiles-nothing.md) | A backup's read-back compiled no script | Fixed |
+| [2603](2603-more-slips-of-commands.md) | More commands overwrote files, or did other than they said | Fixed |
+| [2604](2604-the-console-shows-an-old-object-unmarked.md) | The console showed an old object with no mark | Fixed |
 | [2701](2701-a-beat-slips-for-good.md) | A repeating timer lost its beat for good | Fixed |

@@ -230,3 +230,47 @@ fn a_drain_begins_though_its_key_has_come_from_a_backup() {
     let count_nodes = || new.ok(1, "GET", "/v1/cluster", "")["nodes"].as_array().unwrap().len();
     wait_for("the node to leave", || (count_nodes() == 4).then_some(()));
 }
+
+#[test]
+fn a_rollback_with_one_wrong_name_rolls_nothing_back() {
+    let cluster = Cluster::start(4);
+    for (name, edition) in [("bell", 1), ("bell", 2), ("gong", 1)] {
+        cluster.ok(1, "PUT", &format!("/v1/scripts/{name}"), format!("return {{}} -- {edition}"));
+    }
+    let versions = cluster.run("scripts --versions bell");
+    for (other, words) in [("gnog", "no script gnog"), ("gong", "no earlier version")] {
+        cluster.refuses(&format!("deploy bell {other} --rollback"), words);
+        assert_eq!(cluster.run("scripts --versions bell"), versions);
+    }
+}
+
+#[test]
+fn a_mistyped_creator_has_no_empty_list_of_objects() {
+    let cluster = Cluster::start(4);
+    cluster.run("token creator wren");
+    assert_eq!(cluster.run("creator objects wren"), "");
+    wait_for("a search that ends in time", || {
+        (!cluster.typed("creator objects wrne").status().ok()?.success()).then_some(())
+    });
+}
+
+#[test]
+fn new_credentials_spare_an_operators_only_token() {
+    let folder = tempfile::tempdir().unwrap();
+    let token = folder.path().join("credentials/operator.token");
+    fs::create_dir(token.parent().unwrap()).unwrap();
+    fs::write(&token, "mine").unwrap();
+    for line in ["credentials credentials", "up --port 65535 --dir ."] {
+        let told = refusal(lanternfall().args(line.split(' ')).current_dir(&folder));
+        assert!(told.contains("operator.token would be replaced"), "{told}");
+    }
+    assert_eq!(fs::read_to_string(token).unwrap(), "mine");
+}
+
+#[test]
+fn a_backup_gives_up_on_shards_that_no_request_can_reach() {
+    let mut cluster = Cluster::start(5);
+    [4, 5].into_iter().for_each(|node| cluster.kill(node));
+    let output = cluster.typed("backup world.jsonl --timeout-ms 1500").output().unwrap();
+    assert_eq!(output.status.code(), Some(3), "{output:?}");
+}

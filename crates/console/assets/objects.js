@@ -252,12 +252,13 @@ function inspect(signal, id, onLife) {
     void repeat(signal, poll, (error) => fill(trouble, problem(error)));
     return whole;
   }
-  watch([id], signal, {
+  const doubt = watch([id], signal, {
     view: (_, object) => view(object),
     emit: ({ name, data }) => tell("", `emit ${name}`, JSON.stringify(data)),
     missed: () => emits.firstElementChild?.querySelector(".warn") || tell("warn", "gap", "Emits may be missing here."),
     error: (error) => fill(trouble, problem(error)),
   });
+  whole.prepend(doubt);
   return whole;
 }
 

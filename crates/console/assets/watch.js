@@ -4,6 +4,7 @@
 // passes on what it hears. A newcomer makes it connect again, which brings everyone a fresh view.
 
 import { ApiError, holder, repeat, request } from "./api.js";
+import { fill, h, problem } from "./dom.js";
 
 /** @import { WorldObject } from "./api.js" */
 /** @typedef {{ id: string, name: string, data: any }} Emit */
@@ -14,6 +15,10 @@ const FORGET_MS = 5000;
 /** The node sends a comment each second on a quiet stream. */
 const SILENCE_MS = 4000;
 const RECONNECT_MS = 500;
+/** The node repeats `missed` every 3 s while a view may be old. */
+const DOUBT_MS = 4000;
+/** Why a stream ends, if another is about to replace it. */
+const PLANNED = "planned";
 
 /**
  * @param {string} path
@@ -59,9 +64,9 @@ async function lead(name, signal) {
     wishes.set(data.tab, { ids: data.ids, at: performance.now() });
     const gone = [...wishes].filter(([, { at }]) => performance.now() - at > FORGET_MS);
     gone.forEach(([tab]) => wishes.delete(tab));
-    if (isNew) stop.abort();
+    if (isNew) stop.abort(PLANNED);
   };
-  signal.addEventListener("abort", () => stop.abort());
+  signal.addEventListener("abort", () => stop.abort(PLANNED));
   channel.postMessage({ kind: "roll-call" });
   while (!signal.aborted) {
     const ids = [...new Set([...wishes.values()].flatMap((wish) => wish.ids))];
@@ -73,6 +78,7 @@ async function lead(name, signal) {
     const options = { method: "POST", body: JSON.stringify({ ids }) };
     if (ids.length > 0)
       await stream("/v1/watch", options, ended, (message) => channel.postMessage(message)).catch(report);
+    if (ids.length > 0 && ended.signal.reason !== PLANNED) channel.postMessage({ kind: "closed" });
     await new Promise((resolve) => {
       ended.signal.addEventListener("abort", resolve);
       setTimeout(resolve, ended.signal.aborted ? 0 : RECONNECT_MS);
@@ -89,6 +95,7 @@ async function lead(name, signal) {
  * @param {(emit: Emit) => void} on.emit
  * @param {() => void} [on.missed]
  * @param {(error: unknown) => void} on.error
+ * @returns A banner, which says when the views may be old.
  */
 export function watch(ids, signal, on) {
   const name = `lanternfall-watch/${holder().id}`;
@@ -97,9 +104,18 @@ export function watch(ids, signal, on) {
   /** @type {Map<string, number>} */
   const versions = new Map();
   const wish = () => document.hidden || channel.postMessage({ kind: "wish", data: { tab, ids } });
+  const banner = h("div", { class: "banner" });
+  const warning = problem("The live view is interrupted, so what you see may be old.");
+  let [isCut, doubtEndsAt] = [false, 0];
+
+  function showDoubt() {
+    const isInDoubt = isCut || performance.now() < doubtEndsAt;
+    if (isInDoubt !== banner.hasChildNodes()) fill(banner, isInDoubt && warning);
+  }
 
   channel.onmessage = (/** @type {MessageEvent<Message>} */ { data: { kind, data } }) => {
     if (kind === "roll-call") wish();
+    if (kind === "closed" || kind === "view") isCut = kind === "closed";
     if (kind === "error") on.error(new ApiError(data.error));
     if (kind === "opened" && versions.size > 0) on.missed?.();
     if (!ids.includes(data?.id)) return;
@@ -108,7 +124,10 @@ export function watch(ids, signal, on) {
       on.view(data.id, "state" in data ? data : null);
     }
     if (kind === "emit") on.emit(data);
-    if (kind === "missed") on.missed?.();
+    if (kind === "missed") {
+      doubtEndsAt = performance.now() + DOUBT_MS;
+      on.missed?.();
+    }
   };
   signal.addEventListener("abort", () => channel.close());
 
@@ -125,5 +144,6 @@ export function watch(ids, signal, on) {
   }
   document.addEventListener("visibilitychange", standForLeader, { signal });
   standForLeader();
-  void repeat(signal, async () => (wish(), ASK_MS), on.error);
+  void repeat(signal, async () => (wish(), showDoubt(), ASK_MS), on.error);
+  return banner;
 }

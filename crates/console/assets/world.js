@@ -173,7 +173,7 @@ export function worldPage(signal) {
 
   /** @param {unknown} error */
   const showError = (error) => fill(banner, problem(error));
-  watch(EVERYTHING, signal, { view, emit, error: showError });
+  const doubt = watch(EVERYTHING, signal, { view, emit, error: showError });
   void repeat(signal, findOwners, showError);
   void repeat(signal, markStalledLights, showError);
 
@@ -199,5 +199,5 @@ export function worldPage(signal) {
     card("Avatars", action("Hand over the key", handOverKey, adasKeys), ...avatars),
   ];
   const columns = [left, right].map((cards) => h("div", { class: "stack" }, ...cards));
-  return h("div", {}, banner, h("div", { class: "columns wide-left" }, ...columns));
+  return h("div", {}, doubt, banner, h("div", { class: "columns wide-left" }, ...columns));
 }

@@ -44,6 +44,15 @@ impl Credentials {
         dir.join(SECRET_FILE).exists()
     }
 
+    /// Fails if [`Credentials::create`] would replace a file. An operator's own folder has a token and no secret.
+    pub fn check_vacant(dir: &Path) -> Result<()> {
+        for file in [TOKEN_FILE, CA_FILE, CERTIFICATE_FILE, KEY_FILE].map(|name| dir.join(name)) {
+            let is_spared = Credentials::exist(dir) || !file.exists();
+            ensure!(is_spared, "{} would be replaced: name another folder, or remove it first", file.display());
+        }
+        Ok(())
+    }
+
     /// Makes a new cluster's credentials. `hosts` are the names, beside loopback's, that HTTPS clients will use.
     pub fn create(dir: &Path, hosts: &[String]) -> Result<Credentials> {
         ensure!(!Credentials::exist(dir), "{} holds a cluster's credentials already", dir.display());

@@ -5,7 +5,7 @@ use super::{Common, tokens};
 use crate::terminal::{note_only_reads, warn};
 use lanternfall_client::Client;
 use lanternfall_model::creators::{Cursor, ObjectPage};
-use lanternfall_model::{Code, Error, Name, check_name};
+use lanternfall_model::{Code, Error, Name, OPERATOR, check_name};
 use serde_json::json;
 use std::time::{Duration, Instant};
 
@@ -54,11 +54,14 @@ pub async fn run(Args { action }: Args, common: &Common) -> anyhow::Result<()> {
         Action::Objects { name } => {
             check_name("creator", &name)?;
             note_only_reads();
-            let mut next = Some(Cursor::default());
+            let (mut next, mut is_empty) = (Some(Cursor::default()), true);
             while let Some(after) = next {
                 let page = patient_page(&client, &name, after, common.timeout()).await?;
                 page.ids.iter().for_each(|id| common.answer(id, id));
-                next = page.next;
+                (next, is_empty) = (page.next, is_empty && page.ids.is_empty());
+            }
+            if is_empty && name != client.holder().name && name != OPERATOR {
+                check_known(&client, &name, common).await?;
             }
         }
     }

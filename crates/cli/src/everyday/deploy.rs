@@ -2,6 +2,7 @@
 
 use super::Common;
 use super::doubt::{self, Once};
+use super::scripts::versions_of;
 use crate::creator::program::Program;
 use crate::creator::source::{Source, is_test_file, script_name};
 use crate::terminal::warn;
@@ -70,22 +71,41 @@ pub async fn run(mut args: Args, common: &Common) -> anyhow::Result<()> {
     }
     let key = args.once.lasting();
     if args.rollback {
-        for name in args.files.iter().map(|file| args.name_of(file)) {
-            let to = args.to.clone().map_or(Wanted::Previous, Wanted::Version);
-            let revision = Revision { to, replaces: args.replaces.clone() };
-            announce("rolled back", &name, &revise(&name, revision, &key, &client, common).await?, common);
-        }
-        return Ok(());
+        return roll_back(&args, &key, &client, common).await;
     }
     // A mistake in any file stops them all, since scripts that are deployed together often need each other.
     let programs = scripts_of(&args, &client, common).await?;
     for program in &programs {
         program.checked().inspect_err(|error| show_place(program, error, common))?;
     }
-    for program in &programs {
-        deploy(program, args.replaces.clone(), &key, &client, common).await?;
+    let names = Vec::from_iter(programs.iter().map(|program| program.name.to_string()));
+    for (done, program) in programs.iter().enumerate() {
+        let deployed = deploy(program, args.replaces.clone(), &key, &client, common).await;
+        deployed.map_err(|error| after("deployed", &names[..done], error))?;
     }
     Ok(())
+}
+
+/// A second rollback undoes the first, so a command that must be corrected and run again should have done nothing.
+async fn roll_back(args: &Args, key: &Key, client: &Client, common: &Common) -> anyhow::Result<()> {
+    let names = Vec::from_iter(args.files.iter().map(|file| args.name_of(file)));
+    for name in &names[1..] {
+        if versions_of(name, None, &common.http()?)?.all.len() < 2 {
+            Err(Code::Conflict.because(format!("{name} has no earlier version, so none was rolled back")))?;
+        }
+    }
+    for (done, name) in names.iter().enumerate() {
+        let to = args.to.clone().map_or(Wanted::Previous, Wanted::Version);
+        let revised = revise(name, Revision { to, replaces: args.replaces.clone() }, key, client, common).await;
+        announce("rolled back", name, &revised.map_err(|error| after("rolled back", &names[..done], error))?, common);
+    }
+    Ok(())
+}
+
+/// Makes an error name the scripts that were changed before it.
+fn after(verb: &str, done: &[String], error: Error) -> Error {
+    let message = format!("{}; before that it had {verb} {}", error.message, done.join(", "));
+    if done.is_empty() { error } else { error.reworded(message) }
 }
 
 /// Leaves out mere modules, unless one is a live script, which would silently keep its old code.
@@ -129,7 +149,7 @@ async fn deploy(
     key: &Key,
     client: &Client,
     common: &Common,
-) -> anyhow::Result<()> {
+) -> Result<(), Error> {
     let deployed = async {
         let to = Wanted::Source(program.checked()?.into());
         revise(&program.name, Revision { to, replaces }, key, client, common).await
@@ -150,7 +170,7 @@ async fn watch(args: &Args, client: &Client, common: &Common) -> anyhow::Result<
             let Ok(now) = Source::read(seen.path()).map(|source| Program::new(&seen.name, source)) else { continue };
             if now == *seen && tried.as_ref() != Some(&now) {
                 if let Err(failure) = deploy(&now, None, &doubt::new_key(), client, common).await {
-                    common.report(&failure);
+                    common.report(&failure.into());
                 }
                 *tried = Some(now.clone());
             }

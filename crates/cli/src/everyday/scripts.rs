@@ -2,6 +2,7 @@
 
 use super::Common;
 use super::doubt::{self, Once};
+use super::http::Http;
 use crate::terminal::{note_only_reads, say_json, say_table};
 use lanternfall_model::{Code, check_name};
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,20 @@ struct Page {
     complete: bool,
 }
 
+/// A script's hashes.
+#[derive(Deserialize)]
+pub struct Versions {
+    #[serde(rename = "hash")]
+    current: String,
+    #[serde(rename = "versions")]
+    pub all: Vec<String>,
+}
+
+pub fn versions_of(name: &str, creator: Option<String>, http: &Http) -> anyhow::Result<Versions> {
+    check_name("script", name)?;
+    http.get(&format!("/v1/scripts/{name}"), &Vec::from_iter(creator.map(|creator| ("creator", creator))))
+}
+
 pub async fn run(Args { delete, versions, creator, once }: Args, common: &Common) -> anyhow::Result<()> {
     creator.iter().try_for_each(|creator| check_name("creator", creator))?;
     let http = common.http()?;
@@ -43,11 +58,9 @@ pub async fn run(Args { delete, versions, creator, once }: Args, common: &Common
         note_only_reads();
     }
     if let Some(name) = versions {
-        check_name("script", &name)?;
-        let whose = Vec::from_iter(creator.map(|creator| ("creator", creator)));
-        let script: Json = http.get(&format!("/v1/scripts/{name}"), &whose)?;
-        for hash in Vec::<String>::deserialize(&script["versions"])? {
-            let is_current = script["hash"] == hash;
+        let Versions { current, all } = versions_of(&name, creator, &http)?;
+        for hash in all {
+            let is_current = current == hash;
             let mark = if is_current { " (current)" } else { "" };
             common.answer(json!({ "hash": hash, "current": is_current }), format_args!("{hash}{mark}"));
         }

@@ -32,6 +32,7 @@ pub fn run(args: Args) -> Result<()> {
     if args.renew {
         Credentials::read(&args.dir)?.write_certificates(&names)?;
     } else {
+        Credentials::check_vacant(&args.dir)?;
         Credentials::create(&args.dir, &names)?;
     }
     say(format_args!("Copy {} to every host, and keep it private.", args.dir.display()));

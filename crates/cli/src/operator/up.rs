@@ -152,11 +152,17 @@ pub fn start(args: &Args) -> Result<Running> {
 fn check_for_foreign_files(dir: &Path) -> Result<()> {
     let is_own = dir.join("up.json").exists()
         || fs::read_to_string(dir.join("hosts")).is_ok_and(|hosts| hosts.starts_with("127.0.0.1 machine=local-1 "));
-    let mut files = ["hosts", "cluster.json", "starting.json"].into_iter().map(|name| dir.join(name));
-    match files.find(|file| !is_own && file.exists()) {
-        Some(file) => bail!("{} was not made by `up`, which would replace it: choose another --dir", file.display()),
-        None => Ok(()),
+    if is_own {
+        return Ok(());
     }
+    for file in ["hosts", "cluster.json", "starting.json"].map(|name| dir.join(name)) {
+        ensure!(
+            !file.exists(),
+            "{} was not made by `up`, which would replace it: choose another --dir",
+            file.display()
+        );
+    }
+    Credentials::check_vacant(&dir.join("credentials"))
 }
 
 fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
@@ -244,11 +250,11 @@ impl Shape {
 
     /// Writes all that the nodes need beside their data.
     fn save(&self, dir: &Path, hosts: &Path) -> Result<Founding> {
+        write_json(&dir.join("up.json"), self)?;
         let credentials = dir.join("credentials");
         if !Credentials::exist(&credentials) {
             Credentials::create(&credentials, &[])?;
         }
-        write_json(&dir.join("up.json"), self)?;
         let line = |at: u16| {
             let machine = at % self.machines();
             let (http, port) = (self.port + at, self.port + self.nodes + machine);

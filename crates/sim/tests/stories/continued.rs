@@ -209,7 +209,9 @@ fn timers_that_tie_keep_their_order_though_they_fill_several_batches() {
     }";
     let old = &mut world_with(script, &[DESK]);
     old.event(DESK, "set", Json::Null).unwrap();
-    for cluster in [&mut restored(old), old] {
+    let pages = back_up(old, &mut random());
+    for seed in 0..5 {
+        let mut cluster = restore(&pages, &mut Rng::with_seed(seed));
         cluster.run_for(6 * SECOND);
         assert_eq!(cluster.field(DESK, "trail"), "123456789");
     }

@@ -10,7 +10,7 @@ use lanternfall_client::Client;
 use lanternfall_model::backup::file::{Header, Summary, Writer};
 use lanternfall_model::backup::{Backup, Captured, Cut, Cutter, FREEZE_MS, KEEP_MS, Lists, Round, shard_addresses};
 use lanternfall_model::directory::Directory;
-use lanternfall_model::{Error, MAP_OBJECT, slot_of};
+use lanternfall_model::{Code, Error, MAP_OBJECT, slot_of};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use tokio::signal::unix::{SignalKind, signal};
@@ -69,7 +69,17 @@ async fn cut_the_world(client: &Client, cutter: &mut Cutter, timeout_ms: u32) ->
         }
         let began = Instant::now();
         let answers = Vec::from_iter(shards.iter().map(|id| client.request(call(id, request.clone(), timeout_ms))));
-        let timed = answers.into_iter().map(async |answer| (answer.await, began.elapsed().as_millis() as u32));
+        let timed = answers.into_iter().map(async |answer| {
+            let (outcome, took_ms) = (answer.await, began.elapsed().as_millis() as u32);
+            // A request that found no owner in all its time is `refused`, like one that is worth another try.
+            let is_down = |error: &Error| error.code == Code::Refused && took_ms >= timeout_ms;
+            (
+                outcome.map_err(
+                    |error| if is_down(&error) { Code::Timeout.because(error.message.to_string()) } else { error },
+                ),
+                took_ms,
+            )
+        });
         if let Some(cut) = cutter.end_round(join_all(timed).await)? {
             return Ok((cut, last_round + began.elapsed()));
         }
