@@ -6,10 +6,11 @@
 
 **Fix.** The timer stores that time. After each tick its object regains its beat, unless a timer is still in the way (`triggers/beats.rs`).
 
-The first version let a late tick be followed by two more within one period (seed 81000137). A tick now also stands for those that would be due on the beat.
+The first version let a late tick be followed by two more within one period (seed 81000137). The second skipped any tick that was already due on the beat, and a tester saw a timer that was nearly a period off lose 40% of its ticks.
+Now none is skipped, and such a timer returns to the later beat.
 
 Three other ways were weighed. Moving the other timer too lets one wrong clock fire it early. Holding the tick until the other has fired can stop an animation for a minute. Skipping to the next beat loses an hourly tick.
 
 **Cost.** A new tag in stored timers. Until `upgrade finish` there is none, so ticks keep their beat as in 0.2.0, and can pass a timer. An object that always has a timer in the way stays off its beat.
 
-**Test.** `ticks_that_a_stop_has_left_behind_a_timer_regain_their_beat` in `crates/sim/tests/stories/stops.rs`.
+**Tests.** `a_timer_that_is_off_its_beat_loses_no_tick` and `ticks_that_a_stop_has_left_behind_a_timer_regain_their_beat` in `crates/sim/tests/stories/stops.rs`.

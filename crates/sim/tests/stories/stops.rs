@@ -286,6 +286,32 @@ fn ticks_that_a_stop_has_left_behind_a_timer_regain_their_beat() {
 }
 
 #[test]
+fn a_timer_that_is_off_its_beat_loses_no_tick() {
+    let metronome = "return {
+        begin = function(_, event) world.after(86400000, '_tick', 0); world.every(event.args, '_tick') end,
+        _tick = function(self) world.read('far', { fresh = true }); self.state.ticks += 1 end,
+    }";
+    let mut cluster = Cluster::ready(Setup::on_machines(4, 1, 1));
+    cluster.deploy("metronome", metronome).unwrap();
+    cluster.create("far", None, json!({}), &[]).unwrap();
+    let periods_ms = 100..200;
+    for ms in periods_ms.clone() {
+        cluster.create(&format!("m{ms}"), Some("metronome"), json!({ "ticks": 0 }), &[]).unwrap();
+        cluster.event(&format!("m{ms}"), "begin", json!(ms)).unwrap();
+    }
+    stop_for(&mut cluster, SECOND, |_| {});
+    cluster.run_for(5 * SECOND);
+    let count =
+        |cluster: &mut Cluster, ms| (cluster.field(&format!("m{ms}"), "ticks").as_u64().unwrap(), cluster.now());
+    let before = Vec::from_iter(periods_ms.clone().map(|ms| count(&mut cluster, ms)));
+    cluster.run_for(4 * SECOND);
+    for (ms, (first, began)) in periods_ms.zip(before) {
+        let (last, ended) = count(&mut cluster, ms);
+        assert!(last - first + 1 >= (ended - began) / (ms * MS), "{} ticks of {ms} ms", last - first);
+    }
+}
+
+#[test]
 fn a_stop_takes_no_tick_past_a_timer_that_is_due_just_before_it() {
     let round = "return {
         begin = function(_, event) world.after(19990, '_end'); world.every(event.args, '_tick') end,

@@ -27,7 +27,7 @@ fn would_reorder(timers: &[Timer], sooner_ms: impl Fn(&Timer) -> i64) -> bool {
 }
 
 /// Whole periods make no difference to a beat.
-pub(super) fn off_beat_ms(timer: &Timer) -> i64 {
+fn off_beat_ms(timer: &Timer) -> i64 {
     timer.owed_ms % timer.every_ms.unwrap_or(1).max(1) as i64
 }
 
@@ -59,6 +59,17 @@ impl Owner {
                 timer.owed_ms += timer.every_ms.map_or(0, |_| lost_ms);
                 self.record(Effect::Timer { id: id.clone(), timer }, cx);
             }
+        }
+    }
+
+    /// A tick that is past the time of the next on the beat stands for that. The timer then returns to the beat after it.
+    #[cold]
+    pub(super) fn cover_beat(&mut self, id: &Name, timer: Timer, cx: &Context) {
+        let off_ms = off_beat_ms(&timer);
+        if let Some(every_ms) = timer.every_ms
+            && timer.due_ms <= self.books.timer_ms().saturating_add_signed(off_ms)
+        {
+            self.set_timer(id, Timer { owed_ms: off_ms - every_ms as i64, ..timer }, cx);
         }
     }
 
