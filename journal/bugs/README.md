@@ -466,6 +466,9 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2309](2309-writes-wait-for-starts-in-a-circle.md) | Writes that waited for starts closed objects for good | Fixed |
 | [2310](2310-askers-slow-a-healthy-line.md) | Handlers that needed a failed shard got healthy events refused, or kept them back | Fixed |
 | [2311](2311-a-shortage-loses-its-cause.md) | A paid handler ended half-way if its callee was refused for room in turn | Fixed |
+| [2312](2312-a-backlog-of-sends-is-quadratic.md) | A backlog of sends took quadratic work | Fixed |
+| [1217](1217-a-kept-table-hides-a-rivals-edit.md) | A table that a sleeper has kept does not show a rival's edit | Open |
+| [1218](1218-a-sleeper-starts-again-without-end.md) | A sleeper can start again without end | Open |
 | [1217](1217-a-kept-table-hides-a-rivals-edit.md) | A table that a sleeper had kept did not show a rival's edit | Fixed |
 | [1218](1218-a-sleeper-starts-again-without-end.md) | A sleeper could start again without end | Fixed |
 | [1220](1220-set-script-closes-an-object-with-a-sleeper.md) | After `set-script` to a higher `state_version`, a sleeper closed its object | Fixed |

@@ -50,6 +50,9 @@ pub struct JobFields {
     pub waited_since: Micros,
     /// Where admission has found its object.
     pub row: Hint,
+    /// The sends that wait behind this one, as `schedule::trains` says.
+    #[expect(clippy::box_collection, reason = "few requests have any")]
+    pub train: Option<Box<std::collections::VecDeque<Job>>>,
 }
 
 #[inline(always)]
@@ -71,6 +74,7 @@ pub fn new_job(origin: Origin, object: Name, op: Op, caller: Caller) -> Job {
             was_served: false,
             waited_since,
             row,
+            train: None,
         },
     )
 }

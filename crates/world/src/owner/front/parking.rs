@@ -80,6 +80,19 @@ impl Owner {
         self.park_request(Line::Lane(lane), job, cx);
     }
 
+    /// Parks a whole train again, or else gives back its first, and leaves the rest at the head of the queue.
+    #[cold]
+    pub(super) fn move_train(&mut self, mut job: Job, cx: &mut Context) -> Option<Job> {
+        if let Some(lane) = self.lane_ahead_of(&job, false).filter(|_| !self.follows_parked_event(&job)) {
+            self.park_request(Line::Lane(lane), job, cx);
+            return None;
+        }
+        let queue = self.schedule.queues.serving.expect("it has come through a queue");
+        self.schedule.queues.put_back(queue, Vec::from_iter(job.uncouple().map(Work::Request)), cx.link.now);
+        self.note_orphans(&job.object, queue, cx.link.now);
+        Some(job)
+    }
+
     /// A verdict may need a failed server, and the requests behind a burn or delete do not.
     pub(in crate::owner) fn hurry_lanes(&mut self, cx: &mut Context) {
         while let Some((session, object)) = self.schedule.lanes.pop_impatient(cx.link.now) {
@@ -148,9 +161,13 @@ impl Owner {
             }
             job.is_send() && !held_senders.contains(sender)
         };
-        for job in self.schedule.queues.take_parked(&line, .., may_be_logged) {
-            self.log_waiting_send(job, cx);
-            self.books.end_piece();
+        for first in self.schedule.queues.take_parked(&line, .., may_be_logged) {
+            let mut next = Some(first);
+            while let Some(mut job) = next {
+                next = job.uncouple();
+                self.log_waiting_send(job, cx);
+                self.books.end_piece();
+            }
         }
     }
 }

@@ -179,7 +179,8 @@ impl Owner {
         // A script's write or call is an effect of its handler.
         self.memory.budget.is_under_way = matches!(job.caller, Caller::Script { is_send: false, .. });
         self.memory.budget.is_exempt = job.caller.is_exempt();
-        self.execute(job, Some(engine), cx)
+        let job = if job.train.is_some() { self.move_train(job, cx) } else { Some(job) };
+        job.map_or(0, |job| self.execute(job, Some(engine), cx))
     }
 
     #[inline(never)]

@@ -19,6 +19,7 @@ use crate::alarms::Alarms;
 use crate::load::pace::Pace;
 use crate::owner::Owner;
 use crate::owner::schedule::queue::Work;
+use crate::owner::schedule::trains::couple;
 use crate::request::{Caller, Job, JobFields};
 use lanternfall_model::deliveries::{Kind, Stage};
 use lanternfall_model::protocol::Op;
@@ -311,6 +312,7 @@ impl Owner {
         let Some(parked) = self.schedule.queues.lines.get_mut(&lane.into()) else { return };
         // A request may have come from another lane after later ones. A logged send is older than all of them.
         parked.works.sort_by_key(|work| if let Work::Request(job) = work { job.origin.seq } else { 0 });
+        couple(&mut parked.works);
         let queue = self.requeue(lane, creator, now);
         self.note_orphans(object, queue, now);
     }
