@@ -8,4 +8,4 @@
 
 **Fix.** Shelved handlers take their places in their order of arrival. A timer's run that had ended a turn is owed, which the log keeps.
 
-**Tests.** `upgrades-keep-order.test.luau`, and the check of order in `stories/accounts.rs`. The fix costs nothing.
+**Tests.** `upgrades-keep-order.test.luau`. The fix costs nothing.

@@ -88,14 +88,15 @@ impl Office {
 
     fn post(&mut self, desk: &Name) {
         self.make(desk);
-        let (first, random) = (self.jobs.len(), &mut self.random);
-        let plans = Vec::from_iter((first..first + random.usize(1..6)).map(|number| {
+        let (first, are_alike, alike) = (self.jobs.len(), self.random.bool(), self.random.u64(..));
+        let plans = Vec::from_iter((first..first + self.random.usize(1..6)).map(|number| {
+            let mut random = if are_alike { Rng::with_seed(alike) } else { self.random.fork() };
             json!({
                 "number": number, "far": self.far, "ms": random.choice([0, 50, 500, 3_000]),
                 "to": random.choice(&self.desks).filter(|to| *to != desk),
                 "name": random.choice(["work", "work", "rare_work"]),
                 "wait": random.choice(["none", "lock", "read", "sleep", "hold"]),
-                "is_frail": random.bool(), "is_named": random.bool(),
+                "is_frail": self.random.bool(), "is_named": random.bool(),
             })
         }));
         self.story.extend(plans.iter().map(Json::to_string));

@@ -24,6 +24,13 @@ function steps.read(_, depot: string)
     return world.read(depot, FRESH).state.n
 end
 
+function steps.read_for_long(self: any, depot: string)
+    steps.write(self, depot)
+    for _ = 1, 12 do
+        steps.read(self, depot)
+    end
+end
+
 function steps.read_own_changes(_, depot: string)
     return { world.read(depot).state.n, (world.count(depot, "gem")) }
 end

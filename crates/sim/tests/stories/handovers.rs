@@ -29,7 +29,7 @@ struct Errand {
 }
 
 impl Errand {
-    fn new(seed: u64) -> Errand {
+    fn new(seed: u64, plan: &[&str]) -> Errand {
         let mut cluster = world_of(Setup { seed, witnesses_calls: true, ..Setup::new(5, 1) });
         cluster.deploy("errand", SCRIPT).unwrap();
         let [near, far, payer] = [(1, "near"), (2, "far"), (3, "ada")].map(|(node, name)| cluster.id_on(node, name));
@@ -39,7 +39,9 @@ impl Errand {
             cluster.create(id, Some("errand"), state, &[("gem", 100)]).unwrap();
             cluster.event(id, "add", json!(0)).unwrap();
         }
-        cluster.network.slow(&[1], &[2], [0, 5 * MS, 20 * MS][seed as usize % 3]);
+        // That step must outlast the timeout of its first read.
+        let delay_ms = if plan.contains(&"read_for_long") { 100 } else { [0, 5, 20][seed as usize % 3] };
+        cluster.network.slow(&[1], &[2], delay_ms * MS);
         Errand { cluster, ids }
     }
 
@@ -84,20 +86,22 @@ impl Errand {
 fn hand_over_at_every_call(seed: u64) {
     let random = &mut Rng::with_seed(seed);
     let steps = Vec::from_iter(SCRIPT.lines().filter_map(|it| it.strip_prefix("function steps.")?.split('(').next()));
-    let plan = Vec::from_iter((0..4).map(|_| *random.choice(&steps).unwrap()));
+    let mut plan = Vec::from_iter((0..4).map(|_| *random.choice(&steps).unwrap()));
+    // So the first seeds leave no step out.
+    plan[random.usize(..4)] = steps[seed as usize % steps.len()];
     let way = WAYS[seed as usize % WAYS.len()];
-    let (calm, all_calls) = Errand::new(seed).run(way, &plan, None);
+    let (calm, all_calls) = Errand::new(seed, &plan).run(way, &plan, None);
     assert!(calm["has_ended"] == true && calm["answer"]["Err"].is_null(), "seed {seed}: {way} {plan:?} gave {calm}");
     for (calls, node) in (1..=all_calls).flat_map(|calls| [(calls, 1), (calls, 2)]) {
         let longest = random.choice([MS, 5 * MS, 60 * MS, 2_400 * MS]).unwrap();
         let crash = random.choice([None, Some(Crash::Kill), Some(Crash::PowerLoss)]).unwrap();
         let handover = Handover { calls, delay_us: random.u64(..longest), node, crash };
-        let (seen, _) = Errand::new(seed).run(way, &plan, Some(handover));
+        let (seen, _) = Errand::new(seed, &plan).run(way, &plan, Some(handover));
         assert!(seen == calm, "seed {seed}: {way} {plan:?} with {handover:?} gave\n{seen}\nand not\n{calm}");
     }
 }
 
 #[test]
 fn random_handlers_with_default_timeouts_give_the_answers_of_a_calm_run() {
-    crate::world::seeds(20).for_each(hand_over_at_every_call);
+    crate::world::seeds(26).for_each(hand_over_at_every_call);
 }
