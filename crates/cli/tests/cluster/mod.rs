@@ -25,7 +25,7 @@ pub fn lanternfall() -> Command {
 #[track_caller]
 pub fn refusal(command: &mut Command) -> String {
     let Output { status, stderr, .. } = command.output().unwrap();
-    assert_eq!(status.code(), Some(1), "{}", String::from_utf8_lossy(&stderr));
+    assert_eq!(status.code(), Some(1), "{command:?}: {}", String::from_utf8_lossy(&stderr));
     String::from_utf8(stderr).unwrap()
 }
 

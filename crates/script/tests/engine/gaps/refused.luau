@@ -557,6 +557,7 @@ function script.lets_the_state_choose_a_function(self)
         world.sleep(100)
         self.state.stock -= 1 -- refused
     end
+    -- selene: allow(mixed_table)
     local steps = { [0] = print, sell }
     steps[self.state.stock]()
 end
