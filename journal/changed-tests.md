@@ -4,6 +4,18 @@ A fix may not weaken the test that it has to pass. So independent reviews, which
 They judged by reading, except where [a fault was planted](#planted-faults).
 Each verdict speaks of the bugs as they were then. Many have since been fixed, and [their list](bugs/README.md) says which.
 
+## Since 1d7699ed
+
+Each verdict is by a reader who wrote neither the change nor its code.
+
+| Change | Verdict |
+|---|---|
+| `carries-on` excused every kept outcome of an earlier change | Rejected. It now excuses only the retries of a `push` |
+| `phase` probes the timer's own object, and allows nothing for the members' delay | Stands. Its probes could hide a lost wake-up |
+| The serial market takes a masked message for `exists` | Stands, though it does so for every caller |
+| `old_disks.rs` has its first deadline again | Stricter |
+| `random_sleepers.rs` mostly repeats the same test after its sleep | In doubt: fewer of its cases are risky |
+
 ## From 5fe159e7 to 1d7699ed
 
 The reader wrote none of these changes, and went through every removed or altered line. None was seen to hide a loss. These were less strict than before:
@@ -16,7 +28,7 @@ The reader wrote none of these changes, and went through every removed or altere
 | `room.rs` posted again once all was calm | An old write that lands on a later one | A look before that post, and the old case of 500 ms |
 | `whole_restores` left out every overloaded watch | A restore that loses or invents such an entry | Only new entries, and only in a world with no room |
 | `gate` no longer looked at the callee's log | A call that ran twice or never; a timeout that never ends one | Both again |
-| The serial market excused `exists` beside any `decline` | That code from any cause | Its message, where the caller may see that, and a visit that raises it |
+| The serial market excused `exists` beside any `decline` | That code from any cause | Its message, and a visit that raises it |
 | Python's `LostAnswers` made one attempt | A method whose own resend applies twice | Two |
 | The log's simulator restarted any superseded process | A node that exits for no reason | That it has had a twin |
 

@@ -6,7 +6,7 @@
 `carries-on` also erred the other way: it blamed a resend for the retries in its kept outcome, though those were made before the time that it judges.
 
 **Fix.** The part `down` pauses two of a shard's four members for a minute. A request is a bystander if no shard that it needs has both of them, and neither owns one. `push` holds again.
-`carries-on` takes a kept outcome of an earlier change as service. A resend that gets no outcome still fails it. A missing relay is named before any cluster starts.
+`carries-on` passes over the retries of a `push` that began earlier. A first version excused every kept outcome, which an independent reader rejected. A missing relay is named before any cluster starts.
 
 **Cost.** Two more minutes for the check.
 

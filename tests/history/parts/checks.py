@@ -603,7 +603,6 @@ def well_into_faults(h):
                 and it.get("needs")
                 and down.isdisjoint(it["needs"])
                 and it["node"] not in fault["failed"]
-                and not h.repeats_an_outcome(it, since)
             ):
                 yield fault, it
 
@@ -612,7 +611,7 @@ def well_into_faults(h):
 def carries_on(h):
     for fault, it in well_into_faults(h):
         yield (
-            not failure(it),
+            not failure(h.as_since(it, fault["t0"] + CARRY_ON_S)),
             f"{it['kind']} of {it['needs']} through node {it['node']} got {failure(it)}, {moment(fault, it['t0'])}",
         )
 

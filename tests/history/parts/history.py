@@ -103,9 +103,11 @@ class History:
             lambda it: it["pair"],
         )
 
-    def repeats_an_outcome(self, call, since):
-        """Whether it is a resend that got the outcome of a change which began before that time."""
-        return call.get("key") and is_outcome(call) and any(it["t0"] < since for it in self.tries[call["key"]])
+    def as_since(self, call, since):
+        """A resend gets the kept outcome, so its count of retries says nothing if the change began before that time."""
+        if call["kind"] != "push" or call["code"] or all(it["t0"] >= since for it in self.tries[call["key"]]):
+            return call
+        return call | {"body": {"result": call["body"]["result"] | {"retries": 0}}}
 
     def stalled(self, t0, t1):
         return sum(max(0, min(t1, end) - max(t0, start)) for start, end in self.stalls)
