@@ -12,12 +12,13 @@ use crate::owner::Owner;
 use crate::request::{Caller, Job};
 use lanternfall_model::backup::Callers;
 use lanternfall_model::protocol::{Op, Write};
-use lanternfall_model::{Error, MS, Micros, Name};
+use lanternfall_model::{Error, MS, Micros, Name, limits};
 
 const SPARED_MS: u64 = 60_000;
 /// A script's write has no deadline, and takes room in a channel that healthy objects share. So it waits only this long for
-/// a start that has stalled. While the start runs, it looks again now and then.
-const STALL_PATIENCE_MS: u64 = 5_000;
+/// a start that is broken, and for one that sits out an outage as long as any writer may. While the start runs, it looks
+/// again now and then.
+const BROKEN_PATIENCE_MS: u64 = 5_000;
 const STALL_CHECK_MS: u64 = 1_000;
 
 impl Asker<'_> {
@@ -130,9 +131,10 @@ impl Owner {
 
     /// When a waiting write is given up. A resend under its key may have put that off.
     pub(super) fn due_ms_of_write(&self, gate: &Gate, job: &Job, now: Micros) -> Option<u64> {
-        if job.sender().is_some() && gate.holders.iter().any(|holder| holder.is_start) {
+        if let Some(start) = gate.holders.iter().find(|holder| holder.is_start).filter(|_| job.sender().is_some()) {
+            let patience_ms = if start.is_broken { BROKEN_PATIENCE_MS } else { limits::TIMEOUT_MS.into() };
             let least_ms = if self.books.start_timer(&job.object).is_some() { 0 } else { STALL_CHECK_MS };
-            return Some(self.books.now_ms + STALL_PATIENCE_MS.saturating_sub((now - job.arrived) / MS).max(least_ms));
+            return Some(self.books.now_ms + patience_ms.saturating_sub((now - job.arrived) / MS).max(least_ms));
         }
         let resent_ms = if matches!(job.op, Op::Delete) { 0 } else { self.callers.keys.awaited_until(&job.origin) };
         job.due_ms.map(|due_ms| due_ms.max(resent_ms))
