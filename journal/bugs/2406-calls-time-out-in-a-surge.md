@@ -9,7 +9,8 @@
 **The fix.** Four times a second, a shard tells each sender its oldest letter that is in a late queue, or at a gate whose line moves (`front/queued.rs`). For a handler that has had an effect, and for a callee, a call's time counts from the last such word. A callee passes it on to its caller. A silent server gives `timeout` as soon as it did.
 Counting from the receipts of earlier letters would need no message, but fails when each of many shards has sent only a few. Refusing sooner cannot help either, since a call's cost is not known until it runs.
 
-**A mistake in the first try.** It also put off timeouts that a `pcall` would catch. The simulator's check of deadlines objected, rightly: such a script has its own plan for them.
+**Mistakes in the first try.** It kept only the last word, so a call that had just begun to run lost its time. That cost one sale in 900 on real processes.
+It also put off timeouts that a `pcall` would catch. The simulator's check of deadlines objected, rightly: such a script has its own plan for them.
 
 **Tests.** `crates/cli/tests/http/surge.rs` on real processes, and the one about a line that moves in `stories/paid.rs`.
 

@@ -27,6 +27,9 @@ local ways: { [string]: (any, string) -> () } = {
     toil = function(_, bank)
         world.call(bank, "toil", nil, { hold = false })
     end,
+    audit = function(_, bank)
+        world.call(bank, "audit", 900, { hold = false })
+    end,
     caught = function(_, bank)
         pcall(world.call, bank, "ponder", nil, { hold = false })
     end,

@@ -105,6 +105,14 @@ fn paid_handlers_calls_do_not_time_out_in_a_line_that_moves_but_do_once_its_serv
 }
 
 #[test]
+fn a_call_that_has_reached_the_head_of_its_line_has_its_time_to_run() {
+    let mut cluster = town(Capacities::default());
+    (0..20).for_each(|_| _ = cluster.begin_event(SHOP, "sell", json!({ "way": "audit", "bank": BANK })));
+    cluster.run_for(20 * SECOND);
+    assert_eq!(sales(&mut cluster), json!([20, 20, 0]));
+}
+
+#[test]
 fn a_call_whose_timeout_is_caught_gets_that_on_time_in_a_line_that_moves() {
     let mut cluster = town(Capacities::default());
     (0..400).for_each(|_| _ = cluster.begin_event(SHOP, "sell", json!({ "way": "caught", "bank": BANK })));
