@@ -12,4 +12,4 @@
 
 **Cost.** Two more small records for a transfer, and a sixty-fourth of a shard's budget. Handlers' trades pay nothing.
 
-**Left.** Versions are kept for ten minutes, and for at least the last 2,000 transfers to a shard. Past that, the answer has the present version. A transfer that a backup caught between its two halves is answered after the restore with its hold's number, which is lower.
+**Left.** Versions are kept for ten minutes, and for at least the last 2,000 transfers to a shard. Past that, the answer has the present version. After a restore there is [bug 2411](2411-restored-transfer-names-too-low-a-version.md).

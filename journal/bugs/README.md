@@ -368,6 +368,8 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2408](2408-restored-calls-fill-the-keys.md) | Restored calls used up their creator's room for keys | Fixed |
 | [2409](2409-bounds-too-large-for-a-small-node.md) | Two bounds on what a creator can pin did not shrink with the node | Fixed |
 | [2400](2400-refused-call-is-passed.md) | A refused call is given up if a later letter lands first | Open |
+| [2410](2410-paid-handlers-that-cannot-wait.md) | Some paid handlers cannot wait for room | Open |
+| [2411](2411-restored-transfer-names-too-low-a-version.md) | A restored transfer's answer can name too low a version | Open |
 | [1418](1418-results-fill-the-callees-shard.md) | Large results filled the shard that made them | Fixed |
 | [1419](1419-emits-feeds-and-failures.md) | Emits, a feed or one object's failures crowded out the rest | Fixed |
 | [1421](1421-refused-call-and-a-failover.md) | A call that a full shard had refused was not made again after a failover | Fixed |

@@ -30,6 +30,9 @@ local ways: { [string]: (any, string) -> () } = {
     audit = function(_, bank)
         world.call(bank, "audit", 900, { hold = false })
     end,
+    raffle = function()
+        world.call("fair:raffle", "draw")
+    end,
     caught = function(_, bank)
         pcall(world.call, bank, "ponder", nil, { hold = false })
     end,
@@ -78,6 +81,11 @@ end
 
 function shop.relay(self: any, event: any)
     ways.ponder(self, event.args)
+end
+
+function shop.draw(self: any)
+    self.state.winner = math.random(6)
+    ways.grow(self, "")
 end
 
 function shop.tally(_, event: any)

@@ -54,6 +54,19 @@ fn a_paid_handler_waits_until_its_creators_quota_has_room() {
 }
 
 #[test]
+fn a_paid_handler_waits_for_room_though_its_callee_has_drawn() {
+    lanternfall_known_bug::known_bug(2410, "it ended half-way", || {
+        let mut cluster = town(Capacities { creator_bytes: 100_000, ..Capacities::default() });
+        make(&mut cluster, "fair:raffle", false, 0);
+        cluster.event(HOARD, "fill", json!("grow")).unwrap();
+        sell(&mut cluster, "raffle");
+        cluster.call(HOARD, Op::Delete).unwrap();
+        cluster.run_for(11 * SECOND);
+        assert_eq!(sales(&mut cluster), json!([1, 1, 0]), "it ended half-way");
+    });
+}
+
+#[test]
 fn a_paid_handler_waits_while_the_keys_of_its_calls_have_no_room() {
     let roomy = Capacities::default();
     for capacities in [Capacities { keys_per_holder: 1, ..roomy }, Capacities { key_outcome_bytes: 8_000, ..roomy }] {

@@ -1,0 +1,11 @@
+# Bug 2410: some paid handlers cannot wait for room
+
+**Open.** Found by a tester of the fix of [bug 2404](2404-quotas-and-lines-end-a-paid-handler.md).
+
+**How it shows.** A paid handler calls one that draws a random number, and is then refused for lack of room. The caller ends half-way, and is listed.
+
+**Cause.** Such a call is not made again, since a second draw could be a better one.
+
+**Why it is open.** The callee would have to wait with its draw, which needs the last design of [bug 2400](2400-refused-call-is-passed.md). That was not built. [The list of refusals](../refusals.md) has the other cases in which a handler gives up.
+
+**Tests.** `a_paid_handler_waits_for_room_though_its_callee_has_drawn` in `stories/paid.rs`, which is marked.
