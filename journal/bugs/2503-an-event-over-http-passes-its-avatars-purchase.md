@@ -6,8 +6,10 @@ One frame had `buy` and then `enter` for one avatar, and `enter` ran first every
 
 **Cause.** A gateway's callers share its session, so the owner gave its requests no lanes at all. [Bug 1505](1505-frames-events-change-places.md) ordered only their starts.
 
-**Fix.** A gateway's event with an avatar takes that avatar's lane. The client's lane is still only for a session of one caller.
+**Fix.** A frame's event takes its avatar's lane. The client's lane is still only for a session of one caller.
 
-**Test.** `an_avatars_event_sees_the_purchase_before_it_in_its_frame` in `http/faithful.rs`.
+At first every event over HTTP did. A tester showed that this stalled a released program, whose first request waits in a call until its avatar's second has run. Separate requests promise no order.
 
-**Cost.** Events for one avatar at one object through one node now wait for each other's first turns, whoever sends them.
+**Tests.** The two for this bug in `http/faithful.rs`.
+
+**Cost.** Frames' events for one avatar at one object now wait for each other's first turns, as with the Rust client.

@@ -9,7 +9,7 @@
 | With a short timeout and a shard down, `scripts` said that no node answers | The node took its own 5 s | A read gives the node three quarters of its time |
 | A Python watch was 3.7 s late to give up, and two minutes on a line that trickled | Its time began at its first failure, and no deadline covered the answer's head | Opening a stream has the time that is left |
 
-TypeScript's watch had the same flaw at other timeouts, and is mended likewise.
+TypeScript's watch had the same flaw at other timeouts, and is mended likewise. At first one silent node could take all of a short timeout, as a tester showed. Each now gets half of what is left.
 
 Cutting a slow node's try short would have failed commands whose answer takes most of the timeout. So that try stays open while the next node is asked.
 

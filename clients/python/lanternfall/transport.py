@@ -84,8 +84,10 @@ class _Connections:
 class _StreamPatience:
     """How long one of a stream's connections may be silent. The client gives up at `deadline` unless it serves."""
 
-    def __init__(self, deadline: float) -> None:
-        self._opens_by = min(deadline, time.monotonic() + FIRST_ATTEMPT_S)
+    def __init__(self, deadline: float, has_others: bool) -> None:
+        left_s = deadline - time.monotonic()
+        # A silent node must leave time for the next.
+        self._opens_by = time.monotonic() + min(FIRST_ATTEMPT_S, left_s / 2 if has_others else left_s)
         self.is_open = self.has_served = False
 
     def time_left(self) -> float:
@@ -191,7 +193,7 @@ class Transport:
         """
         deadline, headers = time.monotonic() + timeout_s, self._headers
         for node in itertools.count(self._preferred):
-            patience = _StreamPatience(deadline)
+            patience = _StreamPatience(deadline, len(self._nodes) > 1)
             connection = self._connect(node % len(self._nodes), max(0.001, patience.time_left()))
             connection.response_class = responses_within(patience.time_left)
             problem, process = "the stream ended", os.getpid()

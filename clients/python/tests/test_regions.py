@@ -1,10 +1,12 @@
 """A region's stream goes on through another node when its own dies."""
 
+import select
+import socket
 import unittest
 from collections.abc import Iterator
 from unittest.mock import patch
 
-from lanternfall import Client, Delete, Missed, Spawn, Synced
+from lanternfall import Client, Delete, LanternfallError, Missed, Spawn, Synced
 
 from .cluster import running_cluster
 
@@ -46,3 +48,12 @@ class DyingNode(unittest.TestCase):
         self.assertIn(("reconnected", None), events)
         with patch("os.getpid", return_value=0):
             self.assertEqual(next(events), ("reconnected", None))
+
+
+class SilentNodes(unittest.TestCase):
+    def test_a_watch_with_a_short_timeout_asks_more_than_one(self) -> None:
+        nodes = [self.enterContext(socket.create_server(("127.0.0.1", 0))) for _ in range(2)]
+        client = Client([f"http://127.0.0.1:{node.getsockname()[1]}" for node in nodes], "token", timeout_s=2)
+        with self.assertRaisesRegex(LanternfallError, "no node serves"):
+            next(client.watch_region("hall"))
+        self.assertEqual(select.select(nodes, [], [], 0)[0], nodes)

@@ -166,7 +166,9 @@ export class Transport {
     const stop = new AbortController();
     const abort = (): void => stop.abort();
     signal?.addEventListener("abort", abort);
-    let silence = setTimeout(abort, Math.min(STREAM_SILENCE_MS, opensBy - performance.now()));
+    // A silent node must leave time for the next.
+    const shareMs = (opensBy - performance.now()) / Math.min(2, this.nodes.length);
+    let silence = setTimeout(abort, Math.min(STREAM_SILENCE_MS, shareMs));
     try {
       const response = await this.exchange(node + target(path, query), { method, headers, body, signal: stop.signal });
       if (response.status !== 200) {

@@ -43,7 +43,8 @@ const CALLS = {
 const drop = () => {};
 const cut = ({ connection }) => connection.cut();
 const cutShort = ({ chunk, pass, connection }) => {
-  pass(chunk.subarray(0, Math.min(40, chunk.length - 1)));
+  // A chunk of the binary protocol may begin with a whole answer.
+  pass(chunk.subarray(0, chunk.indexOf("HTTP/") === 0 ? 40 : 3));
   return sleep(20).then(() => connection.cut());
 };
 const delay = ({ pass }) => sleep(2400).then(() => pass());

@@ -85,7 +85,8 @@ impl Event {
     fn into_call(self, caller: &Caller, timeout_ms: u32) -> (Call, bool) {
         let own_key = self.own_key().expect("it has been checked");
         let (needs_key, Event { object, name, avatar, args, offer, stay, .. }) = (own_key.is_none(), self);
-        let call = caller.call(&object, Op::Event { name, args, avatar, offer }).stay(stay).timeout_ms(timeout_ms);
+        let mut call = caller.call(&object, Op::Event { name, args, avatar, offer }).stay(stay).timeout_ms(timeout_ms);
+        call.extra.get_or_insert_default().mark_as_of_frame();
         (own_key.into_iter().fold(call, Call::key), needs_key)
     }
 }

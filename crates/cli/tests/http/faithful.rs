@@ -143,3 +143,30 @@ fn an_avatars_event_sees_the_purchase_before_it_in_its_frame() {
         assert_eq!(taken["results"][1]["result"], true, "{taken}");
     }
 }
+
+/// Bug 2503.
+#[test]
+fn an_avatars_separate_request_does_not_wait_for_its_open_call() {
+    const BOARD: &str = "return {
+        join = function() return world.call('far:lobby', 'await', nil, { hold = false, timeout_ms = 20000 }) end,
+        ready = function() world.send('far:flag', 'raise') end,
+        raise = function(self) self.state.up = true end,
+        await = function()
+            world.send('far:bell', 'raise')
+            while not world.read('far:flag', { fresh = true }).state.up do world.sleep(50, { hold = false }) end
+        end,
+    }";
+    let cluster = world::start();
+    cluster.ok(1, "PUT", "/v1/scripts/board", BOARD);
+    for id in ["plaza:board", "far:lobby", "far:flag", "far:bell"] {
+        cluster.ok(1, "PUT", &format!("/v1/objects/{id}"), json!({ "script": "board" }));
+    }
+    let visitor = Visitor::operator(&cluster, 1);
+    let send =
+        |name| visitor.send(&format!("POST /v1/objects/plaza:board/events/{name}"), json!({ "avatar": "ann" })).ok();
+    scope(|scope| {
+        scope.spawn(|| send("join"));
+        wait_for("the call", || visitor.get("/v1/objects/far:bell")["state"]["up"].as_bool());
+        send("ready");
+    });
+}

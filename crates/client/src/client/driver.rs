@@ -247,6 +247,8 @@ impl Driver {
                 session.follow_region(now, tag, region, holder);
             }
             Command::ResumeRegion(tag, lag) => {
+                // The owners that have paused go on, even if the reader is behind again by now.
+                session.slow_region(tag, false);
                 session.slow_region(tag, self.regions.get(&tag).is_some_and(|inbox| inbox.lag() > Lag::None));
                 if lag == Lag::Far {
                     session.suspend_region(tag, false);

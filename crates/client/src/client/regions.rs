@@ -1,7 +1,7 @@
 //! A region's stream, as a program reads it.
 //!
 //! While the reader is behind, the owners keep their views. Emits still come, so a reader that falls far behind has its stream
-//! suspended. Both last until it has read all that has come.
+//! suspended. The first lasts until it has read what had come by then, and the second until it has read all.
 
 use super::Client;
 use super::driver::Command;
@@ -34,6 +34,8 @@ struct Unread {
     lives: VecDeque<u32>,
     bytes: usize,
     lag: Lag,
+    /// How many of the updates the reader must take to have caught up.
+    backlog: usize,
     end: Option<Error>,
 }
 
@@ -72,6 +74,7 @@ impl Inbox {
             Lag::Behind if unread.bytes > most => Lag::Far,
             _ => return None,
         };
+        unread.backlog = if unread.lag == Lag::Far { usize::MAX } else { unread.updates.len() };
         Some(unread.lag)
     }
 
@@ -115,7 +118,8 @@ impl RegionStream {
         let Some(update) = unread.updates.pop_front() else { return unread.end.clone().map(Err) };
         unread.bytes -= weight(&update);
         self.life = unread.lives.pop_front_if(|_| matches!(update, RegionUpdate::Spawn(_)));
-        if unread.lag > Lag::None && unread.updates.is_empty() {
+        unread.backlog = unread.backlog.saturating_sub(1);
+        if unread.lag > Lag::None && (unread.backlog == 0 || unread.updates.is_empty()) {
             self.client.shared.post(Command::ResumeRegion(self.tag, std::mem::take(&mut unread.lag)));
         }
         Some(Ok(update))

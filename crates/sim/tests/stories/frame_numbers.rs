@@ -95,3 +95,11 @@ fn a_late_copy_of_a_runs_first_frame_makes_no_visit() {
     let seen = visits(&mut cluster, &region);
     known_bug(1703, "it came back", || assert_eq!(seen, [1, 1], "it came back"));
 }
+
+#[test]
+fn a_new_run_whose_frames_are_seconds_apart_loses_only_its_first() {
+    let (mut cluster, region) = after_a_quiet_second();
+    cluster.call(&region, frame(60, 1, 0.0)).unwrap_err();
+    cluster.run_for(3 * SECOND);
+    cluster.call(&region, frame(61, 1, 0.0)).unwrap();
+}

@@ -36,6 +36,8 @@ pub struct JobFields {
     pub caller: Caller,
     /// A client's own requests to an object start in order. A gateway's come from callers who know nothing of each other.
     pub is_ordered: bool,
+    /// A gateway's event that keeps its avatar's order all the same.
+    pub is_of_frame: bool,
     /// It was first sent so early that another owner may have had it.
     pub may_predate_reign: bool,
     /// When its caller gives up, on the shard's clock.
@@ -67,6 +69,7 @@ pub fn new_job(origin: Origin, object: Name, op: Op, caller: Caller) -> Job {
             op,
             caller,
             is_ordered: false,
+            is_of_frame: false,
             may_predate_reign: false,
             due_ms: None,
             bulk: None,

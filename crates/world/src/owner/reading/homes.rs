@@ -6,6 +6,8 @@
 //! A stream gets its part for an avatar a moment after that avatar has come. So an attachment's emit is passed on in either
 //! case, and names the clients that need no copy. The first emit that a client gets from here must not pass the last that it gets
 //! from there, so it keeps its place until its own copy has reached the region.
+//!
+//! That holds only for an emit to the wearer. One for another avatar is just passed on, since the wearer's part may end first.
 
 use crate::context::Context;
 use crate::owner::Owner;
@@ -24,9 +26,9 @@ const SERVED: &str = "served";
 /// The number of the first letter, in an emit that waits for its copy.
 const PLACE: &str = "place";
 
-/// By attachment and avatar, the clients that got the last emit from here. The second map is the older.
+/// By attachment, the clients that got the last emit from here. The second map is the older.
 #[derive(Default)]
-pub struct LastServed([Map<(Name, Name), BTreeSet<ClientId>>; 2]);
+pub struct LastServed([Map<Name, BTreeSet<ClientId>>; 2]);
 
 impl LastServed {
     /// Forgets what was there at the last call.
@@ -35,9 +37,9 @@ impl LastServed {
     }
 
     /// Says whether some of the clients may have had the last emit by way of the region.
-    fn replace(&mut self, pair: (Name, Name), clients: &BTreeSet<ClientId>) -> bool {
-        let older = self.0[1].remove(&pair);
-        self.0[0].insert(pair, clients.clone()).or(older).is_some_and(|last| !clients.is_subset(&last))
+    fn replace(&mut self, id: Name, clients: &BTreeSet<ClientId>) -> bool {
+        let older = self.0[1].remove(&id);
+        self.0[0].insert(id, clients.clone()).or(older).is_some_and(|last| !clients.is_subset(&last))
     }
 }
 
@@ -70,15 +72,14 @@ impl Owner {
         let (mut home, mut only, mut fields) = (Name::from(region_of(&emit.id)), None, Vec::new());
         let letter = self.books.revision + 1;
         if is_of_avatar(&emit.id) {
-            let Some(stay) = self.books.stay_of(&home) else { return fields };
+            let Some(stay) = self.books.stay_of(&home).filter(|_| emit.to.as_ref() == Some(&home)) else {
+                return fields;
+            };
             home = stay.region.clone();
             let clients = self.readers.streams.clients_showing(&home, &emit.id);
             fields.push((SERVED, Packed::text(&Vec::from_iter(clients.iter().map(ClientId::to_string)).join(" "))));
-            // Only the avatar's own shard hears of the copy's arrival.
-            if let Some(avatar) = emit.to.clone().filter(|avatar| self.books.has_object_slot(avatar)) {
-                let is_first = self.readers.last_served.replace((emit.id.clone(), avatar), &clients);
-                fields.extend(is_first.then(|| (PLACE, Packed::text(&letter.to_string()))));
-            }
+            let is_first = self.readers.last_served.replace(emit.id.clone(), &clients);
+            fields.extend(is_first.then(|| (PLACE, Packed::text(&letter.to_string()))));
             only = Some(clients);
         }
         fields.push((HOME, Packed::text(&home)));

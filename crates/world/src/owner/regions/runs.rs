@@ -14,13 +14,11 @@ use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 /// Four seconds' worth, at the usual rate.
 const REMEMBERED: usize = 128;
 pub const RUN_BYTES: usize = REMEMBERED * size_of::<(u64, u64)>();
-const REFUSALS_OF_A_RUN: u32 = 3;
 
 /// Frames with rising numbers that have been refused since the last was taken.
 struct Refused {
     since: Micros,
     last: u64,
-    count: u32,
 }
 
 pub struct Run {
@@ -48,8 +46,8 @@ impl Run {
     }
 
     pub fn note_refusal(&mut self, number: u64, now: Micros) {
-        let (since, count) = self.refusals_before(number).map_or((now, 0), |it| (it.since, it.count));
-        self.refused = Some(Refused { since, last: number, count: count + 1 });
+        let since = self.refusals_before(number).map_or(now, |refused| refused.since);
+        self.refused = Some(Refused { since, last: number });
     }
 
     fn refusals_before(&self, number: u64) -> Option<&Refused> {
@@ -62,7 +60,7 @@ impl Run {
         let starts_over = frame.number == self.first || frame.number <= self.first / 2;
         let differs =
             self.recent.iter().any(|(number, hash)| *number == frame.number && *hash != hash_of_positions(frame));
-        let goes_on = |refused: &Refused| refused.count >= REFUSALS_OF_A_RUN && now >= refused.since + ORDER_SPAN;
+        let goes_on = |refused: &Refused| now >= refused.since + ORDER_SPAN;
         starts_over || differs || self.refusals_before(frame.number).is_some_and(goes_on)
     }
 }

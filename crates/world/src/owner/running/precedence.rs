@@ -24,6 +24,8 @@ pub struct Precedence {
     /// The lane among whose drafts it stands.
     lane: Option<LaneId>,
     bars_lane: bool,
+    /// As for its request.
+    pub is_of_frame: bool,
     /// It has been undone for ending early.
     has_waited: bool,
     has_lost_vote: bool,
@@ -62,9 +64,8 @@ impl Handler {
             (None, Some(from)) => {
                 (self.is_send() || self.mark() == Some(Mark::Leaf)).then_some(Source::Object(&from.0))
             }
-            // A gateway's client has no order of its own.
-            (None, None) if let (Some(origin), Some(avatar)) = (&self.start.origin, &event.avatar) => {
-                Some(Source::Avatar(origin.session, avatar))
+            (None, None) if self.precedence.is_of_frame => {
+                Some(Source::Avatar(self.start.origin.as_ref()?.session, event.avatar.as_ref()?))
             }
             (None, None) if listen_of(&self.start).is_some() => Some(Source::Listens),
             (None, None) => is_timer(&self.start).then_some(Source::Timers),

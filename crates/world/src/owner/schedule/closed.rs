@@ -52,7 +52,7 @@ impl JobFields {
         };
         let is_letter = matches!(self.caller, Caller::Script { .. });
         self.sent_by() == other.sent_by()
-            && (is_letter || ((self.is_ordered || avatar.is_some()) && avatar == other_avatar))
+            && (is_letter || ((self.is_ordered || (self.is_of_frame && avatar.is_some())) && avatar == other_avatar))
     }
 }
 

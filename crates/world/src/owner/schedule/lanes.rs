@@ -177,8 +177,9 @@ impl Owner {
     #[inline]
     pub(in crate::owner) fn lane_ahead_of(&mut self, job: &Job, is_call_back: bool) -> Option<LaneId> {
         let lanes = &self.schedule.lanes;
-        // A gateway's callers know nothing of each other, but each avatar's events keep their order.
-        if let (false, None, Op::Event { avatar: Some(avatar), .. }) = (lanes.barred.is_empty(), job.source(), &job.op)
+        // A gateway's callers know nothing of each other, but an avatar's events in frames keep their order.
+        if let (false, true, Op::Event { avatar: Some(avatar), .. }) =
+            (lanes.barred.is_empty(), job.is_of_frame, &job.op)
         {
             return self.if_barred(lanes.id(&job.object, Source::Avatar(job.origin.session, avatar)), None);
         }
