@@ -1,8 +1,9 @@
 //! A caller that must ask a shard which is down fails, rather than keep its client's later requests back.
 
 use crate::world::{World, world_of};
+use lanternfall_client::Call;
 use lanternfall_model::{Code, MS, Name, NodeId, SECOND};
-use lanternfall_sim::cluster::RequestId;
+use lanternfall_sim::cluster::{RequestId, event_op};
 use lanternfall_sim::{Cluster, Setup};
 use serde_json::json;
 
@@ -97,4 +98,28 @@ fn an_outage_that_has_ended_unnoticed_fails_no_caller() {
     for request in [it.call(), it.set()] {
         it.cluster.wait(request).unwrap();
     }
+}
+
+#[test]
+fn newcomers_to_a_line_that_stands_still_do_not_put_off_a_writes_timeout() {
+    let mut cluster = world_of(Setup::new(5, 1));
+    let source = "return {
+        hold = function(self) self.state.n += 1; world.sleep(9000, { hold = true }) end,
+        poll = function(self) return self.state.n end,
+        add = function(self, event) self.state.n += 1; world.write(event.args, { add = { n = 1 } }) end,
+    }";
+    cluster.deploy("desk", source).unwrap();
+    let [near, far] = [1, 2].map(|node| cluster.id_on(node, "desk"));
+    for id in [&near, &far] {
+        cluster.create(id, Some("desk"), json!({ "n": 0 }), &[]).unwrap();
+    }
+    cluster.begin_event(&far, "hold", json!(null));
+    cluster.run_for(50 * MS);
+    let add = cluster.begin_event(&near, "add", json!(far));
+    for _ in 0..12 {
+        cluster.submit(0, Call::new(far.clone(), event_op("poll", json!(null), None, None)).timeout_ms(200));
+        cluster.run_for(500 * MS);
+    }
+    assert!(cluster.outcome(add).is_some(), "the write still waits");
+    assert_eq!(cluster.wait(add).unwrap_err().code, Code::Timeout);
 }

@@ -84,12 +84,12 @@ impl Line {
 
     /// About how long a newcomer would wait.
     pub fn wait_time(&self) -> Micros {
-        self.pace.turn_time() * self.turn_takers() as u64
+        self.pace.turn_time() * (self.waiters.len() - self.askers - self.writes) as u64
     }
 
-    /// How many wait to be served one at a time.
-    pub fn turn_takers(&self) -> usize {
-        self.waiters.len() - self.askers - self.writes
+    /// Whether no one waits for the object itself.
+    pub fn has_only_askers(&self) -> bool {
+        self.waiters.len() == self.askers
     }
 
     /// Whether any later waiter waits for this one.

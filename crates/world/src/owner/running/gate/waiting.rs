@@ -133,7 +133,7 @@ impl Owner {
         }
         let line = &mut self.gates_mut().open(key.clone()).line;
         // Those who wait for answers say nothing of the pace, however long they have been there.
-        if line.turn_takers() == 0 {
+        if line.has_only_askers() {
             (line.served, line.pace) = (cx.link.now, Pace::default());
         }
         line.join(place, Who::Handler(handler.id), want.need, client);
