@@ -126,6 +126,20 @@ fn a_call_that_has_reached_the_head_of_its_line_has_its_time_to_run() {
 }
 
 #[test]
+fn a_call_times_out_on_time_though_an_earlier_one_waits_in_another_objects_line() {
+    lanternfall_known_bug::known_bug(2412, "it has not timed out", || {
+        let mut cluster = town(Capacities::default());
+        make(&mut cluster, "books:stuck", false, 0);
+        cluster.begin_event("books:stuck", "audit", json!(600_000));
+        (0..20).for_each(|_| _ = cluster.begin_event(SHOP, "sell", json!({ "way": "audit", "bank": BANK })));
+        cluster.run_for(SECOND);
+        cluster.begin_event(HOARD, "sell", json!({ "way": "ponder", "bank": "books:stuck" }));
+        cluster.run_for(5 * SECOND);
+        assert_eq!(half_done(&mut cluster, HOARD).len(), 1, "it has not timed out");
+    });
+}
+
+#[test]
 fn a_call_whose_timeout_is_caught_gets_that_on_time_in_a_line_that_moves() {
     let mut cluster = town(Capacities::default());
     (0..400).for_each(|_| _ = cluster.begin_event(SHOP, "sell", json!({ "way": "caught", "bank": BANK })));
