@@ -28,6 +28,7 @@ A handler that has had an effect is not subject to its client's deadline, the pa
 |---|---|---|
 | `timeout` | A server that it needs is silent, or its callee is slow in itself | The fifth promise asks for that. |
 | `timeout` | A lock is not free for 30 s, or a line at its target does not move | The holder may be waiting for it. |
+| `timeout` | Its callee waits for a lock, or in a slow line | [Bug 2413](bugs/2413-calls-time-out-in-some-lines.md) |
 | `conflict` | It is the victim of a circle, or its object was replaced | No order is left in which it could finish. |
 | `conflict` | Its burn or destroy meets a trade that has no verdict for a second | That trade needs a failed server. |
 | `limit`, `overloaded` | The full share is another creator's, or the avatars' | Whoever fills that share could keep the handler's object closed. |

@@ -33,6 +33,9 @@ local ways: { [string]: (any, string) -> () } = {
     raffle = function()
         world.call("fair:raffle", "draw")
     end,
+    queue = function(_, bank)
+        world.call(bank, "serve_at_till", nil, { hold = false })
+    end,
     caught = function(_, bank)
         pcall(world.call, bank, "ponder", nil, { hold = false })
     end,
@@ -86,6 +89,11 @@ end
 function shop.draw(self: any)
     self.state.winner = math.random(6)
     ways.grow(self, "")
+end
+
+function shop.serve_at_till()
+    world.lock("till")
+    world.sleep(400)
 end
 
 function shop.tally(_, event: any)

@@ -140,6 +140,16 @@ fn a_call_times_out_on_time_though_an_earlier_one_waits_in_another_objects_line(
 }
 
 #[test]
+fn paid_handlers_calls_do_not_time_out_in_the_line_of_a_lock() {
+    lanternfall_known_bug::known_bug(2413, "some ended half-way", || {
+        let mut cluster = town(Capacities::default());
+        (0..10).for_each(|_| _ = cluster.begin_event(SHOP, "sell", json!({ "way": "queue", "bank": BANK })));
+        cluster.run_for(6 * SECOND);
+        assert_eq!(sales(&mut cluster), json!([10, 10, 0]), "some ended half-way");
+    });
+}
+
+#[test]
 fn a_call_whose_timeout_is_caught_gets_that_on_time_in_a_line_that_moves() {
     let mut cluster = town(Capacities::default());
     (0..400).for_each(|_| _ = cluster.begin_event(SHOP, "sell", json!({ "way": "caught", "bank": BANK })));
