@@ -14,6 +14,4 @@
 
 **Cost.** A `credentials` that was killed half-way leaves files to remove by hand.
 
-**Left.** A cursor is only a number, so `feed` takes one of another world if its own feed is that long.
-
 **Tests.** In `crates/cli/tests/mistakes.rs`, from `up_spares_another_clusters_files` to `a_backup_gives_up_on_shards_that_no_request_can_reach`.

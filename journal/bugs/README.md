@@ -489,4 +489,6 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2105](2105-the-read-back-compiles-nothing.md) | A backup's read-back compiled no script | Fixed |
 | [2603](2603-more-slips-of-commands.md) | More commands overwrote files, or did other than they said | Fixed |
 | [2604](2604-the-console-shows-an-old-object-unmarked.md) | The console showed an old object with no mark | Fixed |
+| [2605](2605-a-feed-takes-another-worlds-cursor.md) | `feed` takes the cursor of another world | Open |
+| [2606](2606-a-barred-folder-keeps-its-neighbours-down.md) | One barred folder kept all of `up`'s nodes down | Fixed |
 | [2701](2701-a-beat-slips-for-good.md) | A repeating timer lost its beat for good | Fixed |

@@ -4,6 +4,7 @@ mod cluster;
 
 use cluster::{Cluster, lanternfall, refusal, wait_for};
 use lanternfall_client::ClusterFile;
+use lanternfall_known_bug::known_bug;
 use serde_json::json;
 use std::fs::{self, File};
 use std::process::Command;
@@ -204,17 +205,20 @@ fn up_spares_another_clusters_files() {
     }
 }
 
+/// Puts one entry in the operator's feed.
+fn sell(cluster: &Cluster) {
+    cluster.ok(1, "PUT", "/v1/scripts/till", "return { sell = function() world.emit('sale', 1, { keep = true }) end }");
+    cluster.run("spawn fair:till --script till");
+    cluster.run("send fair:till sell");
+    wait_for("the sale", || cluster.run("feed").contains("sale").then_some(()));
+}
+
 #[test]
 fn a_feeds_cursor_spares_other_files_and_is_tried_before_any_entry_is_given() {
     let cluster = Cluster::start(4);
-    let script = "return { sell = function() world.emit('sale', 1, { keep = true }) end }";
-    for (name, text) in [("sales.new", "mine"), ("till.luau", script)] {
-        fs::write(cluster.dir().join(name), text).unwrap();
-    }
-    cluster.run("deploy till.luau");
-    cluster.run("spawn fair:till --script till");
-    cluster.run("send fair:till sell");
-    wait_for("the sale", || cluster.run("feed --cursor sales").contains("sale").then_some(()));
+    fs::write(cluster.dir().join("sales.new"), "mine").unwrap();
+    sell(&cluster);
+    assert!(cluster.run("feed --cursor sales").contains("sale"));
     assert_eq!(fs::read_to_string(cluster.dir().join("sales.new")).unwrap(), "mine");
     let output = cluster.typed("feed --cursor nowhere/sales").output().unwrap();
     assert_eq!((output.status.code(), output.stdout.len()), (Some(1), 0));
@@ -273,4 +277,27 @@ fn a_backup_gives_up_on_shards_that_no_request_can_reach() {
     [4, 5].into_iter().for_each(|node| cluster.kill(node));
     let output = cluster.typed("backup world.jsonl --timeout-ms 1500").output().unwrap();
     assert_eq!(output.status.code(), Some(3), "{output:?}");
+}
+
+#[test]
+fn a_feed_refuses_the_cursor_of_another_world() {
+    let [first, second] = [4, 4].map(Cluster::start);
+    let follow = format!("feed --cursor {}", first.dir().join("sales").display());
+    [&first, &second].into_iter().for_each(sell);
+    first.run(&follow);
+    known_bug(2605, "a sale was passed over", || {
+        let output = second.typed(&follow).output().unwrap();
+        assert!(!output.status.success() || !output.stdout.is_empty(), "a sale was passed over");
+    });
+}
+
+#[test]
+fn up_brings_a_world_back_without_the_node_that_was_declared_lost() {
+    let mut cluster = Cluster::start(5);
+    cluster.run("spawn ada");
+    cluster.kill(5);
+    wait_for("the bar", || cluster.typed("drain 5 --lost").status().ok()?.success().then_some(()));
+    cluster.kill_all_and_restart();
+    assert_eq!(cluster.ids(), [1, 2, 3, 4]);
+    cluster.run("get ada");
 }

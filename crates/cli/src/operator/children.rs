@@ -20,6 +20,9 @@ const RETIRING_TIME_MAX: Duration = Duration::from_secs(10);
 /// The least time between two starts of a switch, so that one which cannot run does not spin.
 const RESTART_INTERVAL: Duration = Duration::from_millis(500);
 const LOG_LINES_SHOWN: usize = 40;
+const SWITCH_PREFIX: &str = "switch-";
+/// In the last line of a node that has started on a barred disk.
+const BARRED: &str = "this folder's disk was declared lost";
 
 /// What becomes of a switch that ends. A node always stays down.
 #[derive(PartialEq)]
@@ -65,7 +68,7 @@ impl Children {
             node.pid = children.spawn(&name, &node.command, false)?;
         }
         for machine in &mut cluster.machines {
-            let (name, restarts) = (format!("switch-{}", machine.id), switches == Switches::Restart);
+            let (name, restarts) = (format!("{SWITCH_PREFIX}{}", machine.id), switches == Switches::Restart);
             machine.pid = match cluster.nodes.iter().find(|node| node.command == machine.command) {
                 Some(alone) => alone.pid,
                 None => children.spawn(&name, &machine.command, restarts)?,
@@ -109,6 +112,16 @@ impl Children {
         if status.success() { Ok(report) } else { bail!(report) }
     }
 
+    /// The other nodes can start without one that has been drained, or whose disk has been declared lost.
+    fn reap_early(&mut self, name: &str) -> Result<String> {
+        let ended = self.reap(name);
+        let has_other_nodes = self.running.keys().any(|other| !other.starts_with(SWITCH_PREFIX));
+        ended.or_else(|failure| match failure.to_string().lines().last() {
+            Some(last) if last.contains(BARRED) && has_other_nodes => Ok(format!("{name} is left out: {last}")),
+            _ => Err(failure),
+        })
+    }
+
     /// Reports a child that had been ready, and starts it again if it is one of those.
     fn replace(&mut self, name: &str) {
         let again = self.running.get(name).and_then(|ended| Some((ended.again.clone()?, ended.started)));
@@ -132,8 +145,7 @@ impl Children {
                     self.replace(&name)
                 }
                 Ok(News::Ended(name)) => {
-                    // As a node that has been drained does.
-                    warn(self.reap(&name)?);
+                    warn(self.reap_early(&name)?);
                     starting.remove(&name);
                 }
                 Ok(News::Interrupt) => return Ok(false),
