@@ -92,9 +92,11 @@ function steps.ticks(step: any)
     world.every(10 + step.ms, "_tick", step.name, { id = step.name })
 end
 
+-- It has a target of its own, since a send with a reply is `overloaded` behind it.
 function steps.retried_send(step: any)
-    world.send(step.to, "unbar", step)
-    world.send(step.to, "knock", step)
+    local door = world.spawn({ name = step.name, script = "twin" })
+    world.send(door, "unbar", step)
+    world.send(door, "knock", step)
 end
 
 function steps.returned_send(step: any)
@@ -212,7 +214,7 @@ function twin._tick(_: any, event: any)
 end
 
 function twin._hear(_: any, event: any)
-    mark(`reply {event.args.context} {event.args.error == nil}`)
+    mark(`reply {event.args.context} {event.args.error and event.args.error.message}`)
 end
 
 function twin._see(_: any, event: any)

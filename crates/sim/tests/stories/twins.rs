@@ -196,8 +196,13 @@ fn a_random_world_and_its_restore_end_alike() {
             second = restore(&back_up(&mut second, random), random);
         }
         let [first, second] = [first, second].map(|cluster| outcome(cluster, &errands, random));
-        let difference = first.iter().zip(&second).find(|(first, second)| first != second);
-        assert_eq!((difference, first.len()), (None, second.len()));
+        let [in_first, in_second] = [&first, &second].map(BTreeSet::from_iter);
+        assert!(
+            first == second,
+            "only the first has {:#?}, and the second {:#?}",
+            &in_first - &in_second,
+            &in_second - &in_first
+        );
     }
     assert!(handlers > 100 && letters > 50, "too little was under way: {handlers} handlers and {letters} letters");
     for kind in "listen sensor stay tick versioned RetryingSend FailedSend FailedRefusedSend".split(' ') {
