@@ -19,3 +19,5 @@ Later emits wait a second at most, and only once for a silent avatar. The emit t
 **Cost.** A public emit behind an addressed one waits for a commit of the avatar's shard. An outage of that shard that lasts over a second now loses addressed emits that used to come late, and so does a change of the object's own owner. Both say `missed`, but a Rust client of 0.2.0 does not hear the first. An emit within its region takes one letter less. None of this was timed.
 
 **Left.** An object that the stream does not show keeps its order only for each avatar. So does an attachment, for avatars other than its wearer, which has a marked test. To mend that, a stream would have to keep its part for an avatar who has gone until that part's lines are empty.
+
+In one of two runs with kills, one of 23,000 emits came behind a later one although it was for its attachment's wearer. That avatar's part said `missed` in the same run. It was not traced.
