@@ -487,6 +487,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2103](2103-a-sleepers-sale-is-posted-twice.md) | A suspended handler's sale was posted from both worlds | Fixed |
 | [2104](2104-a-backup-forgets-freed-names-and-wards.md) | A backup forgot freed names and wards | Fixed |
 | [2105](2105-the-read-back-compiles-nothing.md) | A backup's read-back compiled no script | Fixed |
+| [2106](2106-a-restore-closes-a-leased-object.md) | A restore closes an object whose sleeper's version has been dropped | Open |
 | [2603](2603-more-slips-of-commands.md) | More commands overwrote files, or did other than they said | Fixed |
 | [2604](2604-the-console-shows-an-old-object-unmarked.md) | The console showed an old object with no mark | Fixed |
 | [2605](2605-a-feed-takes-another-worlds-cursor.md) | `feed` takes the cursor of another world | Open |

@@ -315,6 +315,18 @@ fn a_sleepers_code_serves_once_its_script_has_dropped_it_unless_it_had_been_repl
 }
 
 #[test]
+fn a_sleepers_dropped_code_still_serves_after_a_restore() {
+    let cluster = &mut world();
+    deploy_rentals(cluster, &[("stall", "stall", 1)]);
+    cluster.create("r:stall", Some("stall"), json!({}), &[]).unwrap();
+    rent_stall(cluster);
+    deploy_rentals(cluster, &Vec::from_iter((2..12).map(|version| ("stall", "later", version))));
+    assert_eq!(code_of_stall(cluster), Ok(json!("stall")));
+    let served = code_of_stall(&mut crate::restore::restored(cluster));
+    lanternfall_known_bug::known_bug(2106, "Err(Conflict)", || assert_eq!(served, Ok(json!("stall"))));
+}
+
+#[test]
 fn a_waiting_upgrade_serves_the_operators_script_only_if_the_object_has_run_it() {
     for has_own in [true, false] {
         let mut plaza = Plaza::new();
