@@ -1,6 +1,6 @@
 # Bug 1200: a sleeper that started again skipped its sleep
 
-**Fixed.** Accepted handlers no longer start again at all, since [1218](1218-a-sleeper-starts-again-without-end.md).
+**Fixed.** The auction no longer starts again at all, since [1218](1218-a-sleeper-starts-again-without-end.md).
 
 A tester of handlers found it. An auction noted the bid, slept 2 s, counted the call, and sold if the bid was the same. A higher bid came, and it sold.
 A wait of one second by the clock never ended while another entry of its table was ticking.

@@ -15,6 +15,6 @@ That includes a table which the sleeper has made and put into the state. What is
 | Stop each read whose answer differs | It was tried. A paid handler that had noted `event.args` in the state ended half-way when a rival noted its own. |
 | Record which tables each turn replaces | Every handler would pay for it, and every logged change |
 
-**Cost.** A script that uses a kept table as a snapshot must now clone it. A stored script, and a sleep with `hold = false`, still read the table as it was. So does a sleeper whose rival runs a later version of the script with a new edit.
+**Cost.** A script that uses a kept table as a snapshot must now clone it. What no deploy checks is [bug 2212](2212-an-unchecked-sleeper-misses-an-edit.md).
 
 The tests are `a_sleepers_table_cannot_hide_a_rivals_edit`, in `crates/script/tests/engine/names.rs`, and the last handlers of both files in `gaps/` beside it.

@@ -12,9 +12,10 @@ A tester of the fix of [1200](1200-a-restart-erases-a-sleep.md) found the first 
 | `a and not f()` | Only a bare call on the right counted | Any that ends the expression does |
 | `old == self.state.other` | Taken for asking whether a value is the same | Only at the same place |
 | A lookup inside `pcall`, or a callback of `gsub` | Not seen as tests | They are |
+| Of another object's answer to a value | The answer came from no read | It has a tally of each argument, which only a deploy refuses |
 
 No two loops' tests are spelled the same, so a new search of the same entries counts as repeating an old one, if it can end its loop or set a variable.
 
-**Cost.** A deploy refuses these shapes. An uncaught error, and another object's answer to a value, still count as no test, and only start again a handler with no effect.
+**Cost.** A deploy refuses these shapes. An uncaught error is [bug 2211](2211-an-error-is-no-test.md).
 
 The tests are in `gaps/refused.luau` and `random_sleepers.rs`, in `crates/script/tests/engine`. The latter found that the first fix of the fifth row let the same old comparison pass for a repeat.

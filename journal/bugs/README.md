@@ -388,6 +388,8 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2208](2208-a-wide-state-stalls-the-core.md) | The guard of sleeps did quadratic work that no one paid for | Fixed |
 | [2209](2209-two-slips-of-the-creators-tools.md) | `sim.feed` could lack the last emit, and `check` missed a sensor's misspelt handler | Fixed |
 | [2210](2210-a-handlers-code-is-not-kept.md) | A node crashed on a handler whose code its shard had forgotten | Fixed |
+| [2211](2211-an-error-is-no-test.md) | The check of sleeps does not take an uncaught error for a test | Open |
+| [2212](2212-an-unchecked-sleeper-misses-an-edit.md) | A kept table hides a rival's edit where no deploy has checked that | Open |
 | [1208](1208-an-old-name-hides-changes.md) | A name for a table hid later changes, even the handler's own | Fixed |
 | [1209](1209-a-replaced-state-empties-its-old-name.md) | Replacing `self.state` emptied its old name | Fixed |
 | [1210](1210-a-cleared-list-keeps-nulls.md) | A cleared list kept its length in nulls | Fixed |

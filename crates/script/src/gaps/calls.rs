@@ -359,6 +359,7 @@ impl<'t> Walk<'t> {
     }
 
     fn world(&mut self, name: &str, arguments: &Values<'t>) -> Values<'t> {
+        let mut result = Value::data(self.unknown());
         match name {
             "store" => {
                 let store = Place::store(arguments.get(0).key);
@@ -370,13 +371,15 @@ impl<'t> Walk<'t> {
             _ => {
                 let given = self.look_at(arguments);
                 self.note_use(&given.sources, Use::Given);
+                if matches!(name, "read" | "read_all" | "count" | "items" | "item" | "near" | "call") {
+                    result.sources = self.tallies_of(&given.sources);
+                }
                 for read in given.sources.iter().filter(|read| name == "trade" && self.flow.gap_after(**read).is_none())
                 {
                     self.reads[*read].is_traded = true;
                 }
             }
         }
-        let mut result = Value::data(self.unknown());
         let outer = self.deed;
         // All that a call to the handler's own object does is part of that call, and likewise for a send or a timer.
         self.deed = match name {

@@ -20,7 +20,7 @@ pub struct Read<'t> {
     pub uses: BTreeSet<(Use, Line)>,
     /// The reads from which the keys of its place are made.
     pub keyed_by: BTreeSet<ReadId>,
-    /// It stands for the number of a loop's rounds, in what those have worked out. Only a test of that counts.
+    /// It stands for the number of a loop's rounds in what those have worked out, or for a question in its answer. Only a test of that counts.
     pub is_tally: bool,
     /// It has gone into a trade before any gap.
     pub is_traded: bool,

@@ -142,6 +142,8 @@ fn find_guarded(source: &[u8], handler: &str, waits: Waits) -> (Guarded, usize) 
         match (mistake, deed) {
             (Mistake::Overwrites, Deed::Change) => places.insert(steps(place)),
             _ if !guards_all => continue,
+            // An answer need not depend on all of its question, and so must not end a paid handler.
+            _ if read.is_tally && read.depth != 1 => continue,
             _ if *is_later => premises.insert((Deed::Later, steps(place))),
             (Mistake::TrustsOldRead, Deed::Change) => places.insert(steps(place)),
             (Mistake::BoundsLate(bounds), Deed::Change) => bounded.insert((steps(place), bounds.map(f64::to_bits))),

@@ -192,7 +192,13 @@ impl<'t> Walk<'t> {
             self.charge(1 + outcome.sources.len() + self.flow.size() / 8);
             match self.conjunctions.get(&outcome) {
                 Some(parts) => unsplit.extend(parts.clone()),
-                None => outcomes.push(outcome),
+                None => {
+                    // An old tally is no old value, so a test with one can still repeat another.
+                    let is_old_tally =
+                        |read: &ReadId| self.reads[*read].is_tally && self.flow.gap_after(*read).is_some();
+                    let sources = outcome.sources.iter().copied().filter(|read| !is_old_tally(read)).collect();
+                    outcomes.push(Outcome { sources, ..outcome })
+                }
             }
         }
         outcomes
@@ -366,11 +372,15 @@ impl<'t> Walk<'t> {
 
     /// The reads that stand for the number of rounds over a listing.
     fn tally_of(&mut self, listed: &Value<'t>) -> BTreeSet<ReadId> {
-        let listings =
-            listed.sources.iter().filter(|read| self.reads[**read].depth == 1 && !self.reads[**read].is_tally);
-        let places =
-            BTreeSet::from_iter(listings.map(|read| (self.reads[*read].place.clone(), self.flow.gap_after(*read))));
-        let tally = BTreeSet::from_iter(places.into_iter().map(|(place, gap)| self.read(place, 1, gap)));
+        self.tallies_of(&listed.sources.iter().copied().filter(|read| self.reads[*read].depth == 1).collect())
+    }
+
+    /// The same reads again, for a value that only depends on them.
+    pub fn tallies_of(&mut self, reads: &BTreeSet<ReadId>) -> BTreeSet<ReadId> {
+        let reads =
+            reads.iter().map(|read| (&self.reads[*read], self.flow.gap_after(*read))).filter(|it| !it.0.is_tally);
+        let places = BTreeSet::from_iter(reads.map(|(read, gap)| (read.place.clone(), read.depth, gap)));
+        let tally = BTreeSet::from_iter(places.into_iter().map(|(place, depth, gap)| self.read(place, depth, gap)));
         tally.iter().for_each(|read| self.reads[*read].is_tally = true);
         tally
     }

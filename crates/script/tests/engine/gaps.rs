@@ -162,3 +162,10 @@ fn a_field_that_was_set_and_has_changed_since_must_be_read_again_or_held() {
     assert_error(outcome_beside_a_rival(&cooldown("self.state.n = 3")), Code::Conflict, advice);
     outcome_beside_a_rival(&cooldown("self.state.n = math.max(self.state.n, 3)")).unwrap();
 }
+
+#[test]
+fn a_lookup_that_raises_counts_as_a_test_after_an_effect() {
+    let body = "local prize = ({ { prize = 1 } })[self.state.n].prize; world.sleep(1); self.state.n += 1";
+    let is_stopped = !lint("s", &handler(body)).is_empty() || outcome_beside_a_rival(body).is_err();
+    lanternfall_known_bug::known_bug(2211, "it goes on", || assert!(is_stopped, "it goes on"));
+}

@@ -208,3 +208,10 @@ fn nor_can_one_that_has_come_into_the_state_in_another_way() {
         assert_eq!(lint("s", &source).len(), 1, "{start}");
     }
 }
+
+#[test]
+fn a_sleeper_that_no_deploy_has_checked_sees_a_rivals_edit() {
+    lanternfall_known_bug::known_bug(2212, "it shows the old entry", || {
+        assert_eq!(after_a_rival("local g = self.state.g; world.sleep(1); return g.n"), 2, "it shows the old entry");
+    });
+}

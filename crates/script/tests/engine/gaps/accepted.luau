@@ -663,6 +663,26 @@ function script.claims_a_round_and_has_a_timer_end_it(self)
     end
 end
 
+function script.asks_another_object_again(self)
+    if world.call("hall:desk", "may_climb", self.state.level) then
+        world.sleep(100)
+        if world.call("hall:desk", "may_climb", self.state.level) then
+            self.state.level += 1
+        end
+    end
+end
+
+function script.keeps_an_answer(self, event)
+    local price = world.call(self.state.bank, "price")
+    if self.state.gold >= price then
+        world.sleep(100)
+        world.send(event.avatar, "hear", price)
+        if self.state.gold >= price then
+            self.state.gold -= price
+        end
+    end
+end
+
 function script.scores_a_point(self, event)
     self.state.match.points += 1
     self.state.players[event.args].points += 1

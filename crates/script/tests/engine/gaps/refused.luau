@@ -570,6 +570,13 @@ function script.compares_an_old_value_with_another(self)
     end
 end
 
+function script.has_another_object_test_its_level(self, event)
+    if world.count(event.avatar, "key" .. self.state.level) > 0 then
+        world.sleep(100)
+        self.state.level += 1 -- refused
+    end
+end
+
 function script.gets_ready(self, event)
     self.state.game.ready = true
     table.insert(self.state.game.players, event.avatar)
