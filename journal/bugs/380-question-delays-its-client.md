@@ -4,6 +4,9 @@
 Failing it sooner would turn every failover and slow line into errors, so the first 2 s remain. A first try counted each owner's own unanswered questions, which were too few to show an outage.
 The tests are in `stories/outages.rs`. The cost is that such a caller may fail before a long `timeout_ms` is over.
 
+The history check's `down` still fails. Of 19,553 bystanders, 187 were slow and 6 got an error, most in the first 3 s. The later ones that were looked at stood behind a caller whose node did not yet count the shard as down: a node learns that only from its own overdue messages.
+Five of 236 sends and watches were slow too, and were not traced.
+
 The rest of this page is about those first 2 s. No fix is left to try that risks no wrong answer. An independent review of changed tests found it. A client's next call to a healthy object waits until the failed callee has a new owner, or until the first call's timeout. On 62b93f0 it took 3 or 4 ms.
 
 **Cause.** A "count, call, return" first asks its callee whether it can call back, with its turn undone ([bug 19](19-call-back-oversells.md)). Its client's later requests to the object stand behind it

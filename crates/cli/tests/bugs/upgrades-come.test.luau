@@ -198,4 +198,7 @@ test("events do not wait behind an upgrade whose older handler has called a fail
     local began = sim.now()
     sim.send("near:door", "ping")
     assert(sim.now() - began < 150, `it took {sim.now() - began} ms`)
+    require("./known_bug")(86, "it waited", function()
+        assert(sim.now() - began < 50, "it waited")
+    end)()
 end)
