@@ -4,7 +4,7 @@ use crate::context::Context;
 use crate::owner::Owner;
 use crate::owner::running::handlers::{Frame, Handler};
 use crate::owner::running::turn::{TurnHost, Waiting};
-use lanternfall_model::Name;
+use lanternfall_model::{Code, Name};
 use lanternfall_script::{Call, Engine};
 
 /// A handler that sleeps anew can be outdated anew, by every tick of a timer.
@@ -46,11 +46,6 @@ impl Handler {
 }
 
 impl TurnHost<'_> {
-    /// From then on it is treated as one that has had an effect.
-    pub(super) fn has_started_too_often(&self) -> bool {
-        self.recall.slow_restarts >= SLOW_RESTARTS_MAX
-    }
-
     /// Whether this sleep or lock is one that the handler has had, and that this run has not passed yet.
     #[inline]
     pub fn passes(&mut self, call: &Call) -> bool {
@@ -77,6 +72,12 @@ impl Owner {
         cx: &mut Context,
     ) {
         handler.recall.slow_restarts = handler.recall.slow_restarts.saturating_add(sleeps_ms.is_empty().into());
+        if handler.recall.slow_restarts > SLOW_RESTARTS_MAX {
+            let advice = "use only what you read after the wait, or give the sleep or lock { hold = true }";
+            let error = Code::Conflict.because(format!("others kept changing what this handler had read; {advice}"));
+            handler.recall.slow_restarts = 0;
+            return self.fail(handler, error, None, cx);
+        }
         let locks = std::mem::take(&mut handler.progress.locks);
         self.wind_back(handler, cx);
         handler.progress.locks = locks.clone();
