@@ -271,3 +271,8 @@ Two of 600 seeds that could draw a ban failed, both by `phase`. Its timer is not
 |---|---|
 | 7100378 | Ticks were 436 ms late, after a follower's clock had stood still for just that long. It passes on later commits by its schedule. |
 | 7300814 | The last two ticks were 1,181 and 658 ms late. A flood's backlog at the timer's object had timed events out two seconds before, so they probably waited in its line. |
+
+## A slow reader of items
+
+Seed 82008949 fails `isolation` on c8bd443f, alone among about 9,000. A handler that reads a healthy avatar's items three times took 505 ms, soon after a switch had paused.
+Meanwhile an object on the node that had just taken a shard over kept trading with that avatar. So the reads may have waited for those verdicts, but that was not traced to the end.
