@@ -206,6 +206,7 @@ fn a_word_that_too_few_nodes_could_save_bars_no_disk() {
     cluster.kill(5);
     let declare = || cluster.request(1, "POST", "/v1/cluster/nodes/5/lost?timeout_ms=2000", &[], "").0;
     wait_for("the timeout", || (declare() == 504).then_some(()));
+    wait_for("the cause", || status(&cluster).contains("node 2 is not ready: it cannot save its map").then_some(()));
     obstacles.iter().for_each(|obstacle| fs::remove_dir(obstacle).unwrap());
     cluster.restart(5);
     assert_all_hold(&cluster, 5, 0);

@@ -11,7 +11,7 @@
 use crate::{
     membership::DiskId,
     message::{Condition, Health, Item, Message},
-    timing::{DRIFT, LAPSE, MEMBER_SILENT, PATIENCE_MAX, QUIET_LINK},
+    timing::{DRIFT, LAPSE, MEMBER_SILENT, PATIENCE_MAX, QUIET_LINK, TICK},
     vitals::median,
 };
 use lanternfall_model::{Map, Micros, NodeId};
@@ -26,6 +26,7 @@ struct Link {
     replaced_boots: Vec<u64>,
     /// One of those has spoken, and the next message refuses it.
     refused_boot: Option<u64>,
+    refused_at: Micros,
     heard_at: Option<Micros>,
     meetings: u32,
     their_challenge: u64,
@@ -102,8 +103,11 @@ impl Links {
         if message.answer == refusal_of(self.boot) {
             return Verdict::Superseded;
         } else if link.replaced_boots.contains(&message.boot) {
-            link.refused_boot = Some(message.boot);
-            self.greet(now, from);
+            // A node of 0.2.0 answers each refusal.
+            if now >= link.refused_at + TICK {
+                (link.refused_boot, link.refused_at) = (Some(message.boot), now);
+                self.queue(from);
+            }
             return Verdict::Stale;
         }
         let challenge = message.boot.wrapping_add(message.meetings.into());

@@ -120,7 +120,7 @@ impl Seeds {
                 Ok(Some(answer)) => return Ok(answer),
                 Ok(None) => thread::sleep(MAP_POLL),
                 Err(error) if error.code.is_transient() => {
-                    tracing::warn!(%error, "cannot join yet");
+                    tracing::warn!(%error, "cannot join yet; if those machines have left the cluster, give --join a running one");
                     thread::sleep(JOIN_RETRY);
                 }
                 Err(error) => return Err(error).context("cannot join"),

@@ -55,6 +55,11 @@ pub fn lacks_lists_of_cuts(format: Format) -> bool {
     format <= PREVIOUS
 }
 
+/// A node of format 7 cannot read `ListSource::OutOfTouch`.
+pub fn lacks_lists_out_of_touch(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
 /// A node of format 7 answers only `Question::AbsenceOf` when another is declared lost.
 pub fn may_have_nodes_that_note_no_claim(format: Format) -> bool {
     format <= PREVIOUS

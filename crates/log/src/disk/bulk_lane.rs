@@ -1,4 +1,4 @@
-//! Whether the jobs on large files still end. A sync can hang for one file while the log takes writes.
+//! Whether the jobs on large files still end. A sync or a read can hang for one file while the log takes writes.
 
 use crate::timing::TICK;
 use lanternfall_model::{Micros, SECOND};
@@ -20,14 +20,15 @@ impl BulkLane {
     }
 
     pub fn note_ended(&mut self) {
-        *self = BulkLane { jobs: self.jobs - 1, ..BulkLane::default() };
+        (self.jobs, self.waited) = (self.jobs - 1, 0);
     }
 
-    pub fn tick(&mut self, largest_bytes: u64) {
+    /// Loads run side by side, so their caller times them. `load` is the longest wait for one.
+    pub fn tick(&mut self, largest_bytes: u64, load: Micros) {
         if self.jobs > 0 {
             self.waited += TICK;
-            self.overdue = self.waited.saturating_sub(JOB_TIME_MAX.saturating_add(largest_bytes));
         }
+        self.overdue = self.waited.max(load).saturating_sub(JOB_TIME_MAX.saturating_add(largest_bytes));
     }
 
     pub fn overdue(&self) -> Micros {

@@ -63,7 +63,7 @@ impl Group {
             return false;
         }
         if term > self.heard_stamp.0 {
-            self.note_news((term, stamp));
+            self.note_reign(from.node, cx.links.boot_of(from.node).unwrap_or_default(), (term, stamp));
         }
         self.heard_stamp = self.heard_stamp.max((term, stamp));
         self.promise(cx, from);
@@ -92,6 +92,10 @@ impl Group {
             && self.raft.apply_to_current_term()
         {
             self.is_caught_up = true;
+            // Its old owner may only have left entries waiting. A later one has let it rejoin.
+            if !self.has_lapsed_in(self.heard_stamp.0) {
+                self.lapse = None;
+            }
             self.election.may_vote = true;
         }
     }

@@ -15,7 +15,7 @@
 use super::Group;
 use crate::{
     context::Context,
-    membership::{Member, Replica},
+    membership::{Member, Replica, witnesses_needed},
     timing::{DRIFT, LAPSE},
 };
 use lanternfall_model::Micros;
@@ -27,35 +27,20 @@ impl Group {
         self.step_down(cx);
         self.held.clear();
         self.raft.msgs.clear();
-        self.drop_proof();
+        (self.is_caught_up, self.is_new, self.catch_up_to, self.lapse) = (false, false, None, None);
         (self.election, self.tally) = Default::default();
         self.await_owner(cx);
     }
 
-    fn drop_proof(&mut self) {
-        (self.is_caught_up, self.is_new, self.catch_up_to, self.lapse) = (false, false, None, None);
-    }
-
-    /// Whether an earlier process that woke now would find its proof lapsed, or be refused by a member of every quorum.
+    /// Whether an earlier process that woke now would find its proof lapsed, or too few that take it back to be witnesses with it.
     pub(super) fn has_outlasted_earlier_boot(&self, cx: &Context) -> bool {
-        let is_unaware = |voter: &Member| voter.replica.node != cx.node && !cx.links.is_accepted_by(voter.replica.node);
-        cx.since(cx.booted_at) > LAPSE + LAPSE / DRIFT || !self.membership.is_quorum_with_one_more(is_unaware)
-    }
-
-    /// Whether this member followed that reign before its proof lapsed. An owner that had met a twin since would refuse this boot.
-    pub(super) fn has_lapsed_in(&self, term: u64) -> bool {
-        self.lapse.is_some() && self.heard_stamp.0 == term
-    }
-
-    /// The owner of `term` lets this member rejoin. Under a later owner than its last, it must catch up to be proven again.
-    pub(super) fn rejoin(&mut self, term: u64) {
-        if self.lapse.is_none() || term < self.raft.term {
-            return;
-        }
-        match self.has_lapsed_in(term) {
-            true => self.lapse = None,
-            false => self.drop_proof(),
-        }
+        let is_unaware = |voter: &&Member| {
+            voter.replica.node != cx.node
+                && !cx.links.is_accepted_by(voter.replica.node)
+                && !cx.bars.contains(&voter.disk)
+        };
+        let are_aware = |voters: &[Member]| voters.iter().filter(is_unaware).count() + 1 < witnesses_needed(voters);
+        cx.since(cx.booted_at) > LAPSE + LAPSE / DRIFT || cx.began_empty || self.membership.voter_sets().all(are_aware)
     }
 
     pub(super) fn may_rejoin(&self, member: Replica) -> bool {

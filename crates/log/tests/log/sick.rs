@@ -111,3 +111,15 @@ fn an_owner_whose_snapshots_hang_says_so_and_lets_another_rebuild_its_partner() 
     sim.run_for(3 * SECOND);
     assert!(!sim.process(0).log.is_disk_working());
 }
+
+#[test]
+fn a_node_whose_read_of_a_snapshot_hangs_says_so_until_it_ends() {
+    let mut sim = Sim::settled(1, Setup::default());
+    sim.node(1).load_delay = 40 * SECOND;
+    sim.kill(0);
+    sim.run_for(25 * SECOND);
+    assert!(sim.owner(0).is_some() && !sim.process(1).log.is_disk_working());
+    sim.node(1).load_delay = 0;
+    sim.run_for(20 * SECOND);
+    assert!(sim.process(1).log.is_disk_working());
+}

@@ -122,6 +122,23 @@ fn a_woken_process_elects_no_one_with_a_voter_that_has_left() {
 }
 
 #[test]
+fn a_twin_that_ends_within_a_second_has_saved_nothing_that_the_first_process_can_undo() {
+    let mut sim = cluster(4);
+    let old = sim.node(1).disk.clone();
+    sim.part(&[3]);
+    let stalled = sim.start_twin(2);
+    sim.run_for(500 * MS);
+    [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
+    sim.run_for(10 * MS);
+    sim.cuts.clear();
+    sim.wake(stalled);
+    sim.replace_disk(1, old);
+    sim.run_for(5 * SECOND);
+    sim.start(0);
+    sim.settle();
+}
+
+#[test]
 fn two_woken_processes_do_not_vouch_for_each_other() {
     let mut sim = cluster(4);
     sim.part(&[3]);

@@ -86,7 +86,11 @@ fn a_bar_that_only_an_absent_node_has_still_counts_when_its_claim_has_lapsed() {
     cluster.host_mut(1).node_mut().unwrap().declare_lost(&inquest).unwrap();
     cluster.run_for(21 * SECOND);
     cluster.crash(1, Crash::Kill);
-    assert!(cluster.declare_all_lost(&[5, 6]).unwrap_err().message.contains("nodes [4] are being declared lost"));
+    for _ in 0..2 {
+        assert!(cluster.declare_all_lost(&[5, 6]).unwrap_err().message.contains("Nodes [1] may have that bar"));
+        cluster.start(4);
+        cluster.run_for(2 * SECOND);
+    }
 }
 
 #[test]

@@ -381,7 +381,7 @@ fn a_peek_keeps_its_bound_after_a_hidden_pause_that_passes_for_jitter() {
     };
     let [control, hidden] = [false, true].map(|is_hidden| (0..10).filter(|seed| is_old(*seed, is_hidden)).count());
     assert_eq!(control, 0);
-    known_bug(34, "too old", || assert_eq!(hidden, 0, "too old"));
+    assert_eq!(hidden, 0, "too old");
 }
 
 /// Node 1 shares its machine with the object's owner, so it takes that owner's lease for good when they wake.

@@ -1,8 +1,8 @@
 //! Members that stay away, and the operator's word that their disks are gone.
 
 use lanternfall_model::protocol::{Admin, Op};
-use lanternfall_model::{Code, MAP_OBJECT, Name, NodeId, SECOND};
-use lanternfall_sim::cluster::{Cluster, Crash, Setup};
+use lanternfall_model::{Code, MAP_OBJECT, MS, Micros, Name, NodeId, SECOND};
+use lanternfall_sim::cluster::{Cluster, Crash, Setup, Weather};
 use serde_json::json;
 
 /// With an object in each shard.
@@ -143,4 +143,29 @@ fn two_of_four_nodes_are_told_to_start_empty_ones_since_no_other_could_take_a_co
         cluster.start(node);
     }
     assert_served(&mut cluster, &ids, 10);
+}
+
+/// One of four is dead, and a tenth of all packets hold up their links for up to `lateness`.
+fn in_stalls(seed: u64, lateness: Micros) -> (Cluster, Vec<Name>) {
+    let (mut cluster, ids) = filled(Setup { seed, checks_contract: false, ..Setup::new(4, 1) });
+    cluster.network.weather = Weather { stalls: 0.1, lateness, ..Weather::default() };
+    cluster.crash(4, Crash::Kill);
+    (cluster, ids)
+}
+
+#[test]
+fn three_of_four_serve_again_after_stalls_have_cut_many_reigns_short() {
+    for seed in 0..10 {
+        let (mut cluster, ids) = in_stalls(seed, 1_400 * MS);
+        cluster.run_for(45 * SECOND);
+        cluster.network.weather = Weather::default();
+        assert_served(&mut cluster, &ids, 10);
+    }
+}
+
+#[test]
+fn three_of_four_keep_owners_while_every_link_stalls_for_seconds() {
+    let (mut cluster, ids) = in_stalls(0, 2 * SECOND);
+    cluster.run_for(5 * SECOND);
+    lanternfall_known_bug::known_bug(2004, "a shard has no owner", || assert_served(&mut cluster, &ids, 45));
 }

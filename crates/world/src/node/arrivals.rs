@@ -69,7 +69,8 @@ impl Node {
         match self.shards.owner(shard).filter(|owner| owner.books.reign == batch.reign) {
             Some(owner) if requests.iter().all(|request| owner.books.has_object_slot(&request.object)) => {
                 let (clock, now) = (self.clients.clocks.entry(client).or_default(), self.cx.link.now);
-                let is_vouched = requests.is_empty() || clock.vouches(batch.sent, now, self.log.confirmed_at(shard));
+                let is_vouched = requests.is_empty()
+                    || clock.vouches(batch.sent, now, self.log.confirmed_at(shard), &mut self.cx.replicas);
                 let arrival = Arrival { batch, requests, is_vouched };
                 owner.handle_batch(client, holder, arrival, &self.bulletins.revoked, &mut self.cx);
             }

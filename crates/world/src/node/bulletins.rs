@@ -14,6 +14,7 @@ use std::sync::Arc;
 
 const EXCHANGE_INTERVAL: Micros = 100 * MS;
 const MAP_EXPECTED: Micros = 3_000 * MS;
+const SAVE_TIME_MAX: Micros = 20_000 * MS;
 /// One who is further behind gets the whole map.
 const CHANGES_KEPT: usize = 256;
 
@@ -22,6 +23,8 @@ pub struct Bulletins {
     pub revoked: Revocations,
     /// Those that the driver has saved.
     pub saved: Tally,
+    /// Since when the driver has had revocations to save, and has saved none.
+    unsaved_since: Option<Micros>,
     /// They lead up to the node's map.
     changes: VecDeque<Arc<MapChange>>,
     /// The newest map that a peer has spoken of.
@@ -32,6 +35,10 @@ pub struct Bulletins {
 }
 
 impl Bulletins {
+    pub fn is_save_overdue(&self, now: Micros) -> bool {
+        self.unsaved_since.is_some_and(|since| now > since + SAVE_TIME_MAX)
+    }
+
     pub fn expects_map_after(&self, version: u64, now: Micros) -> bool {
         self.expected.0 > version && now < self.expected.1
     }
@@ -46,6 +53,7 @@ impl Node {
                 let new = self.bulletins.revoked.add(&numbers);
                 if !new.is_empty() {
                     self.cx.link.outputs.push_back(Output::Bulletin(Bulletin::Revoked(new.clone())));
+                    self.bulletins.unsaved_since.get_or_insert(self.cx.link.now);
                     self.bar_disks(&new);
                 }
             }
@@ -56,6 +64,8 @@ impl Node {
     pub fn handle_revocations_saved(&mut self, saved: Tally) {
         if self.bulletins.saved != saved {
             self.bulletins.saved = saved;
+            let is_behind = saved.count() < self.bulletins.revoked.numbers().len();
+            self.bulletins.unsaved_since = is_behind.then_some(self.cx.link.now);
             self.cx.link.send_to_shard(self.cx.link.routes.shard_of(&MAP_ID), PeerMessage::SavedRevoked(saved));
         }
     }

@@ -8,7 +8,7 @@
 //! that does notes a *claim* on those that are to be barred. Of two words at once, one therefore knows of the other.
 //!
 //! A claim lapses, but a bar that only a cut-off node has may surface at any time. So over half of the nodes first save a *notice*
-//! of each bar, and a later word counts on no absent node of which there is one.
+//! of each bar, and a later word counts on no node of which there is one, until every other node answers.
 //!
 //! A shard that has lost two disks has no owner to report, and may be the directory's. So the member that leads its rescue
 //! chooses a *stand-in* for one of them itself. With that third copy the shard is served, and the director does the rest.
@@ -39,6 +39,9 @@ pub struct Testimony {
     pub holdings: Holdings,
     /// The nodes that other words are about to bar.
     pub claimed: Vec<NodeId>,
+    /// Those whose bars some node may have.
+    #[serde(default)]
+    pub noticed: Vec<NodeId>,
 }
 
 /// What the cluster has said to one word.
@@ -124,15 +127,21 @@ impl Inquest {
                 ended.shard
             )));
         }
-        lost.extend(Set::from_iter(self.testimonies.iter().flat_map(|testimony| &testimony.claimed)));
-        if let Some(ended) = shards.iter().find(|shard| shard.would_end_without(&nodes, &lost)) {
-            let others =
-                Vec::from_iter(ended.absent().into_iter().filter(|node| !nodes.contains(node) && lost.contains(node)));
-            return Err(Code::Refused.because(format!(
-                "nodes {others:?} are being declared lost too, by a request that is under way or timed out, and shard {} would \
-                 lose a third copy. Start them first",
+        let is_silent = |node: &NodeId| !up.contains(node) && !nodes.contains(node) && !lost.contains(node);
+        let silent = Vec::from_iter(map.nodes.iter().map(|node| node.id).filter(is_silent));
+        let mut doubted = nodes.clone();
+        doubted.extend(self.testimonies.iter().filter(|_| !silent.is_empty()).flat_map(|testimony| &testimony.noticed));
+        let mut touched = shards.iter().filter(|shard| shard.absent().iter().any(|node| nodes.contains(node)));
+        if let Some(ended) = touched.find(|shard| shard.would_end_without(&doubted, &lost)) {
+            return Err(Code::Conflict.because(format!(
+                "an earlier request to declare a node lost did not finish, and with its bar shard {} would lose a third copy. \
+                 Nodes {silent:?} may have that bar, so bring them back first, or name them too",
                 ended.shard
             )));
+        }
+        lost.extend(Set::from_iter(self.testimonies.iter().flat_map(|testimony| &testimony.claimed)));
+        if shards.iter().any(|shard| shard.would_end_without(&nodes, &lost)) {
+            return Err(Code::Refused.because("other nodes of the same shard are being declared lost just now"));
         }
         Ok(())
     }
@@ -152,11 +161,11 @@ impl Node {
         let now = self.cx.link.now;
         self.claims.retain(|other, (_, noted_at)| *other != claim && now < *noted_at + CLAIM_LIFE);
         let has_notice = |node: &NodeId| self.bulletins.revoked.contains(&self.log.notice_of_bar(*node));
-        let noticed = self.map().nodes.iter().map(|node| node.id).filter(has_notice);
-        let claimed = self.claims.values().flat_map(|(nodes, _)| nodes).copied().chain(noticed);
-        let claimed = claimed.filter(|node| !nodes.contains(node)).collect();
+        let noticed = self.map().nodes.iter().map(|node| node.id).filter(has_notice).collect();
+        let claimed =
+            self.claims.values().flat_map(|(nodes, _)| nodes).filter(|it| !nodes.contains(it)).copied().collect();
         self.claims.insert(claim, (nodes, now));
-        Testimony { holdings: self.holdings(), claimed }
+        Testimony { holdings: self.holdings(), claimed, noticed }
     }
 
     /// Gives the notices that other nodes must save before `declare_lost`.
