@@ -91,6 +91,9 @@ impl Group {
             && self.catch_up_to.is_some_and(|index| self.applied() >= index)
             && self.raft.apply_to_current_term()
         {
+            if self.lapse.is_none() && !self.is_new {
+                self.tally.rejoined_at = self.first_meeting.max((self.raft.term, 0));
+            }
             self.is_caught_up = true;
             // Its old owner may only have left entries waiting. A later one has let it rejoin.
             if !self.has_lapsed_in(self.heard_stamp.0) {

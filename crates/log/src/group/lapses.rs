@@ -131,6 +131,9 @@ impl Group {
     }
 
     pub(super) fn on_want_news(&mut self, cx: &mut Context, from: Replica, meeting: Option<(u64, Micros)>) {
+        if let Some((term, after)) = meeting.filter(|_| self.news_stamp.0 == 0 && !self.is_new) {
+            self.first_meeting = (term, after.saturating_sub(1));
+        }
         self.note_news(meeting.unwrap_or_default());
         self.send(cx, from, Body::News(Box::new(self.news(cx, from))));
     }

@@ -139,6 +139,26 @@ fn a_twin_that_ends_within_a_second_has_saved_nothing_that_the_first_process_can
 }
 
 #[test]
+fn a_voter_that_has_restarted_and_forgotten_the_twin_is_no_witness_beside_the_first_process() {
+    let mut sim = cluster(5);
+    let stalled = sim.start_twin(2);
+    for id in [3, 4] {
+        sim.run_for(50 * MS);
+        sim.kill(id);
+        sim.start(id);
+    }
+    sim.run_for(50 * MS);
+    sim.part(&[3, 4]);
+    assert_commits(&mut sim);
+    [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
+    sim.run_for(10 * MS);
+    sim.cuts.clear();
+    sim.wake(stalled);
+    sim.run_for(5 * SECOND);
+    assert_eq!(sim.owner(0), None);
+}
+
+#[test]
 fn two_woken_processes_do_not_vouch_for_each_other() {
     let mut sim = cluster(4);
     sim.part(&[3]);

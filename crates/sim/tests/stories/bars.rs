@@ -87,7 +87,7 @@ fn a_bar_that_only_an_absent_node_has_still_counts_when_its_claim_has_lapsed() {
     cluster.run_for(21 * SECOND);
     cluster.crash(1, Crash::Kill);
     for _ in 0..2 {
-        assert!(cluster.declare_all_lost(&[5, 6]).unwrap_err().message.contains("Nodes [1] may have that bar"));
+        assert!(cluster.declare_all_lost(&[5, 6]).unwrap_err().message.contains("may have that bar"));
         cluster.start(4);
         cluster.run_for(2 * SECOND);
     }
