@@ -3,7 +3,7 @@
 Raft assumes that a disk keeps what it has synced, and that one process acts for each member. The log assumes neither, and also takes some shortcuts for speed.
 This page lists each departure with what keeps it safe. Random faults had found none of bugs [1000](bugs/1000-heir-elected-by-old-voters.md) to [1003](bugs/1003-repeated-split.md): each lay where two of these met.
 
-A quorum is three, of four voters or five. A member is *proven* once it has caught up since it started. *Witnesses* are enough proven voters to include one of every quorum: two of four, or three of five.
+A quorum is three, of four voters or five. A member is *proven* once it has caught up since it started, unless that has lapsed. *Witnesses* are enough proven voters to include one of every quorum: two of four, or three of five.
 
 ## Entries and owners
 
@@ -27,15 +27,16 @@ A quorum is three, of four voters or five. A member is *proven* once it has caug
 | It may have forgotten a later owner | It follows an owner only once witnesses have confirmed that owner since it started | `group/rejoining.rs` |
 | It may have forgotten its group's moves | With no witnesses, a candidate also hears each node that the map names. If a copy is lost, most nodes must have confirmed that map. | `group/consulting.rs` |
 | What a peer said may be void after its restart | Only a boot that answers the latest challenge is heard, and all that was known of the last is dropped | `links.rs` |
-| A stalled process may wake after its twin has served | Whoever has met the twin refuses it. Among five, the twin saves nothing until all voters but one have met it. | `links.rs`, `group/rejoining.rs` |
+| A stalled process may wake after its twin has served | Whoever has met the twin refuses it. After a second's silence [its proof lapses](lapses.md), until it has caught up or a quorum has no news of a twin. | `links.rs`, `group/lapses.rs` |
+| A guest may be set back with its memory | The same lapse. It becomes a new boot if a peer has heard more from it than it remembers. | `node/waking.rs` |
 
 ## Going on without a disk
 
 | Departure | What keeps it safe | Where |
 |---|---|---|
-| Two of four elect and commit | The other two are lost, on their nodes' word or an operator's. Every quorum includes one of the two, and they log only changes of members. | `group/rescue.rs` |
+| Two of four elect and commit | The other two are lost, on their nodes' word or an operator's. Every quorum includes one of the two, and they log only changes of members. They first hear the nodes that the map names. | `group/rescue.rs` |
 | The rescuer seats a node that the map does not name | Restarted survivors hear every node before they rescue from barred disks | `group/consulting.rs` |
-| An operator bars a disk | Each shard keeps a member of every quorum. Over half of the nodes take part, so two bars know of each other. | `crates/world/src/node/lost.rs` |
+| An operator bars a disk | Each shard keeps a member of every quorum. Over half of the nodes first save a notice of it, so two bars know of each other. | `crates/world/src/node/lost.rs` |
 | A barred node returns on another disk | It marks itself as back, and is waited for again | `bars.rs` |
 | Members with no witnesses go on without a barred disk | They skip 1,024 terms, so no reign repeats. A copy that has committed more stands apart, and keeps its files. | `group/skips.rs` |
 
@@ -44,14 +45,12 @@ A quorum is three, of four voters or five. A member is *proven* once it has caug
 - The map is as current as over half of *its own* nodes say. If most nodes of a long outdated map start on old disks, cut off from all later ones, they confirm it. In a world with no id, no one need confirm it.
 - A directory that has gone back misses a later map that only absent nodes have.
 - A member that has a child's copy but not its parent's split can, after a repeated split, append to copies that began from another state. That takes three bad disks in the parent.
-- While a group changes between four voters and five, a twin need not have been met by all but one.
-- A woken process can still be a witness beside voters that never met its twin, which loses changes ([bug 1017](bugs/1017-woken-twin-of-four.md)).
-- A bar that only a cut-off node has is unknown to later ones ([bug 1019](bugs/1019-unsaved-bar-outlives-its-claim.md)).
-- A guest that is set back to a snapshot with its memory keeps its boot id, so no peer can tell ([bug 1016](bugs/1016-guest-set-back-with-its-memory.md)).
+- Two processes of one node that both keep hearing peers, on two sides of a cut, and a twin before an upgrade from 0.2.0 is finished: see [lapses](lapses.md#what-it-does-not-cover).
+- A guest that is set back among members which never heard it after its snapshot ([bug 1016](bugs/1016-guest-set-back-with-its-memory.md)).
 
 ## Tests
 
-`crates/log/tests/log/outdated.rs` has a story for each of the four bugs. `aimed.rs` draws such faults at random, and CI runs 300 of its seeds.
+`crates/log/tests/log/outdated.rs` and `twins.rs` have a story for each of the four bugs. `aimed.rs` draws such faults at random, and CI runs 300 of its seeds.
 
 | Fix taken out | Seeds of 0 to 999 that show the loss |
 |---|---|

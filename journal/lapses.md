@@ -15,9 +15,11 @@ Alone, that would stop a shard for good at two pauses beside one dead member. So
 4. Any quorum that includes the first process includes one of those witnesses.
 5. That witness has not forgotten: one that has restarted does not count, and one that has caught up since has news of its own. One whose proof has lapsed too counts only if the asker has no news for it either. So of two twins, the one that was let in first is found out.
 
+A reign is no news if its owner is one of that quorum, in the same boot. Had it met the twin, it would refuse the asker.
+
 Only answers count that left after the silence, by the asker's own clock in their echoes. What waited in a socket proves nothing.
 
-A twin may serve within the first second. So for that long, a new boot follows no owner while two voters have not met it.
+A twin may serve within the first second. So for that long, a new boot neither follows nor stands while those that have not met it would be witnesses with the first process: one of four, or two of five.
 
 ## Tried or weighed
 
@@ -27,14 +29,19 @@ A twin may serve within the first second. So for that long, a new boot follows n
 | A proof lapses whenever there is no owner | So would one dead member and one slow restart |
 | The owner waits a second before it lets a new boot in, so that the stamps themselves are the news | Built first. Every restart took a second longer, seven tests failed, and a patient owner's last stamps would have passed for news. |
 | A lapsed owner goes on serving until it is renewed | 16 of 300 seeds found one that was never renewed, and let no one rejoin |
+| Every later reign is news | A flapping network beside one dead node stopped shards for good. The simulator and a tester both showed it. |
+| Among four, one voter need not have met a twin in its first second | A tester lost writes with a stall of half a second and an old disk |
 | Peers tell a woken process of its twin when they next have cause to talk | 4 of 2,000 seeds found it told just after two others had died. It now greets every peer as it wakes. |
 
 ## The cost
 
+A restart beside an absent member of four takes up to a second longer.
 A member that was paused or cut off counts as restarted if the others had news meanwhile. With one more restarted and one absent, or two absent of five, the shard waits, and `status` names the node.
-Until an upgrade from 0.2.0 is finished no one can ask for news, so there every such silence counts as a restart.
+So it does if two of four were down, a third paused, and one of the two then started: that is the first way of bug 1017 to all who are left.
 
 ## What it does not cover
 
 A first process that runs on and keeps hearing a peer, beyond a cut from its twin, keeps its proof. Among four, with a voter on its side and an old disk as well, changes can be lost. That run looks to all three like two crashes and one restart, which must be served.
-Among five, such a twin is let in only if the cut lets the owner reach a voter that the twin cannot.
+Among five, a voter on the twin's side must also restart and change sides. Its proof and the first process's then do not count together (`group/tally.rs`).
+
+Until an upgrade from 0.2.0 is finished no one can ask for news, so no proof lapses. At first every silence there counted as a restart, and a tester stopped all shards with one dead node and one blip.

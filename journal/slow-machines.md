@@ -52,7 +52,7 @@ Two runs like it had no error. The director judges a borrower's room by its dela
 Sixteen equal one-core machines on shared hosts lent 19 to 35 shards in 5 s with no fault, mostly for delays of 11 to 40 ms against a usual 7 to 10. Each loan lasts a minute, so they piled up.
 In a rolling restart one machine then had twelve shards to hand over, a partner got seven of them, and 18,500 requests were refused.
 
-A machine that refuses nothing, and is under 45 ms later than the middle one, must now look slow for 10 s, and not half a second. The price is that a lasting mild delay is borne for that long.
+A machine that refuses nothing, and is under 45 ms later than the middle one, must now look slow for 10 s, and not half a second. From 30 ms on, that wait shrinks evenly: a machine at 43 ms had waited twenty times as long as one at 45. The price is that a lasting mild delay is borne for that long.
 
 One hot shard also swamped two borrowers in turn, since loans go by the number of shards and not by their load. That was [mended later](patience.md#loans).
 

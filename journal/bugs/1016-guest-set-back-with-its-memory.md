@@ -6,10 +6,10 @@ One of five voters was snapshotted with its memory. A zone of two was cut off, a
 
 **Cause.** The process kept its boot id and its proof.
 
-**Fix.** If its clock has been put forward, it sees a silence, and [its proof lapses](../lapses.md). The proof does not hold again while two voters that it had been hearing stay unheard.
+**Fix.** If its clock has been put forward, it sees a silence, and [its proof lapses](../lapses.md). The proof does not hold again while two voters stay unheard, if it was hearing one of them when the silence began.
 It goes on as a new boot on an old disk if a peer has seen its clock a second further on, has heard it during that silence, or has its word for an entry that it lacks.
 
-**Cost.** Among five, a shard waits if two members fail while a third is paused. A hidden pause of a second counts as a restart. So does a jump of a peer's monotonic clock by that much.
+**Cost.** Among five, a shard waits if two members fail while a third is paused, or within 200 ms before. A hidden pause of a second counts as a restart. So does a jump of a peer's monotonic clock by that much.
 
 ## Left
 

@@ -6,10 +6,12 @@
 
 **Cause.** A bare majority could vouch for a list. It includes only two of the nodes that saved a revocation, in a cluster of any size.
 
-**The fix.** If two of such a majority may have restarted, one more node must answer or have been declared lost. Until then no token is taken.
+**The fix.** If two of such a majority may have restarted, one more node must give its list or have been declared lost. Until then no token is taken.
 `status` and `drain --lost` then sign in with the cluster's secret, as `token recover` does.
 
 **Weighed.** Letting operators' tokens do just those two things would have kept the runbook as it was. But a revoked one could then bar the only disk that knew of its revocation.
+
+**Wrong tries.** A tester found that an empty folder passed for the one more, and that nodes which had only been out of touch passed for restarted, so that a blip ended all tokens. Nodes now say which they are, once an upgrade is finished.
 
 **Cost.** After a power cut that leaves a bare majority, such as three of four, the operator needs the credentials, and the console does not work.
 

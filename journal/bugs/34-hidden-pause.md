@@ -31,9 +31,16 @@ A reading from an owner that lies in the reader's future also shows lost time.
 - A pause can fall between the last check and the use. So a view's age counts back from when its request was sent or its read was asked, and not from when the script got it. For a client, that
   is the same as a pause just after the read.
 - Clocks are compared through messages, and a pause that is no longer than their journeys looks like a quicker journey. So one of up to 20 ms, or about two round trips to the
-  followers, can go unseen and add its length to an age. A client's clock shows only the part of a pause from before its request, so the same holds if that part is short.
+  followers, can go unseen and add its length to an age.
 - A clock that stands still with this one shows nothing. So two such followers can confirm a step before the third is heard, whether they stood still with the owner, or for as long at another time between two echoes.
   To wait for all three would make every failed follower stop its shard, and would not help where all four share a machine.
+
+## A pause that passes for jitter
+
+In seed 60408375 a request was sent 15 ms into a hidden pause of 46 ms. Its client's lead had fallen by that much, which was within the 20 ms allowed for jitter. So the client's clock vouched for the node's, and a view said 15 ms though it lacked a change from 17 ms before the request.
+
+Now the fall is added to the age of every replica that was vouched for before the request came. That bounds the age as of the sending, and costs no round trip. On a jittery network, ages read up to 20 ms higher, and a bound that tight makes a fetch.
+That seed had already stopped failing by its schedule, so the proof is `a_peek_keeps_its_bound_after_a_hidden_pause_that_passes_for_jitter`, which had been marked.
 
 ## Two followers that can tell
 
@@ -70,7 +77,7 @@ The first draft of the ties asked for a reading by way of the map, and panicked 
 
 ## Tests
 
-`crates/sim/tests/stories/hidden_pause.rs`, which has two marked tests: a pause of 15 ms breaks a peek's bound of 10, and two followers stand still with their owner. `crates/grid/tests/grid/hidden_pause.rs` has the idle links. A third of the simulator's storms also stop clocks, and `age` judges them with only the allowances above.
+`crates/sim/tests/stories/hidden_pause.rs`, which has one marked test: two followers stand still with their owner. `crates/grid/tests/grid/hidden_pause.rs` has the idle links. A third of the simulator's storms also stop clocks, and `age` judges them with only the allowances above.
 
 An independent review paused real nodes and switches 40 times under reads and writes, with the first and third rows in place. No read was old, and no clock was blamed. It could not stop a real clock.
 

@@ -307,6 +307,10 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1019](1019-unsaved-bar-outlives-its-claim.md) | A bar that timed out can later take a shard's third copy | Fixed |
 | [2000](2000-status-advises-a-refused-word.md) | `status` advised a `--lost` that would be refused | Fixed |
 | [2001](2001-drain-of-one-lost-node-hangs.md) | `drain --lost` of one of two lost nodes never ended | Fixed |
+| [2002](2002-hung-read-goes-unnoticed.md) | A hung read of a snapshot, or write of the map, went unnoticed | Fixed |
+| [2003](2003-late-list-revives-a-token.md) | A list that had waited through a pause revived a token | Fixed |
+| [2004](2004-no-owner-under-long-stalls.md) | Shards have no owner while every link stalls for seconds | Open |
+| [2005](2005-revoked-token-beyond-a-cut.md) | Machines that are cut off together take a revoked token | Open |
 | [1300](1300-a-write-during-a-start-is-lost.md) | An acknowledged write during an `_init` or `_upgrade` was lost | Fixed |
 | [1301](1301-a-handover-times-out-an-answered-wait.md) | A new owner timed out a call or read that had been answered | Fixed |
 | [1302](1302-a-slow-leaf-times-out-another-call.md) | A rival's slow call used up the timeout of a call to an idle object | Fixed |

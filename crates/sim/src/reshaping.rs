@@ -46,6 +46,13 @@ pub fn order(faults: &mut Faults, cluster: &mut Cluster, operator: ClientIndex, 
 }
 
 fn await_answer(faults: &mut Faults, cluster: &mut Cluster, operator: ClientIndex, admin: Admin, request: usize) {
+    // A joiner that finds itself in the map starts without the directory, which may be waiting for it.
+    if let (Admin::Join(place), Some(Err(_))) = (&admin, cluster.outcome(request))
+        && let Some(node) = cluster.map().nodes.iter().find(|node| node.http == place.http).map(|node| node.id)
+        && !cluster.nodes().contains(&node)
+    {
+        return start_once_mapped(faults, cluster, node);
+    }
     match (cluster.outcome(request).cloned(), &admin) {
         (None, _) => {
             faults.soon(cluster, move |faults, cluster| await_answer(faults, cluster, operator, admin, request))

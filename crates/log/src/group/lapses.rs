@@ -52,7 +52,7 @@ impl Group {
                 Some(Lapse { since: cx.silence.start, knew: None, answers: Vec::new(), strangers: BTreeSet::new() });
         }
         self.ask_for_news(cx);
-        if self.owner.is_some() && (self.lapse.is_none() || !cx.world.can_ask_for_news()) {
+        if self.owner.is_some() && self.lapse.is_none() {
             self.leave_office(cx, LAPSED);
         }
     }

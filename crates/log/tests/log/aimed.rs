@@ -74,6 +74,11 @@ impl Plot {
         let limit = self.sim.now + 60 * SECOND;
         while !is_mended(&self.sim) && self.sim.now < limit {
             target.inspect(|target| self.sim.order_move(shard, target));
+            for id in 0..NODES {
+                if std::mem::take(&mut self.sim.node(id).has_exited) {
+                    self.sim.start(id);
+                }
+            }
             self.pass(400 * MS);
         }
         self.sim.wait(0, MS, is_mended);

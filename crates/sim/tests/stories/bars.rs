@@ -94,6 +94,14 @@ fn a_bar_that_only_an_absent_node_has_still_counts_when_its_claim_has_lapsed() {
 }
 
 #[test]
+fn a_word_that_is_under_way_counts_even_if_its_node_has_come_back() {
+    let (mut cluster, _) = filled(Setup::new(8, 1));
+    lose(&mut cluster, &[5, 6]);
+    cluster.host_mut(8).node_mut().unwrap().claim_lost(77, vec![4]);
+    assert_eq!(cluster.declare_all_lost(&[5, 6]).unwrap_err().code, Code::Refused);
+}
+
+#[test]
 fn half_of_the_nodes_declare_nothing() {
     let (mut cluster, _) = filled(Setup::new(8, 1));
     lose(&mut cluster, &[1, 3, 5, 7]);

@@ -192,9 +192,12 @@ impl Director {
             lender.slow_at = now;
             now < lender.stepped_at + STEP_INTERVAL
         });
-        let is_mild = !machine.is_pressed && machine.strain.delay < survey.usual.delay + LATE;
+        // The wait shrinks over the last third of the way to `LATE`, so that a millisecond does not decide between the two.
+        let margin =
+            if machine.is_pressed { 0 } else { (survey.usual.delay + LATE).saturating_sub(machine.strain.delay) };
+        let suspicion = (MILD_SUSPICION * 3 * margin / LATE).clamp(SUSPICION, MILD_SUSPICION);
         let suspected_at = *suspects.entry(name.into()).or_insert(now);
-        if now < suspected_at + if is_mild { MILD_SUSPICION } else { SUSPICION } || is_resting {
+        if now < suspected_at + suspicion || is_resting {
             return;
         }
         let [delay, usual] = [machine.strain.delay, survey.usual.delay].map(|span| span as f64 / MS as f64);

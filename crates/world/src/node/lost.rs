@@ -118,7 +118,7 @@ impl Inquest {
         let holdings = Vec::from_iter(self.testimonies.iter().map(|testimony| &testimony.holdings));
         let up = Set::from_iter(holdings.iter().map(|holdings| holdings.node));
         let shards = unserved(map, &|node| up.contains(&node), &holdings);
-        let mut lost = Vec::from_iter(Set::from_iter(holdings.iter().flat_map(|holdings| &holdings.lost).copied()));
+        let lost = Vec::from_iter(Set::from_iter(holdings.iter().flat_map(|holdings| &holdings.lost).copied()));
         if let Some(ended) = shards.iter().find(|shard| shard.would_end_without(&nodes, &lost)) {
             let needed = Vec::from_iter(ended.absent().into_iter().filter(|node| nodes.contains(node)));
             return Err(Code::Conflict.because(format!(
@@ -131,16 +131,16 @@ impl Inquest {
         let silent = Vec::from_iter(map.nodes.iter().map(|node| node.id).filter(is_silent));
         let mut doubted = nodes.clone();
         doubted.extend(self.testimonies.iter().filter(|_| !silent.is_empty()).flat_map(|testimony| &testimony.noticed));
-        let mut touched = shards.iter().filter(|shard| shard.absent().iter().any(|node| nodes.contains(node)));
-        if let Some(ended) = touched.find(|shard| shard.would_end_without(&doubted, &lost)) {
+        let touched = shards.iter().filter(|shard| shard.absent().iter().any(|node| nodes.contains(node)));
+        if let Some(ended) = touched.clone().find(|shard| shard.would_end_without(&doubted, &lost)) {
             return Err(Code::Conflict.because(format!(
                 "an earlier request to declare a node lost did not finish, and with its bar shard {} would lose a third copy. \
                  Nodes {silent:?} may have that bar, so bring them back first, or name them too",
                 ended.shard
             )));
         }
-        lost.extend(Set::from_iter(self.testimonies.iter().flat_map(|testimony| &testimony.claimed)));
-        if shards.iter().any(|shard| shard.would_end_without(&nodes, &lost)) {
+        doubted.extend(Set::from_iter(self.testimonies.iter().flat_map(|testimony| &testimony.claimed)));
+        if touched.clone().any(|shard| shard.would_end_without(&doubted, &lost)) {
             return Err(Code::Refused.because("other nodes of the same shard are being declared lost just now"));
         }
         Ok(())
