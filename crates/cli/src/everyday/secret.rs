@@ -37,8 +37,14 @@ impl Secret {
         let common = Common { token: Some(credentials.tokens().nodes()), ..common.clone() };
         let http = common.http()?;
         // The first refusal says more about a node that is alone, or has no world.
-        http.get::<Json>("/v1/cluster", &[]).map_err(|_| refusal)?;
-        Ok((common, http, true))
+        let overview = http.get::<Json>("/v1/cluster", &[]).unwrap_or_default();
+        let has_world = |node: &Json| {
+            node["up"] == true && !node["why_unready"].as_str().is_some_and(|why| why.contains("lanternfall found"))
+        };
+        match overview["nodes"].as_array().is_some_and(|nodes| nodes.iter().any(has_world)) {
+            true => Ok((common, http, true)),
+            false => Err(refusal),
+        }
     }
 }
 
