@@ -394,6 +394,10 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2210](2210-a-handlers-code-is-not-kept.md) | A node crashed on a handler whose code its shard had forgotten | Fixed |
 | [2211](2211-an-error-is-no-test.md) | The check of sleeps does not take an uncaught error for a test | Open |
 | [2212](2212-an-unchecked-sleeper-misses-an-edit.md) | A kept table hides a rival's edit where no deploy has checked that | Open |
+| [2213](2213-any-flag-excuses-a-later-handler.md) | Any tested flag lets a sleeper oversell by a send or timer | Open |
+| [2214](2214-another-search-passes-for-a-repeat.md) | A loop that counts, or seeks something else, passes for a repeated search | Open |
+| [2215](2215-a-right-stored-sleeper-is-stopped.md) | The guard ends some right sleepers that 0.2.0 stored | Open |
+| [2216](2216-a-shown-value-is-a-doubt.md) | An accepted sleeper that reads the clock can sleep 33 times, and then fail | Open |
 | [1208](1208-an-old-name-hides-changes.md) | A name for a table hid later changes, even the handler's own | Fixed |
 | [1209](1209-a-replaced-state-empties-its-old-name.md) | Replacing `self.state` emptied its old name | Fixed |
 | [1210](1210-a-cleared-list-keeps-nulls.md) | A cleared list kept its length in nulls | Fixed |
