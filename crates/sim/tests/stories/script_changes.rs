@@ -290,6 +290,24 @@ fn deploy_rentals(cluster: &mut Cluster, versions: &[(&str, &str, u32)]) {
 }
 
 #[test]
+fn a_sleeper_from_before_the_worlds_upgrade_does_not_revive_its_script() {
+    use lanternfall_sim::rolling::{NEWER, OLDER};
+    let setup = lanternfall_sim::Setup { formats: OLDER, ..lanternfall_sim::Setup::new(5, 1) };
+    let cluster = &mut crate::world::world_of(setup);
+    deploy_rentals(cluster, &[("stall", "stall", 1), ("shop", "small shop", 1)]);
+    cluster.create("r:stall", Some("stall"), json!({}), &[]).unwrap();
+    crate::rolling::roll(cluster, NEWER);
+    rent_stall(cluster);
+    crate::rolling::finish(cluster);
+    cluster.call("r:stall", set_script("shop")).unwrap();
+    deploy_rentals(cluster, &[("shop", "shop", 2)]);
+    assert_eq!(code_of_stall(cluster), Ok(json!("small shop")));
+    cluster.fail_over("r:stall");
+    let code = code_of_stall(cluster);
+    lanternfall_known_bug::known_bug(2217, "stall", || assert_eq!(code, Ok(json!("small shop"))));
+}
+
+#[test]
 fn a_waiting_upgrade_is_served_by_the_script_that_took_over_last() {
     let cluster = &mut rented_stall_that_becomes_a_shop();
     deploy_rentals(cluster, &[("kiosk", "kiosk", 1)]);
