@@ -28,6 +28,7 @@ A quorum is three, of four voters or five. A member is *proven* once it has caug
 | It may have forgotten its group's moves | With no witnesses, a candidate also hears each node that the map names. If a copy is lost, most nodes must have confirmed that map. | `group/consulting.rs` |
 | What a peer said may be void after its restart | Only a boot that answers the latest challenge is heard, and all that was known of the last is dropped | `links.rs` |
 | A stalled process may wake after its twin has served | Whoever has met the twin refuses it. After a second's silence [its proof lapses](lapses.md), until it has caught up or a quorum has no news of a twin. | `links.rs`, `group/lapses.rs` |
+| A restarted voter forgets whom it had refused | A candidate counts no proof of a member if either restarted since the other last heard an owner | `group/tally.rs` |
 | A guest may be set back with its memory | The same lapse. It becomes a new boot if a peer has heard more from it than it remembers. | `node/waking.rs` |
 
 ## Going on without a disk
@@ -52,12 +53,15 @@ A quorum is three, of four voters or five. A member is *proven* once it has caug
 
 `crates/log/tests/log/outdated.rs` and `twins.rs` have a story for each of the four bugs. `aimed.rs` draws such faults at random, and CI runs 300 of its seeds.
 
-| Fix taken out | Seeds of 0 to 999 that show the loss |
+| Fix taken out | Those of CI's seeds that then fail a check of safety |
 |---|---|
-| 1000 | 17 |
-| 1001 | 9 |
-| 1002 | 173 |
-| 1003 | 192 |
+| 1000 | 2 |
+| 1001 | 3 |
+| 1002 with 1017, or 1017's lapses alone | 96 |
+| 1003 | 60 |
+
+With all in, seeds 400000 to 499999 lost nothing. Seven stalled, and pass now that the plot restarts a process which has exited at its second twin. The log's only later change concerns unfinished upgrades.
+An earlier run had lost entries in seeds 301369 and 314756, where two voters restarted and forgot a twin within its first second.
 
 Seed 147 found a hang in the fix of 1001: a consulted node held a seat that had long been removed, and its answers were dropped. Such a seat now counts as none.
 Seeds 100000 to 199999 found a loss in it four times, which [is mended](bugs/1001-stale-members-revive-a-shard.md).

@@ -35,6 +35,7 @@ A twin may serve within the first second. So for that long, a new boot neither f
 
 ## The cost
 
+Some shards wait that had been promised service ([bug 2006](bugs/2006-lapses-stop-a-bare-quorum.md)).
 A restart beside an absent member of four takes up to a second longer.
 A member that was paused or cut off counts as restarted if the others had news meanwhile. With one more restarted and one absent, or two absent of five, the shard waits, and `status` names the node.
 So it does if two of four were down, a third paused, and one of the two then started: that is the first way of bug 1017 to all who are left.
@@ -42,6 +43,6 @@ So it does if two of four were down, a third paused, and one of the two then sta
 ## What it does not cover
 
 A first process that runs on and keeps hearing a peer, beyond a cut from its twin, keeps its proof. Among four, with a voter on its side and an old disk as well, changes can be lost. That run looks to all three like two crashes and one restart, which must be served.
-Among five, a voter on the twin's side must also restart and change sides. Its proof and the first process's then do not count together (`group/tally.rs`).
+Among five, a voter on the twin's side must also restart and change sides. Neither it nor the first process then counts the other's proof (`group/tally.rs`), but a third candidate can count both ([bug 2008](bugs/2008-two-running-processes.md)).
 
 Until an upgrade from 0.2.0 is finished no one can ask for news, so no proof lapses. At first every silence there counted as a restart, and a tester stopped all shards with one dead node and one blip.

@@ -229,6 +229,33 @@ fn a_guest_that_is_set_back_to_an_outage_of_the_same_zone_elects_no_one() {
     known_bug(1016, "diverged", || sim.run_for(5 * SECOND));
 }
 
+#[test]
+fn three_of_five_go_on_if_a_zone_fails_while_one_of_them_is_paused() {
+    let mut sim = cluster(5);
+    sim.node(2).paused_until = sim.now + 1500 * MS;
+    sim.run_for(500 * MS);
+    [0, 1].into_iter().for_each(|id| sim.kill(id));
+    sim.run_for(10 * SECOND);
+    known_bug(2006, "no owner", || assert!(sim.owner(0).is_some(), "no owner"));
+}
+
+#[test]
+fn a_process_that_has_run_on_beyond_a_cut_from_its_twin_elects_no_one() {
+    // The same seed gives the far side of the cut, where the first process goes on hearing node 3.
+    let (mut near, mut far) = (cluster(4), cluster(4));
+    let old = far.node(1).disk.clone();
+    near.part(&[3]);
+    near.start_twin(2);
+    near.run_for(3 * SECOND);
+    far.part(&[2, 3]);
+    far.run_for(3 * SECOND);
+    far.histories.get_mut(&0).unwrap().acknowledged = near.histories[&0].acknowledged;
+    far.kill(0);
+    far.replace_disk(1, old);
+    far.cuts.clear();
+    known_bug(2008, "lost an acknowledged entry", || far.run_for(5 * SECOND));
+}
+
 #[track_caller]
 fn assert_commits(sim: &mut Sim) {
     let before = sim.histories[&0].acknowledged;
