@@ -1,6 +1,6 @@
 # Bug 2103: a suspended handler's sale was posted from both worlds
 
-**Fixed.** It was a lead of a tester of backups. A handler that was paid before a backup, and kept its emit afterwards, did so in the restored world too, under another key.
+**Partly fixed.** It was a lead of a tester of backups. A handler that was paid before a backup, and kept its emit afterwards, did so in the restored world too, under another key.
 
 **Cause.** The key came from the shard's revision and the time of the emit, and nothing named a handler in both worlds.
 
@@ -8,6 +8,6 @@
 
 **Cost.** About 12 bytes in each logged turn, and 20 more in such an entry of a feed.
 
-**Left.** A handler that begins after the backup, from a timer or a send that the backup holds, is a run of its own in each world, with its own keys. So is one whose last turn was logged in 0.2.0's format.
+**Left.** A handler that begins after the backup, from a timer or a send that the backup holds, is a run of its own in each world, with its own keys. So is one whose last turn was logged in 0.2.0's format. The marked test is `what_a_timer_of_the_backup_emits_has_one_key_in_both_worlds`.
 
 **Test.** `what_a_suspended_handler_goes_on_to_emit_has_one_key_in_both_worlds_if_it_is_the_same`, in `crates/sim/tests/stories/continued.rs`.

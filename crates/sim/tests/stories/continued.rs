@@ -182,6 +182,22 @@ fn what_a_suspended_handler_goes_on_to_emit_has_one_key_in_both_worlds_if_it_is_
 }
 
 #[test]
+fn what_a_timer_of_the_backup_emits_has_one_key_in_both_worlds() {
+    let script = "return {
+        sell = function() world.after(2000, '_post') end,
+        _post = function() world.emit('sale', 'loaf', { keep = true }) end,
+    }";
+    let old = &mut world_with(script, &[DESK]);
+    old.event(DESK, "sell", Json::Null).unwrap();
+    let [new, old] = [&mut restored(old), old].map(|cluster| {
+        cluster.run_for(3 * SECOND);
+        feed_keys(cluster).unwrap()
+    });
+    assert_eq!((old.len(), new.len()), (1, 1));
+    lanternfall_known_bug::known_bug(2103, "two keys", || assert_eq!(old, new, "one sale has two keys"));
+}
+
+#[test]
 fn replies_with_large_and_small_results_keep_their_order() {
     let script = "return {
         ask = function(_, event) for n = 1, 8 do world.send(event.args, 'slow', n, { reply = '_got' }) end end,
