@@ -15,3 +15,5 @@
 **Cost.** A `credentials` that was killed half-way leaves files to remove by hand.
 
 **Tests.** In `crates/cli/tests/mistakes.rs`, from `up_spares_another_clusters_files` to `a_backup_gives_up_on_shards_that_no_request_can_reach`.
+
+CI found that the first wording put the finished scripts after the `--key` to copy. They now come first.

@@ -102,9 +102,9 @@ async fn roll_back(args: &Args, key: &Key, client: &Client, common: &Common) -> 
     Ok(())
 }
 
-/// Makes an error name the scripts that were changed before it.
+/// Makes an error name the scripts that were changed before it. A key to copy stays at its end.
 fn after(verb: &str, done: &[String], error: Error) -> Error {
-    let message = format!("{}; before that it had {verb} {}", error.message, done.join(", "));
+    let message = format!("after it had {verb} {}: {}", done.join(", "), error.message);
     if done.is_empty() { error } else { error.reworded(message) }
 }
 
