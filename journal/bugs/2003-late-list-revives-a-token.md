@@ -8,6 +8,6 @@
 
 **Cost.** A woken node asks once more.
 
-**Left.** Frames that have waited through a shorter pause still count as contact. A tester saw a cut-off node take a revoked token for 1.6 s, where the limit is 1 s.
+Frames that have waited through a shorter pause still count as contact, and a tester saw a cut-off node take a token for 1.6 s. A revocation's answer now outwaits that ([bug 2005](2005-revoked-token-beyond-a-cut.md)).
 
 **Test.** `a_list_that_has_waited_through_a_pause_ends_no_doubt` in `crates/sim/tests/stories/tokens.rs`.

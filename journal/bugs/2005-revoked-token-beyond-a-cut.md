@@ -1,10 +1,25 @@
-# Bug 2005: machines that are cut off together take a revoked token
+# Bug 2005: machines that are cut off together took a revoked token
 
-**Open.** A tester showed it on real processes. Three of nine nodes were cut off together, and the others revoked a token. Twenty seconds later it still wrote to a shard of the three.
+**Partly fixed.** A tester of the log showed it on real processes. Three of nine nodes were cut off together, and the others revoked a token. Twenty seconds later it still wrote to a shard of the three.
+A review found two plainer ways. A node that had just been cut off took the token for a second after the answer. One that only the director could not reach took it until it next asked a random peer, which is every 20 s among 2,000 nodes.
 
-**Cause.** A node doubts its list only when it hears no other machine at all.
+**Cause.** The answer waited only for enough saved lists to outlast a power cut. A node doubts its list only when it hears no other machine at all.
 
-**Why it is open.** The three cannot tell the cut from the death of the other six. A list that needed a majority's word would stop every shard whenever half of the nodes and the directory are down, which breaks the promise of isolation.
-A revocation that waited for every node would never be answered while one is down. Neither was built.
+**Fix.** The answer also waits until no shard has three members that lack the revocation, so every owner that can serve is in touch with a node that has it. Members compare their lists every second.
+If any node has not saved it, the answer then waits two seconds more. By then such a node has heard from a member, or has stopped taking tokens.
 
-**Test.** `nodes_that_are_cut_off_together_take_no_revoked_token` in `crates/sim/tests/stories/tokens.rs` is marked as expected to fail.
+**Cost.** While a node is down, a revocation or suspension is answered after 2 to 3 s, though it takes effect at once. While three members of one shard are away, a revocation or suspension answers `timeout`.
+Once a world has a revocation, each node sends about eight more small messages a second.
+
+| Weighed or tried | Why not |
+|---|---|
+| A list needs the word of the director or of a majority, again and again | Every shard would stop whenever those are down |
+| The answer waits for every node | It would never come during the loss of a zone |
+| Members compare lists even if they have none, or an unproven map | Tried first. Two folders from an earlier world bore each other out. |
+| A rotation waits too | Tried. With one node paused and a timeout of 1.5 s, the operator lost both tokens. |
+
+**Left.** Machines that are cut off together with no shard's quorum cannot tell that from the death of the rest, when an operator needs `status` and `drain --lost`. They take the token for those, and for whatever else needs no owner.
+A rotation is answered as soon as before, so its old token works at a node that has yet to hear, and on any shard that serves beyond a cut.
+
+**Tests.** `crates/sim/tests/stories/revocations.rs`. The simulator's `bans` had excused every owner that had not heard, and now judges from the answer on.
+`nodes_that_are_cut_off_together_take_no_revoked_token` in `stories/tokens.rs` is marked as expected to fail.

@@ -23,7 +23,7 @@ pub fn check(racket: &Racket, cluster: &mut Cluster, has_wall_jumped: bool) -> V
 
 fn nothing_ran(racket: &Racket, cluster: &Cluster, has_wall_jumped: bool) -> Verdict {
     let record = racket.record.borrow();
-    for span in &record.in_force {
+    if let Some(span) = &record.in_force {
         let (mut starts, from_ms) = (BTreeSet::new(), span.start / MS);
         for (request, asked) in &record.asked {
             let request = &cluster.requests[*request];

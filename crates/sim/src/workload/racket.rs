@@ -5,11 +5,8 @@ use crate::faults::Faults;
 use crate::scenario::{Scenario, Trouble};
 use fastrand::Rng;
 use lanternfall_client::Call;
-use lanternfall_model::creators::BanMarks;
 use lanternfall_model::protocol::{Admin, Create, Op};
-use lanternfall_model::{
-    Error, Items, MAP_OBJECT, MS, Micros, Name, NodeId, Offer, Packed, Principal, SECOND, format_name,
-};
+use lanternfall_model::{Error, Items, MAP_OBJECT, MS, Micros, Name, Offer, Packed, Principal, SECOND, format_name};
 use serde_json::json;
 use std::{cell::RefCell, ops::Range, rc::Rc};
 
@@ -43,11 +40,8 @@ pub struct Racket {
 #[derive(Default)]
 pub struct Record {
     pub asked: Vec<(RequestId, Asked)>,
-    /// The spans in which the ban had been answered, and no node that had yet to hear of it owned the creator's objects.
-    pub in_force: Vec<Range<Micros>>,
-    is_in_force: bool,
-    /// The nodes that had not heard, at the last look.
-    ignorant: Vec<NodeId>,
+    /// From the ban's answer until it is lifted.
+    pub in_force: Option<Range<Micros>>,
 }
 
 impl Racket {
@@ -130,18 +124,8 @@ impl Racket {
 
     /// Notes when the ban is in force, and reads the clock meanwhile. Lifts the ban at `end`.
     fn watch(self, faults: &mut Faults, cluster: &mut Cluster, operator: ClientIndex, end: Micros) {
-        let (mark, now, mut ignorant) = (BanMarks::of(CREATOR).next(), cluster.now(), cluster.nodes());
-        ignorant
-            .retain(|id| cluster.host_mut(*id).node_mut().is_some_and(|it| !it.directory().revoked.contains(&mark)));
-        let mut record = self.record.borrow_mut();
-        let doubtful = [std::mem::replace(&mut record.ignorant, ignorant.clone()), ignorant].concat();
-        let has_heard = |id: &Name| cluster.owner_of(id).map_or(doubtful.is_empty(), |it| !doubtful.contains(&it));
-        let is_in_force = self.own_ids().all(has_heard);
-        let was_in_force = std::mem::replace(&mut record.is_in_force, is_in_force);
-        if is_in_force {
-            let since = record.in_force.pop_if(|_| was_in_force).map_or(now, |span| span.start);
-            record.in_force.push(since..now);
-        }
+        let (now, mut record) = (cluster.now(), self.record.borrow_mut());
+        record.in_force.get_or_insert(now..now).end = now;
         let is_looking =
             record.asked.iter().any(|(it, asked)| matches!(asked, Asked::Look) && cluster.outcome(*it).is_none());
         drop(record);

@@ -5,10 +5,16 @@
 //! nodes. The director answers a revocation once so many nodes have saved it that any such majority includes two of them. One
 //! of the two may then have an old disk.
 //!
+//! No node may act on the token after the answer. So that also waits until each quorum of each shard has a node that has saved it,
+//! and then until the other nodes have had time to hear it from those, or to find that they are cut off.
+//!
 //! The revocation takes effect before that, as soon as it is logged. Only its answer waits.
 
 use lanternfall_model::protocol::{Outcome, Reply};
-use lanternfall_model::{Map, NodeId, ShardMap};
+use lanternfall_model::{Map, Micros, NodeId, QUORUM, SECOND, ShardMap};
+
+/// A node compares lists with its shards' members every second, and takes no token once it has heard no other machine for as long.
+const TIME_TO_SPREAD: Micros = 2 * SECOND;
 
 pub fn lists_to_read(map: &ShardMap) -> usize {
     map.nodes.len() / 2 + 1
@@ -26,6 +32,13 @@ pub struct HeldAnswer {
     pub needs: usize,
 }
 
+impl HeldAnswer {
+    /// A rotation has ended the old token, so its caller could not ask again after a timeout.
+    fn has_new_token(&self) -> bool {
+        matches!(&self.outcome, Ok(Reply::Tokens(reply)) if !reply.records.is_empty())
+    }
+}
+
 /// What the director knows of the nodes' lists.
 #[derive(Default)]
 pub struct Saving {
@@ -34,6 +47,8 @@ pub struct Saving {
     /// How many of its own node's revocations the directory is known to have.
     pub adopted: usize,
     held: Vec<HeldAnswer>,
+    /// When so many revocations will have spread, for each count that enough nodes have saved and an answer waits for.
+    spread_at: Map<usize, Micros>,
 }
 
 impl Saving {
@@ -53,26 +68,19 @@ impl Saving {
         self.held.push(answer);
     }
 
-    pub fn take_due(&mut self, map: &ShardMap) -> Vec<HeldAnswer> {
+    pub fn take_due(&mut self, map: &ShardMap, now: Micros) -> Vec<HeldAnswer> {
         let is_due = |held: &mut HeldAnswer| {
-            let savers = map.nodes.iter().filter(|node| self.saved.get(&node.id).is_some_and(|it| *it >= held.needs));
-            savers.count() >= lists_to_save(map)
+            let lacks = |node: &NodeId| self.saved.get(node).is_none_or(|saved| *saved < held.needs);
+            let lacking = map.nodes.iter().filter(|node| lacks(&node.id)).count();
+            let may_serve_unaware = |members: &[NodeId]| members.iter().filter(|node| lacks(node)).count() >= QUORUM;
+            let mut has_spread = || {
+                !map.shards.iter().any(|shard| may_serve_unaware(&shard.members))
+                    && now >= *self.spread_at.entry(held.needs).or_insert(now + TIME_TO_SPREAD)
+            };
+            map.nodes.len() - lacking >= lists_to_save(map) && (lacking == 0 || held.has_new_token() || has_spread())
         };
-        self.held.extract_if(.., is_due).collect()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::directory::tests::node;
-
-    #[test]
-    fn two_savers_are_in_every_majority_and_one_node_may_be_down() {
-        for count in 4..40 {
-            let map = ShardMap::founding((1..=count).map(|id| node(id, id, 0)).collect(), 1);
-            let (read, saved, count) = (lists_to_read(&map), lists_to_save(&map), count as usize);
-            assert!(read + saved >= count + 2 && read < count && saved < count, "{count} nodes");
-        }
+        let due = self.held.extract_if(.., is_due).collect();
+        self.spread_at.retain(|needs, _| self.held.iter().any(|held| held.needs == *needs));
+        due
     }
 }

@@ -1,15 +1,16 @@
 //! How the map and the revocations reach every node.
 //!
 //! The director multicasts each change once it is saved. A node that misses one finds out from the answer to its next
-//! report, or from any peer with a newer map. It then names what it holds, and is sent the rest. Any node can answer, so
+//! report, from its shards' members, or from any peer with a newer map. It names what it holds, and is sent the rest. Any node can answer, so
 //! changes spread with the directory down, and a new director has nothing to send.
 
 use super::Node;
 use crate::directory::{self, MAP_ID};
 use crate::{Output, PeerMessage};
+use lanternfall_log::GroupStatus;
 use lanternfall_model::directory::{Bulletin, Directory, MapChange, MapNews, Revocations, Tally};
-use lanternfall_model::{MS, Micros, NodeId, ShardMap};
-use std::collections::VecDeque;
+use lanternfall_model::{MS, Micros, NodeId, SECOND, ShardMap};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 const EXCHANGE_INTERVAL: Micros = 100 * MS;
@@ -32,6 +33,7 @@ pub struct Bulletins {
     /// The last such map, and until when it is waited for. The peer may have died with it, or be of another world.
     expected: (u64, Micros),
     next_exchange: Micros,
+    next_spread: Micros,
 }
 
 impl Bulletins {
@@ -74,6 +76,23 @@ impl Node {
     pub(super) fn pass_revocations_to_director(&mut self) {
         if let Some(director) = self.shards.owner_of(&MAP_ID) {
             director.adopt_revocations(self.bulletins.revoked.numbers(), &mut self.cx);
+        }
+    }
+
+    /// A member that finds the asker to have more asks in turn. The answer to a revocation counts on this (`directory/saving.rs`).
+    pub(super) fn spread_revocations(&mut self, groups: &[GroupStatus]) {
+        let (me, now) = (self.cx.link.me, self.cx.link.now);
+        if now < self.bulletins.next_spread || self.bulletins.revoked.numbers().is_empty() || !self.is_map_proven {
+            return;
+        }
+        self.bulletins.next_spread = (now + 1).next_multiple_of(SECOND);
+        let in_touch = groups.iter().flat_map(|group| match &group.leader {
+            Some(owner) if *owner != me => std::slice::from_ref(owner),
+            _ => &group.voters[..],
+        });
+        BTreeSet::from_iter(in_touch).into_iter().filter(|it| **it != me).for_each(|it| self.ask_for_bulletins(*it));
+        if let Some(director) = self.shards.owner_of(&MAP_ID) {
+            director.answer_saved_revocations(&self.cx);
         }
     }
 
@@ -207,7 +226,7 @@ impl Node {
         (!missing.is_empty()).then(|| Bulletin::Revoked(missing.to_vec()))
     }
 
-    pub(super) fn send_revocations(&mut self, to: NodeId, held: Tally) {
+    fn send_revocations(&mut self, to: NodeId, held: Tally) {
         if let Some(news) = self.revocation_news(held) {
             self.cx.link.send(to, PeerMessage::Bulletin(news));
         }
