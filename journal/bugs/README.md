@@ -376,7 +376,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2409](2409-bounds-too-large-for-a-small-node.md) | Two bounds on what a creator can pin did not shrink with the node | Fixed |
 | [2400](2400-refused-call-is-passed.md) | A refused call is given up if a later letter lands first | Open |
 | [2410](2410-paid-handlers-that-cannot-wait.md) | Some paid handlers cannot wait for room | Open |
-| [2411](2411-restored-transfer-names-too-low-a-version.md) | A restored transfer's answer can name too low a version | Open |
+| [2411](2411-restored-transfer-names-too-low-a-version.md) | A restored transfer's answer can name too low a version | Fixed |
 | [2412](2412-a-line-puts-off-other-calls-timeouts.md) | One object's line puts off the timeouts of calls to its neighbours | Open |
 | [2413](2413-calls-time-out-in-some-lines.md) | Paid handlers' calls still time out in a lock's line, or in a slow one | Open |
 | [1418](1418-results-fill-the-callees-shard.md) | Large results filled the shard that made them | Fixed |
@@ -507,3 +507,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2605](2605-a-feed-takes-another-worlds-cursor.md) | `feed` takes the cursor of another world | Open |
 | [2606](2606-a-barred-folder-keeps-its-neighbours-down.md) | One barred folder kept all of `up`'s nodes down | Fixed |
 | [2701](2701-a-beat-slips-for-good.md) | A repeating timer lost its beat for good | Fixed |
+| [3100](3100-old-command-mislabels-a-backup.md) | A backup by the old command passed the guard of formats | Fixed |

@@ -340,6 +340,9 @@ pub struct Key {
     pub outcome: Outcome,
 }
 
+/// A key's `to_version` if the transfer's receiver had not answered by the cut. The restore gives it a number.
+pub const UNKNOWN_VERSION: u64 = 0;
+
 /// What a letter was known by in the world that was backed up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LetterId {

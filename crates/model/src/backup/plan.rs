@@ -3,7 +3,9 @@
 use super::blocks::{BLOCK_BYTES, Block, Extent, Scanner, map_in_parallel, place};
 use super::file::{self, Header, Line, SetAside, Summary};
 use super::restoring::{Mail, Round, are_inseparable, batched, history_rounds};
-use super::{Answer, Backup, Key, Plans, Script, Small, Source, Transfer, address_of, shard_addresses};
+use super::{
+    Answer, Backup, Key, Plans, Script, Small, Source, Transfer, UNKNOWN_VERSION, address_of, shard_addresses,
+};
 use crate::protocol::{Op, Outcome, Reply};
 use crate::source::unmarked;
 use crate::{Code, Error, Items, Map, Name, Packed, Set, ShardMap, Slot, script_object_id};
@@ -15,6 +17,9 @@ use std::sync::Mutex;
 const STAND_IN: &str = "-- This script could not be restored. Deploy it again.
 return { _init = function() error(\"this script could not be restored\") end }
 ";
+
+/// The first format whose scripts say which rule for tables they follow.
+const FIRST_WITH_MARKS: u32 = 7;
 
 /// An owner does a batch in about a third of a millisecond.
 const BATCH_LEN: usize = 400;
@@ -120,6 +125,7 @@ pub struct Restore<F> {
     pub set_aside: Vec<SetAside>,
     /// Every new shard starts from these, so that no key comes back to life and no version goes back.
     clock_ms: u64,
+    /// It is above every version in the backup, and below every restored object's.
     revision: u64,
     scripts: Vec<Script>,
     /// The objects of the scripts whose current version was refused.
@@ -203,7 +209,7 @@ impl<F: Read + Seek + Send> Restore<F> {
         file.rewind()?;
         let mut scanner = Scanner::new(&mut file);
         let mut surveys = map_in_parallel(&mut scanner, threads, |block| Survey::of(block, check))?;
-        let (header, summary) = scanner.finish(surveys.iter().find_map(|survey| survey.first_unread))?;
+        let (mut header, summary) = scanner.finish(surveys.iter().find_map(|survey| survey.first_unread))?;
 
         let mut blocks = Vec::from_iter(surveys.iter().map(|survey| survey.extent));
         blocks.sort_unstable_by_key(|extent| extent.hash);
@@ -247,6 +253,11 @@ impl<F: Read + Seek + Send> Restore<F> {
                 Line::LanternfallBackup(_) | Line::Key(_) | Line::Send { .. } | Line::End { .. } => {}
             }
         }
+        // An earlier release's command names its own format, whatever the world holds.
+        let mut texts = scripts.iter().flat_map(|script| &script.versions).chain(sources.values().map(|it| &it.text));
+        if texts.any(|text| unmarked(text) != text) {
+            header.format = header.format.max(FIRST_WITH_MARKS);
+        }
         // Before format 5 a shard's clock began at 0, so it had yet to reach the wall clock's reading.
         let Header { unix_ms, .. } = header;
         let (clock_ms, revision) = counters.unwrap_or((unix_ms.try_into().unwrap_or(0), highest_version));
@@ -259,7 +270,7 @@ impl<F: Read + Seek + Send> Restore<F> {
             summary,
             set_aside,
             clock_ms,
-            revision,
+            revision: revision + 1,
             scripts,
             refused_scripts: Set::default(),
             sources,
@@ -361,7 +372,7 @@ impl<F: Read + Seek + Send> Restore<F> {
 
     pub fn next_stage(&mut self, map: &ShardMap) -> Option<Stage<'_>> {
         self.reroute_strays(map);
-        let is_first = self.header.format == file::OLDEST_FORMAT;
+        let (is_first, revision) = (self.header.format == file::OLDEST_FORMAT, self.revision);
         let step = self.steps.pop_front()?;
         let Restore { scripts, refused_scripts, sources, mail, dormant, belonging_lines, dormant_lines, .. } = self;
         let (sources, mail, dormant, dormant_lines) = (&*sources, &*mail, &*dormant, &*dormant_lines);
@@ -388,7 +399,12 @@ impl<F: Read + Seek + Send> Restore<F> {
                             }
                             round.push((id, Backup::Small(Small::Object { object, is_dormant })));
                         }
-                        Line::Key(key) => round.push(restore_key(key, &shards, &map)),
+                        Line::Key(mut key) => {
+                            if let Ok(Reply::Transferred { to_version: it @ UNKNOWN_VERSION, .. }) = &mut key.outcome {
+                                *it = revision;
+                            }
+                            round.push(restore_key(key, &shards, &map))
+                        }
                         Line::Answer(answer) => round.extend(mail.restore_answer(answer)),
                         _ => {}
                     },

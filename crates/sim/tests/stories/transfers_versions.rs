@@ -4,7 +4,7 @@ use crate::restore::back_up;
 use crate::world::{World, world};
 use lanternfall_client::Call;
 use lanternfall_model::protocol::{Key, Op, Reply, Transfer};
-use lanternfall_model::{Items, Name, Principal};
+use lanternfall_model::{Items, MS, Name, Principal};
 use lanternfall_sim::cluster::{Fate, RequestId};
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::PeerMessage;
@@ -44,13 +44,26 @@ fn a_transfer_that_is_answered_after_a_failover_names_no_later_writes_version() 
 }
 
 #[test]
-fn a_transfer_that_is_answered_after_a_restore_names_its_own_version() {
-    lanternfall_known_bug::known_bug(2411, "it names another version", || {
+fn a_transfer_that_is_answered_after_a_restore_names_a_version_that_no_view_without_it_reaches() {
+    for has_applied in [false, true] {
         let (mut cluster, random) = (world(), &mut fastrand::Rng::with_seed(1));
-        let (parties, _, version) = unanswered_transfer(&mut cluster);
+        let parties = [cluster.object_on(1, "bank", &[("coins", 1)]), cluster.object_on(2, "ada", &[])];
+        cluster.steer(|message| if matches!(message, PeerMessage::Commit { .. }) { Fate::Drop } else { Fate::Pass });
+        pay(&mut cluster, &parties);
+        cluster.run_for(100 * MS);
+        cluster.set_n(&parties[1], 1);
+        let Ok(Reply::Object(view)) = cluster.call(&parties[1], Op::Get { items: false }) else { panic!("no view") };
+        let without_it = view.version;
+        if has_applied {
+            cluster.steer(|it| if matches!(it, PeerMessage::Applied { .. }) { Fate::Drop } else { Fate::Pass });
+            while cluster.count(&parties[1], "coins") == 0 {}
+        }
         let mut restored = Cluster::ready(Setup::new(4, 1));
         restored.restore(&back_up(&mut cluster, random), random).unwrap();
         let resend = pay(&mut restored, &parties);
-        assert_eq!(to_version(&mut restored, resend), version, "it names another version");
-    });
+        let (named, view) = (to_version(&mut restored, resend), restored.get(&parties[1]).unwrap());
+        assert!(without_it < named, "version {without_it} lacks the transfer of {named}");
+        // As an `if_version`, it must not pass over the write.
+        assert!(named < view.version && view.items.count(b"coins") == 1, "{named} and {view:?}");
+    }
 }

@@ -199,7 +199,8 @@ impl Export<'_> {
     /// A transfer with a verdict is whole in the backup, so its key must be there too.
     fn transfer(&mut self, verdict: &Verdict) {
         if let Some(claim) = verdict.transfer.as_ref().and_then(|origin| origin.key.clone()) {
-            self.claimed(*claim, Ok(Reply::Transferred { from_version: verdict.version, to_version: verdict.hold }));
+            let (from_version, to_version) = (verdict.version, backup::UNKNOWN_VERSION);
+            self.claimed(*claim, Ok(Reply::Transferred { from_version, to_version }));
         }
     }
 

@@ -41,4 +41,17 @@ mod tests {
         };
         assert_eq!(["return { ring = function() end }", "return {"].map(check), [true, false]);
     }
+
+    #[test]
+    fn a_file_with_code_under_the_new_rule_counts_as_new_whatever_its_header_says() {
+        let format_with = |mark: &str| {
+            let text = format!("return {{}}{mark}");
+            let sources = vec![backup::Source { hash: 1, name: "bell".into(), text, is_unversioned: true }];
+            let header = backup::file::Header { format: 6, ..Default::default() };
+            let mut writer = backup::file::Writer::begin(Vec::new(), header).unwrap();
+            writer.write_page(backup::Page { sources, ..Default::default() }).unwrap();
+            backup::Restore::read(std::io::Cursor::new(writer.finish().unwrap().0)).unwrap().header.format
+        };
+        assert_eq!(["", lanternfall_model::source::KEEPS_TABLES_MARK].map(format_with), [6, 7]);
+    }
 }
