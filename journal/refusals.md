@@ -15,9 +15,9 @@ Its turn is undone and tried again. So give a new bound to `check_queue`, `check
 | | The outbox, emits for avatars, queued spawns and watches, or a way that has refused letters | `check_queue` |
 | | The places of waiting handlers; the list of failures | `running/suspensions.rs`; `triggers/failed.rs` |
 | Its target's shard | The queue, the log, or the room for large requests | `front/letters.rs` defers the letter |
-| | Any of the first four rows, for its write or its callee | `running/refusals.rs` makes it again, also after a failover ([bug 1421](bugs/1421-refused-call-and-a-failover.md)) |
+| | Any of the first four rows, for its write or its callee | `callers/patience.rs` keeps it ([bug 2400](bugs/2400-refused-call-is-passed.md)), or else `running/refusals.rs` makes it again |
 | | The line at a start or a gate; the keys, or their room for results | `as_shortage_at` |
-| | A long queue, or a gate's line that moves | Its time stands still ([bug 2406](bugs/2406-calls-time-out-in-a-surge.md)) |
+| | A long queue, or any line that moves | Its time starts anew ([bug 2406](bugs/2406-calls-time-out-in-a-surge.md)) |
 | A trade's party | Its holds, or its creator's share | `trading/trades.rs` |
 
 A handler that has had an effect is not subject to its client's deadline, the pace of a line or lane, the count of its runs, or the bound on heaps that wait for one shard.
@@ -28,14 +28,11 @@ A handler that has had an effect is not subject to its client's deadline, the pa
 |---|---|---|
 | `timeout` | A server that it needs is silent, or its callee is slow in itself | The fifth promise asks for that. |
 | `timeout` | A lock is not free for 30 s, or a line at its target does not move | The holder may be waiting for it. |
-| `timeout` | Its callee waits for a lock, or in a slow line | [Bug 2413](bugs/2413-calls-time-out-in-some-lines.md) |
 | `conflict` | It is the victim of a circle, or its object was replaced | No order is left in which it could finish. |
 | `conflict` | Its burn or destroy meets a trade that has no verdict for a second | That trade needs a failed server. |
 | `limit`, `overloaded` | The full share is another creator's, or the avatars' | Whoever fills that share could keep the handler's object closed. |
 | `limit` | Its creator's objects have used 1,000 script names, or its party's inventory is full | Nothing frees the first, and only that player the second. |
 | The one that it waits out | It has kept others waiting for ten minutes, or such handlers fill a quarter of the budget | It may be in the way of the handler that would make room. |
-| The same | A later letter has passed its refused one | [Bug 2400](bugs/2400-refused-call-is-passed.md) |
-| The same | Its refused callee has drawn a random number | A second draw could be a better one. |
 | `partial` | A keyed callee has had its effect, and the keys' reserve cannot hold its result | The result is gone. |
 
 Calls' keys last a day. So once they are full, a shop that is paid before its keyed call loses one sale in each ten minutes, and its other buyers are refused.

@@ -1,15 +1,21 @@
 # Bug 2400: a refused call is given up if a later letter lands first
 
-**Open.** Found by a review of [bug 1416](1416-refused-calls-of-a-crowd.md).
+**Found by** a review of [bug 1416](1416-refused-calls-of-a-crowd.md).
 
 **How it shows.** A paid handler's large write or call is refused for lack of room. A small letter from the same object to the same target is already on its way, and lands. The handler ends half-way, and is listed. Letters that are written once the refusal has come wait behind it.
 
 **Cause.** Making the call again could overwrite the newer data.
 
-**Why it is open.** Three fixes were designed, and none was built.
+**The fix.** A write or call is marked *patient* if its handler has had an effect and no `pcall` would catch its error. A callee inherits the mark. The receiver does not refuse such a letter for room, but parks it in its sender's lane and tries it again (`callers/patience.rs`). So nothing passes it.
+The same holds for a key, a full line, or a start that has no room.
 
-- The receiver could refuse all that follows a refusal. It cannot tell whether the first will be made again, so a stream of large writes would keep out the small ones that make room. Sends could not be refused without losing their order.
-- The sender could keep one letter at a time on each way, which would end plain handlers' calls side by side.
-- The receiver could keep the refused letter at the head of its lane until there is room. That looks right, and would replace `letters/refused.rs`. It needs a mark on letters whose error no `pcall` would catch, and a lane for every call.
+| Other ways | Why not |
+|---|---|
+| Refuse all that follows a refusal | Sends cannot be refused without losing their order |
+| One letter at a time on each way | It would end plain handlers' calls side by side |
 
-**Tests.** `a_paid_handler_finishes_though_a_later_write_was_on_its_way_when_its_own_was_refused` in `stories/room.rs`, which is marked.
+The sender still makes a refused call again in an upgrade from 0.2.0, for a `timeout_ms` of 1,000 or less, and after ten minutes in others' way. Only then can a later letter pass.
+
+**Tests.** `a_paid_handler_finishes_though_a_later_write_was_on_its_way_when_its_own_was_refused` and the next two in `stories/room.rs`. The story before them expected the half-way end, and now does so of a write with a short timeout.
+
+**Cost.** No bytes in a letter, and two in each logged turn of its callee. A small write that was on its way now waits too. A silence of the target's server for longer than the call's timeout ends the wait with `timeout`.

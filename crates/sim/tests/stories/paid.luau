@@ -30,6 +30,15 @@ local ways: { [string]: (any, string) -> () } = {
     audit = function(_, bank)
         world.call(bank, "audit", 900, { hold = false })
     end,
+    long_audit = function(_, bank)
+        world.call(bank, "audit", 1_700, { hold = false })
+    end,
+    enlarge = function(_, bank)
+        world.call(bank, "enlarge", nil, { hold = false })
+    end,
+    toss = function(_, bank)
+        world.call(bank, "toss", nil, { hold = false })
+    end,
     raffle = function()
         world.call("fair:raffle", "draw")
     end,
@@ -91,9 +100,27 @@ function shop.draw(self: any)
     ways.grow(self, "")
 end
 
+function shop.toss(self: any)
+    if math.random(2) == 1 then
+        ways.grow(self, "")
+    end
+end
+
+function shop.enlarge(self: any)
+    self.state.booked += 1
+    world.sleep(10, { hold = true })
+    ways.grow(self, "")
+end
+
 function shop.serve_at_till()
     world.lock("till")
     world.sleep(400)
+end
+
+function shop.glance(self: any, event: any)
+    self.state.booked += 1
+    world.sleep(1, { hold = true })
+    self.state.booked += world.read(event.args, { max_age_ms = 0 }).state.paid
 end
 
 function shop.tally(_, event: any)

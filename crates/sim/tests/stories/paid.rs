@@ -55,15 +55,13 @@ fn a_paid_handler_waits_until_its_creators_quota_has_room() {
 
 #[test]
 fn a_paid_handler_waits_for_room_though_its_callee_has_drawn() {
-    lanternfall_known_bug::known_bug(2410, "it ended half-way", || {
-        let mut cluster = town(Capacities { creator_bytes: 100_000, ..Capacities::default() });
-        make(&mut cluster, "fair:raffle", false, 0);
-        cluster.event(HOARD, "fill", json!("grow")).unwrap();
-        sell(&mut cluster, "raffle");
-        cluster.call(HOARD, Op::Delete).unwrap();
-        cluster.run_for(11 * SECOND);
-        assert_eq!(sales(&mut cluster), json!([1, 1, 0]), "it ended half-way");
-    });
+    let mut cluster = town(Capacities { creator_bytes: 100_000, ..Capacities::default() });
+    make(&mut cluster, "fair:raffle", false, 0);
+    cluster.event(HOARD, "fill", json!("grow")).unwrap();
+    sell(&mut cluster, "raffle");
+    cluster.call(HOARD, Op::Delete).unwrap();
+    cluster.run_for(11 * SECOND);
+    assert_eq!(sales(&mut cluster), json!([1, 1, 0]), "it ended half-way");
 }
 
 #[test]
@@ -119,34 +117,59 @@ fn paid_handlers_calls_do_not_time_out_in_a_line_that_moves_but_do_once_its_serv
 
 #[test]
 fn a_call_that_has_reached_the_head_of_its_line_has_its_time_to_run() {
-    let mut cluster = town(Capacities::default());
-    (0..20).for_each(|_| _ = cluster.begin_event(SHOP, "sell", json!({ "way": "audit", "bank": BANK })));
+    for (way, seconds) in [("audit", 20), ("long_audit", 36)] {
+        let mut cluster = town(Capacities::default());
+        (0..20).for_each(|_| _ = cluster.begin_event(SHOP, "sell", json!({ "way": way, "bank": BANK })));
+        cluster.run_for(seconds * SECOND);
+        assert_eq!(sales(&mut cluster), json!([20, 20, 0]), "{way}");
+    }
+}
+
+#[test]
+fn a_paid_handlers_call_does_not_time_out_behind_one_that_waits_for_room() {
+    let mut cluster = town(Capacities { creator_bytes: 100_000, ..Capacities::default() });
+    make(&mut cluster, "books:hoard", false, 0);
+    cluster.event("books:hoard", "fill", json!("grow")).unwrap();
+    sell(&mut cluster, "enlarge");
+    sell(&mut cluster, "ponder");
     cluster.run_for(20 * SECOND);
-    assert_eq!(sales(&mut cluster), json!([20, 20, 0]));
+    assert_eq!(sales(&mut cluster), json!([2, 0, 0]));
+    cluster.call("books:hoard", Op::Delete).unwrap();
+    cluster.run_for(11 * SECOND);
+    assert_eq!(sales(&mut cluster), json!([2, 2, 0]));
+}
+
+#[test]
+fn a_callee_that_waits_for_room_keeps_its_draw() {
+    let mut cluster = town(Capacities { creator_bytes: 100_000, ..Capacities::default() });
+    let raffles = Vec::from_iter((0..12).map(|number| format!("fair:raffle{number}")));
+    raffles.iter().for_each(|id| make(&mut cluster, id, false, 0));
+    cluster.event(HOARD, "fill", json!("grow")).unwrap();
+    raffles.iter().for_each(|id| _ = cluster.begin_event(SHOP, "sell", json!({ "way": "toss", "bank": id })));
+    cluster.run_for(30 * SECOND);
+    // Only a winner needs room, so fresh draws would have made losers of them all.
+    let losers = cluster.field(SHOP, "done").as_u64().unwrap();
+    assert_eq!(((1..12).contains(&losers), half_done(&mut cluster, SHOP).len()), (true, 0), "{losers}");
 }
 
 #[test]
 fn a_call_times_out_on_time_though_an_earlier_one_waits_in_another_objects_line() {
-    lanternfall_known_bug::known_bug(2412, "it has not timed out", || {
-        let mut cluster = town(Capacities::default());
-        make(&mut cluster, "books:stuck", false, 0);
-        cluster.begin_event("books:stuck", "audit", json!(600_000));
-        (0..20).for_each(|_| _ = cluster.begin_event(SHOP, "sell", json!({ "way": "audit", "bank": BANK })));
-        cluster.run_for(SECOND);
-        cluster.begin_event(HOARD, "sell", json!({ "way": "ponder", "bank": "books:stuck" }));
-        cluster.run_for(5 * SECOND);
-        assert_eq!(half_done(&mut cluster, HOARD).len(), 1, "it has not timed out");
-    });
+    let mut cluster = town(Capacities::default());
+    make(&mut cluster, "books:stuck", false, 0);
+    cluster.begin_event("books:stuck", "audit", json!(600_000));
+    (0..20).for_each(|_| _ = cluster.begin_event(SHOP, "sell", json!({ "way": "audit", "bank": BANK })));
+    cluster.run_for(SECOND);
+    cluster.begin_event(HOARD, "sell", json!({ "way": "ponder", "bank": "books:stuck" }));
+    cluster.run_for(5 * SECOND);
+    assert_eq!(half_done(&mut cluster, HOARD).len(), 1, "it has not timed out");
 }
 
 #[test]
 fn paid_handlers_calls_do_not_time_out_in_the_line_of_a_lock() {
-    lanternfall_known_bug::known_bug(2413, "some ended half-way", || {
-        let mut cluster = town(Capacities::default());
-        (0..10).for_each(|_| _ = cluster.begin_event(SHOP, "sell", json!({ "way": "queue", "bank": BANK })));
-        cluster.run_for(6 * SECOND);
-        assert_eq!(sales(&mut cluster), json!([10, 10, 0]), "some ended half-way");
-    });
+    let mut cluster = town(Capacities::default());
+    (0..10).for_each(|_| _ = cluster.begin_event(SHOP, "sell", json!({ "way": "queue", "bank": BANK })));
+    cluster.run_for(6 * SECOND);
+    assert_eq!(sales(&mut cluster), json!([10, 10, 0]), "some ended half-way");
 }
 
 #[test]
@@ -156,6 +179,18 @@ fn a_call_whose_timeout_is_caught_gets_that_on_time_in_a_line_that_moves() {
     cluster.run_for(2_500 * MS);
     assert!(cluster.field(BANK, "booked") != 400);
     assert_eq!(sales(&mut cluster), json!([400, 400, 0]));
+}
+
+#[test]
+fn a_starts_callee_does_not_hold_its_object_for_a_bound_that_cannot_be_met() {
+    let mut cluster = town(Capacities::default());
+    cluster
+        .deploy("opener", "return { _init = function() world.call('books:bank', 'glance', 'fair:shop') end }")
+        .unwrap();
+    cluster.call("lane:opener", Op::Create(Box::new(made_by("ann", "opener", json!({}))))).unwrap();
+    cluster.run_for(90 * SECOND);
+    cluster.event(BANK, "book", json!(null)).unwrap();
+    assert_eq!(half_done(&mut cluster, BANK).len(), 1);
 }
 
 #[test]

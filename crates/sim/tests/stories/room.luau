@@ -188,6 +188,16 @@ function till.mirror(self: any, event: any)
     world.write(event.args.to, { set = { load = event.args.load } })
 end
 
+function till.mirror_in_haste(self: any, event: any)
+    self.state.paid += 1
+    world.write(event.args.to, { set = { load = event.args.load } }, { timeout_ms = 1_000 })
+end
+
+function till.declare(self: any, event: any)
+    self.state.paid += 1
+    world.call(event.args.to, "keep_and_mark", event.args.load)
+end
+
 function till.mirror_later(self: any, event: any)
     self.state.paid += 1
     world.sleep(1)

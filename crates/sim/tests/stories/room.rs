@@ -316,7 +316,7 @@ fn a_refused_write_is_made_again_but_never_after_a_rivals_that_was_on_its_way() 
     assert_eq!(it.mall.cluster.field(&it.books, "load"), large);
 
     let mut it = Books::of("ann");
-    let first = it.post("mirror", &large);
+    let first = it.post("mirror_in_haste", &large);
     it.post("mirror", "newer");
     it.mall.cluster.run_for(500 * MS);
     it.make_room();
@@ -340,15 +340,53 @@ fn a_refused_write_is_made_again_but_never_after_a_rivals_that_was_on_its_way() 
 
 #[test]
 fn a_paid_handler_finishes_though_a_later_write_was_on_its_way_when_its_own_was_refused() {
-    lanternfall_known_bug::known_bug(2400, "it ended half-way", || {
+    let mut it = Books::of("ann");
+    let first = it.post("mirror", &"x".repeat(30_000));
+    it.post("mirror", "newer");
+    it.mall.cluster.run_for(500 * MS);
+    it.make_room();
+    assert_eq!(code(it.mall.cluster.wait(first)), None, "it ended half-way");
+    assert_eq!(it.mall.cluster.field(&it.books, "load"), "newer");
+}
+
+#[test]
+fn large_and_small_letters_of_paid_handlers_all_land_in_order_whoever_fails() {
+    for (name, failing) in
+        ["file", "declare"].into_iter().flat_map(|it| ["neither", "seller", "books"].map(|who| (it, who)))
+    {
         let mut it = Books::of("ann");
-        let first = it.post("mirror", &"x".repeat(30_000));
-        it.post("mirror", "newer");
-        it.mall.cluster.run_for(500 * MS);
+        let load = |mark: usize| format!("{mark}{}", "x".repeat(if mark.is_multiple_of(3) { 30_000 } else { 0 }));
+        let sales = Vec::from_iter((0..8).map(|mark| it.post(name, &load(mark))));
+        it.mall.cluster.run_for(400 * MS);
+        if failing != "neither" {
+            it.mall.cluster.fail_over(if failing == "seller" { &it.seller } else { &it.books });
+        }
+        it.mall.cluster.run_for(3 * SECOND);
         it.make_room();
-        assert_eq!(code(it.mall.cluster.wait(first)), None, "it ended half-way");
-        assert_eq!(it.mall.cluster.field(&it.books, "load"), "newer");
-    });
+        let errors = Vec::from_iter(sales.into_iter().filter_map(|sale| code(it.mall.cluster.wait(sale))));
+        assert_eq!(
+            (errors, it.mall.cluster.field(&it.books, "marks")),
+            (vec![], json!("01234567")),
+            "{name}, {failing}"
+        );
+    }
+}
+
+#[test]
+fn a_write_that_waits_for_room_keeps_later_ones_back_for_ten_minutes_at_most() {
+    let mut it = Books::of("ann");
+    it.post("mirror", &"x".repeat(30_000));
+    it.post("mirror", "newer");
+    it.mall.cluster.run_for(590 * SECOND);
+    assert_eq!(
+        (it.mall.cluster.field(&it.books, "load"), half_done(&mut it.mall.cluster, &it.seller).len()),
+        (Json::Null, 0)
+    );
+    it.mall.cluster.run_for(30 * SECOND);
+    assert_eq!(
+        (it.mall.cluster.field(&it.books, "load"), half_done(&mut it.mall.cluster, &it.seller).len()),
+        (json!("newer"), 1)
+    );
 }
 
 #[test]

@@ -207,7 +207,8 @@ impl Export<'_> {
     fn letter(&mut self, number: &u64, letter: &Arc<Letter>) {
         let Letter { session, sender, to, op, key, waiter } = Letter::clone(letter);
         // With no `..`, a new field cannot be forgotten here. A restore has the last two from the handler that waits.
-        let Sender { object: from, creator: from_creator, depth, callers, is_exempt: _, may_retry: _ } = sender;
+        let Sender { object: from, creator: from_creator, depth, callers, is_exempt: _, may_retry: _, is_patient: _ } =
+            sender;
         let body = match op {
             Op::Event { name, args, avatar, offer } => {
                 let name = backup::with_avatar_mark(name, avatar.is_some());

@@ -36,6 +36,8 @@ pub enum Detail {
     UnnamedStay,
     /// In memory, this is `Progress::serial`.
     Serial(u64),
+    /// A patient call has begun it.
+    Patient,
 }
 
 impl Progress {

@@ -26,7 +26,7 @@ fn entries() -> [Vec<u8>; 2] {
     let start =
         Start { event: Invocation::default(), life: 2, kind: 0, script: 1, origin: None, depth: 0, is_init: false };
     let turn = |start| TurnRecord { handler: 1, start, notes: "notes".into(), progress: Progress::default() };
-    let sender = Sender { object: id(), creator: name(), depth: 0, callers: None, is_exempt: false, may_retry: false };
+    let sender = Sender::of_send(id(), name());
     let letter = Letter { session: 1, sender, to: other(), op: Op::Delete, key: None, waiter: None };
     let key = SavedKey { holder: 1, slot: 1, fingerprint: 1, expires_ms: 9, outcome: outcome() };
     let filling = [

@@ -12,7 +12,7 @@ use crate::pool::Charge;
 use crate::request::marks::Mark;
 use crate::table::Hint;
 use lanternfall_model::backup::Callers;
-use lanternfall_model::protocol::Op;
+use lanternfall_model::protocol::{Key, Op};
 use lanternfall_model::{Code, Error, Micros, Name, Principal, limits};
 
 /// What few requests have. `Extra` explains each.
@@ -44,6 +44,8 @@ pub struct JobFields {
     pub due_ms: Option<u64>,
     /// Its part of the room for large requests.
     pub bulk: Option<Box<Charge>>,
+    /// The key of a patient letter, while there is no room for that.
+    pub unclaimed_key: Option<Box<Key>>,
     /// When it was admitted.
     pub arrived: Micros,
     /// It has had a turn, and has been parked since.
@@ -73,6 +75,7 @@ pub fn new_job(origin: Origin, object: Name, op: Op, caller: Caller) -> Job {
             may_predate_reign: false,
             due_ms: None,
             bulk: None,
+            unclaimed_key: None,
             arrived: 0,
             was_served: false,
             waited_since,
@@ -126,6 +129,10 @@ impl Caller {
     pub fn transfer_ms(&self) -> u64 {
         let named = if let Caller::Client(_, Some(terms)) = self { terms.timeout_ms } else { None };
         named.unwrap_or(limits::DEFAULT_TIMEOUT_MS).min(limits::TIMEOUT_MS).into()
+    }
+
+    pub fn is_patient(&self) -> bool {
+        matches!(self, Caller::Script { sender, .. } if sender.is_patient)
     }
 
     /// From the shard's budget.

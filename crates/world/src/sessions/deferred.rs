@@ -62,6 +62,11 @@ impl Deferred {
         self.letters.get(&number).is_some_and(|(line, _)| line.is_awaited)
     }
 
+    /// Those that are no plain sends.
+    pub fn calls(&self) -> impl Iterator<Item = u64> {
+        self.letters.iter().filter(|(_, (_, flow))| !flow.is_of_sends).map(|(number, _)| *number)
+    }
+
     fn before(&self, number: u64, flow: &Flow) -> impl DoubleEndedIterator<Item = u64> + use<'_> {
         self.flows.get(flow).into_iter().flat_map(move |numbers| numbers.range(..number)).copied()
     }
@@ -142,7 +147,7 @@ mod tests {
 
     fn send(to: &str) -> Letter {
         let (object, creator) = ("town:a".into(), "ann".into());
-        let sender = Sender { object, creator, depth: 0, callers: None, is_exempt: false, may_retry: false };
+        let sender = Sender::of_send(object, creator);
         Letter { session: 1, sender, to: to.into(), op: Op::Absence, key: None, waiter: None }
     }
 

@@ -29,6 +29,7 @@ fn sender_and_op(letter: &backup::Letter) -> (Sender, Op) {
             callers,
             is_exempt: false,
             may_retry: false,
+            is_patient: false,
         },
         op,
     )
@@ -70,6 +71,11 @@ impl Owner {
             let waiter = (!is_send).then(|| waiters.get(&(letter.id.number | UNLINKED)).copied().unwrap_or(NO_HANDLER));
             if let Some(waiting) = waiter.and_then(|(handler, _)| self.running.handlers.by_id.get(&handler)) {
                 (sender.is_exempt, sender.may_retry) = (waiting.is_exempt, waiting.may_stall() && !letter.is_key_new);
+                let wait = waiting.progress.waits.iter().find(|wait| waiter == Some((waiting.id, wait.ticket)));
+                // A backup does not say whether a `pcall` would catch the error. If one does, it gets a timeout in its place.
+                sender.is_patient = wait.is_some_and(|wait| {
+                    waiting.is_paid_for() && waiting.can_be_patient(wait.timeout_ms, cx.link.format)
+                });
             }
             let (session, to, key) = (self.letter_session(&sender.creator), letter.to.clone(), letter.key.clone());
             let number = self.post(Letter { session, sender, to, op, key, waiter }, cx);

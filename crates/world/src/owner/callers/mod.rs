@@ -2,12 +2,13 @@
 //!
 //! A request is known by its number in one of the `crate::sessions`, and perhaps by one of the `keys`. `answers` logs its
 //! outcome with its effects, and `forgetting` frees that once the sender has heard it. `refusing` turns away a request
-//! that has done nothing. Two kinds of answer take another way out: those of `deploys`, and `shortcuts`.
+//! that has done nothing, unless `patience` keeps it. Two kinds of answer take another way out: those of `deploys`, and `shortcuts`.
 
 pub mod answers;
 pub mod deploys;
 pub mod forgetting;
 pub mod keys;
+pub mod patience;
 pub mod refusing;
 pub mod shortcuts;
 pub mod spares;
@@ -28,6 +29,8 @@ pub struct Callers {
     pub whereabouts: whereabouts::Whereabouts,
     /// The latest `rests_on` of any handler. An outcome that is logged only later may be one's.
     pub outcomes_rest_on: Micros,
+    /// Drawn when a patient call first needs it.
+    secret_of_draws: Option<u64>,
 }
 
 impl Callers {

@@ -12,9 +12,10 @@ pub fn too_late() -> Error {
 
 impl Owner {
     /// Answers a request that did nothing, because of the state at revision `needs`.
-    pub(in crate::owner) fn refuse(&mut self, mut job: Job, error: Error, needs: u64, cx: &mut Context) {
+    pub(in crate::owner) fn refuse(&mut self, job: Job, error: Error, needs: u64, cx: &mut Context) {
         let error =
             if let Caller::Script { .. } = job.caller { self.as_shortage_at(&job.object, error) } else { error };
+        let Some(mut job) = self.unless_kept(job, &error, cx) else { return };
         let error = self.free_key(&mut job.origin, error, cx);
         self.answer(job.origin, Err(error), Some(needs), cx);
     }

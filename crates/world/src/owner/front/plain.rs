@@ -96,7 +96,10 @@ impl Owner {
             Ok(Reply::Object(_) | Reply::Stored { .. }) => Some(self.books.revision_of(id)),
             _ => Some(before),
         };
-        self.answer(job.origin, outcome, unlogged, cx);
+        let job = if let Err(error) = &outcome { self.unless_kept(job, error, cx) } else { Some(job) };
+        if let Some(job) = job {
+            self.answer(job.origin, outcome, unlogged, cx);
+        }
     }
 
     fn show_taken_keys(&mut self, mut job: Job, cx: &mut Context) {

@@ -1,53 +1,176 @@
-//! Tells other shards that their writes and calls are only waiting their turn here.
+//! Tells other shards which of their writes and calls are only waiting their turn here.
 //!
-//! A timeout is meant for a server that does not answer. In a surge, a healthy one may need longer than that for the calls that
-//! it has taken, and their handlers may have been paid. So they wait for as long as this word keeps coming.
+//! A timeout is meant for a server that does not answer, or a line that stands still. In a surge, a healthy shard may need longer
+//! than that for the calls that it has taken, and their handlers may have been paid. So a letter's time starts anew whenever its
+//! line *moves*, which this shard sees by comparing who waits now with who did at its last report:
 //!
-//! A callee passes such word on to its own caller. It grows older with each step, so no circle of callers can keep it alive.
+//! - Someone has had a turn, perhaps the letter itself. A creator's queue always moves.
+//! - The line is held up only by a wait for room, or by a call in another line that moves. Such word grows older with each step,
+//!   so no circle of callers can keep it alive.
 
 use crate::context::Context;
 use crate::ledger::Origin;
 use crate::owner::Owner;
+use crate::owner::running::drafts::Obstacle;
+use crate::owner::running::gate::InLine;
+use crate::owner::running::handlers::Handler;
+use crate::owner::schedule::lanes::Bar;
+use crate::owner::schedule::lines::Line;
+use crate::owner::schedule::queue::Work;
+use crate::request::{Caller, Job};
 use crate::sessions::Address;
-use crate::{PeerMessage, previous};
-use lanternfall_model::{MS, Micros};
+use crate::{PeerMessage, Queued, previous};
+use lanternfall_model::{MS, Map, Micros, Name};
 use std::collections::BTreeMap;
 
-/// Word goes this often, of the letters that have waited this long.
+/// Word goes this often.
 const INTERVAL: Micros = 250 * MS;
+
+/// One of an object's lines.
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Place {
+    Gate,
+    Lock(Name),
+    /// The one ahead may be at the gate, so this moves with that too.
+    Parked(Line),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Who {
+    /// By session and number, as is any other request.
+    Letter(u64, u64),
+    Request(u64, u64),
+    Handler(u64),
+}
+
+#[derive(PartialEq, Eq, Hash)]
+struct Waiter {
+    line: (Name, Place),
+    who: Who,
+}
+
+#[derive(Default)]
+pub struct Reports {
+    pub next: Micros,
+    /// Each with the time at which its client gives up.
+    last_waiters: Map<Waiter, Option<u64>>,
+}
+
+impl Who {
+    /// Only a write or a call has a depth.
+    fn new(&Origin { session, seq, .. }: &Origin, depth: u8) -> Who {
+        if depth > 0 { Who::Letter(session, seq) } else { Who::Request(session, seq) }
+    }
+
+    fn of_job(job: &Job) -> Who {
+        Who::new(&job.origin, if let Caller::Script { sender, .. } = &job.caller { sender.depth } else { 0 })
+    }
+
+    fn of_handler(handler: &Handler) -> Who {
+        handler.start.origin.as_ref().map_or(Who::Handler(handler.id), |origin| Who::new(origin, handler.start.depth))
+    }
+}
+
+fn waiter(place: Place, in_line: InLine) -> (Waiter, Option<u64>) {
+    let (object, who, due_ms) = match in_line {
+        InLine::Request(job) => (&job.object, Who::of_job(job), job.due_ms),
+        InLine::Handler(it) => (&it.start.event.object, Who::of_handler(it), it.dropped_at_ms()),
+    };
+    (Waiter { line: (object.clone(), place), who }, due_ms)
+}
 
 impl Owner {
     pub(in crate::owner) fn report_queued_letters(&mut self, cx: &mut Context) {
-        let now = cx.link.now;
-        let last_report = std::mem::replace(&mut self.front.next_queue_report, now + INTERVAL).saturating_sub(INTERVAL);
+        self.front.reports.next = cx.link.now + INTERVAL;
         if previous::lacks_word_of_queues(cx.link.format) {
             return;
         }
-        let has_word = std::mem::take(&mut self.letters.outbox.has_word_of_queues);
-        let late =
-            self.schedule.queues.all.iter().flat_map(|queue| queue.requests_if_late(now.saturating_sub(INTERVAL)));
-        let queued = late.filter(|job| job.sender().is_some()).map(|job| &job.origin);
-        let here = queued.chain(self.waiters_in_lines_served_since(last_report)).map(|origin| (origin, 0));
-        let elsewhere = has_word.then(|| self.callers_of_queued_calls(cx)).into_iter().flatten();
-        let mut news = BTreeMap::new();
-        for (&Origin { session, seq, .. }, age_ms) in here.chain(elsewhere) {
-            let (oldest, least_age_ms) = news.entry(session).or_insert((seq, age_ms));
-            (*oldest, *least_age_ms) = (seq.min(*oldest), age_ms.min(*least_age_ms));
-        }
-        for (session, (oldest, age_ms)) in news {
-            if let Some(Address::Shard(node, shard)) = self.callers.sessions.by_id.get(&session).map(|it| it.address) {
-                cx.link.send(node, PeerMessage::LettersQueued { shard, to: self.books.shard, session, oldest, age_ms });
+        let late = cx.link.now.saturating_sub(INTERVAL);
+        let queued = self.schedule.queues.all.iter().flat_map(|queue| queue.requests_if_late(late));
+        let mut words = Vec::from_iter(queued.map(|job| (Who::of_job(job), Queued::default())));
+        let (waiters, mut moved) = (self.waiters(), Map::default());
+        for (gone, due_ms) in std::mem::take(&mut self.front.reports.last_waiters) {
+            if !waiters.contains_key(&gone) && due_ms.is_none_or(|due_ms| due_ms > self.books.now_ms) {
+                words.push((gone.who, Queued::default()));
+                moved.insert(gone.line, Queued::default());
             }
+        }
+        if self.letters.words.take_news() || self.memory.waiting.short.total() > 0 {
+            for handler in self.running.handlers.by_id.values() {
+                let Some(word) = self.word_to_pass_on(handler) else { continue };
+                words.push((Who::of_handler(handler), word));
+                let gate = handler.progress.claim.is_some().then_some(Place::Gate);
+                for place in handler.progress.locks.iter().cloned().map(Place::Lock).chain(gate) {
+                    moved.entry((handler.start.event.object.clone(), place)).or_insert(word).merge(word);
+                }
+            }
+        }
+        for Waiter { line: line @ (object, place), who } in waiters.keys() {
+            let word = match place {
+                Place::Parked(Line::Lane(lane)) if self.schedule.lanes.has_bar(*lane, Bar::Room) => {
+                    Some(&Queued::FOR_ROOM)
+                }
+                Place::Parked(_) => moved.get(line).or_else(|| moved.get(&(object.clone(), Place::Gate))),
+                _ => moved.get(line),
+            };
+            words.extend(word.map(|word| (*who, *word)));
+        }
+        self.front.reports.last_waiters = waiters;
+        if !words.is_empty() {
+            self.send_words(words, cx);
         }
     }
 
-    /// The requests whose handlers' own calls are in a line, each with the age of that word once it is passed on.
-    fn callers_of_queued_calls(&self, cx: &Context) -> impl Iterator<Item = (&Origin, u64)> {
-        self.running.handlers.by_id.values().filter_map(|handler| {
-            let origin = handler.start.origin.as_ref().filter(|_| handler.start.depth > 0)?;
-            let letters = handler.progress.waits.iter().filter_map(|wait| wait.letter);
-            let queued_ms = letters.filter_map(|letter| self.last_queued_ms(letter, &cx.link)).max()?;
-            Some((origin, self.books.now_ms - queued_ms + INTERVAL / MS))
+    /// All that have left their queues to wait at an object.
+    fn waiters(&self) -> Map<Waiter, Option<u64>> {
+        let mut waiters = Map::from_iter(self.waiters_for_rivals().map(|it| waiter(Place::Gate, it)));
+        for ((_, _, name), line) in self.running.handlers.locks.iter().filter(|(_, line)| !line.is_empty()) {
+            for (id, ticket) in line {
+                let Some(handler) = self.running.handlers.by_id.get(id) else { continue };
+                let Some(wait) = handler.progress.waits.iter().find(|wait| wait.ticket == *ticket) else { continue };
+                let (waiter, due_ms) = waiter(Place::Lock(name.clone()), InLine::Handler(handler));
+                waiters.insert(waiter, Some(wait.due_ms.min(due_ms.unwrap_or(u64::MAX))));
+            }
+        }
+        for (line, parked) in &self.schedule.queues.lines {
+            let jobs = parked.works.iter().filter_map(|it| if let Work::Request(job) = it { Some(job) } else { None });
+            waiters.extend(jobs.map(|job| waiter(Place::Parked(line.clone()), InLine::Request(job))));
+        }
+        waiters
+    }
+
+    /// What goes for all who wait for this handler.
+    fn word_to_pass_on(&self, handler: &Handler) -> Option<Queued> {
+        if handler.obstacle() == Some(Obstacle::Room) && handler.draft.as_ref()?.shortage.is_some() {
+            return Some(Queued::FOR_ROOM);
+        }
+        let words = handler.progress.waits.iter().filter_map(|wait| self.letters.words.of(wait.letter?));
+        words.max_by_key(|word| word.moved_ms).map(|word| Queued {
+            age_ms: self.books.now_ms - word.moved_ms + INTERVAL / MS,
+            lacks_room: word.short_since_ms.is_some(),
         })
+    }
+
+    fn send_words(&self, words: Vec<(Who, Queued)>, cx: &mut Context) {
+        let sessions = &self.callers.sessions;
+        // These have not come to their objects yet, and wait for the room that any other work may leave.
+        let deferred = sessions.by_id.iter().flat_map(|(id, session)| {
+            session.deferred.iter().flat_map(|it| it.calls()).map(|seq| (Who::Letter(*id, seq), Queued::default()))
+        });
+        let mut by_channel = BTreeMap::<u64, BTreeMap<u64, Queued>>::new();
+        for (who, word) in words.into_iter().chain(deferred) {
+            if let Who::Letter(session, seq) = who {
+                let channel = sessions.channels_of_old.get(&(session, seq)).copied().unwrap_or(session);
+                by_channel.entry(channel).or_default().entry(seq).or_insert(word).merge(word);
+            }
+        }
+        for (id, letters) in by_channel {
+            if let Some(session) = sessions.by_id.get(&id)
+                && let Address::Shard(node, shard) = session.address
+            {
+                let (to, letters, taken_up_to) = (self.books.shard, Vec::from_iter(letters), session.admitted);
+                cx.link.send(node, PeerMessage::LettersQueued { shard, to, session: id, letters, taken_up_to });
+            }
+        }
     }
 }

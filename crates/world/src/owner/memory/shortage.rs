@@ -3,6 +3,9 @@
 use crate::owner::Owner;
 use lanternfall_model::{Cause, Code, Error, Name};
 
+/// Whatever waits for room may itself be in the way of that. So it keeps others waiting for this long at most.
+pub const PATIENCE_MS: u64 = 600_000;
+
 #[cold]
 pub fn no_room(code: Code, why: &str, creator: &Name) -> Error {
     let error = code.because(format!("{why}, and the creator {creator} has its share of this shard"));

@@ -99,6 +99,13 @@ impl Owner {
         let mut sends = Vec::new();
         for work in std::mem::take(self.schedule.queues.park(id)) {
             match work {
+                // It must not pass a call that is kept until the start has room.
+                Work::Request(job)
+                    if let Some(lane) = job.source().map(|source| self.schedule.lanes.id(id, source))
+                        && self.first_without_room(lane).is_some_and(|first| first < job.origin.seq) =>
+                {
+                    self.keep_letter(job, cx.link.now)
+                }
                 Work::Request(job) if may_pass && job.is_send() => sends.push(job),
                 Work::Request(job) if matches!(job.op, Op::Event { .. }) => {
                     let error = error(crate::request::access::asker_of(&job.caller));

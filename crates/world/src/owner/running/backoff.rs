@@ -7,6 +7,7 @@
 use crate::backoff::Backoff;
 use crate::context::Context;
 use crate::owner::Owner;
+use crate::owner::memory::shortage::PATIENCE_MS;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::Handler;
 use crate::tickets::RUN_AGAIN;
@@ -14,7 +15,6 @@ use lanternfall_model::Error;
 
 /// It grows slowly, since the handler may be keeping its object from others.
 const BACKOFF: Backoff = Backoff { first_ms: 80, longest_ms: 10_000, tries_per_doubling: 5 };
-const PATIENCE_MS: u64 = 600_000;
 
 /// It lasts until one of the handler's turns stands. A new owner counts anew.
 pub struct Tries {

@@ -6,23 +6,57 @@
 use crate::context::Context;
 use crate::ledger::{Awaited, Trace, Wait};
 use crate::owner::Owner;
+use crate::owner::memory::shortage::PATIENCE_MS;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::waits::NO_RECEIPT;
-use lanternfall_model::Code;
-use lanternfall_script::Ticket;
+use crate::{PATIENT_DEPTHS, previous};
+use lanternfall_model::{Code, Format, Packed};
+use lanternfall_script::{Call, Ticket};
 
 /// A script that allows a call no more than this would rather have the error than wait.
 const HASTY_TIMEOUT_MS: u64 = 1_000;
 
+impl Handler {
+    /// Whether it has had an effect, or a caller has that would not catch its error.
+    pub(in crate::owner) fn is_paid_for(&self) -> bool {
+        self.progress.trace == Trace::Stands || self.is_patient
+    }
+
+    /// For `Actions::vital`, at the end of a turn with these changes and calls.
+    #[inline]
+    pub(super) fn vital_calls(
+        &self,
+        patch: &Packed,
+        calls: &[(Ticket, Call)],
+        is_caught: impl Fn(Ticket) -> bool,
+    ) -> Vec<Ticket> {
+        let has_effect = self.leaves_effect() || patch.has_fields() || self.recall.trade.is_some() || calls.len() > 1;
+        let letters = calls.iter().filter(|(_, call)| matches!(call, Call::Write { .. } | Call::Call { .. }));
+        letters.map(|(ticket, _)| *ticket).filter(|it| (has_effect || self.is_patient) && !is_caught(*it)).collect()
+    }
+
+    /// Whether such a call may wait at its target for room.
+    pub(in crate::owner) fn can_be_patient(&self, timeout_ms: u64, format: Format) -> bool {
+        timeout_ms > HASTY_TIMEOUT_MS
+            && !self.may_stall()
+            && self.start.depth + 1 < PATIENT_DEPTHS
+            && !previous::lacks_word_of_queues(format)
+    }
+}
+
 impl Owner {
-    /// When the call's time is up, counted from the last word that it was in a line, unless that has passed.
-    pub(super) fn later_deadline(&self, handler: &Handler, ticket: Ticket, cx: &Context) -> Option<u64> {
+    /// When the call's time is up, counted from when its line last moved, unless that has passed.
+    pub(super) fn later_deadline(&self, handler: &Handler, ticket: Ticket) -> Option<u64> {
         let wait = handler.progress.waits.iter().find(|wait| wait.ticket == ticket)?;
         let &Wait { on: Awaited::Receipt, letter: Some(letter), timeout_ms, .. } = wait else { return None };
+        let word = self.letters.words.of(letter)?;
+        let is_patient = self.books.outbox.get(&letter)?.sender.is_patient;
         // A callee's caller may have had an effect. A start has rules of its own.
-        let must_finish = (handler.progress.trace == Trace::Stands || handler.start.depth > 0) && !handler.may_stall();
-        let due_ms = self.last_queued_ms(letter, &cx.link)? + timeout_ms;
-        (must_finish && timeout_ms > HASTY_TIMEOUT_MS && due_ms > self.books.now_ms).then_some(due_ms)
+        let must_finish = (is_patient || handler.is_paid_for() || handler.start.depth > 0) && !handler.may_stall();
+        let is_in_the_way = word.short_since_ms.is_some_and(|since_ms| self.books.now_ms >= since_ms + PATIENCE_MS)
+            && self.holds_others_up(handler);
+        let due_ms = word.moved_ms + timeout_ms;
+        (must_finish && !is_in_the_way && timeout_ms > HASTY_TIMEOUT_MS && due_ms > self.books.now_ms).then_some(due_ms)
     }
 
     /// If the handler has been woken by such an alarm, its call gets more time, or else its error.
@@ -35,7 +69,7 @@ impl Owner {
         cx: &mut Context,
     ) {
         let Some(&mut Wait { on: Awaited::Receipt, is_timed: false, .. }) = handler.wait(ticket) else { return };
-        let due_ms = self.later_deadline(handler, ticket, cx).filter(|_| !is_caught());
+        let due_ms = self.later_deadline(handler, ticket).filter(|_| !is_caught());
         let wait = handler.wait(ticket).expect("just seen");
         if let Some(due_ms) = due_ms {
             (wait.due_ms, wait.is_timed) = (due_ms, true);

@@ -30,7 +30,7 @@ use crate::owner::running::handlers::{Frame, Handler};
 use crate::owner::running::turn::{Actions, Waiting};
 use crate::owner::running::waits::timeout_of;
 use crate::versions::UPGRADE;
-use lanternfall_model::{Code, Error, Name, limits};
+use lanternfall_model::{Cause, Code, Error, Name, limits};
 use lanternfall_script::{self as script, Answer, Engine, Host, Ticket};
 
 const NOT_AGAIN: &str = "that call has had effects, and is not made again: deploy code that catches its error, or \
@@ -38,6 +38,9 @@ const NOT_AGAIN: &str = "that call has had effects, and is not made again: deplo
 
 const SAME_AGAIN: &str = "it is tried again: if a write keeps failing for its `if_version`, deploy code that catches its \
                           error and reads anew in a loop";
+
+/// A callee tries for this long to meet a bound that even a healthy cluster may never meet. No deploy would mend it.
+const TIGHT_BOUND_MS: u64 = 60_000;
 
 /// For a start that has failed with `conflict`.
 pub enum Renewal {
@@ -93,6 +96,10 @@ impl Owner {
 
     fn would_stall(&self, handler: &Handler, is_outage: bool) -> bool {
         self.must_go_on(handler) && (handler.start.is_init || (is_outage && self.has_patience(handler)))
+    }
+
+    fn may_pass(&self, handler: &Handler, error: &Error) -> bool {
+        is_outage(error) && !(*error.cause() == Cause::TightBound && self.has_tried_for(handler, TIGHT_BOUND_MS))
     }
 
     /// The error for which this turn must not count, whatever its script has made of it.
@@ -178,7 +185,7 @@ impl Owner {
     ) -> Option<(Answer, Wait)> {
         match taken {
             (Err(error), wait)
-                if self.would_stall(handler, is_outage(&error) && wait.letter != Some(SPENT))
+                if self.would_stall(handler, self.may_pass(handler, &error) && wait.letter != Some(SPENT))
                     && !engine.catches(frame, wait.ticket) =>
             {
                 let why = match wait.letter {

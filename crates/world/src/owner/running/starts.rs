@@ -153,7 +153,10 @@ impl Owner {
         for handler in awaited.map(|handler| handler.id).collect::<Vec<_>>() {
             self.work_on(handler, |owner, handler| {
                 let error = error(crate::owner::running::handlers::asker_of_handler(handler));
-                let error = owner.free_key(handler.start.origin.as_mut().expect("it is awaited"), error, cx);
+                let error = match owner.is_kept_after(handler, &error, cx) {
+                    true => error,
+                    false => owner.free_key(handler.start.origin.as_mut().expect("it is awaited"), error, cx),
+                };
                 owner.end(handler, Err(error), cx);
             });
         }

@@ -23,7 +23,7 @@ use crate::owner::schedule::trains::couple;
 use crate::request::{Caller, Job, JobFields};
 use lanternfall_model::deliveries::{Kind, Stage};
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{MS, Map, Micros, Name, Seeded};
+use lanternfall_model::{MS, Map, Micros, Name, Seeded, Set};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::hash::{BuildHasher, Hash};
@@ -54,6 +54,8 @@ pub enum Bar {
     Clash,
     /// A handler whose offer has yet to stand. Only this one holds up its avatar's withdrawal.
     Offer,
+    /// A write or call that has found no room, and is parked until its next try.
+    Room,
 }
 
 #[derive(Default)]
@@ -65,6 +67,10 @@ pub struct Lanes {
     behind_logged_sends: Map<LaneId, (Name, Name)>,
     /// When those behind a client's burn or delete will have waited long enough, with its session and object.
     pub impatient: Alarms<(u64, Name)>,
+    /// When each `Bar::Room` is lifted, with its lane's object.
+    without_room: Alarms<(LaneId, Name)>,
+    /// Those that had more than one letter when that last happened. The second set is the older.
+    crowds: [Set<LaneId>; 2],
 }
 
 /// A lane's handlers, oldest first. Most lanes have only a first, and so allocate nothing.
@@ -87,7 +93,7 @@ struct Barred {
     /// Of its object.
     creator: Name,
     /// How many there are of each `Bar`. There is none between one's end and the next one's start.
-    bars: [usize; 5],
+    bars: [usize; 6],
     since_ms: u64,
     /// How many have gone on since its last bar was lifted. All but the one that set the next took no time.
     passed: usize,
@@ -108,7 +114,7 @@ impl Barred {
     }
 
     fn is_clear(&self) -> bool {
-        self.bars == [0; 5]
+        self.bars == [0; 6]
     }
 }
 
@@ -144,6 +150,19 @@ impl Lanes {
 
     pub fn deadline(&self) -> Option<Micros> {
         self.impatient.next()
+    }
+
+    pub fn next_try_for_room(&self) -> Option<Micros> {
+        self.without_room.next()
+    }
+
+    #[inline]
+    pub fn any_lacks_room(&self) -> bool {
+        self.without_room.next().is_some()
+    }
+
+    pub fn has_had_crowd(&self, lane: LaneId) -> bool {
+        self.crowds.iter().any(|crowds| crowds.contains(&lane))
     }
 
     /// A session and an object, whose lane has waited long enough behind a burn or delete.
@@ -241,6 +260,7 @@ impl Owner {
     /// Forgets idle lanes. Letters that wait for logged sends look again, since those may have been dropped.
     pub(in crate::owner) fn tidy_lanes(&mut self) {
         self.schedule.lanes.barred.retain(|_, barred| !barred.is_clear());
+        self.schedule.lanes.crowds[1] = std::mem::take(&mut self.schedule.lanes.crowds[0]);
         for (lane, (object, creator)) in std::mem::take(&mut self.schedule.lanes.behind_logged_sends) {
             self.unpark_lane(lane, &object, &creator);
         }
@@ -316,6 +336,39 @@ impl Owner {
         couple(&mut parked.works);
         let queue = self.requeue(lane, creator, now);
         self.note_orphans(object, queue, now);
+    }
+
+    /// Puts a letter back in its lane, and stops that until then.
+    pub(in crate::owner) fn park_for_room(&mut self, job: Job, until: Micros) {
+        let lane = self.schedule.lanes.id(&job.object, job.source().expect("it is a letter"));
+        if !self.schedule.lanes.has_bar(lane, Bar::Room) {
+            self.set_bar(lane, Bar::Room, self.books.objects.get(&job.object).expect("the caller found it").kind);
+            self.schedule.lanes.without_room.set(until, (lane, job.object.clone()));
+        }
+        let parked = self.schedule.queues.park(lane);
+        let place = parked.partition_point(|it| !matches!(it, Work::Request(it) if it.origin.seq > job.origin.seq));
+        parked.insert(place, Work::Request(job));
+    }
+
+    /// The number of the first letter in such a lane.
+    pub(in crate::owner) fn first_without_room(&self, lane: LaneId) -> Option<u64> {
+        let number = |work: &Work| if let Work::Request(job) = work { Some(job.origin.seq) } else { None };
+        self.schedule
+            .queues
+            .parked(lane)
+            .iter()
+            .find_map(number)
+            .filter(|_| self.schedule.lanes.has_bar(lane, Bar::Room))
+    }
+
+    pub(in crate::owner) fn retry_lanes_without_room(&mut self, now: Micros) {
+        for _ in 0..self.books.capacities.due_per_step {
+            let Some((_, (lane, object))) = self.schedule.lanes.without_room.pop_due(now) else { return };
+            if self.schedule.queues.parked(lane).len() > 1 {
+                self.schedule.lanes.crowds[0].insert(lane);
+            }
+            self.lift_bar(lane, Bar::Room, &object);
+        }
     }
 
     /// A write, burn or delete is about to wait outside the queue.

@@ -38,7 +38,7 @@ mod writes;
 
 pub use ruling::{Ruling, Stop};
 pub use uses::is_awaited;
-pub use waiting::Seat;
+pub use waiting::{InLine, Seat};
 pub use want::Want;
 
 use crate::alarms::Alarms;

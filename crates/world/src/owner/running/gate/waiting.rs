@@ -6,7 +6,6 @@ use super::questions::Asking;
 use super::want::{Asker, Blocker, CallId, Keeps, Need, Want};
 use super::{Key, LOOK_COST, key};
 use crate::context::Context;
-use crate::ledger::Origin;
 use crate::load::pace::Pace;
 use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
@@ -23,6 +22,11 @@ const QUESTION_CHECK_MS: u64 = 100;
 /// A waiter behind an overdue letter lets later ones pass. One that no deadline would end stops that after this long, or a
 /// stream of slow letters would keep it out for good.
 const YIELDING_MS: u64 = 10_000;
+
+pub enum InLine<'a> {
+    Handler(&'a Handler),
+    Request(&'a Job),
+}
 
 /// A draft's dealings with the gate.
 #[derive(Default)]
@@ -166,12 +170,12 @@ impl Owner {
         if is_too_long { Err(too_many(&handler.start.event.object)) } else { Ok(()) }
     }
 
-    /// The requests that wait at gates whose lines have moved since then.
-    pub(in crate::owner) fn waiters_in_lines_served_since(&self, time: Micros) -> impl Iterator<Item = &Origin> {
-        let moving = self.gates().by_object.values().filter(move |gate| gate.line.served >= time);
-        moving.flat_map(|gate| gate.line.iter()).filter_map(|(_, waiter)| match &waiter.who {
-            Who::Handler(id) => self.running.handlers.by_id.get(id)?.start.origin.as_ref(),
-            Who::Write(job) => Some(&job.origin),
+    /// All who wait at any gate, other than for an answer.
+    pub(in crate::owner) fn waiters_for_rivals(&self) -> impl Iterator<Item = InLine<'_>> {
+        let waiters = self.gates().by_object.values().flat_map(|gate| gate.line.iter());
+        waiters.filter(|(_, it)| !matches!(it.need, Need::Answer)).filter_map(|(_, waiter)| match &waiter.who {
+            Who::Handler(id) => Some(InLine::Handler(self.running.handlers.by_id.get(id)?)),
+            Who::Write(job) => Some(InLine::Request(job)),
         })
     }
 

@@ -1,0 +1,64 @@
+//! What other shards have said of the writes and calls that wait there. `front::queued` is the other end.
+
+use crate::owner::letters::refused::Way;
+use crate::{Letter, Queued};
+use lanternfall_model::Map;
+
+#[derive(Clone, Copy, Default)]
+pub struct Word {
+    /// When its line last moved.
+    pub moved_ms: u64,
+    /// When it was first said to wait for room.
+    pub short_since_ms: Option<u64>,
+}
+
+#[derive(Default)]
+pub struct Words {
+    by_letter: Map<u64, Word>,
+    /// The last letter of each way that waits for room.
+    short: Map<Way, u64>,
+    has_news: bool,
+}
+
+fn way_of(letter: &Letter) -> Way {
+    (letter.sender.object.clone(), letter.to.clone())
+}
+
+impl Words {
+    pub fn of(&self, letter: u64) -> Option<Word> {
+        self.by_letter.get(&letter).copied()
+    }
+
+    #[inline]
+    pub fn has_short_ways(&self) -> bool {
+        !self.short.is_empty()
+    }
+
+    pub fn last_short_of(&self, way: &Way) -> Option<u64> {
+        self.short.get(way).copied()
+    }
+
+    /// Whether a line has moved since this was last asked.
+    pub fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_news)
+    }
+
+    pub fn note(&mut self, number: u64, letter: &Letter, Queued { age_ms, lacks_room }: Queued, now_ms: u64) {
+        let (word, moved_ms) = (self.by_letter.entry(number).or_default(), now_ms.saturating_sub(age_ms));
+        self.has_news |= moved_ms > word.moved_ms;
+        word.moved_ms = word.moved_ms.max(moved_ms);
+        if lacks_room {
+            word.short_since_ms.get_or_insert(now_ms);
+            let last = self.short.entry(way_of(letter)).or_default();
+            *last = number.max(*last);
+        }
+    }
+
+    /// The letter is leaving the outbox.
+    #[inline]
+    pub fn forget(&mut self, number: u64, letter: &Letter) {
+        if self.by_letter.remove(&number).is_some() && self.last_short_of(&way_of(letter)) == Some(number) {
+            self.short.remove(&way_of(letter));
+        }
+    }
+}
