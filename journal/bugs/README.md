@@ -444,9 +444,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1510](1510-untrue-advice-on-upgrades-and-installs.md) | The status of an upgrade offered a way back that was gone, and the install from git failed | Fixed |
 | [1511](1511-browsing-uses-up-the-keys.md) | Events that changed nothing used up a token's room for results | Fixed |
 | [1700](1700-get-runs-after-later-writes.md) | After a failover, a get ran after its client's later changes | Fixed |
-| [1701](1701-addressed-emit-is-passed.md) | A stream shows an emit for one avatar after its object's later public one | Open |
 | [1702](1702-stream-shows-a-state-that-never-was.md) | A stream shows a write without the purchase before it, or two of a unique item | Open |
-| [1703](1703-late-frame-is-taken-for-new.md) | A late frame is taken for a new one, and a new one for late | Open |
 | [1704](1704-remade-object-comes-as-a-view.md) | An object that is made again while a region's stream reconnects comes as a view | Open |
 | [1705](1705-clients-see-part-of-the-failures.md) | Python and TypeScript list 1,000 failures and retry 10,000, with no sign of more | Open |
 | [1706](1706-stream-omits-avatars-after-a-crowd.md) | An avatar that found a stream full is left out after the crowd has gone | Open |
@@ -457,7 +455,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2505](2505-commands-and-watches-miss-their-timeouts.md) | Commands gave up at once or took four timeouts, and a watch outlasted its own | Fixed |
 | [2506](2506-a-forked-child-reads-its-parents-stream.md) | A child that was forked at a reconnection read its parent's stream | Fixed |
 | [1314](1314-a-trade-with-a-spawn-ends-its-turn.md) | A turn stood though its first trade failed, if it had spawned one of the parties | Fixed |
-| [1701](1701-addressed-emit-is-passed.md) | A stream shows an emit for one avatar after its object's later public one | Partly fixed |
+| [1701](1701-addressed-emit-is-passed.md) | A stream shows an emit for one avatar after its object's later public one | Fixed |
 | [1702](1702-stream-shows-a-state-that-never-was.md) | A stream shows a write without the purchase before it, or two of a unique item | Fixed |
 | [1703](1703-late-frame-is-taken-for-new.md) | A late frame is taken for a new one, and a new one for late | Partly fixed |
 | [1704](1704-remade-object-comes-as-a-view.md) | An object that is made again while a region's stream reconnects comes as a view | Fixed |

@@ -2,14 +2,16 @@
 //!
 //! An owner only shows objects. Each part remembers what it has been shown, and works out from that which are new and
 //! which have gone. So a round after a failover gives just the differences.
+//!
+//! An avatar's part ends once both the region's owner and its own have said that it has left, since its last emits may be on their way.
 
 use super::outbox::Outbox;
 use super::{Event, Session};
 use lanternfall_model::items::HeardItems;
 use lanternfall_model::protocol::{ObjectView, ToNode};
 use lanternfall_model::streams::{self, Ask, Emit, News, Round, check_region};
-use lanternfall_model::{Error, Map, Micros, Name, NodeId, Principal, Route, ShardId, limits};
-use std::collections::{BTreeMap, VecDeque};
+use lanternfall_model::{Error, Map, Micros, Name, NodeId, Principal, Route, ShardId, limits, region_of};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum RegionUpdate {
@@ -72,6 +74,18 @@ pub struct Part {
     round: u64,
     stage: Stage,
     objects: BTreeMap<Name, Shown>,
+    standing: Standing,
+    is_off_roster: bool,
+    /// The avatar's objects that have had an emit shown by this part.
+    emitters: BTreeSet<Name>,
+}
+
+/// The owner's last word on a whole part, in this round.
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    CatchingUp,
+    Synced,
+    Away,
 }
 
 /// Those in one shard, by number.
@@ -82,12 +96,27 @@ pub struct Parts {
 }
 
 impl Part {
+    fn new(tag: u64, wanted: streams::Part) -> Part {
+        let (stage, standing) = (Stage::Unasked, Standing::CatchingUp);
+        let (objects, emitters) = Default::default();
+        Part { tag, wanted, round: 0, stage, objects, standing, is_off_roster: false, emitters }
+    }
+
     fn event(&self, update: RegionUpdate) -> Event {
         Event::Region { tag: self.tag, update: Ok(update) }
     }
 
     fn missed(&self) -> Event {
         self.event(RegionUpdate::Missed { region: self.wanted.region.clone() })
+    }
+
+    fn synced(&self) -> Event {
+        self.event(RegionUpdate::Synced { region: self.wanted.region.clone() })
+    }
+
+    fn is_over(&self) -> bool {
+        self.is_off_roster
+            && (self.standing == Standing::Away || matches!(self.stage, Stage::Unasked | Stage::Suspended))
     }
 
     /// Ends the round, whose news may have a gap.
@@ -99,6 +128,9 @@ impl Part {
     }
 
     fn show(&mut self, life: u32, view: Box<ObjectView>, items: HeardItems, events: &mut VecDeque<Event>) {
+        if self.standing == Standing::Away {
+            self.standing = Standing::CatchingUp;
+        }
         let (id, version) = (view.id.clone(), view.version);
         match self.objects.insert(id.clone(), Shown { life, version, round: self.round, items }) {
             Some(old) if old.version == version => {}
@@ -118,18 +150,28 @@ impl Part {
 
     fn hear(&mut self, news: News, events: &mut VecDeque<Event>) {
         match news {
-            _ if news.is_gap() => events.push_back(self.missed()),
+            _ if news.is_gap() => {
+                self.standing = Standing::CatchingUp;
+                events.push_back(self.missed());
+            }
             News::Absent(id) => {
                 let shown = self.objects.remove(&id);
                 events.extend(shown.map(|_| self.event(RegionUpdate::Delete { id })));
             }
-            News::Emit(emit) => events.push_back(self.event(RegionUpdate::Emit(emit))),
+            News::Emit(emit) => {
+                self.emitters.extend(self.wanted.within.is_some().then(|| emit.id.clone()));
+                events.push_back(self.event(RegionUpdate::Emit(emit)));
+            }
             News::Synced => {
                 let round = self.round;
                 self.delete_if(|shown| shown.round != round, events);
-                events.push_back(self.event(RegionUpdate::Synced { region: self.wanted.region.clone() }));
+                self.standing = Standing::Synced;
+                events.push_back(self.synced());
             }
-            News::Away => self.delete_if(|_| true, events),
+            News::Away => {
+                (self.standing, self.emitters) = (Standing::Away, BTreeSet::new());
+                self.delete_if(|_| true, events);
+            }
             News::Object { .. }
             | News::Paused
             | News::Avatars(_)
@@ -191,7 +233,7 @@ impl Parts {
         }
         self.has_unasked = false;
         for (number, part) in self.all.iter_mut().filter(|(_, part)| part.stage == Stage::Unasked) {
-            (part.round, part.stage) = (part.round + 1, Stage::Asked);
+            (part.round, part.stage, part.standing) = (part.round + 1, Stage::Asked, Standing::CatchingUp);
             let round = Round { shard, part: *number, number: part.round };
             outbox.put(route.node, &ToNode::Stream(round, Ask::Begin(route.reign, Box::new(part.wanted.clone()))));
         }
@@ -252,9 +294,7 @@ impl Session {
         if !lane.is_waiting() {
             lane.wake(now);
         }
-        lane.follows
-            .parts
-            .insert(number, Part { tag, wanted, round: 0, stage: Stage::Unasked, objects: BTreeMap::new() });
+        lane.follows.parts.insert(number, Part::new(tag, wanted));
     }
 
     fn remove_part(&mut self, region: &str, number: u64) -> Part {
@@ -301,9 +341,37 @@ impl Session {
             News::Came(avatar) => self.add_avatar(now, tag, avatar),
             News::Went(avatar) => self.remove_avatar(tag, &avatar),
             News::Refused(error) => self.refuse_region(tag, error),
-            news => part.hear(news, &mut self.events),
+            News::Emit(emit) if region_of(&emit.id) != part.wanted.region.as_str() => self.hear_passed_on(tag, emit),
+            news => {
+                part.hear(news, &mut self.events);
+                if part.is_over() {
+                    let avatar = part.wanted.region.clone();
+                    self.remove_avatar(tag, &avatar);
+                }
+            }
         }
         self.lanes[round.shard as usize].hear(now);
+    }
+
+    /// An avatar with the region's own name has none, since the region's part shows it.
+    fn part_of_avatar(&mut self, tag: u64, avatar: &str) -> Option<&mut Part> {
+        let number = self.streams.by_tag.get(&tag)?.parts.get(avatar)?;
+        let lane = self.lanes.get_mut(self.routes.shard_of(avatar) as usize)?;
+        lane.follows.parts.all.get_mut(number).filter(|part| part.wanted.within.is_some())
+    }
+
+    /// An emit has come by way of the region. Nothing orders it among those that its object's own part shows.
+    fn hear_passed_on(&mut self, tag: u64, emit: Box<Emit>) {
+        let is_rival = |part: &&mut Part| {
+            part.emitters.contains(&emit.id) || (part.is_off_roster && part.objects.contains_key(&emit.id))
+        };
+        match self.part_of_avatar(tag, region_of(&emit.id)).filter(is_rival) {
+            Some(part) => {
+                let gap = [Some(part.missed()), (part.standing == Standing::Synced).then(|| part.synced())];
+                self.events.extend(gap.into_iter().flatten());
+            }
+            None => self.events.push_back(Event::Region { tag, update: Ok(RegionUpdate::Emit(emit)) }),
+        }
     }
 
     fn refuse_region(&mut self, tag: u64, error: Error) {
@@ -320,17 +388,23 @@ impl Session {
     }
 
     fn add_avatar(&mut self, now: Micros, tag: u64, avatar: Name) {
+        if let Some(part) = self.part_of_avatar(tag, &avatar) {
+            part.is_off_roster = false;
+        }
         let parts = &self.streams.by_tag[&tag].parts;
         if !parts.contains_key(&avatar) && parts.len() <= limits::AVATARS_PER_STREAM {
             self.add_part(now, tag, avatar);
         }
     }
 
-    /// An avatar with the region's own name has no part, since the region's shows it.
     fn remove_avatar(&mut self, tag: u64, avatar: &Name) {
-        let stream = self.streams.by_tag.get_mut(&tag).filter(|stream| stream.region != *avatar);
-        let Some(number) = stream.and_then(|stream| stream.parts.remove(avatar)) else { return };
-        self.streams.part_count -= 1;
-        self.remove_part(avatar, number).hear(News::Away, &mut self.events);
+        let Some(part) = self.part_of_avatar(tag, avatar) else { return };
+        part.is_off_roster = true;
+        if part.is_over()
+            && let Some(number) = self.streams.by_tag.get_mut(&tag).and_then(|it| it.parts.remove(avatar))
+        {
+            self.streams.part_count -= 1;
+            self.remove_part(avatar, number).hear(News::Away, &mut self.events);
+        }
     }
 }

@@ -5,7 +5,6 @@ use crate::rolling::{finish, roll};
 use crate::world::{World, buy, world, world_of};
 use lanternfall_client::Call;
 use lanternfall_client::session::{Event, RegionUpdate};
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::presence::Placing;
 use lanternfall_model::protocol::{ObjectView, Op, Supply, Transfer};
 use lanternfall_model::{Items, MS, Name, Offer, Principal, Role, SECOND, limits, region_of};
@@ -160,7 +159,37 @@ fn an_attachments_emits_for_avatars_keep_their_places_among_its_public_ones() {
         story(&cluster, client, skipped)
     });
     assert_eq!(for_wearer, "e1 e2 e3");
-    known_bug(1701, "out of order", || assert_eq!(for_another, "e1 e2 e3", "out of order"));
+    assert_eq!(for_another, "e1 e2 e3", "out of order");
+}
+
+#[test]
+fn an_avatar_that_leaves_behind_an_overdue_emit_is_deleted_and_the_stream_says_what_it_drops() {
+    let Party { mut cluster, client, skipped, avatars: [ada, bo, _], .. } = party();
+    cluster.hold(|message| matches!(message, PeerMessage::Receipts { .. }));
+    cluster.event(&format!("{ada}:worn.hud"), "count", json!([bo])).unwrap();
+    cluster.call(&ada, place(None)).unwrap();
+    cluster.run_for(1_500 * MS);
+    assert_eq!(story(&cluster, client, skipped), "missed delete delete");
+}
+
+#[test]
+fn an_attachments_emit_that_was_slow_to_reach_the_region_does_not_come_behind_a_later_one() {
+    let mut cluster = hall();
+    let (inn, ada) = (cluster.id_on(1, "inn"), cluster.object_on(2, "ada", &[]));
+    let hud = format!("{ada}:worn.hud");
+    cluster.create(&hud, Some("table"), json!({}), &[]).unwrap();
+    cluster.call(&ada, place(Some(&inn))).unwrap();
+    cluster.run_for(SECOND);
+    cluster.hold(|message| {
+        matches!(message, PeerMessage::Letters(batch) if batch.letters.iter().any(|(_, it)| it.to.contains(':')))
+    });
+    cluster.event(&hud, "count", json!([ada])).unwrap();
+    let client = watcher(&mut cluster, |cluster, client| cluster.follow_region(client, 1, &inn));
+    let skipped = updates(&cluster, client).count();
+    cluster.event(&hud, "count", json!(["nobody", "all"])).unwrap();
+    cluster.run_for(100 * MS);
+    cluster.let_go();
+    assert_eq!(story(&cluster, client, skipped), "e2 missed synced");
 }
 
 #[test]

@@ -201,7 +201,7 @@ impl Stream {
     }
 
     /// Begins or stops showing objects, once it is saved that the avatar has come or gone. Each placing marks its avatar.
-    fn follow_avatar(&mut self, books: &Books, link: &mut Link) {
+    fn follow_avatar(&mut self, books: &Books) {
         let is_there = |within: &Name| books.stay_of(&self.region).is_some_and(|stay| stay.region == *within);
         let (is_there, is_new) = (self.within.as_ref().is_none_or(is_there), matches!(self.stage, Stage::Asked(_)));
         if !is_new && is_there == self.is_showing() {
@@ -215,9 +215,7 @@ impl Stream {
         }
         (self.sent, self.marked, self.marked_in_order, self.kept_back, self.unlisted) = Default::default();
         self.stage = if is_there { Stage::Listing { after: None } } else { Stage::Away };
-        if !is_there {
-            self.tell(News::Away, link);
-        }
+        self.lines.is_closing = !is_there;
     }
 
     /// Says whether there is such an object.
@@ -317,8 +315,16 @@ impl Stream {
                 Next::Emit(emit) => self.tell(News::Emit(Box::new(emit)), link),
                 Next::End if books.saved_row(id).object.is_some() && self.may_show(id) => {}
                 Next::End => self.tell(News::Absent(id.clone()), link),
+                Next::Gap if self.lines.is_closing => self.tell(News::GAP, link),
                 Next::Gap => self.tell_of_gap(link),
             }
+        }
+    }
+
+    fn move_lines(&mut self, books: &Books, link: &mut Link) {
+        self.lines.pressing().iter().for_each(|id| self.move_line(id, books, link));
+        if self.lines.is_empty() && std::mem::take(&mut self.lines.is_closing) {
+            self.tell(News::Away, link);
         }
     }
 }
@@ -574,12 +580,12 @@ impl Streams {
                 self.due.insert(key);
                 continue;
             }
-            stream.follow_avatar(books, link);
+            stream.follow_avatar(books);
             stream.follow_namesake(&self.index, books);
             let before = link.client_bytes;
             let is_listing = stream.list(&self.index, listing_end, books, link);
             let is_behind = stream.show_marked(end, books, link);
-            stream.lines.pressing().iter().for_each(|id| stream.move_line(id, books, link));
+            stream.move_lines(books, link);
             if stream.can_sync(books, link.now) {
                 stream.stage = Stage::Live;
                 stream.tell(News::Synced, link);
