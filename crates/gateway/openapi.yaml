@@ -254,7 +254,7 @@ paths:
   /v1/objects/{id}/keys:
     post:
       operationId: findTakenKeys
-      summary: Under which of your keys a request to this object is running or has an outcome. It changes nothing.
+      summary: Under which of your keys a request to this object is running or has an outcome. A free key before a taken one first gets the outcome `refused`.
       parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/timeout"]
       requestBody:
         required: true
@@ -554,6 +554,7 @@ paths:
       summary: Give a region all its avatars' positions, which are not saved, and then run events at its objects.
       description: Never resend a frame, and give it no `Idempotency-Key`. Settle an event that is in doubt by sending it alone under its key.
       parameters:
+        - { name: Frame-Time, in: header, description: "When it was sent, as a brief key's TIME.", schema: { type: string } }
         - $ref: "#/components/parameters/region"
         - $ref: "#/components/parameters/timeout"
         - { name: first_try, in: query, deprecated: true, description: Has no effect., schema: { type: boolean } }

@@ -16,4 +16,8 @@ The first fix ordered too much, as a tester showed: Python had one line for a fr
 
 An order that the owner keeps was considered. But an event can be turned away after its successor has begun, and a record of that in memory dies with the node that lost the answer.
 
-**Left.** A copy of the frame that arrives after the client's question is not covered. That takes a very late or repeated frame and an overload together, and was only read.
+**A late copy.** A key stays free after `overloaded`, so a copy of the frame could still apply an event that its client had called refused: the keypad got `1342`. The question now closes each free key that comes before a taken one, by logging a refusal for it. The clients ask it for a turned-away event too, and then simply resend all open events, so the owner alone decides which were passed. `frames.test.js` shows it.
+
+That costs a commit, and such an event needs a new key to be tried afresh. Until an upgrade is finished it gets `timeout`.
+
+**Left.** If a frame arrives only while its client is already resending its events, and an overload then turns one away, that one lands after its successor. Both apply once, and both answers are true. This was only read.

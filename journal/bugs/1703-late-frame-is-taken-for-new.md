@@ -17,4 +17,8 @@ A sensor now skips inherited numbers only in frames that were first sent before 
 
 **Cost.** A hash of each frame, and 2 KiB for each region. A game server that begins again in the middle of its old numbers can lose a second of positions.
 
-**Left.** A late copy of a run's first frame is byte for byte what a restarted server sends, so it is taken after a quiet second. So is a late frame at an owner that has had no other. So is the later of two late frames that are a second apart. One test is marked for the first case.
+**The second fix.** A frame can now say when it was sent, on its shard's clock, and the Python and TypeScript clients do. A lower number is then late if it was sent before the newest arrived. A new owner refuses a frame from before its reign once that is 2 s old. The time is a header, and a key on the wire, so nodes of 0.2.0 ignore it. A run's name would not have helped a new owner. `GET …/key` gave a time up to 30 s old, and now gives the present.
+
+It costs a client one more request for each region and minute. `frames.test.js` shows it for both clients. The Rust client's session already keeps its frames in order.
+
+**Left.** With no time, a late copy of a run's first frame is byte for byte what a restarted server sends, and the released manual says that such a server's frame is taken. No rule can refuse the one and take the other. The same holds for a late frame at an owner that has had no other, and for the later of two late frames that are a second apart. One test is marked for the first case.

@@ -19,22 +19,30 @@ def lasting_key() -> str:
 
 
 class BriefKeys:
-    def __init__(self, fetch_key: Callable[[str], str]) -> None:
+    def __init__(self, fetch_key: Callable[[str, bool], str]) -> None:
         self._fetch_key = fetch_key
         # By region, how far its clock is ahead of ours, in milliseconds.
         self._leads: dict[str, float] = {}
         self._forget_at = 0.0
 
     def make(self, id: str, count: int = 1) -> list[str]:
+        born = self.time_at(id, is_fleeting=False)
+        return [lasting_key() if born is None else f"lf1-{born}-{lasting_key()}" for _ in range(count)]
+
+    def time_at(self, id: str, *, is_fleeting: bool) -> str | None:
+        """The time on the clock of the object's shard, in hex, unless that cannot be read."""
         if time.monotonic() >= self._forget_at:
             self._leads, self._forget_at = {}, time.monotonic() + READING_LIFE_S
         region = id.partition(":")[0]
         lead = self._leads.get(region)
         if lead is None:
             try:
-                born_ms = int(self._fetch_key(id).split("-")[1], 16)
+                born_ms = int(self._fetch_key(id, is_fleeting).split("-")[1], 16)
             except LanternfallError:
-                # The change itself will meet the same trouble, or outlast it.
-                return [lasting_key() for _ in range(count)]
+                # The request itself will meet the same trouble, or outlast it.
+                return None
             lead = self._leads[region] = born_ms - time.monotonic() * 1000
-        return [f"lf1-{round(time.monotonic() * 1000 + lead):x}-{lasting_key()}" for _ in range(count)]
+        return f"{round(time.monotonic() * 1000 + lead):x}"
+
+    def forget(self, region: str) -> None:
+        self._leads.pop(region, None)

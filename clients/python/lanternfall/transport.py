@@ -151,6 +151,7 @@ class Transport:
         timeout_s: float,
         *,
         is_fleeting: bool = False,
+        headers: Mapping[str, str] | None = None,
     ) -> Any:
         """One that `is_fleeting` would be out of date by a second attempt, and gets none."""
         deadline = time.monotonic() + timeout_s
@@ -162,7 +163,7 @@ class Transport:
             target = f"{path}?{urlencode({**query, 'timeout_ms': round(wait_s * 1000)})}"
             sent_at = time.monotonic()
             try:
-                return self._attempt(node, method, target, body, key, wait_s + SOCKET_GRACE_S)
+                return self._attempt(node, method, target, body, key, wait_s + SOCKET_GRACE_S, headers or {})
             except FinalError:
                 raise
             except LanternfallError as error:
@@ -235,9 +236,16 @@ class Transport:
         return HTTPConnection(url.netloc, timeout=timeout_s)
 
     def _attempt(
-        self, node: int, method: str, target: str, body: bytes | None, key: str | None, timeout_s: float
+        self,
+        node: int,
+        method: str,
+        target: str,
+        body: bytes | None,
+        key: str | None,
+        timeout_s: float,
+        headers: Mapping[str, str],
     ) -> Any:
-        headers = self._headers if key is None else {**self._headers, "Idempotency-Key": _key_header(key)}
+        headers = {**self._headers, **headers} | ({} if key is None else {"Idempotency-Key": _key_header(key)})
         own, deadline = self._own, time.monotonic() + timeout_s
         with own.lock:
             idle = own.idle.get(node)

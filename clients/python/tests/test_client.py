@@ -105,6 +105,9 @@ class HealthyCluster(unittest.TestCase):
         stall, buyer = open_market(self.client, "dock")
         node = self.cluster.nodes[0]["http"]
         with answer_losing_proxy(node) as (url, _), Client([url, node], self.cluster.token, timeout_s=30) as client:
+            # The first frame reads the region's clock.
+            client._transport._preferred = 1
+            client.frame("dock", 0, {})
             client._transport._preferred = 0
             sent = client.frame("dock", 1, {}, [FrameEvent(stall, "buy", avatar=buyer, offer=PRICE, key="dock")])
         self.assertEqual(sent.positions_error and sent.positions_error.code, "timeout")

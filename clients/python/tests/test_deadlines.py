@@ -31,10 +31,15 @@ class Frames(unittest.TestCase):
     def test_an_event_that_was_turned_away_is_not_resent_behind_its_avatars_next(self) -> None:
         client, done = Client(["http://127.0.0.1:1"], "token"), {"result": None, "version": 1}
         events = [FrameEvent("r:pad", "press", avatar=who, key=f"k{at}") for at, who in enumerate(["ann", "bo", "ann"])]
-        answers = [{"results": [refusal("overloaded"), refusal("overloaded"), done]}, done, done]
-        with patch.object(client._transport, "_attempt", side_effect=answers):
+
+        def answer_in_mid_upgrade(_node: int, _method: str, target: str, *_: object) -> object:
+            if "/key" in target:
+                raise LanternfallError("conflict", "not yet")
+            return {"results": [refusal("overloaded"), refusal("overloaded"), done]} if "/frames" in target else done
+
+        with patch.object(client._transport, "_attempt", answer_in_mid_upgrade):
             results = client.frame("r", 1, {}, events).results
-        self.assertEqual([getattr(it, "code", None) for it in results], ["overloaded", None, None])
+        self.assertEqual([getattr(it, "code", None) for it in results], ["timeout", None, None])
 
     def test_lines_are_resent_side_by_side_and_an_open_event_stops_only_its_own(self) -> None:
         client, together = Client(["http://127.0.0.1:1"], "token", timeout_s=60), threading.Barrier(4, timeout=30)

@@ -81,8 +81,8 @@ async function* batches(objects: Iterable<object> | AsyncIterable<object>): Asyn
 export class Client {
   private readonly transport: Transport;
   private readonly timeoutMs: number;
-  private readonly keys = new BriefKeys(async (id) => {
-    const request = { method: "GET", path: route`/objects/${id}/key` };
+  private readonly keys = new BriefKeys(async (id, isFleeting) => {
+    const request = { method: "GET", path: route`/objects/${id}/key`, isFleeting };
     return (await this.transport.request<{ key: string }>(request, Math.min(FIRST_ATTEMPT_MS, this.timeoutMs / 4))).key;
   });
 
@@ -294,27 +294,31 @@ export class Client {
     const deadline = performance.now() + this.timeoutMs;
     // The caller's next step may change both while the keys are being made.
     const [head, copies] = [encode({ number, positions }), JSON.parse(encode(events)) as FrameEvent[]];
-    const keyed = await Promise.all(
-      copies.map(async (event) => ({ ...event, key: await this.keyFor(event.key, event.object) })),
-    );
+    const [keyed, time] = await Promise.all([
+      Promise.all(copies.map(async (event) => ({ ...event, key: await this.keyFor(event.key, event.object) }))),
+      this.keys.timeAt(region, true),
+    ]);
+    const headers = time === undefined ? undefined : { "Frame-Time": time };
     const body = `${head.slice(0, -1)},"events":${encode(keyed)}}`;
     type Taken = { results: (Reply | Refusal)[]; positions_error?: Failure };
     const { results, positions_error } = await this.transport
       .request<Taken>(
-        { method: "POST", path: route`/regions/${region}/frames`, body, isFleeting: true },
+        { method: "POST", path: route`/regions/${region}/frames`, body, headers, isFleeting: true },
         deadline - performance.now(),
       )
       .catch((error: LanternfallError): Taken => {
         if (!mayPass(error)) throw error;
         return { results: keyed.map(() => ({ error })), positions_error: error };
       });
+    // The frame may only have looked late, if the shard's clock has leapt.
+    if (positions_error?.code === "conflict") this.keys.forget(region);
     const firsts = results.map((it, at) => ("error" in it ? this.transport.judge(it, keyed[at].key) : it));
     return {
       results: await settle(
         keyed,
         firsts,
         (event) => this.resend(event, deadline),
-        (some) => this.areTaken(some, deadline),
+        (some) => this.closePassed(some, deadline),
       ),
       positions_error: positions_error && new LanternfallError(positions_error),
     };
@@ -454,13 +458,13 @@ export class Client {
     return this.transport.request<Reply>(request, leftMs).catch((error: LanternfallError) => error);
   }
 
-  private async areTaken(events: FrameEvent[], deadline: number): Promise<boolean[] | undefined> {
+  private async closePassed(events: FrameEvent[], deadline: number): Promise<boolean | undefined> {
     const body = encode({ keys: events.map(({ key }) => key) });
     const request = { method: "POST", path: route`/objects/${events[0].object}/keys`, body };
-    return this.transport.request<{ taken: boolean[] }>(request, deadline - performance.now()).then(
-      ({ taken }) => taken,
+    return this.transport.request(request, deadline - performance.now()).then(
+      () => true,
       // The object may be gone, or the world's upgrade not finished.
-      (error: LanternfallError) => (mayPass(error) ? undefined : []),
+      (error: LanternfallError) => (mayPass(error) ? undefined : false),
     );
   }
 

@@ -10,38 +10,35 @@ const wasTurnedAway = (outcome: Outcome): boolean => isOpen(outcome) && "code" i
 const lineOf = ({ object, avatar }: FrameEvent): string => (avatar ? `avatar ${avatar}` : `object ${object}`);
 const placeOf = ({ object, avatar }: FrameEvent): string => `${object} ${avatar ?? ""}`;
 
-const PASSED = "its answer was lost, and it is not sent again, since it would land behind a later event that was taken";
+const PASSED = "it was turned away, and is not sent again, since it would land behind a later event that was taken";
 
 /**
  * Resends the open events in lines, side by side: one for each avatar, and one for each object's events with none. A line
- * goes in order, until one stays open. One that was turned away stays so if it could land behind a later event of its
- * avatar at its object. Where answers were lost, `areTaken` tells which those are, unless the time is up.
+ * goes in order, until one stays open. None may land behind a later event of its avatar at its object, so `closePassed`
+ * first has the owner refuse such events for good. It says whether the owner could, unless the time is up.
  */
 export async function settle<Event extends FrameEvent>(
   events: readonly Event[],
   firsts: readonly Outcome[],
   resend: (event: Event) => Promise<Outcome | undefined>,
-  areTaken: (events: Event[]) => Promise<boolean[] | undefined>,
+  closePassed: (events: Event[]) => Promise<boolean | undefined>,
 ): Promise<Outcome[]> {
-  const maybeTaken = new Map(events.map((event) => [placeOf(event), [] as number[]]));
+  const lastMaybeTaken = new Map<string, number>();
   const lines = new Map(events.map((event) => [lineOf(event), [] as number[]]));
   for (const [at, event] of events.entries()) {
-    if (!wasTurnedAway(firsts[at])) maybeTaken.get(placeOf(event))?.push(at);
+    if (!wasTurnedAway(firsts[at])) lastMaybeTaken.set(placeOf(event), at);
     if (isOpen(firsts[at])) lines.get(lineOf(event))?.push(at);
   }
   const outcomes = [...firsts];
   async function resendLine(line: number[]): Promise<void> {
-    const known = new Map<string, boolean[]>();
+    const closed = new Map<string, boolean>();
     for (const at of line) {
       const place = placeOf(events[at]);
-      const fellows = maybeTaken.get(place) ?? [];
-      if (at < (fellows.at(-1) ?? at)) {
-        if (wasTurnedAway(firsts[at])) continue;
-        const taken = known.get(place) ?? (await areTaken(fellows.map((fellow) => events[fellow])));
-        if (!taken) return;
-        known.set(place, taken);
-        const own = fellows.indexOf(at);
-        if (!taken[own] && taken.includes(true, own)) {
+      if (at < (lastMaybeTaken.get(place) ?? at)) {
+        const isClosed = closed.get(place) ?? (await closePassed(events.filter((it) => placeOf(it) === place)));
+        if (isClosed === undefined) return;
+        closed.set(place, isClosed);
+        if (!isClosed && wasTurnedAway(firsts[at])) {
           outcomes[at] = new LanternfallError({ code: "timeout", message: PASSED }, events[at].key);
           continue;
         }

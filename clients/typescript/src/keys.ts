@@ -32,26 +32,36 @@ export class BriefKeys {
   private readonly leadsMs = new Map<string, Promise<number>>();
   private forgetAt = 0;
 
-  constructor(private readonly fetchKey: (id: string) => Promise<string>) {}
+  constructor(private readonly fetchKey: (id: string, isFleeting: boolean) => Promise<string>) {}
 
   async make(id: string): Promise<string> {
+    const time = await this.timeAt(id, false);
+    return time === undefined ? lastingKey() : `lf1-${time}-${lastingKey()}`;
+  }
+
+  /** The time on the clock of the object's shard, in hex, unless that cannot be read. */
+  async timeAt(id: string, isFleeting: boolean): Promise<string | undefined> {
     if (performance.now() >= this.forgetAt) {
       this.leadsMs.clear();
       this.forgetAt = performance.now() + READING_LIFE_MS;
     }
     const [region] = id.split(":");
-    const reading = this.leadsMs.get(region) ?? this.read(id);
+    const reading = this.leadsMs.get(region) ?? this.read(id, isFleeting);
     this.leadsMs.set(region, reading);
     try {
-      return `lf1-${Math.round((await reading) + performance.now()).toString(16)}-${lastingKey()}`;
+      return Math.round((await reading) + performance.now()).toString(16);
     } catch {
-      // The change itself will meet the same trouble, or outlast it.
-      this.leadsMs.delete(region);
-      return lastingKey();
+      // The request itself will meet the same trouble, or outlast it.
+      this.forget(region);
+      return undefined;
     }
   }
 
-  private async read(id: string): Promise<number> {
-    return parseInt((await this.fetchKey(id)).split("-")[1], 16) - performance.now();
+  forget(region: string): void {
+    this.leadsMs.delete(region);
+  }
+
+  private async read(id: string, isFleeting: boolean): Promise<number> {
+    return parseInt((await this.fetchKey(id, isFleeting)).split("-")[1], 16) - performance.now();
   }
 }

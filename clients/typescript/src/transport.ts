@@ -30,6 +30,7 @@ export interface Request {
   key?: string;
   /** It is worthless when late, so it gets one attempt. */
   isFleeting?: boolean;
+  headers?: Record<string, string>;
 }
 
 /** `opened` is not the node's: it marks each new connection. */
@@ -100,7 +101,8 @@ export class Transport {
   async request<Answer>(request: Request, timeoutMs: number): Promise<Answer> {
     const { method, path, query, body, key } = request;
     const deadline = performance.now() + timeoutMs;
-    const headers = key === undefined ? this.headers : { ...this.headers, "Idempotency-Key": await keyHeader(key) };
+    const headers = { ...this.headers, ...request.headers };
+    if (key !== undefined) headers["Idempotency-Key"] = await keyHeader(key);
     let [staleReads, attemptMs, pauseMs] = [0, FIRST_ATTEMPT_MS, PAUSE_MS_MIN];
     for (let node = this.preferred; ;) {
       const sentAt = performance.now();

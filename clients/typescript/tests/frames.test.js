@@ -1,8 +1,9 @@
-// The order of a frame's events, in both clients that send them over HTTP.
+// Frames that are late, repeated or partly turned away, in both clients that send them over HTTP.
 
 import assert from "node:assert/strict";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { serve, startCluster } from "./cluster.js";
@@ -10,35 +11,70 @@ import { PERFORMERS } from "./performers.js";
 
 const KEYPAD = "return { press = function(self, event) self.state.typed ..= event.args end }";
 
+const PRESSES = [..."1234"].map((args) => ({ object: "vault:keypad", name: "press", avatar: "ada", args }));
+const CROWDED = { error: { code: "overloaded", message: "too many events wait their turn" } };
+
+/** A client whose frames go to `meddle`, with a function that passes one on. What that returns is the answer. */
+async function behindProxy(t, name, meddle) {
+  const { folder, nodes, token, world } = await startCluster(t);
+  await world.deploy("keypad", KEYPAD);
+  await world.create("vault:keypad", { script: "keypad", state: { typed: "" } });
+  const proxy = await serve(t, async (request, response) => {
+    const { method, url } = request;
+    const headers = Object.entries(request.headers).filter(([it]) => /^(authorization|idem|frame)/.test(it));
+    const pass = (body) => fetch(nodes[0].http + url, { method, headers, body });
+    const body = method === "GET" ? undefined : await text(request);
+    if (!url.includes("/frames")) {
+      const answer = await pass(body);
+      return response.writeHead(answer.status).end(await answer.text());
+    }
+    const answer = await meddle(JSON.parse(body), async (frame) => (await pass(JSON.stringify(frame))).json());
+    return answer ? response.end(JSON.stringify(answer)) : response.destroy();
+  });
+  const file = join(folder, "proxied.json");
+  writeFileSync(file, JSON.stringify({ token, nodes: [{ http: proxy }] }));
+  const ask = await PERFORMERS[name](t, file, token, 40_000);
+  await ask("send", ["vault:keypad", "press"], { args: "" });
+  return { world, ask };
+}
+
+// An event that is turned away leaves no trace, just like one that the owner never had.
+const withOnly = (kept, frame) => ({ ...frame, events: frame.events.filter(({ args }) => kept.includes(args)) });
+const codesOf = ({ results }) => results.map(({ code }) => code);
+
 for (const name of ["Python", "TypeScript"]) {
   test(`${name} does not let an event land late that was turned away in a frame whose answer is lost`, async (t) => {
-    const { folder, nodes, token, world } = await startCluster(t);
-    await world.deploy("keypad", KEYPAD);
-    await world.create("vault:keypad", { script: "keypad", state: { typed: "" } });
-    // An event that is turned away leaves no trace, just like one that the owner never had.
-    const proxy = await serve(t, async (request, response) => {
-      const [{ method, url, headers }, isFrame] = [request, request.url.includes("/frames")];
-      let body = method === "GET" ? undefined : await text(request);
-      if (isFrame) {
-        const frame = JSON.parse(body);
-        body = JSON.stringify({ ...frame, events: frame.events.filter(({ args }) => "13".includes(args)) });
-      }
-      const passed = Object.entries(headers).filter(([name]) => ["authorization", "idempotency-key"].includes(name));
-      const answer = await fetch(nodes[0].http + url, { method, headers: passed, body });
-      const whole = await answer.text();
-      if (isFrame) response.destroy();
-      else response.writeHead(answer.status).end(whole);
-    });
-    const file = join(folder, "proxied.json");
-    writeFileSync(file, JSON.stringify({ token, nodes: [{ http: proxy }] }));
-    const ask = await PERFORMERS[name](t, file, token, 40_000);
-    await ask("send", ["vault:keypad", "press"], { args: "" });
-    const events = [..."1234"].map((args) => ({ object: "vault:keypad", name: "press", avatar: "ada", args }));
-    const { results } = await ask("frame", ["vault", 1, {}], { events });
+    const { world, ask } = await behindProxy(t, name, async (frame, pass) => void (await pass(withOnly("13", frame))));
+    const answer = await ask("frame", ["vault", 1, {}], { events: PRESSES });
     assert.equal((await world.get("vault:keypad")).state.typed, "134");
-    assert.deepEqual(
-      results.map(({ code }) => code),
-      [undefined, "timeout", undefined, undefined],
-    );
+    assert.deepEqual(codesOf(answer), [undefined, "refused", undefined, undefined]);
+  });
+
+  test(`${name} calls an event refused only if no copy of its frame can apply it`, async (t) => {
+    let repeat;
+    const { world, ask } = await behindProxy(t, name, async (frame, pass) => {
+      repeat = () => pass(frame);
+      const [first, ...rest] = (await pass(withOnly("134", frame))).results;
+      return { results: [first, CROWDED, ...rest] };
+    });
+    const answer = await ask("frame", ["vault", 1, {}], { events: PRESSES });
+    await repeat();
+    assert.equal((await world.get("vault:keypad")).state.typed, "134");
+    assert.deepEqual(codesOf(answer), [undefined, "refused", undefined, undefined]);
+  });
+
+  test(`${name} can count its frames anew, and a late copy of its first is not taken for that`, async (t) => {
+    const copies = [];
+    const { world, ask } = await behindProxy(t, name, (frame, pass) => {
+      copies.push(() => pass(frame));
+      return pass(frame);
+    });
+    const send = (number) => ask("frame", ["vault", number, { ada: [number, 0, 0] }], {});
+    for (const number of [1, 2, 3]) await send(number);
+    await sleep(1100);
+    await copies[0]();
+    assert.equal((await world.newestFrame("vault")).number, 3);
+    await send(1);
+    assert.equal((await world.newestFrame("vault")).number, 1);
   });
 }

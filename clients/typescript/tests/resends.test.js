@@ -121,9 +121,13 @@ test("a call with one address outlasts a short outage", async (scope) => {
 
 test("a frame's events are resent in order, and none behind its avatar's next", async (scope) => {
   const [busy, applied] = [{ error: { code: "overloaded", message: "no" } }, []];
-  let tries = 0;
+  let [tries, isClosed] = [0, false];
   const node = await serve(scope, ({ url, headers }, response) => {
     if (url.includes("/frames")) return response.end(JSON.stringify({ results: [busy, busy, busy, busy, {}] }));
+    isClosed ||= url.includes("/keys?");
+    if (url.includes("/key")) return response.end("{}");
+    if (headers["idempotency-key"] === "2" && isClosed)
+      return refuse(response, 503, { code: "refused", cause: "kept" });
     if (headers["idempotency-key"] === "0" && ++tries < 3) return refuse(response, 429, busy.error);
     applied.push(headers["idempotency-key"]);
     return response.end("{}");
@@ -135,7 +139,7 @@ test("a frame's events are resent in order, and none behind its avatar's next", 
     key: `${at}`,
   }));
   const { results } = await new Client([node], "token").frame("r", 1, {}, { events });
-  assert.deepEqual([applied, results[2].code], [["0", "1", "3"], "overloaded"]);
+  assert.deepEqual([applied, results[2].code], [["0", "1", "3"], "refused"]);
 });
 
 test("a frame's lines are resent side by side", async (scope) => {
@@ -143,7 +147,7 @@ test("a frame's lines are resent side by side", async (scope) => {
   const events = places.map(([object, avatar], at) => ({ object, name: "go", avatar, key: `${at}` }));
   const waiting = new Map();
   const node = await serve(scope, ({ url, headers }, response) => {
-    if (url.includes("/frames")) return response.destroy();
+    if (!url.includes("/events")) return response.destroy();
     waiting.set(headers["idempotency-key"], response);
     if (waiting.size === events.length) waiting.forEach((it) => it.writableEnded || it.end('{"result": 1}'));
   });

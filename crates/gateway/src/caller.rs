@@ -124,6 +124,10 @@ impl Caller {
         self.timeout_ms.unwrap_or(TIMEOUT_MS)
     }
 
+    pub fn left_ms(&self, began: Instant) -> u32 {
+        self.timeout_ms().saturating_sub(began.elapsed().as_millis() as u32).max(1)
+    }
+
     pub fn timeout(&self) -> Duration {
         Duration::from_millis(self.timeout_ms().into())
     }
@@ -191,8 +195,12 @@ impl Caller {
 
     /// Also for a change that is safe to repeat.
     pub async fn read(&self, object: &str, op: Op) -> Result<Reply, Error> {
-        self.count_body(object)?;
-        self.gateway.sessions.ask(self.holder.role, self.call(object, op), false).await.0
+        self.ask(self.call(object, op)).await
+    }
+
+    pub async fn ask(&self, call: Call) -> Result<Reply, Error> {
+        self.count_body(&call.object)?;
+        self.gateway.sessions.ask(self.holder.role, call, false).await.0
     }
 
     /// Makes a change under the caller's key or a new one, and answers with what `show` makes of the reply.

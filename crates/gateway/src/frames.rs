@@ -1,7 +1,7 @@
 //! A region's positions and events in one request.
 //!
 //! The positions go first, and then each event as a request of its own, under its own key. A frame as a whole takes no key. Its
-//! positions are not saved, so no owner could know a late resend from a game server that has begun to count anew.
+//! positions are not saved, so only its `Frame-Time` can tell a late copy from a frame of a game server that has begun to count anew.
 
 use crate::caller::{Caller, unexpected};
 use crate::failure::{Answer, Refusal};
@@ -10,6 +10,7 @@ use crate::objects::Id;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::Path;
+use axum::http::{HeaderMap, HeaderValue};
 use lanternfall_client::Call;
 use lanternfall_model::presence::check_bare;
 use lanternfall_model::protocol::{Key, Op, Outcome, Reply};
@@ -105,7 +106,14 @@ impl EventResult {
     }
 }
 
-pub async fn take(caller: Caller, Path(region): Path<Name>, body: Body) -> Answer<Json<Taken>> {
+/// The time travels as a brief key, which an owner of 0.2.0 ignores in a frame.
+fn key_for_time(time: &HeaderValue) -> Result<Key, Error> {
+    let born_ms = time.to_str().ok().and_then(|time| u64::from_str_radix(time, 16).ok());
+    let born_ms = born_ms.ok_or_else(|| Code::Invalid.because("Frame-Time must be hex, like a brief key's TIME"))?;
+    Ok(Key::Made { born_ms, nonce: 0 })
+}
+
+pub async fn take(caller: Caller, Path(region): Path<Name>, headers: HeaderMap, body: Body) -> Answer<Json<Taken>> {
     check_bare("region", &region).and(caller.holder.check_region(&region))?;
     let FrameBody { number, positions, events } = caller.json(body).await?;
     if caller.key.is_some() {
@@ -117,11 +125,13 @@ pub async fn take(caller: Caller, Path(region): Path<Name>, body: Body) -> Answe
     events.iter().try_for_each(|event| event.check(&region))?;
 
     let began = Instant::now();
-    let positions_error = match caller.read(&region, Op::Frame(Box::new(Frame { number, positions }))).await {
+    let time = headers.get("frame-time").map(key_for_time).transpose()?;
+    let call = caller.call(&region, Op::Frame(Box::new(Frame { number, positions })));
+    let positions_error = match caller.ask(time.into_iter().fold(call, Call::key)).await {
         Err(error) if error.code != Code::Conflict => Err(error)?,
         taken => taken.err(),
     };
-    let left_ms = caller.timeout_ms().saturating_sub(began.elapsed().as_millis() as u32).max(1);
+    let left_ms = caller.left_ms(began);
     let calls = Vec::from_iter(events.into_iter().map(|event| event.into_call(&caller, left_ms)));
     let needs_keys = Vec::from_iter(calls.iter().map(|(_, needs_key)| *needs_key));
     let answers = caller.gateway.sessions.ask_in_order(caller.holder.role, calls).await;
@@ -135,7 +145,7 @@ struct KeysBody {
     keys: Vec<String>,
 }
 
-/// A caller who has lost a frame's answer must not resend an event that was turned away, if a later one was taken.
+/// An event that was turned away must not land behind a later one that was taken, so this closes its key.
 pub async fn taken_keys(caller: Caller, Path(id): Path<Id>, body: Body) -> Answer<Json<Value>> {
     let KeysBody { keys } = caller.json(body).await?;
     let keys = keys.iter().map(|key| keys::parse(key.as_bytes())).collect::<Result<_, _>>()?;

@@ -199,7 +199,10 @@ pub async fn key(caller: Caller, Path(id): Path<Id>) -> Answer<Json<Value>> {
     // A token with regions may not read the id that is its region's name, and needs a key there for frames.
     let is_answer =
         |error: &Error| matches!(error.code, Code::NotFound | Code::Denied) && *error.cause() != Cause::Revoked;
-    match caller.gateway.sessions.ask(caller.holder.role, read, true).await {
+    // A key bears the time of its session's last answer from that shard, so one must have just come.
+    let began = std::time::Instant::now();
+    caller.ask(read.clone()).await.err().filter(|error| !is_answer(error)).map_or(Ok(()), Err)?;
+    match caller.gateway.sessions.ask(caller.holder.role, read.timeout_ms(caller.left_ms(began)), true).await {
         (Err(error), _) if !is_answer(&error) => Err(error.into()),
         (_, key) => Ok(Json(json!({ "key": keys::format(&key.ok_or_else(unexpected)?) }))),
     }

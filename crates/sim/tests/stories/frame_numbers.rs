@@ -4,6 +4,7 @@ use crate::frames::{frame, start, visits};
 use crate::world::World;
 use lanternfall_client::Call;
 use lanternfall_known_bug::known_bug;
+use lanternfall_model::protocol::Key;
 use lanternfall_model::{Code, MS, Name, Principal, SECOND};
 use lanternfall_sim::cluster::{Address, Cluster, Fate};
 
@@ -102,4 +103,14 @@ fn a_new_run_whose_frames_are_seconds_apart_loses_only_its_first() {
     cluster.call(&region, frame(60, 1, 0.0)).unwrap_err();
     cluster.run_for(3 * SECOND);
     cluster.call(&region, frame(61, 1, 0.0)).unwrap();
+}
+
+#[test]
+fn a_new_owner_refuses_a_frame_that_says_it_is_from_long_before_its_reign() {
+    let (mut cluster, region) = after_a_quiet_second();
+    cluster.fail_over(&region);
+    cluster.run_for(2 * SECOND);
+    let proxy = cluster.add_client(Principal::operator(), true);
+    let late = cluster.submit(proxy, Call::new(region, frame(105, 1, 0.0)).key(Key::Made { born_ms: 0, nonce: 0 }));
+    assert_eq!(cluster.wait(late).unwrap_err().code, Code::Conflict);
 }

@@ -6,24 +6,31 @@ use crate::request::{Caller, Job};
 use lanternfall_model::messages::roster_id;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::space::Frame;
-use lanternfall_model::{Code, Error, Micros, Name, Principal, Role, SECOND};
+use lanternfall_model::{Code, Error, MS, Micros, Name, Principal, Role, SECOND};
 
 /// For this long into a reign, a new request may carry a frame that the last owner has had, as when a proxy tries again.
 const HANDOVER_SPAN: Micros = 2 * SECOND;
 
 impl Owner {
+    /// A frame's key says only when its game server sent it, on this shard's clock.
     #[inline(never)]
-    pub(super) fn perform_on_frames(&mut self, job: Job, cx: &mut Context) {
+    pub(super) fn perform_on_frames(&mut self, job: Job, sent_ms: Option<u64>, cx: &mut Context) {
         let outcome = match &job.op {
-            Op::Frame(frame) => self.take_frame(&job, frame, cx),
+            Op::Frame(frame) => self.take_frame(&job, frame, sent_ms, cx),
             _ => self.show_frame(&job.object, cx),
         };
         self.answer(job.origin, outcome, Some(0), cx);
     }
 
-    fn take_frame(&mut self, job: &Job, frame: &Frame, cx: &mut Context) -> Outcome {
+    fn take_frame(&mut self, job: &Job, frame: &Frame, sent_ms: Option<u64>, cx: &mut Context) -> Outcome {
         let may_be_resent = job.may_predate_reign || cx.link.now < self.books.serving_since + HANDOVER_SPAN;
-        if let Some(arrived) = self.regions.take(&job.object, frame, may_be_resent, &mut cx.link)? {
+        let age = sent_ms.map(|sent_ms| self.books.now_ms.saturating_sub(sent_ms).saturating_mul(MS));
+        if age > Some(HANDOVER_SPAN) && sent_ms < Some(self.books.clock_ms_since) {
+            return Err(
+                Code::Conflict.because(format!("frame {} is too late for this owner of {}", frame.number, job.object))
+            );
+        }
+        if let Some(arrived) = self.regions.take(&job.object, frame, age, may_be_resent, &mut cx.link)? {
             self.queue_sweeps(&job.object, &arrived, cx.link.now);
         }
         Ok(Reply::Count(frame.positions.len() as u64))

@@ -83,7 +83,7 @@ impl Owner {
             Op::Frame(_) | Op::NewestFrame => unreachable!("`begin` does these"),
             Op::Source => self.source(id),
             Op::Withdraw { avatar } => Ok(Reply::Count(self.withdraw_offer(id, avatar, cx).into())),
-            Op::TakenKeys(_) => return self.show_taken_keys(job, cx),
+            Op::TakenKeys(_) => return self.close_passed_keys(job, cx),
             Op::Stores => self.list_stores(id, &job.caller),
             Op::Store(read) => self.show_store(id, &read.0, &read.1, &job.caller),
             Op::Admin(admin) => self.administer(admin, cx),
@@ -102,13 +102,15 @@ impl Owner {
         }
     }
 
-    fn show_taken_keys(&mut self, mut job: Job, cx: &mut Context) {
+    fn close_passed_keys(&mut self, mut job: Job, cx: &mut Context) {
         let Op::TakenKeys(keys) = &mut job.op else { unreachable!("`perform` has matched it") };
         // They leave the request, since each look at a key encodes that.
-        let keys = std::mem::take(keys);
-        let taken = String::from_iter(keys.iter().map(|key| if self.is_key_taken(&job, key) { '1' } else { '0' }));
-        let reply = Reply::Result { result: Packed::text(&taken), version: 0 };
-        self.answer(job.origin, Ok(reply), Some(self.books.revision), cx);
+        let (keys, before) = (std::mem::take(keys), self.books.revision);
+        let end = keys.iter().rposition(|key| self.is_key_taken(&job, key)).map_or(0, |last| last + 1);
+        let taken = Packed::text(&("1".repeat(end) + &"0".repeat(keys.len() - end)));
+        let outcome = keys.into_iter().take(end).try_for_each(|key| self.close_key(&job, key, cx));
+        let unlogged = Some(before).filter(|_| self.books.revision == before);
+        self.answer(job.origin, outcome.map(|()| Reply::Result { result: taken, version: 0 }), unlogged, cx);
     }
 
     fn write(&mut self, id: &Name, write: &Write, cx: &Context) -> Outcome {

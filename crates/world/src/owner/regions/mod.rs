@@ -39,11 +39,13 @@ pub struct RegionFrames {
 }
 
 impl RegionFrames {
-    /// Returns nothing for a repeat of the newest, which must not make old positions look fresh.
+    /// Returns nothing for a repeat of the newest, which must not make old positions look fresh. `age` is how long the frame
+    /// has been on its way, if its sender has said.
     pub fn take(
         &mut self,
         region: &Name,
         frame: &Frame,
+        age: Option<Micros>,
         may_be_resent: bool,
         link: &mut Link,
     ) -> Result<Option<Rc<Arrived>>, Error> {
@@ -57,7 +59,13 @@ impl RegionFrames {
             if last == frame && !is_quiet {
                 return Ok(None);
             }
-            if frame.number <= last.number && !(is_quiet && run.is_ended_by(frame, link.now)) {
+            let is_late = match age {
+                Some(age) if frame.number <= last.number => !is_quiet || age >= link.now - newest.at,
+                // It is of the run before.
+                Some(age) => age >= link.now - newest.at + run.last_age + ORDER_SPAN,
+                None => frame.number <= last.number && !(is_quiet && run.is_ended_by(frame, link.now)),
+            };
+            if is_late {
                 run.note_refusal(frame.number, link.now);
                 let message = format!("{region} has had frame {}, so frame {} is too late", last.number, frame.number);
                 return Err(Code::Conflict.because(message));
@@ -70,7 +78,7 @@ impl RegionFrames {
         let arrived = Rc::new(Arrived { _memory: memory, snapshot, at: link.now, may_be_resent });
         let goes_on = self.newest.remove(region).filter(|(last, _)| last.snapshot.frame.number < frame.number);
         let mut run = goes_on.map_or_else(|| Run::beginning_at(frame.number), |(_, run)| run);
-        run.note_taken(frame);
+        run.note_taken(frame, age.unwrap_or(0));
         self.newest_bytes = bytes;
         self.newest.insert(region.clone(), (arrived.clone(), run));
         Ok(Some(arrived))

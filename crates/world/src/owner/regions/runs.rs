@@ -1,5 +1,7 @@
 //! Tells a late frame from one of a game server that has begun to count anew. Both have a lower number than the newest.
 //!
+//! A frame that says when it was sent needs no guess. For any other:
+//!
 //! A *run* is a region's frames for as long as their numbers rise. A late frame belongs in the run: it fills a gap, or repeats a
 //! frame. A new run starts where the last one did, or far below, or has other positions under a known number. Failing all
 //! that, it shows itself by going on, whereas late frames come in a bunch.
@@ -26,6 +28,8 @@ pub struct Run {
     /// The latest frames' numbers, each with a hash of its positions.
     recent: VecDeque<(u64, u64)>,
     refused: Option<Refused>,
+    /// How long the newest frame was on its way.
+    pub last_age: Micros,
 }
 
 fn hash_of_positions(frame: &Frame) -> u64 {
@@ -34,15 +38,15 @@ fn hash_of_positions(frame: &Frame) -> u64 {
 
 impl Run {
     pub fn beginning_at(first: u64) -> Run {
-        Run { first, recent: VecDeque::new(), refused: None }
+        Run { first, recent: VecDeque::new(), refused: None, last_age: 0 }
     }
 
-    pub fn note_taken(&mut self, frame: &Frame) {
+    pub fn note_taken(&mut self, frame: &Frame, age: Micros) {
         if self.recent.len() == REMEMBERED {
             self.recent.pop_front();
         }
         self.recent.push_back((frame.number, hash_of_positions(frame)));
-        self.refused = None;
+        (self.refused, self.last_age) = (None, age);
     }
 
     pub fn note_refusal(&mut self, number: u64, now: Micros) {
