@@ -14,7 +14,7 @@ Each verdict is by a reader who wrote neither the change nor its code.
 | `phase` probes the timer's own object, and allows nothing for the members' delay | Stands. Its probes could hide a lost wake-up |
 | The serial market takes a masked message for `exists` | Stands, though it does so for every caller |
 | `old_disks.rs` has its first deadline again | Stricter |
-| `random_sleepers.rs` skips stored bounded loops, and limits.md has a matching exception | Less strict, and not yet taken back. Such a loop can pay two gems from a stock of one |
+| `random_sleepers.rs` skips stored bounded loops, and limits.md has a matching exception | Less strict, and taken back. Such a loop could pay two gems from a stock of one |
 | The log's `aimed.rs` restarts processes that exited as superseded | Slightly less strict |
 | `random_sleepers.rs` mostly repeats the same test after its sleep | In doubt: fewer of its cases are risky |
 

@@ -6,8 +6,8 @@ A tester of the fix of [1201](1201-the-check-of-sleeps-misses-updates.md) found 
 
 **Cause.** The check of sleeps followed a call or write to the handler's own object, and nothing that runs later.
 
-**Fix.** It also follows a send to `self.id`, a timer and a reply, and what those ask for in turn (`gaps/later.rs`). Their changes are judged against the sleeper's old tests, unless their own test of the place lets them, or the sleeper has claimed a flag.
-A stored sleeper starts again if the value has changed. One that has had an effect goes on: the first fix stopped it, and a tester showed a paid round that then never ended.
+**Fix.** It also follows a send to `self.id`, a timer and a reply, and what those ask for in turn (`gaps/later.rs`). Their changes are judged against the sleeper's old tests, unless their own test of the place lets them.
+A stored sleeper starts again if the value has changed. The first fix stopped every one that had had an effect, and a tester showed a paid round that then never ended. [2213](2213-any-flag-excuses-a-later-handler.md) has the rule for those.
 
 **Cost.** A longer walk for such sleepers. Two handlers with no sleep can still both pass a test before either's timer runs, as they would if they ran one at a time.
 

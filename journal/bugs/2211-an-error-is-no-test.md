@@ -1,10 +1,18 @@
-# Bug 2211: the check of sleeps does not take an uncaught error for a test
+# Bug 2211: the check of sleeps did not take an uncaught error for a test
 
-**Open.**
+**Partly fixed.** A deploy refuses every such shape. One is left in stored scripts.
 
-A tester of the fix of [1218](1218-a-sleeper-starts-again-without-end.md) found it. `LEVELS[self.state.level].prize` raises at the last level. A handler that counts on that, sleeps and then raises the level lets two rivals through.
-So does a stored one that only tests another object's answer to its level. One with no effect before its sleep starts again, and is right.
+A tester of the fix of [1218](1218-a-sleeper-starts-again-without-end.md) found it. `LEVELS[self.state.level].prize` raises at the last level. A paid handler that counted on that, slept and then raised the level let two rivals through.
+So did a stored one that only tested another object's answer to its level.
 
-**Why it is open.** `world.sleep(PHASES[self.state.step].ms)` before `self.state.step += 1` has the same shape, is right, and 0.2.0 accepts it. To guard both would end paid handlers of that kind. An explicit test avoids the bug.
+**Cause.** An update in place was refused only after a use that the walk knew for a test.
 
-The marked test is `a_lookup_that_raises_counts_as_a_test_after_an_effect`, in `crates/script/tests/engine/gaps.rs`.
+**Fix.** The list is turned round: an old value may have been shown or waited for, and any other use refuses its update. A lookup whose result must not be nil is a test, which a node [makes again](2215-a-right-stored-sleeper-is-stopped.md).
+So `world.sleep(PHASES[step].ms)` before `step += 1` goes on while there is such a phase. A stored handler is also stopped if it has tested an answer to a changed value, or pays or stores that answer.
+
+**Cost.** A deploy refuses more right code, such as those phases. It must move the update before the sleep, or say `hold = false`.
+
+**What is left.** `world.call(desk, "insist_on", level)` raises at the last level, and `world.call(board, "show", score)` never does. Before a sleep and a `+= 1` they are the same code, and only a second call could tell them apart.
+That would repeat its effects. To stop both would end right handlers that 0.2.0 accepted. Builtins that raise for some values, apart from `math.random`, are treated alike.
+
+The tests are `a_lookup_that_raises_counts_as_a_test_after_an_effect` and the marked one after it, in `crates/script/tests/engine/gaps.rs`, and `random_shops.rs` beside it.

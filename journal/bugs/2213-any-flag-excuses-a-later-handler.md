@@ -1,9 +1,12 @@
-# Bug 2213: any tested flag lets a sleeper oversell by a send or timer
+# Bug 2213: any tested flag let a sleeper oversell by a send or timer
 
-**Open.** A tester of the fix of [2200](2200-a-send-to-itself-oversells.md) found it.
+**Fixed.** A tester of the fix of [2200](2200-a-send-to-itself-oversells.md) found it.
 
-The check follows no later handler once the sleeper has tested and set any field, even a cooldown or a flag that it has cleared again.
+**Cause.** The check followed no later handler once the sleeper had tested and set any field, even a cooldown.
 
-**A fix,** not yet tried, would ask that the flag is still set, to a constant that fails its test.
+**Fix.** That excuse is gone, so a later handler is judged as the same code would be in the sleeper itself. A stored sleeper that has had an effect now gets `conflict` too, if its test no longer holds.
+That excepts the assignments of a handler that also resets the sleeper's flag, which would otherwise stay set for good.
 
-The marked test is in `crates/script/tests/engine/open_gaps.rs`.
+**Cost.** A deploy refuses a round that counts its players, sleeps, and has a timer clear them. That can drop a player who has just joined.
+
+The test is `a_flag_that_keeps_no_rival_out_does_not_excuse_a_later_handler`, in `crates/script/tests/engine/gaps.rs`.

@@ -1,9 +1,18 @@
-# Bug 2215: the guard ends some right sleepers that 0.2.0 stored
+# Bug 2215: the guard ended some right sleepers that 0.2.0 stored
 
-**Open.** A tester of the fix of [2204](2204-an-upgrade-ends-a-bounded-loop.md) found it. Version 0.2.0 ran both.
+**Fixed.** A tester of the fix of [2204](2204-an-upgrade-ends-a-bounded-loop.md) found it. Version 0.2.0 ran both.
 
-Beside a rival, these get `conflict` after an effect: a handler that raises a counter, reads it, sleeps and keeps an emit of it; and a bounded loop whose step is no plain sum.
+Beside a rival, these got `conflict` after an effect: a handler that raised a counter, read it, slept and kept an emit of it; and a bounded loop whose step was no plain sum. And a bounded loop with a plain sum could sell two of a stock of one.
 
-**Cause.** Only a change after a read excuses it, and only an addition or a subtraction counts as a step. No fix has been tried.
+**Cause.** A node asked only whether a value had changed, and had an excuse for each shape in which that did not matter.
 
-The marked test is in `crates/script/tests/engine/open_gaps.rs`.
+**Fix.** It asks whether the change matters.
+
+- The walk keeps each test as a formula, and the node works that out on the new value (`gaps/retest.rs`). If it comes out the same, the handler acts as one that repeats its test. What cannot be worked out has failed.
+- After a failed test, a bounded step goes through only if the value is inside its bounds, and no effect, other change or result rests on that test.
+- A value that the handler's own step has made is its own, unless it changes that place again after the wait.
+- A timer, spawn or kept emit of an old value is stopped only if the handler, or one that it runs later, changes that place. Otherwise it acts as if it had come before its rival.
+
+**Cost.** A stored poison that also sends a message in each round gets `conflict` if a rival takes the last health during its sleep. A shop that gives an item in each round is the same code.
+
+**Tests.** `a_right_stored_sleeper_is_not_stopped`, in `crates/script/tests/engine/gaps.rs`. `random_shops.rs` judges both ways, and `random_sleepers.rs` races bounded loops again.

@@ -401,12 +401,12 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2208](2208-a-wide-state-stalls-the-core.md) | The guard of sleeps did quadratic work that no one paid for | Fixed |
 | [2209](2209-two-slips-of-the-creators-tools.md) | `sim.feed` could lack the last emit, and `check` missed a sensor's misspelt handler | Fixed |
 | [2210](2210-a-handlers-code-is-not-kept.md) | A node crashed on a handler whose code its shard had forgotten | Fixed |
-| [2211](2211-an-error-is-no-test.md) | The check of sleeps does not take an uncaught error for a test | Open |
+| [2211](2211-an-error-is-no-test.md) | The check of sleeps did not take an uncaught error for a test | **Partly fixed** |
 | [2212](2212-an-unchecked-sleeper-misses-an-edit.md) | A kept table hides a rival's edit where no deploy has checked that | Open |
-| [2213](2213-any-flag-excuses-a-later-handler.md) | Any tested flag lets a sleeper oversell by a send or timer | Open |
-| [2214](2214-another-search-passes-for-a-repeat.md) | A loop that counts, or seeks something else, passes for a repeated search | Open |
-| [2215](2215-a-right-stored-sleeper-is-stopped.md) | The guard ends some right sleepers that 0.2.0 stored | Open |
-| [2216](2216-a-shown-value-is-a-doubt.md) | An accepted sleeper that reads the clock can sleep 33 times, and then fail | Open |
+| [2213](2213-any-flag-excuses-a-later-handler.md) | Any tested flag let a sleeper oversell by a send or timer | Fixed |
+| [2214](2214-another-search-passes-for-a-repeat.md) | A loop that counted, or sought something else, passed for a repeated search | Fixed |
+| [2215](2215-a-right-stored-sleeper-is-stopped.md) | The guard ended some right sleepers that 0.2.0 stored | Fixed |
+| [2216](2216-a-shown-value-is-a-doubt.md) | An accepted sleeper that read the clock could sleep 33 times, and then fail | Fixed |
 | [2217](2217-a-failover-revives-a-replaced-script.md) | After a failover, a sleeper from before an upgrade revives its replaced script | Open |
 | [1208](1208-an-old-name-hides-changes.md) | A name for a table hid later changes, even the handler's own | Fixed |
 | [1209](1209-a-replaced-state-empties-its-old-name.md) | Replacing `self.state` emptied its old name | Fixed |

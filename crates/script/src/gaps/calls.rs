@@ -2,18 +2,22 @@
 
 use super::changes::{ALL, Deed, Manner, Mistake};
 use super::effort;
-use super::expressions::builtin;
+use super::expressions::{builtin, number};
 use super::flow::{Flow, Gap, GapKind, Use};
+use super::formula::{Formula, Operation};
 use super::kept::{Extent, Purpose};
 use super::values::{Closure, Key, Place, ReadId, Referent, TableId, Trend, Value, Values, symbol_of};
 use super::walk::{Exits, Waits, Walk};
-use lanternfall_model::source;
+use lanternfall_luau::syntax::Binary;
+use lanternfall_model::{Packed, source};
 use std::collections::BTreeSet;
 use std::{mem, ptr};
 
 /// A function that calls itself is followed this deep, so that one level can meet what the last has left.
 const RECURSION_MAX: usize = 2;
-const UNBOUNDED: [f64; 2] = [f64::NEG_INFINITY, f64::INFINITY];
+/// The builtins that take any value, and those that take any of the right type. Any other may raise for a value that it is given.
+const TAKE_ANYTHING: [&str; 3] = ["print", "tostring", "tonumber"];
+const ONLY_FORMAT: [&str; 7] = ["format", "rep", "sub", "upper", "lower", "len", "concat"];
 
 impl<'t> Walk<'t> {
     pub fn call(&mut self, callee: &Value<'t>, arguments: &Values<'t>) -> Values<'t> {
@@ -24,6 +28,7 @@ impl<'t> Walk<'t> {
         if !callees.is_empty() && !callee.sources.is_empty() {
             self.test(callee);
         }
+        self.require(callee);
         match callees[..] {
             // It can only be a method of a string.
             [] => Values::many(self.compute(callee.key.symbol, arguments)),
@@ -53,18 +58,12 @@ impl<'t> Walk<'t> {
             Referent::Builtin("store", Some(method)) => walk.store_method(method, arguments),
             Referent::Builtin("table", Some(name)) => walk.table_function(name, arguments),
             Referent::Builtin(name, None) => walk.global_function(name, arguments),
-            Referent::Builtin("math", Some("random")) => Values::of([walk.look_at(arguments)]),
+            Referent::Builtin("math", Some("random")) => Values::of([walk.draw(arguments)]),
             Referent::Builtin("math", name @ Some("min" | "max" | "clamp")) => {
                 let trend = arguments.all().map(|it| it.trend).find(|trend| *trend != Trend::Unknown);
-                let bound = |at, side: usize| arguments.get(at).bounds.unwrap_or(UNBOUNDED)[side];
-                let bounds = Some(match name {
-                    Some("min") => [0, 1].map(|side| bound(0, side).min(bound(1, side))),
-                    Some("max") => [0, 1].map(|side| bound(0, side).max(bound(1, side))),
-                    _ => [bound(1, 0), bound(2, 1)],
-                });
-                Values::of([Value { trend: trend.unwrap_or_default(), bounds, ..walk.compute(name, arguments) }])
+                Values::of([Value { trend: trend.unwrap_or_default(), ..walk.apply("math", name, arguments) }])
             }
-            Referent::Builtin(library, name) => Values::many(walk.compute((library, name), arguments)),
+            Referent::Builtin(library, name) => Values::many(walk.apply(library, name, arguments)),
             Referent::Table(table) if let Some(function) = walk.metamethod(table, "__call") => {
                 walk.call(&function, &arguments.clone().after(Value::of(callee.clone(), 0)))
             }
@@ -134,25 +133,70 @@ impl<'t> Walk<'t> {
         Value { sources, ..Value::data(self.unknown()) }
     }
 
+    /// For a builtin that changes nothing.
+    fn apply(&mut self, global: &str, member: Option<&str>, arguments: &Values<'t>) -> Value<'t> {
+        let (result, name) = (self.compute((global, member), arguments), member.unwrap_or(global));
+        if !TAKE_ANYTHING.contains(&name) {
+            arguments.all().for_each(|argument| self.require(argument));
+            if !matches!(global, "math" | "vector") && !ONLY_FORMAT.contains(&name) {
+                self.note_spent(&result.sources);
+            }
+        }
+        let operand = |at| arguments.get(at).formula();
+        let of_all = |operation| Formula::new(operation, Vec::from_iter(arguments.first.iter().map(Value::formula)));
+        let formula = match (global, name) {
+            _ if arguments.rest.size() > 0 && arguments.first.len() < 2 && matches!(name, "min" | "max") => {
+                return result;
+            }
+            ("math", "min") => of_all(Operation::Min),
+            ("math", "max") => of_all(Operation::Max),
+            ("math", "floor") => of_all(Operation::Floor),
+            ("math", "ceil") => of_all(Operation::Ceil),
+            ("math", "clamp") => {
+                Formula::new(Operation::Min, [Formula::new(Operation::Max, [0, 1].map(operand)), operand(2)])
+            }
+            ("tostring", _) => operand(0).binary(Binary::Concatenate, Formula::constant(Packed::text(""))),
+            _ => return result,
+        };
+        result.with(formula)
+    }
+
+    /// `math.random` raises if its range is empty.
+    fn draw(&mut self, arguments: &Values<'t>) -> Value<'t> {
+        let drawn = self.look_at(arguments).with(Formula::draw());
+        let [least, most] = match &arguments.first[..] {
+            [] => return drawn,
+            [most] => [number(1.0), most.formula()],
+            [least, most, ..] => [least.formula(), most.formula()],
+        };
+        let sources = arguments.all().flat_map(|it| &it.sources).copied().collect();
+        self.assert(&Value { sources, ..Value::worked_out(least.binary(Binary::LessOrEqual, most)) });
+        drawn
+    }
+
     /// For a builtin whose result follows from its arguments. It may call those that are functions, as `gsub` does.
     pub fn compute(&mut self, builtin: impl std::hash::Hash, arguments: &Values<'t>) -> Value<'t> {
         let mut result = self.look_at(arguments);
         for function in arguments.all() {
             let called = self.run_closures(function, &Values::many(result.clone()));
             if called.is_some() {
-                self.note_possible_use(&result.sources, Use::Tested);
+                self.note_unknown_test(result.sources.clone());
             }
             result.sources.extend(called.into_iter().flat_map(|called| called.sources));
         }
         result.sources.extend(self.run_metamethods(arguments).sources);
-        let symbol = arguments.all().fold(symbol_of(builtin), |symbol, it| symbol_of((symbol, it.key.symbol)));
-        Value { key: Key::computed(symbol), ..result }
+        let name = symbol_of(builtin);
+        let symbol = arguments.all().fold(name, |symbol, it| symbol_of((symbol, it.key.symbol)));
+        let formula =
+            Formula::new(Operation::Unknown(name), Vec::from_iter(arguments.first.iter().map(Value::formula)));
+        Value { key: Key::computed(symbol), ..result }.with(formula)
     }
 
     /// Begins a loop over these values, and returns data that is made from the listing.
     pub fn list(&mut self, over: &Values<'t>) -> Value<'t> {
         let mut listed = self.run_metamethods(over);
         for value in over.all() {
+            self.require(value);
             listed.sources.extend(self.looking(Purpose::BeginsLoop, |walk| walk.look_into(value, 1)));
         }
         listed
@@ -164,8 +208,9 @@ impl<'t> Walk<'t> {
             (Value { sources: listed.sources.clone(), ..Value::data(self.unknown()) }, listed.clone());
         value.sources.clear();
         self.loop_keys.insert(key.key.symbol);
+        let any_key = Value::data(key.key).with(Formula::loop_key());
         for table in over.all().filter(|it| it.size() > 0) {
-            value.absorb(self.looking(Purpose::NextMember, |walk| walk.index(table, &Value::data(key.key))));
+            value.absorb(self.looking(Purpose::NextMember, |walk| walk.index(table, &any_key)));
             table.tables().for_each(|table| key.absorb(self.tables[table].keys.clone()));
         }
         for iterator in [over.get(0), listed] {
@@ -175,7 +220,7 @@ impl<'t> Walk<'t> {
             }
         }
         value.key = self.unknown();
-        Values { first: vec![key], rest: value }
+        Values { first: vec![key.with(Formula::loop_key())], rest: value }
     }
 
     fn any_entry(&mut self, table: &Value<'t>) -> Values<'t> {
@@ -195,8 +240,7 @@ impl<'t> Walk<'t> {
                 Values::default()
             }
             "assert" => {
-                self.may_raise();
-                self.test(first);
+                self.assert(first);
                 arguments.clone()
             }
             "require" if effort::afford(4 * self.modules.len()) => {
@@ -208,7 +252,8 @@ impl<'t> Walk<'t> {
                 Values::of([module.unwrap_or_else(any_module)])
             }
             "setmetatable" => {
-                for table in first.tables().filter(|table| *table >= self.constant_tables) {
+                for table in Vec::from_iter(first.tables().filter(|table| *table >= self.constant_tables)) {
+                    self.note_own_edit(table);
                     self.tables[table].metatable.absorb(arguments.get(1).clone());
                 }
                 Values::of([first.clone()])
@@ -229,7 +274,7 @@ impl<'t> Walk<'t> {
                 let key = Key::computed(symbol_of((name, first.key.symbol, arguments.get(1).key.symbol)));
                 Values::of([Value { sources: &first.sources | &arguments.get(1).sources, ..Value::data(key) }])
             }
-            _ => Values::many(self.compute(name, arguments)),
+            _ => Values::many(self.apply(name, None, arguments)),
         }
     }
 
@@ -256,6 +301,10 @@ impl<'t> Walk<'t> {
         if matches!(name, "insert" | "remove" | "clear") {
             self.note_shift(table);
         }
+        if matches!(name, "sort" | "remove" | "clear") {
+            table.tables().for_each(|table| self.note_own_edit(table));
+        }
+        self.require(table);
         if name == "sort" || (name == "insert" && arguments.first.len() > 2) {
             table.places().for_each(|list| self.note_edit(table, list.child(any_key.key), Extent::Shift));
         }
@@ -299,7 +348,9 @@ impl<'t> Walk<'t> {
             }
             "find" => {
                 let key = Key::computed(symbol_of((name, table.key.symbol, arguments.get(1).key.symbol)));
-                Values::of([Value { sources: self.look_into(table, 1), ..Value::data(key) }])
+                let formula = Formula::new(Operation::Find, [table.formula(), arguments.get(1).formula()]);
+                let sources = &self.look_into(table, 1) | &arguments.get(1).sources;
+                Values::of([Value { sources, ..Value::data(key) }.with(formula)])
             }
             "freeze" => Values::of([table.clone()]),
             "unpack" | "isfrozen" => self.global_function(name, arguments),
@@ -319,7 +370,7 @@ impl<'t> Walk<'t> {
                 self.run_closures(arguments.get(1), &entry);
                 Values::of([self.run_closures(arguments.get(1), &entry).unwrap_or_default()])
             }
-            _ => Values::many(self.compute(name, arguments)),
+            _ => Values::many(self.apply("table", Some(name), arguments)),
         }
     }
 
@@ -330,16 +381,19 @@ impl<'t> Walk<'t> {
             .iter()
             .filter_map(|it| if let Referent::Store(it) = it { Some(it) } else { None });
         let (key, mut results) = (arguments.get(1), Vec::new());
+        let whole = Value::default().with(arguments.get(0).formula());
         for store in stores {
             match method {
-                "get" => results.push(self.fetch(&Value::default(), store, key)),
+                "get" => results.push(Value { chosen_by: self.choosers_of(key), ..self.fetch(&whole, store, key) }),
                 "set" => {
                     self.note_stored(arguments.get(2));
                     self.change_entry((&Value::default(), store), key, arguments.get(2), Manner::Sets);
                 }
                 "count" => {
-                    let sources = [self.read(store.clone(), 1, None)].into();
-                    results.push(Value { sources, ..Value::data(Key::computed(store.symbol())) });
+                    let (read, count) =
+                        (self.read(store.clone(), 1, None), Formula::new(Operation::Length, [whole.formula()]));
+                    self.reads[read].formula = count.clone();
+                    results.push(Value { sources: [read].into(), ..Value::worked_out(count) });
                 }
                 _ => results.push(self.page(store)),
             }
@@ -359,11 +413,14 @@ impl<'t> Walk<'t> {
     }
 
     fn world(&mut self, name: &str, arguments: &Values<'t>) -> Values<'t> {
-        let mut result = Value::data(self.unknown());
+        let spelled = Vec::from_iter(arguments.first.iter().map(Value::formula));
+        let mut result = Value::data(self.unknown()).with(Formula::new(Operation::Unknown(symbol_of(name)), spelled));
+        self.require(arguments.get(0));
         match name {
             "store" => {
                 let store = Place::store(arguments.get(0).key);
-                return Values::of([Value::of(Referent::Store(store.clone()), store.symbol())]);
+                let formula = Formula::new(Operation::Store, [arguments.get(0).formula()]);
+                return Values::of([Value::of(Referent::Store(store.clone()), store.symbol()).with(formula)]);
             }
             "all" => return self.run_branches(arguments.get(0), arguments.get(1)),
             "sleep" => self.rest(GapKind::Sleep, arguments.get(1)),
@@ -373,6 +430,12 @@ impl<'t> Walk<'t> {
                 self.note_use(&given.sources, Use::Given);
                 if matches!(name, "read" | "read_all" | "count" | "items" | "item" | "near" | "call") {
                     result.sources = self.tallies_of(&given.sources);
+                    result.sources.iter().for_each(|read| self.reads[*read].is_question = true);
+                    // An id that is worked out may be no object's.
+                    if arguments.get(0).referents.is_empty() && arguments.get(0).chosen_by.is_empty() && name != "near"
+                    {
+                        self.note_unknown_test(self.choosers_of(arguments.get(0)));
+                    }
                 }
                 for read in given.sources.iter().filter(|read| name == "trade" && self.flow.gap_after(**read).is_none())
                 {
@@ -431,6 +494,7 @@ impl<'t> Walk<'t> {
             "spawn" => (Value::default(), arguments.clone()),
             _ => (arguments.get(0).clone(), arguments.skip(1)),
         };
+        self.note_reliance(None);
         contents.all().for_each(|value| self.judge_sent(value));
         self.judge_target(Mistake::SendsOldValue, &target);
     }

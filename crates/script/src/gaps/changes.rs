@@ -2,15 +2,17 @@
 
 use super::effort;
 use super::flow::{Gap, GapKind, Use};
+use super::formula::Formula;
 use super::kept::{Extent, Purpose};
-use super::values::{Key, Line, Place, ReadId, Referent, Trend, Value};
+use super::reasons::{Draft, Reason, TestId};
+use super::values::{Key, Line, Outcome, Place, ReadId, Referent, Trend, Value};
 use super::walk::Walk;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 
 /// As a read's depth: all that lies in the place.
 pub const ALL: usize = usize::MAX;
 
-#[derive(Clone)]
 pub struct Read<'t> {
     pub place: Place<'t>,
     /// How many levels of entries it has seen. To fetch a table sees none, and to loop over it sees one.
@@ -18,12 +20,25 @@ pub struct Read<'t> {
     pub line: Line,
     /// What any path has done with it, and where.
     pub uses: BTreeSet<(Use, Line)>,
+    pub formula: Formula,
+    /// What each of its tests has found about it, if that was false and if it was true.
+    pub tests: BTreeMap<TestId, [Outcome; 2]>,
     /// The reads from which the keys of its place are made.
     pub keyed_by: BTreeSet<ReadId>,
-    /// It stands for the number of a loop's rounds in what those have worked out, or for a question in its answer. Only a test of that counts.
+    /// It stands for the number of a loop's rounds in what those have worked out, or for a question in its answer.
     pub is_tally: bool,
+    /// It is the tally of a question, which may have raised. That spends it, unless the handler asks and tests the same again.
+    pub is_question: bool,
     /// It has gone into a trade before any gap.
     pub is_traded: bool,
+    /// It has had a use that is not known to be harmless.
+    is_spent: bool,
+    /// The handler's own step that has made the value, as in `next += 1; local mine = next`.
+    made_by: Option<Trend>,
+    /// The first change of what it has read that follows a gap, unless the handler acted on it before.
+    pub late_change: Option<(Place<'t>, Line, Gap)>,
+    /// The same for a handler that this one has run later.
+    pub is_changed_by_later: bool,
 }
 
 impl Read<'_> {
@@ -46,7 +61,7 @@ impl Read<'_> {
         self.line == other.line && self.sees_the_same(other)
     }
 
-    fn sees_the_same(&self, other: &Read) -> bool {
+    pub fn sees_the_same(&self, other: &Read) -> bool {
         (self.depth, self.place.0.len()) == (other.depth, other.place.0.len()) && self.place.may_meet(&other.place)
     }
 
@@ -75,12 +90,14 @@ pub enum Manner {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Mistake {
     Overwrites,
-    /// It stores a value that it has kept from another place.
+    /// It sets a place from a value that it has kept from another.
+    CopiesOldValue,
+    /// It puts such a value anywhere, and also changes the place that it came from.
     StoresOldValue,
     /// It updates in place, for a reason that may no longer hold.
     TrustsOldRead,
-    /// The same in a loop's round, with a result between these bounds. That loses only a change which has passed them.
-    BoundsLate([f64; 2]),
+    /// It has spent a value, and changes it only after a gap in which a rival could spend it too.
+    TakesLate,
     /// It gives a value that it has kept to a function of `world` that has an effect.
     SendsOldValue,
     /// It changes an entry that such a value has chosen.
@@ -98,8 +115,7 @@ pub enum Deed {
     Send,
     Trade,
     Other,
-    /// A send or a timer that has the handler's own object change. That only starts a handler again, since two that ran one
-    /// at a time could both have asked for it too.
+    /// A send or a timer that has the handler's own object change, where that only starts the handler again.
     Later,
 }
 
@@ -113,10 +129,22 @@ pub struct Fault<'t> {
     pub deed: Deed,
     pub place: Place<'t>,
     pub line: Line,
-    pub read: Read<'t>,
+    pub read: ReadId,
     pub gap: Gap,
-    /// It is in a handler that this one has run later.
-    pub is_later: bool,
+    pub stage: Stage,
+    /// It is right after all as long as each of these stands.
+    pub reasons: Vec<Reason>,
+    drafts: Vec<Draft>,
+}
+
+/// Which handler takes a step.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Stage {
+    Own,
+    /// One that this one has run later.
+    Later,
+    /// Such a handler that also resets a flag of this one's, which would stay set without it.
+    Closing,
 }
 
 /// Of the `world.all` that is being walked. A fault between branches counts only if another branch changes its place.
@@ -134,8 +162,22 @@ impl<'t> Walk<'t> {
     pub fn read(&mut self, place: Place<'t>, depth: usize, gap: Option<Gap>) -> ReadId {
         self.charge(8);
         self.flow.note_read(self.reads.len(), gap);
-        let (uses, keyed_by) = Default::default();
-        self.reads.push(Read { place, depth, line: self.line, uses, keyed_by, is_tally: false, is_traded: false });
+        self.reads.push(Read {
+            made_by: self.flow.steps.get(&place).copied(),
+            place,
+            depth,
+            line: self.line,
+            uses: BTreeSet::new(),
+            formula: Formula::unknown(()),
+            tests: BTreeMap::new(),
+            keyed_by: BTreeSet::new(),
+            is_tally: false,
+            is_question: false,
+            is_traded: false,
+            is_spent: false,
+            late_change: None,
+            is_changed_by_later: false,
+        });
         self.reads.len() - 1
     }
 
@@ -155,11 +197,12 @@ impl<'t> Walk<'t> {
         let fetches = Vec::from_iter(table.sources.iter().copied().filter(|read| self.reads[*read].place == *held));
         let old = fetches.iter().filter_map(|read| Some((self.flow.gap_after(*read)?, *read))).max();
         let read = self.read(place, depth, old.map(|(gap, _)| gap));
+        self.reads[read].formula = table.formula();
         self.reads[read].keyed_by = self.keys_behind(&fetches);
         self.note_use_of_state(table, false);
         if let Some((_, fetch)) = old {
             self.note_look_at_fetched(fetch, read);
-            self.reads[read].line = self.reads[fetch].line;
+            (self.reads[read].line, self.reads[read].made_by) = (self.reads[fetch].line, self.reads[fetch].made_by);
             self.flow.inherit_action(read, fetch);
         }
         read
@@ -177,7 +220,9 @@ impl<'t> Walk<'t> {
         let purpose = if is_counter { Purpose::NextMember } else { self.kept.purpose };
         let read = self.looking(purpose, |walk| walk.read_through(table, held, place.clone(), 0));
         self.reads[read].keyed_by.extend(key.clone().sources);
-        Value { sources: [read].into(), ..Value::of(Referent::Place(place.clone()), place.symbol()) }
+        let formula = table.formula().entry(key.formula());
+        self.reads[read].formula = formula.clone();
+        Value { sources: [read].into(), ..Value::of(Referent::Place(place.clone()), place.symbol()) }.with(formula)
     }
 
     /// Reads so many levels of a value. Returns the reads that anything made from those comes from.
@@ -219,6 +264,25 @@ impl<'t> Walk<'t> {
     pub fn note_stored(&mut self, value: &Value<'t>) {
         let sources = self.sources_in(value);
         self.note_use(&sources, Use::Stored);
+    }
+
+    pub fn note_spent<'r>(&mut self, reads: impl IntoIterator<Item = &'r ReadId>) {
+        for read in reads {
+            self.reads[*read].is_spent = true;
+            for key in self.keys_behind([read]) {
+                self.reads[key].is_spent = true;
+            }
+        }
+    }
+
+    /// A result spends an old value, unless it sets that beside the new one.
+    pub fn note_result(&mut self, sources: &BTreeSet<ReadId>) {
+        self.note_reliance(None);
+        let (new, mut old): (Vec<_>, Vec<_>) = sources.iter().partition(|read| self.flow.gap_after(**read).is_none());
+        if effort::afford(old.len() * new.len()) {
+            old.retain(|old| !new.iter().any(|new: &ReadId| self.reads[*new].place == self.reads[*old].place));
+            self.note_spent(&old);
+        }
     }
 
     pub fn sources_in(&mut self, value: &Value<'t>) -> BTreeSet<ReadId> {
@@ -273,6 +337,9 @@ impl<'t> Walk<'t> {
         }
         self.judge_keys(table, key, &held.child(key.key));
         self.change(held.child(key.key), value, manner);
+        if let Manner::Inserts = manner {
+            self.flow.steps.insert(held.clone(), Trend::Inserts);
+        }
         let extent = match manner {
             Manner::Sets if value.key == Key::default() => Extent::Resizing,
             Manner::Sets => Extent::Entry,
@@ -294,9 +361,13 @@ impl<'t> Walk<'t> {
             self.branches.changes.push((branch, place.clone()));
         }
         let checked = self.outdated_read_of(&place, |read| !self.reads[read].is_tally);
-        if checked.is_some_and(|(_, gap)| gap.kind.lets_handlers_in()) {
-            self.doubts.insert(place.clone());
+        if !self.flow.owns(&place) {
+            self.note_reliance(Some(&place));
         }
+        self.changed.insert(place.clone());
+        let mut stored = self.sources_in(value);
+        stored.retain(|read| !place.holds(&self.reads[*read].place));
+        self.judge_spent(Mistake::StoresOldValue, &stored, false);
         let is_in_place = match manner {
             Manner::Inserts => true,
             Manner::Edits { is_in_place } => is_in_place,
@@ -325,13 +396,43 @@ impl<'t> Walk<'t> {
         } else {
             self.judge_overwrite(&place, value, checked);
         }
+        // `x = x or 0` takes nothing, nor does storing a table in its own place.
+        let first = value.formula().first_choice();
+        let is_first = |read: &Read<'t>| read.place == place && read.formula == first;
+        if is_in_place && value.sources.iter().any(|read| is_first(&self.reads[*read])) {
+            return;
+        }
+        self.note_late_change(&place, trend);
         // A search may remove what it finds in any round.
         if trend != Trend::Removes {
             self.flow.note_undoing(trend, |read| self.reads[read].may_see(&place));
         }
         self.flow.note_action(trend, |read| self.reads[read].is_changed_by(&place));
+        self.flow.steps.remove(&place);
+        if is_in_place && matches!(trend, Trend::Adds(_) | Trend::Subtracts(_)) {
+            self.flow.steps.insert(place.clone(), trend);
+        }
         if !is_in_place && matches!(manner, Manner::Sets) {
             self.flow.note_set(place);
+        }
+    }
+
+    fn note_late_change(&mut self, place: &Place<'t>, trend: Trend) {
+        for (id, gap) in Vec::from_iter(self.flow.old()) {
+            let read = &self.reads[id];
+            if !read.is_changed_by(place)
+                || self.flow.action_on(id).is_some()
+                || read.made_by.is_some_and(|step| trend.undoes(step))
+                || self.earlier_rounds.iter().any(|round| round.contains(&id))
+            {
+                continue;
+            }
+            if self.later.is_none() {
+                self.reads[id].is_spent |= read.is_question && !(read.is_tested() && self.is_searched_anew(id));
+                self.reads[id].late_change.get_or_insert((place.clone(), self.line, gap));
+            } else if !self.has_own_test_of(place) {
+                self.reads[id].is_changed_by_later = true;
+            }
         }
     }
 
@@ -340,9 +441,11 @@ impl<'t> Walk<'t> {
         kept.retain(|(read, gap)| gap.kind.lets_handlers_in() || self.reads[*read].may_see(place));
         let written_back = kept.iter().find(|(read, _)| self.reads[*read].may_see(place)).copied();
         if let Some(old) = written_back.or(checked.filter(|_| !self.flow.owns(place))) {
-            self.fault(Mistake::Overwrites, place, old);
+            let tests = self.outdated_reads_of(place, |_| self.later.is_some());
+            let drafts = tests.flat_map(|(read, _)| self.reasons_from(read, None)).collect();
+            self.fault(Mistake::Overwrites, place, old, drafts);
         } else if let Some(old) = kept.first() {
-            self.fault(Mistake::StoresOldValue, place, *old);
+            self.fault(Mistake::CopiesOldValue, place, *old, Vec::new());
         }
     }
 
@@ -355,45 +458,29 @@ impl<'t> Walk<'t> {
         let is_fetch = |read: &Read<'t>| read.depth == 0 && read.place == *place && value.tables().next().is_some();
         let decides = |read: ReadId| {
             let old = &self.reads[read];
-            old.is_tested() && !is_fetch(old) && !is_undone(self, read) && !self.is_searched_anew(old)
+            old.is_tested() && !is_fetch(old) && !is_undone(self, read) && !self.is_searched_anew(read)
         };
         let tested = self.outdated_read_of(place, decides).filter(|_| !self.flow.owns(place));
         let amount = kept.into_iter().find(|(read, _)| self.reads[*read].place == *place && !is_undone(self, *read));
         if let Some(old) = tested.or(amount) {
-            let is_of_loop = |first| self.outdated_read_of(place, |read| read < first && decides(read)).is_none();
-            let is_step = amount.is_none() && matches!(trend, Trend::Adds(_) | Trend::Subtracts(_));
-            let bounds = value.bounds.filter(|_| is_step && self.loop_start.is_some_and(is_of_loop));
-            self.fault(bounds.map_or(Mistake::TrustsOldRead, Mistake::BoundsLate), place, old);
+            let (tests, update) =
+                (self.outdated_reads_of(place, |read| amount.is_none() && decides(read)), value.formula());
+            let drafts = tests.flat_map(|(read, _)| self.reasons_from(read, Some(&update))).collect();
+            self.fault(Mistake::TrustsOldRead, place, old, drafts);
         }
-    }
-
-    /// Whether an old test was a loop's, and another loop has tested the same since. No two rounds' tests are spelled the same.
-    fn is_searched_anew(&self, old: &Read<'t>) -> bool {
-        let is_of_loop =
-            |read: &Read| read.is_tally || read.place.0.iter().any(|key| self.loop_keys.contains(&key.symbol));
-        // A round's own test counts for what that round changes.
-        let is_of_search = |read: &Read| {
-            read.is_tally
-                || self.loop_start.is_some()
-                || read.place.0.iter().any(|key| self.search_keys.contains(&key.symbol))
-        };
-        let is_same = |new: &Read| new.is_tested() && is_of_loop(new) && is_of_search(new) && new.sees_the_same(old);
-        is_of_loop(old)
-            && effort::afford(self.flow.used.len())
-            && self.flow.used.keys().any(|new| is_same(&self.reads[*new]))
     }
 
     /// Two handlers that have read one debt would both pay it, unless each took it out of the state before its gap.
     pub fn judge_sent(&mut self, value: &Value<'t>) {
-        let (_, kept) = self.by_age(value);
-        self.judge_kept(Mistake::SendsOldValue, kept);
+        let sources = self.sources_in(value);
+        self.judge_spent(Mistake::SendsOldValue, &sources, true);
     }
 
     /// The same for a value that only says where an effect goes. A loop may go through the members that it found at its start.
     pub fn judge_target(&mut self, mistake: Mistake, value: &Value<'t>) {
-        let (_, mut kept) = self.by_age(value);
-        kept.retain(|(read, _)| self.loop_start.is_none() || !self.reads[*read].is_of_members());
-        self.judge_kept(mistake, kept);
+        let mut sources = self.sources_in(value);
+        sources.retain(|read| self.loop_start.is_none() || !self.reads[*read].is_of_members());
+        self.judge_spent(mistake, &sources, true);
     }
 
     /// Two handlers that have read one order number would both file under it.
@@ -404,21 +491,52 @@ impl<'t> Walk<'t> {
         }
     }
 
-    fn judge_kept(&mut self, mistake: Mistake, kept: Vec<(ReadId, Gap)>) {
-        for (read, gap) in kept {
-            if self.flow.action_on(read).is_none() {
-                self.fault(mistake, &self.reads[read].place.clone(), (read, gap));
+    /// For the reads that a lasting step is made from. An old one is a fault if the handler changes its place too late, and one
+    /// that `is_passed_on` is a fault in any case. That excepts a value which the handler has made itself, or which has only led to this one.
+    fn judge_spent(&mut self, mistake: Mistake, sources: &BTreeSet<ReadId>, is_passed_on: bool) {
+        self.note_spent(sources);
+        let mut keys = self.keys_behind(sources);
+        keys.retain(|key| !self.reads[*key].is_of_members());
+        for &id in sources.union(&keys) {
+            let Some(gap) = self.flow.gap_after(id).filter(|_| self.flow.action_on(id).is_none()) else { continue };
+            let (read, known) = (&self.reads[id], self.faults.len());
+            let is_sure = is_passed_on && sources.contains(&id) && !read.is_tally && read.made_by.is_none();
+            if is_sure || gap.kind.lets_handlers_in() {
+                self.fault(mistake, &read.place.clone(), (id, gap), Vec::new());
+            }
+            if !is_sure {
+                self.suspicions.extend(self.faults.drain(known..));
             }
         }
     }
 
-    fn fault(&mut self, mistake: Mistake, place: &Place<'t>, (read, gap): (ReadId, Gap)) {
-        self.charge(8 + self.reads[read].uses.len() + self.reads[read].keyed_by.len());
+    /// At the end of a handler's walk, when all that it does with each read is known.
+    pub fn settle_faults(&mut self) -> Vec<Fault<'t>> {
+        let is_borne_out = |read: &Read| read.late_change.is_some() || read.is_changed_by_later;
+        let suspicions = mem::take(&mut self.suspicions).into_iter().filter(|it| is_borne_out(&self.reads[it.read]));
+        let spent = self.reads.iter().enumerate().filter(|(_, it)| it.is_spent && it.made_by.is_none());
+        let late = spent.filter_map(|(read, it)| {
+            let ((place, line, gap), (reasons, drafts)) = (it.late_change.clone()?, Default::default());
+            let (mistake, deed, stage) = (Mistake::TakesLate, Deed::Change, Stage::Own);
+            Some(Fault { mistake, deed, place, line, read, gap, stage, reasons, drafts })
+        });
+        let mut faults = Vec::from_iter(mem::take(&mut self.faults).into_iter().chain(late).chain(suspicions));
+        for fault in &mut faults {
+            fault.reasons = fault.drafts.drain(..).map(|draft| self.settle_reason(draft)).collect();
+            if fault.reasons.is_empty() {
+                fault.reasons.push(Reason::unknown());
+            }
+        }
+        faults
+    }
+
+    fn fault(&mut self, mistake: Mistake, place: &Place<'t>, (read, gap): (ReadId, Gap), drafts: Vec<Draft>) {
+        self.charge(8 + drafts.len());
         if self.given_up_at.is_some() || self.is_free_of(read, place) {
             return;
         }
-        let (deed, line, read) = (self.deed, self.line, self.reads[read].clone());
-        let fault = Fault { mistake, deed, place: place.clone(), line, read, gap, is_later: self.later.is_some() };
+        let (deed, line, stage) = (self.deed, self.line, if self.later.is_some() { Stage::Later } else { Stage::Own });
+        let fault = Fault { mistake, deed, place: place.clone(), line, read, gap, stage, reasons: Vec::new(), drafts };
         match self.branches.running.filter(|_| gap.kind == GapKind::BetweenBranches) {
             Some((branch, _)) => self.branches.faults.push((branch, fault)),
             None => self.faults.push(fault),
@@ -428,14 +546,21 @@ impl<'t> Walk<'t> {
     /// A read of this place from before a gap, which may be why the handler changes it. What the code around a
     /// `world.all` has checked holds for all its branches together.
     fn outdated_read_of(&self, place: &Place<'t>, counts: impl Fn(ReadId) -> bool) -> Option<(ReadId, Gap)> {
+        self.outdated_reads_of(place, counts).max_by_key(|(read, gap)| (gap.kind, self.reads[*read].place.0.len()))
+    }
+
+    fn outdated_reads_of(
+        &self,
+        place: &Place<'t>,
+        counts: impl Fn(ReadId) -> bool,
+    ) -> impl Iterator<Item = (ReadId, Gap)> {
         let first_of_branch = self.branches.running.map_or(0, |(_, read)| read);
-        let is_own = |(read, gap): &(ReadId, Gap)| gap.kind != GapKind::BetweenBranches || *read >= first_of_branch;
+        let is_own =
+            move |(read, gap): &(ReadId, Gap)| gap.kind != GapKind::BetweenBranches || *read >= first_of_branch;
         let outdated = self.flow.current().filter_map(|(read, gap)| Some((read, gap?)));
-        outdated
-            .filter(is_own)
-            .filter(|(read, _)| !self.is_free_of(*read, place))
-            .filter(|(read, _)| self.reads[*read].may_see(place) && counts(*read) && !self.is_used_anew(*read, place))
-            .max_by_key(|(read, gap)| (gap.kind, self.reads[*read].place.0.len()))
+        outdated.filter(is_own).filter(|(read, _)| !self.is_free_of(*read, place)).filter(move |(read, _)| {
+            self.reads[*read].may_see(place) && counts(*read) && !self.is_used_anew(*read, place)
+        })
     }
 
     /// Whether this round of a loop changes the place for its own reasons, and not because an earlier round made the read.
@@ -451,10 +576,10 @@ impl<'t> Walk<'t> {
     }
 
     pub fn end_branches(&mut self) {
-        let Branches { changes, faults, .. } = std::mem::take(&mut self.branches);
+        let Branches { changes, faults, .. } = mem::take(&mut self.branches);
         for (branch, fault) in faults {
             self.charge(changes.len());
-            let is_rival = |(by, place): &(usize, Place<'t>)| *by != branch && fault.read.may_see(place);
+            let is_rival = |(by, place): &(usize, Place<'t>)| *by != branch && self.reads[fault.read].may_see(place);
             if self.given_up_at.is_none() && changes.iter().any(is_rival) {
                 self.faults.push(fault);
             }

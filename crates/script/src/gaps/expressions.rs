@@ -3,12 +3,14 @@
 use super::changes::Manner;
 use super::effort;
 use super::flow::Use;
+use super::formula::{Formula, Operation};
 use super::kept::replaced_state;
 use super::values::{
     Cell, Closure, Key, Line, Place, ReadId, Referent, Scope, Table, TableId, Trend, Value, Values, Variable, symbol_of,
 };
 use super::walk::{Waits, Walk};
 use lanternfall_luau::syntax::{Binary, Expression, Form, Function, Local, Unary};
+use lanternfall_model::Packed;
 use std::collections::BTreeSet;
 use std::mem;
 
@@ -66,11 +68,9 @@ impl<'t> Walk<'t> {
                 self.give_up();
                 Value::default()
             }
-            Form::Nil => Value::default(),
-            Form::Boolean(value) => Value::data(Key::constant(value)),
-            Form::Number(value) => {
-                Value { bounds: Some([*value; 2]), ..Value::data(Key::constant((value + 0.0).to_bits())) }
-            }
+            Form::Nil => Value::default().with(Formula::constant(Packed::NIL)),
+            Form::Boolean(value) => Value::data(Key::constant(value)).with(Formula::constant(Packed::bool(*value))),
+            Form::Number(value) => Value::data(Key::constant((value + 0.0).to_bits())).with(number(*value)),
             Form::Text(text) => {
                 self.charge(text.len() / 16);
                 Value::data(str::from_utf8(text).map_or_else(|_| Key::constant(text), Key::text))
@@ -147,25 +147,40 @@ impl<'t> Walk<'t> {
 
     fn construct(&mut self, entries: &'t [(Option<Expression>, Expression)]) -> Value<'t> {
         let (table, value) = self.new_table();
+        let (mut operands, mut positions) = (Vec::new(), (1..).map(|at: u32| number(at.into())));
         for (key, entry) in entries {
+            let position = key.is_none().then(|| positions.next()).flatten();
+            let may_be_many = matches!(entry.form, Form::Varargs | Form::Call(..) | Form::MethodCall(..));
             let (key, entries) = match key {
                 Some(key) => (self.value(key), Values::of([self.value(entry)])),
                 None => (Value::default(), self.all_values(entry)),
             };
+            operands.extend([position.filter(|_| !may_be_many).unwrap_or(key.formula()), entries.get(0).formula()]);
             let rest = Some(entries.rest).filter(|rest| rest.size() > 0);
             entries.first.into_iter().chain(rest).for_each(|entry| self.store(table, &key, entry));
         }
-        value
+        let literal = Formula::new(Operation::Literal { is_edited: false.into() }, operands);
+        self.tables[table].literal = Some(literal.clone());
+        value.with(literal)
     }
 
     fn unary(&mut self, operator: Unary, operand: &'t Expression) -> Value<'t> {
         let operand = self.value(operand);
         match operator {
-            Unary::Not => Value { sources: operand.sources, ..Value::data(Key::computed(!operand.key.symbol)) },
-            Unary::Minus => self.compute("minus", &Values::of([operand])),
+            Unary::Not => {
+                let formula = operand.formula().negated();
+                Value { sources: operand.sources, ..Value::data(Key::computed(!operand.key.symbol)) }.with(formula)
+            }
+            Unary::Minus => {
+                self.require(&operand);
+                let formula = operand.formula().binary(Binary::Multiply, number(-1.0));
+                self.compute("minus", &Values::of([operand])).with(formula)
+            }
             Unary::Length => {
+                self.require(&operand);
                 self.run_metamethods(&Values::of([operand.clone()]));
                 Value { sources: self.look_into(&operand, 1), ..Value::data(length_of(operand.key.symbol)) }
+                    .with(Formula::new(Operation::Length, [operand.formula()]))
             }
         }
     }
@@ -173,9 +188,10 @@ impl<'t> Walk<'t> {
     fn binary(&mut self, operator: Binary, mut left: Value<'t>, right: &'t Expression) -> Value<'t> {
         let skipped = matches!(operator, Binary::And | Binary::Or).then(|| self.fork());
         if skipped.is_some() && ends_in_call(right) {
-            self.note_possible_use(&left.sources, Use::Tested);
+            self.note_possible_test(&left);
         }
         let right = self.value(right);
+        let mut formula = left.formula().binary(operator, right.formula());
         let (symbols, is_equality) =
             ((left.key.symbol, right.key.symbol), matches!(operator, Binary::Equal | Binary::NotEqual));
         if let Some(skipped) = skipped {
@@ -183,11 +199,16 @@ impl<'t> Walk<'t> {
             let is_and = operator == Binary::And;
             let parts = [left.outcome(is_and), right.outcome(is_and)];
             let both = symbol_of((Binary::And, parts[0].symbol, parts[1].symbol));
+            left.chosen_by.retain(|_| is_and);
             left.absorb(right);
             self.note_ages(&left.sources);
             left.key = Key::computed(if is_and { both } else { !both });
-            self.conjunctions.insert(left.outcome(is_and), parts);
-            return left;
+            self.conjunctions.insert((both, left.sources.clone()), parts);
+            return left.with(formula);
+        }
+        if !is_equality {
+            self.require(&left);
+            self.require(&right);
         }
         let base = match operator {
             Binary::Add | Binary::Subtract | Binary::Concatenate if left.base.is_empty() => left.sources.clone(),
@@ -198,16 +219,20 @@ impl<'t> Walk<'t> {
         let mut result = self.run_metamethods(&operands);
         result.sources.extend(operands.all().flat_map(|operand| &operand.sources));
         self.note_ages(&result.sources);
-        // To ask whether a value is still the same is no use of the old one.
         let is_new = |read: &usize| self.flow.gap_after(*read).is_none();
-        if is_equality && result.sources.iter().any(is_new) {
-            let (new, mut old): (BTreeSet<_>, BTreeSet<_>) = result.sources.iter().copied().partition(is_new);
-            if effort::afford(old.len() * new.len()) {
-                old.retain(|old| !new.iter().any(|new| self.reads[*new].place.may_meet(&self.reads[*old].place)));
-            }
+        let (new, mut old): (BTreeSet<_>, BTreeSet<_>) = result.sources.iter().copied().partition(is_new);
+        if effort::afford(old.len() * new.len() / 4) {
+            old.retain(|old| !new.iter().any(|new| self.reads[*new].place.may_meet(&self.reads[*old].place)));
+        }
+        // A formula has only one age for each place.
+        if new.len() + old.len() < result.sources.len() {
+            formula = Formula::unknown(formula);
+        }
+        // To ask whether a value is still the same is no use of the old one.
+        if is_equality && !new.is_empty() {
             // To compare it with anything else is a test, which no repeat renews.
-            self.note_possible_use(&old, Use::Tested);
             old.iter().for_each(|read| self.flow.note_read(*read, self.flow.gap_after(*read)));
+            self.note_possible_test(&Value { sources: old, ..Value::worked_out(formula.clone()) });
             result.sources = new;
         }
         let swapped = (symbols.1, symbols.0);
@@ -223,7 +248,7 @@ impl<'t> Walk<'t> {
             Binary::Subtract => Trend::Subtracts(symbols.1),
             _ => Trend::Unknown,
         };
-        Value { key: Key::computed(symbol), base, trend, ..result }
+        Value { key: Key::computed(symbol), base, trend, ..result }.with(formula)
     }
 
     /// For a value that is made from these reads.
@@ -244,6 +269,7 @@ impl<'t> Walk<'t> {
     }
 
     pub fn index(&mut self, table: &Value<'t>, key: &Value<'t>) -> Value<'t> {
+        self.require(table);
         if let Some(home) = self.kept.homes.get(&table.key.symbol).copied().filter(|_| table.referents.is_empty()) {
             self.note_look(home, &self.reads[home].place.child(key.key), 0);
         }
@@ -258,12 +284,22 @@ impl<'t> Walk<'t> {
         if table.places().next().is_none() {
             value.sources.extend(&key.sources);
         }
+        value.chosen_by.extend(self.choosers_of(key));
+        let is_named = |it: &Referent| match it {
+            Referent::Table(id) => *id < self.constant_tables && self.tables[*id].others.is_none(),
+            other => *other == Referent::Object,
+        };
+        if key.key.text.is_none() || table.referents.len() != 1 || !table.referents.iter().all(is_named) {
+            value.formula = Some(table.formula().entry(key.formula()));
+        }
         value
     }
 
     fn index_one(&mut self, table: &Value<'t>, referent: &Referent<'t>, key: &Value<'t>) -> Value<'t> {
         self.nested(|walk| match (referent, key.key.text) {
-            (Referent::Object, Some("state")) => Value::of(Referent::Place(Place::state()), 0),
+            (Referent::Object, Some("state")) => {
+                Value::of(Referent::Place(Place::state()), 0).with(Formula::new(Operation::State, []))
+            }
             (Referent::Object, Some("id")) => Value::of(Referent::OwnId, 0),
             (Referent::Object, name) => {
                 let mut value = walk.index(&walk.handlers.clone(), key);
@@ -286,10 +322,6 @@ impl<'t> Walk<'t> {
         if !self.loop_keys.contains(&key.key.symbol) {
             self.note_look_at_own(id, Some(key.key), 0);
         }
-        // A `pcall` may be there to catch the lack of that entry.
-        if self.raised.is_some() && self.branches.running.is_none() {
-            self.note_possible_use(&key.sources, Use::Tested);
-        }
         let Table { fields, others, .. } = &self.tables[id];
         let mut found: Vec<_> = match name {
             Some(name) => fields.get(name).into_iter().chain(others).cloned().collect(),
@@ -310,6 +342,7 @@ impl<'t> Walk<'t> {
         }
         self.charge(1 + key.size() + value.size());
         self.edits.push(id);
+        self.note_own_edit(id);
         if let Some(home) = self.tables[id].home {
             self.note_home(&value, &self.reads[home].place.child(key.key));
         }
@@ -323,6 +356,14 @@ impl<'t> Walk<'t> {
         table.functions.extend(functions.cloned());
         table.keys.absorb(key.clone());
         table.others = Value::any_of(table.others.take().into_iter().chain([value]));
+    }
+
+    /// A table no longer holds what its constructor gave it.
+    pub fn note_own_edit(&mut self, id: TableId) {
+        if let Some(literal) = &self.tables[id].literal {
+            literal.note_edit();
+            self.note_remembered();
+        }
     }
 
     fn target(&mut self, target: &'t Expression) -> Target<'t> {
@@ -368,6 +409,7 @@ impl<'t> Walk<'t> {
                 if value.places().next().is_none() {
                     self.note_use(&value.sources, Use::Stored);
                 }
+                self.note_remembered();
                 self.flow.assigned.insert(*cell, value);
             }
             Target::Entry(entry, line) => {
@@ -433,6 +475,10 @@ impl<'t> Walk<'t> {
 
 pub fn builtin<'t>(global: &'t str, member: Option<&'t str>) -> Value<'t> {
     Value::of(Referent::Builtin(global, member), symbol_of((global, member)))
+}
+
+pub fn number(value: f64) -> Formula {
+    Formula::constant(Packed::number(value))
 }
 
 fn ends_in_call(mut expression: &Expression) -> bool {

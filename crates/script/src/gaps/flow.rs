@@ -1,5 +1,6 @@
 //! What a handler has done on the paths that lead to one point in its code.
 
+use super::reasons::{TestId, Way};
 use super::values::{Cell, Line, Outcome, Place, ReadId, Symbol, Trend, Value, Variable};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -62,6 +63,10 @@ pub struct Flow<'t> {
     acted_on: BTreeMap<ReadId, Trend>,
     /// The outcomes of `if`s that hold on every path, each with the number of reads that came before it.
     pub conditions: BTreeSet<(ReadId, Outcome)>,
+    /// The tests of reads on any path.
+    pub ways: BTreeMap<TestId, Way>,
+    /// The places that the handler has moved by a step since its last gap, on every path.
+    pub steps: BTreeMap<Place<'t>, Trend>,
     /// The places that the handler has set on every path.
     own_places: BTreeSet<Place<'t>>,
     /// Those that it has set on every path that has had a gap, if any has.
@@ -77,6 +82,7 @@ impl<'t> Flow<'t> {
         self.reads.len()
             + self.used.values().map(|uses| 1 + uses.len()).sum::<usize>()
             + self.acted_on.len()
+            + (self.ways.len() + self.steps.len()) / 2
             + self.conditions.iter().map(|(_, outcome)| 1 + outcome.sources.len()).sum::<usize>()
             + self.own_places.len()
             + self.own_across_gaps.as_ref().map_or(0, BTreeSet::len)
@@ -106,6 +112,10 @@ impl<'t> Flow<'t> {
         });
         self.acted_on = acted_on.collect();
         self.conditions.retain(|condition| other.conditions.contains(condition));
+        for (test, way) in other.ways {
+            self.ways.entry(test).or_insert(way).take_if(|own| Some(*own) != way);
+        }
+        self.steps.retain(|place, trend| other.steps.get(place) == Some(trend));
         other.reads.into_iter().for_each(|(read, gap)| self.put(read, gap));
         self.used.retain(|read, _| other.used.contains_key(read));
         for (read, uses) in &mut self.used {
@@ -179,6 +189,11 @@ impl<'t> Flow<'t> {
         self.reads.range((read, Bearing::Unknown)..=(read, Bearing::Superseded)).filter_map(|(_, gap)| *gap).max()
     }
 
+    /// The reads since which other handlers may have run.
+    pub fn old(&self) -> impl Iterator<Item = (ReadId, Gap)> {
+        self.reads.iter().filter_map(|((read, _), gap)| Some((*read, gap.filter(|gap| gap.kind.lets_handlers_in())?)))
+    }
+
     /// The reads that may still decide what the handler does.
     pub fn current(&self) -> impl Iterator<Item = (ReadId, Option<Gap>)> {
         let current = self.reads.iter().filter(|((_, bearing), _)| *bearing != Bearing::Superseded);
@@ -195,6 +210,7 @@ impl<'t> Flow<'t> {
         if gap.kind != GapKind::BetweenBranches {
             self.used.clear();
         }
+        self.steps.clear();
         self.own_across_gaps = Some(self.own_places.clone());
         let is_weaker = |known: &&mut Option<Gap>| known.is_none_or(|known| known.kind == GapKind::BetweenBranches);
         self.reads.values_mut().filter(is_weaker).for_each(|known| *known = Some(gap).max(*known));
@@ -231,7 +247,7 @@ impl<'t> Flow<'t> {
 
     /// Takes the path on which a condition has come out one way. If it has no value from before a gap, it replaces any
     /// earlier test that was spelled the same and came out the same.
-    pub fn take_outcome(&mut self, Outcome { symbol, sources }: &Outcome) {
+    pub fn take_outcome(&mut self, Outcome { symbol, sources, .. }: &Outcome) {
         if sources.is_empty() || sources.iter().any(|read| self.gap_after(*read).is_some()) {
             return;
         }

@@ -4,7 +4,9 @@
 //! taken straight from the event, any entry counts. Nothing sees what is done to a table, so a guarded one is frozen before the script
 //! gets it.
 
-use super::changes::{Deed, Fault, Mistake};
+use super::changes::{Deed, Fault, Mistake, Stage};
+use super::reasons::Reason;
+use super::retest::{self, Facts};
 use super::values::{Key, Place, Symbol, symbol_of};
 use super::walk::{Waits, Walk};
 use crate::Finding;
@@ -17,10 +19,11 @@ use crate::run::Run;
 use crate::value::{self, look_alike};
 use bytes::Bytes;
 use lanternfall_model::{Code, Error, Map, Name, Packed, Value, handler_of};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-/// In the engine's units, of a step of the walk and of a byte that is parsed.
+/// In the engine's units, of a step of the walk, of one of a retest, and of a byte that is parsed.
 const STEP_COST: usize = 100;
+const RETEST_COST: usize = 20;
 const BYTE_COST: usize = 40;
 /// A handler with more guarded places than this is guarded everywhere, so that one comparison will do.
 const PLACES_MAX: usize = 16;
@@ -69,16 +72,38 @@ enum Step {
     Any,
 }
 
+/// A rival's change at one of these is harmless only as long as all its reasons stand.
+#[derive(Default)]
+struct Places(BTreeMap<Vec<Step>, BTreeSet<Reason>>);
+
+impl Places {
+    fn everywhere() -> Places {
+        Places([(Vec::new(), [Reason::unknown()].into())].into())
+    }
+
+    fn add(&mut self, place: Vec<Step>, reasons: &[Reason]) {
+        self.0.entry(place).or_default().extend(reasons.iter().cloned());
+        if self.0.len() > PLACES_MAX {
+            *self = Places::everywhere();
+        }
+    }
+
+    fn are_upset_by(&self, facts: &Facts, event: &[(Symbol, &[u8])]) -> bool {
+        let changed = self.0.iter().filter(|(place, _)| may_show_at(place, event, facts.part, facts.values));
+        changed.flat_map(|(_, reasons)| reasons).any(|reason| !reason.stands(facts))
+    }
+}
+
 /// What the walk has found in one handler.
 #[derive(Default)]
 struct Guarded {
     /// Those at which it refuses some change. An empty one stands for all.
-    places: Vec<Vec<Step>>,
-    doubts: Vec<Vec<Step>>,
-    /// Those that are guarded only while their numbers are out of these bounds.
-    bounded: Vec<(Vec<Step>, [f64; 2])>,
-    /// Its other refused effects, each with the place whose old value it rests on.
-    premises: Vec<(Deed, Vec<Step>)>,
+    places: Places,
+    /// Those that it has spent before a gap and changes after.
+    doubts: Places,
+    /// Its other refused effects, each with the places whose old values it rests on.
+    premises: BTreeMap<Deed, Places>,
+    may_edit_event: bool,
     /// Whether it has met a gap, and followed the handler to its end.
     has_followed_gaps: bool,
     may_pass_sleeps: bool,
@@ -137,39 +162,41 @@ fn find_guarded(source: &[u8], handler: &str, waits: Waits) -> (Guarded, usize) 
     let steps = |place: &Place| Vec::from_iter(place.0.iter().map(step));
     // A start may need a write to mend it, and a holding wait is a gap only for the plain writes that a release let in.
     let guards_all = waits != Waits::All && !matches!(handler, "_init" | "_upgrade");
-    let (mut places, mut premises, mut bounded) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
-    for Fault { mistake, deed, place, read, is_later, .. } in &verdict.faults {
-        match (mistake, deed) {
-            (Mistake::Overwrites, Deed::Change) => places.insert(steps(place)),
+    let (mut places, mut doubts, mut premises) = <(Places, Places, BTreeMap<Deed, Places>)>::default();
+    for Fault { mistake, deed, place, read, stage, reasons, .. } in &verdict.faults {
+        let read = &verdict.reads[*read];
+        if *stage != Stage::Own && guards_all {
+            premises.entry(Deed::Later).or_default().add(steps(place), reasons);
+        }
+        let guarded = match (mistake, deed) {
+            (Mistake::Overwrites, Deed::Change) => &mut places,
             _ if !guards_all => continue,
-            // An answer need not depend on all of its question, and so must not end a paid handler.
-            _ if read.is_tally && read.depth != 1 => continue,
-            _ if *is_later => premises.insert((Deed::Later, steps(place))),
-            (Mistake::TrustsOldRead, Deed::Change) => places.insert(steps(place)),
-            (Mistake::BoundsLate(bounds), Deed::Change) => bounded.insert((steps(place), bounds.map(f64::to_bits))),
+            (Mistake::Overwrites, _) if *stage == Stage::Closing => continue,
+            (Mistake::TrustsOldRead, Deed::Change) => &mut places,
+            // What it did before its gap was right then, and to stop the update would not undo that.
+            (Mistake::TakesLate, _) => &mut doubts,
             // The price that it has been paid stays what it was.
-            (Mistake::SendsOldValue, _) if read.is_traded => continue,
-            // A copy in a place that the handler has not read overwrites no change.
-            (Mistake::StoresOldValue, _) => continue,
-            _ => premises.insert((*deed, steps(place))),
+            (Mistake::SendsOldValue | Mistake::StoresOldValue, _) if read.is_traded => continue,
+            // If it leaves that place alone, it only acts as if it had come before its rival.
+            (Mistake::CopiesOldValue, _) => continue,
+            (Mistake::SendsOldValue, Deed::Other) if read.late_change.is_none() && !read.is_changed_by_later => {
+                continue;
+            }
+            _ => premises.entry(*deed).or_default(),
         };
+        guarded.add(steps(place), reasons);
     }
-    if premises.len() > PLACES_MAX || (guards_all && verdict.given_up_at.is_some()) {
-        premises = Deed::ALL.map(|deed| (deed, Vec::new())).into();
+    if guards_all && verdict.given_up_at.is_some() {
+        premises = Deed::ALL.map(|deed| (deed, Places::everywhere())).into();
     }
-    let places = if places.len() + bounded.len() > PLACES_MAX { vec![Vec::new()] } else { Vec::from_iter(places) };
-    let bounded =
-        bounded.into_iter().take(PLACES_MAX).map(|(place, bounds)| (place, bounds.map(f64::from_bits))).collect();
-    let doubts =
-        if verdict.doubts.len() > PLACES_MAX { vec![Vec::new()] } else { verdict.doubts.iter().map(steps).collect() };
     let has_followed_gaps = verdict.given_up_at.is_none() && verdict.first_gap.is_some();
     let may_pass_sleeps = (has_followed_gaps || !verdict.faults.is_empty()) && !verdict.compares_ages;
     (
         Guarded {
             places,
             doubts,
-            bounded,
-            premises: Vec::from_iter(premises),
+            premises,
+            may_edit_event: verdict.may_edit_event,
             has_followed_gaps,
             may_pass_sleeps,
             misled,
@@ -191,17 +218,7 @@ fn texts_of<'a>(avatar: &'a Option<Name>, args: &'a Packed) -> Vec<(Symbol, &'a 
 }
 
 /// Whether a change of `part` from `old` to `new` may show at this place.
-fn may_show_at(place: &[Step], event: &[(Symbol, &[u8])], part: Part, values: [&[u8]; 2]) -> bool {
-    change_at(place, event, part, values).is_some()
-}
-
-/// If so, the new value there, or else of the table around its first unknown key.
-fn change_at<'a>(
-    place: &[Step],
-    event: &[(Symbol, &[u8])],
-    part: Part,
-    [mut old, mut new]: [&'a [u8]; 2],
-) -> Option<&'a [u8]> {
+fn may_show_at(place: &[Step], event: &[(Symbol, &[u8])], part: Part, [mut old, mut new]: [&[u8]; 2]) -> bool {
     let mut keys = place.iter().map(|step| match step {
         Step::Name(name) => Some(name.as_bytes()),
         Step::Computed(symbol) => event.iter().find(|(known, _)| known == symbol).map(|(_, text)| *text),
@@ -213,14 +230,14 @@ fn change_at<'a>(
         Part::Store(store) => &["store", store],
     };
     if own_keys.iter().any(|own| keys.next().flatten().is_some_and(|key| key != own.as_bytes())) {
-        return None;
+        return false;
     }
     for key in keys.map_while(|key| key) {
         let (Value::Map(old_fields), Value::Map(new_fields)) = (Value::read(old), Value::read(new)) else { break };
         let entry = |(name, value)| (name == key).then_some(value);
         [old, new] = [old_fields, new_fields].map(|mut fields| fields.find_map(entry).unwrap_or_default());
     }
-    (!look_alike(old, new)).then_some(new)
+    !look_alike(old, new)
 }
 
 impl Context<'_> {
@@ -244,33 +261,30 @@ impl Context<'_> {
             false => return Change::Harmless,
         };
         let guarded = guards.of(handler_of(event), waits);
-        let count = guarded.places.len() + guarded.doubts.len() + guarded.bounded.len() + guarded.premises.len();
+        let count =
+            guarded.premises.values().chain([&guarded.places, &guarded.doubts]).map(|it| it.0.len()).sum::<usize>();
         let own = unfounded.own_value(part, seen_in);
         let values = [own.as_ref().map_or(values[0], Packed::bytes), values[1]];
         let texts = if count == 0 { Vec::new() } else { texts_of(avatar, &prefetch.args) };
         stack.meter().charge(count * (values[0].len() + 8 * prefetch.args.bytes().len()) / 4);
-        for (deed, place) in guarded.premises.iter().filter(|_| follows_gap) {
-            if may_show_at(place, &texts, part, values) {
+        let event = (!guarded.may_edit_event).then_some((&*avatar, &prefetch.args));
+        let facts = Facts { part, values, state, event, steps: 0.into() };
+        for (deed, places) in guarded.premises.iter().filter(|_| follows_gap) {
+            if places.are_upset_by(&facts, &texts) {
                 unfounded.note(*deed, part);
             }
         }
         // The walk does not know that a table which is assigned to `self.state` becomes the state.
         let is_followed = guarded.has_followed_gaps && !(state.replacement.is_some() && matches!(part, Part::Field(_)));
-        let is_out_of_bounds = |(place, [least, most]): &(Vec<Step>, [f64; 2])| {
-            let new = change_at(place, &texts, part, values).map(Value::read);
-            matches!(new, Some(Value::Number(number)) if !(*least..=*most).contains(&number))
-        };
-        let is_guarded = (follows_gap && !is_followed)
-            || guarded.bounded.iter().any(is_out_of_bounds)
-            || guarded.places.iter().any(|place| may_show_at(place, &texts, part, values));
+        let is_guarded = (follows_gap && !is_followed) || guarded.places.are_upset_by(&facts, &texts);
+        // A handler that would have to sleep anew does so only for an entry that it has spent.
+        let is_doubtful =
+            follows_gap && ((guarded.may_pass_sleeps && !has_learnt) || guarded.doubts.are_upset_by(&facts, &texts));
+        guards.unreported_cost += (RETEST_COST * facts.steps.get().min(retest::STEPS_MAX)) as u64;
         if is_guarded && waits == Waits::All {
             let is_watched = self.watch_entries(part, values);
             return if is_watched { Change::Harmless } else { Change::Guarded };
         }
-        // A handler that would have to sleep anew does so only for an entry that it has read, and may change.
-        let is_doubtful = follows_gap
-            && ((guarded.may_pass_sleeps && !has_learnt)
-                || guarded.doubts.iter().any(|place| may_show_at(place, &texts, part, values)));
         match (is_guarded, is_doubtful) {
             (true, _) => Change::Guarded,
             (_, true) => Change::Doubtful,

@@ -2,6 +2,7 @@
 //!
 //! Two sleepers that one test has let through would otherwise both have the last apple taken for them.
 
+use super::changes::Stage;
 use super::effort;
 use super::values::{Key, Place, ReadId, Referent, Symbol, Value, Values};
 use super::walk::{Waits, Walk};
@@ -21,15 +22,15 @@ impl<'t> Walk<'t> {
     pub fn follow_later_handlers(&mut self, call: &str, arguments: &Values<'t>) {
         if call == "send" && arguments.get(0).referents.contains(&Referent::OwnId) || matches!(call, "after" | "every")
         {
-            self.follow_later(arguments.get(1));
+            self.follow_later(arguments.get(1), arguments.get(2));
         }
         if call == "send" && arguments.get(3).tables().any(|table| self.tables[table].fields.contains_key("reply")) {
             let reply = self.index(arguments.get(3), &Value::data(Key::text("reply")));
-            self.follow_later(&reply);
+            self.follow_later(&reply, arguments.get(2));
         }
     }
 
-    fn follow_later(&mut self, name: &Value<'t>) {
+    fn follow_later(&mut self, name: &Value<'t>, args: &Value<'t>) {
         if let Some(later) = &mut self.later {
             if later.names.insert(name.key.symbol) {
                 self.walk_aside(name);
@@ -38,21 +39,20 @@ impl<'t> Walk<'t> {
         }
         self.charge(self.flow.size());
         let old = self.flow.current().filter(|(_, gap)| gap.is_some_and(|gap| gap.kind.lets_handlers_in()));
-        let old = Vec::from_iter(old.map(|(read, _)| read));
-        // One that has tested a flag and set it at once keeps its rivals out.
-        let is_flag = |read: &ReadId| {
-            let is_shared = self.reads[*read].place.0.iter().all(|key| key.is_constant);
-            is_shared && self.reads[*read].is_tested() && self.flow.owns(&self.reads[*read].place)
-        };
-        if old.iter().any(is_flag) {
-            return;
-        }
         let is_open_test = |read: &ReadId| self.reads[*read].is_tested() && self.flow.action_on(*read).is_none();
-        let old_tests = BTreeSet::from_iter(old.into_iter().filter(is_open_test));
-        if !old_tests.is_empty() && matches!(self.waits, Waits::Open | Waits::Unsure) {
+        let old_tests = BTreeSet::from_iter(old.map(|(read, _)| read).filter(is_open_test));
+        let has_old_args = self.by_age(args).1.iter().any(|(read, _)| self.flow.action_on(*read).is_none());
+        if (has_old_args || !old_tests.is_empty()) && matches!(self.waits, Waits::Open | Waits::Unsure) {
             self.later = Some(Later { old_tests, first_read: self.reads.len(), names: [name.key.symbol].into() });
+            let (own_changes, known) = (mem::take(&mut self.changed), self.faults.len());
             self.walk_aside(name);
             self.later = None;
+            self.charge(self.changed.len() * self.flow.size() / 8);
+            let changes = mem::replace(&mut self.changed, own_changes);
+            let is_flag = |place: &Place<'t>| place.0.iter().all(|key| key.is_constant) && self.flow.owns(place);
+            if self.given_up_at.is_none() && changes.iter().any(is_flag) {
+                self.faults[known..].iter_mut().for_each(|fault| fault.stage = Stage::Closing);
+            }
         }
     }
 
@@ -70,12 +70,12 @@ impl<'t> Walk<'t> {
 
     /// Whether a later handler may change this place whatever an old read has shown. It may if its own test of the place lets it.
     pub fn is_free_of(&self, read: ReadId, place: &Place<'t>) -> bool {
-        self.later.as_ref().is_some_and(|later| {
-            let mut own =
-                self.flow.conditions.iter().flat_map(|(_, outcome)| outcome.sources.range(later.first_read..));
-            !later.old_tests.contains(&read)
-                || !effort::afford(self.flow.size())
-                || own.any(|own| self.reads[*own].may_see(place))
-        })
+        self.later.as_ref().is_some_and(|later| !later.old_tests.contains(&read) || self.has_own_test_of(place))
+    }
+
+    pub fn has_own_test_of(&self, place: &Place<'t>) -> bool {
+        let first_read = self.later.as_ref().map_or(0, |later| later.first_read);
+        let mut own = self.flow.conditions.iter().flat_map(|(_, outcome)| outcome.sources.range(first_read..));
+        !effort::afford(self.flow.size()) || own.any(|own| self.reads[*own].may_see(place))
     }
 }

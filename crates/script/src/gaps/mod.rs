@@ -4,8 +4,9 @@
 //! A deploy walks each handler's syntax tree, with the script's functions inlined, and notes each read of the state or
 //! of a store, and which values are made from it. After a gap it allows only these changes:
 //!
-//! - An update in place, such as `+=`, `x = f(x)` or an insert, unless an old test of that place has let it through. A test
-//!   is not old if the handler has made it again, or acted on it at once and now undoes that.
+//! - An update in place, such as `+=`, `x = f(x)` or an insert, if the place's old value has only been shown or waited for. Any other
+//!   use *spends* it, and a test or a lookup that can raise is one of its `reasons`. Neither counts if the handler acted on the value
+//!   at once, and a test is not old if the handler has made it again.
 //! - A change to a place that the handler has not read before the gap, or whose test it has made again since.
 //! - A change to a place that the handler has set itself on every path, such as its own flag.
 //!
@@ -16,17 +17,21 @@
 //! A handler that is too intricate to follow is refused.
 //!
 //! Scripts that were stored before the walk refused them still run. So a node walks a handler again once something that it has read
-//! may have changed under it. `guard` then stops its refused changes of that, and `premises` its other refused effects.
+//! may have changed under it. `guard` then stops its refused changes of that, and `premises` its other refused effects. But a change that
+//! rests only on tests goes through if those pass a `retest`.
 
 mod calls;
 mod changes;
 mod effort;
 mod expressions;
 mod flow;
+mod formula;
 mod guard;
 mod kept;
 mod later;
 mod premises;
+mod reasons;
+mod retest;
 mod shifts;
 mod values;
 mod walk;
@@ -36,8 +41,9 @@ pub use guard::{Change, Guards, Part, lost_update};
 pub use premises::Unfounded;
 
 use crate::Finding;
-use changes::{Fault, Mistake};
+use changes::{Fault, Mistake, Read};
 use flow::{Flow, Gap, GapKind};
+use formula::{Formula, Operation};
 use kept::{Kept, Look};
 use lanternfall_luau::syntax::{self, Function};
 use lanternfall_model::Name;
@@ -70,7 +76,7 @@ fn parse(bundle: &str) -> Option<Vec<File<'_>>> {
 /// What the walk has found in one handler.
 struct Verdict<'t> {
     faults: Vec<Fault<'t>>,
-    doubts: BTreeSet<Place<'t>>,
+    reads: Vec<Read<'t>>,
     shifts: Vec<(Line, Place<'t>)>,
     kept: Kept<'t>,
     first_gap: Option<Gap>,
@@ -109,20 +115,21 @@ impl<'t> Walk<'t> {
     fn handler(&mut self, name: Key<'t>, waits: Waits) -> Verdict<'t> {
         let (variables, closures, given_up_at) = (self.variables.len(), self.closures.len(), self.given_up_at);
         (self.waits, self.flow, self.work) = (waits, Flow::default(), 0);
-        self.call_handler(&Value::data(name), Value::data(Key::computed(EVENT)));
+        let event = Value::data(Key::computed(EVENT)).with(Formula::new(Operation::Event, []));
+        self.call_handler(&Value::data(name), event);
+        let faults = self.settle_faults();
         self.charge(0);
         self.work += effort::take();
         self.variables.truncate(variables);
         self.globals.retain(|_, cell| *cell < variables);
         self.closures.truncate(closures);
         self.tables.truncate(self.constant_tables);
-        self.reads.clear();
         self.conjunctions.clear();
         self.loop_keys.clear();
-        self.search_keys.clear();
+        (self.tests, self.changed) = Default::default();
         Verdict {
-            faults: std::mem::take(&mut self.faults),
-            doubts: std::mem::take(&mut self.doubts),
+            faults,
+            reads: std::mem::take(&mut self.reads),
             shifts: std::mem::take(&mut self.shifts).found,
             kept: std::mem::take(&mut self.kept),
             first_gap: self.first_gap.take(),
@@ -146,7 +153,7 @@ pub fn refusals(bundle: &str) -> Vec<Finding> {
     let (bare_gap, mut shifted) = (first_bare_gap(&files), Vec::new());
     let (mut looks, mut edits) = (BTreeSet::new(), BTreeMap::new());
     for name in walk.handler_names() {
-        let Verdict { mut faults, shifts, kept, first_gap, given_up_at, .. } = walk.handler(name, Waits::Open);
+        let Verdict { mut faults, reads, shifts, kept, first_gap, given_up_at, .. } = walk.handler(name, Waits::Open);
         shifted.extend(shifts.into_iter().map(|(line, list)| {
             let remedy = "loop over a table.clone of it, or change it after the loop";
             (line, format!("this changes the length of {list} inside a loop over it, which would skip or repeat entries; {remedy}"))
@@ -157,9 +164,12 @@ pub fn refusals(bundle: &str) -> Vec<Finding> {
         }
         looks.extend(kept.looks);
         edits.extend(kept.edits);
+        // A late change is named once, at its own line.
+        let late = BTreeSet::from_iter(faults.iter().filter(|it| it.mistake == Mistake::TakesLate).map(|it| it.read));
+        faults.retain(|fault| fault.mistake != Mistake::StoresOldValue || !late.contains(&fault.read));
         // Only a line's first fault is shown, and any other says more than this one.
         faults.sort_by_key(|fault| fault.mistake == Mistake::UsesOldKey);
-        findings.extend(faults.iter().map(|fault| (fault.line, explain(&files, fault))));
+        findings.extend(faults.iter().map(|fault| (fault.line, explain(&files, fault, &reads[fault.read]))));
         if let Some((lost_at, gap)) = given_up_at.zip(first_gap.map(|gap| gap.line).or(bare_gap)) {
             let message = format!(
                 "other handlers or branches run during this wait, and the code at {} is too intricate to tell whether it \
@@ -247,13 +257,14 @@ fn explain_misled(held: &Place) -> String {
     )
 }
 
-fn explain(files: &[File], fault: &Fault) -> String {
-    let Fault { mistake, place, read, gap, line, .. } = fault;
+fn explain(files: &[File], fault: &Fault, read: &Read) -> String {
+    let Fault { mistake, place, gap, line, .. } = fault;
     let (read_at, gap_at) = (name_of(files, read.line, *line), name_of(files, gap.line, *line));
     let problem = match mistake {
         Mistake::Overwrites => format!("this changes {place}, which {read_at} read"),
-        Mistake::StoresOldValue => format!("this sets {place} from {}, which {read_at} read", read.place),
-        Mistake::TrustsOldRead | Mistake::BoundsLate(_) => {
+        Mistake::StoresOldValue => format!("this stores {place}, which {read_at} read"),
+        Mistake::CopiesOldValue => format!("this sets {place} from {}, which {read_at} read", read.place),
+        Mistake::TrustsOldRead | Mistake::TakesLate => {
             format!("this update of {place} relies on what {read_at} read there")
         }
         Mistake::UsesOldKey => format!("this changes an entry that is chosen by {place}, which {read_at} read"),
@@ -270,8 +281,12 @@ fn explain(files: &[File], fault: &Fault) -> String {
             );
         }
     };
+    let advice = match mistake {
+        Mistake::TakesLate => "use the same value meanwhile; use and update it on the same side of",
+        _ => "change it meanwhile; read it or repeat the test after",
+    };
     format!(
-        "{problem} before the {wait} on {gap_at}, and other handlers may change it meanwhile; read it or repeat the test after \
+        "{problem} before the {wait} on {gap_at}, and other handlers may {advice} \
          the {wait}, or write {call}, {{ hold = true }}) to keep them out, or {{ hold = false }} if this is safe"
     )
 }

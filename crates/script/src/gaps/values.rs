@@ -1,7 +1,9 @@
 //! What the walk knows of a value: what it may refer to, and which reads of the object it is made from.
 
 use super::effort;
+use super::formula::{Formula, Operation};
 use lanternfall_luau::syntax::{Function, Local};
+use lanternfall_model::Packed;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::hash::{Hash, Hasher};
@@ -150,8 +152,10 @@ pub struct Value<'t> {
     /// If it is some value plus or minus an amount, or with text appended, the sources of that value alone.
     pub base: BTreeSet<ReadId>,
     pub trend: Trend,
-    /// If it is a number, or `math.min`, `max` or `clamp` has made it: the least and the most that it can be, as far as those are constants.
-    pub bounds: Option<[f64; 2]>,
+    /// If it has been looked up and may be nil: the reads from which the key was made.
+    pub chosen_by: BTreeSet<ReadId>,
+    /// None if its key says all that is known.
+    pub formula: Option<Formula>,
 }
 
 impl Clone for Value<'_> {
@@ -160,7 +164,8 @@ impl Clone for Value<'_> {
         if !effort::afford(1 + self.size() + 2 * self.referents.len()) {
             return Value::default();
         }
-        Value { referents: self.referents.clone(), sources: self.sources.clone(), base: self.base.clone(), ..*self }
+        let (referents, sources, base) = (self.referents.clone(), self.sources.clone(), self.base.clone());
+        Value { referents, sources, base, chosen_by: self.chosen_by.clone(), formula: self.formula.clone(), ..*self }
     }
 }
 
@@ -173,17 +178,37 @@ impl<'t> Value<'t> {
         Value { referents: [referent].into(), ..Value::data(Key::computed(symbol)) }
     }
 
+    /// Data that is known by its formula.
+    pub fn worked_out(formula: Formula) -> Value<'t> {
+        Value::data(Key::computed(symbol_of(&formula))).with(formula)
+    }
+
+    pub fn with(self, formula: Formula) -> Value<'t> {
+        Value { formula: Some(formula), ..self }
+    }
+
+    pub fn formula(&self) -> Formula {
+        self.formula.clone().unwrap_or_else(|| match self.key.text {
+            Some(text) => Formula::constant(Packed::text(text)),
+            None => Formula::unknown(self.key.symbol),
+        })
+    }
+
     /// That this value, as a condition, has come out one way.
     pub fn outcome(&self, is_true: bool) -> Outcome {
-        Outcome { symbol: if is_true { self.key.symbol } else { !self.key.symbol }, sources: self.sources.clone() }
+        let symbol = if is_true { self.key.symbol } else { !self.key.symbol };
+        Outcome { symbol, sources: self.sources.clone(), formula: self.formula().coming_out(is_true) }
     }
 
     pub fn size(&self) -> usize {
-        self.referents.len() + self.sources.len() + self.base.len()
+        self.referents.len() + self.sources.len() + self.base.len() + self.chosen_by.len()
     }
 
     /// Makes this a value that may be either.
     pub fn absorb(&mut self, other: Value<'t>) {
+        if self.formula != other.formula {
+            self.formula = Some(Formula::new(Operation::Unknown(0), [self.formula(), other.formula()]));
+        }
         if self.key.symbol != other.key.symbol {
             self.key = Key::computed(symbol_of((self.key.symbol, other.key.symbol)));
         }
@@ -193,7 +218,7 @@ impl<'t> Value<'t> {
         if self.trend != other.trend {
             self.trend = Trend::Unknown;
         }
-        self.bounds.take_if(|own| Some(*own) != other.bounds);
+        self.chosen_by.extend(other.chosen_by);
         self.referents.extend(other.referents);
         self.sources.extend(other.sources);
     }
@@ -219,6 +244,7 @@ impl<'t> Value<'t> {
 pub struct Outcome {
     pub symbol: Symbol,
     pub sources: BTreeSet<ReadId>,
+    pub formula: Formula,
 }
 
 /// A call's arguments or results. Any that follow the `first` are like the `rest`.
@@ -235,7 +261,8 @@ impl<'t> Values<'t> {
 
     /// An unknown number of such values.
     pub fn many(value: Value<'t>) -> Values<'t> {
-        Values { first: vec![value.clone()], rest: Value { key: Key::computed(symbol_of(value.key.symbol)), ..value } }
+        let key = Key::computed(symbol_of(value.key.symbol));
+        Values { first: vec![value.clone()], rest: Value { key, formula: None, ..value } }
     }
 
     pub fn get(&self, at: usize) -> &Value<'t> {
@@ -278,6 +305,8 @@ pub struct Table<'t> {
     pub metatable: Value<'t>,
     /// A read that stands for its place in the state, once it has been put there.
     pub home: Option<ReadId>,
+    /// That of its constructor.
+    pub literal: Option<Formula>,
 }
 
 impl<'t> Table<'t> {

@@ -3,8 +3,10 @@
 use super::changes::{ALL, Branches, Deed, Fault, Read};
 use super::effort;
 use super::flow::{Flow, Gap, Use};
+use super::formula::{Formula, Operation};
 use super::kept::Kept;
 use super::later::Later;
+use super::reasons::Tests;
 use super::shifts::Shifts;
 use super::values::{
     Cell, Closure, Key, Line, Outcome, Place, ReadId, Referent, Scope, Symbol, Table, TableId, Value, Values, Variable,
@@ -67,8 +69,8 @@ pub struct Walk<'t> {
     pub loop_start: Option<ReadId>,
     /// The symbols of the keys and counters that loops have given their rounds.
     pub loop_keys: BTreeSet<Symbol>,
-    /// Those of rounds that may end their loop, or change a variable outside it.
-    pub search_keys: BTreeSet<Symbol>,
+    /// For each loop that is being walked, the reads of its earlier rounds.
+    pub earlier_rounds: Vec<Range<ReadId>>,
     pub later: Option<Later>,
     /// What a running handler would be seen to do at this point.
     pub deed: Deed,
@@ -84,15 +86,18 @@ pub struct Walk<'t> {
     pub closures: Vec<Closure<'t>>,
     pub reads: Vec<Read<'t>>,
     /// The two outcomes that follow from a true `and`, or from a false `or`.
-    pub conjunctions: BTreeMap<Outcome, [Outcome; 2]>,
+    pub conjunctions: BTreeMap<(Symbol, BTreeSet<ReadId>), [Outcome; 2]>,
     pub modules: BTreeMap<&'t str, Value<'t>>,
     /// The module whose top-level code is being followed.
     pub loading: Option<&'t str>,
     pub handlers: Value<'t>,
 
     pub faults: Vec<Fault<'t>>,
-    /// The places that it changes after a gap, and has read before. Such a read may be a test that the walk cannot see.
-    pub doubts: BTreeSet<Place<'t>>,
+    /// These are faults if the handler turns out to change what it has read too late.
+    pub suspicions: Vec<Fault<'t>>,
+    pub tests: Tests,
+    /// On any path.
+    pub changed: BTreeSet<Place<'t>>,
     pub shifts: Shifts<'t>,
     pub kept: Kept<'t>,
     /// The first that lets other handlers in.
@@ -165,15 +170,24 @@ impl<'t> Walk<'t> {
     pub fn test(&mut self, condition: &Value) -> Flow<'t> {
         self.note_use(&condition.sources, Use::Tested);
         let mut otherwise = self.fork();
-        for outcome in self.outcomes(condition, false) {
-            otherwise.take_outcome(&outcome);
-            otherwise.conditions.insert((self.reads.len(), outcome));
-        }
-        for outcome in self.outcomes(condition, true) {
-            self.flow.take_outcome(&outcome);
-            self.flow.conditions.insert((self.reads.len(), outcome));
+        let outcomes = [false, true].map(|way| self.outcomes(condition, way));
+        let test = (!condition.sources.is_empty()).then(|| self.note_test(condition, &outcomes));
+        for ((way, flow), outcomes) in [(false, &mut otherwise), (true, &mut self.flow)].into_iter().zip(outcomes) {
+            flow.ways.extend(test.map(|test| (test, Some(way))));
+            for outcome in outcomes {
+                flow.take_outcome(&outcome);
+                flow.conditions.insert((self.reads.len(), outcome));
+            }
         }
         otherwise
+    }
+
+    /// Goes on where the condition is true, and raises where it is not.
+    pub fn assert(&mut self, condition: &Value) {
+        let failed = self.test(condition);
+        if let Some(raised) = &mut self.raised {
+            raised.join(failed, &self.variables);
+        }
     }
 
     /// Every round passes a loop's own test, so that is no condition of any one round.
@@ -190,7 +204,7 @@ impl<'t> Walk<'t> {
         let (mut unsplit, mut outcomes) = (vec![condition.outcome(is_true)], Vec::new());
         while let Some(outcome) = unsplit.pop().filter(|_| self.given_up_at.is_none()) {
             self.charge(1 + outcome.sources.len() + self.flow.size() / 8);
-            match self.conjunctions.get(&outcome) {
+            match self.conjunctions.get(&(outcome.symbol, outcome.sources.clone())) {
                 Some(parts) => unsplit.extend(parts.clone()),
                 None => {
                     // An old tally is no old value, so a test with one can still repeat another.
@@ -243,7 +257,9 @@ impl<'t> Walk<'t> {
                 let bounds = self.values(bounds);
                 let sources = bounds.all().flat_map(|bound| &bound.sources).copied().collect();
                 self.note_use(&sources, Use::Tested);
-                let counter = Value { sources, ..Value::default() };
+                self.note_unknown_test(sources.clone());
+                bounds.all().for_each(|bound| self.require(bound));
+                let counter = Value { sources, ..Value::default() }.with(Formula::loop_key());
                 self.repeat_for(&[*name], (&Values::default(), &Value::default()), body, |walk| {
                     let key = walk.unknown();
                     walk.loop_keys.insert(key.symbol);
@@ -253,7 +269,14 @@ impl<'t> Walk<'t> {
             Statement::GenericFor(names, over, body) => {
                 let over = self.values(over);
                 let listed = self.list(&over);
-                self.repeat_for(names, (&over, &listed), body, |walk| walk.next_entry(&over, &listed));
+                let has_iterator = over.get(0).referents.iter().any(|it| matches!(it, Referent::Closure(_)));
+                let table = over.all().find(|it| it.places().next().is_some() && !has_iterator);
+                let member = table.map(|table| Formula::new(Operation::Member, [table.formula()]));
+                self.repeat_for(names, (&over, &listed), body, |walk| {
+                    let mut entry = walk.next_entry(&over, &listed);
+                    entry.rest.formula = member.clone().or(entry.rest.formula);
+                    entry
+                });
             }
             Statement::Break => {
                 let earlier = mem::take(&mut self.exits.broken);
@@ -266,8 +289,9 @@ impl<'t> Walk<'t> {
             Statement::Return(results) => {
                 let results = self.values(results);
                 // The handler's result is sent whole.
-                if self.calls.len() == 1 {
-                    self.look_into(results.get(0), ALL);
+                if self.calls.len() == 1 && !results.first.is_empty() {
+                    let sources = self.look_into(results.get(0), ALL);
+                    self.note_result(&sources);
                 }
                 self.finish(results);
             }
@@ -346,6 +370,7 @@ impl<'t> Walk<'t> {
     ) {
         let (tally, first_read) = (self.tally_of(listed), self.reads.len());
         let (variables, tables, mut is_left_at_once) = (self.variables.len(), self.tables.len(), false);
+        let (before, first_edit, earlier_results) = (self.fork(), self.edits.len(), self.exits.results.take());
         self.rounds(|walk| {
             let (ended, edits) = (walk.fork(), walk.edits.len());
             walk.begin_round(first_read..walk.reads.len());
@@ -353,20 +378,19 @@ impl<'t> Walk<'t> {
             walk.declare_all(names, &values);
             walk.body(body);
             walk.judge_shifts(over, first_read);
-            let is_changed =
-                |(cell, now): (&Cell, &Value)| ended.assigned.get(cell).is_none_or(|old| old.key != now.key);
-            if walk.flow.conditions.len() > ended.conditions.len()
-                || walk.flow.assigned.range(..variables).any(is_changed)
-            {
-                walk.search_keys.insert(values.get(0).key.symbol);
-            }
             walk.count_round(&tally, &ended, (variables, tables, edits));
             is_left_at_once |= walk.flow.is_dead;
             ended
         });
+        // A round that leaves the loop has counted too.
+        self.count_round(&tally, &before, (variables, tables, first_edit));
+        let mut results = self.exits.results.take();
+        results.iter_mut().flat_map(|it| &mut it.first).for_each(|result| add_tally(result, &tally));
+        self.exits.results = earlier_results.into_iter().chain(results).reduce(Values::or);
         // Such a loop asks whether its table is empty.
         if is_left_at_once {
             self.note_use(&tally, Use::Tested);
+            self.note_unknown_test(tally);
         }
     }
 
@@ -393,11 +417,7 @@ impl<'t> Walk<'t> {
         (variables, tables, edits): (usize, usize, usize),
     ) {
         let is_changed = |cell: &Cell, now: &Value| before.assigned.get(cell).is_none_or(|old| old.key != now.key);
-        let add = |value: &mut Value| {
-            if effort::afford(tally.len()) {
-                value.sources.extend(tally);
-            }
-        };
+        let add = |value: &mut Value| add_tally(value, tally);
         if tally.is_empty() {
             return;
         }
@@ -433,7 +453,9 @@ impl<'t> Walk<'t> {
         let first_read = self.reads.len();
         self.loop_start.get_or_insert(first_read);
         while !self.flow.is_dead && self.given_up_at.is_none() {
+            self.earlier_rounds.push(first_read..self.reads.len());
             ended.join(round(self), &self.variables);
+            self.earlier_rounds.pop();
             self.scope = scope;
             let known = carried.len();
             carried.extend(self.carried(start));
@@ -475,5 +497,12 @@ impl<'t> Walk<'t> {
             }));
         }
         carried
+    }
+}
+
+fn add_tally(value: &mut Value, tally: &BTreeSet<ReadId>) {
+    if !tally.is_empty() && effort::afford(tally.len()) {
+        value.sources.extend(tally);
+        value.formula = Some(Formula::unknown("what a loop has found"));
     }
 }

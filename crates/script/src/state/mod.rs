@@ -165,6 +165,11 @@ impl State {
         self.fields.iter().filter_map(|field| field.latest.as_ref().map(|seen| (&field.key, seen.turn, &seen.value)))
     }
 
+    /// A field as the handler last saw it, unless it has found that another has changed it.
+    pub fn unchanged(&self, key: &str) -> Option<&Packed> {
+        self.field(key).filter(|field| field.change == Change::None)?.latest.as_ref().map(|seen| &seen.value)
+    }
+
     /// The values that the handler has read or written so far.
     pub fn values(&self) -> impl Iterator<Item = &Packed> {
         self.fields.iter().map(|field| &field.value)

@@ -1,6 +1,6 @@
 //! What a deploy accepts and refuses after a sleep or a lock.
 
-use crate::rig::{Rig, assert_error, handler};
+use crate::rig::{Rig, Step, assert_error, handler};
 use lanternfall_model::Code;
 use lanternfall_script::{Finding, lint};
 use serde_json::json;
@@ -165,7 +165,85 @@ fn a_field_that_was_set_and_has_changed_since_must_be_read_again_or_held() {
 
 #[test]
 fn a_lookup_that_raises_counts_as_a_test_after_an_effect() {
-    let body = "local prize = ({ { prize = 1 } })[self.state.n].prize; world.sleep(1); self.state.n += 1";
-    let is_stopped = !lint("s", &handler(body)).is_empty() || outcome_beside_a_rival(body).is_err();
-    lanternfall_known_bug::known_bug(2211, "it goes on", || assert!(is_stopped, "it goes on"));
+    let climb = |levels| {
+        let levels = "{ prize = 1 },".repeat(levels);
+        format!("local prize = ({{ {levels} }})[self.state.n].prize; world.sleep(1); self.state.n += 1")
+    };
+    assert!(!lint("s", &handler(&climb(4))).is_empty());
+    assert_error(outcome_beside_a_rival(&climb(4)), Code::Conflict, "self.state.n changed");
+    outcome_beside_a_rival(&climb(5)).unwrap();
+}
+
+#[test]
+fn so_does_a_callee_that_may_raise() {
+    let body = "world.call('r:desk', 'insist_on', self.state.n); world.sleep(1); self.state.n += 1";
+    assert!(!lint("s", &handler(body)).is_empty());
+    let mut rig = Rig::new(body, json!({"n": 1}));
+    rig.host.had_effect = true;
+    let caller = rig.start().waits();
+    let sleeper = rig.resume(caller, 0);
+    rig.set(json!({"n": 5}));
+    let outcome = rig.finish(sleeper);
+    lanternfall_known_bug::known_bug(2211, "it goes on", || assert!(outcome.is_err(), "it goes on"));
+}
+
+#[test]
+fn a_flag_that_keeps_no_rival_out_does_not_excuse_a_later_handler() {
+    let source = "return { take = function(self) self.state.stock -= 1 end, buy = function(self, event)
+        if self.state.stock < 1 or self.state.last == event.args then return end
+        self.state.last = event.args
+        world.sleep(1)
+        world.send(self.id, 'take')
+    end }";
+    assert_eq!(refused_lines(source), [1]);
+}
+
+#[test]
+fn only_the_same_search_repeats_a_test() {
+    let has = "local function has(who) for _, it in self.state.list do if it == who then return true end end end";
+    let by_loop = |who| format!("for _, it in self.state.list do if it == {who} then return end end");
+    let by_helper = |who| format!("if has({who}) then return end");
+    let by_index = "for at = 1, #self.state.list do if event.avatar == self.state.list[at] then return end end";
+    for (first, second, is_right) in [
+        (by_loop("event.avatar"), by_loop("event.avatar"), true),
+        (by_loop("event.avatar"), by_index.into(), true),
+        (by_loop("event.avatar"), by_loop("'closed'"), false),
+        (by_loop("event.avatar"), by_loop("event.avatar").replace("return", "break"), false),
+        (by_helper("event.avatar"), by_helper("event.avatar"), true),
+        (by_helper("event.avatar"), by_helper("'closed'"), false),
+        (by_helper("event.avatar"), "print(has(event.avatar))".into(), false),
+    ] {
+        let body = format!("{has}; {first}; world.sleep(1); {second}; table.insert(self.state.list, event.avatar)");
+        assert_eq!(lint("s", &handler(&body)).is_empty(), is_right, "{first}; {second}");
+    }
+}
+
+#[test]
+fn a_right_stored_sleeper_is_not_stopped() {
+    for body in [
+        "self.state.n += 1; local number = self.state.n; world.sleep(1); world.emit('ready', number, { keep = true })",
+        "local n = self.state.n; world.sleep(1); world.emit('was', n, { keep = true }); world.spawn({ name = `at{n}` })",
+        "for _ = 1, 1 do if self.state.n < 1 then break end
+            world.sleep(1); self.state.n = math.max(1, self.state.n * 0.9) end",
+        "self.state.healing = true; local rounds = 0
+        while self.state.n < 5 do world.sleep(1); rounds += 1; self.state.n = math.min(5, self.state.n + math.random(3)) end
+        self.state.healing = nil",
+    ] {
+        assert_eq!(outcome_beside_a_rival(body), Ok(json!(null)), "{body}");
+    }
+}
+
+#[test]
+fn a_sleeper_that_has_only_shown_a_value_does_not_sleep_anew() {
+    for body in [
+        "print(self.state.n, world.now()); world.sleep(1); self.state.n += 10",
+        "world.emit('n', `{self.state.n} at {world.now()}`); world.sleep(self.state.n * 2); self.state.n += 10",
+        "local n, _ = self.state.n, world.now(); world.sleep(1); self.state.n += 10; return self.state.n - n",
+    ] {
+        let mut rig = Rig::new(body, json!({"n": 2}));
+        let sleeper = rig.start().waits();
+        rig.set(json!({"n": 5}));
+        assert!(matches!(rig.resume(sleeper, 0), Step::Done(_)), "{body}");
+        assert_eq!(lint("s", &handler(body)), [], "{body}");
+    }
 }

@@ -81,7 +81,7 @@ fn a_second_look_does_not_let_the_first_value_be_written_back() {
         "local n; pcall(function() pcall(function() n = READ end) end); wait(); assert(READ); WRITE<n + 1>",
         "local both = { old = READ }; wait(); both.new = READ; WRITE<both.old + 1>",
         // It lets an update through.
-        "if READ < 10 then wait(); WRITE<READ + 1> end",
+        "if READ < 2 then wait(); WRITE<READ + 1> end",
         "local paid = READ; wait(); WRITE<READ - paid * 2>",
         "local n = READ; wait(); if n == 1 then WRITE<READ + 1> end",
         // It only decides a branch.
@@ -154,7 +154,7 @@ fn an_effect_that_rests_on_a_changed_value_is_stopped() {
         "world.write(self.id, { set = { [n] = 1 } })",
         "world.send(self.id, 'go', n + 10)",
         "pcall(world.trade, { with = 'ada', give = { coins = n } })",
-        "wait(); world.after(1, 'go', n)",
+        "wait(); world.after(1, 'go', n); WRITE<READ + 1>",
         "print(READ); wait(); world.call('r:bank', 'pay', n)",
         "self.state[`order {n}`] = true",
         "store:set(`order {n}`, true)",

@@ -175,10 +175,6 @@ fn no_sleeper_loses_a_sale_or_an_order() {
         let body = body(&mut random);
         let is_accepted = lint("s", &handler(&body)).is_empty();
         accepted += u64::from(is_accepted);
-        // Version 0.2.0 promised a loop that bounds itself its late round, so only a deploy can stop this one.
-        if !is_accepted && body.contains("put(math.max(0, get() - 1)) end") {
-            continue;
-        }
         let mut rig = stocked(&handler(&body));
         let (sold, failed) = race(&mut rig, &mut random);
 

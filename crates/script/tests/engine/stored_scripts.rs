@@ -96,7 +96,7 @@ fn a_cleared_list_loses_its_nulls_and_that_replays() {
 
 /// `t.n` changes during the wait of this number, and a failover follows each.
 fn with_a_change_in(wait: usize, body: &str) -> Result<(), Code> {
-    let mut rig = stored(&format!("local n = self.state.t.n; {body}; world.after(1, 'go', n)"));
+    let mut rig = stored(&format!("local n = self.state.t.n; {body}; world.send('r:a', 'go', n)"));
     rig.host.had_effect = true;
     let (mut step, mut waits) = (rig.start(), 0..);
     while let Step::Waits(mut handler) = step {
@@ -124,7 +124,7 @@ fn a_price_that_has_been_paid_may_be_passed_on() {
 #[test]
 fn the_search_for_what_has_changed_is_charged_by_its_length() {
     let [small, large] = [0, 60_000].map(|bytes| {
-        let mut rig = stored("local n = self.state.t.n; world.sleep(1); world.after(1, 'go', n)");
+        let mut rig = stored("local n = self.state.t.n; world.sleep(1); world.send('r:a', 'go', n)");
         rig.set(json!({ "a": "a".repeat(bytes) }));
         rig.run().unwrap();
         rig.slice_costs[1]

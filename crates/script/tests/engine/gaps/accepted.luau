@@ -623,7 +623,7 @@ function script.only_tells_its_count(self, event)
     local before = count(self.state.guests)
     world.sleep(100)
     table.insert(self.state.guests, event.avatar)
-    world.send(event.avatar, "hear", before)
+    world.emit("hear", before)
 end
 
 function script._take_if_any(self, event)
@@ -652,7 +652,7 @@ function script.has_a_timer_clear_its_flag(self, event)
 end
 
 function script._end_round(self)
-    self.state.players, self.state.phase = {}, "lobby"
+    self.state.phase = "lobby"
 end
 
 function script.claims_a_round_and_has_a_timer_end_it(self)

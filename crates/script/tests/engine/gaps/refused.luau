@@ -606,4 +606,44 @@ function script.polls_a_table_that_it_has_stored(self)
     return game.ready -- refused
 end
 
+function script._end_round(self)
+    self.state.players, self.state.phase = {}, "lobby" -- refused
+end
+
+function script.has_a_timer_drop_late_players(self)
+    if self.state.phase == "lobby" and #self.state.players >= 2 then
+        self.state.phase = "running"
+        world.sleep(100)
+        world.after(5000, "_end_round")
+    end
+end
+
+function script.numbers_a_seat_by_an_old_count(self, event)
+    local seat = 1
+    for _ in self.state.guests do
+        seat += 1
+    end
+    world.sleep(100)
+    table.insert(self.state.guests, event.avatar) -- refused
+    world.send(event.avatar, "hear", seat) -- refused
+end
+
+function script.takes_what_it_has_spent_only_after_its_sleep(self, event)
+    local ticket = self.state.tickets
+    world.trade({ with = event.avatar, give = { coins = self.state.debt } })
+    world.call("hall:desk", "insist_on", self.state.level)
+    self.state.orders[self.state.next] = event.avatar
+    self.state.seat_of[event.avatar] = self.state.seats
+    print(string.char(self.state.letter), self.state.stages[self.state.stage].name)
+    world.sleep(100)
+    self.state.debt -= 1 -- refused
+    self.state.level += 1 -- refused
+    self.state.next += 1 -- refused
+    self.state.seats += 1 -- refused
+    self.state.letter += 1 -- refused
+    self.state.stage += 1 -- refused
+    self.state.tickets += 1 -- refused
+    return ticket
+end
+
 return script

@@ -1,0 +1,168 @@
+//! The tests that have let a handler come to a change, in a form that a node can `retest`.
+
+use super::changes::Read;
+use super::effort;
+use super::flow::Use;
+use super::formula::Formula;
+use super::values::{Outcome, Place, ReadId, Symbol, Value, symbol_of};
+use super::walk::Walk;
+use lanternfall_luau::syntax::Binary;
+use lanternfall_model::Packed;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// One test in the code, in whichever round of its loops.
+pub type TestId = Symbol;
+/// How a test has come out on all the paths that have made it. None if they differ.
+pub type Way = Option<bool>;
+
+/// What one test has found about a read.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Reason {
+    /// What was read.
+    pub subject: Formula,
+    pub condition: Formula,
+    /// The handler may be here whether that was true or not, so it only has to be as it was.
+    pub is_either_way: bool,
+    /// If this is true of the subject, the change is harmless even so.
+    pub excuse: Option<Formula>,
+}
+
+impl Reason {
+    /// One that no change leaves standing.
+    pub fn unknown() -> Reason {
+        let unknown = Formula::unknown(());
+        Reason { subject: unknown.clone(), condition: unknown, is_either_way: false, excuse: None }
+    }
+}
+
+/// A reason, and what only the end of the walk can say about it.
+pub struct Draft {
+    reason: Reason,
+    test: (TestId, Way),
+    /// The other reads that have gone into its condition.
+    others: Vec<ReadId>,
+}
+
+#[derive(Default)]
+pub struct Tests {
+    /// The reads that each last had.
+    reads: BTreeMap<TestId, BTreeSet<ReadId>>,
+    /// Those that have let through anything but a change of what they tested.
+    relied_on: BTreeSet<(TestId, Way)>,
+    /// Those that have let a variable change, on which anything later may rest.
+    remembered: BTreeSet<(TestId, Way)>,
+}
+
+impl<'t> Walk<'t> {
+    /// `outcomes` are what follows if it is false, and if it is true.
+    pub fn note_test(&mut self, condition: &Value, outcomes: &[Vec<Outcome>; 2]) -> TestId {
+        let test = symbol_of((self.line, condition.formula(), self.loop_start.ok_or_else(|| self.unknown().symbol)));
+        self.charge(condition.sources.len() * (4 + condition.sources.len() + outcomes[0].len() + outcomes[1].len()));
+        for read in condition.sources.iter().take_while(|_| self.given_up_at.is_none()) {
+            let about_it = |outcomes: &Vec<Outcome>| {
+                outcomes.iter().filter(|it| it.sources.contains(read)).cloned().reduce(|all, it| Outcome {
+                    formula: all.formula.binary(Binary::And, it.formula),
+                    sources: &all.sources | &it.sources,
+                    ..all
+                })
+            };
+            let found =
+                [false, true].map(|way| about_it(&outcomes[usize::from(way)]).unwrap_or(condition.outcome(way)));
+            self.reads[*read].tests.insert(test, found);
+        }
+        self.tests.reads.insert(test, condition.sources.clone());
+        test
+    }
+
+    /// For a test whose paths the walk does not tell apart.
+    pub fn note_possible_test(&mut self, condition: &Value) {
+        if !condition.sources.is_empty() {
+            self.note_possible_use(&condition.sources, Use::Tested);
+            let test = self.note_test(condition, &Default::default());
+            self.flow.ways.insert(test, None);
+        }
+    }
+
+    /// The same, where it does not know the condition either.
+    pub fn note_unknown_test(&mut self, sources: BTreeSet<ReadId>) {
+        self.note_possible_test(&Value { sources, ..Value::default() });
+    }
+
+    /// The next step raises if this value is nil, and so tests the keys by which it was looked up.
+    pub fn require(&mut self, value: &Value<'t>) {
+        if !value.chosen_by.is_empty() {
+            let formula = value.formula().binary(Binary::NotEqual, Formula::constant(Packed::NIL));
+            self.assert(&Value { sources: value.chosen_by.clone(), ..Value::worked_out(formula) });
+        }
+    }
+
+    /// The reads on which it depends whether a table has this key. A loop's members, and a draw among them, are no such test.
+    pub fn choosers_of(&self, key: &Value<'t>) -> BTreeSet<ReadId> {
+        let is_any_member =
+            || key.formula().parts().iter().any(|it| [Formula::loop_key(), Formula::draw()].contains(it));
+        if key.sources.is_empty() || !effort::afford(key.sources.len()) || is_any_member() {
+            return BTreeSet::new();
+        }
+        key.sources.iter().copied().filter(|read| !self.is_of_loop(&self.reads[*read])).collect()
+    }
+
+    pub fn is_of_loop(&self, read: &Read) -> bool {
+        read.is_tally || read.place.0.iter().any(|key| self.loop_keys.contains(&key.symbol))
+    }
+
+    /// What the paths to here have found about a read. `update` is the value that its place now gets.
+    pub fn reasons_from(&self, read: ReadId, update: Option<&Formula>) -> impl Iterator<Item = Draft> {
+        let Read { tests, formula: subject, .. } = &self.reads[read];
+        // Within its bounds, a bounded step cuts no rival's change and passes no limit.
+        let excuse = update.and_then(|it| it.without_step(subject)).map(|it| it.binary(Binary::Equal, subject.clone()));
+        tests.iter().filter_map(move |(test, found)| {
+            let way = *self.flow.ways.get(test)?;
+            let narrower = found.iter().min_by_key(|it| it.sources.len()).expect("there are two");
+            let Outcome { formula, sources, .. } = way.map_or(narrower, |way| &found[usize::from(way)]);
+            let (subject, condition, excuse) = (subject.clone(), formula.clone(), excuse.clone());
+            effort::afford(4 + sources.len()).then(|| Draft {
+                others: sources.iter().copied().filter(|other| self.reads[*other].formula != subject).collect(),
+                reason: Reason { subject, condition, is_either_way: way.is_none(), excuse },
+                test: (*test, way),
+            })
+        })
+    }
+
+    /// Whether an old read was a loop's, and other loops have since put all its questions to the same entries, with the same outcomes.
+    pub fn is_searched_anew(&self, old: ReadId) -> bool {
+        let gist = |draft: Draft| (draft.reason.condition, draft.reason.is_either_way);
+        let new = self.flow.used.keys().filter(|new| self.reads[**new].sees_the_same(&self.reads[old]));
+        self.is_of_loop(&self.reads[old]) && effort::afford(self.flow.used.len()) && {
+            let found = BTreeSet::from_iter(new.flat_map(|new| self.reasons_from(*new, None)).map(gist));
+            self.reasons_from(old, None).all(|draft| found.contains(&gist(draft)))
+        }
+    }
+
+    /// The handler does something that lasts: it changes this place, or else has another effect or gives a result.
+    pub fn note_reliance(&mut self, changed: Option<&Place<'t>>) {
+        self.charge(self.flow.ways.len() + self.tests.remembered.len());
+        let Tests { reads, relied_on, remembered } = &mut self.tests;
+        let is_changed = |read: &ReadId| changed.is_some_and(|place| self.reads[*read].may_see(place));
+        let tests = self.flow.ways.iter().map(|(test, way)| (*test, *way)).chain(remembered.iter().copied());
+        let tests = tests.take_while(|(test, _)| effort::afford(reads[test].len() / 4));
+        relied_on.extend(tests.filter(|(test, _)| !reads[test].iter().any(is_changed)));
+    }
+
+    /// It changes a variable, or a table of its own.
+    pub fn note_remembered(&mut self) {
+        self.charge(self.flow.ways.len());
+        self.tests.remembered.extend(self.flow.ways.iter().map(|(test, way)| (*test, *way)));
+    }
+
+    /// At the end of a handler's walk.
+    pub fn settle_reason(&self, Draft { mut reason, test, others }: Draft) -> Reason {
+        reason.excuse.take_if(|_| self.tests.relied_on.contains(&test));
+        // A node knows the other values only as the handler last saw them.
+        let is_lost = |other: &ReadId| self.changed.iter().any(|place| self.reads[*other].may_see(place));
+        let is_known = effort::afford(others.len() * self.changed.len()) && !others.iter().any(is_lost);
+        if !is_known || !reason.condition.parts().contains(&&reason.subject) {
+            reason.condition = Formula::unknown(());
+        }
+        reason
+    }
+}
