@@ -117,6 +117,8 @@ pub enum Deed {
     Other,
     /// A send or a timer that has the handler's own object change, where that only starts the handler again.
     Later,
+    /// A change of the very part that a rival has changed. The guard stops that, and no later call back may hide the rival from it.
+    Guarded,
 }
 
 impl Deed {
@@ -463,9 +465,8 @@ impl<'t> Walk<'t> {
         let tested = self.outdated_read_of(place, decides).filter(|_| !self.flow.owns(place));
         let amount = kept.into_iter().find(|(read, _)| self.reads[*read].place == *place && !is_undone(self, *read));
         if let Some(old) = tested.or(amount) {
-            let (tests, update) =
-                (self.outdated_reads_of(place, |read| amount.is_none() && decides(read)), value.formula());
-            let drafts = tests.flat_map(|(read, _)| self.reasons_from(read, Some(&update))).collect();
+            let tests = self.outdated_reads_of(place, |read| amount.is_none() && decides(read));
+            let drafts = tests.flat_map(|(read, _)| self.reasons_from(read, Some(value))).collect();
             self.fault(Mistake::TrustsOldRead, place, old, drafts);
         }
     }

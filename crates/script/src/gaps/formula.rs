@@ -157,6 +157,17 @@ impl Formula {
         Some(Formula::new(operation, Vec::from_iter(self.operands().iter().map(bare))))
     }
 
+    /// With `new` wherever an operator has `old`.
+    pub fn replacing(&self, old: &Formula, new: &Formula) -> Formula {
+        let operation = match self.operation() {
+            _ if self == old => return new.clone(),
+            Operation::Not => Operation::Not,
+            Operation::Binary(operator) => Operation::Binary(*operator),
+            _ => return self.clone(),
+        };
+        Formula::new(operation, Vec::from_iter(self.operands().iter().map(|it| it.replacing(old, new))))
+    }
+
     pub fn note_edit(&self) {
         if let Operation::Literal { is_edited } = self.operation() {
             is_edited.set(true);

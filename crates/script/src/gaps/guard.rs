@@ -97,8 +97,9 @@ impl Places {
 /// What the walk has found in one handler.
 #[derive(Default)]
 struct Guarded {
-    /// Those at which it refuses some change. An empty one stands for all.
-    places: Places,
+    /// Those that it may not overwrite, and those that it may not update. An empty one stands for all.
+    overwrites: Places,
+    updates: Places,
     /// Those that it has spent before a gap and changes after.
     doubts: Places,
     /// Its other refused effects, each with the places whose old values it rests on.
@@ -109,6 +110,12 @@ struct Guarded {
     may_pass_sleeps: bool,
     /// Why it cannot run with tables that last one turn.
     misled: Option<Finding>,
+}
+
+impl Guarded {
+    fn count(&self) -> usize {
+        self.premises.values().chain([&self.overwrites, &self.updates, &self.doubts]).map(|it| it.0.len()).sum()
+    }
 }
 
 /// What has been found for one loaded script. Most scripts never need any of it.
@@ -125,11 +132,11 @@ impl Guards {
         Guards { source, may_have_gaps: None, by_handler: Map::default(), unreported_cost: 0 }
     }
 
-    /// Whether a handler may have a gap, and go on to an effect that the walk refuses.
+    /// Whether a handler may have a gap, and go on to a step that the walk refuses.
     pub(super) fn has_premises(&mut self, handler: &str, has_had_gap: bool) -> bool {
         let has = |word: &str| memchr::memmem::find(&self.source, word.as_bytes()).is_some();
         (has_had_gap || *self.may_have_gaps.get_or_insert_with(|| has("sleep") || has("world.lock")))
-            && !self.of(handler, Waits::Unsure).premises.is_empty()
+            && self.of(handler, Waits::Unsure).count() > 0
     }
 
     /// Whether a handler that starts again need not sleep again. That spares a crowd from queueing,
@@ -162,17 +169,17 @@ fn find_guarded(source: &[u8], handler: &str, waits: Waits) -> (Guarded, usize) 
     let steps = |place: &Place| Vec::from_iter(place.0.iter().map(step));
     // A start may need a write to mend it, and a holding wait is a gap only for the plain writes that a release let in.
     let guards_all = waits != Waits::All && !matches!(handler, "_init" | "_upgrade");
-    let (mut places, mut doubts, mut premises) = <(Places, Places, BTreeMap<Deed, Places>)>::default();
+    let ([mut overwrites, mut updates, mut doubts], mut premises) = <([Places; 3], BTreeMap<Deed, Places>)>::default();
     for Fault { mistake, deed, place, read, stage, reasons, .. } in &verdict.faults {
         let read = &verdict.reads[*read];
         if *stage != Stage::Own && guards_all {
             premises.entry(Deed::Later).or_default().add(steps(place), reasons);
         }
         let guarded = match (mistake, deed) {
-            (Mistake::Overwrites, Deed::Change) => &mut places,
+            (Mistake::Overwrites, Deed::Change) => &mut overwrites,
             _ if !guards_all => continue,
             (Mistake::Overwrites, _) if *stage == Stage::Closing => continue,
-            (Mistake::TrustsOldRead, Deed::Change) => &mut places,
+            (Mistake::TrustsOldRead, Deed::Change) => &mut updates,
             // What it did before its gap was right then, and to stop the update would not undo that.
             (Mistake::TakesLate, _) => &mut doubts,
             // The price that it has been paid stays what it was.
@@ -193,7 +200,8 @@ fn find_guarded(source: &[u8], handler: &str, waits: Waits) -> (Guarded, usize) 
     let may_pass_sleeps = (has_followed_gaps || !verdict.faults.is_empty()) && !verdict.compares_ages;
     (
         Guarded {
-            places,
+            overwrites,
+            updates,
             doubts,
             premises,
             may_edit_event: verdict.may_edit_event,
@@ -261,22 +269,23 @@ impl Context<'_> {
             false => return Change::Harmless,
         };
         let guarded = guards.of(handler_of(event), waits);
-        let count =
-            guarded.premises.values().chain([&guarded.places, &guarded.doubts]).map(|it| it.0.len()).sum::<usize>();
+        let (count, is_rivals) = (guarded.count(), unfounded.knows_own_changes_since(seen_in));
         let own = unfounded.own_value(part, seen_in);
         let values = [own.as_ref().map_or(values[0], Packed::bytes), values[1]];
         let texts = if count == 0 { Vec::new() } else { texts_of(avatar, &prefetch.args) };
         stack.meter().charge(count * (values[0].len() + 8 * prefetch.args.bytes().len()) / 4);
         let event = (!guarded.may_edit_event).then_some((&*avatar, &prefetch.args));
         let facts = Facts { part, values, state, event, steps: 0.into() };
-        for (deed, places) in guarded.premises.iter().filter(|_| follows_gap) {
+        for (deed, places) in guarded.premises.iter().filter(|_| follows_gap && is_rivals) {
             if places.are_upset_by(&facts, &texts) {
                 unfounded.note(*deed, part);
             }
         }
         // The walk does not know that a table which is assigned to `self.state` becomes the state.
         let is_followed = guarded.has_followed_gaps && !(state.replacement.is_some() && matches!(part, Part::Field(_)));
-        let is_guarded = (follows_gap && !is_followed) || guarded.places.are_upset_by(&facts, &texts);
+        let is_guarded = (follows_gap && !is_followed)
+            || guarded.overwrites.are_upset_by(&facts, &texts)
+            || (is_rivals && guarded.updates.are_upset_by(&facts, &texts));
         // A handler that would have to sleep anew does so only for an entry that it has spent.
         let is_doubtful =
             follows_gap && ((guarded.may_pass_sleeps && !has_learnt) || guarded.doubts.are_upset_by(&facts, &texts));

@@ -3,7 +3,7 @@
 //! The handler need not read that value again, so each is compared when a wait ends. What changes during a write or call that
 //! holds the object is the handler's own doing, by a call back.
 
-use super::{Deed, Part, lost_update};
+use super::{Change, Deed, Part, lost_update};
 use crate::Call;
 use crate::context::Context;
 use crate::lookup::Lookup;
@@ -22,6 +22,9 @@ use std::mem;
 pub struct Unfounded {
     deeds: Vec<(Deed, String)>,
     review: Review,
+    /// The last turn that has ended in a write or call, if the notes do not say what its calls back did. Such a handler began under
+    /// version 0.2.0, and like that version, a node stops only its overwrites of what it had seen by then.
+    unreviewed_turn: Option<u32>,
 }
 
 /// What is known of the parts that the handler has not read again. A replay would not find that, so it is noted when it changes.
@@ -42,6 +45,10 @@ impl Unfounded {
         self.review.own_values.get(&(store, key, seen_in)).cloned()
     }
 
+    pub fn knows_own_changes_since(&self, turn: u32) -> bool {
+        self.unreviewed_turn < Some(turn)
+    }
+
     pub fn note(&mut self, deed: Deed, part: Part) {
         if self.deeds.iter().all(|(known, _)| *known != deed) {
             self.deeds.push((deed, part.name()));
@@ -51,6 +58,7 @@ impl Unfounded {
     #[inline]
     pub fn clear(&mut self) {
         self.deeds.clear();
+        self.unreviewed_turn = None;
         self.review.deeds.clear();
         self.review.own_values.clear();
     }
@@ -86,6 +94,9 @@ impl Context<'_> {
         if notes.is_next(Tag::Review) {
             unfounded.review = notes.replay(Tag::Review)?;
         }
+        if self.host.is_none() && notes.rules.have(Quirk::NoReviewNotes) {
+            unfounded.unreviewed_turn = *called_in;
+        }
         let guards = self.guards.as_deref_mut().filter(|_| is_guarded && last_gap_in.or(*called_in).is_some());
         let has_seen_any = || state.sightings().next().is_some() || stores.is_some();
         if guards.is_some_and(|it| has_seen_any() && it.has_premises(handler_of(event), last_gap_in.is_some())) {
@@ -118,13 +129,17 @@ impl Context<'_> {
             let Some(now) = self.glance_at(part, lookup).filter(|now| !look_alike(known.bytes(), now.bytes())) else {
                 continue;
             };
-            if was_held {
+            let upset = (Deed::Guarded, part.name());
+            let is_upset = self.run.unfounded.deeds.contains(&upset);
+            stack.meter().charge(self.run.unfounded.deeds.len());
+            if was_held && !is_upset {
                 self.run.unfounded.review.own_values.insert(sighting.clone(), now);
-            } else if last_gap_in >= Some(*turn) {
-                self.judge_change(stack, part, [known.bytes(), now.bytes()], *turn);
+            } else if !was_held && last_gap_in >= Some(*turn) {
+                let change = self.judge_change(stack, part, [known.bytes(), now.bytes()], *turn);
+                self.run.unfounded.deeds.extend((change == Change::Guarded && !is_upset).then_some(upset));
             }
         }
-        let Run { unfounded: Unfounded { deeds, review }, notes, .. } = &mut *self.run;
+        let Run { unfounded: Unfounded { deeds, review, .. }, notes, .. } = &mut *self.run;
         mem::swap(deeds, &mut review.deeds);
         review.own_values.retain(|sighting, _| seen.contains_key(sighting));
         if *review != before && !notes.rules.have(Quirk::NoReviewNotes) {

@@ -2,6 +2,7 @@
 
 use super::changes::Read;
 use super::effort;
+use super::expressions::number;
 use super::flow::Use;
 use super::formula::Formula;
 use super::values::{Outcome, Place, ReadId, Symbol, Value, symbol_of};
@@ -9,6 +10,7 @@ use super::walk::Walk;
 use lanternfall_luau::syntax::Binary;
 use lanternfall_model::Packed;
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::discriminant;
 
 /// One test in the code, in whichever round of its loops.
 pub type TestId = Symbol;
@@ -23,15 +25,23 @@ pub struct Reason {
     pub condition: Formula,
     /// The handler may be here whether that was true or not, so it only has to be as it was.
     pub is_either_way: bool,
-    /// If this is true of the subject, the change is harmless even so.
-    pub excuse: Option<Formula>,
+    /// If either of these is true, the change is harmless even so. It is a step inside its own bounds, and nothing else rests on the test.
+    pub is_within_bounds: Option<Formula>,
+    /// Or the handler acted on the test at once, and no number of such steps could fail that, as when it gives back more than it took.
+    pub leads_away: Option<Formula>,
 }
 
 impl Reason {
     /// One that no change leaves standing.
     pub fn unknown() -> Reason {
         let unknown = Formula::unknown(());
-        Reason { subject: unknown.clone(), condition: unknown, is_either_way: false, excuse: None }
+        Reason {
+            subject: unknown.clone(),
+            condition: unknown,
+            is_either_way: false,
+            is_within_bounds: None,
+            leads_away: None,
+        }
     }
 }
 
@@ -111,18 +121,27 @@ impl<'t> Walk<'t> {
     }
 
     /// What the paths to here have found about a read. `update` is the value that its place now gets.
-    pub fn reasons_from(&self, read: ReadId, update: Option<&Formula>) -> impl Iterator<Item = Draft> {
+    pub fn reasons_from(&self, read: ReadId, update: Option<&Value<'t>>) -> impl Iterator<Item = Draft> {
         let Read { tests, formula: subject, .. } = &self.reads[read];
-        // Within its bounds, a bounded step cuts no rival's change and passes no limit.
-        let excuse = update.and_then(|it| it.without_step(subject)).map(|it| it.binary(Binary::Equal, subject.clone()));
+        let is_within_bounds = update
+            .and_then(|it| it.formula().without_step(subject))
+            .map(|it| it.binary(Binary::Equal, subject.clone()));
+        let turns_back = |update: &&Value| {
+            self.flow.action_on(read).is_some_and(|first| discriminant(&first) != discriminant(&update.trend))
+        };
+        let far_on = update.filter(turns_back).map(|update| {
+            let step = update.formula().binary(Binary::Subtract, subject.clone());
+            subject.clone().binary(Binary::Add, step.binary(Binary::Multiply, number(1e100)))
+        });
         tests.iter().filter_map(move |(test, found)| {
             let way = *self.flow.ways.get(test)?;
             let narrower = found.iter().min_by_key(|it| it.sources.len()).expect("there are two");
             let Outcome { formula, sources, .. } = way.map_or(narrower, |way| &found[usize::from(way)]);
-            let (subject, condition, excuse) = (subject.clone(), formula.clone(), excuse.clone());
+            let leads_away = far_on.as_ref().map(|far_on| formula.replacing(subject, far_on));
+            let (subject, condition, is_within_bounds) = (subject.clone(), formula.clone(), is_within_bounds.clone());
             effort::afford(4 + sources.len()).then(|| Draft {
                 others: sources.iter().copied().filter(|other| self.reads[*other].formula != subject).collect(),
-                reason: Reason { subject, condition, is_either_way: way.is_none(), excuse },
+                reason: Reason { subject, condition, is_either_way: way.is_none(), is_within_bounds, leads_away },
                 test: (*test, way),
             })
         })
@@ -156,7 +175,7 @@ impl<'t> Walk<'t> {
 
     /// At the end of a handler's walk.
     pub fn settle_reason(&self, Draft { mut reason, test, others }: Draft) -> Reason {
-        reason.excuse.take_if(|_| self.tests.relied_on.contains(&test));
+        reason.is_within_bounds.take_if(|_| self.tests.relied_on.contains(&test));
         // A node knows the other values only as the handler last saw them.
         let is_lost = |other: &ReadId| self.changed.iter().any(|place| self.reads[*other].may_see(place));
         let is_known = effort::afford(others.len() * self.changed.len()) && !others.iter().any(is_lost);

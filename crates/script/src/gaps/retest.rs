@@ -88,7 +88,8 @@ impl Reason {
         let new = Trial { subject: Some(&self.subject), ..old };
         let is_true = |condition| new.outcomes(condition).is_some_and(|all| !all.is_empty() && !all.contains(&false));
         let is_same = || new.outcomes(&self.condition).is_some_and(|now| Some(now) == old.outcomes(&self.condition));
-        (if self.is_either_way { is_same() } else { is_true(&self.condition) }) || self.excuse.iter().any(is_true)
+        (if self.is_either_way { is_same() } else { is_true(&self.condition) })
+            || self.is_within_bounds.iter().chain(&self.leads_away).any(is_true)
     }
 }
 

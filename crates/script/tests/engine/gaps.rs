@@ -225,6 +225,7 @@ fn a_right_stored_sleeper_is_not_stopped() {
         "local n = self.state.n; world.sleep(1); world.emit('was', n, { keep = true }); world.spawn({ name = `at{n}` })",
         "for _ = 1, 1 do if self.state.n < 1 then break end
             world.sleep(1); self.state.n = math.max(1, self.state.n * 0.9) end",
+        "if self.state.n >= 5 then return end; self.state.n += 1; world.sleep(1); self.state.n -= 2",
         "self.state.healing = true; local rounds = 0
         while self.state.n < 5 do world.sleep(1); rounds += 1; self.state.n = math.min(5, self.state.n + math.random(3)) end
         self.state.healing = nil",

@@ -52,6 +52,7 @@ const ASIDES: &[&str] = &[
     "world.emit('left', `{STOCK} at {world.now()}`)",
     "print(string.format('%d', STOCK), SHELVES[STOCK] or 'none')",
     "s.calls += 1",
+    "world.call('r:desk', 'echo')",
     "s.next = s.next or 1",
     "if s.last == 'nobody' then return end; s.calls += 1",
 ];

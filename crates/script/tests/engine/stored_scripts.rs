@@ -131,3 +131,19 @@ fn the_search_for_what_has_changed_is_charged_by_its_length() {
     });
     assert!(large > small + 5_000, "{large} against {small}");
 }
+
+#[test]
+fn a_call_back_is_no_rival_with_or_without_a_failover() {
+    for last in ["self.state.t.n -= 2", "world.send('r:a', 'go', n)"] {
+        for (needs_last_format, fails_over) in [(false, false), (false, true), (true, false), (true, true)] {
+            let mut rig = stored(&format!("local n = self.state.t.n; assert(n > 0); CALL; world.sleep(1); {last}"));
+            (rig.host.had_effect, rig.host.needs_last_format) = (true, needs_last_format);
+            let caller = rig.start().waits();
+            rig.set(json!({"t": {"n": 0}}));
+            let mut sleeper = rig.resume(caller, 0).waits();
+            rig.engine.take_notes(&mut sleeper, &mut rig.notes);
+            let sleeper = rig.as_format(sleeper, fails_over.then_some(rig.notes[0]));
+            assert_eq!(rig.resume(sleeper, 0).outcome(), Ok(json!(null)), "{last}, {needs_last_format}, {fails_over}");
+        }
+    }
+}
