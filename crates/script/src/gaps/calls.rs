@@ -495,6 +495,11 @@ impl<'t> Walk<'t> {
             _ => (arguments.get(0).clone(), arguments.skip(1)),
         };
         self.note_reliance(None);
+        // A call is a question, which may be asked again.
+        for value in contents.all().chain([&target]).filter(|_| call != "call") {
+            let sources = self.sources_in(value);
+            self.note_spent(&sources);
+        }
         contents.all().for_each(|value| self.judge_sent(value));
         self.judge_target(Mistake::SendsOldValue, &target);
     }

@@ -369,6 +369,7 @@ impl<'t> Walk<'t> {
         self.changed.insert(place.clone());
         let mut stored = self.sources_in(value);
         stored.retain(|read| !place.holds(&self.reads[*read].place));
+        self.note_spent(&stored);
         self.judge_spent(Mistake::StoresOldValue, &stored, false);
         let is_in_place = match manner {
             Manner::Inserts => true,
@@ -488,6 +489,7 @@ impl<'t> Walk<'t> {
     fn judge_keys(&mut self, table: &Value<'t>, key: &Value<'t>, place: &Place<'t>) {
         if effort::afford(table.size() + key.size() + self.flow.size() / 8) && !self.flow.owns(place) {
             let sources = &self.keys_behind(&table.sources) | &key.sources;
+            self.note_spent(&self.choosers_of(&Value { sources: sources.clone(), ..key.clone() }));
             self.judge_target(Mistake::UsesOldKey, &Value { sources, ..Value::default() });
         }
     }
@@ -495,7 +497,6 @@ impl<'t> Walk<'t> {
     /// For the reads that a lasting step is made from. An old one is a fault if the handler changes its place too late, and one
     /// that `is_passed_on` is a fault in any case. That excepts a value which the handler has made itself, or which has only led to this one.
     fn judge_spent(&mut self, mistake: Mistake, sources: &BTreeSet<ReadId>, is_passed_on: bool) {
-        self.note_spent(sources);
         let mut keys = self.keys_behind(sources);
         keys.retain(|key| !self.reads[*key].is_of_members());
         for &id in sources.union(&keys) {

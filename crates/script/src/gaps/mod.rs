@@ -20,6 +20,8 @@
 //! may have changed under it. `guard` then stops its refused changes of that, and `premises` its other refused effects. But a change that
 //! rests only on tests goes through if those pass a `retest`.
 
+#![allow(clippy::mutable_key_type, reason = "formulas are ordered by their spelling, which never changes")]
+
 mod calls;
 mod changes;
 mod effort;
