@@ -17,7 +17,7 @@ use std::{mem, ptr};
 const RECURSION_MAX: usize = 2;
 /// The builtins that take any value, and those that take any of the right type. Any other may raise for a value that it is given.
 const TAKE_ANYTHING: [&str; 3] = ["print", "tostring", "tonumber"];
-const ONLY_FORMAT: [&str; 7] = ["format", "rep", "sub", "upper", "lower", "len", "concat"];
+const MAKE_TEXT: [&str; 7] = ["format", "rep", "sub", "upper", "lower", "len", "concat"];
 
 impl<'t> Walk<'t> {
     pub fn call(&mut self, callee: &Value<'t>, arguments: &Values<'t>) -> Values<'t> {
@@ -138,7 +138,7 @@ impl<'t> Walk<'t> {
         let (result, name) = (self.compute((global, member), arguments), member.unwrap_or(global));
         if !TAKE_ANYTHING.contains(&name) {
             arguments.all().for_each(|argument| self.require(argument));
-            if !matches!(global, "math" | "vector") && !ONLY_FORMAT.contains(&name) {
+            if !matches!(global, "math" | "vector") && !MAKE_TEXT.contains(&name) {
                 self.note_spent(&result.sources);
             }
         }

@@ -118,7 +118,7 @@ pub enum Deed {
     /// A send or a timer that has the handler's own object change, where that only starts the handler again.
     Later,
     /// A change of the very part that a rival has changed. The guard stops that, and no later call back may hide the rival from it.
-    Guarded,
+    GuardedChange,
 }
 
 impl Deed {

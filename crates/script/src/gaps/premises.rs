@@ -129,7 +129,7 @@ impl Context<'_> {
             let Some(now) = self.glance_at(part, lookup).filter(|now| !look_alike(known.bytes(), now.bytes())) else {
                 continue;
             };
-            let upset = (Deed::Guarded, part.name());
+            let upset = (Deed::GuardedChange, part.name());
             let is_upset = self.run.unfounded.deeds.contains(&upset);
             stack.meter().charge(self.run.unfounded.deeds.len());
             if was_held && !is_upset {
