@@ -6,7 +6,7 @@
 //!
 //! But a boot may only have stalled, while another was started on a copy of its folder. It can answer any challenge when it wakes.
 //! So a boot that has been replaced is never taken back. It is told so, and goes on under a new id. So does a boot whose clock is far
-//! behind what a peer has seen of it, as in a guest that was set back with its memory. `group::lapses` covers peers that cannot tell.
+//! behind what a peer has seen of it, as in a guest that was set back with its memory. `group::roll` covers peers that cannot tell.
 
 use crate::{
     membership::DiskId,

@@ -64,8 +64,8 @@ impl World {
         self.id == World::UNNAMED && !matches!(self.late_id, LateId::Settled(_))
     }
 
-    /// A node of format 7 cannot read `Body::WantNews`.
-    pub(crate) fn can_ask_for_news(self) -> bool {
+    /// A node of format 7 cannot read `Body::WantNews`, or any after it.
+    pub(crate) fn keeps_rolls(self) -> bool {
         self.format > Format(7)
     }
 

@@ -62,9 +62,6 @@ impl Group {
         if (self.raft.state, self.raft.term, self.raft.leader_id) != (StateRole::Follower, term, from.raft_id()) {
             return false;
         }
-        if term > self.heard_stamp.0 {
-            self.note_reign(from.node, cx.links.boot_of(from.node).unwrap_or_default(), (term, stamp));
-        }
         self.heard_stamp = self.heard_stamp.max((term, stamp));
         self.promise(cx, from);
         self.heard_commit = commit;
@@ -87,19 +84,14 @@ impl Group {
 
     /// A new owner's commit index can lag, so this copy must also have reached the owner's term.
     pub(super) fn check_caught_up(&mut self) {
-        if !self.is_caught_up
-            && self.catch_up_to.is_some_and(|index| self.applied() >= index)
-            && self.raft.apply_to_current_term()
-        {
-            if self.lapse.is_none() && !self.is_new {
-                self.tally.rejoined_at = self.first_meeting.max((self.raft.term, 0));
-            }
-            self.is_caught_up = true;
-            // Its old owner may only have left entries waiting. A later one has let it rejoin.
-            if !self.has_lapsed_in(self.heard_stamp.0) {
-                self.lapse = None;
-            }
-            self.election.may_vote = true;
+        let has_reached =
+            |goal: Option<u64>| goal.is_some_and(|index| self.applied() >= index) && self.raft.apply_to_current_term();
+        let is_renewed = self.lapse.as_ref().is_some_and(|lapse| has_reached(lapse.ends_at));
+        if !self.is_caught_up && has_reached(self.catch_up_to) {
+            (self.is_caught_up, self.election.may_vote) = (true, true);
+        }
+        if is_renewed {
+            self.end_lapse();
         }
     }
 }

@@ -8,11 +8,13 @@
 //! The forgotten vote may also be part of an election that is still under way. That needs one of the witnesses as well, so a
 //! candidate counts no voter that has heard a newer stamp than its trial knew of (`tally`).
 //!
-//! The member's earlier process may only have stalled, and must be able to learn that it was replaced (`lapses`). So the
-//! witnesses also note the meeting. And an owner that is no witness itself, or lets members rejoin for their votes, commits nothing
-//! until that process could find no quorum which has not heard of the reign.
+//! The member's earlier process may only have stalled. So the witnesses, or all who voted, must also have noted the `roll` that names
+//! the new boot. An owner that has restarted itself commits nothing until then.
 
-use super::Group;
+use super::{
+    Group,
+    owner::{Owner, Peer},
+};
 use crate::{
     context::Context,
     membership::{Member, Replica, witnesses_needed},
@@ -27,9 +29,14 @@ impl Group {
         self.step_down(cx);
         self.held.clear();
         self.raft.msgs.clear();
-        (self.is_caught_up, self.is_new, self.catch_up_to, self.lapse) = (false, false, None, None);
+        self.drop_proof();
         (self.election, self.tally) = Default::default();
         self.await_owner(cx);
+    }
+
+    pub(super) fn drop_proof(&mut self) {
+        (self.is_caught_up, self.is_new, self.catch_up_to) = (false, false, None);
+        self.end_lapse();
     }
 
     /// Whether an earlier process that woke now would find its proof lapsed, or too few that take it back to be witnesses with it.
@@ -44,47 +51,47 @@ impl Group {
     }
 
     pub(super) fn may_rejoin(&self, member: Replica) -> bool {
-        let peer = self.owner.as_ref().and_then(|owner| owner.peer(member));
-        self.lapse.is_none() && peer.is_some_and(|peer| peer.doubted_since.is_none())
+        let Some(owner) = self.owner.as_ref().filter(|_| self.lapse.is_none()) else { return false };
+        owner.peer(member).is_some_and(|peer| peer.doubted_since.is_none())
     }
 
-    /// Lets the owner commit, once too few voters have missed its reign to be a quorum with a woken process.
-    pub(super) fn check_announcement(&mut self, cx: &mut Context) {
-        let Some(owner) = self.owner.as_ref().filter(|owner| !owner.is_announced) else { return };
-        let is_unaware = |voter: &Member| {
-            owner.peer(voter.replica).is_some_and(|peer| peer.stamp == 0) && self.lost_for(cx, voter).is_none()
+    /// The newest stamp that witnesses have echoed, who have also noted the roll. A change that is under way must leave enough of them.
+    fn witnessed_at(&self, owner: &Owner) -> Micros {
+        let stamp = |voter| match owner.peer(voter) {
+            Some(peer) if peer.noted >= owner.edition => peer.stamp,
+            None if voter == self.me && owner.is_announced => Micros::MAX,
+            _ => 0,
         };
-        if !self.membership.is_quorum_with_one_more(is_unaware) {
-            self.owner.as_mut().expect("checked above").is_announced = true;
-            // The echoes make up for the acknowledgements that were passed over.
-            self.beat(cx, true);
-        }
+        let coming = self.raft.has_pending_conf().then(|| self.undelivered_memberships()).into_iter().flatten();
+        coming.map(|next| next.witnessed_value(stamp)).fold(self.membership.witnessed_value(stamp), Micros::min)
     }
 
-    /// Lets those rejoin whose boots the latest echoes cover.
+    /// Lets those take part whose boots the latest answers cover.
     pub(super) fn end_doubts(&mut self, cx: &mut Context) {
-        let Some(owner) = self.owner.as_mut().filter(|owner| owner.handover.is_none() && self.lapse.is_none()) else {
+        let edition = self.owner.as_ref().map_or(0, |owner| owner.edition);
+        let is_waiting = |peer: &Peer| peer.doubted_since.is_some() && peer.noted >= edition;
+        let has_doubts = |owner: &Owner| !owner.is_announced || owner.peers.iter().any(is_waiting);
+        let Some(owner) =
+            self.owner.as_ref().filter(|it| has_doubts(it) && it.handover.is_none() && self.lapse.is_none())
+        else {
             return;
         };
-        if owner.peers.iter().all(|peer| peer.doubted_since.is_none()) {
-            return;
-        }
-        let stamp = |voter| if voter == self.me { Micros::MAX } else { owner.peer(voter).map_or(0, |peer| peer.stamp) };
-        let noted = |voter| {
-            owner
-                .peer(voter)
-                .map(|peer| peer.noted)
-                .filter(|noted| *noted < owner.met_at && cx.world.can_ask_for_news())
-        };
-        let covered = |voter| noted(voter).map_or(stamp(voter), |noted| stamp(voter).min(noted.saturating_sub(1)));
-        let witnessed_at = self.membership.witnessed_value(covered);
+        let witnessed_at = self.witnessed_at(owner);
+        let mut voters = owner.unanimous.iter().filter_map(|voter| owner.peer(*voter));
+        let have_all_noted = !owner.unanimous.is_empty() && voters.all(|peer| peer.noted >= owner.edition);
+        let owner = self.owner.as_mut().expect("checked above");
+        let voters = if have_all_noted { std::mem::take(&mut owner.unanimous) } else { Vec::new() };
         let mut waiting = Vec::new();
-        for peer in owner.peers.iter_mut().filter(|peer| peer.doubted_since.is_some_and(|at| at <= witnessed_at)) {
-            peer.doubted_since = None;
-            if !peer.is_live(cx) || peer.stamp == 0 {
+        for peer in owner.peers.iter_mut().filter(|peer| is_waiting(peer)) {
+            if peer.doubted_since.take_if(|at| *at <= witnessed_at || voters.contains(&peer.replica)).is_some()
+                && (!peer.is_live(cx) || peer.stamp == 0)
+            {
                 waiting.push(peer.replica);
             }
         }
-        self.beat_if(cx, |peer| waiting.contains(&peer.replica));
+        // The echoes make up for the acknowledgements that were passed over.
+        let is_announcing = !owner.is_announced && (have_all_noted || witnessed_at > 0);
+        owner.is_announced |= is_announcing;
+        self.beat_if(cx, |peer| is_announcing || waiting.contains(&peer.replica));
     }
 }

@@ -14,7 +14,7 @@ use super::Group;
 use crate::{
     context::Context,
     membership::{DiskId, Member, Replica, reached_by, witnesses_needed},
-    message::{EntryKind, Standing},
+    message::Standing,
     timing::{RESCUE_AFTER, STANDING_LIFE},
 };
 use lanternfall_model::{Micros, NodeId, QUORUM};
@@ -69,8 +69,7 @@ impl Group {
     }
 
     fn has_seated(&self, replica: Replica, disk: DiskId) -> bool {
-        let logged = self.raft.store().after(self.applied()).filter(|entry| entry.kind == EntryKind::Membership);
-        let mut memberships = logged.filter_map(|entry| entry.membership()).chain([self.membership.clone()]);
+        let mut memberships = self.undelivered_memberships().chain([self.membership.clone()]);
         memberships.any(|membership| membership.seats(replica, disk))
     }
 

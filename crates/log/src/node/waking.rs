@@ -9,9 +9,9 @@ use crate::{
 use lanternfall_model::NodeId;
 
 impl<M: Machine> Log<M> {
-    /// Lets every proof lapse, if no peer has been believed for long (`group::lapses`). Where none could be renewed, none lapses.
+    /// Lets every proof lapse, if no peer has been believed for long (`group::lapses`). That guards nothing without a roll.
     pub(super) fn note_silence(&mut self) {
-        if self.cx.since(self.cx.in_touch_at) >= LAPSE && self.cx.world.can_ask_for_news() {
+        if self.cx.since(self.cx.in_touch_at) >= LAPSE && self.cx.world.keeps_rolls() {
             self.cx.silence = self.cx.in_touch_at..self.cx.now;
             // Whoever has met a twin says so now, and not once this process is relied on again.
             self.cx.links.greet_all();

@@ -230,13 +230,78 @@ fn a_guest_that_is_set_back_to_an_outage_of_the_same_zone_elects_no_one() {
 }
 
 #[test]
-fn three_of_five_go_on_if_a_zone_fails_while_one_of_them_is_paused() {
+fn three_of_four_go_on_after_a_blip_at_any_step_of_a_dead_members_replacement() {
+    for (delay, is_pause) in (0..40).flat_map(|step| [(step * MS / 2, false), (step * MS / 2, true)]) {
+        let mut sim = cluster(4);
+        sim.kill(3);
+        sim.run_for(SECOND);
+        sim.order_move(0, &[0, 1, 2, 4]);
+        sim.run_for(delay);
+        for id in 0..sim.setup.nodes {
+            match is_pause {
+                true => sim.node(id).paused_until = sim.now + 1500 * MS,
+                false => sim.part(&[id]),
+            }
+        }
+        sim.run_for(1500 * MS);
+        sim.cuts.clear();
+        assert_commits(&mut sim);
+        replace(&mut sim, 0, 3, 4);
+    }
+}
+
+#[test]
+fn three_of_five_go_on_if_a_zone_fails_while_one_of_them_is_paused_or_cut_off() {
+    for (third, zone) in [(2, [0, 1]), (0, [1, 2]), (0, [3, 4]), (2, [3, 4])] {
+        for (is_pause, delay) in [(true, 500 * MS), (true, 1200 * MS), (false, 0), (false, 500 * MS)] {
+            let mut sim = cluster(5);
+            match is_pause {
+                true => sim.node(third).paused_until = sim.now + 1500 * MS,
+                false => sim.part(&[third]),
+            }
+            sim.run_for(delay);
+            zone.into_iter().for_each(|id| sim.kill(id));
+            sim.run_for(1500 * MS - delay);
+            sim.cuts.clear();
+            assert_commits(&mut sim);
+        }
+    }
+}
+
+#[test]
+fn three_of_five_go_on_if_one_zone_was_cut_off_while_another_restarted_and_the_third_then_fails() {
     let mut sim = cluster(5);
-    sim.node(2).paused_until = sim.now + 1500 * MS;
-    sim.run_for(500 * MS);
+    sim.part(&[4]);
+    for id in [2, 3] {
+        sim.kill(id);
+        sim.start(id);
+        sim.run_for(2 * SECOND);
+    }
     [0, 1].into_iter().for_each(|id| sim.kill(id));
-    sim.run_for(10 * SECOND);
-    known_bug(2006, "no owner", || assert!(sim.owner(0).is_some(), "no owner"));
+    sim.cuts.clear();
+    assert_commits(&mut sim);
+}
+
+/// To those who are left, this is `among_four_a_process_that_wakes_after_its_twin_is_no_witness`.
+#[test]
+fn a_paused_member_and_a_restarted_one_name_the_fourth_and_go_on_once_it_is_back_or_declared_lost() {
+    for is_lost in [false, true] {
+        let mut sim = cluster(4);
+        [2, 3].into_iter().for_each(|id| sim.kill(id));
+        sim.run_for(SECOND);
+        sim.node(1).paused_until = sim.now + 1500 * MS;
+        sim.run_for(2 * SECOND);
+        sim.start(2);
+        sim.run_for(6 * SECOND);
+        assert!((0..3).any(|id| sim.status(id)[0].waits_for.is_some_and(|wait| wait.node == 3)));
+        if is_lost {
+            sim.declare_lost(3)
+        } else {
+            sim.start(3)
+        }
+        sim.run_for(SECOND);
+        assert_commits(&mut sim);
+    }
 }
 
 #[test]

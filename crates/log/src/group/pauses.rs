@@ -1,0 +1,81 @@
+//! Telling a pause from a guest that was set back with its memory.
+//!
+//! Either finds that it has not run for a while. But the guest has forgotten what it did in that time, under the same boot id. So a
+//! member that wakes has no proof until it has asked the others. One that heard it meanwhile makes it begin anew (`node::waking`).
+//!
+//! The pause was real if a proven member went on hearing an owner without hearing this one. Otherwise a quorum must answer. And if
+//! the voters that do not are a quorum with this one, they must have fallen silent before it did.
+
+use super::Group;
+use crate::{
+    context::Context,
+    membership::{Member, Replica},
+    message::{Body, Knowledge, News},
+    timing::OWNER_MISSED,
+};
+use lanternfall_model::{Micros, NodeId};
+use std::collections::BTreeSet;
+
+pub struct Pause {
+    since: Micros,
+    knew: Knowledge,
+    answered: BTreeSet<NodeId>,
+}
+
+impl Knowledge {
+    /// By more than a message that was under way would explain.
+    fn is_well_after(self, other: Knowledge) -> bool {
+        let (term, stamp) = other.stamp;
+        self.stamp > (term, stamp.saturating_add(OWNER_MISSED)) || self.members > other.members
+    }
+}
+
+impl Group {
+    pub(super) fn doubt_pause(&mut self, cx: &mut Context) {
+        if cx.woke_at > cx.silence.start {
+            let (since, knew) =
+                self.pause.take().map_or((cx.silence.start, self.knowledge()), |it| (it.since, it.knew));
+            self.pause = Some(Pause { since, knew, answered: [cx.node].into() });
+            self.ask_for_news(cx, self.membership.all_voters().map(|voter| voter.replica));
+        }
+    }
+
+    pub(super) fn ask_for_news(&self, cx: &mut Context, members: impl IntoIterator<Item = Replica>) {
+        if self.pause.is_some() {
+            members.into_iter().for_each(|member| self.send(cx, member, Body::WantNews));
+        }
+    }
+
+    /// Whether this member followed that reign up to its pause. That owner knows what it has acknowledged.
+    pub(super) fn has_paused_in(&self, term: u64) -> bool {
+        self.pause.as_ref().is_some_and(|pause| pause.knew.stamp.0 == term)
+    }
+
+    fn knowledge(&self) -> Knowledge {
+        Knowledge { stamp: self.heard_stamp, members: self.membership.since.index }
+    }
+
+    pub(super) fn on_want_news(&self, cx: &mut Context, from: Replica) {
+        let clock_before_gap = cx.links.clock_before_gap(from.node);
+        let news = News { has_had_proof: self.has_had_proof(), latest: self.knowledge(), clock_before_gap };
+        self.send(cx, from, Body::News(news));
+    }
+
+    pub(super) fn on_news(&mut self, cx: &mut Context, from: Replica, news: News) {
+        let Some(pause) = self.pause.as_mut().filter(|_| news.has_had_proof && cx.has_fresh_word_from(from.node))
+        else {
+            return;
+        };
+        pause.answered.insert(from.node);
+        let is_absent = |voter: &Member| !pause.answered.contains(&voter.replica.node);
+        let was_there =
+            |voter: &Member| cx.links.heard_at(voter.replica.node).is_some_and(|at| at + OWNER_MISSED > pause.since);
+        let may_have_served = self.membership.is_quorum_with_one_more(is_absent)
+            && self.membership.all_voters().any(|voter| is_absent(voter) && was_there(voter));
+        let has_quorum = self.membership.quorum_value(|voter| pause.answered.contains(&voter.node).into()) == 1;
+        if news.latest.is_well_after(pause.knew) || (has_quorum && !may_have_served) {
+            self.pause = None;
+            self.beat(cx, true);
+        }
+    }
+}

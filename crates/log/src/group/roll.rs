@@ -1,0 +1,113 @@
+//! Guard 8: a group keeps a *roll* of the boot that holds each seat, and only that boot's proof counts.
+//!
+//! A process that was stalled or cut off may have been taken for dead, and a *twin* started on a copy of its folder. If that twin
+//! has saved entries, the first process has an old log without having restarted.
+//!
+//! An owner calls the roll in each reign, enrols the boots that answer, and believes no other. A new boot takes part only once
+//! witnesses have noted its place (`rejoining`). Every vote carries its voter's roll. So of any three proven members, one knows if
+//! another has been replaced. Two need not, and `lapses` covers that.
+//!
+//! The roll is kept in memory, as proofs are. A member that restarts is given it again before it may catch up.
+
+use super::Group;
+use crate::{
+    context::Context,
+    membership::{Replica, Seat},
+    message::{Body, Enrolment, Roll},
+};
+use lanternfall_model::Micros;
+
+impl Group {
+    /// Whether a proof that the boot got while its seat had that enrolment still holds.
+    pub(super) fn is_on_roll(&self, seat: Seat, boot: Option<u64>, known: Option<Enrolment>) -> bool {
+        self.roll.get(&seat).is_none_or(|it| Some(it.boot) == boot && (it.is_first || Some(*it) == known))
+    }
+
+    pub(super) fn merge_roll(&mut self, cx: &Context, theirs: &Roll) {
+        let known = self.roll.get(&self.me.seat).copied();
+        for (seat, theirs) in theirs {
+            let ours = self.roll.entry(*seat).or_insert(*theirs);
+            *ours = (*ours).max(*theirs);
+        }
+        let is_news = self.roll.get(&self.me.seat) != known.as_ref();
+        if is_news && !self.is_on_roll(self.me.seat, Some(cx.links.own_boot()), known) {
+            self.drop_proof();
+        }
+    }
+
+    pub(super) fn strike_leavers_off_roll(&mut self) {
+        let is_held = |seat: Seat| self.membership.members().any(|member| member.replica.seat == seat);
+        self.roll.retain(|seat, _| *seat >= self.membership.next_seat || is_held(*seat));
+    }
+
+    /// Says whether the seat was not that boot's before.
+    fn enrol(&mut self, seat: Seat, boot: u64) -> bool {
+        let earlier = self.roll.get(&seat).map(|it| it.boot);
+        let Some(owner) = self.owner.as_mut().filter(|_| earlier != Some(boot)) else { return false };
+        owner.edition += 1;
+        let since = (self.shard, owner.term, owner.edition);
+        self.roll.insert(seat, Enrolment { since, boot, is_first: earlier.is_none() });
+        true
+    }
+
+    /// Asks those that have yet to note its latest edition.
+    pub(super) fn call_roll(&mut self, cx: &mut Context) {
+        if let Some(owner) = self.owner.as_mut().filter(|_| cx.world.keeps_rolls()) {
+            owner.edition = owner.edition.max(1);
+            self.enrol(self.me.seat, cx.links.own_boot());
+        }
+        let Some(owner) = &self.owner else { return };
+        for peer in &owner.peers {
+            if peer.noted < owner.edition {
+                let (term, edition, roll) = (owner.term, owner.edition, self.roll.clone());
+                self.send(cx, peer.replica, Body::RollCall { term, edition, roll });
+            }
+        }
+    }
+
+    /// So that a failover does not wait for a roll call that is lost or overtaken.
+    pub(super) fn believe_voters(&mut self, cx: &Context) {
+        for voter in self.membership.all_voters().map(|voter| voter.replica) {
+            if self.has_voted_as_enrolled(cx, voter)
+                && let Some(peer) = self.owner.as_mut().and_then(|owner| owner.peer_mut(voter))
+            {
+                peer.believed_from = Some(0);
+            }
+        }
+    }
+
+    /// A member that has voted in a later term may have given that vote without this roll, so it is no witness.
+    pub(super) fn on_roll_call(&mut self, cx: &mut Context, from: Replica, term: u64, edition: u64, roll: &Roll) {
+        if term >= self.raft.term {
+            self.merge_roll(cx, roll);
+            self.send(cx, from, Body::Noted { term, edition, clock: cx.now });
+        }
+    }
+
+    pub(super) fn on_noted(&mut self, cx: &mut Context, from: Replica, term: u64, edition: u64, clock: Micros) {
+        let Some(boot) = cx.links.boot_of(from.node) else { return };
+        if self.owner.as_ref().is_none_or(|owner| owner.term != term || owner.peer(from).is_none()) {
+            return;
+        }
+        if self.enrol(from.seat, boot) {
+            self.call_roll(cx);
+        }
+        let owner = self.owner.as_mut().expect("checked above");
+        let knows_its_place = edition == owner.edition || self.roll[&from.seat].is_first;
+        let peer = owner.peer_mut(from).expect("checked above");
+        (peer.noted, peer.expected_since) = (peer.noted.max(edition), cx.now);
+        let was_ignored = knows_its_place && peer.believed_from.is_none();
+        if was_ignored {
+            peer.believed_from = Some(clock);
+        }
+        self.end_doubts(cx);
+        // The echo makes up for any answers that were passed over.
+        self.beat_if(cx, |peer| was_ignored && peer.replica == from);
+    }
+
+    /// Whether an answer that left at `clock` may be from a process that had yet to hear that it was replaced.
+    pub(super) fn is_before_roll_call(&self, from: Replica, term: u64, clock: Micros) -> bool {
+        let peer = self.owner.as_ref().filter(|owner| owner.term == term).and_then(|owner| owner.peer(from));
+        peer.is_some_and(|peer| peer.believed_from.is_none_or(|first| clock < first))
+    }
+}
