@@ -76,8 +76,8 @@ impl Group {
     /// An operator has barred its disk, or the group has seated this very copy in its place. No node sends itself word of that.
     fn is_surely_lost(&self, cx: &Context, member: &Member) -> bool {
         let Member { replica: Replica { node, seat }, disk } = *member;
-        let is_own_earlier_disk = node == self.me.node && seat < self.me.seat && disk != cx.wal.disk();
-        cx.bars.contains(&disk) || (is_own_earlier_disk && self.has_seated(self.me, cx.wal.disk()))
+        let is_own_earlier_seat = node == self.me.node && seat < self.me.seat;
+        cx.bars.contains(&disk) || (is_own_earlier_seat && self.has_seated(self.me, cx.wal.disk()))
     }
 
     /// Whether an operator's word covers whatever disk the node has now.
