@@ -192,7 +192,9 @@ fn snapshots_that_fall_due_together_are_spread_out_and_keep_up() {
     for _ in 0..2_000 {
         sim.run_for(5 * MS);
         let now = saved(&mut sim);
-        times.extend(now.iter().zip(&before).filter(|(now, before)| now != before).map(|_| sim.now));
+        // A rest is measured in log, and proposals come in bursts. So this clock counts each at its mean gap.
+        let time = sim.histories[&0].acknowledged as u64 * sim.setup.proposal_gap;
+        times.extend(now.iter().zip(&before).filter(|(now, before)| now != before).map(|_| time));
         before = now;
         assert!(sim.node(0).disk.bytes() < 4 * (4 * (20 << 10)));
     }
