@@ -61,6 +61,12 @@ impl Store {
         self.base.index + self.entries.len() as u64
     }
 
+    /// No entry of a later term is held, apart from those that only open one.
+    pub fn last_written_term(&self) -> u64 {
+        let last = self.entries.iter().rfind(|entry| entry.kind != EntryKind::Opening);
+        last.map_or(self.base.term, |entry| entry.term)
+    }
+
     pub fn bytes(&self) -> u64 {
         self.bytes
     }

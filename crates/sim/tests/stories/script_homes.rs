@@ -322,3 +322,20 @@ fn a_change_of_script_keeps_the_timers_of_a_deploy_whose_news_is_late() {
     cluster.run_for(4 * SECOND);
     assert_eq!(cluster.field(&id, "owed"), 0);
 }
+
+#[test]
+fn any_two_members_of_a_scripts_home_serve_its_first_use() {
+    for down in [[0, 1], [1, 2], [2, 3]] {
+        let mut cluster = world_of(Setup::new(12, 1));
+        let (map, id) = (cluster.map().clone(), cluster.id_on(1, "bed"));
+        let home_of = |name: &String| map.shard_of(&script_object_id(OPERATOR, name)).members.clone();
+        let is_apart = |name: &String| home_of(name).iter().all(|node| !map.shard_of(&id).members.contains(node));
+        let name = (0..).map(|number| format!("flower{number}")).find(is_apart).unwrap();
+        cluster.run_for(SECOND);
+        (1..=2).for_each(|number| _ = cluster.deploy(&name, &edition(number)).unwrap());
+        down.into_iter().for_each(|at| cluster.crash(home_of(&name)[at], Crash::PowerLoss));
+        cluster.run_for(2 * SECOND);
+        cluster.create(&id, Some(&name), json!({}), &[]).unwrap();
+        assert_eq!(cluster.event(&id, "which", json!(null)), Ok(json!(2)), "without members {down:?}");
+    }
+}
