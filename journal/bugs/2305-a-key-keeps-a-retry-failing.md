@@ -6,7 +6,7 @@
 
 **Cause.** Only a start asked its callee to free the key of a call that had done nothing.
 
-**Fix.** So does a send, timer or watch that has had no effect. An error that some callee's own key keeps is listed at once. A kept `conflict` has no such mark, and is still tried for its day.
+**Fix.** So does a send, timer or watch that has had no effect. An error that some callee's own key keeps is listed at once. A kept `conflict` is marked so when a script gets it again, and is listed at the second try.
 
 **Tests.** `retries-come-to-an-end.test.luau`.
 

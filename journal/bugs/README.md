@@ -513,3 +513,5 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2606](2606-a-barred-folder-keeps-its-neighbours-down.md) | One barred folder kept all of `up`'s nodes down | Fixed |
 | [2701](2701-a-beat-slips-for-good.md) | A repeating timer lost its beat for good | Fixed |
 | [3100](3100-old-command-mislabels-a-backup.md) | A backup by the old command passed the guard of formats | Fixed |
+| [3700](3700-first-use-needs-a-scripts-home.md) | A script's first use failed while two members of its home were down | Fixed |
+| [3701](3701-a-send-with-no-one-to-hear-vanishes.md) | A failed send vanished if its sender had gone before the reply | Fixed |

@@ -16,3 +16,30 @@ test("every payout that failed can be retried", function()
     sim.advance(20000)
     expect(sim.get("ada").items, { coins = 1200 })
 end)
+
+for _, target in { "bank:treasury", "bank:nothing" } do
+    test(`a send to {target} that fails is listed if the sender that wanted its reply has gone`, function()
+        sim.deploy("courier", [[return {
+            run = function(_, event)
+                world.send(event.args, "pay", 5, { reply = "_heard" })
+                world.after(0, "_leave")
+            end,
+            _leave = function() world.destroy() end,
+            _heard = function() end,
+            pay = function(self, event)
+                if not self.state.is_open then error({ code = "conflict", message = "not yet" }) end
+                self.state.paid = event.args
+            end,
+        }]])
+        sim.spawn("arena:courier", { script = "courier" })
+        sim.spawn("bank:treasury", { script = "courier" })
+        sim.send("arena:courier", "run", { args = target })
+        sim.advance(5000)
+        expect(#sim.failed("arena:courier"), 1)
+        sim.spawn("bank:nothing", { script = "courier" })
+        sim.write(target, { set = { is_open = true } })
+        sim.retry_failed("arena:courier")
+        sim.advance(5000)
+        expect(sim.get(target).state.paid, 5)
+    end)
+end

@@ -54,12 +54,14 @@ for _, code in { "stale", "conflict" } do
     end
 end
 
-test("a send is listed if its callee's key keeps the error", function()
-    build("stale")
-    sim.send("a:shop", "run", { args = { { name = "far_keyed", args = "first" }, { name = "note", args = "second" } } })
-    mend()
-    expect({ sim.get("b:till").state.trail, #sim.failed("b:till") }, { { "second" }, 1 })
-end)
+for _, code in { "stale", "conflict" } do
+    test(`a send is listed if its callee's key keeps {code}`, function()
+        build(code)
+        sim.send("a:shop", "run", { args = { { name = "far_keyed", args = "first" }, { name = "note", args = "second" } } })
+        mend()
+        expect({ sim.get("b:till").state.trail, #sim.failed("b:till") }, { { "second" }, 1 })
+    end)
+end
 
 for first, second in { held = "note", locked = "locked" } do
     for _, crashes in { false, true } do

@@ -29,6 +29,17 @@ impl Owner {
             return self.handle_receipt(number, outcome, cx);
         };
         match &letter.op {
+            // No reply can run, so it ends as a plain send does.
+            Op::Event { name, args, avatar, .. }
+                if let (Some((name, Purpose::Ask(_))), Ok(Reply::Unmade(error)) | Err(error)) =
+                    (Purpose::split(name), &outcome)
+                    && self.books.objects.get(&letter.sender.object).is_none() =>
+            {
+                let op = Op::Event { name: name.into(), args: args.clone(), avatar: avatar.clone(), offer: None };
+                let (sender, to) = (letter.sender.clone(), letter.to.clone());
+                self.add_refused_send((&sender.object, &sender.creator), &to, &op, error, cx);
+                self.remove_letter(number, cx);
+            }
             Op::Event { name, .. } if let Some((_, Purpose::Ask(timer))) = Purpose::split(name) => {
                 let (id, timer) = (letter.sender.object.clone(), timer.into());
                 // The reply's views must show what the send has done.
