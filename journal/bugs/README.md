@@ -509,9 +509,11 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2106](2106-a-restore-closes-a-leased-object.md) | A restore closes an object whose sleeper's version has been dropped | Open |
 | [2603](2603-more-slips-of-commands.md) | More commands overwrote files, or did other than they said | Fixed |
 | [2604](2604-the-console-shows-an-old-object-unmarked.md) | The console showed an old object with no mark | Fixed |
-| [2605](2605-a-feed-takes-another-worlds-cursor.md) | `feed` takes the cursor of another world | Open |
+| [2605](2605-a-feed-takes-another-worlds-cursor.md) | `feed` took the cursor of another world | Fixed |
 | [2606](2606-a-barred-folder-keeps-its-neighbours-down.md) | One barred folder kept all of `up`'s nodes down | Fixed |
 | [2701](2701-a-beat-slips-for-good.md) | A repeating timer lost its beat for good | Fixed |
 | [3100](3100-old-command-mislabels-a-backup.md) | A backup by the old command passed the guard of formats | Fixed |
 | [3700](3700-first-use-needs-a-scripts-home.md) | A script's first use failed while two members of its home were down | Fixed |
 | [3701](3701-a-send-with-no-one-to-hear-vanishes.md) | A failed send vanished if its sender had gone before the reply | Fixed |
+| [3500](3500-an-empty-or-partial-answer-is-a-success.md) | `logs`, `top` and `trace` succeeded with nodes missing, or a mistyped name | Fixed |
+| [3501](3501-a-second-cluster-file-loses-its-token.md) | `--client-file` overwrote a second file with an operator's token | Fixed |

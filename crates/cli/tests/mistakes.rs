@@ -4,7 +4,6 @@ mod cluster;
 
 use cluster::{Cluster, lanternfall, refusal, wait_for};
 use lanternfall_client::ClusterFile;
-use lanternfall_known_bug::known_bug;
 use serde_json::json;
 use std::fs::{self, File};
 use std::process::Command;
@@ -285,10 +284,10 @@ fn a_feed_refuses_the_cursor_of_another_world() {
     let follow = format!("feed --cursor {}", first.dir().join("sales").display());
     [&first, &second].into_iter().for_each(sell);
     first.run(&follow);
-    known_bug(2605, "a sale was passed over", || {
-        let output = second.typed(&follow).output().unwrap();
-        assert!(!output.status.success() || !output.stdout.is_empty(), "a sale was passed over");
-    });
+    second.refuses(&follow, "another feed");
+    assert_eq!(first.run(&follow), "");
+    fs::remove_file(first.dir().join("sales")).unwrap();
+    assert!(second.run(&follow).contains("sale"));
 }
 
 #[test]
@@ -300,4 +299,50 @@ fn up_brings_a_world_back_without_the_node_that_was_declared_lost() {
     cluster.kill_all_and_restart();
     assert_eq!(cluster.ids(), [1, 2, 3, 4]);
     cluster.run("get ada");
+}
+
+#[test]
+fn a_mistyped_filter_is_not_shown_as_empty() {
+    let cluster = Cluster::start(4);
+    sell(&cluster);
+    cluster.run("spawn ada");
+    cluster.run("token creator wren");
+    let filters = "logs till,logs --object fair:till,top --creator wren,scripts --creator wren,trace fair:till,\
+                   trace --script till,trace --avatar ada,trace --creator wren,trace fair:till --handler sell";
+    for line in filters.split(',') {
+        wait_for(line, || cluster.typed(line).output().ok()?.status.success().then_some(()));
+        let line = format!("{line}x");
+        wait_for(&line, || {
+            let output = cluster.typed(&line).output().ok().filter(|output| output.status.code() == Some(1))?;
+            String::from_utf8_lossy(&output.stderr).contains("not_found").then_some(())
+        });
+    }
+}
+
+#[test]
+fn an_answer_that_lacks_a_node_is_printed_and_is_no_success() {
+    let mut cluster = Cluster::start(4);
+    let token = cluster.run("token creator wren");
+    cluster.kill(4);
+    for line in ["logs", "top", "trace", "top --json", &format!("status --token {token}")] {
+        let output = cluster.typed(line).output().unwrap();
+        assert!(output.status.code() == Some(1) && output.stderr.ends_with(b"4]\n"), "{line}: {output:?}");
+        assert_eq!(serde_json::from_slice::<serde_json::Value>(&output.stdout).is_ok(), line == "top --json");
+    }
+}
+
+#[test]
+fn no_cluster_file_loses_an_operators_token() {
+    let [own, other] = [4, 4].map(Cluster::start);
+    let deputy = own.run("token operator deputy --client-file deputy.json");
+    let out = "cluster-file --hosts hosts --credentials credentials --plaintext --out";
+    let client_file = "token game north --client-file";
+    for (command, file) in
+        [(client_file, own.dir().join("deputy.json")), (client_file, other.path()), (out, other.path())]
+    {
+        let before = fs::read(&file).unwrap();
+        own.refuses(&format!("{command} {}", file.display()), "would be lost");
+        assert!(fs::read(&file).unwrap() == before, "{command}");
+    }
+    own.run(&format!("token rotate {deputy} --client-file deputy.json"));
 }

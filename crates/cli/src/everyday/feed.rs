@@ -1,18 +1,13 @@
 //! Prints a creator's kept emits, or posts them to a web service. Nodes never dial out, so this command does it for them.
 
 use super::Common;
-use crate::replacing::folder_of;
+use super::cursor::{self, Landmark};
 use crate::terminal::{self, warn};
-use anyhow::Context;
 use lanternfall_client::{Client, transport};
 use lanternfall_model::messages::{FeedEntry, KeyedEntry, KeyedPage};
 use lanternfall_model::{Code, Error, limits};
-use std::fs::Permissions;
-use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
-use tempfile::NamedTempFile;
 use ureq::http::Uri;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
@@ -45,25 +40,6 @@ pub struct Args {
 fn web_address(text: &str) -> Result<Uri, &'static str> {
     let is_for_web = |url: &Uri| matches!(url.scheme_str(), Some("http" | "https"));
     text.parse().ok().filter(is_for_web).ok_or("it must be a URL that starts with http:// or https://")
-}
-
-fn read_cursor(path: &Path) -> anyhow::Result<Option<u64>> {
-    match std::fs::read_to_string(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        text => Ok(Some(text?.trim().parse()?)),
-    }
-}
-
-fn draft_beside(path: &Path) -> io::Result<NamedTempFile> {
-    tempfile::Builder::new().permissions(Permissions::from_mode(0o666)).tempfile_in(folder_of(path))
-}
-
-/// A crash leaves the old number or the new one. The old one only has some entries posted again.
-fn save_cursor(path: &Path, number: u64) -> io::Result<()> {
-    let mut draft = draft_beside(path)?;
-    writeln!(draft, "{number}")?;
-    draft.as_file().sync_all()?;
-    Ok(draft.persist(path).map(drop)?)
 }
 
 struct Service {
@@ -122,13 +98,24 @@ async fn next_page(client: &Client, creator: &str, after: Option<u64>, follows: 
 }
 
 pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
-    let saved = |path: &PathBuf| read_cursor(path).with_context(|| format!("{} is no cursor", path.display()));
-    let mut after = args.cursor.as_ref().map(saved).transpose()?.flatten().max(args.after);
-    if let Some(path) = &args.cursor {
-        draft_beside(path).with_context(|| format!("cannot write {}", path.display()))?;
-    }
+    let mut after = args.cursor.as_deref().map(cursor::read).transpose()?.flatten().max(args.after);
     let (client, service) = (common.client().await?, args.post.map(|url| Service::new(url, common.timeout())));
     let creator = args.creator.as_deref().or(client.holder().creator()).unwrap_or(&client.holder().name);
+    if let Some(landmark) = args.cursor.as_deref().and_then(Landmark::beside).filter(|it| after == Some(it.number)) {
+        // A feed that has been trimmed or restored may lack that entry.
+        let entries = match next_page(&client, creator, Some(landmark.number.saturating_sub(1)), args.follow).await {
+            Err(error) if error.code == Code::Expired => Vec::new(),
+            page => page?.entries,
+        };
+        if entries
+            .first()
+            .map(|it| Landmark::of(&it.entry))
+            .is_some_and(|it| it.number == landmark.number && it != landmark)
+        {
+            Err(Code::Conflict
+                .because("this cursor is of another feed, or another world's: remove its file, or name another"))?;
+        }
+    }
     let mut may_be_mistyped = after.is_none() && creator != client.holder().name;
     loop {
         let page = next_page(&client, creator, after, args.follow).await?;
@@ -148,7 +135,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         // After a restore the feed may end before the cursor, which must not go back.
         let reached = page.entries.last().map_or(page.last.max(after.unwrap_or(0)), |keyed| keyed.entry.number);
         if let Some(path) = args.cursor.as_ref().filter(|_| after != Some(reached)) {
-            save_cursor(path, reached).with_context(|| format!("cannot write {}", path.display()))?;
+            cursor::save(path, reached, page.entries.last().map(|keyed| &keyed.entry))?;
         }
         after = Some(reached);
         if reached >= page.last {

@@ -1,9 +1,11 @@
 //! `lanternfall logs`.
 
 use super::Common;
+use super::gathered::{check_complete, check_names};
 use crate::terminal::{escaped, is_output_lost, json, time, warn};
 use console::style;
 use lanternfall_model::NodeId;
+use lanternfall_model::diagnosis::TraceQuery;
 use lanternfall_model::limits::LIST_PAGE;
 use lanternfall_world::LogLine;
 use serde::{Deserialize, Serialize};
@@ -49,18 +51,23 @@ struct Line {
 
 pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let http = common.http()?;
+    let [script, object] = [&args.script, &args.object].map(|name| name.as_deref().map(Into::into));
     let filters = [("script", args.script), ("object", args.object)];
     let filter: Vec<_> = filters.into_iter().filter_map(|(name, value)| Some((name, value?))).collect();
     let read = |more: &[(&str, String)]| {
         http.get_best("/v1/logs", &[&filter[..], more].concat(), |page: &Page| http.is_half(page.unreachable.len()))
     };
     let mut page = read(&[("limit", args.lines.to_string())])?;
+    if page.lines.is_empty() && page.unreachable.is_empty() {
+        match check_names(&TraceQuery { script, object, ..TraceQuery::default() }, common).await {
+            // It may be about to be made.
+            Err(failure) if args.follow => warn(format_args!("warning: {}", escaped(&failure.to_string()))),
+            checked => checked?,
+        }
+    }
     if !args.follow {
         page.lines.iter().for_each(|line| show(line, common));
-        if !page.unreachable.is_empty() {
-            warn(format_args!("lines are missing from nodes that did not answer: {:?}", page.unreachable));
-        }
-        return Ok(());
+        return Ok(check_complete(page.unreachable)?);
     }
     // Any node can go on from the cursor, so nothing here compares the nodes' clocks.
     let mut named = Vec::new();

@@ -7,6 +7,7 @@ mod avatars;
 mod backup;
 mod connect;
 pub mod creators;
+mod cursor;
 mod deploy;
 mod doubt;
 mod drain;
@@ -14,6 +15,7 @@ mod failed;
 mod feed;
 pub mod found;
 mod frames;
+mod gathered;
 pub mod http;
 pub mod load;
 mod logs;
@@ -182,10 +184,11 @@ impl Common {
         let had_effect = error.is_some_and(|error| error.had_effect);
         let note = if had_effect { " (had_effect: what the handler did before it failed stands)" } else { "" };
         let message = format!("{failure:#}{note}");
-        if self.json {
+        let is_json = self.json && !failure.is::<gathered::Incomplete>();
+        if is_json {
             say_json(&json!({ "error": code.because(message_of(failure, code)).with_effect(had_effect) }));
         }
-        if !self.json || terminal::is_output_lost() {
+        if !is_json || terminal::is_output_lost() {
             warn(format_args!("{} {}", console::style("error:").for_stderr().red().bold(), escaped(&message)));
         }
         if code == Code::Timeout { ExitCode::from(OUTCOME_UNKNOWN) } else { ExitCode::FAILURE }

@@ -25,9 +25,9 @@ pub struct Args {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Script {
+pub struct Script {
     creator: String,
-    name: String,
+    pub name: String,
 }
 
 #[derive(Deserialize)]
@@ -49,6 +49,18 @@ pub struct Versions {
 pub fn versions_of(name: &str, creator: Option<String>, http: &Http) -> anyhow::Result<Versions> {
     check_name("script", name)?;
     http.get(&format!("/v1/scripts/{name}"), &Vec::from_iter(creator.map(|creator| ("creator", creator))))
+}
+
+/// With whether every shard has answered.
+pub fn listed(creator: Option<&str>, http: &Http) -> anyhow::Result<(Vec<Script>, bool)> {
+    let (mut scripts, mut after, mut is_complete) = (Vec::new(), Some(String::new()), true);
+    while let Some(from) = after {
+        let query = Vec::from_iter(creator.map(|it| ("creator", it.into())).into_iter().chain([("after", from)]));
+        let page = http.get_best("/v1/scripts", &query, |page: &Page| !page.complete)?;
+        scripts.extend(page.scripts);
+        (after, is_complete) = (page.next, is_complete && page.complete);
+    }
+    Ok((scripts, is_complete))
 }
 
 pub async fn run(Args { delete, versions, creator, once }: Args, common: &Common) -> anyhow::Result<()> {
@@ -74,12 +86,9 @@ pub async fn run(Args { delete, versions, creator, once }: Args, common: &Common
         common.answer(answer, format_args!("deleted {name}"));
         return Ok(());
     }
-    let (mut scripts, mut after, mut is_complete) = (Vec::new(), Some(String::new()), true);
-    while let Some(from) = after {
-        let query = Vec::from_iter(creator.iter().map(|it| ("creator", it.clone())).chain([("after", from)]));
-        let page = http.get_best("/v1/scripts", &query, |page: &Page| !page.complete)?;
-        scripts.extend(page.scripts);
-        (after, is_complete) = (page.next, is_complete && page.complete);
+    let (scripts, is_complete) = listed(creator.as_deref(), &http)?;
+    if scripts.is_empty() {
+        super::gathered::check_creator(creator.as_deref(), common).await?;
     }
     match common.json {
         true => scripts.iter().for_each(say_json),

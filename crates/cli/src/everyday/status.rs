@@ -64,7 +64,8 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     };
     let mut status = if is_operator { http.get_best("/v1/cluster", &[], sees_few)? } else { json!({ "nodes": [] }) };
     let misses_many = |usage: &Json| usage["unreachable"].as_array().is_some_and(|nodes| http.is_half(nodes.len()));
-    status["scripts"] = http.get_best("/v1/usage", &[], misses_many)?["scripts"].take();
+    let mut usage = http.get_best("/v1/usage", &[], misses_many)?;
+    status["scripts"] = usage["scripts"].take();
     let nodes = Vec::<Node>::deserialize(&status["nodes"])?;
     let down: Vec<_> = nodes.iter().filter(|node| !node.up).map(|node| node.id.to_string()).collect();
     if common.json {
@@ -88,7 +89,9 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         say("");
     }
     show_scripts(Vec::deserialize(&status["scripts"])?, rows);
-    if down.is_empty() {
+    if !is_operator {
+        Ok(super::gathered::check_complete(Vec::deserialize(&usage["unreachable"])?)?)
+    } else if down.is_empty() {
         Ok(())
     } else {
         Err(Code::Refused.because(format!("no answer from node {}", down.join(", "))).into())

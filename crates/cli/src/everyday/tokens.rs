@@ -107,7 +107,7 @@ pub async fn run(Args { action, once }: Args, common: &Common) -> anyhow::Result
         Action::Revoke { target } => return revoke(&target, key, common),
         Action::Recover { credentials } => return recover(&credentials, key, common),
     };
-    delivery.check(false, common)?;
+    delivery.check(None, common)?;
     let http = common.http()?;
     let made: Made = http
         .post("/v1/tokens", &json!(TokenHolder { role, name: name.into(), regions }), key)
@@ -157,15 +157,16 @@ fn with_advice(key: &Key, failure: anyhow::Error) -> anyhow::Error {
 }
 
 impl Delivery {
-    /// Runs before the change. `replaces_own` says that the new token succeeds the one in the cluster's file.
-    fn check(&self, replaces_own: bool, common: &Common) -> anyhow::Result<()> {
+    /// Runs before the change. `ending` is the route of the token that the new one succeeds.
+    fn check(&self, ending: Option<&str>, common: &Common) -> anyhow::Result<()> {
         let Some(path) = &self.client_file else { return Ok(()) };
-        let own = common.cluster_path()?.canonicalize().ok();
-        anyhow::ensure!(
-            replaces_own || own.is_none() || path.canonicalize().ok() != own,
-            "{} is the cluster's file, whose token would be lost: give --client-file another",
-            path.display()
-        );
+        if ClusterFile::read(path).is_ok_and(|file| ending.is_none_or(|route| !has_route(&file.token, route))) {
+            anyhow::ensure!(
+                !is_operators(path)? && path.canonicalize().ok() != common.cluster_path()?.canonicalize().ok(),
+                "{} is the cluster's file or an operator's, whose token would be lost: give --client-file another",
+                path.display()
+            );
+        }
         crate::replacing::check_cluster_file(path)?;
         check_writable(path)
     }
@@ -191,6 +192,10 @@ fn id_of(token_or_id: &str) -> anyhow::Result<String> {
 /// The path of a token's route.
 pub fn route_of(token_or_id: &str) -> anyhow::Result<String> {
     Ok(format!("/v1/tokens/{}", id_of(token_or_id)?))
+}
+
+fn has_route(token: &str, route: &str) -> bool {
+    route_of(token).is_ok_and(|own| own.eq_ignore_ascii_case(route))
 }
 
 #[derive(Deserialize)]
@@ -251,9 +256,9 @@ fn revoke(token: &str, key: &Key, common: &Common) -> anyhow::Result<()> {
 fn rotate(token: &str, delivery: &Delivery, key: &Key, common: &Common) -> anyhow::Result<()> {
     let (route, path) = (route_of(token)?, common.cluster_path()?);
     let in_file = ClusterFile::read(&path)?.token;
-    let is_in_file = route_of(&in_file).is_ok_and(|own| own.eq_ignore_ascii_case(&route));
+    let is_in_file = has_route(&in_file, &route);
     let holder = claims_of(if is_in_file { &in_file } else { token }).map_or(json!({}), |(holder, _)| json!(holder));
-    delivery.check(is_in_file, common)?;
+    delivery.check(Some(&route), common)?;
     if is_in_file {
         check_writable(&path.canonicalize()?)?;
     }
@@ -283,7 +288,7 @@ fn recover(folder: &Path, key: &Key, common: &Common) -> anyhow::Result<()> {
 }
 
 /// A client's file must never gain an operator's token.
-fn is_operators(path: &Path) -> anyhow::Result<bool> {
+pub fn is_operators(path: &Path) -> anyhow::Result<bool> {
     Ok(claims_of(&ClusterFile::read(path)?.token).is_some_and(|(holder, _)| holder.role == TokenRole::Operator))
 }
 

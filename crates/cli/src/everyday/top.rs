@@ -1,9 +1,9 @@
 //! `lanternfall top`.
 
 use super::Common;
+use super::gathered::{check_complete, check_creator};
 use super::http::query_of;
-use crate::terminal::{say, say_json, say_table, warn};
-use lanternfall_model::NodeId;
+use crate::terminal::{say, say_json, say_table};
 use lanternfall_model::diagnosis::{By, TOP_SECONDS, Top, TopQuery, TopRow};
 use lanternfall_model::limits::LIST_PAGE;
 
@@ -30,12 +30,6 @@ pub struct Args {
     limit: u32,
 }
 
-pub fn warn_of_silence(unreachable: &[NodeId]) {
-    if !unreachable.is_empty() {
-        warn(format_args!("this leaves out the nodes that did not answer: {unreachable:?}"));
-    }
-}
-
 pub async fn run(Args { by, creator, seconds, limit }: Args, common: &Common) -> anyhow::Result<()> {
     let by = match by {
         Ranked::Object => By::Object,
@@ -44,6 +38,9 @@ pub async fn run(Args { by, creator, seconds, limit }: Args, common: &Common) ->
     let (http, query) = (common.http()?, TopQuery { by, creator: creator.map(Into::into), seconds, limit });
     let top = http
         .get_best("/v1/top", &query_of(&serde_json::json!(query)), |top: &Top| http.is_half(top.unreachable.len()))?;
+    if top.rows.is_empty() {
+        check_creator(query.creator.as_deref(), common).await?;
+    }
     if common.json {
         say_json(&top);
     } else if top.rows.is_empty() {
@@ -56,8 +53,7 @@ pub async fn run(Args { by, creator, seconds, limit }: Args, common: &Common) ->
             By::Creator => say_table(without_first(heading), rows.map(without_first)),
         }
     }
-    warn_of_silence(&top.unreachable);
-    Ok(())
+    Ok(check_complete(top.unreachable)?)
 }
 
 fn without_first<T>([_, rest @ ..]: [T; 8]) -> [T; 7] {

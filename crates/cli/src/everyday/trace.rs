@@ -1,8 +1,8 @@
 //! `lanternfall trace`.
 
 use super::Common;
+use super::gathered::{check_complete, check_names};
 use super::http::query_of;
-use super::top::warn_of_silence;
 use crate::terminal::{escaped, say, say_json, time};
 use lanternfall_model::diagnosis::{Omission, TRACES_PER_ANSWER, TimedWait, Trace, TraceQuery, Traces};
 use serde_json::json;
@@ -40,10 +40,13 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let [object, creator, script, handler, avatar] =
         [id, creator, script, handler, avatar].map(|it| it.map(Into::into));
     let failed = only.map(|only| only == "failed");
-    let query = json!(TraceQuery { creator, object, script, handler, avatar, failed, until_ms, limit });
-    let http = common.http()?;
+    let filter = TraceQuery { creator, object, script, handler, avatar, failed, until_ms, limit };
+    let (http, query) = (common.http()?, json!(filter));
     let found =
         http.get_best("/v1/traces", &query_of(&query), |found: &Traces| http.is_half(found.unreachable.len()))?;
+    if found.traces.is_empty() && found.unreachable.is_empty() {
+        check_names(&filter, common).await?;
+    }
     if common.json {
         say_json(&found);
     } else if found.traces.is_empty() {
@@ -51,8 +54,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     } else {
         say(Vec::from_iter(found.traces.iter().rev().map(describe)).join("\n\n"));
     }
-    warn_of_silence(&found.unreachable);
-    Ok(())
+    Ok(check_complete(found.unreachable)?)
 }
 
 fn describe(trace: &Trace) -> String {

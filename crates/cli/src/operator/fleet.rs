@@ -2,9 +2,10 @@
 
 use super::children::{Children, Switches};
 use super::settings::{Founding, HOSTS_HELP, Tuning};
-use crate::everyday::tokens::is_live;
+use crate::everyday::tokens::{is_live, is_operators};
 use crate::terminal::{say, warn};
 use anyhow::{Result, ensure};
+use lanternfall_client::ClusterFile;
 use lanternfall_server::{
     credentials::Credentials,
     files::write_private,
@@ -101,6 +102,16 @@ pub fn run_cluster_file(args: ClusterFileArgs) -> Result<()> {
             path.display()
         ));
         cluster.token = token;
+    }
+    if let Ok(earlier) = ClusterFile::read(path)
+        && earlier.token != cluster.token
+        && is_operators(path)?
+    {
+        ensure!(
+            is_live(earlier, ANSWER_TIMEOUT) != Some(true),
+            "{} is another cluster's file, whose token would be lost: name another, or remove it first",
+            path.display()
+        );
     }
     write_private(path, &(serde_json::to_string_pretty(&cluster)? + "\n"))
 }

@@ -32,7 +32,7 @@ fn from_all_nodes(visitor: &Visitor, path: &str) -> Value {
 
 fn printed(cluster: &Cluster, line: &str) -> [String; 2] {
     let output = command(cluster, line).output().unwrap();
-    assert!(output.status.success(), "{output:?}");
+    assert_eq!(output.status.success(), output.stderr.is_empty(), "{output:?}");
     [output.stdout, output.stderr].map(|text| String::from_utf8(text).unwrap())
 }
 

@@ -1,0 +1,66 @@
+//! The file in which `feed` keeps the number of its last entry.
+//!
+//! Other programs take the whole file for that number, and every feed counts from 1. So a hidden file beside it says which
+//! entry that was.
+
+use crate::replacing::folder_of;
+use anyhow::Context;
+use lanternfall_model::Name;
+use lanternfall_model::messages::FeedEntry;
+use serde::{Deserialize, Serialize};
+use std::fs::{self, Permissions};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use tempfile::NamedTempFile;
+
+#[derive(PartialEq, Serialize, Deserialize)]
+pub struct Landmark {
+    pub number: u64,
+    id: Name,
+    unix_ms: u64,
+}
+
+impl Landmark {
+    pub fn of(entry: &FeedEntry) -> Landmark {
+        Landmark { number: entry.number, id: entry.id.clone(), unix_ms: entry.unix_ms }
+    }
+
+    pub fn beside(cursor: &Path) -> Option<Landmark> {
+        serde_json::from_slice(&fs::read(landmark_path(cursor)).ok()?).ok()
+    }
+}
+
+fn landmark_path(cursor: &Path) -> PathBuf {
+    cursor.with_file_name(format!(".{}.lanternfall", cursor.file_name().unwrap_or_default().display()))
+}
+
+/// Fails too if the file could not be written.
+pub fn read(path: &Path) -> anyhow::Result<Option<u64>> {
+    let number = || match fs::read_to_string(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        text => anyhow::Ok(Some(text?.trim().parse()?)),
+    };
+    draft_beside(path).with_context(|| format!("cannot write {}", path.display()))?;
+    number().with_context(|| format!("{} is no cursor", path.display()))
+}
+
+/// A crash leaves the old number or the new one. The old one only has some entries posted again.
+pub fn save(path: &Path, number: u64, entry: Option<&FeedEntry>) -> anyhow::Result<()> {
+    replace(path, &number)?;
+    entry.map_or(Ok(()), |entry| replace(&landmark_path(path), &Landmark::of(entry)))
+}
+
+fn draft_beside(path: &Path) -> io::Result<NamedTempFile> {
+    tempfile::Builder::new().permissions(Permissions::from_mode(0o666)).tempfile_in(folder_of(path))
+}
+
+fn replace(path: &Path, contents: &impl Serialize) -> anyhow::Result<()> {
+    let write = || {
+        let mut draft = draft_beside(path)?;
+        writeln!(draft, "{}", serde_json::to_string(contents)?)?;
+        draft.as_file().sync_all()?;
+        anyhow::Ok(draft.persist(path).map(drop)?)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
