@@ -212,10 +212,20 @@ impl Scenario {
     }
 
     /// Whether the whitelist accepts what follows a letter: code with no wait, or reads that leave the object alone.
+    /// Those may end at a sleep, after which the handler needs the gate anew.
     pub fn accepts(&self, rest: &[Op]) -> bool {
-        let is_mixed = rest.iter().any(|op| op.is_read()) && rest.iter().any(|op| op.uses_its_object());
-        rest.is_empty() || (self.is_plain && !is_mixed && rest.iter().all(|op| op.is_plain()))
+        let ahead = until_sleep(rest);
+        let is_mixed = waits_again(rest) && ahead.iter().any(|op| op.uses_its_object());
+        rest.is_empty() || (self.is_plain && !is_mixed && ahead.iter().all(|op| op.is_plain()))
     }
+}
+
+pub fn until_sleep(lines: &[Op]) -> &[Op] {
+    lines.split(|op| *op == Op::Sleep).next().unwrap_or_default()
+}
+
+pub fn waits_again(rest: &[Op]) -> bool {
+    rest.iter().any(|op| op.is_read() || *op == Op::Sleep)
 }
 
 /// All that can be told from outside once nothing is under way.

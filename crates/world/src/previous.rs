@@ -116,3 +116,13 @@ pub fn lacks_wards(format: Format) -> bool {
 pub fn lacks_digests(format: Format) -> bool {
     format <= PREVIOUS
 }
+
+/// An owner of format 7 ends a handler that has let go and then sleeps.
+pub fn ends_declared_sleepers(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
+/// Format 7 has no `Word` for a member that stands in for its owner.
+pub fn lacks_stand_ins(format: Format) -> bool {
+    format <= PREVIOUS
+}

@@ -56,6 +56,7 @@ pub fn beside_a_failure() -> Vec<Case> {
     vec![
         case("a bell", None, alike(|to, _| vec![Add(X), Call(to, 2)])),
         case("a bell that reads afterwards", None, alike(|to, _| vec![Add(X), Write(to, X, 1), Fresh(C)])),
+        case("a loop of retries", None, alike(|to, _| vec![Write(to, X, 1), Sleep, Call(to, 2)])),
         case("a bell with a would-be holder in its line", HolderOutwaitsAFailure, with_line.impatient()),
         case("a toll", NothingIsACount, alike(|to, _| vec![Get(Y), Call(to, 2), Add(X), Get(X)])),
         case("a toll that reads the clock", NothingIsACount, alike(|to, _| vec![Now, Get(Y), Call(to, 2), Add(X)])),

@@ -5,7 +5,7 @@ use super::handler::{Changes, Handler, Inputs, Memo, Reply, Request, Run, Wait};
 use super::owner::Owner;
 use super::{Mistake, Setting, World};
 use crate::ids::{self, Id};
-use crate::program::{Ask, CONFLICT, DENIED, OBJECTS, OFFER, Op, PURSE_AT, Scenario};
+use crate::program::{Ask, CONFLICT, DENIED, OBJECTS, OFFER, Op, PURSE_AT, Scenario, until_sleep};
 
 /// A running handler, which is out of its owner's list meanwhile.
 struct Turn<'a> {
@@ -231,7 +231,7 @@ impl Turn<'_> {
         let (Turn { scenario, mistake, .. }, run) = (self, &self.handler.run);
         let rest = self.lines().get(run.line.saturating_add(1)..).unwrap_or_default();
         let proved = &rest[..rest.len().saturating_sub(usize::from(scenario.is_misproved))];
-        let ahead = Footprint::ahead(proved, run.has_looked(), *mistake);
+        let ahead = Footprint::ahead(until_sleep(proved), run.has_looked(), *mistake);
         let has_only_set_keys = scenario.is_keyed && run.used.changes >> TIMERS == 0 && !run.has_traded;
         let is_harmless = !run.has_changes() || has_only_set_keys || *mistake == Mistake::SharerHasPaid;
         let may_share = !self.holds && !run.has_effect && !self.has_restarted() && is_harmless;
@@ -472,6 +472,12 @@ impl Turn<'_> {
     /// Runs the rest of a handler that has let go. It needs no gate, and may use only what it has kept.
     fn run_outside(&mut self) -> Stop {
         while let Some(op) = self.op() {
+            if op == Op::Sleep {
+                let handler = &mut self.handler;
+                (handler.run.line, handler.run.used) = (handler.run.line + 1, Footprint::NONE);
+                (handler.base, handler.is_outside) = (handler.run.clone(), false);
+                return Stop::Waits(Wait::Ready);
+            }
             if let Some(other) = op.viewed() {
                 let needs_fetch = op == Op::Fresh(other) || self.owner.replicas[other] < self.owner.floors[other];
                 self.handler.has_fetched = needs_fetch && !self.handler.has_fetched;

@@ -4,7 +4,7 @@
 
 use super::{CHANGED, Handler, Rule, SENDS, Spec, UNUSED, Uses, clash};
 use crate::ids::{self, Id};
-use crate::program::{CONFLICT, Op, Scenario};
+use crate::program::{CONFLICT, Op, Scenario, waits_again};
 
 impl Spec {
     /// Runs a whole handler beside a holder, if it takes one turn, looks at nothing outside and does not clash.
@@ -57,7 +57,7 @@ impl Spec {
     pub(super) fn come_back(mut self, at: usize, scenario: &Scenario, next: &mut Vec<Spec>) {
         let before = self.handlers[at].clone();
         let rest = &scenario.programs[before.program][before.line..];
-        if rest.iter().any(|op| op.is_read()) {
+        if waits_again(rest) {
             let (used, missed, missed_counts) = (UNUSED, UNUSED, UNUSED);
             self.handlers[at] = Handler { let_go_for: None, is_outside: true, used, missed, missed_counts, ..before };
             return next.push(self);

@@ -266,7 +266,12 @@ impl<'a> Rehearsal<'a> {
                 ));
             }
         }
+        let has_used_state =
+            self.walk.uses.iter().any(|(part, _)| matches!(part, Reach::Field(_) | Reach::Key(..) | Reach::Store(_)));
         let ahead = match walk.found() {
+            ahead if walk.sleeps && (ahead.is_none() || has_used_state) => {
+                return Some("it uses its own object, and may sleep after the wait; use world.send".into());
+            }
             None => return Some("it then both reads others and uses its own object; read before the wait".into()),
             Some(Ahead::Uses(ahead)) if !ahead.is_empty() => ahead,
             Some(_) => return None,

@@ -19,6 +19,7 @@ pub enum Builtin {
     Write,
     Call,
     Trade,
+    Sleep,
     Send,
     Emit,
     Spawn,
@@ -33,7 +34,7 @@ pub enum Builtin {
 }
 
 /// Each with its library and its names there. No name stands for the whole library.
-const KNOWN: [(Builtin, &str, &str); 28] = [
+const KNOWN: [(Builtin, &str, &str); 29] = [
     (Builtin::Pure, "", "assert error next print rawequal select tonumber tostring type typeof unpack"),
     (Builtin::Pure, "bit32", ""),
     (Builtin::Pure, "math", ""),
@@ -51,6 +52,7 @@ const KNOWN: [(Builtin, &str, &str); 28] = [
     (Builtin::Write, "world", "write"),
     (Builtin::Call, "world", "call"),
     (Builtin::Trade, "world", "trade"),
+    (Builtin::Sleep, "world", "sleep"),
     (Builtin::Send, "world", "send"),
     (Builtin::Emit, "world", "emit"),
     (Builtin::Spawn, "world", "spawn"),

@@ -73,7 +73,7 @@ impl<'a> Walk<'a> {
             (Builtin::SetTimer | Builtin::Cancel, _) => self.note(Reach::Timers, Access::Changes),
             (Builtin::Watch, [id, ..]) => self.note(id.name().map_or(Reach::Watches, Reach::Watch), Access::Changes),
             (Builtin::Read, [id, ..]) => self.read(*id)?,
-            (Builtin::ReadAll, [Held::Known(ids), ..]) if !self.has_edited => {
+            (Builtin::ReadAll, [Held::Known(ids), ..]) if !self.may_have_edited(*ids) => {
                 let ids = ids.table().filter(|ids| ids.fields().next().is_none())?;
                 self.spend(ids.places())?;
                 self.reads_others = true;

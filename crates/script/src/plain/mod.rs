@@ -32,6 +32,9 @@ pub enum Ahead {
     Uses(Vec<(Reach, Access)>),
     /// It may wait for views of other objects, and uses no part of its own.
     ReadsOfOthers,
+    /// The same, or else it comes to a sleep that lets others in, as a loop of retries does. It has used nothing of its
+    /// state and stores, so it is all one to its later turns whether others come in now or then.
+    ReadsOrSleep,
 }
 
 /// A part of the handler's object. Where a key or a name is not known yet, all of its kind stand for it.

@@ -101,8 +101,10 @@ pub struct Walk<'a> {
     pub uses: Uses,
     pub reads_others: bool,
     pub takes_time: bool,
-    /// It may have changed a table that exists already.
-    pub has_edited: bool,
+    /// Some path has ended at a sleep.
+    pub sleeps: bool,
+    /// The tables that exist already, and that it may have changed. `Held::Data` stands for any.
+    edited: SmallVec<[Held<'a>; 2]>,
     /// The values of the outer variables that it has assigned to. Whatever held one may now hold other data.
     replaced: Vec<Val<'a>>,
     /// How many helpers it is inside, not counting the calls that were open.
@@ -123,7 +125,8 @@ impl<'a> Walk<'a> {
             uses: Vec::new(),
             reads_others: false,
             takes_time: false,
-            has_edited: false,
+            sleeps: false,
+            edited: SmallVec::new(),
             replaced: Vec::new(),
             depth: 0,
             steps: 0,
@@ -162,6 +165,11 @@ impl<'a> Walk<'a> {
     }
 
     pub fn found(&mut self) -> Option<Ahead> {
+        if self.sleeps {
+            let has_used_nothing =
+                self.run.state.is_untouched() && self.run.stores.is_none() && !self.run.has_destroyed;
+            return (has_used_nothing && self.uses.is_empty()).then_some(Ahead::ReadsOrSleep);
+        }
         if self.reads_others {
             return self.uses.is_empty().then_some(Ahead::ReadsOfOthers);
         }
@@ -192,6 +200,7 @@ impl<'a> Walk<'a> {
     }
 
     /// Returns the first result. Jumps go only forwards, so the earliest path has met all others that lead there.
+    /// A path ends at a sleep, but some path must return.
     pub fn follow(&mut self, closure: &dyn Body<'a>, start: usize, path: Path<'a>) -> Option<Held<'a>> {
         let (mut paths, mut result) = (vec![(start, path)], None);
         while let Some(earliest) = (0..paths.len()).min_by_key(|at| paths[*at].0) {
@@ -208,6 +217,11 @@ impl<'a> Walk<'a> {
                 result = Some(result.map_or(first, |earlier| self.either(earlier, first)));
                 continue;
             }
+            if self.is_sleep(&path, instruction) {
+                self.operands(&path, path.list(usize::from(instruction.a()) + 1, instruction.b().into()))?;
+                self.sleeps = true;
+                continue;
+            }
             self.step(closure, position, &mut path)?;
             let next = position + instruction.words();
             match instruction.target(position) {
@@ -218,6 +232,14 @@ impl<'a> Walk<'a> {
             }
         }
         result
+    }
+
+    /// One with options could say `hold = true`.
+    fn is_sleep(&self, path: &Path<'a>, instruction: Instruction) -> bool {
+        let at = usize::from(instruction.a());
+        instruction.op() == op::CALL
+            && path.list(at + 1, instruction.b().into()).len() == 1
+            && matches!(path.registers[at], Held::Known(it) if self.builtins.get(it) == Some(Builtin::Sleep))
     }
 
     fn first_result(&mut self, path: &Path<'a>, instruction: Instruction) -> Option<Held<'a>> {
@@ -373,10 +395,16 @@ impl<'a> Walk<'a> {
         } else {
             self.stack.kept(&self.run.handlers).table()
         };
-        match table.filter(|table| !self.has_edited || (table.is_frozen() && !self.may_thaw(table.value()))) {
+        match table.filter(|table| {
+            !self.may_have_edited(table.value()) || (table.is_frozen() && !self.may_thaw(table.value()))
+        }) {
             Some(table) => look_up(self.stack, table, name).map(Held::of),
             None => self.data(of),
         }
+    }
+
+    pub fn may_have_edited(&self, table: Val<'a>) -> bool {
+        self.edited.iter().any(|edited| !matches!(edited, Held::Known(other) if *other != table))
     }
 
     /// Only data can come from a field.
@@ -418,7 +446,7 @@ impl<'a> Walk<'a> {
             return Some(());
         }
         self.operands(path, &[table])?;
-        self.has_edited = true;
+        self.edited.push(table);
         let may_be_kept = self.run.state.kept_tables().next().is_some();
         for (_, access) in
             self.uses.iter_mut().filter(|(_, access)| access.map_or(may_be_kept, |it| it == Access::Reads))
@@ -429,7 +457,7 @@ impl<'a> Walk<'a> {
             self.spend(1)?;
             self.note(Reach::Key(store.clone(), key.clone()), Access::Changes);
         }
-        self.spend(self.uses.len() / 4)
+        self.spend((self.uses.len() + self.edited.len()) / 4)
     }
 
     fn concatenate(&mut self, path: &Path<'a>, pieces: &[Held<'a>]) -> Option<Held<'a>> {

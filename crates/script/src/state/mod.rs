@@ -170,6 +170,11 @@ impl State {
         self.field(key).filter(|field| field.change == Change::None)?.latest.as_ref().map(|seen| &seen.value)
     }
 
+    /// Whether no turn of the handler has used any of it.
+    pub fn is_untouched(&self) -> bool {
+        self.fields.is_empty() && self.listing.is_none() && self.whole_turn.or(self.version_turn).is_none()
+    }
+
     /// The values that the handler has read or written so far.
     pub fn values(&self) -> impl Iterator<Item = &Packed> {
         self.fields.iter().map(|field| &field.value)

@@ -31,6 +31,7 @@ fn describe(ahead: Option<Ahead>) -> String {
     let mut uses = match ahead {
         None => return "not plain".into(),
         Some(Ahead::ReadsOfOthers) => return "reads others".into(),
+        Some(Ahead::ReadsOrSleep) => return "reads or sleeps".into(),
         Some(Ahead::Uses(uses)) => uses,
     };
     uses.sort();
@@ -69,6 +70,28 @@ fn whatever_came_before_the_call_does_not_matter() {
         ("if event.args.n == 2 then CALL else world.sleep(1) end", ""),
         ("return `got {r} at {world.now()} with {math.random(6)}`, PRICES[r], event.args", ""),
     ]);
+}
+
+#[test]
+fn a_loop_of_retries_is_plain_up_to_its_sleep_if_it_leaves_its_object_alone() {
+    let cases = [
+        ("", "return got", "world.sleep(50)", "reads or sleeps"),
+        ("", "return world.read(event.args.id)", "world.sleep(50 * try)", "reads or sleeps"),
+        ("", "break", "world.sleep(50); self.state.n += 1", "reads or sleeps"),
+        ("", "return got", "world.sleep(50, { hold = true })", "not plain"),
+        ("", "return got", "world.sleep(unpack({ 50, { hold = true } }))", "not plain"),
+        ("", "return got", "if try > 1 then world.sleep(50) end", "not plain"),
+        ("", "return got", "self.state.n += 1; world.sleep(50)", "not plain"),
+        ("", "emit('done'); break", "world.sleep(50)", "not plain"),
+        ("", "event.args.id = self.id; return world.read(event.args.id)", "world.sleep(50)", "not plain"),
+        ("local n = self.state.n", "return n", "world.sleep(50)", "not plain"),
+        ("local n = claims:get('a')", "return n", "world.sleep(50)", "not plain"),
+    ];
+    for (before, success, failure, expected) in cases {
+        let attempt = "local ok, got = pcall(function() return { answer = CALL } end)";
+        let body = format!("{before}\nfor try = 1, event.args.n do {attempt}; if ok then {success} end {failure} end");
+        assert_ahead(&[(&body, expected)]);
+    }
 }
 
 #[test]
@@ -307,7 +330,7 @@ fn check_proof(body: &str, n: i64) -> Option<(Ahead, Option<i64>)> {
     };
     let proved = match &ahead {
         Ahead::Uses(uses) => &uses[..],
-        Ahead::ReadsOfOthers => {
+        Ahead::ReadsOfOthers | Ahead::ReadsOrSleep => {
             let is_of_other = |query: &Query| !query.ids().contains(&rig.event.object);
             rig.host.calls.retain(|call| !matches!(call, Call::Read { query, .. } if is_of_other(query)));
             &[]
@@ -424,6 +447,8 @@ fn a_note_says_why_a_handler_goes_one_at_a_time() {
         ("if event.args then self.state.m = 1 return end CALL; self.state.n += 1", None),
         ("local ok = pcall(function() return CALL end); if ok then self.state.n += 1 end", None),
         ("CALL\nfor i = 1, 2 do emit('a') end", Some(second_is_not_plain)),
+        ("while not pcall(function() CALL end) do world.sleep(50) end", None),
+        ("bump(self, 1); while not pcall(function() CALL end) do world.sleep(50) end", Some("may sleep after")),
         ("CALL\nworld.sleep(1)", Some(second_is_not_plain)),
         ("local function ask() return CALL end\nask() ask()", Some(second_is_not_plain)),
         ("assert(self.state.n < 9); CALL; self.state.n += 1", Some("each run uses and changes self.state.n")),

@@ -13,6 +13,7 @@ use crate::owner::running::actions::lets_others_in;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::{Actions, TurnHost};
 use crate::owner::running::undoing::Reason;
+use crate::previous::ends_declared_sleepers;
 use crate::request::marks::Mark;
 use crate::request::no_such_object;
 use lanternfall_model::{Code, Error, Name, Packed};
@@ -268,10 +269,19 @@ impl Owner {
         Ok(None)
     }
 
-    /// A handler that has let go needs no gate, and may use only what it has kept.
+    /// A handler that has let go needs no gate, and may use only what it has kept. After a sleep it is like any other.
     fn rule_on_rest(handler: &Handler, used: &Footprint, actions: &Actions, waits: bool) -> Ruling {
+        let gone = || fails(no_such_object(&handler.start.event.object));
+        let sleeps = waits && matches!(&handler.progress.waits[..], [wait] if wait.is_rest && wait.on.is_sleep());
+        if let Some(claim) = handler.progress.claim.as_ref().filter(|_| sleeps && handler.is_declared()) {
+            let rests = Arc::new(Claim::new(claim.token, Role::Rests, Footprint::default()));
+            return match used.is_empty() && actions.calls.is_empty() {
+                _ if actions.is_orphan => gone(),
+                true => Ok(Some(rests)),
+                false => fails(beyond_proof()),
+            };
+        }
         if actions.is_orphan {
-            let gone = || fails(no_such_object(&handler.start.event.object));
             let uses_object =
                 used.iter().any(|it| it.is_of(Part::State) || it.is_of(Part::Stores) || it.is_of(Part::Items));
             // The claim tells its next turn that it needs no object.
@@ -299,7 +309,7 @@ impl Owner {
         engine: &mut Engine,
         cx: &mut Context,
     ) -> Ruling {
-        let (ending, call) = (self.ending(handler, (frame, patch), actions, engine), timed_call(actions));
+        let (ending, call) = (self.ending(handler, (frame, patch), actions, engine, cx), timed_call(actions));
         let keeps_nothing = matches!(&ending, Ending::Declares(declaration) if declaration.ahead.is_empty());
         let used = match keeps_nothing && !self.gates().is_contested(&handler.start) {
             true => Footprint::default(),
@@ -373,14 +383,24 @@ impl Owner {
         Ok(Some(Arc::new(claim)))
     }
 
-    fn has_only_reads_left(&mut self, handler: &Handler, frame: &script::Handler, engine: &mut Engine) -> bool {
+    fn code_ahead(&mut self, frame: &script::Handler, engine: &Engine, cx: &Context) -> Option<script::Ahead> {
+        let (code, cost) = engine.ahead(frame);
+        self.schedule.queues.charge(cost as usize);
+        code.filter(|code| *code != script::Ahead::ReadsOrSleep || !ends_declared_sleepers(cx.link.format))
+    }
+
+    fn has_only_reads_left(
+        &mut self,
+        handler: &Handler,
+        frame: &script::Handler,
+        engine: &Engine,
+        cx: &Context,
+    ) -> bool {
         let [Wait { on: Awaited::Read { query, .. }, .. }] = &handler.progress.waits[..] else { return false };
         if query.ids().contains(&handler.start.event.object) || handler.may_stall() || frame.has_first_rules() {
             return false;
         }
-        let (code, cost) = engine.ahead(frame);
-        self.schedule.queues.charge(cost as usize);
-        code.is_some_and(|code| Ahead::of(&code, true).is_empty())
+        self.code_ahead(frame, engine, cx).is_some_and(|code| Ahead::of(&code, true).is_empty())
     }
 
     /// The target of a letter for which a handler would take the gate, if that target's shard is overdue.
@@ -401,13 +421,14 @@ impl Owner {
         (frame, patch): (&script::Handler, &Packed),
         actions: &Actions,
         engine: &mut Engine,
+        cx: &Context,
     ) -> Ending {
         let mut awaited = actions.calls.iter().map(|(_, call)| call).filter(|it| is_awaited(it) && !lets_others_in(it));
         let (first, second) = (awaited.next(), awaited.next());
         if first.is_none() && handler.progress.waits.iter().all(|wait| wait.is_rest) {
             return Ending::LetsOthersIn;
         }
-        if first.is_none() && self.has_only_reads_left(handler, frame, engine) {
+        if first.is_none() && self.has_only_reads_left(handler, frame, engine, cx) {
             return Ending::Finishes;
         }
         let holds = handler.has_gate()
@@ -424,9 +445,7 @@ impl Owner {
         let ahead = if engine.returns_after(frame).is_some() {
             Some(Ahead::default())
         } else {
-            let (code, cost) = engine.ahead(frame);
-            self.schedule.queues.charge(cost as usize);
-            code.map(|code| Ahead::of(&code, handler.has_heard_from_outside(actions)))
+            self.code_ahead(frame, engine, cx).map(|code| Ahead::of(&code, handler.has_heard_from_outside(actions)))
         };
         let sets_only_keys = || {
             let is_harmless = |call: &Call| is_awaited(call) || matches!(call, Call::Set { .. });
