@@ -1,13 +1,22 @@
 # Bug 380: a question to a failed callee delays its client's later requests
 
-**Partly fixed.** The wait now ends once the callee's shard has answered no probe for 2 s (`Link::is_down`). A caller that then keeps anyone back gets `timeout`, with nothing done, which keeps both order and atomicity.
-Failing it sooner would turn every failover and slow line into errors, so the first 2 s remain. A first try counted each owner's own unanswered questions, which were too few to show an outage.
-The tests are in `stories/outages.rs`. The cost is that such a caller may fail before a long `timeout_ms` is over.
+**Fixed for a callee that is a leaf, while any member of its shard can be reached.** Four tries, below, took it that only the owner knows the answer. Every member has it on disk.
 
-The history check's `down` still fails. Of 19,553 bystanders, 187 were slow and 6 got an error, most in the first 3 s. The later ones that were looked at stood behind a caller whose node did not yet count the shard as down: a node learns that only from its own overdue messages.
-Five of 236 sends and watches were slow too, and were not traced.
+**Fix.** A caller that keeps others back also asks the other members, after 50 ms. One whose owner has been silent for 160 ms loads the shard, and says from its copy that the callee is a leaf.
+The caller's turn then stands, in its place, and its letter waits for the failover alone. After 2 s with no owner the members say that the shard is down, and the call raises `refused` with nothing done.
+Before, each node had to find that out by itself, and the call raised `timeout` ahead of its time.
 
-The rest of this page is about those first 2 s. No fix is left to try that risks no wrong answer. An independent review of changed tests found it. A client's next call to a healthy object waits until the failed callee has a new owner, or until the first call's timeout. On 62b93f0 it took 3 or 4 ms.
+**What is left** is the wait that order forces, for 2 s at most. With the whole shard out of reach, nothing tells a cut from a slow line to a callee that calls back.
+A callee that is no leaf has its caller hold the object, so the later events cannot come after it until it has been answered. The model's test `each_way_past_a_question_to_a_silent_callee_costs_a_right_answer` shows what each way out would cost.
+A large shard loads no sooner than its failover ends.
+
+**Cost.** Two new words on the wire, so the fix begins at `upgrade finish`. Up to three members load a shard where one did. If the outage outlasts the call's timeout, a caller that went ahead in the first 2 s gets `timeout` after its changes, as one does whose callee was called lately.
+
+**Tests.** `stories/outages.rs`, and the input `promises/call-to-a-dead-shard-delays-the-next-event`.
+
+## The earlier tries
+
+An independent review of changed tests found it. A client's next call to a healthy object waits until the failed callee has a new owner, or until the first call's timeout. On 62b93f0 it took 3 or 4 ms.
 
 **Cause.** A "count, call, return" first asks its callee whether it can call back, with its turn undone ([bug 19](19-call-back-oversells.md)). Its client's later requests to the object stand behind it
 ([bug 120](120-a-callers-place-is-lost.md)), until it hears. Only the callee's node knows the answer, so each way to save that time brings back a wrong answer:
@@ -48,6 +57,6 @@ A fourth try put questions into [the model](../model-of-the-rule.md), and gave i
 | No one asks, and a callee that is no leaf is refused | Yes | `conflict`, after the caller's change |
 | No one asks, and any callee runs | Yes | The call back finds the next event's change |
 
-So the wait stays. A creator can avoid it: a call with `{ hold = false }` asks nothing, and keeps its place.
+A creator can avoid the wait: a call with `{ hold = false }` asks nothing, and keeps its place.
 
 **Test.** `crates/cli/tests/bugs/questions-to-a-failed-callee.test.luau` has the bounds, and the cases of the table. `order-of-a-clients-events.test.luau` has the marked case.

@@ -1,12 +1,13 @@
 # Bug 86: after a deploy, all of an object's events waited for a failed server
 
-**Partly fixed.** It came back with the gate, as [bug 1316](1316-waits-that-no-order-needs.md). The story in `needs.rs` and the scene `isolation-behind-an-upgrade` have their strict bounds again.
+**Fixed.** It came back with the gate, as [bug 1316](1316-waits-that-no-order-needs.md). After that fix the first event still waited 100 ms, since only it had the holder's shard asked whether it was there.
+The deploy now has it asked, and the 100 ms count from that question. Only an event within 100 ms of the deploy or the failure waits, for the rest of them.
+That much is forced: an object runs `_upgrade` before its next event, and until then a holder that needs a failed server looks like one that is about to end.
+The last test of `upgrades-come.test.luau`, which was marked, passes. The cost is one message to each awaited shard at a deploy that raises a `state_version`.
 
-Events still wait 100 ms, unless the node already knows the shard to be silent. The last test of `upgrades-come.test.luau` marks that. The scene's one run since then failed, with 310 ms against 309.
 A wait of 60 ms passed the tests of upgrades, but was not kept: on slow lines, replaced code would serve more often with no fault.
 
-The rest of this page is of 7cc21189. The events still wait 100 ms. A handler that needs a failed server cannot be told from one that is about to end, and with no wait a busy object is never upgraded. So no small fix is left.
-`an_event_does_not_wait_at_all_for_an_upgrade_that_a_lost_shard_puts_off`, in `stories/needs.rs`, is marked as expected to fail.
+## At 7cc21189
 
 An event that needed only its own object took 2 s, because an older handler had a call open to a paused node.
 

@@ -92,7 +92,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [83](83-client-stays-behind-partition.md) | A client stayed with two cut-off machines, and lost the whole world | Fixed |
 | [84](84-waiting-work-uses-up-quotas.md) | Work that waited for a failed node used up the quotas of work that did not | Fixed |
 | [85](85-one-request-pins-the-rest.md) | One waiting request stopped its client's others, and other callers' over HTTP | Fixed |
-| [86](86-upgrade-spreads-a-pause.md) | After a deploy, all of an object's events waited for a failed server | **Partly fixed** |
+| [86](86-upgrade-spreads-a-pause.md) | After a deploy, all of an object's events waited for a failed server | Fixed |
 | [87](87-paths-meet.md) | With uneven rows, a paused machine stalled those who only passed through it | Fixed |
 | [88](88-count-waits-for-other-item.md) | A count of one item waited for a hold on another | Fixed |
 | [89](89-peeks-wait-for-paused-home.md) | Every peek of a client waited for one paused node | Fixed, but for the time that it takes to notice |
@@ -517,3 +517,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [3701](3701-a-send-with-no-one-to-hear-vanishes.md) | A failed send vanished if its sender had gone before the reply | Fixed |
 | [3500](3500-an-empty-or-partial-answer-is-a-success.md) | `logs`, `top` and `trace` succeeded with nodes missing, or a mistyped name | Fixed |
 | [3501](3501-a-second-cluster-file-loses-its-token.md) | `--client-file` overwrote a second file with an operator's token | Fixed |
+| [3300](3300-a-loop-of-retries-holds-its-object.md) | A loop of retries held its object, though it used nothing of it | Fixed |

@@ -56,6 +56,8 @@ pub const STILL_ANSWERS: Micros = 3 * SECOND;
 /// The first in line starts to load the shard after this much silence.
 pub const PRELOAD: Micros = 160 * MS;
 const _: () = assert!(TICK + FRESH_STAMP < PRELOAD);
+/// A member stands in for a silent owner until this much silence. Any failover takes less.
+pub const STAND_IN: Micros = 2 * SECOND;
 /// A loaded state that is not wanted is kept this long, in case the owner falls silent again.
 pub const STANDBY: Micros = 2 * SECOND;
 /// A member that is elected gives up after this long without its state, or longer if that is large.

@@ -1,4 +1,4 @@
-//! A caller that must ask a shard which is down fails, rather than keep its client's later requests back.
+//! A caller that must ask a failed owner about its callee does not keep its client's later requests back.
 
 use crate::world::{World, world_of};
 use lanternfall_client::Call;
@@ -6,10 +6,12 @@ use lanternfall_model::{Code, MS, Name, NodeId, SECOND};
 use lanternfall_sim::cluster::{RequestId, event_op};
 use lanternfall_sim::{Cluster, Setup};
 use serde_json::json;
+use std::ops::Range;
 
 const RELAY: &str = "return {
     call = function(self, event) self.state.calls += 1; world.call(event.args, 'set', nil, { timeout_ms = 4000 }) end,
     set = function(self) self.state.sets += 1 end,
+    none = function() end,
 }";
 
 struct Relays {
@@ -22,20 +24,30 @@ struct Relays {
 impl Relays {
     /// Two members of the far one's shard are paused, so no failover helps.
     fn new() -> Relays {
+        Relays::with_paused(0..2)
+    }
+
+    /// By their places among the members. The first is the owner.
+    fn with_paused(members: Range<usize>) -> Relays {
         let mut cluster = world_of(Setup::new(10, 1));
         cluster.deploy("relay", RELAY).unwrap();
         let near = cluster.id_on(1, "relay");
         let members_of = |id: &str| cluster.map().shard_of(id).members.to_vec();
-        let is_apart = |id: &Name| members_of(id)[..2].iter().all(|node| !members_of(&near).contains(node));
+        let is_apart = |id: &Name| members_of(id).iter().all(|node| !members_of(&near).contains(node));
         let far = (2..=10).map(|node| cluster.id_on(node, "relay")).find(is_apart).unwrap();
-        let paused = members_of(&far)[..2].to_vec();
         for id in [&near, &far] {
             cluster.create(id, Some("relay"), json!({ "calls": 0, "sets": 0 }), &[]).unwrap();
         }
-        for node in &paused {
-            cluster.pause(*node, 60 * SECOND);
+        let mut relays = Relays { cluster, near, far, paused: Vec::new() };
+        relays.pause(members);
+        relays
+    }
+
+    fn pause(&mut self, members: Range<usize>) {
+        self.paused = self.cluster.map().shard_of(&self.far).members[members].to_vec();
+        for node in &self.paused {
+            self.cluster.pause(*node, 60 * SECOND);
         }
-        Relays { cluster, near, far, paused }
     }
 
     fn heal(&mut self) {
@@ -54,10 +66,63 @@ impl Relays {
 }
 
 #[test]
+fn no_event_waits_for_a_failover_behind_callers_and_all_keep_their_order() {
+    for (paused, late_ms) in [(1, 0), (1, 100), (2, 0), (2, 600)] {
+        let mut it = Relays::with_paused(0..0);
+        // A member knows of an object from the heartbeat after its making.
+        it.cluster.run_for(200 * MS);
+        it.pause(0..paused);
+        it.cluster.run_for(late_ms * MS);
+        let (began, callers, set) = (it.cluster.now(), [it.call(), it.call(), it.call()], it.set());
+        it.cluster.wait(set).unwrap();
+        let took_ms = (it.cluster.now() - began) / MS;
+        assert!(took_ms < 200 - late_ms.min(100), "it took {took_ms} ms, {late_ms} ms after {paused} were paused");
+        assert_eq!(it.cluster.field(&it.near, "calls"), 3);
+        it.heal();
+        for caller in callers {
+            it.cluster.wait(caller).unwrap();
+        }
+        assert_eq!(it.cluster.field(&it.far, "sets"), 3);
+    }
+}
+
+#[test]
+fn no_member_takes_a_callee_for_a_leaf_that_a_deploy_has_had_call_back() {
+    let mut it = Relays::with_paused(0..0);
+    let calls_back =
+        "set = function(_, event) if event.from then world.write(event.from, { add = { sets = 1 } }) end end, old =";
+    it.cluster.deploy("relay", &RELAY.replace("set =", calls_back)).unwrap();
+    it.cluster.run_for(200 * MS);
+    it.pause(0..1);
+    for request in [it.call(), it.set()] {
+        it.cluster.wait(request).unwrap();
+    }
+    assert_eq!(["calls", "sets"].map(|field| it.cluster.field(&it.near, field)), [1, 1]);
+}
+
+#[test]
 fn after_two_seconds_of_silence_no_event_or_write_waits_behind_a_caller() {
-    let mut it = Relays::new();
-    let mut callers = vec![it.call()];
-    it.cluster.run_for(2_200 * MS);
+    for paused in [0..2, 0..4] {
+        let mut it = Relays::with_paused(paused);
+        let first = it.call();
+        it.cluster.run_for(2_200 * MS);
+        refuses_callers_at_once(it, vec![first]);
+    }
+}
+
+#[test]
+fn the_first_caller_of_a_shard_that_has_long_been_down_learns_that_from_its_members() {
+    for paused in [0..2, 2..4] {
+        let mut it = Relays::with_paused(paused);
+        it.cluster.run_for(3 * SECOND);
+        let (began, first, read) = (it.cluster.now(), it.call(), it.cluster.begin_event(&it.near, "none", json!(null)));
+        it.cluster.wait(read).unwrap();
+        assert!(it.cluster.now() < began + 80 * MS, "it took {} ms", (it.cluster.now() - began) / MS);
+        refuses_callers_at_once(it, vec![first]);
+    }
+}
+
+fn refuses_callers_at_once(mut it: Relays, mut callers: Vec<RequestId>) {
     for n in 0..10 {
         let began = it.cluster.now();
         callers.extend([it.call(), it.call(), it.call()]);
@@ -69,7 +134,7 @@ fn after_two_seconds_of_silence_no_event_or_write_waits_behind_a_caller() {
         it.cluster.run_for(700 * MS);
     }
     for caller in callers {
-        assert!(it.cluster.wait(caller).is_err_and(|error| error.code == Code::Timeout && !error.had_effect));
+        assert!(it.cluster.wait(caller).is_err_and(|error| error.code == Code::Refused && !error.had_effect));
     }
     assert_eq!(["calls", "sets"].map(|field| it.cluster.field(&it.near, field)), [0, 10]);
 }

@@ -14,15 +14,14 @@ use crate::context::Context;
 use crate::ledger::{Start, UPGRADE_TIMER};
 use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
-use crate::owner::running::handlers::Handler;
+use crate::owner::running::handlers::{Handler, in_order_of_arrival};
 use crate::owner::schedule::queue::Work;
 use crate::request::Caller;
 use crate::tickets::RUN_AGAIN;
-use lanternfall_model::{Code, MS, Map, Name, handler_of, limits};
+use lanternfall_model::{Code, Map, Name, handler_of, limits};
 use lanternfall_script::Script;
 use lanternfall_script::TurnEnd;
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 const PATIENCE_MS: u64 = limits::TIMEOUT_MS as u64;
@@ -33,17 +32,16 @@ const HELD_RECHECK_MS: u64 = 250;
 const MARGIN_MS: u64 = 500;
 /// A script's call does not say how long it will wait.
 const CALL_PATIENCE_MS: u64 = limits::DEFAULT_TIMEOUT_MS as u64 / 2;
-/// A shard that a holder needs counts as quiet from this long before the upgrade began to wait. So it is asked at once whether
-/// it is there, and must have answered by the next look.
-const EARLIER_QUIET_MS: u64 = 250;
+/// A shard that a holder needs has this long to say that it is there.
+const SILENT_MS: u64 = 100;
 const DRAIN_MS: u64 = 300_000;
 /// Of looking at one handler or request, in the engine's units.
 pub const LOOK_COST: usize = 50;
 
 #[derive(Default)]
 pub struct Upgrades {
-    /// Since when each object's upgrade has kept its events waiting, and until when it may.
-    waiting: Map<Name, Range<u64>>,
+    /// Until when each object's upgrade may keep its events waiting.
+    waiting: Map<Name, u64>,
     put_off: Map<Name, Stage>,
 }
 
@@ -98,14 +96,15 @@ impl Owner {
         };
         let (soonest_ms, looks) = (parked.iter().filter_map(patience).min().unwrap_or(u64::MAX), parked.len());
         self.schedule.queues.charge(LOOK_COST * looks);
-        let span = self.running.upgrades.waiting.entry(id.clone()).or_insert(now_ms..now_ms + PATIENCE_MS);
-        span.end = soonest_ms.min(span.end);
-        let (waited_ms, until_ms) = (now_ms - span.start, span.end);
-        let stranded =
-            self.stranded_holder(id, cx).or_else(|| self.probe_for_holders(id, waited_ms + EARLIER_QUIET_MS, cx));
+        let until_ms = self.running.upgrades.waiting.entry(id.clone()).or_insert(now_ms + PATIENCE_MS);
+        *until_ms = soonest_ms.min(*until_ms);
+        let until_ms = *until_ms;
+        let (silent_ms, quietest) = self.probe_for(self.holding_up_upgrade(id).map(|it| it.id).collect(), cx).unzip();
+        let left_ms = SILENT_MS.saturating_sub(silent_ms.unwrap_or(0));
+        let stranded = self.stranded_holder(id, cx).or(quietest.filter(|_| left_ms == 0));
         let lingers = |it: &&Handler| now_ms >= until_ms || it.sleeps_past(until_ms) || stranded == Some(it.id);
         let Some(holder) = self.holding_up_upgrade(id).find(lingers) else {
-            return self.put_off_start(id, UPGRADE_TIMER, RECHECK_MS.min(until_ms - now_ms), cx);
+            return self.put_off_start(id, UPGRADE_TIMER, RECHECK_MS.min(left_ms).min(until_ms - now_ms), cx);
         };
         let (holder, name) = (holder.id, handler_of(&holder.start.event.name).to_owned());
         if self.last_code_for(id, kind, cx).is_none() {
@@ -123,22 +122,27 @@ impl Owner {
         self.open_object(id, cx);
     }
 
-    /// Asks each shard that the holders wait for whether it is there. Gives a holder whose shard is overdue.
-    fn probe_for_holders(&mut self, id: &Name, quiet_ms: u64, cx: &mut Context) -> Option<u64> {
+    /// Asks each shard that these handlers wait for whether it is there. Gives the longest silence, and one who waits for that.
+    fn probe_for(&mut self, holders: Vec<u64>, cx: &mut Context) -> Option<(u64, u64)> {
         let mut needs = BTreeMap::new();
-        for holder in self.holding_up_upgrade(id) {
-            for target in self.targets_of(holder) {
-                needs.entry(cx.link.routes.shard_of(target)).or_insert_with(|| (holder.id, target.clone()));
+        for holder in holders {
+            for target in self.targets_of(&self.running.handlers.by_id[&holder]) {
+                needs.entry(cx.link.routes.shard_of(target)).or_insert_with(|| (holder, target.clone()));
             }
         }
-        let since = cx.link.now.saturating_sub(quiet_ms * MS);
-        for (holder, target) in needs.into_values() {
-            let is_overdue = self.with_handler(holder, |owner, holder| owner.probe_shard(holder, &target, since, cx));
-            if is_overdue {
-                return Some(holder);
-            }
-        }
-        None
+        let probe =
+            |(holder, target)| (self.with_handler(holder, |owner, it| owner.silence_ms(it, &target, cx)), holder);
+        needs.into_values().map(probe).max()
+    }
+
+    /// A deploy has changed some `state_version`. Asking now spares the next event the wait for a silent shard's answer.
+    pub(in crate::owner) fn probe_for_all_holders(&mut self, cx: &mut Context) {
+        let is_holder = |it: &&Handler| {
+            let is_outdated = |kind| self.has_other_version(&it.start.event.object, kind);
+            it.progress.had_effect && self.object_of(it).is_some_and(|object| is_outdated(object.kind))
+        };
+        let holders = in_order_of_arrival(self.running.handlers.by_id.values().map(|it| &**it).filter(is_holder));
+        self.probe_for(holders, cx);
     }
 
     /// One that waits for a shard which has stopped answering.
@@ -231,7 +235,7 @@ impl Owner {
 
     pub(super) fn wake_held(&mut self, id: &Name) {
         let held = self.handlers_of(id).filter(|handler| handler.obstacle() == Some(Obstacle::Upgrade));
-        for handler in crate::owner::running::handlers::in_order_of_arrival(held) {
+        for handler in in_order_of_arrival(held) {
             self.wake(handler, RUN_AGAIN);
         }
     }

@@ -1,5 +1,5 @@
 //! A call can be declared only if its callee is a *leaf*: a handler with no write, call or trade in its code. Only the
-//! callee's owner knows which those are.
+//! callee's shard knows which those are.
 //!
 //! A reader just guesses that it is one. The letter says so, the callee's owner refuses it if that is wrong, and the reader
 //! starts again. Any other caller cannot start again once its turn stands, so it first asks. The answer is no for a leaf
@@ -7,8 +7,9 @@
 
 use super::questions::{Query, send_question};
 use crate::context::Context;
-use crate::ledger::Role;
+use crate::ledger::{Kind, Ledger, Role};
 use crate::owner::Owner;
+use crate::owner::code::scripts::copies_of;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::Actions;
 use crate::request::marks::Mark;
@@ -40,6 +41,18 @@ pub struct Leaves {
     swept_ms: u64,
     /// The kinds of caller and the names of the handlers for which a guess has been wrong.
     doubts: Set<(u32, Name)>,
+}
+
+/// `Owner::has_leaf` for a member that has only the ledger. It says no if its node has seen a later deploy.
+pub fn was_leaf(ledger: &Ledger, (id, name): Callee, engine: &mut Engine, cx: &Context) -> bool {
+    let kind = ledger.objects.get(id).map(|object| &ledger.kinds[object.kind as usize]);
+    let Some(Kind { creator, script: Some(script), code: Some(code) }) = kind else { return false };
+    let is_newest = copies_of(creator, script, cx).all(|(rank, _)| rank <= code.rank);
+    ledger.scripts.get(&code.hash).is_some_and(|script| {
+        is_newest
+            && script.state_version() == ledger.state_version_of(id)
+            && engine.leaf(script, creator, name).0 == Some(Leaf::AwaitsNoLetter)
+    })
 }
 
 impl Owner {

@@ -36,6 +36,7 @@ mod waiting;
 mod want;
 mod writes;
 
+pub use leaves::was_leaf;
 pub use ruling::{Ruling, Stop};
 pub use uses::is_awaited;
 pub use waiting::{InLine, Seat};

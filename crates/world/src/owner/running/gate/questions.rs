@@ -8,8 +8,11 @@
 //!
 //! A question is in no log, and its asker takes nothing for it, so an object that has failed delays no other client. The
 //! script's author cannot see this wait, so the asker's own client's later events and writes stay behind it. Once it
-//! is overdue, an event for one avatar is passed by those for others. The rest may not pass it, so once the shard is down
-//! its call times out as soon as it keeps anyone back.
+//! is overdue, an event for one avatar is passed by those for others. The rest may not pass it.
+//!
+//! So an asker that keeps others back also asks the shard's other members. In the first 2 s of their owner's silence they
+//! *stand in*, and say from their own copies that a callee is a leaf.
+//! After that they say that the shard is down. The call is then refused: posted, it would time out behind its caller's changes.
 
 use super::sharing::OVERDUE_MS;
 use super::want::{CallId, Want};
@@ -18,13 +21,15 @@ use crate::ledger::{Footprint, Mode, Part};
 use crate::owner::Owner;
 use crate::owner::books::outputs::Outgoing;
 use crate::owner::running::handlers::Handler;
-use crate::resends::Sent;
+use crate::resends::{SILENCE, Sent};
 use crate::{Inquiry, PeerMessage, Question, Topic, Word};
 use lanternfall_model::{MS, Map, Micros, Name, NodeId, ShardId};
 use lanternfall_script::Engine;
 
 /// A shard that has left a knock unanswered for this long is asked whether it is there.
 const QUIET_MS: u64 = 100;
+/// An owner has this long to answer before the other members are asked.
+const HEAD_START_MS: u64 = 50;
 
 /// An object, and what is asked about it.
 pub type Query = (Name, Topic);
@@ -35,6 +40,9 @@ pub struct Asking {
     open: Option<(Query, Sent)>,
     /// From when its client's later events no longer wait for the answer.
     overdue_at_ms: u64,
+    /// When the other members may next be asked, and whether one has said that the shard is down.
+    members_due_ms: u64,
+    is_in_vain: bool,
     heard: Vec<(Query, Word)>,
 }
 
@@ -48,9 +56,13 @@ impl Asking {
     }
 }
 
-/// When each shard last answered a question, or nothing if it has left a question or a letter unanswered since.
 #[derive(Default)]
-pub struct Presences(Map<ShardId, Option<Micros>>);
+pub struct Presences {
+    /// When each shard last answered a question, or nothing if it has left a question or a letter unanswered since.
+    heard: Map<ShardId, Option<Micros>>,
+    /// When it was first asked whether it is there, since that answer.
+    asked: Map<ShardId, Micros>,
+}
 
 impl Handler {
     pub(super) fn is_asking(&self) -> bool {
@@ -62,8 +74,24 @@ impl Handler {
     }
 
     pub(super) fn asks_in_vain(&self, cx: &mut Context) -> bool {
-        let open = self.asking().and_then(|asking| asking.open.as_ref());
-        open.is_some_and(|((about, _), _)| cx.link.is_down(cx.link.routes.shard_of(about)))
+        let Some(Asking { open: Some(((about, _), _)), is_in_vain, .. }) = self.asking() else { return false };
+        cx.link.is_down(cx.link.routes.shard_of(about)) || *is_in_vain
+    }
+
+    /// Puts its open question to the shard's other members if that is due, and says when it next is.
+    pub(super) fn ask_members(&mut self, now_ms: u64, cx: &mut Context) -> Option<u64> {
+        let Asking { open: Some((query, _)), members_due_ms, .. } = self.asking()? else { return None };
+        if now_ms < *members_due_ms {
+            return Some(*members_due_ms);
+        }
+        let shard = cx.link.routes.shard_of(&query.0);
+        let owner = cx.link.routes.route(shard).node;
+        for member in Vec::from_iter(cx.link.routes.members(shard).iter().copied().filter(|it| *it != owner)) {
+            cx.link.send(member, question(self, query));
+        }
+        let asking = self.draft().seat.asking.as_mut()?;
+        asking.members_due_ms = now_ms + QUIET_MS;
+        Some(asking.members_due_ms)
     }
 
     pub(super) fn question_overdue_at_ms(&self) -> Option<u64> {
@@ -79,7 +107,7 @@ impl Owner {
     fn is_overdue_shard(&self, handler: &Handler, to: &Name, cx: &Context) -> bool {
         let (shard, since) = (cx.link.routes.shard_of(to), cx.link.now.saturating_sub(OVERDUE_MS * MS));
         let creator = &self.books.kinds[handler.start.kind as usize].creator;
-        match self.gates().presences.0.get(&shard) {
+        match self.gates().presences.heard.get(&shard) {
             _ if shard == self.books.shard => false,
             Some(None) => true,
             Some(Some(heard)) if *heard >= since => false,
@@ -94,20 +122,29 @@ impl Owner {
 
     pub(super) fn note_overdue_question(&mut self, handler: &Handler, cx: &Context) {
         if let Some(((about, _), _)) = handler.asking().and_then(|asking| asking.open.as_ref()) {
-            self.gates_mut().presences.0.insert(cx.link.routes.shard_of(about), None);
+            self.gates_mut().presences.heard.insert(cx.link.routes.shard_of(about), None);
         }
     }
 
+    /// Asks an object's shard whether it is there, and says for how long it has left that unanswered.
+    pub(in crate::owner) fn silence_ms(&mut self, handler: &Handler, about: &Name, cx: &mut Context) -> u64 {
+        let (shard, now) = (cx.link.routes.shard_of(about), cx.link.now);
+        if shard == self.books.shard {
+            return 0;
+        }
+        send_question(handler, &(about.clone(), Topic::Presence), cx);
+        let asked = self.gates_mut().presences.asked.entry(shard).or_insert(now);
+        // An old question may only have been lost. If not, `resends` knows of the outage by now.
+        if now > *asked + 2 * SILENCE {
+            *asked = now;
+        }
+        (now - *asked) / MS
+    }
+
     /// For a handler that has waited for an object since then. Asks a quiet shard whether it is there, and says whether it is overdue.
-    pub(in crate::owner) fn probe_shard(
-        &mut self,
-        handler: &Handler,
-        about: &Name,
-        since: Micros,
-        cx: &mut Context,
-    ) -> bool {
+    pub(super) fn probe_shard(&mut self, handler: &Handler, about: &Name, since: Micros, cx: &mut Context) -> bool {
         let shard = cx.link.routes.shard_of(about);
-        let heard = self.gates().presences.0.get(&shard).copied().flatten();
+        let heard = self.gates().presences.heard.get(&shard).copied().flatten();
         let quiet_ms = (cx.link.now - since.max(heard.unwrap_or(0))) / MS;
         if quiet_ms < QUIET_MS || shard == self.books.shard {
             return false;
@@ -115,14 +152,14 @@ impl Owner {
         send_question(handler, &(about.clone(), Topic::Presence), cx);
         let is_overdue = quiet_ms >= QUIET_MS + OVERDUE_MS;
         if is_overdue {
-            self.gates_mut().presences.0.insert(shard, None);
+            self.gates_mut().presences.heard.insert(shard, None);
         }
         is_overdue
     }
 
     pub(in crate::owner) fn note_timed_out_letter(&mut self, letter: u64, cx: &Context) {
         if let Some(shard) = self.books.outbox.get(&letter).map(|letter| cx.link.routes.shard_of(&letter.to)) {
-            self.gates_mut().presences.0.insert(shard, None);
+            self.gates_mut().presences.heard.insert(shard, None);
         }
     }
 
@@ -136,7 +173,9 @@ impl Owner {
         let sent = send_question(handler, &query, cx);
         let patience_ms = if self.is_overdue_shard(handler, &query.0, cx) { 0 } else { OVERDUE_MS };
         let asking = handler.draft().seat.asking.get_or_insert_default();
+        asking.is_in_vain = false;
         if asking.open.replace((query, sent)).is_none() {
+            asking.members_due_ms = self.books.now_ms + patience_ms.min(HEAD_START_MS);
             asking.overdue_at_ms = self.books.now_ms + patience_ms;
         }
         Want::answer(call)
@@ -169,7 +208,12 @@ impl Owner {
 
     pub fn handle_answer(&mut self, question: Question, word: Word, cx: &mut Context) {
         let Question { asker, handler, about, topic } = question;
-        self.gates_mut().presences.0.insert(cx.link.routes.shard_of(&about), Some(cx.link.now));
+        let heard = Some(cx.link.now).filter(|_| !matches!(word, Word::WasLeaf | Word::Absent));
+        let (presences, shard) = (&mut self.gates_mut().presences, cx.link.routes.shard_of(&about));
+        presences.heard.insert(shard, heard);
+        if heard.is_some() {
+            presences.asked.remove(&shard);
+        }
         match (&topic, word) {
             (Topic::Leaf(name), Word::IsLeaf(is_leaf)) => self.note_leaf((&about, name), is_leaf),
             (_, Word::Revision(revision)) => cx.replicas.raise(&asker, &about, Some(revision), cx.link.now),
@@ -177,16 +221,26 @@ impl Owner {
         }
         let draft = self.running.handlers.by_id.get_mut(&handler).and_then(|handler| handler.draft.as_mut());
         let Some(asking) = draft.and_then(|draft| draft.seat.asking.as_mut()) else { return };
-        if let Some((query, _)) = asking.open.take_if(|((object, asked), _)| (&*object, &*asked) == (&about, &topic)) {
-            asking.heard.push((query, word));
-            self.wake_waiter(handler);
+        let query = (about, topic);
+        if asking.open.as_ref().is_none_or(|(open, _)| *open != query) {
+            return;
         }
+        if word == Word::Absent {
+            asking.is_in_vain = true;
+            return self.test_waiter(handler);
+        }
+        asking.open = None;
+        asking.heard.push((query, if word == Word::WasLeaf { Word::IsLeaf(true) } else { word }));
+        self.wake_waiter(handler);
     }
 }
 
-pub fn send_question(handler: &Handler, (about, topic): &Query, cx: &mut Context) -> Sent {
-    let (asker, shard) = (handler.start.event.object.clone(), cx.link.routes.shard_of(about));
-    let question = Question { asker, handler: handler.id, about: about.clone(), topic: topic.clone() };
-    cx.link.send_to_shard(shard, PeerMessage::Question(Box::new(question)));
+fn question(handler: &Handler, (about, topic): &Query) -> PeerMessage {
+    let asker = handler.start.event.object.clone();
+    PeerMessage::Question(Box::new(Question { asker, handler: handler.id, about: about.clone(), topic: topic.clone() }))
+}
+
+pub fn send_question(handler: &Handler, query: &Query, cx: &mut Context) -> Sent {
+    cx.link.send_to_shard(cx.link.routes.shard_of(&query.0), question(handler, query));
     cx.link.sent()
 }

@@ -83,9 +83,7 @@ impl Seat {
         let Some(timed) = self.calls.iter().find(|timed| timed.id == CallId::of(ticket, call)) else { return Ok(()) };
         if let Some(timeout_ms) = timeout_of(call) {
             if timed.is_hopeless {
-                return Err(
-                    Code::Timeout.because("its target's server has not answered for seconds; it has done nothing")
-                );
+                return Err(Code::Refused.because("its target's shard is down; it has done nothing"));
             }
             if timed.spent_ms >= u64::from(*timeout_ms) {
                 return Err(Code::Timeout.because("its time ran out before it could be made; it has done nothing"));
@@ -222,6 +220,12 @@ impl Owner {
         self.gates_mut().stir(key);
     }
 
+    pub(super) fn test_waiter(&mut self, id: u64) {
+        if let Some(handler) = self.running.handlers.by_id.get(&id).filter(|it| it.obstacle() == Some(Obstacle::Gate)) {
+            self.test_again(key(&handler.start), handler.place());
+        }
+    }
+
     /// Lets a waiter go, or files it under the one that it now waits for.
     fn test(&mut self, key: &Key, place: u64, cx: &mut Context) -> Option<Job> {
         let (gate, now_ms) = (&self.gates().by_object[key], self.books.now_ms);
@@ -251,7 +255,7 @@ impl Owner {
         let lets_go = is_overdue
             && blocker != Blocker::Answer
             && handler.is_some_and(|handler| gate.holders.is_only_a_draft(handler));
-        let mut alarms = [due_ms, overdue_ms.filter(|_| !is_overdue), None];
+        let mut alarms = [due_ms, overdue_ms.filter(|_| !is_overdue), None, None];
         let mut insists = false;
         if let Some(id) = handler {
             let mut handler = self.running.handlers.by_id.remove(&id).expect("just seen");
@@ -268,7 +272,12 @@ impl Owner {
             if blocker == Blocker::Answer && is_overdue {
                 self.note_overdue_question(&handler, cx);
             }
-            let keeps_back = self.gates().by_object[key].line.keeps_back_others(place);
+            let line = &self.gates().by_object[key].line;
+            // Those who wait for a later asker would wait for this one next.
+            if blocker == Blocker::Answer && handler.draft().seat.leads_client && !line.has_only_askers() {
+                alarms[3] = handler.ask_members(now_ms, cx);
+            }
+            let keeps_back = line.keeps_back_others(place);
             if blocker == Blocker::Answer
                 && handler.asks_in_vain(cx)
                 && keeps_back
