@@ -12,4 +12,4 @@
 
 **Cost.** A budget now also falls at once when the cluster shrinks.
 
-The tester's script still fails, because it takes the last four lines that name a budget for four nodes'. A node now logs each change. Taken by node, the last lines all say 1,066 MiB.
+The tester's script still failed: a machine's nodes join one by one, so the first began with four times its budget. `host` now tells each how many are joining.

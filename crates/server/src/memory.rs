@@ -13,16 +13,22 @@ const BUFFER_BYTES_MIN: u64 = 32 << 20;
 pub struct Memory {
     of_machine: u64,
     of_process: Option<u64>,
+    /// How many nodes are joining on this machine, this one included, until the map has them all.
+    joiners: u64,
 }
 
 impl Memory {
-    pub fn find() -> anyhow::Result<Memory> {
+    pub fn find(joiners: u64) -> anyhow::Result<Memory> {
         let (of_machine, of_process) = memory()?;
-        Ok(Memory { of_machine, of_process })
+        Ok(Memory { of_machine, of_process, joiners })
     }
 
-    pub fn shard_bytes(&self, node: NodeId, map: &ShardMap) -> usize {
-        divide(self.of_machine, self.of_process, node, map) as usize
+    pub fn shard_bytes(&mut self, node: NodeId, map: &ShardMap) -> usize {
+        if neighbours(node, map) >= self.joiners {
+            self.joiners = 1;
+        }
+        let most = (self.of_machine / self.joiners).min(self.of_process.unwrap_or(u64::MAX));
+        divide(self.of_machine, Some(most), node, map) as usize
     }
 }
 
@@ -41,15 +47,19 @@ fn memory() -> anyhow::Result<(u64, Option<u64>)> {
     Ok((of_cgroup.unwrap_or(u64::MAX).min(system.total_memory()), getrlimit(Resource::Data).current))
 }
 
+/// The nodes of its machine, itself included.
+fn neighbours(node: NodeId, map: &ShardMap) -> u64 {
+    let address = map.node(node).map(|info| &info.address);
+    map.nodes.iter().filter(|info| Some(&info.address) == address).count().max(1) as u64
+}
+
 /// A machine's nodes share its memory. A node may come to own twice its usual shards, whose reserves are as large
 /// as their budgets. The rest is for snapshots, of which one takes twice its shard, and for logs, replicas and queues.
 /// The process takes up to half as much again as is counted.
 fn divide(of_machine: u64, of_process: Option<u64>, node: NodeId, map: &ShardMap) -> u64 {
-    let address = map.node(node).map(|info| &info.address);
-    let neighbours = map.nodes.iter().filter(|info| Some(&info.address) == address).count().max(1) as u64;
     // After a join, shards are split until each node has the plan's number.
     let usual_shards = (map.shards.len().div_ceil(map.nodes.len()) as u64).max(map.plan.shards_per_node.into());
-    let memory = (of_machine / neighbours).min(of_process.unwrap_or(u64::MAX));
+    let memory = (of_machine / neighbours(node, map)).min(of_process.unwrap_or(u64::MAX));
     (memory.saturating_sub(FIXED_BYTES) / (6 * usual_shards + 6)).max(SHARD_BYTES_MIN)
 }
 
@@ -70,8 +80,11 @@ mod tests {
         assert_eq!(divide(1 << 20, None, 1, &map), SHARD_BYTES_MIN);
         let joined = ShardMap { nodes: (1..=16).map(node).collect(), ..map.clone() };
         assert_eq!(divide((120 << 30) + 4 * FIXED_BYTES, None, 1, &joined), 1 << 30);
+        let mut first_of_four = Memory { of_machine: (120 << 30) + 4 * FIXED_BYTES, of_process: None, joiners: 4 };
+        let budgets = [&map, &joined, &map].map(|map| first_of_four.shard_bytes(1, map) >> 30);
+        assert_eq!(budgets, [1, 1, 2]);
         assert!(
-            Memory::find().unwrap().shard_bytes(1, &map) as u64 > SHARD_BYTES_MIN,
+            Memory::find(1).unwrap().shard_bytes(1, &map) as u64 > SHARD_BYTES_MIN,
             "this machine's memory was not found"
         );
     }

@@ -43,6 +43,7 @@ pub fn run_host(args: HostArgs) -> Result<()> {
     own.nodes.retain(|node| hosts.place(node.id).is_ok_and(is_here));
     ensure!(!own.nodes.is_empty(), "{} lists no host or machine {:?}", args.hosts.display(), args.host);
     let mut seen = BTreeSet::new();
+    let addresses = Vec::from_iter(own.nodes.iter().filter_map(|node| Some(hosts.place(node.id).ok()?.address())));
     for node in &mut own.nodes {
         if args.join.is_empty() {
             args.founding.plan_founder(node, &args.hosts, &args.dir, &args.tuning)?;
@@ -51,6 +52,7 @@ pub fn run_host(args: HostArgs) -> Result<()> {
         let place = hosts.place(node.id)?;
         let mut origin = vec!["--join".into(), args.join.join(","), "--at".into(), place.to_string()];
         origin.extend((!hosts.is_alone(place)).then(|| "--attach".into()));
+        origin.push(format!("--joiners={}", addresses.iter().filter(|it| **it == place.address()).count()));
         // Its id is not known yet, so its folder and log go by its ports.
         let suffix = if seen.insert(place.address()) { String::new() } else { format!("-http-{}", place.http_port) };
         args.founding.plan(node, &origin, &args.dir.join(format!("port-{}{suffix}", place.port)), &args.tuning)?;

@@ -30,6 +30,9 @@ pub struct Args {
     /// Use the switch that already runs at the node's binary address. A founder does when it shares that address
     #[arg(long)]
     attach: bool,
+    /// How many nodes `host` has join on this machine
+    #[arg(long, hide = true, default_value_t = 1)]
+    joiners: u64,
     /// The node's data. If it is lost, the node copies it back from the others
     #[arg(long)]
     dir: PathBuf,
@@ -62,6 +65,7 @@ pub fn run(args: Args) -> Result<()> {
     };
     lanternfall_server::run(Config {
         origin,
+        joiners: args.joiners,
         dir: args.dir.clone(),
         switch: process.switch(&place.host, place.port, &founding.security, &tuning.distance)?,
         on_http_thread: crate::memory::keep_freed_blocks,
