@@ -11,7 +11,9 @@ The mark is part of the legs. So a later run of the turn, whose spawn has lost i
 
 The first try left the release to the usual `Commit`. A count right after the trade then missed the items, since that read was older than the hold.
 
-A read of a spawn still ends the turn, and the manual now says so: a view has a version, which is the spawn's place in the log. So does such a trade inside `world.all`, as one after a mint does.
+Inside `world.all`, another branch can end the turn while such a trade is open. The trade then begins again, and the spawn votes for itself.
+
+A read of a spawn still ends the turn, as the manual says. That is how its view shows what its `_init` has done, which scripts of 0.2.0 can rely on. A view from inside the turn could show only the state that the script had just passed.
 
 **Tests.** `uses-of-a-fresh-spawn.test.luau`.
 

@@ -36,6 +36,15 @@ test("a view of it has its own version, which is newer than any earlier object's
     expect(sim.get("r:rose").state.height, 4)
 end)
 
+test("a view of it shows what its _init has done", function()
+    sim.deploy("chest", [[return { _init = function(self) self.state.loot = 7 end }]])
+    sim.deploy("boss", [[return {
+        drop = function() return world.read(world.spawn({ name = "chest", script = "chest" })).state.loot end,
+    }]])
+    sim.spawn("cave:boss", { script = "boss" })
+    expect(sim.send("cave:boss", "drop"), 7)
+end)
+
 local function open_shop(gems: number)
     sim.deploy("chest", [[return { _init = function(self) self.state.found = world.count(self.id, "gem") end }]])
     sim.deploy("shop", [[return {
@@ -44,6 +53,25 @@ local function open_shop(gems: number)
             local chest = world.spawn({ name = `chest{self.state.sold}`, script = "chest" })
             world.trade({ { with = event.avatar, take = { coins = 10 } }, { with = chest, give = { gem = 1 } } })
             assert(event.args ~= "regret", "regret")
+        end,
+        branch = function(self, event)
+            self.state.sold += 1
+            local box = world.spawn({ name = "box" })
+            local function sell()
+                world.trade({ { with = event.avatar, take = { coins = 10 } }, { with = box, give = { gem = 1 } } })
+            end
+            world.all({ sell, function()
+                if event.args == "sleep" then
+                    world.sleep(1, { hold = true })
+                elseif event.args == "late sleep" then
+                    world.read("far:sign", { fresh = true })
+                    world.sleep(1, { hold = true })
+                elseif event.args == "gift" then
+                    world.trade({ with = box, give = { gem = 1 } })
+                elseif event.args == "look" then
+                    world.read(box)
+                end
+            end })
         end,
         fill = function(self, event)
             self.state.sold += 1
@@ -88,6 +116,29 @@ test("a first trade that fails undoes its turn, though one of its parties was sp
     expect_error("insufficient", sim.send, "mall:shop", "buy", paying("ada"))
     expect_no_sale("mall:chest1")
 end)
+
+test("so does one inside world.all", function()
+    open_shop(1)
+    sim.spawn("ada", { items = { coins = 3 } })
+    expect_error("insufficient", sim.send, "mall:shop", "branch", paying("ada"))
+    expect_no_sale("mall:box")
+end)
+
+for _, other in { "nothing", "sleep", "late sleep", "gift", "look" } do
+    for _, crash_ms in { 1, 45, 1000 } do
+        test(`such a trade applies once beside a branch's {other}, with a crash after {crash_ms} ms`, function()
+            open_shop(2)
+            sim.spawn("ada", { items = { coins = 20 } })
+            sim.spawn("far:sign")
+            sim.slow("ada", 30)
+            local sale = sim.start("mall:shop", "branch", paying("ada", other))
+            sim.advance(crash_ms)
+            sim.crash("mall:shop")
+            sim.wait(sale)
+            expect({ sim.get("ada").items.coins, sim.get("mall:box").items.gem }, { 10, if other == "gift" then 2 else 1 })
+        end)
+    end
+end
 
 test("an error after such a trade undoes it", function()
     open_shop(1)

@@ -123,6 +123,28 @@ function shop.glance(self: any, event: any)
     self.state.booked += world.read(event.args, { max_age_ms = 0 }).state.paid
 end
 
+function shop.mine()
+    world.mint("ore")
+end
+
+function shop.craft(self: any, event: any): boolean
+    self.state.paid += 1
+    world.sleep(100)
+    local is_done
+    if event.args == "burn" then
+        is_done = pcall(world.burn, "ann/ore")
+    elseif event.args == "destroy" then
+        is_done = pcall(world.destroy)
+    else
+        is_done = pcall(world.spawn, { name = "anvil" })
+    end
+    local sum = 0
+    for step = 1, 3e6 do
+        sum += step
+    end
+    return is_done and sum > 0
+end
+
 function shop.tally(_, event: any)
     world.write(event.args, { add = { booked = 1 } })
 end

@@ -182,6 +182,31 @@ fn a_call_whose_timeout_is_caught_gets_that_on_time_in_a_line_that_moves() {
 }
 
 #[test]
+fn a_long_turn_runs_again_if_a_rival_spoils_its_action_between_two_slices() {
+    for way in ["burn", "destroy", "spawn"] {
+        let mut spoiled = 0;
+        for after_ms in (100..200).step_by(10) {
+            let mut cluster = town(Capacities::default());
+            make(&mut cluster, "lane:rival", false, 1);
+            if way == "burn" {
+                cluster.event(SHOP, "mine", json!(null)).unwrap();
+            }
+            cluster.setup.step_gap = 2 * MS;
+            let sale = cluster.begin_event(SHOP, "craft", json!(way));
+            cluster.run_for(after_ms * MS);
+            let transfer = |give, take| Op::Transfer(Box::new(Transfer { to: SHOP.into(), give, take }));
+            match way {
+                "burn" => cluster.begin("lane:rival", transfer(Items::NONE, Items::of([("ann/ore", 1)]))),
+                "destroy" => cluster.begin("lane:rival", transfer(Items::of([("coins", 1)]), Items::NONE)),
+                _ => cluster.begin("fair:anvil", Op::Create(Box::default())),
+            };
+            spoiled += usize::from(cluster.wait_for_result(sale).unwrap() == false);
+        }
+        assert!(spoiled > 1, "{way}: {spoiled}");
+    }
+}
+
+#[test]
 fn a_starts_callee_does_not_hold_its_object_for_a_bound_that_cannot_be_met() {
     let mut cluster = town(Capacities::default());
     cluster

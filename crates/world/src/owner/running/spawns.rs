@@ -4,6 +4,7 @@
 //! for it. The spawn and the verdict then go into one log entry.
 
 use crate::context::Context;
+use crate::ledger::Awaited;
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::{Actions, TurnHost, Waiting, spawn_id};
@@ -25,10 +26,8 @@ impl TurnHost<'_> {
             _ => None,
         });
         let spawned: Set<Name> = spawned.collect();
-        // Another branch could end the turn, and make the spawn, while this trade still took it to be new.
-        let commits_with_turn = matches!(actions.waiting, Waiting::Pauses | Waiting::TradePauses)
-            && !actions.has_traded_in_branch
-            && !actions.destroys();
+        let commits_with_turn =
+            matches!(actions.waiting, Waiting::Pauses | Waiting::TradePauses) && !actions.destroys();
         match call {
             Call::Trade { legs, .. } if commits_with_turn => {
                 legs.spawned = legs.parties().enumerate().map(|(at, id)| u8::from(spawned.contains(id)) << at).sum();
@@ -57,6 +56,22 @@ impl Owner {
             if self.code.scripts.is_deleted(kind) && !handler.script.has_handler(&INIT) {
                 self.open_object(&child, cx);
             }
+        }
+    }
+
+    /// Another branch has ended the turn while these trades were open. Their spawns now exist, and must vote for themselves.
+    #[cold]
+    pub(super) fn ask_spawned_parties(&mut self, handler: &mut Handler, cx: &mut Context) {
+        for mut wait in std::mem::take(&mut handler.progress.waits) {
+            let was_marked = match wait.lacking.as_deref_mut().unwrap_or(&mut wait.on) {
+                Awaited::Trade { legs, .. } => std::mem::take(&mut legs.spawned) != 0,
+                _ => false,
+            };
+            if let (Awaited::Trade { legs, number, .. }, true) = (&mut wait.on, was_marked) {
+                self.abort_trade(*number, cx);
+                *number = self.begin_trade(handler, wait.ticket, legs.clone(), &[], cx);
+            }
+            handler.progress.waits.push(wait);
         }
     }
 

@@ -11,7 +11,7 @@ use crate::owner::running::gate::Want;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::Actions;
 use lanternfall_model::{Code, Error};
-use lanternfall_script::{self as script, Engine};
+use lanternfall_script::{self as script, Engine, TurnEnd};
 
 const RUNS_MAX: u32 = 1_000;
 
@@ -89,6 +89,16 @@ impl Owner {
             Ok(obstacle) => handler.draft().obstacle = Some(obstacle),
             Err(error) => self.end_waiter(handler, error, cx),
         }
+    }
+
+    /// Whether a long turn has been allowed something that is no longer possible. Its next run hears of that at the call, where it
+    /// can wait or catch the error.
+    #[inline]
+    pub(super) fn is_spoiled(&mut self, handler: &Handler, end: &TurnEnd, actions: &Actions, cx: &mut Context) -> bool {
+        actions.was_preempted
+            && matches!(end, TurnEnd::Finished { .. } | TurnEnd::Suspended { .. })
+            && handler.runs < RUNS_MAX
+            && self.check_actions_again(&handler.start.event.object, actions, handler.recall.trade, cx).is_err()
     }
 
     /// A handler whose turn was undone has been woken.
