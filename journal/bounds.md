@@ -9,13 +9,14 @@ B is a shard's budget, which follows the node's memory. The simulator asserts af
 |---|---|---|
 | Objects, with their stays, state versions, timers, watches, sensors and alarms | 64 MiB, and a share of B | Their creator |
 | Stores, standing offers and feeds | 256 MiB, and a share of B | Their creator |
-| Kinds, which are never removed | 1,000 | Their creator |
+| Kinds, which are never removed | 2,000 | Their creator |
 | Code and its copies | B/4 | Its creator |
 | Failures and retries | 32 MiB, and a share of B | The sender's creator |
 | Deleted avatars' names | 20 minutes' worth, counted in B | The operator |
 | Waiting handlers, with their locks, gates, lanes, live trades and refused calls | 100,000, and a share of B | Their creator, and a stranger for its arguments |
 | Changes that drafts may have missed | 4,096 for each object with a handler | Not charged |
 | The outbox and its channels | 20,000 and B/12 for each channel | The sender's creator |
+| Letters that are kept for room, and word of them; replies whose outcomes wait | Those of the outbox. Large ones share the queues' B/4. | The sender's creator |
 | Deferred letters | B/16 | The sending session |
 | Queued requests | A second of work or 200,000, and 8,192 for a guest. Large ones share B/4. | The object's creator, or the guest |
 | Parked requests | 10,000 for each object, and a share of B | The object's creator |
@@ -44,10 +45,9 @@ B is a shard's budget, which follows the node's memory. The simulator asserts af
 
 Each of a switch's buffers has a thirty-second of its memory.
 
-## What does not shrink with the node
+## Trusted callers
 
-Operators and game servers are trusted, and three of their bounds are fixed: 64 MiB of unheard answers for each session, their keys for avatars, and the 200,000 places of a queue.
-A node of under 2 GiB can run out of memory before it reaches those.
+Operators and game servers pay no share of B, but their bounds shrink with it. A session may leave B unheard, and a queue has B/512 places. A holder's keys for avatars may take 3 B, and their results B.
 
 ## Memory after an overload
 

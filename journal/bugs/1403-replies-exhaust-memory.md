@@ -6,8 +6,8 @@
 
 **Cause.** A reply's timer was admitted at 600 bytes. Its result was then checked only against the object's 4 MiB.
 
-**The fix.** A result must fit the reserve for work under way, or the reply gets `partial`. An error that does not fit loses its message.
+**The fix.** A result must fit the reserve for work under way, or it stays with the callee's shard, and is asked for again once there is room. The first fix gave such a reply `partial`, which 0.2.0 did only past an object's 4 MiB.
 
 **Tests.** The first in `crates/sim/tests/stories/neighbours.rs`. The simulator now asserts after every step that no shard is past its budget and reserves.
 
-**Cost.** A reply in a full shard can lose its result.
+**Cost.** A reply in a full shard comes later, and gets `timeout` if its minute passes first.

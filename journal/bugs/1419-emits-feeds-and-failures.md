@@ -12,4 +12,4 @@
 
 **Cost.** Under a budget of 256 MiB, a feed keeps less than 64 MiB.
 
-The tester's script for emits now fails in its set-up: the flooding creator gets `overloaded` for its ninth screen. With the screens made before the stream is opened, all 100 of the other creator's emits arrive, and 27 on 0.2.0.
+**A mistake in the first fix.** Nine slowed timers kept their creator's queue a second late, so all its requests got `overloaded`. A short, slowed queue now takes requests while they are under half of it.

@@ -181,7 +181,18 @@ impl Capacities {
         let unsaved_bytes = usual.unsaved_bytes.min(shard_bytes / 32);
         // The letters to a failed shard must not fill the part of the budget that is for all letters.
         let queued_message_bytes = usual.queued_message_bytes.min(shard_bytes / 12);
-        Capacities { shard_bytes, unsaved_bytes, queued_message_bytes, ..usual }
+        Capacities {
+            shard_bytes,
+            unsaved_bytes,
+            queued_message_bytes,
+            // The budget does not bound these for operators and game servers. A key takes 128 bytes, and a request about 512.
+            unheard_bytes: usual.unheard_bytes.min(shard_bytes),
+            keys_per_holder: usual.keys_per_holder.min(shard_bytes / 128),
+            made_keys_per_holder: usual.made_keys_per_holder.min(shard_bytes / 64),
+            key_outcome_bytes: usual.key_outcome_bytes.min(shard_bytes),
+            queue_length: usual.queue_length.min(shard_bytes / 512),
+            ..usual
+        }
     }
 
     /// What a node's peers may have yet to read of its large letters and views.

@@ -17,7 +17,8 @@ function neighbour.poll(_: any, event: any)
     end
 end
 
-function neighbour._hear(self: any)
+function neighbour._hear(self: any, event: any)
+    self.state.failed = self.state.failed or (event.args and event.args.error and event.args.error.code)
     self.state.heard = (self.state.heard or 0) + 1
 end
 

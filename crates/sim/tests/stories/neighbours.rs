@@ -51,6 +51,7 @@ fn the_results_of_replies_stay_within_the_reserve_and_each_reply_runs() {
     cluster.call(lanternfall_model::MAP_OBJECT, ban(false)).unwrap();
     cluster.run_for(5 * SECOND);
     boards.iter().for_each(|board| assert_eq!(cluster.field(board, "heard"), 20));
+    boards.iter().for_each(|board| assert_eq!(cluster.field(board, "failed"), json!(null)));
 }
 
 #[test]
@@ -170,6 +171,36 @@ fn a_creator_who_floods_a_stream_with_emits_is_slowed() {
     cluster.run_for(3 * SECOND);
     let megabytes = cluster.followed(server).len() * 60_000 / 1_000_000;
     assert!((20..40).contains(&megabytes), "{megabytes}");
+}
+
+#[test]
+fn a_creator_whose_timers_are_slowed_for_their_emits_still_takes_requests() {
+    let mut cluster = street(Capacities::default());
+    let (book, server) = (house(&mut cluster, 1, "rook", 0), cluster.add_client(Principal::operator(), false));
+    for number in 1..=40 {
+        let screen = house(&mut cluster, 1, "rook", number);
+        cluster.follow(server, &screen);
+        cluster.event(&screen, "shine", json!(null)).unwrap();
+    }
+    assert_grows(&mut cluster, &book);
+}
+
+#[test]
+fn a_small_shard_bounds_what_trusted_callers_make_it_keep() {
+    let mut cluster = street(Capacities::for_shards_of(BUDGET));
+    cluster.call("ada", Op::Create(Box::default())).unwrap();
+    let server = cluster.add_client(Principal::operator(), false);
+    let write = |number: usize| {
+        let add = lanternfall_model::Packed::from_json(&json!({ "steps": 1 }));
+        let write = Op::Write(lanternfall_model::protocol::Write { add, ..Default::default() });
+        Call::new("ada", write).key(lanternfall_model::protocol::Key::Caller(number.to_string()))
+    };
+    let mut codes = Vec::new();
+    for batch in 0..20 {
+        let writes = Vec::from_iter((0..1_000).map(|number| cluster.submit(server, write(1_000 * batch + number))));
+        codes.extend(writes.into_iter().map(|write| code(cluster.wait(write))));
+    }
+    assert_eq!((codes[16_000], codes[19_999]), (None, Some(lanternfall_model::Code::Overloaded)));
 }
 
 #[test]

@@ -610,6 +610,21 @@ fn a_handler_may_spawn_after_a_restore_has_merged_its_creators_script_names() {
 }
 
 #[test]
+fn a_handler_that_has_had_an_effect_may_spawn_past_the_quota_of_script_names() {
+    let mut cluster = world_of(Setup { snapshot_after_bytes: 64 << 20, ..Setup::new(5, 1) });
+    ["till", "stand"].into_iter().for_each(|name| _ = cluster.deploy(name, include_str!("room.luau")).unwrap());
+    let mut mall = Mall { cluster, region: "mall".into() };
+    let till = mall.till("till");
+    let mut add_name = |number: usize| {
+        mall.cluster.deploy(&format!("prop{number}"), "return {}").unwrap();
+        let create = made_by("ann", &format!("prop{number}"), json!({}));
+        code(mall.cluster.call(&format!("mall:prop{number}"), Op::Create(Box::new(create))))
+    };
+    assert_eq!((0..1_000).find_map(&mut add_name), Some(Code::Limit));
+    mall.cluster.event(&till, "sell", json!({ "way": "spawn", "ms": 1 })).unwrap();
+}
+
+#[test]
 fn a_handler_may_send_after_a_restore_has_merged_its_creators_failed_sends() {
     sell_across_a_merge("state", |mall, region| {
         for number in 0..20 {

@@ -59,6 +59,12 @@ impl Account {
         self.paid_at = (paid_at + others * new_debt).min(now + CREDIT + (1 + others) * LONGEST_REST);
     }
 
+    /// Whether it rests, or has only just ended a rest.
+    #[inline]
+    pub fn is_paced(&self, now: Micros) -> bool {
+        self.paid_at > now + CREDIT / 2
+    }
+
     #[inline]
     pub fn rests_until(&self, now: Micros) -> Option<Micros> {
         (self.paid_at > now + CREDIT).then(|| self.paid_at - CREDIT)

@@ -51,6 +51,7 @@ const CHORES: &[Chore] = &[
     lazy(|it| at_once(it.triggers.watches.deadline().is_some()), |it, cx| it.weigh_watches(cx)),
     punctual(|it| it.on_shard_clock(it.triggers.watches.next_ms()), |it, cx| it.check_watches(cx)),
     punctual(|it| it.triggers.watches.deadline(), |it, cx| it.check_watches(cx)),
+    punctual(|it| it.triggers.unheard.deadline(), |it, cx| it.ask_for_unheard_replies(cx)),
     punctual(|it| it.triggers.listens.deadline(), |it, cx| it.ask_for_topics(cx)),
     punctual(|it| it.callers.whereabouts.deadline(), |it, cx| it.ask_for_avatars(cx)),
     punctual(|it| it.code.lookups.deadline(), |it, cx| it.check_scripts(cx)),

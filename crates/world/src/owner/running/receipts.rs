@@ -7,6 +7,7 @@ use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::inherited;
 use crate::owner::running::refusals::for_good;
+use crate::owner::triggers::replies::timer_of;
 use crate::sessions::Address;
 use crate::tickets::NO_HANDLER;
 use lanternfall_model::Packed;
@@ -40,12 +41,13 @@ impl Owner {
                 self.add_refused_send((&sender.object, &sender.creator), &to, &op, error, cx);
                 self.remove_letter(number, cx);
             }
-            Op::Event { name, .. } if let Some((_, Purpose::Ask(timer))) = Purpose::split(name) => {
-                let (id, timer) = (letter.sender.object.clone(), timer.into());
+            _ if let Some(timer) = timer_of(letter) => {
+                let id = letter.sender.object.clone();
                 // The reply's views must show what the send has done.
                 cx.replicas.raise(&id, &letter.to, version_after(&outcome), cx.link.now);
-                self.bring_reply_forward(&id, timer, outcome, cx);
-                self.remove_letter(number, cx);
+                if self.bring_reply_forward(number, (&id, timer), outcome, cx) {
+                    self.remove_letter(number, cx);
+                }
             }
             _ => self.handle_receipt(number, outcome, cx),
         }

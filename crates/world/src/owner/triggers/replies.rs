@@ -2,17 +2,45 @@
 //!
 //! It is a timer and a call. The timer runs the reply with `timeout` after a minute. The call names that timer, and its
 //! receipt brings the timer forward, with the outcome in place of the error. So the reply runs once, whichever comes first.
+//!
+//! An outcome that has no room stays with the callee's shard. Its letter goes again once there is room, and gets the same receipt.
 
+use crate::Letter;
 use crate::context::Context;
 use crate::ledger::Timer;
 use crate::owner::Owner;
 use lanternfall_model::messages::Purpose;
-use lanternfall_model::protocol::{Outcome, Reply};
-use lanternfall_model::{Code, Error, Name, Packed, limits};
+use lanternfall_model::protocol::{Op, Outcome, Reply};
+use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Packed, limits};
 use lanternfall_script::Call;
+use std::collections::BTreeMap;
 
 /// What a timer is charged covers an outcome of this size.
 const PREPAID_OUTCOME_BYTES: usize = 128;
+
+const ASKING_INTERVAL: Micros = 100 * MS;
+const ANSWER_TIME: Micros = 1_000 * MS;
+
+/// The letters whose outcomes have had no room, each with that outcome's size and when it may next go. A new owner sends them all again.
+#[derive(Default)]
+pub struct Unheard {
+    letters: BTreeMap<u64, (usize, Micros)>,
+    next_asking: Micros,
+}
+
+impl Unheard {
+    pub fn deadline(&self) -> Option<Micros> {
+        (!self.letters.is_empty()).then_some(self.next_asking)
+    }
+}
+
+/// That of a send with a reply.
+pub fn timer_of(letter: &Letter) -> Option<Name> {
+    match &letter.op {
+        Op::Event { name, .. } if let Some((_, Purpose::Ask(timer))) = Purpose::split(name) => Some(timer.into()),
+        _ => None,
+    }
+}
 
 fn args_of(outcome: Result<Packed, Error>, context: Packed) -> Packed {
     let outcome = match outcome {
@@ -44,9 +72,15 @@ impl Owner {
         name
     }
 
-    /// The timer is gone if it has fired, has been cancelled or was an earlier object's.
-    pub(in crate::owner) fn bring_reply_forward(&mut self, id: &Name, name: Name, outcome: Outcome, cx: &Context) {
-        let Some(timer) = self.books.timer(id, &name) else { return };
+    /// Says whether the letter has ended. The timer is gone if it has fired, has been cancelled or was an earlier object's.
+    pub(in crate::owner) fn bring_reply_forward(
+        &mut self,
+        letter: u64,
+        (id, name): (&Name, Name),
+        outcome: Outcome,
+        cx: &Context,
+    ) -> bool {
+        let Some(timer) = self.books.timer(id, &name) else { return true };
         let outcome = match outcome {
             Ok(Reply::Result { result, .. } | Reply::Drawn { result, .. }) => Ok(result),
             Ok(Reply::FailedAfterEffect(error)) => Err(error.with_effect(true)),
@@ -55,19 +89,41 @@ impl Owner {
             Ok(_) => Ok(Packed::NIL),
         };
         let bytes = outcome.as_ref().map_or_else(|error| error.message.len(), |result| result.bytes().len());
-        let outcome = match outcome {
-            _ if bytes <= PREPAID_OUTCOME_BYTES || self.has_room_for_outcome(id, bytes) => outcome,
-            Ok(_) => Err(Code::Partial.because("there was no room for its result")),
-            Err(error) => Err(error.reworded("there was no room for this error's message")),
-        };
+        if bytes > PREPAID_OUTCOME_BYTES && !self.has_room_for_outcome(id, bytes) {
+            self.triggers.unheard.letters.insert(letter, (bytes, 0));
+            return false;
+        }
         let args = args_of(outcome, Packed::from_bytes(timer.args.field(b"context")));
         self.set_timer(id, Timer::new(name, self.books.timer_due_in(0), None, args), cx);
+        true
+    }
+
+    pub(in crate::owner) fn ask_for_unheard_replies(&mut self, cx: &mut Context) {
+        let (mut letters, mut wanted) = (std::mem::take(&mut self.triggers.unheard.letters), Vec::new());
+        let mut asked_bytes = Map::<&Name, usize>::default();
+        letters.retain(|number, (bytes, next_try)| {
+            let Some(letter) = self.books.outbox.get(number) else { return false };
+            let (id, asked) = (&letter.sender.object, asked_bytes.entry(&letter.sender.creator).or_default());
+            let is_over = timer_of(letter).is_none_or(|name| self.books.timer(id, &name).is_none());
+            if (is_over && *asked < limits::TIMER_ARGS_BYTES_PER_OBJECT)
+                || self.has_room_for_outcome(id, *asked + *bytes)
+            {
+                *asked += *bytes;
+                if cx.link.now >= *next_try {
+                    *next_try = cx.link.now + ANSWER_TIME;
+                    wanted.push(*number);
+                }
+            }
+            true
+        });
+        self.triggers.unheard = Unheard { letters, next_asking: cx.link.now + ASKING_INTERVAL };
+        self.ask_for_receipts(wanted, &mut cx.link);
     }
 
     /// The send has been made, so its outcome may use the reserve for work that is under way.
     fn has_room_for_outcome(&self, id: &Name, bytes: usize) -> bool {
         let kept_bytes = self.books.plans.get(id).map_or(0, |plans| plans.timers.args_bytes());
         kept_bytes + bytes <= limits::TIMER_ARGS_BYTES_PER_OBJECT
-            && self.has_memory_for(&self.books.creator_of(id), bytes, true)
+            && self.has_memory_for_reply(&self.books.creator_of(id), bytes)
     }
 }

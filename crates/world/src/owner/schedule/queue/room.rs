@@ -8,7 +8,7 @@
 //! | Heavy creators, and then all | Their round's `pressure` says so |
 //! | One creator's large requests | They hold their share of memory |
 
-use super::{LONG_QUEUE, Queue, Queues};
+use super::{LONG_QUEUE, Queue, Queues, Work};
 use crate::load::pressure::SHORT_WAIT;
 use crate::load::throttle::Backlog;
 use crate::owner::Owner;
@@ -36,7 +36,14 @@ impl Queue {
         let Some((oldest, _)) = self.works.front() else { return true };
         let length = self.works.len();
         let is_long = length >= LONG_QUEUE || self.account.would_take_long(length * rivals);
-        length < most && self.pressure.admits(*oldest, length, is_long, now)
+        length < most && (self.is_paced_for_triggers(now) || self.pressure.admits(*oldest, length, is_long, now))
+    }
+
+    /// Timers that emit more than their creator's share keep a short queue late for good. No refusal would make it shorter.
+    #[inline]
+    fn is_paced_for_triggers(&self, now: Micros) -> bool {
+        let requests = || self.works.iter().filter(|(_, work)| matches!(work, Work::Request(_))).count();
+        self.account.is_paced(now) && self.works.len() < LONG_QUEUE && 2 * requests() < self.works.len()
     }
 
     fn is_overrun(&self, now: Micros) -> bool {
