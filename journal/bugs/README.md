@@ -403,7 +403,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2209](2209-two-slips-of-the-creators-tools.md) | `sim.feed` could lack the last emit, and `check` missed a sensor's misspelt handler | Fixed |
 | [2210](2210-a-handlers-code-is-not-kept.md) | A node crashed on a handler whose code its shard had forgotten | Fixed |
 | [2211](2211-an-error-is-no-test.md) | The check of sleeps did not take an uncaught error for a test | **Partly fixed** |
-| [2212](2212-an-unchecked-sleeper-misses-an-edit.md) | A kept table hides a rival's edit where no deploy has checked that | Open |
+| [2212](2212-an-unchecked-sleeper-misses-an-edit.md) | A kept table hid a rival's edit where no deploy had checked that | **Partly fixed** |
 | [2213](2213-any-flag-excuses-a-later-handler.md) | Any tested flag let a sleeper oversell by a send or timer | Fixed |
 | [2214](2214-another-search-passes-for-a-repeat.md) | A loop that counted, or sought something else, passed for a repeated search | Fixed |
 | [2215](2215-a-right-stored-sleeper-is-stopped.md) | The guard ended some right sleepers that 0.2.0 stored | Fixed |

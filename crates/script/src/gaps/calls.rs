@@ -467,6 +467,9 @@ impl<'t> Walk<'t> {
         // Until its first trade, a handler's reads end no turn, and nor does that trade.
         let only_pauses = self.waits == Waits::Turns && !self.flow.has_traded_or_waited;
         match name {
+            "write" | "call" if self.waits == Waits::Opening && self.lets_go(name, arguments) => {
+                self.pass(GapKind::Lock)
+            }
             "write" | "call" => self.hold(),
             "read" | "read_all" | "count" | "items" | "item" | "trade" if !only_pauses => self.hold(),
             _ => self.flow.has_traded_or_waited |= name == "trade",
@@ -577,9 +580,20 @@ impl<'t> Walk<'t> {
             self.first_gap.get_or_insert(Gap { kind, line: self.line });
             return self.pass(kind);
         };
-        if holds.iter().any(|hold| *hold != Key::constant(false)) {
+        if self.waits == Waits::Opening && holds.iter().any(|hold| *hold != Key::constant(true)) {
+            self.pass(kind);
+        } else if holds.iter().any(|hold| *hold != Key::constant(false)) {
             self.hold();
         }
+    }
+
+    /// Whether a write or call may say `hold = false`.
+    fn lets_go(&self, call: &str, arguments: &Values<'t>) -> bool {
+        let options = arguments.get(if call == "write" { 2 } else { 3 });
+        options
+            .tables()
+            .filter_map(|table| self.tables[table].fields.get("hold"))
+            .any(|it| it.key != Key::constant(true))
     }
 
     /// For a wait that lets no other handler in.

@@ -206,6 +206,8 @@ impl<'t> Walk<'t> {
             self.note_look_at_fetched(fetch, read);
             (self.reads[read].line, self.reads[read].made_by) = (self.reads[fetch].line, self.reads[fetch].made_by);
             self.flow.inherit_action(read, fetch);
+        } else if self.follows_opening() {
+            self.kept.fresh_reads.push(read);
         }
         read
     }
@@ -232,7 +234,7 @@ impl<'t> Walk<'t> {
         let mut sources = BTreeSet::new();
         for part in self.parts_of(value) {
             sources.extend(&part.sources);
-            part.tables().for_each(|table| self.note_look_at_own(table, None, depth));
+            part.tables().for_each(|table| self.note_look_at_own(table, None, depth, part.formula()));
             sources.extend(part.places().map(|place| self.read_through(&part, place, place.clone(), depth)));
         }
         self.note_ages(&sources);

@@ -5,8 +5,9 @@
 //! gets it.
 
 use super::changes::{Deed, Fault, Mistake, Stage};
+use super::copies;
 use super::reasons::Reason;
-use super::retest::{self, Facts};
+use super::retest::Facts;
 use super::values::{Key, Place, Symbol, symbol_of};
 use super::walk::{Waits, Walk};
 use crate::Finding;
@@ -21,9 +22,8 @@ use bytes::Bytes;
 use lanternfall_model::{Code, Error, Map, Name, Packed, Value, handler_of};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// In the engine's units, of a step of the walk, of one of a retest, and of a byte that is parsed.
+/// In the engine's units, of a step of the walk and of a byte that is parsed.
 const STEP_COST: usize = 100;
-const RETEST_COST: usize = 20;
 const BYTE_COST: usize = 40;
 /// A handler with more guarded places than this is guarded everywhere, so that one comparison will do.
 const PLACES_MAX: usize = 16;
@@ -74,7 +74,7 @@ enum Step {
 
 /// A rival's change at one of these is harmless only as long as all its reasons stand.
 #[derive(Default)]
-struct Places(BTreeMap<Vec<Step>, BTreeSet<Reason>>);
+pub(super) struct Places(BTreeMap<Vec<Step>, BTreeSet<Reason>>);
 
 impl Places {
     fn everywhere() -> Places {
@@ -86,6 +86,10 @@ impl Places {
         if self.0.len() > PLACES_MAX {
             *self = Places::everywhere();
         }
+    }
+
+    pub fn may_lie_in(&self, part: Part) -> bool {
+        self.0.keys().any(|place| may_show_at(place, &[], part, [Packed::NIL.bytes(), Packed::EMPTY_MAP.bytes()]))
     }
 
     fn are_upset_by(&self, facts: &Facts, event: &[(Symbol, &[u8])]) -> bool {
@@ -104,6 +108,8 @@ struct Guarded {
     doubts: Places,
     /// Its other refused effects, each with the places whose old values it rests on.
     premises: BTreeMap<Deed, Places>,
+    /// Those that it tests in `copies`.
+    copied: Places,
     may_edit_event: bool,
     /// Whether it has met a gap, and followed the handler to its end.
     has_followed_gaps: bool,
@@ -134,9 +140,16 @@ impl Guards {
 
     /// Whether a handler may have a gap, and go on to a step that the walk refuses.
     pub(super) fn has_premises(&mut self, handler: &str, has_had_gap: bool) -> bool {
+        (has_had_gap || self.may_have_gaps()) && self.of(handler, Waits::Unsure).count() > 0
+    }
+
+    fn may_have_gaps(&mut self) -> bool {
         let has = |word: &str| memchr::memmem::find(&self.source, word.as_bytes()).is_some();
-        (has_had_gap || *self.may_have_gaps.get_or_insert_with(|| has("sleep") || has("world.lock")))
-            && self.of(handler, Waits::Unsure).count() > 0
+        *self.may_have_gaps.get_or_insert_with(|| has("sleep") || has("world.lock") || has("hold"))
+    }
+
+    pub(super) fn tested_copies(&mut self, handler: &str) -> Option<&Places> {
+        self.may_have_gaps().then(|| &self.of(handler, Waits::Opening).copied).filter(|places| !places.0.is_empty())
     }
 
     /// Whether a handler that starts again need not sleep again. That spares a crowd from queueing,
@@ -196,6 +209,10 @@ fn find_guarded(source: &[u8], handler: &str, waits: Waits) -> (Guarded, usize) 
     if guards_all && verdict.given_up_at.is_some() {
         premises = Deed::ALL.map(|deed| (deed, Places::everywhere())).into();
     }
+    let (mut copied, is_for_copies) = (Places::default(), waits == Waits::Opening && guards_all);
+    let (entries, more_steps) =
+        if is_for_copies { copies::tested_entries(&mut walk, &verdict) } else { Default::default() };
+    entries.iter().for_each(|(place, reasons)| copied.add(steps(place), reasons));
     let has_followed_gaps = verdict.given_up_at.is_none() && verdict.first_gap.is_some();
     let may_pass_sleeps = (has_followed_gaps || !verdict.faults.is_empty()) && !verdict.compares_ages;
     (
@@ -204,12 +221,13 @@ fn find_guarded(source: &[u8], handler: &str, waits: Waits) -> (Guarded, usize) 
             updates,
             doubts,
             premises,
+            copied,
             may_edit_event: verdict.may_edit_event,
             has_followed_gaps,
             may_pass_sleeps,
             misled,
         },
-        load_steps + verdict.steps,
+        load_steps + verdict.steps + more_steps,
     )
 }
 
@@ -289,7 +307,7 @@ impl Context<'_> {
         // A handler that would have to sleep anew does so only for an entry that it has spent.
         let is_doubtful =
             follows_gap && ((guarded.may_pass_sleeps && !has_learnt) || guarded.doubts.are_upset_by(&facts, &texts));
-        guards.unreported_cost += (RETEST_COST * facts.steps.get().min(retest::STEPS_MAX)) as u64;
+        guards.unreported_cost += facts.cost();
         if is_guarded && waits == Waits::All {
             let is_watched = self.watch_entries(part, values);
             return if is_watched { Change::Harmless } else { Change::Guarded };
@@ -299,6 +317,18 @@ impl Context<'_> {
             (_, true) => Change::Doubtful,
             _ => Change::Harmless,
         }
+    }
+
+    /// The same for a part of which the handler has a copy. Says whether a test of that would come out otherwise.
+    pub(super) fn upsets_copy(&mut self, part: Part, values: [&[u8]; 2]) -> bool {
+        let Run { event, avatar, prefetch, state, .. } = &*self.run;
+        let Some(guards) = self.guards.as_deref_mut() else { return false };
+        let guarded = guards.of(handler_of(event), Waits::Opening);
+        let event = (!guarded.may_edit_event).then_some((avatar, &prefetch.args));
+        let facts = Facts { part, values, state, event, steps: 0.into() };
+        let is_upset = guarded.copied.are_upset_by(&facts, &texts_of(avatar, &prefetch.args));
+        guards.unreported_cost += facts.cost();
+        is_upset
     }
 
     /// Call it before a turn ends in a wait, or replaces the state. Nothing of a first turn stands if it fails.

@@ -24,6 +24,7 @@
 
 mod calls;
 mod changes;
+mod copies;
 mod effort;
 mod expressions;
 mod flow;
@@ -145,8 +146,9 @@ impl<'t> Walk<'t> {
 
 /// The changes for which a deploy refuses a bundle that compiles.
 pub fn refusals(bundle: &str) -> Vec<Finding> {
-    let is_wait =
-        |token: &Token| matches!(token, Token::Word("sleep" | "lock" | "all") | Token::Text("sleep" | "lock" | "all"));
+    let is_wait = |token: &Token| {
+        matches!(token, Token::Word("sleep" | "lock" | "all" | "hold") | Token::Text("sleep" | "lock" | "all"))
+    };
     if !source::tokens(bundle).iter().any(|(_, token)| is_wait(token)) && !shifts::may_be_in(bundle.as_bytes()) {
         return Vec::new();
     }
@@ -165,6 +167,9 @@ pub fn refusals(bundle: &str) -> Vec<Finding> {
             continue;
         }
         looks.extend(kept.looks);
+        if bundle.contains("hold") {
+            looks.extend(walk.handler(name, Waits::Opening).kept.looks);
+        }
         edits.extend(kept.edits);
         // A late change is named once, at its own line.
         let late = BTreeSet::from_iter(faults.iter().filter(|it| it.mistake == Mistake::TakesLate).map(|it| it.read));
@@ -248,7 +253,7 @@ fn explain_look(files: &[File], Look { line, held, gap, .. }: &Look, edited_at: 
     let (gap_at, edited_at) = (name_of(files, gap.line, *line), name_of(files, edited_at, *line));
     format!(
         "this looks at {held} as it was before the wait on {gap_at}, and would miss what other handlers do to it on \
-         {edited_at}; fetch it again after the wait, or copy what you need before it, or give the wait {{ hold = false }} if this is safe"
+         {edited_at}; fetch it again after the wait, or copy what you need before it"
     )
 }
 

@@ -43,6 +43,21 @@ impl Reason {
             leads_away: None,
         }
     }
+
+    /// That each test of a read comes out as it did.
+    pub fn as_it_was(read: &Read) -> Vec<Reason> {
+        let reason = |found| Reason {
+            subject: read.formula.clone(),
+            condition: narrower(found).formula.clone(),
+            is_either_way: true,
+            ..Reason::unknown()
+        };
+        read.tests.values().map(reason).collect()
+    }
+}
+
+fn narrower(found: &[Outcome; 2]) -> &Outcome {
+    found.iter().min_by_key(|it| it.formula.parts().len()).expect("there are two")
 }
 
 /// A reason, and what only the end of the walk can say about it.
@@ -135,8 +150,7 @@ impl<'t> Walk<'t> {
         });
         tests.iter().filter_map(move |(test, found)| {
             let way = *self.flow.ways.get(test)?;
-            let narrower = found.iter().min_by_key(|it| it.sources.len()).expect("there are two");
-            let Outcome { formula, sources, .. } = way.map_or(narrower, |way| &found[usize::from(way)]);
+            let Outcome { formula, sources, .. } = way.map_or(narrower(found), |way| &found[usize::from(way)]);
             let leads_away = far_on.as_ref().map(|far_on| formula.replacing(subject, far_on));
             let (subject, condition, is_within_bounds) = (subject.clone(), formula.clone(), is_within_bounds.clone());
             effort::afford(4 + sources.len()).then(|| Draft {

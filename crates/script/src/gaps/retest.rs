@@ -11,7 +11,9 @@ use lanternfall_model::{Name, Packed, Value};
 use std::cell::Cell;
 
 /// For all the tests of one change. What is left then counts as unknown.
-pub const STEPS_MAX: usize = 100_000;
+const STEPS_MAX: usize = 100_000;
+/// In the engine's units.
+const STEP_COST: usize = 20;
 
 /// All that a formula may be made from.
 pub struct Facts<'a> {
@@ -22,6 +24,12 @@ pub struct Facts<'a> {
     /// The avatar and the arguments, unless the handler may have edited them.
     pub event: Option<(&'a Option<Name>, &'a Packed)>,
     pub steps: Cell<usize>,
+}
+
+impl Facts<'_> {
+    pub fn cost(&self) -> u64 {
+        (STEP_COST * self.steps.get().min(STEPS_MAX)) as u64
+    }
 }
 
 #[derive(Clone)]

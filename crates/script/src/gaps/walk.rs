@@ -32,6 +32,8 @@ pub enum Waits {
     Open,
     /// Those whose `hold` is computed too, for a handler in which one may have been nil.
     Unsure,
+    /// All that may let other handlers in, whatever they spell out. Only `kept` tables are judged by these.
+    Opening,
     /// Those that hold the object too, for a release's handler.
     All,
     /// Those that end a turn, for a script whose tables last only that long.
@@ -169,6 +171,7 @@ impl<'t> Walk<'t> {
     /// Goes on where the condition is true, and returns the paths on which it is false.
     pub fn test(&mut self, condition: &Value) -> Flow<'t> {
         self.note_use(&condition.sources, Use::Tested);
+        self.note_test_of_kept(condition);
         let mut otherwise = self.fork();
         let outcomes = [false, true].map(|way| self.outcomes(condition, way));
         let test = (!condition.sources.is_empty()).then(|| self.note_test(condition, &outcomes));
