@@ -409,6 +409,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2215](2215-a-right-stored-sleeper-is-stopped.md) | The guard ended some right sleepers that 0.2.0 stored | Fixed |
 | [2216](2216-a-shown-value-is-a-doubt.md) | An accepted sleeper that read the clock could sleep 33 times, and then fail | Fixed |
 | [2217](2217-a-failover-revives-a-replaced-script.md) | After a failover, a sleeper from before an upgrade revives its replaced script | Open |
+| [3201](3201-an-old-file-changes-its-rule.md) | A stored version that was deployed again got the new rule for tables | Fixed |
 | [3200](3200-an-own-call-passes-for-a-rival.md) | A stored sleeper took its own call's change for a rival's | Fixed |
 | [1208](1208-an-old-name-hides-changes.md) | A name for a table hid later changes, even the handler's own | Fixed |
 | [1209](1209-a-replaced-state-empties-its-old-name.md) | Replacing `self.state` emptied its old name | Fixed |
@@ -507,7 +508,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2103](2103-a-sleepers-sale-is-posted-twice.md) | A suspended handler's sale was posted from both worlds | Partly fixed |
 | [2104](2104-a-backup-forgets-freed-names-and-wards.md) | A backup forgot freed names and wards | Fixed |
 | [2105](2105-the-read-back-compiles-nothing.md) | A backup's read-back compiled no script | Fixed |
-| [2106](2106-a-restore-closes-a-leased-object.md) | A restore closes an object whose sleeper's version has been dropped | Open |
+| [2106](2106-a-restore-closes-a-leased-object.md) | A restore closed an object whose sleeper's version had been dropped | Fixed |
 | [2603](2603-more-slips-of-commands.md) | More commands overwrote files, or did other than they said | Fixed |
 | [2604](2604-the-console-shows-an-old-object-unmarked.md) | The console showed an old object with no mark | Fixed |
 | [2605](2605-a-feed-takes-another-worlds-cursor.md) | `feed` took the cursor of another world | Fixed |

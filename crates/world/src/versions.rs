@@ -1,6 +1,6 @@
 //! How a script's object stores its versions, and which state a version can take over.
 
-use lanternfall_model::source::DELETED_SOURCE;
+use lanternfall_model::source::{DELETED_SOURCE, DROPPED_MARK};
 use lanternfall_model::{Code, Error, Name, Packed, Value, format_name, limits, wire};
 use lanternfall_script::Script;
 use std::cmp::Ordering;
@@ -22,6 +22,7 @@ const NUMBERS: &str = "_numbers";
 
 /// Absent until a version is dropped that was the last of its `state_version`.
 const DROPPED: &str = "_dropped";
+pub const DROPPED_MAX: usize = 100;
 
 pub struct Version {
     /// A later deploy has a higher one. A rollback changes none.
@@ -59,6 +60,22 @@ pub fn dropped_in(state: &Packed) -> Vec<(u32, u128)> {
         Value::Text(bytes) => wire::decode(bytes).expect("the owner encoded this"),
         _ => Vec::new(),
     }
+}
+
+/// What a backup has for each version, the current one first. One of them carries the list of the dropped.
+pub fn sources_for_backup(versions: &[Version], dropped: &[(u32, u128)]) -> Vec<String> {
+    let mut sources = Vec::from_iter(versions.iter().map(|version| version.script.source_for_backup()));
+    // Version 0.2.0 can restore any other.
+    if let Some(at) = versions.iter().position(|it| it.script.keeps_tables()).filter(|_| !dropped.is_empty()) {
+        sources[at] += DROPPED_MARK;
+        sources[at].extend(dropped.iter().map(|(shape, hash)| format!(" {shape}={hash}")));
+    }
+    sources
+}
+
+pub fn parse_dropped(list: &str) -> Vec<(u32, u128)> {
+    let parse = |(shape, hash): (&str, &str)| Some((shape.parse().ok()?, hash.parse().ok()?));
+    list.split(' ').filter_map(|entry| parse(entry.split_once('=')?)).take(DROPPED_MAX).collect()
 }
 
 pub fn state_of(versions: &[Version], dropped: &[(u32, u128)]) -> Packed {

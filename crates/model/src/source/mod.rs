@@ -19,9 +19,17 @@ pub const DELETED_SOURCE: &str = "-- This script has been deleted.\nreturn {}\n"
 /// In a backup, this follows the source of a script whose tables last across turns. No source may hold a NUL of its own.
 pub const KEEPS_TABLES_MARK: &str = "\0keeps tables";
 
-/// A source without that mark.
+/// This may follow that mark, and is followed by a list of the versions that the script has dropped.
+pub const DROPPED_MARK: &str = "\0dropped";
+
+/// A source up to that mark, and the list.
+pub fn split_off_dropped(source: &str) -> (&str, &str) {
+    source.rsplit_once(DROPPED_MARK).filter(|(rest, _)| rest.ends_with(KEEPS_TABLES_MARK)).unwrap_or((source, ""))
+}
+
+/// A source without either mark.
 pub fn unmarked(source: &str) -> &str {
-    source.strip_suffix(KEEPS_TABLES_MARK).unwrap_or(source)
+    split_off_dropped(source).0.strip_suffix(KEEPS_TABLES_MARK).unwrap_or(source)
 }
 
 /// A file's text as if it had been saved with no byte order mark, and with LF at the end of each line.

@@ -340,8 +340,9 @@ fn a_sleepers_dropped_code_still_serves_after_a_restore() {
     rent_stall(cluster);
     deploy_rentals(cluster, &Vec::from_iter((2..12).map(|version| ("stall", "later", version))));
     assert_eq!(code_of_stall(cluster), Ok(json!("stall")));
-    let served = code_of_stall(&mut crate::restore::restored(cluster));
-    lanternfall_known_bug::known_bug(2106, "Err(Conflict)", || assert_eq!(served, Ok(json!("stall"))));
+    let restored = &mut crate::restore::restored(cluster);
+    assert_eq!(code_of_stall(restored), Ok(json!("stall")));
+    assert_eq!(code_of_stall(&mut crate::restore::restored(restored)), Ok(json!("stall")));
 }
 
 #[test]
@@ -403,4 +404,13 @@ fn a_handler_that_began_on_code_which_its_shard_had_forgotten_outlasts_its_owner
     cluster.run_for(15 * SECOND);
     rent_stall(cluster);
     is_served_by(cluster, "mended stall");
+}
+
+#[test]
+fn a_stored_version_that_is_deployed_again_keeps_its_rule_for_tables() {
+    let cluster = &mut world();
+    let (id, source) = (script_object_id("operator", "stall"), rental("stall", 1));
+    let stored = cluster.call(&id, Op::RestoreScript { source: source.clone(), is_unversioned: false }).unwrap();
+    cluster.deploy("stall", &rental("mistake", 1)).unwrap();
+    assert_eq!(cluster.call(&id, Op::Deploy { source }).unwrap(), stored, "the rule is part of the hash");
 }

@@ -7,7 +7,7 @@ use crate::ledger::{
     Hold, INIT_TIMER, KeyClaim, Ledger, Object, SavedHandler, SavedKey, Timer, TimerSet, Verdict, Watch, is_start_timer,
 };
 use crate::table::{Key, PARTS, Table};
-use crate::versions::versions_in;
+use crate::versions::{dropped_in, sources_for_backup, versions_in};
 use crate::{Letter, Sender};
 use lanternfall_model::backup::{Answer, Body, LetterId, Lists, PAGE_BYTES, Page, Row};
 use lanternfall_model::messages::creator_of_feed;
@@ -121,19 +121,21 @@ impl Export<'_> {
         let Export { ledger, page, .. } = self;
         let kind = ledger.kind_of(object);
         if id.starts_with('$') && creator_of_feed(id).is_none() {
-            let mut versions = if lanternfall_model::region_of(id) == MAP_ID.as_str() {
+            let versions = if lanternfall_model::region_of(id) == MAP_ID.as_str() {
                 Vec::new()
             } else {
                 versions_in(&object.state)
             };
             let Some(current) = versions.first().map(|current| &current.script) else { return };
-            let (creator, name, source) = (kind.creator.clone(), current.name.clone(), current.source_for_backup());
-            let previous = versions.get(1).map(|previous| previous.script.source_for_backup());
+            let sources = sources_for_backup(&versions, &dropped_in(&object.state));
+            let (creator, name) = (kind.creator.clone(), current.name.clone());
+            let (source, previous) = (sources[0].clone(), sources.get(1).cloned());
             let place = |number| versions.iter().filter(|other| other.number < number).count();
             let older = versions.iter().skip(2).map(|version| place(version.number)).collect();
-            versions.sort_by_key(|version| version.number);
-            let state_versions = versions.iter().map(|version| version.script.state_version()).collect();
-            let versions = versions.iter().map(|version| version.script.source_for_backup()).collect();
+            let mut in_order = Vec::from_iter(versions.iter().zip(sources));
+            in_order.sort_by_key(|(version, _)| version.number);
+            let (state_versions, versions) =
+                in_order.into_iter().map(|(version, source)| (version.script.state_version(), source)).unzip();
             let script = backup::Script { creator, name, source, previous, versions, older, state_versions };
             return add(&mut page.scripts, script, &mut page.bytes);
         }

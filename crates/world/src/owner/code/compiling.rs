@@ -5,10 +5,11 @@ use crate::backup::frame::HandlerFrame;
 use crate::context::Context;
 use crate::owner::Owner;
 use crate::request::{Caller, Job, access};
-use crate::versions::{CURRENT, check_upgradable, stored};
+use crate::versions::{CURRENT, check_upgradable, parse_dropped, stored};
 use lanternfall_model::backup::Backup;
 use lanternfall_model::protocol::{Op, Outcome, Wanted};
 use lanternfall_model::source::DELETED_SOURCE;
+use lanternfall_model::source::split_off_dropped;
 use lanternfall_model::{Error, Map, Name};
 use lanternfall_script::{Purpose, Script};
 use std::collections::VecDeque;
@@ -76,7 +77,10 @@ impl Owner {
             _ => unreachable!("no other request brings code"),
         };
         let number = cx.link.random.u64(..);
-        cx.link.outputs.push_back(Output::Compile { job: number, purpose, name, source: std::mem::take(source) });
+        // The request keeps only that list.
+        let dropped = split_off_dropped(source).1.to_owned();
+        let source = std::mem::replace(source, dropped);
+        cx.link.outputs.push_back(Output::Compile { job: number, purpose, name, source });
         self.code.compiling.running.insert(number, creator);
     }
 
@@ -107,14 +111,14 @@ impl Owner {
         script: Script,
         cx: &mut Context,
     ) -> Outcome {
-        let is_restore = matches!(job.op, Op::RestoreScript { .. });
+        let restored = if let Op::RestoreScript { source, .. } = &job.op { Some(parse_dropped(source)) } else { None };
         if let Op::Revise(revision) = &job.op {
             self.check_replaced(&job.object, revision.replaces.as_ref(), &script)?;
         }
-        if !is_restore {
+        if restored.is_none() {
             self.check_successor(&job.object, &script)?;
         }
-        self.deploy(&job.object, creator, script, is_restore, cx)
+        self.deploy(&job.object, creator, script, restored, cx)
     }
 
     fn check_successor(&self, id: &Name, script: &Script) -> Result<(), Error> {
