@@ -425,7 +425,10 @@ impl<'t> Walk<'t> {
     fn note_late_change(&mut self, place: &Place<'t>, trend: Trend) {
         for (id, gap) in Vec::from_iter(self.flow.old()) {
             let read = &self.reads[id];
+            // A handler that has read an entry by its name would take it by that name too.
+            let is_unnamed = read.place.0.iter().zip(&*place.0).any(|(read, key)| read.is_constant && !key.is_constant);
             if !read.is_changed_by(place)
+                || is_unnamed
                 || self.flow.action_on(id).is_some()
                 || read.made_by.is_some_and(|step| trend.undoes(step))
                 || self.earlier_rounds.iter().any(|round| round.contains(&id))
