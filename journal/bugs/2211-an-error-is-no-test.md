@@ -13,6 +13,6 @@ So `world.sleep(PHASES[step].ms)` before `step += 1` goes on while there is such
 **Cost.** A deploy refuses more right code, such as those phases. It must move the update before the sleep, or say `hold = false`.
 
 **What is left.** `world.call(desk, "insist_on", level)` raises at the last level, and `world.call(board, "show", score)` never does. Before a sleep and a `+= 1` they are the same code, and only a second call could tell them apart.
-That would repeat its effects. To stop both would end right handlers that 0.2.0 accepted. Builtins that raise for some values, apart from `math.random`, are treated alike.
+That would repeat its effects. To stop both would end right handlers that 0.2.0 accepted. Builtins that raise for some values, apart from `math.random` and `math.clamp`, are treated alike.
 
 The tests are `a_lookup_that_raises_counts_as_a_test_after_an_effect` and the marked one after it, in `crates/script/tests/engine/gaps.rs`, and `random_shops.rs` beside it.

@@ -6,7 +6,7 @@ A paid sleeper searched a list for its avatar, and after its sleep searched it f
 
 **Cause.** Each round's values have new symbols, so the check could not compare two loops' tests.
 
-**Fix.** Each test has a formula, in which a loop's member is named by its list. A search is repeated only if each of its tests has been made again and has let the same outcomes through. What a loop returns, or leaves in a variable, is tested likewise.
+**Fix.** Each test has a formula, in which a loop's member is named by its list. A search is repeated only by a loop with the same tests, assignments and exits, which has let the same outcomes through. What a loop returns, or leaves in a variable, is tested likewise.
 
 **Cost.** A second search that is written in another way is refused.
 

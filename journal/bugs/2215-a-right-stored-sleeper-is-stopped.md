@@ -9,7 +9,7 @@ Beside a rival, these got `conflict` after an effect: a handler that raised a co
 **Fix.** It asks whether the change matters.
 
 - The walk keeps each test as a formula, and the node works that out on the new value (`gaps/retest.rs`). If it comes out the same, the handler acts as one that repeats its test. What cannot be worked out has failed.
-- After a failed test, a bounded step goes through only if the value is inside its bounds, and no effect, other change or result rests on that test.
+- After a failed test, a bounded step goes through only if the value is inside its bounds, and that test is followed by no effect, no other change and no choice of results.
 - A value that the handler's own step has made is its own, unless it changes that place again after the wait.
 - A timer, spawn or kept emit of an old value is stopped only if the handler, or one that it runs later, changes that place. Otherwise it acts as if it had come before its rival.
 

@@ -6,6 +6,7 @@ use super::expressions::{builtin, number};
 use super::flow::{Flow, Gap, GapKind, Use};
 use super::formula::{Formula, Operation};
 use super::kept::{Extent, Purpose};
+use super::reasons::Sequel;
 use super::values::{Closure, Key, Place, ReadId, Referent, TableId, Trend, Value, Values, symbol_of};
 use super::walk::{Exits, Waits, Walk};
 use lanternfall_luau::syntax::Binary;
@@ -144,15 +145,22 @@ impl<'t> Walk<'t> {
         }
         let operand = |at| arguments.get(at).formula();
         let of_all = |operation| Formula::new(operation, Vec::from_iter(arguments.first.iter().map(Value::formula)));
+        let of_one = |function| of_all(Operation::Math(function, symbol_of(name)));
         let formula = match (global, name) {
             _ if arguments.rest.size() > 0 && arguments.first.len() < 2 && matches!(name, "min" | "max") => {
                 return result;
             }
             ("math", "min") => of_all(Operation::Min),
             ("math", "max") => of_all(Operation::Max),
-            ("math", "floor") => of_all(Operation::Floor),
-            ("math", "ceil") => of_all(Operation::Ceil),
+            ("math", "floor") => of_one(f64::floor),
+            ("math", "ceil") => of_one(f64::ceil),
+            ("math", "round") => of_one(f64::round),
+            ("math", "abs") => of_one(f64::abs),
+            ("math", "sqrt") => of_one(f64::sqrt),
+            ("tonumber", _) if arguments.first.len() == 1 => of_one(|number| number),
+            ("vector", "create") | ("string", "format") => Formula::something(result.formula()),
             ("math", "clamp") => {
+                self.assert_range(arguments.get(1), arguments.get(2));
                 Formula::new(Operation::Min, [Formula::new(Operation::Max, [0, 1].map(operand)), operand(2)])
             }
             ("tostring", _) => operand(0).binary(Binary::Concatenate, Formula::constant(Packed::text(""))),
@@ -161,17 +169,24 @@ impl<'t> Walk<'t> {
         result.with(formula)
     }
 
-    /// `math.random` raises if its range is empty.
     fn draw(&mut self, arguments: &Values<'t>) -> Value<'t> {
-        let drawn = self.look_at(arguments).with(Formula::draw());
-        let [least, most] = match &arguments.first[..] {
-            [] => return drawn,
-            [most] => [number(1.0), most.formula()],
-            [least, most, ..] => [least.formula(), most.formula()],
-        };
-        let sources = arguments.all().flat_map(|it| &it.sources).copied().collect();
-        self.assert(&Value { sources, ..Value::worked_out(least.binary(Binary::LessOrEqual, most)) });
-        drawn
+        match &arguments.first[..] {
+            [] => {}
+            [most] => self.assert_range(&Value::worked_out(number(1.0)), most),
+            [least, most, ..] => self.assert_range(least, most),
+        }
+        self.look_at(arguments).with(Formula::draw())
+    }
+
+    /// `math.random` and `math.clamp` raise if their range is empty.
+    fn assert_range(&mut self, least: &Value, most: &Value) {
+        let sources = &least.sources | &most.sources;
+        if !sources.is_empty() {
+            self.assert(&Value {
+                sources,
+                ..Value::worked_out(least.formula().binary(Binary::LessOrEqual, most.formula()))
+            });
+        }
     }
 
     /// For a builtin whose result follows from its arguments. It may call those that are functions, as `gsub` does.
@@ -235,6 +250,8 @@ impl<'t> Walk<'t> {
             "pcall" => self.protected(first, &arguments.skip(1), &Value::default()),
             "xpcall" => self.protected(first, &arguments.skip(2), arguments.get(1)),
             "error" => {
+                self.note_in_search(("leave", None::<Formula>));
+                self.note_sequel(Sequel::Other);
                 self.may_raise();
                 self.flow = Flow::dead();
                 Values::default()
@@ -304,6 +321,7 @@ impl<'t> Walk<'t> {
         if matches!(name, "sort" | "remove" | "clear") {
             table.tables().for_each(|table| self.note_own_edit(table));
         }
+        self.may_edit_event |= table.referents.is_empty() && matches!(name, "sort" | "remove" | "clear" | "insert");
         self.require(table);
         if name == "sort" || (name == "insert" && arguments.first.len() > 2) {
             table.places().for_each(|list| self.note_edit(table, list.child(any_key.key), Extent::Shift));
@@ -497,7 +515,7 @@ impl<'t> Walk<'t> {
             "spawn" => (Value::default(), arguments.clone()),
             _ => (arguments.get(0).clone(), arguments.skip(1)),
         };
-        self.note_reliance(None);
+        self.note_sequel(Sequel::Other);
         // A call is a question, which may be asked again.
         for value in contents.all().chain([&target]).filter(|_| call != "call") {
             let sources = self.sources_in(value);
@@ -606,7 +624,8 @@ impl<'t> Walk<'t> {
     }
 
     fn pass(&mut self, kind: GapKind) {
-        self.charge(self.flow.size());
+        self.charge(self.flow.size() + self.changed_by_letter.len());
+        self.changed_by_letter.values_mut().for_each(|precedes_gap| *precedes_gap = true);
         self.flow.pass(Gap { kind, line: self.line });
         self.kept.turn_began = self.reads.len();
         self.may_raise();

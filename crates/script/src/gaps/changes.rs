@@ -4,8 +4,8 @@ use super::effort;
 use super::flow::{Gap, GapKind, Use};
 use super::formula::Formula;
 use super::kept::{Extent, Purpose};
-use super::reasons::{Draft, Reason, TestId};
-use super::values::{Key, Line, Outcome, Place, ReadId, Referent, Trend, Value};
+use super::reasons::{Draft, Reason, Sequel, TestId};
+use super::values::{Key, Line, Outcome, Place, ReadId, Referent, Symbol, Trend, Value};
 use super::walk::Walk;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -27,6 +27,8 @@ pub struct Read<'t> {
     pub keyed_by: BTreeSet<ReadId>,
     /// It stands for the number of a loop's rounds in what those have worked out, or for a question in its answer.
     pub is_tally: bool,
+    /// That of the innermost `for` that has made it.
+    pub search: Option<Symbol>,
     /// It is the tally of a question, which may have raised. That spends it, unless the handler asks and tests the same again.
     pub is_question: bool,
     /// It has gone into a trade before any gap.
@@ -174,6 +176,7 @@ impl<'t> Walk<'t> {
             tests: BTreeMap::new(),
             keyed_by: BTreeSet::new(),
             is_tally: false,
+            search: None,
             is_question: false,
             is_traded: false,
             is_spent: false,
@@ -281,7 +284,6 @@ impl<'t> Walk<'t> {
 
     /// A result spends an old value, unless it sets that beside the new one.
     pub fn note_result(&mut self, sources: &BTreeSet<ReadId>) {
-        self.note_reliance(None);
         let (new, mut old): (Vec<_>, Vec<_>) = sources.iter().partition(|read| self.flow.gap_after(**read).is_none());
         if effort::afford(old.len() * new.len()) {
             old.retain(|old| !new.iter().any(|new: &ReadId| self.reads[*new].place == self.reads[*old].place));
@@ -365,10 +367,16 @@ impl<'t> Walk<'t> {
             self.branches.changes.push((branch, place.clone()));
         }
         let checked = self.outdated_read_of(&place, |read| !self.reads[read].is_tally);
-        if !self.flow.owns(&place) {
-            self.note_reliance(Some(&place));
+        let clears_flag = self.flow.owns(&place)
+            && value.formula.is_some()
+            && [Key::default(), Key::constant(false)].contains(&value.key);
+        if !clears_flag {
+            self.note_sequel(Sequel::Change(place.symbol()));
         }
         self.changed.insert(place.clone());
+        if matches!(self.deed, Deed::Write | Deed::Call) {
+            self.changed_by_letter.entry(place.clone()).or_default();
+        }
         let mut stored = self.sources_in(value);
         stored.retain(|read| !place.holds(&self.reads[*read].place));
         self.note_spent(&stored);

@@ -102,7 +102,8 @@ impl<'t> Walk<'t> {
             Form::IfElse(parts) => self.either(parts),
             Form::Interpolation(parts) => {
                 let parts = Values::of(Vec::from_iter(parts.iter().map(|part| self.value(part))));
-                self.compute("interpolation", &parts)
+                let text = self.compute("interpolation", &parts);
+                Value { formula: Some(Formula::something(text.formula())), ..text }
             }
         }
     }
@@ -262,10 +263,12 @@ impl<'t> Walk<'t> {
         let otherwise = self.test(&condition);
         let mut value = self.value(first);
         let chosen = mem::replace(&mut self.flow, otherwise);
-        value.absorb(self.value(second));
+        let second = self.value(second);
+        let formula = Formula::new(Operation::Choice, [&condition, &value, &second].map(Value::formula));
+        value.absorb(second);
         self.join(chosen);
         value.absorb(Value { sources: condition.sources, ..Value::data(condition.key) });
-        value
+        value.with(formula)
     }
 
     pub fn index(&mut self, table: &Value<'t>, key: &Value<'t>) -> Value<'t> {
@@ -359,10 +362,9 @@ impl<'t> Walk<'t> {
     }
 
     /// A table no longer holds what its constructor gave it.
-    pub fn note_own_edit(&mut self, id: TableId) {
+    pub fn note_own_edit(&self, id: TableId) {
         if let Some(literal) = &self.tables[id].literal {
             literal.note_edit();
-            self.note_remembered();
         }
     }
 
@@ -409,7 +411,10 @@ impl<'t> Walk<'t> {
                 if value.places().next().is_none() {
                     self.note_use(&value.sources, Use::Stored);
                 }
-                self.note_remembered();
+                self.note_in_search(value.formula());
+                // It may be another in each round, and only the first few are walked.
+                let formula = self.loop_start.map(|_| Formula::unknown(value.formula())).or(value.formula.clone());
+                let value = Value { formula, ..value };
                 self.flow.assigned.insert(*cell, value);
             }
             Target::Entry(entry, line) => {

@@ -16,6 +16,8 @@ const NODES_MAX: usize = 64;
 pub enum Operation {
     /// Whatever it is made from, which only sets it apart from others.
     Unknown(Symbol),
+    /// The same for what is surely neither nil nor false.
+    Something(Symbol),
     Constant(Packed),
     State,
     Event,
@@ -36,8 +38,10 @@ pub enum Operation {
     Binary(Binary),
     Min,
     Max,
-    Floor,
-    Ceil,
+    /// A function of one number, and its name.
+    Math(fn(f64) -> f64, Symbol),
+    /// A condition, and the values for true and for false.
+    Choice,
 }
 
 struct Node {
@@ -55,7 +59,7 @@ impl Formula {
     pub fn new(operation: Operation, operands: impl Into<Vec<Formula>>) -> Formula {
         let (mut operation, mut operands) = (operation, operands.into());
         let name = match &operation {
-            Operation::Unknown(symbol) => *symbol,
+            Operation::Unknown(symbol) | Operation::Something(symbol) | Operation::Math(_, symbol) => *symbol,
             Operation::Constant(value) => symbol_of(value.bytes()),
             Operation::Binary(operator) => symbol_of(("binary", operator)),
             other => symbol_of(("operation", mem::discriminant(other))),
@@ -77,6 +81,10 @@ impl Formula {
 
     pub fn unknown(name: impl Hash) -> Formula {
         Formula::new(Operation::Unknown(symbol_of(name)), [])
+    }
+
+    pub fn something(name: impl Hash) -> Formula {
+        Formula::new(Operation::Something(symbol_of(name)), [])
     }
 
     pub fn constant(value: Packed) -> Formula {
@@ -157,15 +165,24 @@ impl Formula {
         Some(Formula::new(operation, Vec::from_iter(self.operands().iter().map(bare))))
     }
 
-    /// With `new` wherever an operator has `old`.
-    pub fn replacing(&self, old: &Formula, new: &Formula) -> Formula {
-        let operation = match self.operation() {
-            _ if self == old => return new.clone(),
-            Operation::Not => Operation::Not,
-            Operation::Binary(operator) => Operation::Binary(*operator),
-            _ => return self.clone(),
+    /// If this only compares `value` with a limit: whether it keeps it above that.
+    pub fn is_floor_of(&self, value: &Formula) -> Option<bool> {
+        let [high, low] = match (self.operation(), self.operands()) {
+            (Operation::Not, [inner]) => return inner.is_floor_of(value).map(|it| !it),
+            (Operation::Binary(Binary::Greater | Binary::GreaterOrEqual), [high, low]) => [high, low],
+            (Operation::Binary(Binary::Less | Binary::LessOrEqual), [low, high]) => [high, low],
+            _ => return None,
         };
-        Formula::new(operation, Vec::from_iter(self.operands().iter().map(|it| it.replacing(old, new))))
+        let limits = |limit: &Formula, other| other == value && !limit.parts().contains(&value);
+        (limits(low, high) || limits(high, low)).then_some(high == value)
+    }
+
+    /// Whether it is `list[x % #list + 1]`.
+    pub fn goes_round_a_list(&self) -> bool {
+        let [list, key] = self.operands() else { return false };
+        let Some(x) = key.operands().first().and_then(|it| it.operands().first()) else { return false };
+        let place = x.clone().binary(Binary::Modulo, Formula::new(Operation::Length, [list.clone()]));
+        *self == list.entry(place.binary(Binary::Add, Formula::constant(Packed::number(1.0))))
     }
 
     pub fn note_edit(&self) {

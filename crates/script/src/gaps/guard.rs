@@ -108,6 +108,8 @@ struct Guarded {
     doubts: Places,
     /// Its other refused effects, each with the places whose old values it rests on.
     premises: BTreeMap<Deed, Places>,
+    /// Those that it changes before a gap, by a write or call to its own object.
+    lettered: Places,
     /// Those that it tests in `copies`.
     copied: Places,
     may_edit_event: bool,
@@ -213,6 +215,10 @@ fn find_guarded(source: &[u8], handler: &str, waits: Waits) -> (Guarded, usize) 
     let (entries, more_steps) =
         if is_for_copies { copies::tested_entries(&mut walk, &verdict) } else { Default::default() };
     entries.iter().for_each(|(place, reasons)| copied.add(steps(place), reasons));
+    let mut lettered = Places::default();
+    for (place, _) in verdict.changed_by_letter.iter().filter(|(_, precedes_gap)| **precedes_gap) {
+        lettered.add(steps(place), &[Reason::unknown()]);
+    }
     let has_followed_gaps = verdict.given_up_at.is_none() && verdict.first_gap.is_some();
     let may_pass_sleeps = (has_followed_gaps || !verdict.faults.is_empty()) && !verdict.compares_ages;
     (
@@ -221,6 +227,7 @@ fn find_guarded(source: &[u8], handler: &str, waits: Waits) -> (Guarded, usize) 
             updates,
             doubts,
             premises,
+            lettered,
             copied,
             may_edit_event: verdict.may_edit_event,
             has_followed_gaps,
@@ -287,13 +294,15 @@ impl Context<'_> {
             false => return Change::Harmless,
         };
         let guarded = guards.of(handler_of(event), waits);
-        let (count, is_rivals) = (guarded.count(), unfounded.knows_own_changes_since(seen_in));
+        let count = guarded.count();
         let own = unfounded.own_value(part, seen_in);
         let values = [own.as_ref().map_or(values[0], Packed::bytes), values[1]];
         let texts = if count == 0 { Vec::new() } else { texts_of(avatar, &prefetch.args) };
         stack.meter().charge(count * (values[0].len() + 8 * prefetch.args.bytes().len()) / 4);
         let event = (!guarded.may_edit_event).then_some((&*avatar, &prefetch.args));
-        let facts = Facts { part, values, state, event, steps: 0.into() };
+        let object = self.host.as_deref().map(|host| host.object().0);
+        let facts = Facts { part, values, state, object, event, steps: 0.into() };
+        let is_rivals = unfounded.knows_own_changes_since(seen_in) || !guarded.lettered.are_upset_by(&facts, &texts);
         for (deed, places) in guarded.premises.iter().filter(|_| follows_gap && is_rivals) {
             if places.are_upset_by(&facts, &texts) {
                 unfounded.note(*deed, part);
@@ -325,7 +334,8 @@ impl Context<'_> {
         let Some(guards) = self.guards.as_deref_mut() else { return false };
         let guarded = guards.of(handler_of(event), Waits::Opening);
         let event = (!guarded.may_edit_event).then_some((avatar, &prefetch.args));
-        let facts = Facts { part, values, state, event, steps: 0.into() };
+        let object = self.host.as_deref().map(|host| host.object().0);
+        let facts = Facts { part, values, state, object, event, steps: 0.into() };
         let is_upset = guarded.copied.are_upset_by(&facts, &texts_of(avatar, &prefetch.args));
         guards.unreported_cost += facts.cost();
         is_upset

@@ -80,6 +80,7 @@ fn parse(bundle: &str) -> Option<Vec<File<'_>>> {
 struct Verdict<'t> {
     faults: Vec<Fault<'t>>,
     reads: Vec<Read<'t>>,
+    changed_by_letter: BTreeMap<Place<'t>, bool>,
     shifts: Vec<(Line, Place<'t>)>,
     kept: Kept<'t>,
     first_gap: Option<Gap>,
@@ -129,9 +130,10 @@ impl<'t> Walk<'t> {
         self.tables.truncate(self.constant_tables);
         self.conjunctions.clear();
         self.loop_keys.clear();
-        (self.tests, self.changed) = Default::default();
+        (self.sequels, self.changed) = Default::default();
         Verdict {
             faults,
+            changed_by_letter: std::mem::take(&mut self.changed_by_letter),
             reads: std::mem::take(&mut self.reads),
             shifts: std::mem::take(&mut self.shifts).found,
             kept: std::mem::take(&mut self.kept),

@@ -23,7 +23,7 @@ pub struct Unfounded {
     deeds: Vec<(Deed, String)>,
     review: Review,
     /// The last turn that has ended in a write or call, if the notes do not say what its calls back did. Such a handler began under
-    /// version 0.2.0, and like that version, a node stops only its overwrites of what it had seen by then.
+    /// version 0.2.0, and like that version, a node stops only its overwrites of what it may have changed in that way.
     unreviewed_turn: Option<u32>,
 }
 

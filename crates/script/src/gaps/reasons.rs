@@ -2,15 +2,13 @@
 
 use super::changes::Read;
 use super::effort;
-use super::expressions::number;
 use super::flow::Use;
-use super::formula::Formula;
-use super::values::{Outcome, Place, ReadId, Symbol, Value, symbol_of};
+use super::formula::{Formula, Operation};
+use super::values::{Outcome, ReadId, Symbol, Value, symbol_of};
 use super::walk::Walk;
 use lanternfall_luau::syntax::Binary;
 use lanternfall_model::Packed;
-use std::collections::{BTreeMap, BTreeSet};
-use std::mem::discriminant;
+use std::collections::BTreeSet;
 
 /// One test in the code, in whichever round of its loops.
 pub type TestId = Symbol;
@@ -25,7 +23,7 @@ pub struct Reason {
     pub condition: Formula,
     /// The handler may be here whether that was true or not, so it only has to be as it was.
     pub is_either_way: bool,
-    /// If either of these is true, the change is harmless even so. It is a step inside its own bounds, and nothing else rests on the test.
+    /// If either of these is true, the change is harmless even so. It is a step inside its own bounds, and nothing else follows the test.
     pub is_within_bounds: Option<Formula>,
     /// Or the handler acted on the test at once, and no number of such steps could fail that, as when it gives back more than it took.
     pub leads_away: Option<Formula>,
@@ -63,19 +61,18 @@ fn narrower(found: &[Outcome; 2]) -> &Outcome {
 /// A reason, and what only the end of the walk can say about it.
 pub struct Draft {
     reason: Reason,
-    test: (TestId, Way),
+    test: TestId,
     /// The other reads that have gone into its condition.
     others: Vec<ReadId>,
 }
 
-#[derive(Default)]
-pub struct Tests {
-    /// The reads that each last had.
-    reads: BTreeMap<TestId, BTreeSet<ReadId>>,
-    /// Those that have let through anything but a change of what they tested.
-    relied_on: BTreeSet<(TestId, Way)>,
-    /// Those that have let a variable change, on which anything later may rest.
-    remembered: BTreeSet<(TestId, Way)>,
+/// Something that lasts, and that follows a test on some path.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Sequel {
+    /// Of the place with this symbol.
+    Change(Symbol),
+    Result(Formula),
+    Other,
 }
 
 impl<'t> Walk<'t> {
@@ -95,7 +92,6 @@ impl<'t> Walk<'t> {
                 [false, true].map(|way| about_it(&outcomes[usize::from(way)]).unwrap_or(condition.outcome(way)));
             self.reads[*read].tests.insert(test, found);
         }
-        self.tests.reads.insert(test, condition.sources.clone());
         test
     }
 
@@ -115,7 +111,7 @@ impl<'t> Walk<'t> {
 
     /// The next step raises if this value is nil, and so tests the keys by which it was looked up.
     pub fn require(&mut self, value: &Value<'t>) {
-        if !value.chosen_by.is_empty() {
+        if !value.chosen_by.is_empty() && !value.formula().goes_round_a_list() {
             let formula = value.formula().binary(Binary::NotEqual, Formula::constant(Packed::NIL));
             self.assert(&Value { sources: value.chosen_by.clone(), ..Value::worked_out(formula) });
         }
@@ -141,55 +137,59 @@ impl<'t> Walk<'t> {
         let is_within_bounds = update
             .and_then(|it| it.formula().without_step(subject))
             .map(|it| it.binary(Binary::Equal, subject.clone()));
-        let turns_back = |update: &&Value| {
-            self.flow.action_on(read).is_some_and(|first| discriminant(&first) != discriminant(&update.trend))
-        };
-        let far_on = update.filter(turns_back).map(|update| {
-            let step = update.formula().binary(Binary::Subtract, subject.clone());
-            subject.clone().binary(Binary::Add, step.binary(Binary::Multiply, number(1e100)))
-        });
+        let step_back = update.filter(|_| self.flow.action_on(read).is_some()).map(Value::formula);
         tests.iter().filter_map(move |(test, found)| {
             let way = *self.flow.ways.get(test)?;
             let Outcome { formula, sources, .. } = way.map_or(narrower(found), |way| &found[usize::from(way)]);
-            let leads_away = far_on.as_ref().map(|far_on| formula.replacing(subject, far_on));
+            let leads_away = step_back.clone().zip(formula.is_floor_of(subject)).map(|(update, is_floor)| {
+                update.binary(if is_floor { Binary::Greater } else { Binary::Less }, subject.clone())
+            });
             let (subject, condition, is_within_bounds) = (subject.clone(), formula.clone(), is_within_bounds.clone());
             effort::afford(4 + sources.len()).then(|| Draft {
                 others: sources.iter().copied().filter(|other| self.reads[*other].formula != subject).collect(),
                 reason: Reason { subject, condition, is_either_way: way.is_none(), is_within_bounds, leads_away },
-                test: (*test, way),
+                test: *test,
             })
         })
     }
 
-    /// Whether an old read was a loop's, and other loops have since put all its questions to the same entries, with the same outcomes.
+    /// Whether an old read was a loop's, and the same search has been made since, with the same outcomes.
     pub fn is_searched_anew(&self, old: ReadId) -> bool {
         let gist = |draft: Draft| (draft.reason.condition, draft.reason.is_either_way);
         let new = self.flow.used.keys().filter(|new| self.reads[**new].sees_the_same(&self.reads[old]));
+        let new = new.filter(|new| self.reads[**new].search == self.reads[old].search);
         self.is_of_loop(&self.reads[old]) && effort::afford(self.flow.used.len()) && {
             let found = BTreeSet::from_iter(new.flat_map(|new| self.reasons_from(*new, None)).map(gist));
             self.reasons_from(old, None).all(|draft| found.contains(&gist(draft)))
         }
     }
 
-    /// The handler does something that lasts: it changes this place, or else has another effect or gives a result.
-    pub fn note_reliance(&mut self, changed: Option<&Place<'t>>) {
-        self.charge(self.flow.ways.len() + self.tests.remembered.len());
-        let Tests { reads, relied_on, remembered } = &mut self.tests;
-        let is_changed = |read: &ReadId| changed.is_some_and(|place| self.reads[*read].may_see(place));
-        let tests = self.flow.ways.iter().map(|(test, way)| (*test, *way)).chain(remembered.iter().copied());
-        let tests = tests.take_while(|(test, _)| effort::afford(reads[test].len() / 4));
-        relied_on.extend(tests.filter(|(test, _)| !reads[test].iter().any(is_changed)));
+    pub fn note_sequel(&mut self, sequel: Sequel) {
+        self.charge(self.flow.ways.len());
+        for test in self.flow.ways.keys() {
+            let sequels = self.sequels.entry(*test).or_default();
+            if sequels.len() <= 2 {
+                sequels.insert(sequel.clone());
+            }
+        }
     }
 
-    /// It changes a variable, or a table of its own.
-    pub fn note_remembered(&mut self) {
-        self.charge(self.flow.ways.len());
-        self.tests.remembered.extend(self.flow.ways.iter().map(|(test, way)| (*test, *way)));
+    pub fn note_end(&mut self, result: Option<&Value>) {
+        let formula = result.map_or_else(|| Formula::constant(Packed::NIL), Value::formula);
+        let is_vague = |it: &&Formula| {
+            matches!(it.operation(), Operation::Unknown(_) | Operation::Something(_) | Operation::Literal { .. })
+        };
+        let is_old = |read: &ReadId| self.flow.gap_after(*read).is_some();
+        let may_vary = formula.parts().iter().any(is_vague) || result.is_some_and(|it| it.sources.iter().any(is_old));
+        self.note_sequel(if may_vary { Sequel::Other } else { Sequel::Result(formula) });
     }
 
     /// At the end of a handler's walk.
     pub fn settle_reason(&self, Draft { mut reason, test, others }: Draft) -> Reason {
-        reason.is_within_bounds.take_if(|_| self.tests.relied_on.contains(&test));
+        let sequels = Vec::from_iter(self.sequels.get(&test).into_iter().flatten());
+        if !matches!(sequels[..], [Sequel::Change(_)] | [Sequel::Change(_), Sequel::Result(_)]) {
+            reason.is_within_bounds = None;
+        }
         // A node knows the other values only as the handler last saw them.
         let is_lost = |other: &ReadId| self.changed.iter().any(|place| self.reads[*other].may_see(place));
         let is_known = effort::afford(others.len() * self.changed.len()) && !others.iter().any(is_lost);

@@ -20,7 +20,9 @@ pub struct Facts<'a> {
     pub part: Part<'a>,
     /// Of that part, as the handler last saw it and as it is.
     pub values: [&'a [u8]; 2],
+    /// The other fields, as the handler last saw them and as they are. A replay has only the former.
     pub state: &'a State,
+    pub object: Option<&'a Packed>,
     /// The avatar and the arguments, unless the handler may have edited them.
     pub event: Option<(&'a Option<Name>, &'a Packed)>,
     pub steps: Cell<usize>,
@@ -35,6 +37,7 @@ impl Facts<'_> {
 #[derive(Clone)]
 enum Datum<'a> {
     Stored(Value<'a>),
+    Something,
     Joined(Vec<u8>),
     Literal(&'a [Formula]),
     State,
@@ -69,12 +72,11 @@ impl Datum<'_> {
     fn equals(&self, other: &Datum) -> Option<bool> {
         use Value::{Bool, Nil, Number};
         match (self, other) {
-            (Datum::Stored(Nil), Datum::Stored(Nil)) => Some(true),
+            (Datum::Stored(Nil), it) | (it, Datum::Stored(Nil)) => Some(matches!(it, Datum::Stored(Nil))),
+            (Datum::Something, _) | (_, Datum::Something) => None,
             (Datum::Stored(Bool(one)), Datum::Stored(Bool(other))) => Some(one == other),
             (Datum::Stored(Number(one)), Datum::Stored(Number(other))) => Some(one == other),
-            (Datum::Stored(Nil | Bool(_) | Number(_)), _) | (_, Datum::Stored(Nil | Bool(_) | Number(_))) => {
-                Some(false)
-            }
+            (Datum::Stored(Bool(_) | Number(_)), _) | (_, Datum::Stored(Bool(_) | Number(_))) => Some(false),
             _ => self.text().or(other.text()).map(|_| self.text() == other.text()),
         }
     }
@@ -86,18 +88,22 @@ struct Trial<'a> {
     facts: &'a Facts<'a>,
     /// What is taken as it is now. All else is as it was.
     subject: Option<&'a Formula>,
-    is_in_subject: bool,
+    is_new: bool,
     member: Option<(&'a Formula, &'a [u8])>,
 }
 
 impl Reason {
+    /// The handler may go on with the old values beside the subject or with the new, so it must stand with both.
     pub fn stands(&self, facts: &Facts) -> bool {
-        let old = Trial { facts, subject: None, is_in_subject: false, member: None };
-        let new = Trial { subject: Some(&self.subject), ..old };
-        let is_true = |condition| new.outcomes(condition).is_some_and(|all| !all.is_empty() && !all.contains(&false));
-        let is_same = || new.outcomes(&self.condition).is_some_and(|now| Some(now) == old.outcomes(&self.condition));
-        (if self.is_either_way { is_same() } else { is_true(&self.condition) })
-            || self.is_within_bounds.iter().chain(&self.leads_away).any(is_true)
+        let old = Trial { facts, subject: None, is_new: false, member: None };
+        [Trial { subject: Some(&self.subject), ..old }, Trial { is_new: true, ..old }].into_iter().all(|new| {
+            let is_true =
+                |condition| new.outcomes(condition).is_some_and(|all| !all.is_empty() && !all.contains(&false));
+            let is_same =
+                || new.outcomes(&self.condition).is_some_and(|now| Some(now) == old.outcomes(&self.condition));
+            (if self.is_either_way { is_same() } else { is_true(&self.condition) })
+                || self.is_within_bounds.iter().chain(&self.leads_away).any(is_true)
+        })
     }
 }
 
@@ -113,8 +119,8 @@ impl<'a> Trial<'a> {
         let Some(each) = condition.parts().into_iter().find(|it| matches!(it.operation(), Operation::Member)) else {
             return Some(vec![outcome(None)?]);
         };
-        let is_in_subject = self.subject.is_some_and(|subject| subject.parts().contains(&each));
-        match (Trial { is_in_subject, ..self }).value(&each.operands()[0])? {
+        let is_new = self.is_new || self.subject.is_some_and(|subject| subject.parts().contains(&each));
+        match (Trial { is_new, ..self }).value(&each.operands()[0])? {
             Datum::Stored(Value::List(elements)) => elements.map(|it| outcome(Some((each, it)))).collect(),
             Datum::Stored(Value::Map(fields)) => fields.map(|(_, it)| outcome(Some((each, it)))).collect(),
             _ => None,
@@ -123,12 +129,13 @@ impl<'a> Trial<'a> {
 
     fn value(mut self, formula: &'a Formula) -> Option<Datum<'a>> {
         self.spend(1)?;
-        self.is_in_subject |= self.subject == Some(formula);
+        self.is_new |= self.subject == Some(formula);
         let operand = |at: usize| self.value(formula.operands().get(at)?);
         let number = |at| operand(at)?.number();
         let numbers = || (0..formula.operands().len()).map(number).collect::<Option<Vec<_>>>();
         Some(Datum::Stored(match formula.operation() {
             Operation::Unknown(_) => return None,
+            Operation::Something(_) => return Some(Datum::Something),
             Operation::Constant(value) => value.value(),
             Operation::State => return Some(Datum::State),
             Operation::Event => return Some(Datum::Event),
@@ -155,20 +162,25 @@ impl<'a> Trial<'a> {
             Operation::Binary(operator) => arithmetic(*operator, number(0)?, number(1)?)?,
             Operation::Min => Value::Number(numbers()?.into_iter().reduce(f64::min)?),
             Operation::Max => Value::Number(numbers()?.into_iter().reduce(f64::max)?),
-            Operation::Floor => Value::Number(number(0)?.floor()),
-            Operation::Ceil => Value::Number(number(0)?.ceil()),
+            Operation::Math(function, _) => Value::Number(function(number(0)?)),
+            Operation::Choice => return operand(if operand(0)?.is_true() { 1 } else { 2 }),
         }))
     }
 
     fn changed_part(self) -> Option<&'a [u8]> {
-        let bytes = self.facts.values[usize::from(self.is_in_subject)];
+        let bytes = self.facts.values[usize::from(self.is_new)];
         self.spend(bytes.len() / 64).map(|()| bytes)
     }
 
     fn entry(self, table: Datum<'a>, key: &Datum) -> Option<Datum<'a>> {
         let is_named = |name: &str| key.text() == Some(name.as_bytes());
         let bytes = match (table, self.facts.part) {
+            _ if matches!(key, Datum::Something) => return None,
             (Datum::State, Part::Field(field)) if is_named(field) => self.changed_part()?,
+            (Datum::State, _) if let Some(object) = self.facts.object.filter(|_| self.is_new) => {
+                self.spend(object.bytes().len() / 64)?;
+                object.field(key.text()?)
+            }
             (Datum::State, _) => {
                 let bytes = self.facts.state.unchanged(str::from_utf8(key.text()?).ok()?)?.bytes();
                 self.spend(bytes.len() / 64).map(|()| bytes)?

@@ -6,7 +6,7 @@ use super::flow::{Flow, Gap, Use};
 use super::formula::{Formula, Operation};
 use super::kept::Kept;
 use super::later::Later;
-use super::reasons::Tests;
+use super::reasons::{Sequel, TestId};
 use super::shifts::Shifts;
 use super::values::{
     Cell, Closure, Key, Line, Outcome, Place, ReadId, Referent, Scope, Symbol, Table, TableId, Value, Values, Variable,
@@ -97,9 +97,14 @@ pub struct Walk<'t> {
     pub faults: Vec<Fault<'t>>,
     /// These are faults if the handler turns out to change what it has read too late.
     pub suspicions: Vec<Fault<'t>>,
-    pub tests: Tests,
+    /// Up to three for each.
+    pub sequels: BTreeMap<TestId, BTreeSet<Sequel>>,
+    /// Sums up the tests, assignments and exits of the present round of a `for`.
+    pub search: Symbol,
     /// On any path.
     pub changed: BTreeSet<Place<'t>>,
+    /// Those that a write or call to its own object changes, and whether a gap follows.
+    pub changed_by_letter: BTreeMap<Place<'t>, bool>,
     pub shifts: Shifts<'t>,
     pub kept: Kept<'t>,
     /// The first that lets other handlers in.
@@ -152,6 +157,10 @@ impl<'t> Walk<'t> {
         Key::computed(symbol_of(("unknown", self.unknowns)))
     }
 
+    pub fn note_in_search(&mut self, step: impl std::hash::Hash) {
+        self.search = symbol_of((self.search, step));
+    }
+
     pub fn fork(&mut self) -> Flow<'t> {
         self.charge(2 * self.flow.size());
         self.flow.clone()
@@ -172,6 +181,7 @@ impl<'t> Walk<'t> {
     pub fn test(&mut self, condition: &Value) -> Flow<'t> {
         self.note_use(&condition.sources, Use::Tested);
         self.note_test_of_kept(condition);
+        self.note_in_search(condition.formula());
         let mut otherwise = self.fork();
         let outcomes = [false, true].map(|way| self.outcomes(condition, way));
         let test = (!condition.sources.is_empty()).then(|| self.note_test(condition, &outcomes));
@@ -188,6 +198,7 @@ impl<'t> Walk<'t> {
     /// Goes on where the condition is true, and raises where it is not.
     pub fn assert(&mut self, condition: &Value) {
         let failed = self.test(condition);
+        self.note_sequel(Sequel::Other);
         if let Some(raised) = &mut self.raised {
             raised.join(failed, &self.variables);
         }
@@ -282,15 +293,18 @@ impl<'t> Walk<'t> {
                 });
             }
             Statement::Break => {
+                self.note_in_search("break");
                 let earlier = mem::take(&mut self.exits.broken);
                 self.exits.broken = self.leave_with(earlier);
             }
             Statement::Continue => {
+                self.note_in_search("continue");
                 let earlier = mem::take(&mut self.exits.continued);
                 self.exits.continued = self.leave_with(earlier);
             }
             Statement::Return(results) => {
                 let results = self.values(results);
+                self.note_in_search(("leave", (self.calls.len() > 1).then(|| results.get(0).formula())));
                 // The handler's result is sent whole.
                 if self.calls.len() == 1 && !results.first.is_empty() {
                     let sources = self.look_into(results.get(0), ALL);
@@ -315,6 +329,9 @@ impl<'t> Walk<'t> {
     pub fn finish(&mut self, results: Values<'t>) {
         if self.flow.is_dead {
             return;
+        }
+        if self.calls.len() == 1 {
+            self.note_end(results.first.first());
         }
         self.charge(self.exits.results.as_ref().map_or(0, Values::size));
         self.exits.results = self.exits.results.take().into_iter().chain([results]).reduce(Values::or);
@@ -374,21 +391,30 @@ impl<'t> Walk<'t> {
         let (tally, first_read) = (self.tally_of(listed), self.reads.len());
         let (variables, tables, mut is_left_at_once) = (self.variables.len(), self.tables.len(), false);
         let (before, first_edit, earlier_results) = (self.fork(), self.edits.len(), self.exits.results.take());
+        let (outer_search, mut search) = (mem::take(&mut self.search), None);
         self.rounds(|walk| {
             let (ended, edits) = (walk.fork(), walk.edits.len());
             walk.begin_round(first_read..walk.reads.len());
             let values = next(walk);
             walk.declare_all(names, &values);
             walk.body(body);
+            search.get_or_insert(walk.search);
             walk.judge_shifts(over, first_read);
             walk.count_round(&tally, &ended, (variables, tables, edits));
             is_left_at_once |= walk.flow.is_dead;
             ended
         });
+        self.search = symbol_of((outer_search, search));
+        self.charge(self.reads.len() - first_read);
+        tally
+            .iter()
+            .copied()
+            .chain(first_read..self.reads.len())
+            .for_each(|read| _ = self.reads[read].search.get_or_insert(symbol_of(search)));
         // A round that leaves the loop has counted too.
         self.count_round(&tally, &before, (variables, tables, first_edit));
         let mut results = self.exits.results.take();
-        results.iter_mut().flat_map(|it| &mut it.first).for_each(|result| add_tally(result, &tally));
+        results.iter_mut().flat_map(|it| &mut it.first).enumerate().for_each(|result| add_tally(result, &tally));
         self.exits.results = earlier_results.into_iter().chain(results).reduce(Values::or);
         // Such a loop asks whether its table is empty.
         if is_left_at_once {
@@ -420,7 +446,7 @@ impl<'t> Walk<'t> {
         (variables, tables, edits): (usize, usize, usize),
     ) {
         let is_changed = |cell: &Cell, now: &Value| before.assigned.get(cell).is_none_or(|old| old.key != now.key);
-        let add = |value: &mut Value| add_tally(value, tally);
+        let add = |value: (usize, &mut Value)| add_tally(value, tally);
         if tally.is_empty() {
             return;
         }
@@ -428,10 +454,12 @@ impl<'t> Walk<'t> {
             .assigned
             .range_mut(..variables)
             .filter(|(cell, now)| is_changed(cell, now))
-            .for_each(|(_, now)| add(now));
+            .map(|(_, now)| now)
+            .enumerate()
+            .for_each(add);
         for table in BTreeSet::from_iter(self.edits[edits..].iter().filter(|table| **table < tables)) {
             let Table { fields, others, .. } = &mut self.tables[*table];
-            fields.values_mut().chain(others).take_while(|_| !effort::is_spent()).for_each(add);
+            fields.values_mut().chain(others).take_while(|_| !effort::is_spent()).enumerate().for_each(add);
         }
     }
 
@@ -503,9 +531,9 @@ impl<'t> Walk<'t> {
     }
 }
 
-fn add_tally(value: &mut Value, tally: &BTreeSet<ReadId>) {
+fn add_tally((position, value): (usize, &mut Value), tally: &BTreeSet<ReadId>) {
     if !tally.is_empty() && effort::afford(tally.len()) {
         value.sources.extend(tally);
-        value.formula = Some(Formula::unknown("what a loop has found"));
+        value.formula = Some(Formula::unknown(("what a loop has found", position)));
     }
 }

@@ -203,12 +203,26 @@ fn only_the_same_search_repeats_a_test() {
     let has = "local function has(who) for _, it in self.state.list do if it == who then return true end end end";
     let by_loop = |who| format!("for _, it in self.state.list do if it == {who} then return end end");
     let by_helper = |who| format!("if has({who}) then return end");
+    let totals =
+        |step| format!("local total = 0; for _, it in self.state.list do total = {step} end; assert(total < 5)");
     let by_index = "for at = 1, #self.state.list do if event.avatar == self.state.list[at] then return end end";
     for (first, second, is_right) in [
         (by_loop("event.avatar"), by_loop("event.avatar"), true),
         (by_loop("event.avatar"), by_index.into(), true),
         (by_loop("event.avatar"), by_loop("'closed'"), false),
         (by_loop("event.avatar"), by_loop("event.avatar").replace("return", "break"), false),
+        (
+            by_loop("event.avatar"),
+            by_loop("event.avatar").replace("return", "world.send('r:a', 'refund'); error()"),
+            true,
+        ),
+        (
+            by_loop("event.avatar"),
+            by_loop("event.avatar").replace("end end", "end if it == 'x' then break end end"),
+            false,
+        ),
+        (totals("total + it"), totals("total + it"), true),
+        (totals("total + it"), totals("math.max(total, it)"), false),
         (by_helper("event.avatar"), by_helper("event.avatar"), true),
         (by_helper("event.avatar"), by_helper("'closed'"), false),
         (by_helper("event.avatar"), "print(has(event.avatar))".into(), false),
@@ -226,11 +240,49 @@ fn a_right_stored_sleeper_is_not_stopped() {
         "for _ = 1, 1 do if self.state.n < 1 then break end
             world.sleep(1); self.state.n = math.max(1, self.state.n * 0.9) end",
         "if self.state.n >= 5 then return end; self.state.n += 1; world.sleep(1); self.state.n -= 2",
+        "local songs = string.split('a b', ' '); print(#songs[self.state.n % #songs + 1]); world.sleep(1); self.state.n += 1",
+        "print(#({ `a{1}`, 'b' })[math.round(math.sqrt(self.state.n))]); world.sleep(1); self.state.n += 1",
+        "local cap = if event.args then 9 else 5
+        while self.state.n < cap do world.sleep(1); self.state.n = math.min(cap, self.state.n + 1) end",
         "self.state.healing = true; local rounds = 0
         while self.state.n < 5 do world.sleep(1); rounds += 1; self.state.n = math.min(5, self.state.n + math.random(3)) end
         self.state.healing = nil",
     ] {
         assert_eq!(outcome_beside_a_rival(body), Ok(json!(null)), "{body}");
+    }
+}
+
+#[test]
+fn no_excuse_lets_a_stored_sleeper_pass_its_limit() {
+    for body in [
+        "math.clamp(1, self.state.n, 4); world.sleep(1); self.state.n += 1",
+        "if self.state.n == 5 then return end; self.state.n = math.max(self.state.n, 0); world.sleep(1); self.state.n += 1",
+        "local room = 99
+        for round = 1, 9 do room //= 2; if self.state.n < room and round == 5 then world.sleep(1); self.state.n += 1 end end",
+        "local function take() for _ = 1, 3 do if self.state.n < 5 then world.sleep(1); STEP; return true end end end
+        return take()",
+        "for try = 1, 3 do if self.state.n < 5 then world.sleep(1); STEP; break end; if try == 3 then return end end
+        world.send('r:a', 'deliver')",
+        "while self.state.n < 5 and (self.state.m or 0) < 9 do
+            world.sleep(1); STEP; self.state.m = math.min(9, (self.state.m or 0) + 1) end",
+        "assert(self.state.n < 5); world.sleep(1); STEP",
+    ] {
+        let body = body.replace("STEP", "self.state.n = math.min(5, self.state.n + 1)");
+        assert!(!lint("s", &handler(&body)).is_empty(), "{body}");
+        assert_eq!(outcome_beside_a_rival(&body).map_err(|error| error.code), Err(Code::Conflict), "{body}");
+    }
+}
+
+#[test]
+fn a_test_is_made_again_with_all_that_has_changed() {
+    for test in
+        ["assert(self.state.n + self.state.m < 2)", "table.remove(event.args, 1); assert(self.state.n < event.args[1])"]
+    {
+        let mut rig = Rig::new(&format!("{test}; world.sleep(1); self.state.n += 1"), json!({"n": 0, "m": 0}));
+        (rig.host.had_effect, rig.event.args) = (true, crate::rig::packed(json!([9, 1])));
+        let sleeper = rig.start();
+        rig.set(json!({"n": 1, "m": 1}));
+        assert_eq!(rig.finish(sleeper).map_err(|error| error.code), Err(Code::Conflict), "{test}");
     }
 }
 

@@ -136,7 +136,9 @@ fn the_search_for_what_has_changed_is_charged_by_its_length() {
 fn a_call_back_is_no_rival_with_or_without_a_failover() {
     for last in ["self.state.t.n -= 2", "world.send('r:a', 'go', n)"] {
         for (needs_last_format, fails_over) in [(false, false), (false, true), (true, false), (true, true)] {
-            let mut rig = stored(&format!("local n = self.state.t.n; assert(n > 0); CALL; world.sleep(1); {last}"));
+            let first =
+                "local n = self.state.t.n; assert(n > 0); world.write(self.id, { add = { [event.args or 't'] = -1 } })";
+            let mut rig = stored(&format!("{first}; world.sleep(1); {last}"));
             (rig.host.had_effect, rig.host.needs_last_format) = (true, needs_last_format);
             let caller = rig.start().waits();
             rig.set(json!({"t": {"n": 0}}));
@@ -146,4 +148,15 @@ fn a_call_back_is_no_rival_with_or_without_a_failover() {
             assert_eq!(rig.resume(sleeper, 0).outcome(), Ok(json!(null)), "{last}, {needs_last_format}, {fails_over}");
         }
     }
+}
+
+#[test]
+fn a_call_to_another_object_hides_no_rival_before_the_upgrades_finish() {
+    let mut rig = stored("assert(self.state.t.n > 0); CALL; world.sleep(1); CALL; self.state.t.n -= 1");
+    (rig.host.had_effect, rig.host.needs_last_format) = (true, true);
+    let caller = rig.start().waits();
+    let sleeper = rig.resume(caller, 0).waits();
+    rig.set(json!({"t": {"n": 0}}));
+    let sleeper = rig.as_format(sleeper, Some(FIFTH_FORMAT));
+    assert_error(rig.finish(Step::Waits(sleeper)), Code::Conflict, "changed while");
 }
