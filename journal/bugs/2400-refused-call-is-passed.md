@@ -6,7 +6,7 @@
 
 **Cause.** Making the call again could overwrite the newer data.
 
-**The fix.** A write or call is marked *patient* if its handler has had an effect and no `pcall` would catch its error. A callee inherits the mark. The receiver does not refuse such a letter for room, but parks it in its sender's lane and tries it again (`callers/patience.rs`). So nothing passes it.
+**The fix.** A write or call is marked *patient* if its handler has had an effect and no `pcall` would catch its error. The receiver does not refuse such a letter for room, but parks it in its sender's lane and tries it again (`callers/patience.rs`). So nothing passes it.
 The same holds for a key, a full line, or a start that has no room.
 
 | Other ways | Why not |

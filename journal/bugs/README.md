@@ -386,6 +386,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2413](2413-calls-time-out-in-some-lines.md) | Paid handlers' calls still time out in a lock's line, or in a slow one | Fixed |
 | [3400](3400-a-starts-callee-waits-for-a-tight-bound.md) | A start's callee held its object for a bound that could not be met | Fixed |
 | [3401](3401-a-long-turn-fails-past-pcall.md) | A long turn failed at its end, where no `pcall` could catch that | Fixed |
+| [3402](3402-patient-letters-wait-too-widely.md) | Too many letters were kept for room, and two lines got no word | Fixed |
 | [1418](1418-results-fill-the-callees-shard.md) | Large results filled the shard that made them | Fixed |
 | [1419](1419-emits-feeds-and-failures.md) | Emits, a feed or one object's failures crowded out the rest | Fixed |
 | [1421](1421-refused-call-and-a-failover.md) | A call that a full shard had refused was not made again after a failover | Fixed |

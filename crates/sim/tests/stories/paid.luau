@@ -39,6 +39,12 @@ local ways: { [string]: (any, string) -> () } = {
     toss = function(_, bank)
         world.call(bank, "toss", nil, { hold = false })
     end,
+    relayed_toss = function(_, bank)
+        world.call("lane:broker", "relay_toss", bank, { hold = false })
+    end,
+    file = function(_, bank)
+        world.call(bank, "file", string.rep("x", 50_000), { hold = false })
+    end,
     raffle = function()
         world.call("fair:raffle", "draw")
     end,
@@ -98,6 +104,10 @@ end
 function shop.draw(self: any)
     self.state.winner = math.random(6)
     ways.grow(self, "")
+end
+
+function shop.relay_toss(self: any, event: any)
+    ways.toss(self, event.args)
 end
 
 function shop.toss(self: any)

@@ -140,12 +140,40 @@ fn a_paid_handlers_call_does_not_time_out_behind_one_that_waits_for_room() {
 }
 
 #[test]
+fn calls_that_go_side_by_side_do_not_time_out_behind_each_other() {
+    for (at_bank, record) in [("world.sleep(100, { hold = true })", ""), ("", "self.state.load = event.args")] {
+        let mut cluster = town(Capacities { creator_bytes: 100_000, ..Capacities::default() });
+        let source = format!(
+            "return {{
+                quote = function(self) {at_bank} self.state.booked += 1 end,
+                file = function(self, event) world.call('books:desk2', 'quote') {record} self.state.booked += 1 end,
+            }}"
+        );
+        cluster.deploy("desk", &source).unwrap();
+        for id in ["books:desk", "books:desk2"] {
+            cluster.call(id, Op::Create(Box::new(made_by("ann", "desk", json!({ "booked": 0 }))))).unwrap();
+        }
+        cluster.event(BANK, "fill", json!("grow")).unwrap();
+        (0..60).for_each(|_| _ = cluster.begin_event(SHOP, "sell", json!({ "way": "file", "bank": "books:desk" })));
+        cluster.run_for(10 * SECOND);
+        cluster.call(BANK, Op::Delete).unwrap();
+        cluster.run_for(20 * SECOND);
+        assert_eq!(sales(&mut cluster), json!([60, 60, 0]), "{at_bank}{record}");
+    }
+}
+
+#[test]
 fn a_callee_that_waits_for_room_keeps_its_draw() {
+    ["toss", "relayed_toss"].into_iter().for_each(toss_in_a_full_shard);
+}
+
+fn toss_in_a_full_shard(way: &str) {
     let mut cluster = town(Capacities { creator_bytes: 100_000, ..Capacities::default() });
     let raffles = Vec::from_iter((0..12).map(|number| format!("fair:raffle{number}")));
+    make(&mut cluster, "lane:broker", false, 0);
     raffles.iter().for_each(|id| make(&mut cluster, id, false, 0));
     cluster.event(HOARD, "fill", json!("grow")).unwrap();
-    raffles.iter().for_each(|id| _ = cluster.begin_event(SHOP, "sell", json!({ "way": "toss", "bank": id })));
+    raffles.iter().for_each(|id| _ = cluster.begin_event(SHOP, "sell", json!({ "way": way, "bank": id })));
     cluster.run_for(30 * SECOND);
     // Only a winner needs room, so fresh draws would have made losers of them all.
     let losers = cluster.field(SHOP, "done").as_u64().unwrap();

@@ -179,6 +179,13 @@ function till.hand_on(_, event: any)
     world.call(event.args.to, "keep", event.args.load)
 end
 
+function till.hand_on_twice(self: any, event: any)
+    local function hand_on()
+        till.hand_on(self, event)
+    end
+    world.all({ hand_on, hand_on })
+end
+
 function till.feign(_, event: any)
     error({ code = "limit", message = event.args })
 end

@@ -495,6 +495,47 @@ fn a_refusal_is_waited_out_though_it_comes_through_a_callee() {
 }
 
 #[test]
+fn a_strangers_lack_of_room_is_not_waited_out_though_it_comes_through_its_own_callee() {
+    let mut it = Books::of("bob");
+    let far = it.mall.cluster.object_on(3, "office", &[]);
+    let args = json!({ "way": "call_of_a_clerk", "clerk": it.mall.till_in(&far, "clerk"), "to": it.books, "ms": 1 });
+    assert_eq!(it.mall.cluster.event(&it.seller, "sell", args).unwrap_err().code, Code::Limit);
+}
+
+#[test]
+fn a_callee_with_no_effect_serves_others_while_its_caller_waits_for_room() {
+    let mut it = Books::of("ann");
+    let far = it.mall.cluster.object_on(3, "office", &[]);
+    let clerk = it.mall.till_in(&far, "clerk");
+    let args = json!({ "way": "call_of_a_clerk", "clerk": clerk, "to": it.books, "ms": 1 });
+    it.mall.cluster.begin_event(&it.seller, "sell", args);
+    it.mall.cluster.run_for(3 * SECOND);
+    it.mall.cluster.event(&clerk, "pass_on", json!({ "to": it.books, "load": "small" })).unwrap();
+    it.make_room();
+    assert_eq!(it.mall.counts(&it.seller), json!([1, 1, 1]));
+}
+
+#[test]
+fn a_handler_whose_calls_side_by_side_all_lack_room_is_refused() {
+    let mut it = Books::of("ann");
+    let twice = it.post("hand_on_twice", &"x".repeat(30_000));
+    let error = it.mall.cluster.wait(twice).unwrap_err();
+    assert_eq!((error.code, error.had_effect), (Code::Limit, false));
+}
+
+#[test]
+fn a_caught_write_behind_one_that_waits_for_room_is_refused_at_once() {
+    for after_ms in [0, 1_000] {
+        let mut it = Books::of("ann");
+        it.post("file", &"x".repeat(30_000));
+        it.mall.cluster.run_for(after_ms * MS);
+        let sale = it.sell("caught_write");
+        it.mall.cluster.wait(sale).unwrap();
+        assert_eq!(it.mall.cluster.field(&it.seller, "refusal"), "overloaded", "after {after_ms} ms");
+    }
+}
+
+#[test]
 fn a_call_is_made_again_if_its_callees_upgrade_had_no_room() {
     let mut mall = Mall::new(1);
     let keep = "keep = function(self) self.state.taken = 1 end";

@@ -6,11 +6,11 @@ pub mod access;
 pub mod marks;
 pub mod write;
 
-use crate::Sender;
 use crate::ledger::Origin;
 use crate::pool::Charge;
 use crate::request::marks::Mark;
 use crate::table::Hint;
+use crate::{Patience, Sender};
 use lanternfall_model::backup::Callers;
 use lanternfall_model::protocol::{Key, Op};
 use lanternfall_model::{Code, Error, Micros, Name, Principal, limits};
@@ -46,6 +46,8 @@ pub struct JobFields {
     pub bulk: Option<Box<Charge>>,
     /// The key of a patient letter, while there is no room for that.
     pub unclaimed_key: Option<Box<Key>>,
+    /// It is a call that has been kept, and its callee had drawn a random number.
+    pub has_drawn: bool,
     /// When it was admitted.
     pub arrived: Micros,
     /// It has had a turn, and has been parked since.
@@ -76,6 +78,7 @@ pub fn new_job(origin: Origin, object: Name, op: Op, caller: Caller) -> Job {
             due_ms: None,
             bulk: None,
             unclaimed_key: None,
+            has_drawn: false,
             arrived: 0,
             was_served: false,
             waited_since,
@@ -131,8 +134,8 @@ impl Caller {
         named.unwrap_or(limits::DEFAULT_TIMEOUT_MS).min(limits::TIMEOUT_MS).into()
     }
 
-    pub fn is_patient(&self) -> bool {
-        matches!(self, Caller::Script { sender, .. } if sender.is_patient)
+    pub fn patience(&self) -> Patience {
+        if let Caller::Script { sender, .. } = self { sender.patience() } else { Patience::Never }
     }
 
     /// From the shard's budget.

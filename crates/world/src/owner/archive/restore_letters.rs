@@ -74,7 +74,8 @@ impl Owner {
                 let wait = waiting.progress.waits.iter().find(|wait| waiter == Some((waiting.id, wait.ticket)));
                 // A backup does not say whether a `pcall` would catch the error. If one does, it gets a timeout in its place.
                 sender.is_patient = wait.is_some_and(|wait| {
-                    waiting.is_paid_for() && waiting.can_be_patient(wait.timeout_ms, cx.link.format)
+                    waiting.progress.trace == crate::ledger::Trace::Stands
+                        && waiting.can_be_patient(wait.timeout_ms, cx.link.format)
                 });
             }
             let (session, to, key) = (self.letter_session(&sender.creator), letter.to.clone(), letter.key.clone());

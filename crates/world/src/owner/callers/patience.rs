@@ -6,13 +6,13 @@
 //! It may be in the way of the letter that would make room. So once it has kept others waiting for ten minutes it is refused
 //! after all, and `running::refusals` takes over.
 
-use crate::Sender;
 use crate::context::Context;
 use crate::ledger::Origin;
 use crate::owner::Owner;
 use crate::owner::memory::shortage::PATIENCE_MS;
 use crate::owner::schedule::lanes::Source;
 use crate::request::{Caller, Job};
+use crate::{Patience, Sender};
 use lanternfall_model::{Cause, Error, MS, Micros, Name, SECOND, wire};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -26,12 +26,17 @@ pub struct Asked<'a> {
     /// With its creator.
     pub from: (&'a Name, &'a Name),
     pub arrived: Micros,
+    pub patience: Patience,
+    pub has_drawn: bool,
 }
 
 impl Owner {
-    /// Whether a patient letter sits this error out.
+    /// Whether a letter sits this error out.
     pub(in crate::owner) fn is_waited_out(&self, letter: Asked, error: &Error, now: Micros) -> bool {
-        let Asked { origin, object, from: (sender, creator), arrived } = letter;
+        let Asked { origin, object, from: (sender, creator), arrived, patience, has_drawn } = letter;
+        if patience == Patience::Never || (patience == Patience::IfDrawn && !has_drawn) {
+            return false;
+        }
         let session = self.callers.sessions.by_id.get(&origin.session);
         let lane = self.schedule.lanes.id(object, Source::Object(sender));
         matches!(error.cause(), Cause::NoRoom(short) if short == creator)
@@ -44,9 +49,15 @@ impl Owner {
     /// Gives the request back, unless it is to wait.
     pub(in crate::owner) fn unless_kept(&mut self, job: Job, error: &Error, cx: &Context) -> Option<Job> {
         if let Caller::Script { sender, .. } = &job.caller
-            && let Sender { is_patient: true, object, creator, .. } = &**sender
-            && let letter =
-                (Asked { origin: &job.origin, object: &job.object, from: (object, creator), arrived: job.arrived })
+            && let Sender { object, creator, .. } = &**sender
+            && let letter = (Asked {
+                origin: &job.origin,
+                object: &job.object,
+                from: (object, creator),
+                arrived: job.arrived,
+                patience: sender.patience(),
+                has_drawn: job.has_drawn,
+            })
             && self.is_waited_out(letter, error, cx.link.now)
         {
             self.keep_letter(job, cx.link.now);

@@ -5,6 +5,7 @@
 //! room for that either, they are refused, and go on their senders' lists. Most wait only for a moment, and are left
 //! alone, so that calls do not pass them.
 
+use crate::Patience;
 use crate::context::Context;
 use crate::owner::Owner;
 use crate::owner::callers::refusing::too_late;
@@ -72,6 +73,13 @@ impl Owner {
     pub(super) fn park_in_lane(&mut self, lane: LaneId, job: Job, cx: &mut Context) {
         if self.follows_parked_event(&job) {
             return self.park_at_object(job, cx);
+        }
+        // Its handler can take a refusal, but after a timeout it would still apply.
+        if matches!(&job.caller, Caller::Script { sender, .. } if sender.depth > 0)
+            && self.first_without_room(lane).is_some_and(|first| first < job.origin.seq)
+            && job.caller.patience() != Patience::Always
+        {
+            return self.refuse_for_load(job, "this object's earlier writes and calls are waiting for room there", cx);
         }
         if self.is_lane_too_slow(lane, &job) {
             return self.refuse_for_load(job, "too many of this client's requests are waiting for this object", cx);

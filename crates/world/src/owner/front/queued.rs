@@ -9,7 +9,6 @@
 //!   so no circle of callers can keep it alive.
 
 use crate::context::Context;
-use crate::ledger::Origin;
 use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::gate::InLine;
@@ -17,7 +16,7 @@ use crate::owner::running::handlers::Handler;
 use crate::owner::schedule::lanes::Bar;
 use crate::owner::schedule::lines::Line;
 use crate::owner::schedule::queue::Work;
-use crate::request::{Caller, Job};
+use crate::request::Caller;
 use crate::sessions::Address;
 use crate::{PeerMessage, Queued, previous};
 use lanternfall_model::{MS, Map, Micros, Name};
@@ -29,6 +28,7 @@ const INTERVAL: Micros = 250 * MS;
 /// One of an object's lines.
 #[derive(Clone, PartialEq, Eq, Hash)]
 enum Place {
+    /// Also for a handler that has called or started beside an earlier one, and must end after that.
     Gate,
     Lock(Name),
     /// The one ahead may be at the gate, so this moves with that too.
@@ -37,8 +37,8 @@ enum Place {
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Who {
-    /// By session and number, as is any other request.
-    Letter(u64, u64),
+    /// By session and number, as is any other request, and whether its creator is its target's.
+    Letter(u64, u64, bool),
     Request(u64, u64),
     Handler(u64),
 }
@@ -56,29 +56,6 @@ pub struct Reports {
     last_waiters: Map<Waiter, Option<u64>>,
 }
 
-impl Who {
-    /// Only a write or a call has a depth.
-    fn new(&Origin { session, seq, .. }: &Origin, depth: u8) -> Who {
-        if depth > 0 { Who::Letter(session, seq) } else { Who::Request(session, seq) }
-    }
-
-    fn of_job(job: &Job) -> Who {
-        Who::new(&job.origin, if let Caller::Script { sender, .. } = &job.caller { sender.depth } else { 0 })
-    }
-
-    fn of_handler(handler: &Handler) -> Who {
-        handler.start.origin.as_ref().map_or(Who::Handler(handler.id), |origin| Who::new(origin, handler.start.depth))
-    }
-}
-
-fn waiter(place: Place, in_line: InLine) -> (Waiter, Option<u64>) {
-    let (object, who, due_ms) = match in_line {
-        InLine::Request(job) => (&job.object, Who::of_job(job), job.due_ms),
-        InLine::Handler(it) => (&it.start.event.object, Who::of_handler(it), it.dropped_at_ms()),
-    };
-    (Waiter { line: (object.clone(), place), who }, due_ms)
-}
-
 impl Owner {
     pub(in crate::owner) fn report_queued_letters(&mut self, cx: &mut Context) {
         self.front.reports.next = cx.link.now + INTERVAL;
@@ -87,7 +64,7 @@ impl Owner {
         }
         let late = cx.link.now.saturating_sub(INTERVAL);
         let queued = self.schedule.queues.all.iter().flat_map(|queue| queue.requests_if_late(late));
-        let mut words = Vec::from_iter(queued.map(|job| (Who::of_job(job), Queued::default())));
+        let mut words = Vec::from_iter(queued.map(|job| (self.who(&InLine::Request(job)), Queued::default())));
         let (waiters, mut moved) = (self.waiters(), Map::default());
         for (gone, due_ms) in std::mem::take(&mut self.front.reports.last_waiters) {
             if !waiters.contains_key(&gone) && due_ms.is_none_or(|due_ms| due_ms > self.books.now_ms) {
@@ -98,8 +75,8 @@ impl Owner {
         if self.letters.words.take_news() || self.memory.waiting.short.total() > 0 {
             for handler in self.running.handlers.by_id.values() {
                 let Some(word) = self.word_to_pass_on(handler) else { continue };
-                words.push((Who::of_handler(handler), word));
-                let gate = handler.progress.claim.is_some().then_some(Place::Gate);
+                words.push((self.who(&InLine::Handler(handler)), word));
+                let gate = (handler.progress.claim.is_some() || handler.has_gate()).then_some(Place::Gate);
                 for place in handler.progress.locks.iter().cloned().map(Place::Lock).chain(gate) {
                     moved.entry((handler.start.event.object.clone(), place)).or_insert(word).merge(word);
                 }
@@ -121,20 +98,50 @@ impl Owner {
         }
     }
 
+    /// Only a write or a call has a depth.
+    fn who(&self, in_line: &InLine) -> Who {
+        let (origin, object, caller) = match in_line {
+            InLine::Request(job) if let Caller::Script { sender, .. } = &job.caller => {
+                (&job.origin, &job.object, Some(&sender.creator).filter(|_| sender.depth > 0))
+            }
+            InLine::Request(job) => (&job.origin, &job.object, None),
+            InLine::Handler(Handler { id, start, .. }) => {
+                let Some(origin) = &start.origin else { return Who::Handler(*id) };
+                (origin, &start.event.object, start.event.from.as_ref().filter(|_| start.depth > 0).map(|it| &it.1))
+            }
+        };
+        match caller.zip(self.books.objects.get(object)) {
+            Some((caller, it)) => Who::Letter(origin.session, origin.seq, self.books.kind_of(it).creator == *caller),
+            None => Who::Request(origin.session, origin.seq),
+        }
+    }
+
+    fn waiter(&self, place: Place, in_line: InLine) -> (Waiter, Option<u64>) {
+        let (object, due_ms) = match in_line {
+            InLine::Request(job) => (&job.object, job.due_ms),
+            InLine::Handler(it) => (&it.start.event.object, it.dropped_at_ms()),
+        };
+        (Waiter { line: (object.clone(), place), who: self.who(&in_line) }, due_ms)
+    }
+
     /// All that have left their queues to wait at an object.
     fn waiters(&self) -> Map<Waiter, Option<u64>> {
-        let mut waiters = Map::from_iter(self.waiters_for_rivals().map(|it| waiter(Place::Gate, it)));
+        let behind_drafts = self.schedule.lanes.drafts.values().flat_map(|it| &it.rest).flat_map(|it| &it.handlers);
+        let behind_drafts = behind_drafts.filter_map(|id| self.running.handlers.by_id.get(id));
+        let undone = behind_drafts.filter(|it| it.obstacle() == Some(Obstacle::Lane)).map(|it| InLine::Handler(it));
+        let mut waiters =
+            Map::from_iter(self.waiters_for_rivals().chain(undone).map(|it| self.waiter(Place::Gate, it)));
         for ((_, _, name), line) in self.running.handlers.locks.iter().filter(|(_, line)| !line.is_empty()) {
             for (id, ticket) in line {
                 let Some(handler) = self.running.handlers.by_id.get(id) else { continue };
                 let Some(wait) = handler.progress.waits.iter().find(|wait| wait.ticket == *ticket) else { continue };
-                let (waiter, due_ms) = waiter(Place::Lock(name.clone()), InLine::Handler(handler));
+                let (waiter, due_ms) = self.waiter(Place::Lock(name.clone()), InLine::Handler(handler));
                 waiters.insert(waiter, Some(wait.due_ms.min(due_ms.unwrap_or(u64::MAX))));
             }
         }
         for (line, parked) in &self.schedule.queues.lines {
             let jobs = parked.works.iter().filter_map(|it| if let Work::Request(job) = it { Some(job) } else { None });
-            waiters.extend(jobs.map(|job| waiter(Place::Parked(line.clone()), InLine::Request(job))));
+            waiters.extend(jobs.map(|job| self.waiter(Place::Parked(line.clone()), InLine::Request(job))));
         }
         waiters
     }
@@ -155,11 +162,18 @@ impl Owner {
         let sessions = &self.callers.sessions;
         // These have not come to their objects yet, and wait for the room that any other work may leave.
         let deferred = sessions.by_id.iter().flat_map(|(id, session)| {
-            session.deferred.iter().flat_map(|it| it.calls()).map(|seq| (Who::Letter(*id, seq), Queued::default()))
+            session
+                .deferred
+                .iter()
+                .flat_map(|it| it.calls())
+                .map(|seq| (Who::Letter(*id, seq, false), Queued::default()))
         });
         let mut by_channel = BTreeMap::<u64, BTreeMap<u64, Queued>>::new();
         for (who, word) in words.into_iter().chain(deferred) {
-            if let Who::Letter(session, seq) = who {
+            // Whoever fills its own share must not keep a stranger waiting by that.
+            if let Who::Letter(session, seq, is_own) = who
+                && (is_own || !word.lacks_room)
+            {
                 let channel = sessions.channels_of_old.get(&(session, seq)).copied().unwrap_or(session);
                 by_channel.entry(channel).or_default().entry(seq).or_insert(word).merge(word);
             }

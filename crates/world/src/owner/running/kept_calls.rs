@@ -32,24 +32,30 @@ impl Owner {
     pub(super) fn is_kept_after(&self, handler: &Handler, error: &Error, cx: &Context) -> bool {
         let event = &handler.start.event;
         let (Some(from), Some(origin)) = (&event.from, &handler.start.origin) else { return false };
-        let letter =
-            Asked { origin, object: &event.object, from: (&from.0, &from.1), arrived: handler.timeline.arrived };
+        let letter = Asked {
+            origin,
+            object: &event.object,
+            from: (&from.0, &from.1),
+            arrived: handler.timeline.arrived,
+            patience: handler.patience,
+            has_drawn: handler.has_drawn,
+        };
         let gives_way = handler.precedence.gives_way && handler.start.depth > 0;
-        gives_way || (handler.is_patient && self.is_waited_out(letter, error, cx.link.now))
+        gives_way || self.is_waited_out(letter, error, cx.link.now)
     }
 
     /// The handler has ended.
     #[cold]
     pub(super) fn keep_call(&mut self, handler: &Handler, origin: Origin, cx: &Context) {
         let Invocation { object: to, name, args, offer, from, .. } = handler.start.event.clone();
-        let ((object, creator), &Handler { is_exempt, is_patient, .. }) = (*from.expect("it is a call"), handler);
+        let ((object, creator), &Handler { is_exempt, patience, .. }) = (*from.expect("it is a call"), handler);
         let (depth, callers) = (handler.start.depth, handler.progress.callers.clone());
-        // Its key knows that already.
-        let may_retry = false;
-        let sender = Box::new(Sender { object, creator, depth, callers, is_exempt, may_retry, is_patient });
+        let sender = Sender { depth, callers, is_exempt, ..Sender::of_send(object, creator) };
+        let sender = Box::new(sender.with_patience(patience));
         let op = Op::Event { name, args, avatar: is_bare(&to).then(|| to.clone()), offer };
         let mut job = new_job(origin, to, op, Caller::Script { sender, is_send: false });
         (job.arrived, job.was_served) = (handler.timeline.arrived, true);
+        job.has_drawn = handler.has_drawn || handler.has_drawn_before;
         job.bulk = self.charge_bulk_anyway(job.caller.creator(), &job.object, &job.op);
         self.keep_letter(job, cx.link.now);
     }

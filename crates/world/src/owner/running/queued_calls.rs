@@ -9,7 +9,7 @@ use crate::owner::Owner;
 use crate::owner::memory::shortage::PATIENCE_MS;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::waits::NO_RECEIPT;
-use crate::{PATIENT_DEPTHS, previous};
+use crate::{PATIENT_DEPTHS, Patience, previous};
 use lanternfall_model::{Code, Format, Packed};
 use lanternfall_script::{Call, Ticket};
 
@@ -17,11 +17,6 @@ use lanternfall_script::{Call, Ticket};
 const HASTY_TIMEOUT_MS: u64 = 1_000;
 
 impl Handler {
-    /// Whether it has had an effect, or a caller has that would not catch its error.
-    pub(in crate::owner) fn is_paid_for(&self) -> bool {
-        self.progress.trace == Trace::Stands || self.is_patient
-    }
-
     /// For `Actions::vital`, at the end of a turn with these changes and calls.
     #[inline]
     pub(super) fn vital_calls(
@@ -29,10 +24,24 @@ impl Handler {
         patch: &Packed,
         calls: &[(Ticket, Call)],
         is_caught: impl Fn(Ticket) -> bool,
-    ) -> Vec<Ticket> {
-        let has_effect = self.leaves_effect() || patch.has_fields() || self.recall.trade.is_some() || calls.len() > 1;
+    ) -> (Vec<Ticket>, Patience) {
+        let stands = |call: &Call| {
+            matches!(
+                call,
+                Call::Send { .. } | Call::Set { .. } | Call::Spawn { .. } | Call::Supply { .. } | Call::Timer { .. }
+            ) || matches!(call, Call::Emit(emit) if emit.keep)
+        };
+        let has_effect = self.progress.trace == Trace::Stands
+            || patch.has_fields()
+            || self.recall.trade.is_some()
+            || calls.iter().any(|(_, call)| stands(call));
+        let patience = match self.patience {
+            _ if has_effect => Patience::Always,
+            Patience::Never => return Default::default(),
+            _ => Patience::IfDrawn,
+        };
         let letters = calls.iter().filter(|(_, call)| matches!(call, Call::Write { .. } | Call::Call { .. }));
-        letters.map(|(ticket, _)| *ticket).filter(|it| (has_effect || self.is_patient) && !is_caught(*it)).collect()
+        (letters.map(|(ticket, _)| *ticket).filter(|ticket| !is_caught(*ticket)).collect(), patience)
     }
 
     /// Whether such a call may wait at its target for room.
@@ -50,9 +59,8 @@ impl Owner {
         let wait = handler.progress.waits.iter().find(|wait| wait.ticket == ticket)?;
         let &Wait { on: Awaited::Receipt, letter: Some(letter), timeout_ms, .. } = wait else { return None };
         let word = self.letters.words.of(letter)?;
-        let is_patient = self.books.outbox.get(&letter)?.sender.is_patient;
         // A callee's caller may have had an effect. A start has rules of its own.
-        let must_finish = (is_patient || handler.is_paid_for() || handler.start.depth > 0) && !handler.may_stall();
+        let must_finish = (handler.progress.trace == Trace::Stands || handler.start.depth > 0) && !handler.may_stall();
         let is_in_the_way = word.short_since_ms.is_some_and(|since_ms| self.books.now_ms >= since_ms + PATIENCE_MS)
             && self.holds_others_up(handler);
         let due_ms = word.moved_ms + timeout_ms;

@@ -10,9 +10,9 @@ use crate::owner::running::refusals::for_good;
 use crate::owner::triggers::replies::timer_of;
 use crate::sessions::Address;
 use crate::tickets::NO_HANDLER;
-use lanternfall_model::Packed;
 use lanternfall_model::messages::Purpose;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
+use lanternfall_model::{Cause, Packed};
 use lanternfall_script::{self as script, Answered, Engine};
 
 /// How long a client may take a shortcut. `callers::shortcuts` says why.
@@ -69,6 +69,7 @@ impl Owner {
             }
             return self.remove_letter(number, cx);
         };
+        self.letters.words.forget(number, &letter);
         if inherited::is_for_no_call(ticket) {
             return self.remove_letter(number, cx);
         }
@@ -93,6 +94,11 @@ impl Owner {
         let may_repeat =
             receipt.has_done_nothing() && (waiter.progress.trace != Trace::Nothing || waiter.start.depth > 0);
         let answer = if may_repeat { answer } else { answer.map_err(for_good) };
+        // A callee that passed this on would be run again, and so would the one that has drawn.
+        let answer = answer.map_err(|error| match error.cause() {
+            Cause::NoRoom(_) if error.has_drawn => error.caused_by(Cause::Other),
+            _ => error,
+        });
         // A start has no offer, and its errors are logged without passing through the script.
         let answer = answer.map_err(|error| if waiter.start.is_init { error.with_draw(false) } else { error });
         self.follow_receipt((number, &letter), (handler, ticket), (receipt, &answer), cx);

@@ -173,6 +173,11 @@ impl Sharing {
         self.leader_of(*rank).or_else(with_same_target)
     }
 
+    /// Those who have their answers, and wait for earlier sharers to end.
+    pub fn followers(&self) -> impl Iterator<Item = u64> {
+        self.letters.iter().flat_map(|letter| &letter.followers).copied()
+    }
+
     pub fn wake_after(&mut self, leader: Rank, follower: u64) {
         let at = self.position_of(leader);
         self.letters[at].followers.push(follower);

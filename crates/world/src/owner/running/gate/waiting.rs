@@ -171,10 +171,13 @@ impl Owner {
     /// All who wait at any gate, other than for an answer.
     pub(in crate::owner) fn waiters_for_rivals(&self) -> impl Iterator<Item = InLine<'_>> {
         let waiters = self.gates().by_object.values().flat_map(|gate| gate.line.iter());
-        waiters.filter(|(_, it)| !matches!(it.need, Need::Answer)).filter_map(|(_, waiter)| match &waiter.who {
-            Who::Handler(id) => Some(InLine::Handler(self.running.handlers.by_id.get(id)?)),
-            Who::Write(job) => Some(InLine::Request(job)),
-        })
+        let handler = |id: u64| Some(InLine::Handler(self.running.handlers.by_id.get(&id)?));
+        let waiters =
+            waiters.filter(|(_, it)| !matches!(it.need, Need::Answer)).filter_map(move |(_, it)| match &it.who {
+                Who::Handler(id) => handler(*id),
+                Who::Write(job) => Some(InLine::Request(job)),
+            });
+        waiters.chain(self.gates().by_object.values().flat_map(|gate| gate.sharing.followers()).filter_map(handler))
     }
 
     /// Does what is due at all gates, and returns those whose lines may move.
