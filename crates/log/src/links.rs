@@ -62,10 +62,11 @@ impl Link {
         }
     }
 
-    /// Whether the peer has seen this boot's clock run on to a time that is still far off.
+    /// Whether the peer has seen this boot's clock run on to a time that is still far off. A peer that does not hear this
+    /// node counts on by its own clock, so only what its echoes have gained since the last one counts.
     fn shows_lost_time(&self, now: Micros, message: &Message) -> bool {
-        let silence = self.clock.map_or(0, |(_, at)| now - at);
-        message.echo.is_some_and(|echo| echo >= now + LAPSE + silence / DRIFT)
+        let (silence, lead) = self.clock.map_or((0, 0), |(_, at)| (now - at, self.echo.saturating_sub(at)));
+        message.echo.is_some_and(|echo| echo.saturating_sub(lead) >= now + LAPSE + silence / DRIFT)
     }
 }
 

@@ -38,6 +38,8 @@ pub const SEAT_MISSED: Micros = 500 * MS;
 
 /// A process that has heard no other for this long may have been replaced.
 pub const LAPSE: Micros = SECOND;
+/// A process that runs and has been replaced learns so, and takes its place back, within this time.
+pub const TWINS_TURN: Micros = 2 * SECOND;
 /// Two clocks that are each within 1% of true time part by less than one in this many.
 pub const DRIFT: Micros = 40;
 

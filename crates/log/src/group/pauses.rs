@@ -32,9 +32,8 @@ impl Knowledge {
 
 impl Group {
     pub(super) fn doubt_pause(&mut self, cx: &mut Context) {
-        if cx.woke_at > cx.silence.start {
-            let (since, knew) =
-                self.pause.take().map_or((cx.silence.start, self.knowledge()), |it| (it.since, it.knew));
+        if cx.pause.end > cx.silence.start {
+            let (since, knew) = self.pause.take().map_or((cx.pause.start, self.knowledge()), |it| (it.since, it.knew));
             self.pause = Some(Pause { since, knew, answered: [cx.node].into() });
             self.ask_for_news(cx, self.membership.all_voters().map(|voter| voter.replica));
         }

@@ -13,7 +13,7 @@ use super::Group;
 use crate::{
     context::Context,
     membership::{Replica, Seat},
-    message::{Body, Enrolment, Roll},
+    message::{Appended, Body, Enrolment, Roll},
 };
 use lanternfall_model::Micros;
 
@@ -23,7 +23,7 @@ impl Group {
         self.roll.get(&seat).is_none_or(|it| Some(it.boot) == boot && (it.is_first || Some(*it) == known))
     }
 
-    pub(super) fn merge_roll(&mut self, cx: &Context, theirs: &Roll) {
+    pub(super) fn merge_roll(&mut self, cx: &mut Context, theirs: &Roll) {
         let known = self.roll.get(&self.me.seat).copied();
         for (seat, theirs) in theirs {
             let ours = self.roll.entry(*seat).or_insert(*theirs);
@@ -31,6 +31,10 @@ impl Group {
         }
         let is_news = self.roll.get(&self.me.seat) != known.as_ref();
         if is_news && !self.is_on_roll(self.me.seat, Some(cx.links.own_boot()), known) {
+            if self.has_had_proof() {
+                // Whoever has met the twin says so now, and not once this process is relied on again.
+                cx.links.greet_all();
+            }
             self.drop_proof();
         }
     }
@@ -76,11 +80,15 @@ impl Group {
         }
     }
 
-    /// A member that has voted in a later term may have given that vote without this roll, so it is no witness.
+    /// A member that has voted in a later term may have given that vote without this roll, so it is no witness. It ends
+    /// the reign instead, which could never let it in.
     pub(super) fn on_roll_call(&mut self, cx: &mut Context, from: Replica, term: u64, edition: u64, roll: &Roll) {
         if term >= self.raft.term {
             self.merge_roll(cx, roll);
             self.send(cx, from, Body::Noted { term, edition, clock: cx.now });
+        } else {
+            let later = Appended { term: self.raft.term, stamp: 0, clock: cx.now, index: 0, refusal: None };
+            self.send(cx, from, Body::Appended(later));
         }
     }
 

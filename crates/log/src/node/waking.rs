@@ -4,7 +4,7 @@ use super::Log;
 use crate::{
     Machine,
     message::{Body, Item},
-    timing::LAPSE,
+    timing::{LAPSE, TWINS_TURN},
 };
 use lanternfall_model::NodeId;
 
@@ -37,7 +37,8 @@ impl<M: Machine> Log<M> {
 
     /// The twin may have ended, so this process goes on as if it had restarted. If the twin runs, it does the same, and has the last word.
     pub(super) fn give_way_to_twin(&mut self) {
-        self.times_superseded += 1;
+        self.times_superseded =
+            if self.cx.since(self.cx.booted_at) < TWINS_TURN { self.times_superseded + 1 } else { 1 };
         self.begin_anew("another process has run as this node");
     }
 
@@ -50,8 +51,8 @@ impl<M: Machine> Log<M> {
         });
     }
 
-    /// Whether other processes have twice taken this one's place. It then takes no further part.
+    /// Whether another process keeps taking this one's place, and so still runs. It then takes no further part.
     pub fn is_superseded(&self) -> bool {
-        self.times_superseded > 1
+        self.times_superseded > 2
     }
 }

@@ -74,11 +74,6 @@ impl Plot {
         let limit = self.sim.now + 60 * SECOND;
         while !is_mended(&self.sim) && self.sim.now < limit {
             target.inspect(|target| self.sim.order_move(shard, target));
-            for id in 0..NODES {
-                if std::mem::take(&mut self.sim.node(id).has_exited) {
-                    self.sim.start(id);
-                }
-            }
             self.pass(400 * MS);
         }
         self.sim.wait(0, MS, is_mended);
@@ -220,6 +215,73 @@ impl Plot {
         self.mend(0, Some(&target));
     }
 
+    /// The first process runs on beside one voter. Others restart, and then join those two.
+    fn run_a_twin_beyond_a_cut(&mut self) {
+        let members = self.members(0);
+        let (twin, peer, turncoat) = (members[0], members[1], members[2]);
+        self.sim.cut_both_ways(twin, peer);
+        self.sim.run_for(20 * MS);
+        let mut first = self.sim.start_twin(twin);
+        for step in 0..3 {
+            let span = self.sim.random.below(2 * SECOND);
+            first = self.sim.run_both(first, peer, span);
+            if step == 0 && self.sim.random.chance(70) {
+                self.sim.kill(turncoat);
+                self.sim.start(turncoat);
+            } else {
+                self.sim.part(&members[1..members.len() - 2]);
+            }
+        }
+        members.iter().filter(|id| ![peer, turncoat].contains(id)).for_each(|id| self.sim.kill(*id));
+        self.sim.run_for(20 * MS);
+        self.sim.cuts.clear();
+        // A node that has met the twin would tell the first process.
+        self.sim.part(&members);
+        self.sim.wake(first);
+        self.pass(3 * SECOND);
+        self.sim.cuts.clear();
+        members.iter().for_each(|id| self.sim.start(*id));
+        self.mend(0, None);
+    }
+
+    /// Three members are left, and none restarts. So the shard must go on without the dead, whatever else holds them up.
+    fn interrupt_a_bare_quorum(&mut self) {
+        let (mut target, dead) = (self.sim.listed(0), self.members(0).split_off(3));
+        dead.iter().for_each(|id| self.sim.kill(*id));
+        let before = self.fresh_starts();
+        self.sim.run_for(300 * MS);
+        for leaver in &dead {
+            if self.sim.random.chance(70) {
+                target = self.with_newcomer(&target, *leaver);
+            }
+        }
+        for _ in 0..4 {
+            self.pass(600 * MS);
+            self.sim.order_move(0, &target);
+            self.pass(8 * self.sim.setup.round_trip + 20 * MS);
+            let (span, percent) = (self.sim.random.below(2500 * MS), self.sim.random.pick(&[30, 100]));
+            for id in 0..NODES {
+                match (self.sim.random.chance(percent), self.sim.random.chance(50)) {
+                    (true, true) => self.sim.node(id).paused_until = self.sim.now + span,
+                    (true, false) => self.sim.part(&[id]),
+                    (false, _) => {}
+                }
+            }
+            self.sim.run_for(span);
+            self.sim.cuts.clear();
+        }
+        if self.fresh_starts() == before {
+            self.mend(0, Some(&target));
+        }
+        dead.iter().for_each(|id| self.sim.start(*id));
+        self.mend(0, Some(&target));
+    }
+
+    /// To hear of an earlier twin counts as a restart.
+    fn fresh_starts(&self) -> usize {
+        self.sim.nodes.iter().flat_map(|node| &node.notes).filter(|note| note.contains("another process")).count()
+    }
+
     fn repeat_a_split(&mut self) {
         let (child, members) = (ShardId::from(CHILD), self.members(0));
         let (old_disks, gone, behind) = (copies(&mut self.sim, &members[..2]), members[2], &members[3..]);
@@ -252,7 +314,7 @@ impl Plot {
     }
 }
 
-fn run(seed: u64) {
+fn run(seed: u64, episodes: u64) {
     let random = &mut Random::new(!seed);
     let setup = Setup {
         nodes: NODES,
@@ -268,14 +330,16 @@ fn run(seed: u64) {
     plot.sim.is_founded = true;
     for _ in 0..8 {
         plot.archive.push(copies(&mut plot.sim, &Vec::from_iter(0..NODES)));
-        let episode = plot.sim.random.below(12);
+        let episode = plot.sim.random.below(episodes);
         plot.sim.say(format_args!("episode {episode}, on {:?}", plot.sim.listed(0)));
         match episode {
             0..3 => plot.cut_in_mid_move(),
             3..7 => plot.lose_a_member(),
             7..9 => plot.set_disks_back(),
             9 => plot.wake_a_twin(),
-            _ => plot.wake_a_twin_late(),
+            10..12 => plot.wake_a_twin_late(),
+            12 => plot.run_a_twin_beyond_a_cut(),
+            _ => plot.interrupt_a_bare_quorum(),
         }
     }
     if plot.sim.random.chance(30) {
@@ -287,5 +351,10 @@ fn run(seed: u64) {
 
 #[test]
 fn faults_that_are_aimed_at_changes_of_members_lose_nothing_and_heal() {
-    run_seeds("0..300", run);
+    run_seeds("0..300", |seed| run(seed, 12));
+}
+
+#[test]
+fn nor_do_they_among_twins_that_run_on_and_blips_that_a_bare_quorum_must_outlast() {
+    run_seeds("0..150", |seed| run(seed, 16));
 }

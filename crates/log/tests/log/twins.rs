@@ -1,7 +1,7 @@
 //! Processes that wake after their node has run elsewhere, and pauses that only look like that.
 
 use crate::outdated::{cluster, replace};
-use crate::sim::Sim;
+use crate::sim::{Setup, Sim};
 use lanternfall_known_bug::known_bug;
 use lanternfall_model::{MS, SECOND};
 
@@ -319,6 +319,74 @@ fn a_process_that_has_run_on_beyond_a_cut_from_its_twin_elects_no_one() {
     far.replace_disk(1, old);
     far.cuts.clear();
     known_bug(2008, "lost an acknowledged entry", || far.run_for(5 * SECOND));
+}
+
+#[test]
+fn among_five_such_a_process_is_no_witness_beside_a_voter_that_has_restarted_and_changed_sides() {
+    for (peer, restarted) in [(3, 4), (4, 3)] {
+        let mut sim = cluster(5);
+        sim.cut_both_ways(2, peer);
+        let first = sim.start_twin(2);
+        let first = sim.run_both(first, peer, 2 * SECOND);
+        sim.kill(restarted);
+        sim.start(restarted);
+        let first = sim.run_both(first, peer, 2 * SECOND);
+        sim.part(&[3, 4]);
+        let before = sim.histories[&0].acknowledged;
+        let first = sim.run_both(first, peer, SECOND);
+        assert!(sim.histories[&0].acknowledged > before + 20);
+        [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
+        sim.run_for(10 * MS);
+        sim.cuts.clear();
+        sim.wake(first);
+        sim.run_for(5 * SECOND);
+        assert_eq!(sim.owner(0), None);
+        sim.start_all();
+        sim.settle();
+    }
+}
+
+#[test]
+fn a_process_goes_on_after_each_of_several_twins_that_have_ended() {
+    let mut sim = cluster(4);
+    for _ in 0..3 {
+        let stalled = sim.start_twin(2);
+        sim.run_for(2 * SECOND);
+        sim.wake(stalled);
+        sim.run_for(SECOND);
+        sim.settle();
+    }
+}
+
+#[test]
+fn a_member_that_restarts_after_an_election_which_no_other_heard_of_is_let_in() {
+    let mut sim = Sim::settled(1, Setup { round_trip: 20 * MS, proposal_gap: 0, ..Setup::default() });
+    let term = sim.status(0)[0].term;
+    sim.process(0).log.note_lateness(SECOND);
+    sim.part(&[0]);
+    sim.wait(SECOND, MS / 4, |sim| sim.status(1)[0].term > term);
+    sim.cuts.clear();
+    sim.part(&[1]);
+    sim.run_for(SECOND);
+    assert_eq!(sim.owner_status(0).unwrap().term, term);
+    sim.kill(1);
+    sim.cuts.clear();
+    sim.start(1);
+    sim.settle();
+}
+
+#[test]
+fn a_fast_clock_beyond_a_link_that_is_cut_one_way_sets_no_one_back() {
+    let mut sim = cluster(4);
+    sim.run_for(SECOND);
+    for (id, rate) in [(1, 990), (2, 1010)] {
+        let now = sim.now;
+        let node = sim.node(id);
+        (node.clock_offset, node.clock_rate) = (node.clock(now) - now * rate / 1000, rate);
+    }
+    sim.cuts.insert((1, 2));
+    sim.run_for(70 * SECOND);
+    assert_eq!(sim.node(1).notes, [""; 0]);
 }
 
 #[track_caller]

@@ -432,7 +432,6 @@ impl Sim {
         }
         if self.process(id).log.is_superseded() {
             assert!(self.node(id).has_had_twin || self.garble.is_some(), "node {id} gave way to no twin");
-            self.node(id).has_exited = true;
             self.kill(id);
         }
     }

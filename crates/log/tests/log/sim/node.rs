@@ -98,8 +98,6 @@ pub struct Node {
     pub notes: Vec<String>,
     pub steps: u64,
     pub has_had_twin: bool,
-    /// Its process has ended itself, on hearing of a second twin.
-    pub has_exited: bool,
 }
 
 impl Node {

@@ -1,7 +1,7 @@
 //! What the directory, an operator and a hypervisor do to a cluster of logs.
 
 use super::{MemoryDisk, SPLIT, Setup, Sim, node::Process};
-use lanternfall_model::{Micros, NodeId, NodeInfo, ShardId, ShardInfo, ShardMap};
+use lanternfall_model::{MS, Micros, NodeId, NodeInfo, ShardId, ShardInfo, ShardMap};
 use std::sync::Arc;
 
 /// A process that stands still, with its folder and its clock.
@@ -77,14 +77,41 @@ impl Sim {
         self.barred.clear();
     }
 
-    /// Stalls the node's process, and starts another on a copy of its folder.
-    pub fn start_twin(&mut self, id: NodeId) -> Stalled {
+    fn stall(&mut self, id: NodeId) -> Stalled {
         let node = self.node(id);
         let (process, disk) = (node.process.take().unwrap(), node.disk.clone());
-        node.has_had_twin = true;
-        let stalled = Stalled { id, process, disk, clock: (node.clock_offset, node.clock_rate) };
+        Stalled { id, process, disk, clock: (node.clock_offset, node.clock_rate) }
+    }
+
+    /// Stalls the node's process, and starts another on a copy of its folder.
+    pub fn start_twin(&mut self, id: NodeId) -> Stalled {
+        let stalled = self.stall(id);
+        self.node(id).has_had_twin = true;
         self.start(id);
         stalled
+    }
+
+    /// A process and its twin run in short turns. The first reaches only `peer`, and the twin all others that the cuts allow.
+    pub fn run_both(&mut self, mut first: Stalled, peer: NodeId, span: Micros) -> Stalled {
+        let (id, end) = (first.id, self.now + span);
+        self.cut_both_ways(id, peer);
+        let cuts = self.cuts.clone();
+        while self.now < end {
+            self.run_for(40 * MS);
+            let twin = self.stall(id);
+            self.part(&[id]);
+            self.cuts.retain(|link| ![(id, peer), (peer, id)].contains(link));
+            self.wake(first);
+            self.run_for(40 * MS);
+            first = self.stall(id);
+            self.cuts = cuts.clone();
+            // What the peer sends meanwhile waits for the next turn.
+            self.cuts.remove(&(peer, id));
+            self.stalls.insert((peer, id), self.now + 41 * MS);
+            self.wake(twin);
+        }
+        self.cuts = cuts;
+        first
     }
 
     /// The twin ends, and its folder is never seen again.
