@@ -43,3 +43,18 @@ for _, target in { "bank:treasury", "bank:nothing" } do
         expect(sim.get(target).state.paid, 5)
     end)
 end
+
+test("a send whose reply is due as its sender goes is listed", require("./known_bug")(3701, "expected 1, got 0", function()
+    sim.deploy("courier", [[return {
+        run = function()
+            world.send("bank:nothing", "pay", 5, { reply = "_heard" })
+            world.sleep(500, { hold = true })
+            world.destroy()
+        end,
+        _heard = function() end,
+    }]])
+    sim.spawn("arena:courier", { script = "courier" })
+    sim.send("arena:courier", "run")
+    sim.spawn("arena:courier")
+    expect(#sim.failed("arena:courier"), 1)
+end))

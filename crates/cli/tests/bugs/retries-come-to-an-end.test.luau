@@ -13,6 +13,7 @@ local TILL = [[
         note = note,
         keyed = function(self, event) world.call("c:bank", "book", nil, { key = event.args }); note(self, event) end,
         far_keyed = function(_, event) world.call("a:shop", "keyed", event.args) end,
+        foreign_keyed = function(_, event) world.call("e:agent", "keyed", event.args) end,
         book = function() world.call("d:vault", "open") end,
         open = function(self) if not self.state.is_open then error({ code = self.state.code, message = "not yet" }) end end,
         held = function(self, event) world.sleep(100, { hold = true }); world.call("c:bank", "book"); note(self, event) end,
@@ -91,4 +92,24 @@ test("the next tick of a slow timer waits behind its retry, and behind the timer
     sim.heal()
     sim.advance(59000)
     expect(sim.get("b:till").state.trail, { "tick", "once", "tick" })
+end)
+
+test("an error that one handler got from a key does not end the retries of another in the same words", function()
+    build("conflict")
+    sim.send("a:shop", "run", { args = { { name = "far_keyed", args = "first" } } })
+    sim.advance(5000)
+    sim.send("c:bank", "run", { args = { { name = "open" }, { name = "note", args = "second" } } })
+    sim.advance(1000)
+    expect(sim.get("b:till").state.trail, {})
+    mend()
+    expect({ sim.get("b:till").state.trail, #sim.failed("b:till") }, { { "second" }, 1 })
+end)
+
+test("a send is listed if the key that keeps its error is another creator's", function()
+    build("stale")
+    sim.spawn("e:agent", { script = "till", creator = "rook", state = { trail = {} } })
+    local sends = { { name = "foreign_keyed", args = "first" }, { name = "note", args = "second" } }
+    sim.send("a:shop", "run", { args = sends })
+    mend()
+    expect({ sim.get("b:till").state.trail, #sim.failed("b:till") }, { { "second" }, 1 })
 end)
