@@ -3,11 +3,11 @@
 use crate::strangers::{Plaza, code, event, request};
 use crate::world::{World, buy};
 use lanternfall_model::protocol::{Batch, Create, Op, ToNode};
-use lanternfall_model::{Code, Items, MS, SECOND, script_object_id, wire};
+use lanternfall_model::{Code, Items, MS, NodeId, SECOND, script_object_id, wire};
 use lanternfall_sim::cluster::Fate;
 use lanternfall_world::PeerMessage;
 use serde_json::json;
-use std::{cell::Cell, rc::Rc};
+use std::{cell::RefCell, collections::BTreeSet, rc::Rc};
 
 /// How long each of twenty events, 20 ms apart, takes.
 fn ping_times(plaza: &mut Plaza, door: &str) -> Vec<u64> {
@@ -20,18 +20,20 @@ fn ping_times(plaza: &mut Plaza, door: &str) -> Vec<u64> {
     times.collect()
 }
 
-/// A ping takes two steps of 4 ms. It takes a third if its followers spend one on their own shards' heartbeats.
+/// A ping takes two steps of 4 ms. It takes a third if two of its followers spend one on other shards' heartbeats, of logs or of scripts' copies.
 #[test]
 fn endless_loops_do_not_delay_a_neighbour() {
     for phase in 0..6 {
         let mut plaza = Plaza::new();
         let (door, hog) = (plaza.object("alice", "door", json!({})), plaza.object("mallory", "hog", json!({})));
-        let (owner, have_others_beaten) = (plaza.cluster.owner_of(&door).unwrap().into(), Rc::new(Cell::new(false)));
-        let noted = have_others_beaten.clone();
+        let (owner, busy) = (plaza.cluster.owner_of(&door).unwrap().into(), Rc::new(RefCell::new(BTreeSet::new())));
+        let (noted, members) = (busy.clone(), plaza.cluster.map().shard_of(&door).members.clone());
         plaza.cluster.observe(move |packet| {
-            if packet.from != owner && packet.to != owner && matches!(packet.peer_message(), Some(PeerMessage::Log(_)))
-            {
-                noted.set(true);
+            let is_heartbeat =
+                matches!(packet.peer_message(), Some(PeerMessage::Log(_) | PeerMessage::ScriptCopies(_)));
+            if is_heartbeat && packet.from != owner && packet.to != owner {
+                let is_busy = |it: &&NodeId| [packet.from, packet.to].contains(&(**it).into());
+                noted.borrow_mut().extend(members.iter().filter(is_busy).copied());
             }
         });
         plaza.cluster.run_for(phase * 3 * MS);
@@ -39,10 +41,10 @@ fn endless_loops_do_not_delay_a_neighbour() {
         for ping in 0..20 {
             plaza.cluster.run_for(20 * MS);
             let asked = plaza.cluster.now();
-            have_others_beaten.set(false);
+            busy.borrow_mut().clear();
             assert_eq!(plaza.cluster.event(&door, "ping", json!(null)), Ok(json!("pong")));
             let ms = (plaza.cluster.now() - asked) / MS;
-            assert!(ms <= if have_others_beaten.get() { 14 } else { 10 }, "ping {ping} took {ms} ms in phase {phase}");
+            assert!(ms <= if busy.borrow().len() >= 2 { 14 } else { 10 }, "ping {ping} took {ms} ms in phase {phase}");
         }
         assert!(plaza.gauges().queued_tasks > 50);
     }
