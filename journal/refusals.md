@@ -27,7 +27,7 @@ A handler that has had an effect is not subject to its client's deadline, the pa
 | Error | When | Why it cannot wait |
 |---|---|---|
 | `timeout` | A server that it needs is silent, or its callee is slow in itself | The fifth promise asks for that. |
-| `timeout` | A lock is not free for 30 s, or a line at its target does not move | The holder may be waiting for it. |
+| `timeout` | A lock does not change hands for 30 s, or a line at its target does not move | The holder may be waiting for it. |
 | `conflict` | It is the victim of a circle, or its object was replaced | No order is left in which it could finish. |
 | `conflict` | Its burn or destroy meets a trade that has no verdict for a second | That trade needs a failed server. |
 | `limit`, `overloaded` | The full share is another creator's, or the avatars' | Whoever fills that share could keep the handler's object closed. |
@@ -36,3 +36,10 @@ A handler that has had an effect is not subject to its client's deadline, the pa
 | `partial` | A keyed callee has had its effect, and the keys' reserve cannot hold its result | The result is gone. |
 
 Calls' keys last a day. So once they are full, a shop that is paid before its keyed call loses one sale in each ten minutes, and its other buyers are refused.
+
+## Why the promise keeps two exceptions
+
+**Room.** What a handler will need is not known before its effect. Paid handlers whose notes have filled the reserve each need more before any can end, so only an error or unbounded memory ends that wait.
+Reserving each handler's possible megabyte beforehand would let a small shard run four at a time.
+
+**A third crash.** If the sleepers of such a version still ran, each could crash a node in turn. If they waited for the operator, they would hold their objects, and keep a mended version's `_upgrade` from running. That was not built.

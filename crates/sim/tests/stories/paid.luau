@@ -51,6 +51,10 @@ local ways: { [string]: (any, string) -> () } = {
     queue = function(_, bank)
         world.call(bank, "serve_at_till", nil, { hold = false })
     end,
+    queue_here = function()
+        world.lock("till")
+        world.sleep(400)
+    end,
     caught = function(_, bank)
         pcall(world.call, bank, "ponder", nil, { hold = false })
     end,

@@ -201,6 +201,20 @@ fn paid_handlers_calls_do_not_time_out_in_the_line_of_a_lock() {
 }
 
 #[test]
+fn a_paid_handler_or_its_callee_outlasts_a_locks_line_that_moves_for_over_half_a_minute() {
+    for (way, fails_over) in [("queue", false), ("queue", true), ("queue_here", false), ("queue_here", true)] {
+        let mut cluster = town(Capacities::default());
+        (0..100).for_each(|_| _ = cluster.begin_event(SHOP, "sell", json!({ "way": way, "bank": BANK })));
+        cluster.run_for(33 * SECOND);
+        if fails_over {
+            cluster.fail_over(if way == "queue" { BANK } else { SHOP });
+        }
+        cluster.run_for(12 * SECOND);
+        assert_eq!(sales(&mut cluster), json!([100, 100, 0]), "{way}, {fails_over}");
+    }
+}
+
+#[test]
 fn a_call_whose_timeout_is_caught_gets_that_on_time_in_a_line_that_moves() {
     let mut cluster = town(Capacities::default());
     (0..400).for_each(|_| _ = cluster.begin_event(SHOP, "sell", json!({ "way": "caught", "bank": BANK })));

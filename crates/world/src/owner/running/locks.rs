@@ -11,6 +11,10 @@ use std::collections::hash_map::Entry;
 /// The object, its life and the lock's name.
 pub type LockKey = (Name, u32, Name);
 
+pub fn not_free(name: &Name) -> String {
+    format!("lock `{name}` was not free within {} ms", limits::LOCK_WAIT_MS)
+}
+
 impl Start {
     pub fn lock_key(&self, name: &Name) -> LockKey {
         (self.event.object.clone(), self.life, name.clone())
@@ -102,10 +106,14 @@ impl Owner {
     pub(in crate::owner) fn release_locks(&mut self, handler: &mut Handler, kept: usize) {
         for name in handler.progress.locks.split_off(kept) {
             let key = handler.start.lock_key(&name);
+            self.running.handlers.passed_locks.remove(&key);
             // The line may still name handlers that have stopped waiting.
             loop {
                 match self.running.handlers.locks.get_mut(&key).and_then(|line| line.pop_front()) {
-                    Some((next, _)) if self.grant_lock(next, &name) => break,
+                    Some((next, _)) if self.grant_lock(next, &name) => {
+                        self.running.handlers.passed_locks.insert(key, self.books.now_ms);
+                        break;
+                    }
                     Some(_) => {}
                     None => break drop(self.running.handlers.locks.remove(&key)),
                 }

@@ -1,4 +1,4 @@
-//! Puts off the timeout of a write or call that is only waiting its turn, if that timeout could leave work half done.
+//! Puts off the timeout of a write, call or lock that is only waiting its turn, if that timeout could leave work half done.
 //!
 //! `front::queued` says how this shard hears of that. Only the handler's stack shows whether a `pcall` would catch the error,
 //! so the alarm just wakes the handler, and the decision comes before its turn.
@@ -8,8 +8,10 @@ use crate::ledger::{Awaited, Trace, Wait};
 use crate::owner::Owner;
 use crate::owner::memory::shortage::PATIENCE_MS;
 use crate::owner::running::handlers::Handler;
+use crate::owner::running::locks::not_free;
 use crate::owner::running::waits::NO_RECEIPT;
 use crate::{PATIENT_DEPTHS, Patience, previous};
+use lanternfall_model::limits::LOCK_WAIT_MS;
 use lanternfall_model::{Code, Format, Packed};
 use lanternfall_script::{Call, Ticket};
 
@@ -57,6 +59,15 @@ impl Owner {
     /// When the call's time is up, counted from when its line last moved, unless that has passed.
     pub(super) fn later_deadline(&self, handler: &Handler, ticket: Ticket) -> Option<u64> {
         let wait = handler.progress.waits.iter().find(|wait| wait.ticket == ticket)?;
+        if let Awaited::Lock(name) = &wait.on {
+            // If it was due in an earlier reign, that one had put it off.
+            let inherited = Some(self.books.clock_ms_since).filter(|since_ms| wait.due_ms < *since_ms);
+            let moved_ms =
+                self.running.handlers.passed_locks.get(&handler.start.lock_key(name)).copied().or(inherited)?;
+            let must_finish = handler.progress.trace == Trace::Stands || handler.patience != Patience::Never;
+            return Some(moved_ms + LOCK_WAIT_MS)
+                .filter(|ms| must_finish && !handler.may_stall() && *ms > self.books.now_ms);
+        }
         let &Wait { on: Awaited::Receipt, letter: Some(letter), timeout_ms, .. } = wait else { return None };
         let word = self.letters.words.of(letter)?;
         // A callee's caller may have had an effect. A start has rules of its own.
@@ -76,14 +87,18 @@ impl Owner {
         is_caught: impl FnOnce() -> bool,
         cx: &mut Context,
     ) {
-        let Some(&mut Wait { on: Awaited::Receipt, is_timed: false, .. }) = handler.wait(ticket) else { return };
+        let Some(&mut Wait { on: Awaited::Receipt | Awaited::Lock(_), is_timed: false, .. }) = handler.wait(ticket)
+        else {
+            return;
+        };
         let due_ms = self.later_deadline(handler, ticket).filter(|_| !is_caught());
         let wait = handler.wait(ticket).expect("just seen");
         if let Some(due_ms) = due_ms {
             (wait.due_ms, wait.is_timed) = (due_ms, true);
         } else {
             cx.link.counters.wait_timeouts += 1;
-            wait.on = Awaited::Turn(Err(Code::Timeout.because(NO_RECEIPT)));
+            let why = if let Awaited::Lock(name) = &wait.on { not_free(name) } else { NO_RECEIPT.to_owned() };
+            wait.on = Awaited::Turn(Err(Code::Timeout.because(why)));
         }
     }
 }
