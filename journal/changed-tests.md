@@ -399,3 +399,12 @@ It ends a wait and adds no vote: the loss has no age, so the seat is never given
 Two of those had each entry that the old seat helped to commit, so a loss takes three bad disks. Other candidates already counted that seat as lost, on this node's word.
 
 A stall remained, which was reasoned here and [later shown and mended](lost-disks.md#a-second-loss-in-mid-change). If a second of four disks is lost at that moment, the outgoing voters need a rescue. The newcomer never gives up its old seat, so it cannot win, and it refuses shorter logs.
+
+## Isolation, after 0.2.0
+
+| Test or checker | Change | Why |
+|---|---|---|
+| `line` | An event with a write or call is judged until its first question or knock. A letter may overtake only where a holder had knocked. The next of a lane may not. | All three were excused without a bound |
+| `isolation` | A handler with no end counts among an event's rivals while it may hold | Seed 91002302 of 43674cfd blamed a wait behind a reader whose client had given up. That reader held for a call to a busy object, and no node was failed then. |
+| `stories/outages.rs` | A caller that is turned away gets `refused`, not `timeout` | Nothing was done, and its time was not up |
+| `relief.rs`, whose wait shrinks from 30 ms on (c3cb8c68) | It stands, and now has a test | The 10 s were for delays at most 33 ms over the usual, which lasted 5 s. Those still wait 8 s. |

@@ -1,4 +1,4 @@
-//! No one starves in the line at a gate: no later handler takes it first, except a letter or the next of a lane.
+//! No one starves in the line at a gate: no later handler takes it first, except a letter for which a holder lets go.
 //!
 //! A breach costs only time, so no answer shows it. Under faults a line is made anew by each owner, so only calm runs count.
 

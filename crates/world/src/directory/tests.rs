@@ -303,6 +303,17 @@ fn a_mild_delay_moves_shards_only_if_it_lasts() {
 }
 
 #[test]
+fn the_worse_a_delay_is_the_sooner_it_moves_shards() {
+    let seconds = [20.0, 40.0, 44.0, 60.0].map(|delay_ms: f64| {
+        let mut fleet = Fleet::of(24.0);
+        fleet.run(10);
+        fleet.capacities[5] = 16.0 / (1.0 - 1.0 / delay_ms);
+        (1..15).find(|_| fleet.run(1) == 0 && fleet.moves > 0).unwrap()
+    });
+    assert!(seconds.iter().rev().is_sorted() && seconds[0] > 10 && seconds[1] < 10 && seconds[3] <= 2, "{seconds:?}");
+}
+
+#[test]
 fn a_drained_node_stays_until_every_shard_is_seen_to_do_without_it() {
     let mut map = ShardMap::founding((1..=6).map(|id| node(id, id, 0)).collect(), 1);
     drain(&mut map, 6).unwrap();

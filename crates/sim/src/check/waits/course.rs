@@ -106,6 +106,10 @@ impl<'h> Course<'h> {
         questions.map(|it| true_time_of(it.unix_ms)).max()
     }
 
+    pub fn first_inquiry_at(&self, handler: Tag) -> Option<Micros> {
+        self.witnessed(handler).filter(|it| it.inquiry.is_some()).map(|it| true_time_of(it.unix_ms)).min()
+    }
+
     /// When an event last stopped keeping back its client's later requests. A reader that starts again may ask only then.
     pub fn made_way_at(&self, event: Tag) -> Option<Micros> {
         let asked_at = self.last_question_at(event).unwrap_or(0);

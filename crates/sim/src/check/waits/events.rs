@@ -21,6 +21,8 @@ impl<'h> Events<'h> {
         let (course, plan) = (&self.0, self.0.history.plan);
         let overlaps = |handler: &Tag| {
             let copies = course.history.attempts[*handler].iter().map(|it| it.ended);
+            // A reader whose client has given up holds its object until its letter is refused, and is then dropped with no end.
+            let copies = copies.chain(course.holds(*handler).map(|(_, (_, until))| until));
             course.asked_at(*handler).is_some_and(|at| at <= event.ended)
                 && course.ended_at(*handler).or(copies.max()).is_none_or(|at| at >= event.began)
         };

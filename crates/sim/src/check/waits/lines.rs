@@ -87,6 +87,9 @@ fn covers(history: &History, spans: impl Iterator<Item = Span>, (from, until): S
 
 /// A handler that came after the event's last run was undone and took the gate before it. A line ends with its reign.
 pub fn overtaker(course: &Course, event: &Attempt, since: Micros) -> Option<Tag> {
+    // Once it has asked or knocked, it waits for its letter's target, and lets others by.
+    let asked_at = course.first_inquiry_at(event.tag).map(|at| at.saturating_sub(SCRIPT_TICK));
+    let event = &Attempt { ended: asked_at.into_iter().fold(event.ended, Micros::min), ..event.clone() };
     let undone_at = course.undone_before(event.tag, event.ended).filter(|at| *at + SCRIPT_TICK >= event.began)?;
     // It may have been outdated, and then have paused once more before it joined the line.
     let paused_until = course.pauses(event.tag).into_iter().map(|(_, until)| until).max();
@@ -102,15 +105,9 @@ pub fn overtaker(course: &Course, event: &Attempt, since: Micros) -> Option<Tag>
     let in_line_at = cleared_at.chain(paused_until).fold(since.max(undone_at), Micros::max);
     let too_late = event.ended - course.history.scenario.unhindered();
     let reign = course.reign_at(event.tag, undone_at);
-    // One that waits for its letter's target lets others by.
-    if course.steps_of(event.tag).any(|step| matches!(plan.action(step), Action::Write { .. } | Action::Call { .. })) {
-        return None;
-    }
     let keeps_to_line = |other: &Tag| match plan.steps[*other].parent.map(|cause| plan.action(cause)) {
-        // A letter is let in first if that parts a circle.
-        Some(Action::Call { .. } | Action::Send { .. }) => false,
-        Some(_) => true,
-        None => !has_waited_in_lane(course, *other),
+        Some(Action::Call { .. } | Action::Send { .. }) => !may_have_parted_circle(course, *other),
+        _ => true,
     };
     let mut overtakers =
         course.handlers_of(&course.history.plan.steps[event.tag].host).filter(keeps_to_line).filter(|&other| {
@@ -141,9 +138,12 @@ fn behind_askers_until(course: &Course, event: &Attempt) -> Option<Micros> {
     until
 }
 
-/// An event that becomes the first of its avatar's lane runs at once, before the line moves.
-fn has_waited_in_lane(course: &Course, event: Tag) -> bool {
-    course.history.attempts[event].iter().any(|copy| avatars_line(course, copy, copy.began).ahead > 0)
+/// A letter is let in first only in place of a holder that lets go for it. That one has knocked.
+fn may_have_parted_circle(course: &Course, letter: Tag) -> bool {
+    let Some((from, until)) = course.asked_at(letter).zip(course.served_at(letter)) else { return false };
+    let rivals = course.handlers_of(&course.history.plan.steps[letter].host).filter(|rival| *rival != letter);
+    let mut knocks = rivals.flat_map(|rival| course.witnessed_knocks(rival));
+    knocks.any(|(_, knock)| knock.0 <= until && from <= knock.1 + SCRIPT_TICK)
 }
 
 /// Whether a client's request was refused by a line that was too long for the time that it had left.
