@@ -21,6 +21,8 @@ local AGENT = [[return {
         world.write("near:cell", { add = { n = 1 } })
         self.state.n = n + 1
     end,
+    bump = function(self, event) return world.write(event.args, { add = { n = 1 } }) end,
+    call_twice = function() world.call("near:cell", "inc"); world.call("near:cell", "inc") end,
     look = function(self, event) return world.read(event.args, { fresh = true }).state.n end,
     inc = function(self) self.state.n += 1 end }]]
 
@@ -81,4 +83,31 @@ test("after its sleep such a handler holds its object like any other", function(
     end
     sim.wait(pending)
     expect(sim.get("near:agent").state.n, 601)
+end)
+
+test("a reader that waits behind a stream of letters to a failed shard keeps no one out", function()
+    setup()
+    sim.cut("far:cell")
+    for key = 1, 80 do
+        push("far:cell", key, false)
+        sim.start("near:agent", "look", { args = "far:cell" })
+        sim.advance(70)
+        local began = sim.now()
+        sim.send("near:agent", "look", { args = "near:cell" })
+        assert(sim.now() - began < 50, `look {key} took {sim.now() - began} ms`)
+    end
+end)
+
+test("letters that time out do not teach their object to outwait the next", function()
+    setup()
+    sim.cut("far:cell")
+    for _ = 1, 50 do
+        sim.start("near:agent", "bump", { args = "far:cell" })
+        sim.advance(100)
+    end
+    sim.start("near:agent", "call_twice")
+    sim.advance(300)
+    local began = sim.now()
+    sim.send("near:agent", "bump", { args = "near:cell" })
+    assert(sim.now() - began < 50, `it took {sim.now() - began} ms`)
 end)

@@ -238,7 +238,7 @@ impl Owner {
             self.leave_holders(&key, handler.id);
         }
         if let Some(Claim { role: Role::Declared { to, rank }, .. }) = old.as_deref() {
-            self.end_letter(&key, handler.id, *rank, to);
+            self.end_letter(&key, handler, *rank, to);
         }
         self.running.handlers.gates.enter(handler, now_ms);
         self.gates_mut().stir(key);

@@ -115,6 +115,15 @@ impl Owner {
         }
     }
 
+    /// Says whether the object's shard is overdue, and if so asks whether it is back, without waiting for the answer.
+    pub(super) fn recheck_overdue_shard(&self, handler: &Handler, about: &Name, cx: &mut Context) -> bool {
+        let is_overdue = self.is_overdue_shard(handler, about, cx);
+        if is_overdue {
+            send_question(handler, &(about.clone(), Topic::Presence), cx);
+        }
+        is_overdue
+    }
+
     /// Whether a letter to this object would probably wait in vain, as far as the handler has heard.
     pub(super) fn is_overdue_target(&self, handler: &Handler, to: &Name, cx: &Context) -> bool {
         self.is_overdue_shard(handler, to, cx) && handler.asking().is_none_or(|asking| asking.answers() == 0)

@@ -153,8 +153,11 @@ impl Owner {
             _ => return None,
         };
         let need = Need::Receipts(target.clone(), self.last_letter(handler));
-        // A steady stream of letters would keep it waiting for good. So the second time, it keeps new ones back.
-        if handler.draft.as_ref().is_some_and(|draft| draft.seat.has_met_letters) && !self.is_behind(handler) {
+        // A steady stream of letters would keep it waiting for good. So the second time, it keeps new ones back, unless
+        // their target may have failed.
+        if self.recheck_overdue_shard(handler, target, cx) {
+            self.let_go_if_alone(handler);
+        } else if handler.draft.as_ref().is_some_and(|draft| draft.seat.has_met_letters) && !self.is_behind(handler) {
             let need = Need::Turn { used: Footprint::default(), keeps: Keeps::Gate };
             if self.is_kept_out(handler, &need) {
                 return Some(Want { need, call });

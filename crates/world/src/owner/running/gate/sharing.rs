@@ -69,11 +69,11 @@ impl Sharing {
     }
 
     /// Returns those who have waited for it.
-    fn remove(&mut self, rank: Rank, to: &Name, now_ms: u64) -> Vec<u64> {
+    fn remove(&mut self, rank: Rank, to: &Name, answered_ms: Option<u64>) -> Vec<u64> {
         let Declared { claim, since_ms, followers, .. } =
             self.letters.remove(self.position_of(rank)).expect("it is out");
-        // One letter that has timed out says little about the next.
-        let trip_ms = (now_ms - since_ms).min(self.patience_ms());
+        // One slow letter says little about the next, and one that has timed out says nothing.
+        let trip_ms = answered_ms.map_or(self.usual_trip_ms, |ms| (ms - since_ms).min(self.patience_ms()));
         self.usual_trip_ms = (7 * self.usual_trip_ms + trip_ms).div_ceil(8);
         self.ways.remove_use(rank, way_to(to, claim.is_sharer()));
         self.footprints.remove(rank, &claim.footprint);
@@ -186,14 +186,14 @@ impl Sharing {
 
 impl Owner {
     /// A declared handler has had its receipt, or has given up on it.
-    pub(super) fn end_letter(&mut self, key: &Key, handler: u64, rank: Rank, to: &Name) {
-        let now_ms = self.books.now_ms;
+    pub(super) fn end_letter(&mut self, key: &Key, handler: &Handler, rank: Rank, to: &Name) {
+        let answered_ms = (!handler.recall.has_missed_receipt).then_some(self.books.now_ms);
         let gate = self.gate_mut(key);
-        gate.line.test_those_behind(handler);
-        for follower in gate.sharing.remove(rank, to, now_ms) {
+        gate.line.test_those_behind(handler.id);
+        for follower in gate.sharing.remove(rank, to, answered_ms) {
             self.wake_in_turn(follower);
         }
-        self.test_knocks_behind(key, handler);
+        self.test_knocks_behind(key, handler.id);
     }
 
     /// The newest of the declared letters that are out, which a turn that has met one of them waits for at most.

@@ -229,6 +229,17 @@ impl Owner {
         }
     }
 
+    /// A holder's count waits for verdicts, and those of its waiters' trades would only come after it. They must drop their votes.
+    pub(in crate::owner) fn test_voters_behind(&mut self, holder: &Handler) {
+        if holder.held_counts().next().is_none() {
+            return;
+        }
+        let is_voter = |rival: &&Handler| holder.held_counts().any(|id| rival.keeps_vote_on(id));
+        let voters = Vec::from_iter(self.handlers_of(&holder.start.event.object).filter(is_voter).map(|it| it.id));
+        self.schedule.queues.charge(LOOK_COST * self.handlers_of(&holder.start.event.object).count());
+        voters.into_iter().for_each(|voter| self.test_waiter(voter));
+    }
+
     /// Lets a waiter go, or files it under the one that it now waits for.
     fn test(&mut self, key: &Key, place: u64, cx: &mut Context) -> Option<Job> {
         let (gate, now_ms) = (&self.gates().by_object[key], self.books.now_ms);
@@ -287,6 +298,10 @@ impl Owner {
                 && handler.draft().seat.give_up_call()
             {
                 alarms[0] = Some(now_ms);
+            }
+            let top = self.gates().by_object[key].holders.top().and_then(|top| self.running.handlers.by_id.get(&top));
+            if top.is_some_and(|top| top.held_counts().any(|id| handler.keeps_vote_on(id))) {
+                self.drop_calls(&mut handler, cx);
             }
             if lets_go {
                 self.let_go(&mut handler);
