@@ -1,12 +1,14 @@
-# Bug 1215: a creator's deleted script hides the operator's of that name
+# Bug 1215: a creator's deleted script hid the operator's of that name
 
-**Open.**
+**Fixed,** from `upgrade finish` on.
 
-A tester of a studio's work found it. A creator deploys `door` and deletes it. A new object of that creator then gets "there is no script door", though the operator has one. Nothing is lost, and deploying the name again mends it.
+A tester of a studio's work found it. A creator deployed `door` and deleted it. A new object of that creator then got "there is no script door", though the operator had one.
 
-**Cause.** A delete deploys a marker, and a shard ranks any script of the creator's above the operator's.
+**Cause.** A delete deploys a marker, and a shard binds one code to each creator and name. The marker must stay for the existing objects, whose state the operator's code does not know.
 
-**Why it is open.** A shard binds one code to each creator and name. Passing over the marker would also run the operator's code on the state of the existing objects, which must answer `not_found`.
-Telling old objects from new needs a second kind in the ledger and in backups.
+**Fix.** An object that is made, spawned or given the script afterwards gets a second kind, named `door+`, which passes over the marker. Backups keep that name, and users see `door`.
+A new deploy of the creator's takes over both kinds. A spawn that was made before its shard knew the script moves to the second kind once the lookup ends.
 
-The marked test is `a_new_object_gets_the_operators_script_once_its_creators_is_deleted`, in `crates/sim/tests/stories/script_changes.rs`.
+**Cost.** Each such kind counts against the creator's names of scripts, and 0.2.0's restore sets its objects aside. If the shard fails over during a spawn's lookup, that object still needs a `set-script`.
+
+The tests are `a_new_object_gets_the_operators_script_once_its_creators_is_deleted` and the next, in `crates/sim/tests/stories/script_changes.rs`.

@@ -409,7 +409,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2214](2214-another-search-passes-for-a-repeat.md) | A loop that counted, or sought something else, passed for a repeated search | Fixed |
 | [2215](2215-a-right-stored-sleeper-is-stopped.md) | The guard ended some right sleepers that 0.2.0 stored | Fixed |
 | [2216](2216-a-shown-value-is-a-doubt.md) | An accepted sleeper that read the clock could sleep 33 times, and then fail | Fixed |
-| [2217](2217-a-failover-revives-a-replaced-script.md) | After a failover, a sleeper from before an upgrade revives its replaced script | Open |
+| [2217](2217-a-failover-revives-a-replaced-script.md) | After a failover, a sleeper from before an upgrade revived its replaced script | Fixed |
 | [3202](3202-the-retest-excuses-too-much.md) | The retest of stored sleepers let some oversell | Fixed |
 | [3201](3201-an-old-file-changes-its-rule.md) | A stored version that was deployed again got the new rule for tables | Fixed |
 | [3200](3200-an-own-call-passes-for-a-rival.md) | A stored sleeper took its own call's change for a rival's | Fixed |
@@ -420,7 +420,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1212](1212-set-script-skips-an-init.md) | `set-script` opened an object without its `_init` | Fixed |
 | [1213](1213-a-higher-version-cannot-mend-an-upgrade.md) | A higher `state_version` could not mend a failed upgrade | Fixed |
 | [1214](1214-an-upgrade-begins-a-sleep-again.md) | An upgrade began a sleep again | Fixed |
-| [1215](1215-a-deleted-script-hides-the-operators.md) | A creator's deleted script hides the operator's of that name | Open |
+| [1215](1215-a-deleted-script-hides-the-operators.md) | A creator's deleted script hid the operator's of that name | Fixed |
 | [1111](1111-an-upgrade-refuses-another-entry.md) | A paid handler of 7cc21189 got `conflict` for an entry that no one had changed | Fixed |
 | [1112](1112-a-reworded-error-ends-a-sleeper.md) | A longer list of options in an error ended a sleeper of 7cc21189 | Fixed |
 | [1600](1600-mistyped-revocation-succeeds.md) | A mistyped revocation reported success | Fixed |

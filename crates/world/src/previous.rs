@@ -8,6 +8,11 @@ const PREVIOUS: Format = Format(7);
 const _: () =
     assert!(PREVIOUS.0 == Formats::OF_THIS_BUILD.oldest.0, "this file is for a format that is no longer spoken");
 
+/// An owner of format 7 would find no script for a kind whose name ends in `LATER`.
+pub fn lacks_later_kinds(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
 /// A handler that format 7 must be able to replay has that release's rules for tables.
 #[inline]
 pub fn has_earlier_notes(format: Format) -> bool {

@@ -5,6 +5,8 @@ use lanternfall_model::{Code, Error, Name, Packed, Value, format_name, limits, w
 use lanternfall_script::Script;
 use std::cmp::Ordering;
 
+pub use lanternfall_model::source::{LATER, plain_name};
+
 pub const CURRENT: &str = "_current";
 
 /// Marks a deleted script's object, so that a listing need not decode it.

@@ -83,7 +83,7 @@ fn check_sensor(Sensor { name, sphere, inside, .. }: &Sensor) -> Result<(), Erro
 impl Object {
     pub(super) fn check(&self) -> Result<(), Error> {
         check_name("creator", &self.creator)?;
-        self.script.iter().try_for_each(|script| check_name("script", script))?;
+        self.script.iter().try_for_each(|script| check_name("script", crate::source::plain_name(script)))?;
         require(matches!(self.state.value(), Value::Map(_) | Value::Nil), "state must be a table of named fields")?;
         self.state.check_saved("state").and(self.items.check_saved("items"))?;
         self.stay.iter().try_for_each(|stay| crate::presence::check_bare("region", &stay.region))?;

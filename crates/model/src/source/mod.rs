@@ -32,6 +32,15 @@ pub fn unmarked(source: &str) -> &str {
     split_off_dropped(source).0.strip_suffix(KEEPS_TABLES_MARK).unwrap_or(source)
 }
 
+/// A creator's deleted script keeps its objects from running the operator's of that name. So objects that are made afterwards
+/// get a *later* kind, whose name has one more of these.
+pub const LATER: char = '+';
+
+/// The script that a kind's name stands for.
+pub fn plain_name(name: &str) -> &str {
+    name.trim_end_matches(LATER)
+}
+
 /// A file's text as if it had been saved with no byte order mark, and with LF at the end of each line.
 pub fn tidy(text: &str) -> String {
     text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n")

@@ -221,17 +221,62 @@ fn a_standing_offer_is_no_data_that_would_stop_an_init() {
     gets_ready_on_another_script(cluster, "r:window");
 }
 
+/// The operator has a `stall`, and so has Mallory, who deletes hers once `r:old` runs it.
+fn plaza_with_a_deleted_stall() -> Plaza {
+    let mut plaza = Plaza::new();
+    plaza.cluster.deploy("stall", &rental("common", 1)).unwrap();
+    change_own_stall(&mut plaza, Op::Deploy { source: rental("own", 1) });
+    make_for_mallory(&mut plaza.cluster, "r:old", "stall");
+    change_own_stall(&mut plaza, Op::Delete);
+    plaza
+}
+
+fn change_own_stall(plaza: &mut Plaza, op: Op) {
+    let request = plaza.as_mallory(&script_object_id("mallory", "stall"), op);
+    plaza.cluster.wait(request).unwrap();
+    plaza.cluster.run_for(SECOND);
+}
+
+fn make_for_mallory(cluster: &mut Cluster, id: &str, script: &str) {
+    cluster.call(id, Op::Create(Box::new(made_by("mallory", script, json!({}))))).unwrap();
+}
+
+fn codes_of<const N: usize>(cluster: &mut Cluster, ids: [&str; N]) -> [Result<serde_json::Value, Code>; N] {
+    ids.map(|id| cluster.event(id, "which", json!(null)).map_err(|error| error.code))
+}
+
 #[test]
 fn a_new_object_gets_the_operators_script_once_its_creators_is_deleted() {
-    lanternfall_known_bug::known_bug(1215, "there is no script purse", || {
-        let mut plaza = Plaza::new();
-        plaza.cluster.deploy("purse", &purse(READY)).unwrap();
-        for op in [Op::Deploy { source: purse("") }, Op::Delete] {
-            let request = plaza.as_mallory(&script_object_id("mallory", "purse"), op);
-            plaza.cluster.wait(request).unwrap();
-        }
-        plaza.cluster.call("r:kid", Op::Create(Box::new(made_by("mallory", "purse", json!({}))))).unwrap();
-    });
+    let (plaza, ids) = (&mut plaza_with_a_deleted_stall(), ["r:old", "r:new"]);
+    let (gone, common) = (|| Err(Code::NotFound), || Ok(json!("common")));
+    make_for_mallory(&mut plaza.cluster, "r:new", "stall");
+    assert_eq!(codes_of(&mut plaza.cluster, ids), [gone(), common()]);
+    plaza.cluster.fail_over("r:new");
+    assert_eq!(codes_of(&mut plaza.cluster, ids), [gone(), common()]);
+    assert_eq!(codes_of(&mut crate::restore::restored(&mut plaza.cluster), ids), [gone(), common()]);
+
+    change_own_stall(plaza, Op::Deploy { source: rental("again", 1) });
+    assert_eq!(codes_of(&mut plaza.cluster, ids), [Ok(json!("again")), Ok(json!("again"))]);
+    change_own_stall(plaza, Op::Delete);
+    make_for_mallory(&mut plaza.cluster, "r:newest", "stall");
+    let ids = ["r:old", "r:new", "r:newest"];
+    assert_eq!(codes_of(&mut plaza.cluster, ids), [gone(), gone(), common()]);
+    assert_eq!(codes_of(&mut crate::restore::restored(&mut plaza.cluster), ids), [gone(), gone(), common()]);
+}
+
+#[test]
+fn so_does_one_that_is_spawned_or_given_that_script_in_any_shard() {
+    let cluster = &mut plaza_with_a_deleted_stall().cluster;
+    cluster
+        .deploy("maker", "return { make = function() return world.spawn({ name = 'kid', script = 'stall' }) end }")
+        .unwrap();
+    for id in ["r:maker", "s:maker", "t:maker", "u:maker"] {
+        make_for_mallory(cluster, id, "maker");
+        let kid = cluster.event(id, "make", json!(null)).unwrap();
+        assert_eq!(codes_of(cluster, [kid.as_str().unwrap()]), [Ok(json!("common"))]);
+        cluster.call(id, set_script("stall")).unwrap();
+        assert_eq!(codes_of(cluster, [id]), [Ok(json!("common"))]);
+    }
 }
 
 fn rental(label: &str, version: u32) -> String {
@@ -292,19 +337,22 @@ fn deploy_rentals(cluster: &mut Cluster, versions: &[(&str, &str, u32)]) {
 #[test]
 fn a_sleeper_from_before_the_worlds_upgrade_does_not_revive_its_script() {
     use lanternfall_sim::rolling::{NEWER, OLDER};
-    let setup = lanternfall_sim::Setup { formats: OLDER, ..lanternfall_sim::Setup::new(5, 1) };
-    let cluster = &mut crate::world::world_of(setup);
-    deploy_rentals(cluster, &[("stall", "stall", 1), ("shop", "small shop", 1)]);
-    cluster.create("r:stall", Some("stall"), json!({}), &[]).unwrap();
-    crate::rolling::roll(cluster, NEWER);
-    rent_stall(cluster);
-    crate::rolling::finish(cluster);
-    cluster.call("r:stall", set_script("shop")).unwrap();
-    deploy_rentals(cluster, &[("shop", "shop", 2)]);
-    assert_eq!(code_of_stall(cluster), Ok(json!("small shop")));
-    cluster.fail_over("r:stall");
-    let code = code_of_stall(cluster);
-    lanternfall_known_bug::known_bug(2217, "stall", || assert_eq!(code, Ok(json!("small shop"))));
+    let to_shop: fn(&mut Cluster) = |cluster| drop(cluster.call("r:stall", set_script("shop")).unwrap());
+    let finish: fn(&mut Cluster) = |cluster| crate::rolling::finish(cluster);
+    for steps in [[finish, to_shop], [to_shop, finish]] {
+        let setup = lanternfall_sim::Setup { formats: OLDER, ..lanternfall_sim::Setup::new(5, 1) };
+        let cluster = &mut crate::world::world_of(setup);
+        deploy_rentals(cluster, &[("stall", "stall", 1), ("shop", "small shop", 1)]);
+        cluster.create("r:stall", Some("stall"), json!({}), &[]).unwrap();
+        crate::rolling::roll(cluster, NEWER);
+        rent_stall(cluster);
+        steps.into_iter().for_each(|step| step(cluster));
+        deploy_rentals(cluster, &[("shop", "shop", 2)]);
+        assert_eq!(code_of_stall(cluster), Ok(json!("small shop")));
+        cluster.fail_over("r:stall");
+        assert_eq!(code_of_stall(cluster), Ok(json!("small shop")));
+        assert_eq!(code_of_stall(&mut crate::restore::restored(cluster)), Ok(json!("small shop")));
+    }
 }
 
 #[test]
@@ -349,21 +397,16 @@ fn a_sleepers_dropped_code_still_serves_after_a_restore() {
 fn a_waiting_upgrade_serves_the_operators_script_only_if_the_object_has_run_it() {
     for has_own in [true, false] {
         let mut plaza = Plaza::new();
-        let change_own = |plaza: &mut Plaza, op| {
-            let request = plaza.as_mallory(&script_object_id("mallory", "stall"), op);
-            plaza.cluster.wait(request).unwrap();
-            plaza.cluster.run_for(SECOND);
-        };
         plaza.cluster.deploy("stall", &rental("common", 1)).unwrap();
         if has_own {
-            change_own(&mut plaza, Op::Deploy { source: rental("first", 1) });
+            change_own_stall(&mut plaza, Op::Deploy { source: rental("first", 1) });
         }
         plaza.cluster.call("r:stall", Op::Create(Box::new(made_by("mallory", "stall", json!({}))))).unwrap();
         rent_stall(&mut plaza.cluster);
         if has_own {
-            change_own(&mut plaza, Op::Delete);
+            change_own_stall(&mut plaza, Op::Delete);
         }
-        change_own(&mut plaza, Op::Deploy { source: rental("second", 2) });
+        change_own_stall(&mut plaza, Op::Deploy { source: rental("second", 2) });
         let expected = if has_own { Err(Code::Conflict) } else { Ok(json!("common")) };
         assert_eq!(code_of_stall(&mut plaza.cluster), expected);
     }

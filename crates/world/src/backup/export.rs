@@ -164,7 +164,7 @@ impl Export<'_> {
             id: id.clone(),
             object: backup::Object {
                 creator: kind.creator.clone(),
-                script: kind.script.clone(),
+                script: if kind.is_creators() { kind.script_name() } else { kind.script.clone() },
                 state: object.state.clone(),
                 items: object.items.clone(),
                 version: object.version,

@@ -45,7 +45,7 @@ const CHORES: &[Chore] = &[
     punctual(|it| it.on_shard_clock(it.triggers.redelivery.next_ms()), |it, cx| it.fire_retries(cx)),
     punctual(|it| it.on_shard_clock(it.running.handlers.next_ms()), |it, cx| it.expire_waits(cx)),
     punctual(|it| at_once(!it.running.ended.is_empty()), |it, cx| it.wake_ended(cx)),
-    punctual(|it| at_once(it.code.scripts.any_reshaped), |it, cx| it.note_deployed_successors(cx)),
+    punctual(|it| at_once(!it.code.scripts.reshaped.is_empty()), |it, cx| it.note_deployed_successors(cx)),
     punctual(|it| at_once(it.has_starts_to_hurry()), |it, cx| it.continue_hurrying(cx)),
     punctual(|it| at_once(it.front.listing.has_work()), |it, cx| it.continue_listings(cx)),
     lazy(|it| at_once(it.triggers.watches.deadline().is_some()), |it, cx| it.weigh_watches(cx)),

@@ -6,7 +6,7 @@
 use crate::context::Context;
 use crate::ledger::Kind;
 use crate::owner::Owner;
-use crate::owner::code::scripts::{copies_of, homes};
+use crate::owner::code::scripts::homes;
 use crate::versions::{FIELDS, dropped_in, is_deleted, stored};
 use lanternfall_model::Name;
 use lanternfall_script::Script;
@@ -35,10 +35,8 @@ impl Owner {
 
     /// Whether this node's replica has the deploy that the kind runs, if any.
     fn has_current_copy(&self, position: u32, cx: &Context) -> bool {
-        let Kind { creator, script: Some(script), code: Some(code) } = &self.books.kinds[position as usize] else {
-            return true;
-        };
-        copies_of(creator, script, cx).next().is_some_and(|(rank, _)| rank >= code.rank)
+        let kind = &self.books.kinds[position as usize];
+        kind.code.is_none_or(|code| self.copies_for(kind, cx).first().is_some_and(|(rank, _)| *rank >= code.rank))
     }
 
     /// The code that was current last among the versions of an object's script that fit its state. None if the script keeps no
@@ -53,20 +51,20 @@ impl Owner {
     ) -> Option<Arc<Script>> {
         let (version, kind) = (self.books.state_version_of(id), &self.books.kinds[position as usize]);
         let fits = |script: &Script| script.state_version() == version && !is_deleted(script);
-        let name = kind.script.as_ref()?;
         if let Some(earlier) = self.code.scripts.kinds[position as usize].earlier.as_ref().filter(|it| fits(it)) {
             return Some(earlier.clone());
         }
         if kind.code.is_none() || !self.has_current_copy(position, cx) {
             return None;
         }
-        self.schedule.queues.charge(copies_of(&kind.creator, name, cx).map(|(_, state)| state.bytes().len() / 4).sum());
-        let mut copies = copies_of(&kind.creator, name, cx)
-            .map(|(_, state)| Vec::from_iter(FIELDS.iter().map_while(|field| stored(state, field))));
+        let states = self.copies_for(kind, cx);
+        self.schedule.queues.charge(states.iter().map(|(_, state)| state.bytes().len() / 4).sum());
+        let mut copies =
+            states.iter().map(|(_, state)| Vec::from_iter(FIELDS.iter().map_while(|field| stored(state, field))));
         if let Some(script) = copies.next()?.into_iter().find(fits) {
             return Some(self.code.scripts.kinds[position as usize].earlier.insert(Arc::new(script)).clone());
         }
-        let dropped = dropped_in(copies_of(&kind.creator, name, cx).next()?.1);
+        let dropped = dropped_in(states[0].1);
         if let Some(holder) = holders.iter().find(|holder| dropped.contains(&(version, holder.hash))) {
             return Some(holder.clone());
         }

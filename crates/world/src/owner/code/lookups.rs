@@ -7,6 +7,7 @@ use crate::owner::code::scripts::{Ranked, homes, no_such_script};
 use crate::owner::schedule::lines::Line;
 use crate::owner::schedule::queue::Work;
 use crate::replica::Need;
+use crate::versions::{is_deleted, is_live};
 use crate::{CopyQuestion, CopySource, PeerMessage, ScriptCopy};
 use lanternfall_model::{Code, Error, MS, Map, Micros, Name, NodeId, QUORUM, SECOND};
 
@@ -116,14 +117,20 @@ impl Owner {
         let position = self.code.scripts.positions.get(&(creator.clone(), Some(script.clone())));
         let bound = position.and_then(|position| self.books.kinds[*position as usize].code);
         for (id, is_own) in homes(creator, script) {
+            let counts = |version, is_live| !self.passes_over(creator, script, (is_own, version), is_live);
             let miss = match cx.replicas.look(&id, need, &mut cx.link) {
-                Ok((view, _)) if view.object.is_some() => return is_known.then_some(Found::AtHome),
+                Ok((view, _)) if view.object.as_ref().is_some_and(|it| counts(it.version, is_live(&it.state))) => {
+                    return is_known.then_some(Found::AtHome);
+                }
                 Ok(_) => continue,
                 Err(miss) => miss,
             };
             let held = bound.filter(|code| code.rank.0 == is_own).map(|code| code.rank.1);
             match lookup.copy_of(&id, cx) {
                 Some(Some(copy)) if Some(copy.version) <= held => return is_known.then_some(Found::AtHome),
+                Some(Some(ScriptCopy { version, code: Some(code) })) if !counts(*version, !is_deleted(code)) => {
+                    continue;
+                }
                 Some(Some(ScriptCopy { version, code: Some(code) })) => {
                     return is_known.then(|| Found::Copy(((is_own, *version), code.clone())));
                 }

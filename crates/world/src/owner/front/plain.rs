@@ -42,17 +42,16 @@ impl Owner {
                 // It comes after the key's check, so a creation that a release made is still told its outcome.
                 let naming = if cx.makes_bare_names { Ok(()) } else { check_new_id(id, &creator) };
                 let naming = naming.and_then(|()| self.check_player_name(&job, cx.link.now));
-                if let Err(error) =
-                    naming.and_then(|()| self.check_creation(&creator, &create.script, &create.state, (0, 0)))
-                {
+                let name = self.kind_name(&creator, &create.script, cx);
+                if let Err(error) = naming.and_then(|()| self.check_creation(&creator, &name, &create.state, (0, 0))) {
                     return self.refuse(job, error, before, cx);
                 }
-                let bound = self.bound_kind(&creator, &create.script, cx);
+                let bound = self.bound_kind(&creator, &name, cx);
                 // Its client will give it the shape of the last deploy, which this shard may not know of.
                 let is_current =
                     |kind: &u32| create.script.is_none() || self.code.scripts.is_newer(*kind, job.waited_since);
                 let Some(kind) = bound.filter(is_current) else {
-                    let (id, script) = (id.clone(), create.script.clone().expect("only a script needs binding"));
+                    let (id, script) = (id.clone(), name.expect("only a script needs binding"));
                     job.waited_since = job.waited_since.min(cx.link.now);
                     return self.wait_for_script(&id, &creator, &script, Work::Request(job), cx);
                 };

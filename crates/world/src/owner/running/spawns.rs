@@ -47,8 +47,13 @@ impl Owner {
         state: Packed,
         cx: &mut Context,
     ) {
-        let kind = self.kind(&self.books.kinds[handler.start.kind as usize].creator.clone(), &script, cx);
-        let child = spawn_id(&handler.start.event.object, name);
+        let own = self.books.kinds[handler.start.kind as usize].clone();
+        let kind_name =
+            if script == own.script_name() { own.script } else { self.kind_name(&own.creator, &script, cx) };
+        let (kind, child) = (self.kind(&own.creator, &kind_name, cx), spawn_id(&handler.start.event.object, name));
+        if self.bound_kind(&own.creator, &kind_name, cx).is_none() {
+            self.code.scripts.unbound_spawns.insert(child.clone());
+        }
         self.create(&child, kind, &Create { script, state, ..Create::default() }, cx);
         // The state has the shape that this handler's code knows, whatever has been deployed since.
         if kind == handler.start.kind {
