@@ -18,6 +18,6 @@ An order that the owner keeps was considered. But an event can be turned away af
 
 **A late copy.** A key stays free after `overloaded`, so a copy of the frame could still apply an event that its client had called refused: the keypad got `1342`. The question now closes each free key that comes before a taken one, by logging a refusal for it. The clients ask it for a turned-away event too, and then simply resend all open events, so the owner alone decides which were passed. `frames.test.js` shows it.
 
-That costs a commit, and such an event needs a new key to be tried afresh. Until an upgrade is finished it gets `timeout`.
+That costs a commit, and such an event needs a new key to be tried afresh. Until an upgrade is finished it is resent, as in 0.2.0.
 
 **Left.** If a frame arrives only while its client is already resending its events, and an overload then turns one away, that one lands after its successor. Both apply once, and both answers are true. This was only read.

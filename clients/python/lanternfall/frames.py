@@ -10,7 +10,6 @@ from .values import FrameEvent, LanternfallError, Reply
 Outcome = Reply | LanternfallError
 # Each line that is being resent takes a thread and a connection.
 LINES_AT_ONCE = 256
-PASSED = "it was turned away, and is not sent again, since it would land behind a later event that was taken"
 
 
 def _given(record: object) -> dict[str, Any]:
@@ -25,14 +24,6 @@ def _is_open(outcome: Outcome) -> bool:
     return isinstance(outcome, LanternfallError) and not isinstance(outcome, FinalError) and outcome.code in TRANSIENT
 
 
-def _was_turned_away(outcome: Outcome) -> bool:
-    return isinstance(outcome, LanternfallError) and _is_open(outcome) and outcome.code != "timeout"
-
-
-def _place_of(event: FrameEvent) -> tuple[str, str | None]:
-    return event.object, event.avatar
-
-
 def settle(
     events: Sequence[FrameEvent],
     firsts: Sequence[Outcome],
@@ -43,28 +34,21 @@ def settle(
 
     A line goes in order, until one stays open, or `resend` has no time left and returns None.
     None may land behind a later event of its avatar at its object, so `close_passed` first has the owner refuse such
-    events for good. It says whether the owner could.
+    events for good. It says False if the time is up.
     """
-    last_maybe_taken = {_place_of(one): at for at, one in enumerate(events) if not _was_turned_away(firsts[at])}
     outcomes = list(firsts)
+    places: dict[tuple[str, str | None], list[FrameEvent]] = {}
     lines: dict[tuple[bool, str], list[int]] = {}
     for at, (event, first) in enumerate(zip(events, firsts, strict=True)):
+        places.setdefault((event.object, event.avatar), []).append(event)
         if _is_open(first):
             lines.setdefault((bool(event.avatar), event.avatar or event.object), []).append(at)
 
     def resend_line(line: list[int]) -> None:
-        closed: dict[tuple[str, str | None], bool] = {}
         for at in line:
-            place = _place_of(events[at])
-            if at < last_maybe_taken.get(place, at):
-                try:
-                    if place not in closed:
-                        closed[place] = close_passed([one for one in events if _place_of(one) == place])
-                except LanternfallError:
-                    break
-                if not closed[place] and _was_turned_away(firsts[at]):
-                    outcomes[at] = LanternfallError("timeout", PASSED, events[at].key)
-                    continue
+            fellows = places.pop((events[at].object, events[at].avatar), None)
+            if fellows and fellows[-1] is not events[at] and not close_passed(fellows):
+                break
             outcomes[at] = resend(events[at]) or firsts[at]
             if _is_open(outcomes[at]):
                 break

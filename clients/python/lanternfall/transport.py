@@ -45,6 +45,10 @@ class FinalError(LanternfallError):
     """The node has called it the outcome of every try of its request. Any other error speaks only for its own."""
 
 
+class UnsentError(LanternfallError):
+    """No connection was made, so this try has left no copy anywhere."""
+
+
 def error_of(answer: Mapping[str, Any], key: str | None) -> LanternfallError:
     error, kind = answer["error"], FinalError if answer.get("final") else LanternfallError
     return kind(error["code"], error["message"], key, "had_effect" in error)
@@ -131,11 +135,11 @@ class Transport:
     def judge(self, error: LanternfallError) -> LanternfallError:
         """What to tell the caller of one attempt's error.
 
-        A refusal promises that nothing was done, which an earlier attempt or call under its key may have made untrue.
+        A refusal promises that nothing was done, which an earlier attempt or a balancer's copy may make untrue.
         """
         if isinstance(error, FinalError) or error.key is None:
             return error
-        if error.code == "timeout":
+        if error.code in TRANSIENT and not isinstance(error, UnsentError):
             self.doubt(error.key)
         if error.key not in self._doubts:
             return error
@@ -173,7 +177,7 @@ class Transport:
                     raise LanternfallError("timeout", IN_DOUBT, key) from error
                 raise
             except ConnectionRefusedError:
-                failure = LanternfallError("refused", f"nothing listens at {self._nodes[node].geturl()}", key)
+                failure = UnsentError("refused", f"nothing listens at {self._nodes[node].geturl()}", key)
             except (OSError, HTTPException, json.JSONDecodeError) as error:
                 failure = LanternfallError("timeout", f"no answer from {self._nodes[node].geturl()}: {error}", key)
             if failure.code == "timeout":

@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from unittest.mock import patch
 
 from lanternfall import Client, FrameEvent, LanternfallError
+from lanternfall.transport import FinalError, UnsentError
 
 
 def refusal(code: str) -> object:
@@ -31,15 +32,19 @@ class Frames(unittest.TestCase):
     def test_an_event_that_was_turned_away_is_not_resent_behind_its_avatars_next(self) -> None:
         client, done = Client(["http://127.0.0.1:1"], "token"), {"result": None, "version": 1}
         events = [FrameEvent("r:pad", "press", avatar=who, key=f"k{at}") for at, who in enumerate(["ann", "bo", "ann"])]
+        asked: list[str] = []
 
-        def answer_in_mid_upgrade(_node: int, _method: str, target: str, *_: object) -> object:
-            if "/key" in target:
-                raise LanternfallError("conflict", "not yet")
-            return {"results": [refusal("overloaded"), refusal("overloaded"), done]} if "/frames" in target else done
+        def answer(_node: int, _method: str, target: str, body: bytes, key: str | None, *_: object) -> object:
+            if "/keys?" in target:
+                asked.extend(json.loads(body)["keys"])
+            if key in asked:
+                raise FinalError("refused", "a later one has passed it", key)
+            return {"results": [refusal("overloaded"), refusal("overloaded"), done], "key": "lf1-1-1", **done}
 
-        with patch.object(client._transport, "_attempt", answer_in_mid_upgrade):
+        with patch.object(client._transport, "_attempt", answer):
             results = client.frame("r", 1, {}, events).results
-        self.assertEqual([getattr(it, "code", None) for it in results], ["timeout", None, None])
+        self.assertEqual([getattr(it, "code", None) for it in results], ["refused", None, None])
+        self.assertEqual(asked, ["k0", "k2"])
 
     def test_lines_are_resent_side_by_side_and_an_open_event_stops_only_its_own(self) -> None:
         client, together = Client(["http://127.0.0.1:1"], "token", timeout_s=60), threading.Barrier(4, timeout=30)
@@ -51,7 +56,7 @@ class Frames(unittest.TestCase):
             if key in ("0", "1", "2", "3"):
                 together.wait()
             if key in (None, "0"):
-                raise LanternfallError("refused", "no")
+                raise UnsentError("refused", "no")
             return {"result": None, "version": 1}
 
         with patch.object(client._transport, "request", answer):
@@ -61,7 +66,7 @@ class Frames(unittest.TestCase):
 
 class Loads(unittest.TestCase):
     def test_a_load_that_has_made_objects_is_not_called_refused(self) -> None:
-        client, refused = Client(["http://127.0.0.1:1"], "token", timeout_s=0.001), LanternfallError("refused", "", "k")
+        client, refused = Client(["http://127.0.0.1:1"], "token", timeout_s=0.001), UnsentError("refused", "", "k")
         with patch.object(client._transport, "_attempt", side_effect=[refused, {}, refused, refused]):
             for code in "refused", "timeout", "timeout":
                 with self.assertRaisesRegex(LanternfallError, f"^{code}: "):

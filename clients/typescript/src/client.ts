@@ -458,13 +458,13 @@ export class Client {
     return this.transport.request<Reply>(request, leftMs).catch((error: LanternfallError) => error);
   }
 
-  private async closePassed(events: FrameEvent[], deadline: number): Promise<boolean | undefined> {
+  private async closePassed(events: FrameEvent[], deadline: number): Promise<boolean> {
     const body = encode({ keys: events.map(({ key }) => key) });
     const request = { method: "POST", path: route`/objects/${events[0].object}/keys`, body };
     return this.transport.request(request, deadline - performance.now()).then(
       () => true,
       // The object may be gone, or the world's upgrade not finished.
-      (error: LanternfallError) => (mayPass(error) ? undefined : false),
+      (error: LanternfallError) => !mayPass(error),
     );
   }
 

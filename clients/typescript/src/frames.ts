@@ -6,43 +6,32 @@ import type { FrameEvent, Reply } from "./values.js";
 export type Outcome = Reply | LanternfallError;
 
 const isOpen = (outcome: Outcome): boolean => outcome instanceof LanternfallError && mayPass(outcome);
-const wasTurnedAway = (outcome: Outcome): boolean => isOpen(outcome) && "code" in outcome && outcome.code !== "timeout";
 const lineOf = ({ object, avatar }: FrameEvent): string => (avatar ? `avatar ${avatar}` : `object ${object}`);
 const placeOf = ({ object, avatar }: FrameEvent): string => `${object} ${avatar ?? ""}`;
-
-const PASSED = "it was turned away, and is not sent again, since it would land behind a later event that was taken";
 
 /**
  * Resends the open events in lines, side by side: one for each avatar, and one for each object's events with none. A line
  * goes in order, until one stays open. None may land behind a later event of its avatar at its object, so `closePassed`
- * first has the owner refuse such events for good. It says whether the owner could, unless the time is up.
+ * first has the owner refuse such events for good. It says false if the time is up.
  */
 export async function settle<Event extends FrameEvent>(
   events: readonly Event[],
   firsts: readonly Outcome[],
   resend: (event: Event) => Promise<Outcome | undefined>,
-  closePassed: (events: Event[]) => Promise<boolean | undefined>,
+  closePassed: (events: Event[]) => Promise<boolean>,
 ): Promise<Outcome[]> {
-  const lastMaybeTaken = new Map<string, number>();
+  const places = new Map(events.map((event) => [placeOf(event), [] as Event[]]));
   const lines = new Map(events.map((event) => [lineOf(event), [] as number[]]));
   for (const [at, event] of events.entries()) {
-    if (!wasTurnedAway(firsts[at])) lastMaybeTaken.set(placeOf(event), at);
+    places.get(placeOf(event))?.push(event);
     if (isOpen(firsts[at])) lines.get(lineOf(event))?.push(at);
   }
   const outcomes = [...firsts];
   async function resendLine(line: number[]): Promise<void> {
-    const closed = new Map<string, boolean>();
     for (const at of line) {
-      const place = placeOf(events[at]);
-      if (at < (lastMaybeTaken.get(place) ?? at)) {
-        const isClosed = closed.get(place) ?? (await closePassed(events.filter((it) => placeOf(it) === place)));
-        if (isClosed === undefined) return;
-        closed.set(place, isClosed);
-        if (!isClosed && wasTurnedAway(firsts[at])) {
-          outcomes[at] = new LanternfallError({ code: "timeout", message: PASSED }, events[at].key);
-          continue;
-        }
-      }
+      const fellows = places.get(placeOf(events[at]));
+      places.delete(placeOf(events[at]));
+      if (fellows && fellows.at(-1) !== events[at] && !(await closePassed(fellows))) return;
       outcomes[at] = (await resend(events[at])) ?? firsts[at];
       if (isOpen(outcomes[at])) return;
     }

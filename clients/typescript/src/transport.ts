@@ -90,11 +90,11 @@ export class Transport {
     if (this.doubts.size > DOUBTS_MAX) this.doubts.delete(this.doubts.values().next().value ?? key);
   }
 
-  /** What to tell the caller of one attempt's error. An earlier attempt or call may have done what this one did not. */
+  /** What to tell the caller of one attempt's error. An earlier attempt, or a balancer's copy, may do what it did not. */
   judge({ error: failure, final }: Refusal, key?: string): LanternfallError {
     const error = new LanternfallError(failure, key);
     if (final || key === undefined) return error;
-    if (failure.code === "timeout") this.doubt(key);
+    if (mayPass(failure) && !(failure.cause instanceof NotSent)) this.doubt(key);
     return this.doubts.has(key) ? inDoubt(key, error) : error;
   }
 

@@ -1,4 +1,4 @@
-// Frames that are late, repeated or partly turned away, in both clients that send them over HTTP.
+// Frames and events that are late, repeated or partly turned away, in both clients that send them over HTTP.
 
 import assert from "node:assert/strict";
 import { text } from "node:stream/consumers";
@@ -15,7 +15,7 @@ const PRESSES = [..."1234"].map((args) => ({ object: "vault:keypad", name: "pres
 const CROWDED = { error: { code: "overloaded", message: "too many events wait their turn" } };
 
 /** A client whose frames go to `meddle`, with a function that passes one on. What that returns is the answer. */
-async function behindProxy(t, name, meddle) {
+async function behindProxy(t, name, meddle, { route = "/frames", timeoutMs = 40_000 } = {}) {
   const { folder, nodes, token, world } = await startCluster(t);
   await world.deploy("keypad", KEYPAD);
   await world.create("vault:keypad", { script: "keypad", state: { typed: "" } });
@@ -24,17 +24,16 @@ async function behindProxy(t, name, meddle) {
     const headers = Object.entries(request.headers).filter(([it]) => /^(authorization|idem|frame)/.test(it));
     const pass = (body) => fetch(nodes[0].http + url, { method, headers, body });
     const body = method === "GET" ? undefined : await text(request);
-    if (!url.includes("/frames")) {
+    if (!url.includes(route)) {
       const answer = await pass(body);
       return response.writeHead(answer.status).end(await answer.text());
     }
     const answer = await meddle(JSON.parse(body), async (frame) => (await pass(JSON.stringify(frame))).json());
-    return answer ? response.end(JSON.stringify(answer)) : response.destroy();
+    return answer ? response.writeHead(answer.error ? 429 : 200).end(JSON.stringify(answer)) : response.destroy();
   });
   const file = join(folder, "proxied.json");
   writeFileSync(file, JSON.stringify({ token, nodes: [{ http: proxy }] }));
-  const ask = await PERFORMERS[name](t, file, token, 40_000);
-  await ask("send", ["vault:keypad", "press"], { args: "" });
+  const ask = await PERFORMERS[name](t, file, token, timeoutMs);
   return { world, ask };
 }
 
@@ -76,5 +75,16 @@ for (const name of ["Python", "TypeScript"]) {
     assert.equal((await world.newestFrame("vault")).number, 3);
     await send(1);
     assert.equal((await world.newestFrame("vault")).number, 1);
+  });
+
+  test(`${name} does not call an event turned away of which a balancer has kept a copy`, async (t) => {
+    let repeat;
+    const meddle = (event, pass) => ((repeat ??= () => pass(event)), CROWDED);
+    const { world, ask } = await behindProxy(t, name, meddle, { route: "/events", timeoutMs: 5000 });
+    const error = await ask("send", ["vault:keypad", "press"], { args: "1" }).catch((error) => error);
+    await repeat();
+    assert.equal(error.code, "timeout");
+    await world.send("vault:keypad", "press", { args: "1", key: error.key });
+    assert.equal((await world.get("vault:keypad")).state.typed, "1");
   });
 }

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client } from "lanternfall";
+import { NotSent } from "../dist/exchange.js";
 import { losingProxy, serve, startCluster } from "./cluster.js";
 
 const { world, nodes, token } = await startCluster({ after });
@@ -88,7 +89,7 @@ for (const [status, code] of [
     await assert.rejects(client.delete("r:a", { key: "k" }), { code: "timeout", key: "k" });
     await assert.rejects(client.delete("r:a", { key: "k" }), { code: "timeout" });
     await assert.rejects(client.delete("r:a", { key: "lf1-1-2" }), { code: "timeout" });
-    await assert.rejects(client.delete("r:a", { key: "new" }), { code });
+    await assert.rejects(client.delete("r:a", { key: "new" }), { code: status === 503 ? "timeout" : code });
   });
 }
 
@@ -160,8 +161,7 @@ test("a frame's lines are resent side by side", async (scope) => {
 
 test("a load that has made objects is not called refused", async () => {
   let tries = 0;
-  const refusal = { status: 503, text: ['{"error": {"code": "refused", "message": "no"}}'] };
-  const exchange = async () => (++tries === 2 ? { status: 200, text: ["{}"] } : refusal);
+  const exchange = async () => (++tries === 2 ? { status: 200, text: ["{}"] } : Promise.reject(new NotSent()));
   const client = new Client([nodes[0].http], "token", { timeout_ms: 1, exchange });
   const objects = Array.from({ length: 5001 }, (_, at) => ({ id: `r:o${at}` }));
   for (const code of ["refused", "timeout", "timeout"]) {

@@ -134,8 +134,9 @@ async function send(method, path, body, key, isResend) {
     return { answer: await (await request(path, { method, body, headers: { "Idempotency-Key": key } })).json() };
   } catch (error) {
     if (!(error instanceof ApiError)) return { doubt: "The answer was lost" };
-    // A refusal may come before the key is looked up, and then says nothing of the earlier try.
-    if (!error.isFinal && (isResend || error.code === "timeout")) return { doubt: error.reason };
+    // A refusal may come before the key is looked up, and then says nothing of an earlier try, or a balancer's copy.
+    const mayPass = hasCode(error, "timeout", "refused", "overloaded", "stale");
+    if (!error.isFinal && (isResend || mayPass)) return { doubt: error.reason };
     throw error;
   }
 }
