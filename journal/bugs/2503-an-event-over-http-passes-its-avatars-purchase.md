@@ -8,7 +8,7 @@ One frame had `buy` and then `enter` for one avatar, and `enter` ran first every
 
 **Fix.** A frame's event takes its avatar's lane. The client's lane is still only for a session of one caller.
 
-At first every event over HTTP did. A tester showed that this stalled a released program, whose first request waits in a call until its avatar's second has run. Separate requests promise no order.
+At first every event over HTTP did. A tester showed that this stalled a released program, whose first request waits in a call until its avatar's second has run. Requests on separate connections have no order of sending, and the released TypeScript manual said so. One connection's requests run one after another.
 
 **Tests.** The two for this bug in `http/faithful.rs`.
 

@@ -5,10 +5,11 @@
 use crate::Gateway;
 use crate::gather::Question;
 use futures_util::future::join_all;
+use futures_util::{Stream, StreamExt};
 use lanternfall_model::{Cause, Code, Error, NodeId, ShardMap};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
+use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 const ROUND: Duration = Duration::from_secs(1);
@@ -18,12 +19,18 @@ const FAILED_ROUNDS_MAX: u32 = 3;
 
 #[derive(Default)]
 pub struct Reach {
-    failed_rounds: AtomicU32,
+    failed_rounds: watch::Sender<u32>,
 }
 
 impl Reach {
     pub fn check(&self) -> Result<(), Error> {
-        if self.failed_rounds.load(Relaxed) < FAILED_ROUNDS_MAX { Ok(()) } else { Err(cut_off()) }
+        if *self.failed_rounds.borrow() < FAILED_ROUNDS_MAX { Ok(()) } else { Err(cut_off()) }
+    }
+
+    /// Ends the stream as soon as this node is cut off, even if it is quiet.
+    pub fn guard<S: Stream>(&self, stream: S) -> impl Stream<Item = S::Item> + use<S> {
+        let mut failed_rounds = self.failed_rounds.subscribe();
+        stream.take_until(async move { _ = failed_rounds.wait_for(|count| *count >= FAILED_ROUNDS_MAX).await })
     }
 }
 
@@ -43,9 +50,12 @@ pub async fn keep_checking(gateway: Arc<Gateway>) {
     rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         rounds.tick().await;
-        let is_wanted = gateway.streams.objects() > 0 || failed_rounds.load(Relaxed) > 0;
+        let is_wanted = gateway.streams.objects() > 0 || *failed_rounds.borrow() > 0;
         let has_failed = is_wanted && !reaches_enough(&gateway).await;
-        failed_rounds.store(if has_failed { failed_rounds.load(Relaxed).saturating_add(1) } else { 0 }, Relaxed);
+        failed_rounds.send_if_modified(|count| {
+            *count = if has_failed { count.saturating_add(1) } else { 0 };
+            *count == FAILED_ROUNDS_MAX
+        });
     }
 }
 
@@ -58,4 +68,19 @@ async fn reaches_enough(gateway: &Gateway) -> bool {
     let ask = |node| timeout(ROUND, gateway.send_errand(node, &Question::Presence, &[]));
     let answers = join_all(asked.iter().copied().map(ask)).await;
     asked.is_empty() || 3 * answers.iter().filter(|answer| matches!(answer, Ok(Some(_)))).count() > asked.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures_util::{FutureExt, stream};
+
+    #[test]
+    fn a_quiet_stream_ends_as_soon_as_its_node_is_cut_off() {
+        let reach = Reach::default();
+        let mut quiet = Box::pin(reach.guard(stream::pending::<()>()));
+        assert_eq!(quiet.next().now_or_never(), None);
+        reach.failed_rounds.send_replace(FAILED_ROUNDS_MAX);
+        assert_eq!(quiet.next().now_or_never(), Some(None));
+    }
 }

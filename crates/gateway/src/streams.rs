@@ -124,7 +124,7 @@ pub fn event(name: &str, data: &impl Serialize) -> Bytes {
 /// Sends `events` until the caller leaves, its token is refused or the node is cut off.
 pub fn respond(caller: &Caller, place: Place, events: impl Stream<Item = Bytes> + Send + 'static) -> Response {
     let (gateway, bearer) = (caller.gateway.clone(), caller.bearer);
-    let is_sound = move || gateway.config.tokens.check_bearer(bearer).is_ok() && gateway.reach.check().is_ok();
+    let is_sound = move || gateway.config.tokens.check_bearer(bearer).is_ok();
     let events = stream::unfold((Box::pin(events), place, None), async |(mut events, place, resume_at)| {
         let next = async {
             if let Some(at) = resume_at {
@@ -138,7 +138,8 @@ pub fn respond(caller: &Caller, place: Place, events: impl Stream<Item = Bytes> 
         };
         Some((text, (events, place, resume_at)))
     });
-    let body = events.take_while(move |_| std::future::ready(is_sound())).map(Ok::<_, Infallible>);
+    let body =
+        caller.gateway.reach.guard(events).take_while(move |_| std::future::ready(is_sound())).map(Ok::<_, Infallible>);
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache")];
     (headers, Body::from_stream(body)).into_response()
 }

@@ -96,3 +96,18 @@ test("an event's only write lands though it has timed out, since no list shows i
     sim.advance(10000)
     expect(sim.get("far:counter").state.visits, 1)
 end)
+
+test("a failed run of a watch that has ended is not counted as retried", function()
+    sim.deploy("lamp", [[return {
+        follow = function() world.watch("ada", "_moved") end,
+        stop = function() world.unwatch("ada") end,
+        _moved = function() error("broken") end,
+    }]])
+    sim.spawn("ada")
+    sim.spawn("hall:lamp", { script = "lamp" })
+    sim.send("hall:lamp", "follow")
+    sim.advance(500)
+    sim.send("hall:lamp", "stop")
+    expect(sim.retry_failed("hall:lamp"), 0)
+    expect_error("conflict", sim.retry_failed, "hall:lamp", sim.failed("hall:lamp")[1].number)
+end)

@@ -3,6 +3,8 @@
 use crate::cluster::{Cluster, lanternfall, wait_for};
 use crate::world::{self, Visitor, token};
 use serde_json::json;
+use std::io::Write;
+use std::net::TcpStream;
 use std::thread::{scope, sleep};
 use std::time::Duration;
 
@@ -124,13 +126,32 @@ fn only_an_error_that_every_try_would_get_is_final() {
     assert_eq!(lanternfall().args(write).arg(cluster.path()).output().unwrap().status.code(), Some(3));
 }
 
+const GATE: &str = "return {
+    buy = function(self, event) world.trade({ with = event.avatar, take = { coins = 1 } }); self.state.paid = true end,
+    enter = function(self) return self.state.paid end,
+}";
+
+#[test]
+fn a_connections_requests_keep_their_order_though_it_waits_for_no_answer() {
+    let cluster = world::start();
+    cluster.ok(1, "PUT", "/v1/scripts/gate", GATE);
+    for gate in (0..5).map(|number| format!("/v1/objects/fair{number}:gate")) {
+        cluster.ok(1, "PUT", &gate, json!({ "script": "gate" }));
+        let body = json!({ "avatar": "ann", "offer": { "give": { "coins": 1 } } }).to_string();
+        let head = format!("Authorization: Bearer {}\r\nContent-Length: {}", cluster.file.token, body.len());
+        let requests = [("buy", "keep-alive"), ("enter", "close")].map(|(name, then)| {
+            format!("POST {gate}/events/{name} HTTP/1.1\r\nConnection: {then}\r\n{head}\r\n\r\n{body}")
+        });
+        let mut connection = TcpStream::connect(cluster.node(1).http.replace("http://", "")).unwrap();
+        connection.write_all(requests.concat().as_bytes()).unwrap();
+        let answers = std::io::read_to_string(connection).unwrap();
+        assert!(answers.contains(r#""result":true"#), "{answers}");
+    }
+}
+
 /// Bug 2503.
 #[test]
 fn an_avatars_event_sees_the_purchase_before_it_in_its_frame() {
-    const GATE: &str = "return {
-        buy = function(self, event) world.trade({ with = event.avatar, take = { coins = 1 } }); self.state.paid = true end,
-        enter = function(self) return self.state.paid end,
-    }";
     let cluster = world::start();
     cluster.ok(1, "PUT", "/v1/scripts/gate", GATE);
     for region in (0..5).map(|number| format!("fair{number}")) {
