@@ -12,7 +12,7 @@ Later emits wait a second at most, and only once for a silent avatar. The emit t
 
 **What the first fix broke.** Where an object changed from the old way to the new, its first new emit could pass its last old one. The simulator found that at the finish of an upgrade (seed 81000867), where the old emit now gives `missed`. A review then found it where a stream takes on an attachment's wearer. There the first new emit waits until its own copy has reached the region. A tester showed that an attachment's emit for another avatar was lost if its wearer left first. That part of the fix was undone for a while, since a loss is worse.
 
-**The second fix.** An attachment's emits now wait in its line whoever they are for. The owner says `Away` only when the lines are empty, and a client keeps an avatar's part until it has heard that too (`session/streams.rs`).
+**The second fix.** An attachment's emits now wait in its line whoever they are for. The owner says `Away` only when the lines are empty, and a client keeps an avatar's part until it has heard that too (`session/streams.rs`). At first a quick return took that word back, and a tester showed that the stream then kept an attachment that had been deleted. A return now waits for it.
 
 In a run with kills, one of 23,000 emits for a wearer came behind a later one. The run itself was not traced, but a story shows one way: an emit that is made while the stream has no part goes by way of the region, and nothing held later ones back if it was slow, or if a new owner had forgotten it. A client now drops an emit that comes that way once the object's own part has shown one, and says `missed`.
 

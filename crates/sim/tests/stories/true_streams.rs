@@ -173,6 +173,25 @@ fn an_avatar_that_leaves_behind_an_overdue_emit_is_deleted_and_the_stream_says_w
 }
 
 #[test]
+fn an_attachment_that_is_deleted_while_its_wearer_is_briefly_away_leaves_the_stream() {
+    let Party { mut cluster, client, table, avatars: [ada, bo, _], .. } = party();
+    let hat = format!("{ada}:worn.hat");
+    cluster.create(&hat, None, json!({}), &[]).unwrap();
+    cluster.hold(|message| matches!(message, PeerMessage::Receipts { .. }));
+    cluster.event(&format!("{ada}:worn.hud"), "count", json!([bo])).unwrap();
+    cluster.call(&ada, place(None)).unwrap();
+    cluster.call(&hat, Op::Delete).unwrap();
+    cluster.call(&ada, place(Some(region_of(&table)))).unwrap();
+    cluster.let_go();
+    let shown = updates(&cluster, client).map(|update| match update {
+        RegionUpdate::Spawn(_) => 1,
+        RegionUpdate::Delete { .. } => -1,
+        _ => 0,
+    });
+    assert_eq!(shown.sum::<i32>(), 4, "there are a table, two avatars and a hud");
+}
+
+#[test]
 fn an_attachments_emit_that_was_slow_to_reach_the_region_does_not_come_behind_a_later_one() {
     let mut cluster = hall();
     let (inn, ada) = (cluster.id_on(1, "inn"), cluster.object_on(2, "ada", &[]));

@@ -201,10 +201,14 @@ impl Stream {
     }
 
     /// Begins or stops showing objects, once it is saved that the avatar has come or gone. Each placing marks its avatar.
-    fn follow_avatar(&mut self, books: &Books) {
+    fn follow_avatar(&mut self, books: &Books, link: &mut Link) {
+        // Only `Away` makes the client forget what it has been shown, so a return must wait for that.
+        if self.lines.is_closing {
+            self.move_lines(books, link);
+        }
         let is_there = |within: &Name| books.stay_of(&self.region).is_some_and(|stay| stay.region == *within);
         let (is_there, is_new) = (self.within.as_ref().is_none_or(is_there), matches!(self.stage, Stage::Asked(_)));
-        if !is_new && is_there == self.is_showing() {
+        if self.lines.is_closing || (!is_new && is_there == self.is_showing()) {
             self.moved_at = None;
             return;
         }
@@ -580,7 +584,7 @@ impl Streams {
                 self.due.insert(key);
                 continue;
             }
-            stream.follow_avatar(books);
+            stream.follow_avatar(books, link);
             stream.follow_namesake(&self.index, books);
             let before = link.client_bytes;
             let is_listing = stream.list(&self.index, listing_end, books, link);
