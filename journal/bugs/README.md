@@ -410,6 +410,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2215](2215-a-right-stored-sleeper-is-stopped.md) | The guard ended some right sleepers that 0.2.0 stored | Fixed |
 | [2216](2216-a-shown-value-is-a-doubt.md) | An accepted sleeper that read the clock could sleep 33 times, and then fail | Fixed |
 | [2217](2217-a-failover-revives-a-replaced-script.md) | After a failover, a sleeper from before an upgrade revived its replaced script | Fixed |
+| [3203](3203-a-releases-sleeper-is-stopped-late.md) | A release's sleeper was stopped for a step that it had behind it | Fixed |
 | [3202](3202-the-retest-excuses-too-much.md) | The retest of stored sleepers let some oversell | Fixed |
 | [3201](3201-an-old-file-changes-its-rule.md) | A stored version that was deployed again got the new rule for tables | Fixed |
 | [3200](3200-an-own-call-passes-for-a-rival.md) | A stored sleeper took its own call's change for a rival's | Fixed |

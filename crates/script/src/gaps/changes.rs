@@ -377,10 +377,6 @@ impl<'t> Walk<'t> {
         if matches!(self.deed, Deed::Write | Deed::Call) {
             self.changed_by_letter.entry(place.clone()).or_default();
         }
-        let mut stored = self.sources_in(value);
-        stored.retain(|read| !place.holds(&self.reads[*read].place));
-        self.note_spent(&stored);
-        self.judge_spent(Mistake::StoresOldValue, &stored, false);
         let is_in_place = match manner {
             Manner::Inserts => true,
             Manner::Edits { is_in_place } => is_in_place,
@@ -404,6 +400,12 @@ impl<'t> Walk<'t> {
             Manner::Inserts => Trend::Inserts,
             Manner::Edits { .. } | Manner::Clears => Trend::Removes,
         };
+        // What it makes of the place itself is judged below.
+        let is_its_own = |read: &Read<'t>| place.holds(&read.place) || (!is_in_place && read.may_see(&place));
+        let mut stored = self.sources_in(value);
+        stored.retain(|read| !is_its_own(&self.reads[*read]));
+        self.note_spent(&stored);
+        self.judge_spent(Mistake::StoresOldValue, &stored, false);
         if is_in_place {
             self.judge_update(&place, value, trend);
         } else {

@@ -295,7 +295,7 @@ impl Context<'_> {
         };
         let guarded = guards.of(handler_of(event), waits);
         let count = guarded.count();
-        let own = unfounded.own_value(part, seen_in);
+        let own = unfounded.own_value(part, seen_in).filter(|_| waits != Waits::All);
         let values = [own.as_ref().map_or(values[0], Packed::bytes), values[1]];
         let texts = if count == 0 { Vec::new() } else { texts_of(avatar, &prefetch.args) };
         stack.meter().charge(count * (values[0].len() + 8 * prefetch.args.bytes().len()) / 4);

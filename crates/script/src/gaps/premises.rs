@@ -155,10 +155,15 @@ impl Context<'_> {
 
     #[cold]
     fn stop_if_unfounded(&mut self, stack: Stack, deed: Option<Deed>) -> Result<(), Error> {
+        // Only a release can have let it through, and to stop a later step would not undo that.
+        if self.host.is_none() {
+            self.run.unfounded.deeds.retain(|(known, _)| Some(*known) != deed);
+            return Ok(());
+        }
         if matches!(deed, Some(Deed::Send | Deed::Other)) && self.run.unfounded.all().any(|it| it.0 == Deed::Later) {
             self.restart_unless_bound(stack)?;
         }
-        let changed = self.run.unfounded.all().find(|(known, _)| Some(*known) == deed).filter(|_| self.host.is_some());
+        let changed = self.run.unfounded.all().find(|(known, _)| Some(*known) == deed);
         let Some(error) = changed.map(|(_, name)| lost_update(name)) else { return Ok(()) };
         self.restart_unless_bound(stack)?;
         Err(self.end_with(stack, error))
