@@ -198,5 +198,5 @@ fn snapshots_that_fall_due_together_are_spread_out_and_keep_up() {
         before = now;
         assert!(sim.node(0).disk.bytes() < 4 * (4 * (20 << 10)));
     }
-    assert!(times.len() >= 16 && times.windows(2).all(|pair| pair[1] - pair[0] > 50 * MS), "{times:?}");
+    assert!(times.len() >= 16 && times.windows(2).all(|pair| pair[1] - pair[0] > 80 * MS), "{times:?}");
 }

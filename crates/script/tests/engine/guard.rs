@@ -169,6 +169,23 @@ fn an_effect_that_rests_on_a_changed_value_is_stopped() {
 }
 
 #[test]
+fn what_goes_through_in_a_stored_script_is_still_refused_at_deploy() {
+    for (body, starts_again, expected) in [
+        ("if READ < 10 then wait(); WRITE<READ + 1> end", true, 3),
+        ("local n = READ; wait(); wait(); world.after(1, 'go', n)", false, 2),
+    ] {
+        for place in PLACES {
+            assert!(is_refused(body, place), "{body} on {place:?}");
+            assert_eq!(matches!(contested(body, place, false).0, Step::Restart), starts_again, "{body} on {place:?}");
+        }
+        for &place in &PLACES[..4] {
+            let (step, number) = contested(body, place, true);
+            assert_eq!((step.outcome(), number), (Ok(Json::Null), json!(expected)), "{body} on {place:?}");
+        }
+    }
+}
+
+#[test]
 fn a_refused_effect_goes_through_if_only_other_values_have_changed() {
     let body = "local debt, n = self.state.debt, READ; wait(); world.send('ada', 'pay', debt)";
     assert_eq!(contested(body, PLACES[0], true).0.outcome(), Ok(Json::Null));

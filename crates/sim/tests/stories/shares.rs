@@ -21,16 +21,19 @@ fn ping_times(plaza: &mut Plaza, door: &str) -> Vec<u64> {
 }
 
 /// A ping takes two steps of 4 ms. It takes a third if two of its followers spend one on other shards' heartbeats, of logs or of scripts' copies.
+/// A second run holds the latter back during each ping, and excuses none for them.
 #[test]
 fn endless_loops_do_not_delay_a_neighbour() {
-    for phase in 0..6 {
+    for (phase, holds_copies) in (0..6).flat_map(|phase| [(phase, false), (phase, true)]) {
         let mut plaza = Plaza::new();
         let (door, hog) = (plaza.object("alice", "door", json!({})), plaza.object("mallory", "hog", json!({})));
         let (owner, busy) = (plaza.cluster.owner_of(&door).unwrap().into(), Rc::new(RefCell::new(BTreeSet::new())));
         let (noted, members) = (busy.clone(), plaza.cluster.map().shard_of(&door).members.clone());
         plaza.cluster.observe(move |packet| {
-            let is_heartbeat =
-                matches!(packet.peer_message(), Some(PeerMessage::Log(_) | PeerMessage::ScriptCopies(_)));
+            let is_heartbeat = match packet.peer_message() {
+                Some(PeerMessage::ScriptCopies(_)) => !holds_copies,
+                other => matches!(other, Some(PeerMessage::Log(_))),
+            };
             if is_heartbeat && packet.from != owner && packet.to != owner {
                 let is_busy = |it: &&NodeId| [packet.from, packet.to].contains(&(**it).into());
                 noted.borrow_mut().extend(members.iter().filter(is_busy).copied());
@@ -42,9 +45,17 @@ fn endless_loops_do_not_delay_a_neighbour() {
             plaza.cluster.run_for(20 * MS);
             let asked = plaza.cluster.now();
             busy.borrow_mut().clear();
+            if holds_copies {
+                plaza.cluster.intercept(move |packet| match packet.peer_message() {
+                    Some(PeerMessage::ScriptCopies(_)) if packet.from != owner && packet.to != owner => Fate::Hold,
+                    _ => Fate::Pass,
+                });
+            }
             assert_eq!(plaza.cluster.event(&door, "ping", json!(null)), Ok(json!("pong")));
             let ms = (plaza.cluster.now() - asked) / MS;
             assert!(ms <= if busy.borrow().len() >= 2 { 14 } else { 10 }, "ping {ping} took {ms} ms in phase {phase}");
+            plaza.cluster.stop_intercepting();
+            plaza.cluster.release_held();
         }
         assert!(plaza.gauges().queued_tasks > 50);
     }

@@ -99,6 +99,12 @@ function steps.retried_send(step: any)
     world.send(door, "knock", step)
 end
 
+-- Later sends to its target wait behind it.
+function steps.blocking_send(step: any)
+    world.send(step.to, "unbar", step)
+    world.send(step.to, "knock", step)
+end
+
 function steps.returned_send(step: any)
     world.send(world.spawn({ name = step.name, script = "sprout", state = { ms = step.ms } }), "knock", step.name)
 end

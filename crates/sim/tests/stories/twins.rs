@@ -67,8 +67,8 @@ fn meddle(cluster: &mut Cluster, random: &mut Rng) {
     }
 }
 
-fn errand(number: usize, stay: u64, random: &mut Rng) -> Call {
-    let (at, kinds) = (random.usize(..IDS.len()), Vec::from_iter(KINDS.split(' ')));
+fn errand(kinds: &str, number: usize, stay: u64, random: &mut Rng) -> Call {
+    let (at, kinds) = (random.usize(..IDS.len()), Vec::from_iter(kinds.split(' ')));
     let steps = (0..STEPS).map(|step| {
         let is_large = random.u8(..10) == 0;
         json!({
@@ -172,6 +172,16 @@ fn kinds_in(page: &Page) -> impl Iterator<Item = String> {
 
 #[test]
 fn a_random_world_and_its_restore_end_alike() {
+    compare_worlds(KINDS);
+}
+
+/// A send with a reply is left out, since timing decides whether it is `overloaded` there.
+#[test]
+fn so_do_they_if_other_letters_wait_behind_a_send_that_is_tried_again() {
+    compare_worlds(&KINDS.replace("retried_send", "blocking_send").replace(" ask ", " send "));
+}
+
+fn compare_worlds(steps: &str) {
     let (mut handlers, mut letters, mut kinds) = (0, 0, BTreeSet::new());
     for seed in 0..std::env::var("SEEDS").map_or(12, |seeds| seeds.parse().unwrap()) {
         println!("seed {seed}");
@@ -181,7 +191,7 @@ fn a_random_world_and_its_restore_end_alike() {
             add_hoarder(&mut first);
         }
         let stay = place(&mut first, "ada", random);
-        let errands = Vec::from_iter((0..30).map(|number| errand(number, stay, random)));
+        let errands = Vec::from_iter((0..30).map(|number| errand(steps, number, stay, random)));
         for errand in &errands {
             begin(&mut first, errand);
             first.run_for(random.u64(..20 * MS));

@@ -84,3 +84,18 @@ impl Saving {
         due
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::directory::tests::node;
+
+    #[test]
+    fn two_savers_are_in_every_majority_and_one_node_may_be_down() {
+        for count in 4..40 {
+            let map = ShardMap::founding((1..=count).map(|id| node(id, id, 0)).collect(), 1);
+            let (read, saved, count) = (lists_to_read(&map), lists_to_save(&map), count as usize);
+            assert!(read + saved >= count + 2 && read < count && saved < count, "{count} nodes");
+        }
+    }
+}
