@@ -4,6 +4,50 @@ A fix may not weaken the test that it has to pass. So independent reviews, which
 They judged by reading, except where [a fault was planted](#planted-faults).
 Each verdict speaks of the bugs as they were then. Many have since been fixed, and [their list](bugs/README.md) says which.
 
+## From 1d7699ed on, by a later reader
+
+The reader wrote none of these changes. Those with figures were run, and the rest judged by reading. No fault was planted. Tests that only lost a mark or gained cases are left out.
+
+### Less strict, and tightened
+
+| Change | What it let through | Now |
+|---|---|---|
+| `twins.luau` gave each retried send a target of its own, after a seed failed | A restore that loses or repeats letters behind such a send | A second story has the old step. It leaves out only sends with a reply, whose refusal there depends on timing |
+| `tokens.rs` waits for a rotation's answer in place of a revocation's | A revocation that is never answered beside stuck disks | It must be answered once no shard has three of them |
+| The unit test of `saving.rs` was deleted | Counts of savers and readers that do not overlap | Restored |
+| `guard.rs` rewrote two stored sleepers | A deploy that accepts their old shapes | Those must be refused, and their outcomes are exact |
+| `disks.rs` times the rest between snapshots by proposals | A short rest in a burst. One takes 45 ms, where the old test wanted 50. That test was wrong, since a rest is a number of bytes, but its slack for bursts was kept | 80 ms in place of 50. The shortest is 100 |
+
+### Less strict, and still so
+
+| Change | What it lets through | Verdict |
+|---|---|---|
+| `shares.rs` again allows 14 ms beside a heartbeat of scripts' copies, but now needs two busy followers | Of 120 pings, 29 may take 14 ms, where 25 could. One takes 12 ms and fails the old test | A new allowance, twice taken back before. The step is the followers', so a second run now holds those heartbeats back and allows nothing for them |
+| `isolation` counts a handler with no end as a rival while it may hold (seed 91002302) | A needless wait for about 4 s after a dropped handler's last step began, since the checker does not see when it let go | A new allowance. Such a holder is a true rival, but the witness should record its end |
+| `guard.rs` and `stored_scripts.rs` no longer stop a stored sleeper's timer | A timer, spawn or kept emit with an old value that the handler leaves alone, even before its first effect | Stands. 0.2.0 ran these, and the guard stopped right programs |
+| The token story of twelve nodes needs an eighth | A bare majority that takes no token after a blackout | Stands. Seven could take a revoked one |
+| A restored transfer's `to_version` has bounds, and no exact value | A version that is in no row of the list of transfers | Stands. It now also covers a receiver that had not applied it |
+| Bug 1217's test asks for a refusal at deploy | A stored sleeper that misses an edit | The old case is marked as bug 2212, where an error would now pass too |
+| Bug 132's stories strike one handler | A third creator that loses that handler, and paid handlers that end at a third strike | The old stories asked for more, and nothing marks the difference |
+| `room.rs` expects a half-way end only of a write with a short timeout | Nothing new, but it asserts what is left of bug 2400 as right | That rest has no mark |
+| The clients' tests expect `timeout` for a change that nodes have only turned away | Doubt about a change that never applied | Stands. A balancer's copy may still apply it |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| The auction must not sell after a bid | Stricter. Its answer and state are exact |
+| Bug 1002's story, and the log's other twins | Stricter. None may elect an owner, and the woken process is no longer killed. Bug 2006's case is one of sixteen |
+| The simulator's joiner starts once it is in the map | As strict. A real one does so too, though it must first get that map from a seed |
+| `carries-on` passes over a `push`'s earlier retries | Stands. An error still fails. It cannot tell later retries of that same change from earlier ones |
+| Bug 1114's test | Stricter. The old case is one of eight, with exact states |
+| `aimed.rs`, `random_sleepers.rs`, `line`, `bans`, `upgrades-come` | Stricter. Each lost an excuse, and kept its seeds |
+| `serial` bears 1,000,000 dead ends, where seed 91010067 gave up at 40,000 | As strict. A limit rose, but the model checks each order, and giving up still fails |
+| The rule's model lets a handler go at a letter before a sleep | As strict, under a changed rule. Nothing up to the sleep may use the object, and `Rule::Alone` is the same |
+| `outages.rs` expects `refused`, and its shards share no member | As strict. The bounds are the same, and it also pauses all four |
+| Bug 2005's marked story cuts off two nodes, not three | As strict. With three of a shard the revocation is not answered, which `revocations.rs` asserts |
+| Two programs moved to `refused.luau`; a passed event of a frame is `refused`; `diagnosis.rs` wants a failure with each warning | As strict, under changed rules |
+
 ## Since 1d7699ed
 
 Each verdict is by a reader who wrote neither the change nor its code.
@@ -15,7 +59,8 @@ Each verdict is by a reader who wrote neither the change nor its code.
 | The serial market takes a masked message for `exists` | Stands, though it does so for every caller |
 | `old_disks.rs` has its first deadline again | Stricter |
 | `random_sleepers.rs` skips stored bounded loops, and limits.md has a matching exception | Less strict, and taken back. Such a loop could pay two gems from a stock of one |
-| The log's `aimed.rs` restarts processes that exited as superseded | Slightly less strict |
+| The log's `aimed.rs` restarts processes that exited as superseded | Slightly less strict, and taken back |
+| `relief.rs`, whose wait shrinks from 30 ms on (c3cb8c68) | Stands, and now has a test. The 10 s were for delays at most 33 ms over the usual, which lasted 5 s. Those still wait 8 s |
 | `random_sleepers.rs` mostly repeats the same test after its sleep | In doubt: fewer of its cases are risky |
 
 ## From 5fe159e7 to 1d7699ed
@@ -399,12 +444,3 @@ It ends a wait and adds no vote: the loss has no age, so the seat is never given
 Two of those had each entry that the old seat helped to commit, so a loss takes three bad disks. Other candidates already counted that seat as lost, on this node's word.
 
 A stall remained, which was reasoned here and [later shown and mended](lost-disks.md#a-second-loss-in-mid-change). If a second of four disks is lost at that moment, the outgoing voters need a rescue. The newcomer never gives up its old seat, so it cannot win, and it refuses shorter logs.
-
-## Isolation, after 0.2.0
-
-| Test or checker | Change | Why |
-|---|---|---|
-| `line` | An event with a write or call is judged until its first question or knock. A letter may overtake only where a holder had knocked. The next of a lane may not. | All three were excused without a bound |
-| `isolation` | A handler with no end counts among an event's rivals while it may hold | Seed 91002302 of 43674cfd blamed a wait behind a reader whose client had given up. That reader held for a call to a busy object, and no node was failed then. |
-| `stories/outages.rs` | A caller that is turned away gets `refused`, not `timeout` | Nothing was done, and its time was not up |
-| `relief.rs`, whose wait shrinks from 30 ms on (c3cb8c68) | It stands, and now has a test | The 10 s were for delays at most 33 ms over the usual, which lasted 5 s. Those still wait 8 s. |
