@@ -14,5 +14,6 @@ So `world.sleep(PHASES[step].ms)` before `step += 1` goes on while there is such
 
 **What is left.** `world.call(desk, "insist_on", level)` raises at the last level, and `world.call(board, "show", score)` never does. Before a sleep and a `+= 1` they are the same code, and only a second call could tell them apart.
 That would repeat its effects. To stop both would end right handlers that 0.2.0 accepted. Builtins that raise for some values, apart from `math.random` and `math.clamp`, are treated alike.
+So is a value that a stored handler has paid before its sleep, which no stop would undo, or only returns, as one that reports an old total also does.
 
 The tests are `a_lookup_that_raises_counts_as_a_test_after_an_effect` and the marked one after it, in `crates/script/tests/engine/gaps.rs`, and `random_shops.rs` beside it.

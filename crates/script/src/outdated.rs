@@ -5,7 +5,7 @@
 //! A loop that is under way goes on through the entries that it found.
 //!
 //! That holds until the handler first lets others in, and so for its own calls and writes. Rivals often replace a table that a sleeper has
-//! kept, and to stop it for that would end paid handlers that are right. After that, only `gaps::copies` has any watched.
+//! kept, and to stop it for that would end paid handlers that are right.
 //!
 //! Tables have no hook for reads, so Luau shows each instruction while there are any. No read gets another answer for that, and no
 //! `pcall` catches the error, so a replay need not know of it.
@@ -23,8 +23,6 @@ use lanternfall_model::{Error, Map, Packed, Value};
 pub struct Outdated {
     /// By identity.
     tables: Map<usize, (Ref, Path)>,
-    /// See `gaps::copies`.
-    pub copies: Vec<(Path, Ref)>,
 }
 
 /// What a field or a key holds in the running turn.
@@ -50,12 +48,6 @@ impl Outdated {
 
     #[inline]
     pub fn clear(&mut self, stack: Stack) {
-        self.copies.drain(..).for_each(|(_, table)| stack.release(table));
-        self.stop_watching(stack);
-    }
-
-    #[inline]
-    pub fn stop_watching(&mut self, stack: Stack) {
         if !self.is_empty() {
             std::mem::take(&mut self.tables).into_values().for_each(|(table, _)| stack.release(table));
         }
@@ -205,8 +197,6 @@ impl Context<'_> {
 
     #[inline(always)]
     pub fn watches_reads(&self) -> bool {
-        !self.run.outdated.is_empty()
-            && self.host.is_some()
-            && (self.run.opened_in.is_none() || !self.run.outdated.copies.is_empty())
+        !self.run.outdated.is_empty() && self.host.is_some() && self.run.opened_in.is_none()
     }
 }

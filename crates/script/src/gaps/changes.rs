@@ -209,8 +209,6 @@ impl<'t> Walk<'t> {
             self.note_look_at_fetched(fetch, read);
             (self.reads[read].line, self.reads[read].made_by) = (self.reads[fetch].line, self.reads[fetch].made_by);
             self.flow.inherit_action(read, fetch);
-        } else if self.follows_opening() {
-            self.kept.fresh_reads.push(read);
         }
         read
     }
@@ -237,7 +235,7 @@ impl<'t> Walk<'t> {
         let mut sources = BTreeSet::new();
         for part in self.parts_of(value) {
             sources.extend(&part.sources);
-            part.tables().for_each(|table| self.note_look_at_own(table, None, depth, part.formula()));
+            part.tables().for_each(|table| self.note_look_at_own(table, None, depth));
             sources.extend(part.places().map(|place| self.read_through(&part, place, place.clone(), depth)));
         }
         self.note_ages(&sources);
@@ -435,8 +433,10 @@ impl<'t> Walk<'t> {
     fn note_late_change(&mut self, place: &Place<'t>, trend: Trend) {
         for (id, gap) in Vec::from_iter(self.flow.old()) {
             let read = &self.reads[id];
-            // A handler that has read an entry by its name would take it by that name too.
-            let is_unnamed = read.place.0.iter().zip(&*place.0).any(|(read, key)| read.is_constant && !key.is_constant);
+            // What is only passed on whole may be no table at all, so an edit inside it must name it in the same way.
+            let is_unnamed = read.depth == ALL
+                && place.0.len() > read.place.0.len()
+                && read.place.0.iter().zip(&*place.0).any(|(read, key)| read.is_constant && !key.is_constant);
             if !read.is_changed_by(place)
                 || is_unnamed
                 || self.flow.action_on(id).is_some()

@@ -274,7 +274,7 @@ impl<'t> Walk<'t> {
     pub fn index(&mut self, table: &Value<'t>, key: &Value<'t>) -> Value<'t> {
         self.require(table);
         if let Some(home) = self.kept.homes.get(&table.key.symbol).copied().filter(|_| table.referents.is_empty()) {
-            self.note_look(home, &self.reads[home].place.child(key.key), 0, table.formula().entry(key.formula()), None);
+            self.note_look(home, &self.reads[home].place.child(key.key), 0);
         }
         let found: Vec<_> = table.referents.iter().map(|referent| self.index_one(table, referent, key)).collect();
         let mut value = Value::any_of(found).unwrap_or_default();
@@ -323,7 +323,7 @@ impl<'t> Walk<'t> {
 
     fn entry(&mut self, table: &Value<'t>, id: TableId, (key, name): (&Value<'t>, Option<&str>)) -> Value<'t> {
         if !self.loop_keys.contains(&key.key.symbol) {
-            self.note_look_at_own(id, Some(key.key), 0, table.formula().entry(key.formula()));
+            self.note_look_at_own(id, Some(key.key), 0);
         }
         let Table { fields, others, .. } = &self.tables[id];
         let mut found: Vec<_> = match name {

@@ -165,11 +165,6 @@ impl<'t> Flow<'t> {
         self.own_places.insert(place);
     }
 
-    /// On some path.
-    pub fn has_had_gap(&self) -> bool {
-        self.own_across_gaps.is_some()
-    }
-
     pub fn owns(&self, place: &Place<'t>) -> bool {
         self.own_across_gaps.iter().flatten().any(|own| own.holds(place))
     }

@@ -5,7 +5,6 @@
 //! gets it.
 
 use super::changes::{Deed, Fault, Mistake, Stage};
-use super::copies;
 use super::reasons::Reason;
 use super::retest::Facts;
 use super::values::{Key, Place, Symbol, symbol_of};
@@ -74,7 +73,7 @@ enum Step {
 
 /// A rival's change at one of these is harmless only as long as all its reasons stand.
 #[derive(Default)]
-pub(super) struct Places(BTreeMap<Vec<Step>, BTreeSet<Reason>>);
+struct Places(BTreeMap<Vec<Step>, BTreeSet<Reason>>);
 
 impl Places {
     fn everywhere() -> Places {
@@ -86,10 +85,6 @@ impl Places {
         if self.0.len() > PLACES_MAX {
             *self = Places::everywhere();
         }
-    }
-
-    pub fn may_lie_in(&self, part: Part) -> bool {
-        self.0.keys().any(|place| may_show_at(place, &[], part, [Packed::NIL.bytes(), Packed::EMPTY_MAP.bytes()]))
     }
 
     fn are_upset_by(&self, facts: &Facts, event: &[(Symbol, &[u8])]) -> bool {
@@ -110,8 +105,6 @@ struct Guarded {
     premises: BTreeMap<Deed, Places>,
     /// Those that it changes before a gap, by a write or call to its own object.
     lettered: Places,
-    /// Those that it tests in `copies`.
-    copied: Places,
     may_edit_event: bool,
     /// Whether it has met a gap, and followed the handler to its end.
     has_followed_gaps: bool,
@@ -147,11 +140,7 @@ impl Guards {
 
     fn may_have_gaps(&mut self) -> bool {
         let has = |word: &str| memchr::memmem::find(&self.source, word.as_bytes()).is_some();
-        *self.may_have_gaps.get_or_insert_with(|| has("sleep") || has("world.lock") || has("hold"))
-    }
-
-    pub(super) fn tested_copies(&mut self, handler: &str) -> Option<&Places> {
-        self.may_have_gaps().then(|| &self.of(handler, Waits::Opening).copied).filter(|places| !places.0.is_empty())
+        *self.may_have_gaps.get_or_insert_with(|| has("sleep") || has("world.lock"))
     }
 
     /// Whether a handler that starts again need not sleep again. That spares a crowd from queueing,
@@ -211,10 +200,6 @@ fn find_guarded(source: &[u8], handler: &str, waits: Waits) -> (Guarded, usize) 
     if guards_all && verdict.given_up_at.is_some() {
         premises = Deed::ALL.map(|deed| (deed, Places::everywhere())).into();
     }
-    let (mut copied, is_for_copies) = (Places::default(), waits == Waits::Opening && guards_all);
-    let (entries, more_steps) =
-        if is_for_copies { copies::tested_entries(&mut walk, &verdict) } else { Default::default() };
-    entries.iter().for_each(|(place, reasons)| copied.add(steps(place), reasons));
     let mut lettered = Places::default();
     for (place, _) in verdict.changed_by_letter.iter().filter(|(_, precedes_gap)| **precedes_gap) {
         lettered.add(steps(place), &[Reason::unknown()]);
@@ -228,13 +213,12 @@ fn find_guarded(source: &[u8], handler: &str, waits: Waits) -> (Guarded, usize) 
             doubts,
             premises,
             lettered,
-            copied,
             may_edit_event: verdict.may_edit_event,
             has_followed_gaps,
             may_pass_sleeps,
             misled,
         },
-        load_steps + verdict.steps + more_steps,
+        load_steps + verdict.steps,
     )
 }
 
@@ -326,19 +310,6 @@ impl Context<'_> {
             (_, true) => Change::Doubtful,
             _ => Change::Harmless,
         }
-    }
-
-    /// The same for a part of which the handler has a copy. Says whether a test of that would come out otherwise.
-    pub(super) fn upsets_copy(&mut self, part: Part, values: [&[u8]; 2]) -> bool {
-        let Run { event, avatar, prefetch, state, .. } = &*self.run;
-        let Some(guards) = self.guards.as_deref_mut() else { return false };
-        let guarded = guards.of(handler_of(event), Waits::Opening);
-        let event = (!guarded.may_edit_event).then_some((avatar, &prefetch.args));
-        let object = self.host.as_deref().map(|host| host.object().0);
-        let facts = Facts { part, values, state, object, event, steps: 0.into() };
-        let is_upset = guarded.copied.are_upset_by(&facts, &texts_of(avatar, &prefetch.args));
-        guards.unreported_cost += facts.cost();
-        is_upset
     }
 
     /// Call it before a turn ends in a wait, or replaces the state. Nothing of a first turn stands if it fails.

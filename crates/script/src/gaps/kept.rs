@@ -7,12 +7,11 @@
 //! In a script that version 0.2.0 could have deployed, a kept table does not even show its own handler's later edits. Such a
 //! handler may count on that or on Luau's rule, and either guess could pay the wrong player. So it is stopped before its first effect.
 
-use super::changes::{ALL, Read};
+use super::changes::ALL;
 use super::flow::Gap;
-use super::formula::Formula;
 use super::values::{Key, Line, Place, ReadId, Referent, Symbol, TableId, Trend, Value, symbol_of};
 use super::walk::{Waits, Walk};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Extent {
@@ -38,12 +37,9 @@ pub enum Purpose {
 pub struct Look<'t> {
     pub line: Line,
     pub held: Place<'t>,
-    pub place: Place<'t>,
+    place: Place<'t>,
     depth: usize,
     pub gap: Gap,
-    pub formula: Formula,
-    /// None if the handler has made the table itself.
-    pub read: Option<ReadId>,
 }
 
 impl Look<'_> {
@@ -52,10 +48,6 @@ impl Look<'_> {
         // What is only passed on whole may be no table at all, so the edit must name it in the same way.
         let is_table = || self.depth != ALL || self.held.0[last].is_constant == edited.0[last].is_constant;
         self.reaches(edited) && self.place.may_meet(edited) && is_table()
-    }
-
-    pub fn is_repeated_by(&self, read: &Read) -> bool {
-        read.place.0.len() == self.place.0.len() && read.place.may_meet(&self.place) && read.depth >= self.depth
     }
 
     fn reaches(&self, edited: &Place) -> bool {
@@ -89,9 +81,6 @@ pub struct Kept<'t> {
     pub homes: BTreeMap<Symbol, ReadId>,
     /// And for the tables that these reads have fetched, and that have been stored again.
     new_homes: BTreeMap<ReadId, ReadId>,
-    /// For `Waits::Opening`: all that it has tested since a gap, and has read from the object itself.
-    pub tested: BTreeSet<Formula>,
-    pub fresh_reads: Vec<ReadId>,
     /// The rest is only for `Waits::Turns`.
     pub turn_began: ReadId,
     own_edits: Vec<OwnEdit>,
@@ -124,14 +113,7 @@ impl<'t> Walk<'t> {
     }
 
     /// `fetch` is the read that gave the handler the table.
-    pub fn note_look(
-        &mut self,
-        fetch: ReadId,
-        place: &Place<'t>,
-        depth: usize,
-        formula: Formula,
-        read: Option<ReadId>,
-    ) {
+    pub fn note_look(&mut self, fetch: ReadId, place: &Place<'t>, depth: usize) {
         let Some(gap) = self.flow.gap_after(fetch).filter(|_| self.kept.purpose != Purpose::NextMember) else { return };
         let held = self.reads[fetch].place.clone();
         // What it has taken out of the state is its own.
@@ -139,7 +121,7 @@ impl<'t> Walk<'t> {
             return;
         }
         self.charge(8 + self.kept.own_edits.len() + self.kept.before_loops.len());
-        let look = Look { line: self.line, held, place: place.clone(), depth, gap, formula, read };
+        let look = Look { line: self.line, held, place: place.clone(), depth, gap };
         let (place_of, begins_loop) =
             (|mark: ReadId| &self.reads[mark].place, self.kept.purpose == Purpose::BeginsLoop);
         let since = self.kept.own_edits.iter().filter(|edit| fetch < edit.mark && self.flow.has_made(edit.mark));
@@ -172,25 +154,14 @@ impl<'t> Walk<'t> {
             .unwrap_or(fetch);
         let keys = self.reads[read].place.0[self.reads[fetch].place.0.len()..].iter();
         let place = keys.fold(self.reads[home].place.clone(), |place, key| place.child(*key));
-        self.note_look(home, &place, self.reads[read].depth, self.reads[read].formula.clone(), Some(read));
+        self.note_look(home, &place, self.reads[read].depth);
     }
 
     /// The same for a table that the handler has made, and may have put into the state.
-    pub fn note_look_at_own(&mut self, table: TableId, key: Option<Key<'t>>, depth: usize, formula: Formula) {
+    pub fn note_look_at_own(&mut self, table: TableId, key: Option<Key<'t>>, depth: usize) {
         if let Some(home) = self.tables[table].home {
             let held = self.reads[home].place.clone();
-            self.note_look(home, &key.map_or(held.clone(), |key| held.child(key)), depth, formula, None);
-        }
-    }
-
-    pub fn follows_opening(&self) -> bool {
-        self.waits == Waits::Opening && self.flow.has_had_gap()
-    }
-
-    pub fn note_test_of_kept(&mut self, condition: &Value) {
-        if self.follows_opening() {
-            self.kept.tested.extend(condition.formula().parts().into_iter().cloned());
-            self.kept.tested.extend(condition.sources.iter().map(|read| self.reads[*read].formula.clone()));
+            self.note_look(home, &key.map_or(held.clone(), |key| held.child(key)), depth);
         }
     }
 

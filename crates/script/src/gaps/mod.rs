@@ -24,7 +24,6 @@
 
 mod calls;
 mod changes;
-mod copies;
 mod effort;
 mod expressions;
 mod flow;

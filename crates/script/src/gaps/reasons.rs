@@ -41,17 +41,6 @@ impl Reason {
             leads_away: None,
         }
     }
-
-    /// That each test of a read comes out as it did.
-    pub fn as_it_was(read: &Read) -> Vec<Reason> {
-        let reason = |found| Reason {
-            subject: read.formula.clone(),
-            condition: narrower(found).formula.clone(),
-            is_either_way: true,
-            ..Reason::unknown()
-        };
-        read.tests.values().map(reason).collect()
-    }
 }
 
 fn narrower(found: &[Outcome; 2]) -> &Outcome {

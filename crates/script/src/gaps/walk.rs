@@ -180,7 +180,6 @@ impl<'t> Walk<'t> {
     /// Goes on where the condition is true, and returns the paths on which it is false.
     pub fn test(&mut self, condition: &Value) -> Flow<'t> {
         self.note_use(&condition.sources, Use::Tested);
-        self.note_test_of_kept(condition);
         self.note_in_search(condition.formula());
         let mut otherwise = self.fork();
         let outcomes = [false, true].map(|way| self.outcomes(condition, way));

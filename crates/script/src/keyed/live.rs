@@ -36,14 +36,6 @@ impl Stores {
         self.notebooks().flat_map(|(_, notebook)| notebook.tables.values().map(|live| &live.table))
     }
 
-    /// Those that this turn got.
-    pub fn tables_of(&self, turn: u32) -> impl Iterator<Item = (Part<'_>, &Ref)> {
-        self.notebooks().flat_map(move |(store, notebook)| {
-            let got = notebook.tables.iter().filter(move |(_, live)| live.turn == turn);
-            got.map(move |(key, live)| (Part::Key(store, key), &live.table))
-        })
-    }
-
     /// Those that earlier turns got and this one has not saved, each with the value that it holds.
     pub fn tables_before(&self, turn: u32) -> impl Iterator<Item = (Part<'_>, &Ref, &Packed)> {
         self.notebooks().flat_map(move |(store, notebook)| {

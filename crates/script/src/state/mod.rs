@@ -223,10 +223,6 @@ impl State {
         self.fields.iter().find(|field| field.key == key)?.table.as_ref()
     }
 
-    pub fn tables(&self) -> impl Iterator<Item = (Part<'_>, &Ref)> {
-        self.fields.iter().filter_map(|field| Some((Part::Field(&field.key), field.table.as_ref()?)))
-    }
-
     pub fn was_touched_in(&self, turn: u32) -> bool {
         self.fields.iter().any(|field| field.turn == Some(turn))
     }

@@ -300,3 +300,17 @@ fn a_sleeper_that_has_only_shown_a_value_does_not_sleep_anew() {
         assert_eq!(lint("s", &handler(body)), [], "{body}");
     }
 }
+
+#[test]
+fn a_made_key_may_take_a_named_entry_but_does_not_edit_an_id() {
+    let ticket = "local n = self.state.stock.ore; world.sleep(1); self.state.stock[event.args] -= 1; return n";
+    assert_eq!(refused_lines(&handler(ticket)), [2]);
+    let filing = "local answer = world.call(self.state.peer, 'ask'); world.sleep(1); table.insert(self.state[event.args], answer)";
+    assert_eq!(lint("s", &handler(filing)), []);
+}
+
+/// Only a long run would otherwise deploy it.
+#[test]
+fn the_sleeper_of_the_fault_runs_is_accepted() {
+    assert_eq!(lint("errand", include_str!("../../../faults/scripts/errand.luau")), []);
+}

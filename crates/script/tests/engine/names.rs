@@ -228,44 +228,9 @@ fn nor_does_it_help_to_say_that_the_wait_does_not_hold() {
     }
 }
 
-/// A script that version 0.2.0 has stored, whose `g.n` goes from 1 to 2 during its first sleep. A failover follows.
-fn stored_beside(rival: &str, body: &str, had_effect: bool) -> Step {
-    let source = format!("return {{ go = function(self) {body} end, rival = function(self) {rival} end }}");
-    let mut rig = Rig::module(&source, json!({"g": {"n": 1}})).keeping_tables(false);
-    rig.host.store.set("g".into(), packed(json!({"n": 1})));
-    rig.host.had_effect = had_effect;
-    let mut sleeper = rig.start().waits();
-    rig.set(json!({"g": {"n": 2}}));
-    rig.host.store.set("g".into(), packed(json!({"n": 2})));
-    rig.engine.take_notes(&mut sleeper, &mut rig.notes);
-    let sleeper = rig.as_format(sleeper, Some(rig.notes[0]));
-    rig.resume(sleeper, 0)
-}
-
-#[test]
-fn a_stored_sleeper_cannot_pass_a_test_that_a_rivals_edit_fails() {
-    for table in TABLES {
-        let run = |rest, had_effect| {
-            stored_beside(&format!("{table}.n += 1"), &format!("local g = {table}; {rest}"), had_effect)
-        };
-        for rest in ["while g.n < 2 do world.sleep(1) end", "world.sleep(1, { hold = false }); assert(g.n == 1)"] {
-            assert!(matches!(run(rest, false), Step::Restart), "{table}: {rest}");
-            assert_error(run(rest, true).outcome(), Code::Conflict, "changed while");
-        }
-        let compares = format!("world.sleep(1); assert(g.n == 1 and {table}.n == 2)");
-        for rest in ["world.sleep(1); assert(g.n < 3)", "assert(g.n == 1); world.sleep(1); print(g.n)", &compares] {
-            assert_eq!(run(rest, true).outcome(), Ok(Json::Null), "{table}: {rest}");
-        }
-    }
-    let own = "local g = { n = 1 }; self.state.g = g; world.sleep(1); assert(g.n == 1)";
-    assert_error(stored_beside("self.state.g.n += 1", own, true).outcome(), Code::Conflict, "changed while");
-    assert_eq!(stored_beside("self.state.g = { n = 2 }", own, true).outcome(), Ok(Json::Null));
-}
-
 #[test]
 fn a_sleeper_that_no_deploy_has_checked_sees_a_rivals_edit() {
     lanternfall_known_bug::known_bug(2212, "it shows the old entry", || {
-        let step = stored_beside("self.state.g.n += 1", "local g = self.state.g; world.sleep(1); return g.n", true);
-        assert_ne!(step.outcome(), Ok(json!(1)), "it shows the old entry");
+        assert_eq!(after_a_rival("local g = self.state.g; world.sleep(1); return g.n"), 2, "it shows the old entry");
     });
 }

@@ -718,10 +718,4 @@ function script.refunds_a_bid_that_was_replaced(self, event)
     end
 end
 
-function script.files_an_answer_under_a_made_name(self, event)
-    local answer = world.call(self.state.peer, "ask")
-    world.sleep(100)
-    self.state["total of " .. event.avatar] += answer
-end
-
 return script
