@@ -1,6 +1,6 @@
 # Bug 1701: a stream shows an emit for one avatar after its object's later public one
 
-**Found by** a tester of presence.
+**Partly fixed.** Found by a tester of presence.
 
 One turn emits with `to` and then without. The region's stream has the second first, and no `missed`. It takes no fault.
 
@@ -10,11 +10,11 @@ One turn emits with `to` and then without. The region's stream has the second fi
 
 Later emits wait a second at most, and only once for a silent avatar. The emit that holds them up is then dropped, and the stream says `missed` and `synced` with no new listing. Creators' streams and watches of objects never wait. It begins with format 8.
 
-**What the first fix broke.** Where an object changed from the old way to the new, its first new emit could pass its last old one. The simulator found that at the finish of an upgrade (seed 81000867), where the old emit now gives `missed`. A review then found it where a stream takes on an attachment's wearer. There the first new emit waits until its own copy has reached the region. A tester showed that an attachment's emit for another avatar was lost if its wearer left first. That part of the fix was undone for a while, since a loss is worse.
+**What the first fix broke.** Where an object changed from the old way to the new, its first new emit could pass its last old one. The simulator found that at the finish of an upgrade (seed 81000867), where the old emit now gives `missed`. A review then found it where a stream takes on an attachment's wearer. There the first new emit waits until its own copy has reached the region. A tester showed that an attachment's emit for another avatar was lost if its wearer left first. That part of the fix is undone, since a loss is worse.
 
-**The second fix.** An attachment's emits now wait in its line whoever they are for. The owner says `Away` only when the lines are empty, and a client keeps an avatar's part until it has heard that too (`session/streams.rs`). At first a quick return took that word back, and a tester showed that the stream then kept an attachment that had been deleted. A return now waits for it.
+**A second try, also undone.** An attachment's emits waited in its line whoever they were for, and a stream kept an avatar's part until its lines were empty. That ordered them while the wearer stayed. But around each move some still go by way of the region, and the two ways pass each other. Dropping those that were passed, with `missed`, lost 203 of 8,456 emits in a tester's run with no fault. Showing them would have broken the order for each avatar, which holds today. And 37 of 100 pairs just after an arrival were still swapped, since both went by the region, through different shards.
 
-In a run with kills, one of 23,000 emits for a wearer came behind a later one. The run itself was not traced, but a story shows one way: an emit that is made while the stream has no part goes by way of the region, and nothing held later ones back if it was slow, or if a new owner had forgotten it. A client now drops an emit that comes that way once the object's own part has shown one, and says `missed`.
+**An emit for the wearer.** In a run with kills, one of 23,000 came behind a later one. The run itself was not traced, but a story shows one way: an emit that is made while the stream has no part goes by way of the region, and a new owner has forgotten that later ones must wait for it. A client now drops such an emit once the wearer's own part has shown one, and says `missed` (`session/streams.rs`).
 
 **What was considered.** Showing the emit at once to the avatars on the region's roster needs no wait, but a roster lags. Holding later emits until the second letter comes back leaves out attachments, whose two ways have different owners.
 
@@ -22,6 +22,4 @@ In a run with kills, one of 23,000 emits for a wearer came behind a later one. T
 
 **Cost.** A public emit behind an addressed one waits for a commit of the avatar's shard. An outage of that shard that lasts over a second now loses addressed emits that used to come late, and so does a change of the object's own owner. Both say `missed`, but a Rust client of 0.2.0 does not hear the first. An emit within its region takes one letter less. None of this was timed.
 
-An avatar's `delete` can come a second late. A Rust client of 0.2.0 ends a part at once, so it can miss an attachment's emit for another avatar if the wearer leaves within a commit of it.
-
-**Left.** An object that the stream does not show keeps its order only for each avatar.
+**Left.** An object that the stream does not show keeps its order only for each avatar. So does an attachment, for avatars other than its wearer, which has a marked test. Its public emit can also pass one for its wearer that was made before the stream had taken that avatar on. To mend these, an attachment's emits need one way. Its owner would keep them until each stream has asked for its part, or else send them all by the region.

@@ -461,7 +461,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2505](2505-commands-and-watches-miss-their-timeouts.md) | Commands gave up at once or took four timeouts, and a watch outlasted its own | Fixed |
 | [2506](2506-a-forked-child-reads-its-parents-stream.md) | A child that was forked at a reconnection read its parent's stream | Fixed |
 | [1314](1314-a-trade-with-a-spawn-ends-its-turn.md) | A turn stood though its first trade failed, if it had spawned one of the parties | Fixed |
-| [1701](1701-addressed-emit-is-passed.md) | A stream shows an emit for one avatar after its object's later public one | Fixed |
+| [1701](1701-addressed-emit-is-passed.md) | A stream shows an emit for one avatar after its object's later public one | Partly fixed |
 | [1702](1702-stream-shows-a-state-that-never-was.md) | A stream shows a write without the purchase before it, or two of a unique item | Fixed |
 | [1703](1703-late-frame-is-taken-for-new.md) | A late frame is taken for a new one, and a new one for late | Partly fixed |
 | [1704](1704-remade-object-comes-as-a-view.md) | An object that is made again while a region's stream reconnects comes as a view | Fixed |
@@ -531,3 +531,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [3503](3503-an-ended-watch-counts-as-retried.md) | `failed --retry` counted the run of a watch that had ended | Fixed |
 | [3504](3504-a-kept-emit-takes-a-nil-addressee.md) | A kept emit takes a `to` that is nil | A limit |
 | [3505](3505-a-quiet-stream-outlasts-a-cut.md) | A cut-off node's quiet stream ended a second late | Fixed |
+| [3506](3506-a-frames-event-passes-an-asker.md) | In an HTTP frame, an event passes one that asks about its callee | Open |

@@ -34,7 +34,8 @@ pub async fn check_names(filter: &TraceQuery, common: &Common) -> anyhow::Result
         let mut object = read_object(id, &http)?;
         (creator, script) = (object["creator"].take(), object["script"].take());
     }
-    if let (Some(handler), Some(script)) = (&filter.handler, script.as_str())
+    // Several creators may have a script of one name.
+    if let (Some(handler), Some(script), false) = (&filter.handler, script.as_str(), creator.is_null())
         && let Ok(code) = http.get::<Json>(&format!("/v1/scripts/{script}"), &query_of(&json!({ "creator": creator })))
         && code["source"].as_str().is_some_and(|source| !source.contains(handler.as_str()))
     {

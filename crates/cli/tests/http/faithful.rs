@@ -2,6 +2,7 @@
 
 use crate::cluster::{Cluster, lanternfall, wait_for};
 use crate::world::{self, Visitor, token};
+use lanternfall_known_bug::known_bug;
 use serde_json::json;
 use std::io::Write;
 use std::net::TcpStream;
@@ -190,4 +191,27 @@ fn an_avatars_separate_request_does_not_wait_for_its_open_call() {
         wait_for("the call", || visitor.get("/v1/objects/far:bell")["state"]["up"].as_bool());
         send("ready");
     });
+}
+
+#[test]
+fn a_frames_event_for_no_avatar_stays_behind_one_that_asks_about_its_callee() {
+    const DOOR: &str = "return {
+        open = function(self, event) self.state.is_open = true; world.call(event.args, 'count') end,
+        close = function(self) self.state.is_open = false end,
+        count = function(self) self.state.n += 1 end,
+    }";
+    let cluster = world::start();
+    cluster.ok(1, "PUT", "/v1/scripts/hatch", DOOR);
+    let is_left_open = |number: &u32| {
+        let [door, counter] = ["near", "far"].map(|region| format!("{region}{number}:hatch"));
+        for id in [&door, &counter] {
+            cluster.ok(1, "PUT", &format!("/v1/objects/{id}"), json!({ "script": "hatch", "state": { "n": 0 } }));
+        }
+        let events = ["open", "close"].map(|name| json!({ "object": door, "name": name, "args": counter }));
+        let frame = json!({ "number": 1, "positions": {}, "events": events });
+        Visitor::operator(&cluster, 1).send(&format!("POST /v1/regions/near{number}/frames"), frame).ok();
+        cluster.ok(1, "GET", &format!("/v1/objects/{door}"), "")["state"]["is_open"] == true
+    };
+    let left_open = (0..10).filter(is_left_open).count();
+    known_bug(3506, "left open", || assert_eq!(left_open, 0, "left open"));
 }

@@ -2,8 +2,6 @@
 //!
 //! An owner only shows objects. Each part remembers what it has been shown, and works out from that which are new and
 //! which have gone. So a round after a failover gives just the differences.
-//!
-//! An avatar's part ends once both the region's owner and its own have said that it has left, since its last emits may be on their way.
 
 use super::outbox::Outbox;
 use super::{Event, Session};
@@ -74,18 +72,10 @@ pub struct Part {
     round: u64,
     stage: Stage,
     objects: BTreeMap<Name, Shown>,
-    standing: Standing,
-    is_off_roster: bool,
-    /// The avatar's objects that have had an emit shown by this part.
-    emitters: BTreeSet<Name>,
-}
-
-/// The owner's last word on a whole part, in this round.
-#[derive(Clone, Copy, PartialEq)]
-enum Standing {
-    CatchingUp,
-    Synced,
-    Away,
+    /// Those of them whose emits for their own avatar this part has begun to show.
+    whisperers: BTreeSet<Name>,
+    /// The round in which it has said `Synced`, with no gap since.
+    synced_in: Option<u64>,
 }
 
 /// Those in one shard, by number.
@@ -95,28 +85,17 @@ pub struct Parts {
     has_unasked: bool,
 }
 
-impl Part {
-    fn new(tag: u64, wanted: streams::Part) -> Part {
-        let (stage, standing) = (Stage::Unasked, Standing::CatchingUp);
-        let (objects, emitters) = Default::default();
-        Part { tag, wanted, round: 0, stage, objects, standing, is_off_roster: false, emitters }
-    }
+fn is_for_wearer(emit: &Emit) -> bool {
+    emit.to.as_deref() == Some(region_of(&emit.id))
+}
 
+impl Part {
     fn event(&self, update: RegionUpdate) -> Event {
         Event::Region { tag: self.tag, update: Ok(update) }
     }
 
     fn missed(&self) -> Event {
         self.event(RegionUpdate::Missed { region: self.wanted.region.clone() })
-    }
-
-    fn synced(&self) -> Event {
-        self.event(RegionUpdate::Synced { region: self.wanted.region.clone() })
-    }
-
-    fn is_over(&self) -> bool {
-        self.is_off_roster
-            && (self.standing == Standing::Away || matches!(self.stage, Stage::Unasked | Stage::Suspended))
     }
 
     /// Ends the round, whose news may have a gap.
@@ -128,9 +107,6 @@ impl Part {
     }
 
     fn show(&mut self, life: u32, view: Box<ObjectView>, items: HeardItems, events: &mut VecDeque<Event>) {
-        if self.standing == Standing::Away {
-            self.standing = Standing::CatchingUp;
-        }
         let (id, version) = (view.id.clone(), view.version);
         match self.objects.insert(id.clone(), Shown { life, version, round: self.round, items }) {
             Some(old) if old.version == version => {}
@@ -151,7 +127,7 @@ impl Part {
     fn hear(&mut self, news: News, events: &mut VecDeque<Event>) {
         match news {
             _ if news.is_gap() => {
-                self.standing = Standing::CatchingUp;
+                self.synced_in = None;
                 events.push_back(self.missed());
             }
             News::Absent(id) => {
@@ -159,17 +135,16 @@ impl Part {
                 events.extend(shown.map(|_| self.event(RegionUpdate::Delete { id })));
             }
             News::Emit(emit) => {
-                self.emitters.extend(self.wanted.within.is_some().then(|| emit.id.clone()));
+                self.whisperers.extend(is_for_wearer(&emit).then(|| emit.id.clone()));
                 events.push_back(self.event(RegionUpdate::Emit(emit)));
             }
             News::Synced => {
-                let round = self.round;
+                let round = *self.synced_in.insert(self.round);
                 self.delete_if(|shown| shown.round != round, events);
-                self.standing = Standing::Synced;
-                events.push_back(self.synced());
+                events.push_back(self.event(RegionUpdate::Synced { region: self.wanted.region.clone() }));
             }
             News::Away => {
-                (self.standing, self.emitters) = (Standing::Away, BTreeSet::new());
+                self.whisperers.clear();
                 self.delete_if(|_| true, events);
             }
             News::Object { .. }
@@ -233,7 +208,7 @@ impl Parts {
         }
         self.has_unasked = false;
         for (number, part) in self.all.iter_mut().filter(|(_, part)| part.stage == Stage::Unasked) {
-            (part.round, part.stage, part.standing) = (part.round + 1, Stage::Asked, Standing::CatchingUp);
+            (part.round, part.stage) = (part.round + 1, Stage::Asked);
             let round = Round { shard, part: *number, number: part.round };
             outbox.put(route.node, &ToNode::Stream(round, Ask::Begin(route.reign, Box::new(part.wanted.clone()))));
         }
@@ -294,7 +269,18 @@ impl Session {
         if !lane.is_waiting() {
             lane.wake(now);
         }
-        lane.follows.parts.insert(number, Part::new(tag, wanted));
+        lane.follows.parts.insert(
+            number,
+            Part {
+                tag,
+                wanted,
+                round: 0,
+                stage: Stage::Unasked,
+                objects: BTreeMap::new(),
+                whisperers: BTreeSet::new(),
+                synced_in: None,
+            },
+        );
     }
 
     fn remove_part(&mut self, region: &str, number: u64) -> Part {
@@ -341,37 +327,29 @@ impl Session {
             News::Came(avatar) => self.add_avatar(now, tag, avatar),
             News::Went(avatar) => self.remove_avatar(tag, &avatar),
             News::Refused(error) => self.refuse_region(tag, error),
-            News::Emit(emit) if region_of(&emit.id) != part.wanted.region.as_str() => self.hear_passed_on(tag, emit),
-            news => {
-                part.hear(news, &mut self.events);
-                if part.is_over() {
-                    let avatar = part.wanted.region.clone();
-                    self.remove_avatar(tag, &avatar);
-                }
+            News::Emit(emit) if is_for_wearer(&emit) && part.wanted.region != region_of(&emit.id) => {
+                self.hear_copy(tag, emit)
             }
+            news => part.hear(news, &mut self.events),
         }
         self.lanes[round.shard as usize].hear(now);
     }
 
-    /// An avatar with the region's own name has none, since the region's part shows it.
-    fn part_of_avatar(&mut self, tag: u64, avatar: &str) -> Option<&mut Part> {
-        let number = self.streams.by_tag.get(&tag)?.parts.get(avatar)?;
-        let lane = self.lanes.get_mut(self.routes.shard_of(avatar) as usize)?;
-        lane.follows.parts.all.get_mut(number).filter(|part| part.wanted.within.is_some())
-    }
-
-    /// An emit has come by way of the region. Nothing orders it among those that its object's own part shows.
-    fn hear_passed_on(&mut self, tag: u64, emit: Box<Emit>) {
-        let is_rival = |part: &&mut Part| {
-            part.emitters.contains(&emit.id) || (part.is_off_roster && part.objects.contains_key(&emit.id))
-        };
-        match self.part_of_avatar(tag, region_of(&emit.id)).filter(is_rival) {
-            Some(part) => {
-                let gap = [Some(part.missed()), (part.standing == Standing::Synced).then(|| part.synced())];
-                self.events.extend(gap.into_iter().flatten());
+    /// An emit for a wearer has come by way of the region. If the wearer's own part has shown such emits, one may have passed it.
+    fn hear_copy(&mut self, tag: u64, emit: Box<Emit>) {
+        let wearer = region_of(&emit.id);
+        if let Some(number) = self.streams.by_tag[&tag].parts.get(wearer).copied()
+            && let shard = self.routes.shard_of(wearer)
+            && let Some(part) = self.lanes[shard as usize].follows.parts.all.get(&number)
+            && part.whisperers.contains(&emit.id)
+        {
+            // Any other part has said `Missed`, or has yet to say `Synced`.
+            if part.synced_in == Some(part.round) && part.stage == Stage::Answered {
+                self.events.extend([part.missed(), part.event(RegionUpdate::Synced { region: wearer.into() })]);
             }
-            None => self.events.push_back(Event::Region { tag, update: Ok(RegionUpdate::Emit(emit)) }),
+            return;
         }
+        self.events.push_back(Event::Region { tag, update: Ok(RegionUpdate::Emit(emit)) });
     }
 
     fn refuse_region(&mut self, tag: u64, error: Error) {
@@ -388,23 +366,17 @@ impl Session {
     }
 
     fn add_avatar(&mut self, now: Micros, tag: u64, avatar: Name) {
-        if let Some(part) = self.part_of_avatar(tag, &avatar) {
-            part.is_off_roster = false;
-        }
         let parts = &self.streams.by_tag[&tag].parts;
         if !parts.contains_key(&avatar) && parts.len() <= limits::AVATARS_PER_STREAM {
             self.add_part(now, tag, avatar);
         }
     }
 
+    /// An avatar with the region's own name has no part, since the region's shows it.
     fn remove_avatar(&mut self, tag: u64, avatar: &Name) {
-        let Some(part) = self.part_of_avatar(tag, avatar) else { return };
-        part.is_off_roster = true;
-        if part.is_over()
-            && let Some(number) = self.streams.by_tag.get_mut(&tag).and_then(|it| it.parts.remove(avatar))
-        {
-            self.streams.part_count -= 1;
-            self.remove_part(avatar, number).hear(News::Away, &mut self.events);
-        }
+        let stream = self.streams.by_tag.get_mut(&tag).filter(|stream| stream.region != *avatar);
+        let Some(number) = stream.and_then(|stream| stream.parts.remove(avatar)) else { return };
+        self.streams.part_count -= 1;
+        self.remove_part(avatar, number).hear(News::Away, &mut self.events);
     }
 }

@@ -36,8 +36,6 @@ pub struct EmitLines {
     silent_avatars: Set<Name>,
     /// Whether any emit for an avatar has kept a place here.
     pub has_kept_place: bool,
-    /// Word that the part's avatar has left waits behind all lines.
-    pub is_closing: bool,
 }
 
 impl EmitLines {
@@ -51,8 +49,7 @@ impl EmitLines {
 
     /// The objects that have something to send once it is their turn.
     pub fn pressing(&self) -> Vec<Name> {
-        let pressing = self.by_object.iter().filter(|(_, line)| self.is_closing || line.entries.len() > line.awaited);
-        pressing.map(|(id, _)| id.clone()).collect()
+        self.by_object.iter().filter(|(_, line)| line.entries.len() > line.awaited).map(|(id, _)| id.clone()).collect()
     }
 
     /// With a `letter`, it waits for that one's receipt.
@@ -89,7 +86,7 @@ impl EmitLines {
         let line = self.by_object.get_mut(id)?;
         let Some(Awaited { avatar, since, .. }) = &line.entries.front()?.1 else { return self.remove(id, 0) };
         let is_overdue = now >= since + PATIENCE || self.silent_avatars.contains(avatar);
-        if !is_overdue || (line.entries.len() == line.awaited && !self.is_closing) {
+        if !is_overdue || line.entries.len() == line.awaited {
             return None;
         }
         self.silent_avatars.insert(avatar.clone());

@@ -5,8 +5,9 @@
 //!
 //! A stream gets its part for an avatar a moment after that avatar has come. So an attachment's emit is passed on in either
 //! case, and names the clients that need no copy. The first emit that a client gets from here must not pass the last that it gets
-//! from there, so one for the wearer keeps its place until its own copy has reached the region. A copy that is passed all the
-//! same is dropped by the client, which says so.
+//! from there, so it keeps its place until its own copy has reached the region.
+//!
+//! That holds only for an emit to the wearer. One for another avatar is just passed on, since the wearer's part may end first.
 
 use crate::context::Context;
 use crate::owner::Owner;
@@ -71,12 +72,13 @@ impl Owner {
         let (mut home, mut only, mut fields) = (Name::from(region_of(&emit.id)), None, Vec::new());
         let letter = self.books.revision + 1;
         if is_of_avatar(&emit.id) {
-            let Some(stay) = self.books.stay_of(&home) else { return fields };
-            let is_for_wearer = emit.to.as_ref() == Some(&home);
+            let Some(stay) = self.books.stay_of(&home).filter(|_| emit.to.as_ref() == Some(&home)) else {
+                return fields;
+            };
             home = stay.region.clone();
             let clients = self.readers.streams.clients_showing(&home, &emit.id);
             fields.push((SERVED, Packed::text(&Vec::from_iter(clients.iter().map(ClientId::to_string)).join(" "))));
-            let is_first = is_for_wearer && self.readers.last_served.replace(emit.id.clone(), &clients);
+            let is_first = self.readers.last_served.replace(emit.id.clone(), &clients);
             fields.extend(is_first.then(|| (PLACE, Packed::text(&letter.to_string()))));
             only = Some(clients);
         }

@@ -202,13 +202,9 @@ impl Stream {
 
     /// Begins or stops showing objects, once it is saved that the avatar has come or gone. Each placing marks its avatar.
     fn follow_avatar(&mut self, books: &Books, link: &mut Link) {
-        // Only `Away` makes the client forget what it has been shown, so a return must wait for that.
-        if self.lines.is_closing {
-            self.move_lines(books, link);
-        }
         let is_there = |within: &Name| books.stay_of(&self.region).is_some_and(|stay| stay.region == *within);
         let (is_there, is_new) = (self.within.as_ref().is_none_or(is_there), matches!(self.stage, Stage::Asked(_)));
-        if self.lines.is_closing || (!is_new && is_there == self.is_showing()) {
+        if !is_new && is_there == self.is_showing() {
             self.moved_at = None;
             return;
         }
@@ -219,7 +215,9 @@ impl Stream {
         }
         (self.sent, self.marked, self.marked_in_order, self.kept_back, self.unlisted) = Default::default();
         self.stage = if is_there { Stage::Listing { after: None } } else { Stage::Away };
-        self.lines.is_closing = !is_there;
+        if !is_there {
+            self.tell(News::Away, link);
+        }
     }
 
     /// Says whether there is such an object.
@@ -319,16 +317,8 @@ impl Stream {
                 Next::Emit(emit) => self.tell(News::Emit(Box::new(emit)), link),
                 Next::End if books.saved_row(id).object.is_some() && self.may_show(id) => {}
                 Next::End => self.tell(News::Absent(id.clone()), link),
-                Next::Gap if self.lines.is_closing => self.tell(News::GAP, link),
                 Next::Gap => self.tell_of_gap(link),
             }
-        }
-    }
-
-    fn move_lines(&mut self, books: &Books, link: &mut Link) {
-        self.lines.pressing().iter().for_each(|id| self.move_line(id, books, link));
-        if self.lines.is_empty() && std::mem::take(&mut self.lines.is_closing) {
-            self.tell(News::Away, link);
         }
     }
 }
@@ -589,7 +579,7 @@ impl Streams {
             let before = link.client_bytes;
             let is_listing = stream.list(&self.index, listing_end, books, link);
             let is_behind = stream.show_marked(end, books, link);
-            stream.move_lines(books, link);
+            stream.lines.pressing().iter().for_each(|id| stream.move_line(id, books, link));
             if stream.can_sync(books, link.now) {
                 stream.stage = Stage::Live;
                 stream.tell(News::Synced, link);
