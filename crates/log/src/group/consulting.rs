@@ -34,7 +34,7 @@ impl Consulting {
 impl Group {
     /// Call it with each map, and say whether the one before was current.
     pub fn note_map(&mut self, cx: &Context, was_current: bool) {
-        if !was_current || !self.is_proven(cx) {
+        if !was_current || !(self.has_had_proof() || cx.trusts_disk) {
             self.consulting.newest_earlier_shard = cx.listing.newest_shard();
         }
     }

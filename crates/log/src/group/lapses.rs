@@ -16,6 +16,7 @@ pub struct Lapse {
 
 impl Group {
     pub fn let_proof_lapse(&mut self, cx: &mut Context) {
+        self.tally.forget_all();
         if !self.is_caught_up {
             self.catch_up_to = None;
         }
@@ -24,6 +25,13 @@ impl Group {
             self.doubt_pause(cx);
         } else if self.owner.is_some() {
             self.leave_office(cx, LAPSED);
+        }
+    }
+
+    pub(super) fn inherit_doubts(&mut self, parent: &Group) {
+        if self.has_had_proof() {
+            self.lapse = parent.lapse.as_ref().map(|_| Lapse::default());
+            self.pause = parent.pause.as_ref().map(|_| self.new_pause());
         }
     }
 

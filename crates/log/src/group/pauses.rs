@@ -17,8 +17,9 @@ use lanternfall_model::{Micros, NodeId};
 use std::collections::BTreeSet;
 
 pub struct Pause {
-    since: Micros,
     knew: Knowledge,
+    /// The nodes that it heard just before.
+    were_there: BTreeSet<NodeId>,
     answered: BTreeSet<NodeId>,
 }
 
@@ -31,10 +32,21 @@ impl Knowledge {
 }
 
 impl Group {
+    pub(super) fn new_pause(&self) -> Pause {
+        let mut knew = self.knowledge();
+        // Its own later beats show nothing.
+        knew.stamp = self.owner.as_ref().map_or(knew.stamp, |owner| (owner.term, Micros::MAX));
+        Pause { knew, were_there: BTreeSet::new(), answered: [self.me.node].into() }
+    }
+
     pub(super) fn doubt_pause(&mut self, cx: &mut Context) {
         if cx.pause.end > cx.silence.start {
-            let (since, knew) = self.pause.take().map_or((cx.pause.start, self.knowledge()), |it| (it.since, it.knew));
-            self.pause = Some(Pause { since, knew, answered: [cx.node].into() });
+            let last_moments = cx.pause.start.saturating_sub(OWNER_MISSED)..=cx.pause.start;
+            let was_there = |node: &NodeId| cx.links.heard_at(*node).is_some_and(|at| last_moments.contains(&at));
+            let mut pause = self.pause.take().unwrap_or_else(|| self.new_pause());
+            pause.were_there.extend(self.membership.all_voters().map(|voter| voter.replica.node).filter(was_there));
+            pause.answered = [cx.node].into();
+            self.pause = Some(pause);
             self.ask_for_news(cx, self.membership.all_voters().map(|voter| voter.replica));
         }
     }
@@ -67,8 +79,7 @@ impl Group {
         };
         pause.answered.insert(from.node);
         let is_absent = |voter: &Member| !pause.answered.contains(&voter.replica.node);
-        let was_there =
-            |voter: &Member| cx.links.heard_at(voter.replica.node).is_some_and(|at| at + OWNER_MISSED > pause.since);
+        let was_there = |voter: &Member| pause.were_there.contains(&voter.replica.node);
         let may_have_served = self.membership.is_quorum_with_one_more(is_absent)
             && self.membership.all_voters().any(|voter| is_absent(voter) && was_there(voter));
         let has_quorum = self.membership.quorum_value(|voter| pause.answered.contains(&voter.node).into()) == 1;

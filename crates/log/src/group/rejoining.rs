@@ -17,10 +17,10 @@ use super::{
 };
 use crate::{
     context::Context,
-    membership::{Member, Replica, witnesses_needed},
+    membership::{Member, Membership, Replica, witnesses_needed},
     timing::{DRIFT, LAPSE},
 };
-use lanternfall_model::Micros;
+use lanternfall_model::{Micros, QUORUM};
 
 impl Group {
     /// More may have been done in this seat than this process knows, so its copy is as good as an old disk after a restart.
@@ -55,15 +55,23 @@ impl Group {
         owner.peer(member).is_some_and(|peer| peer.doubted_since.is_none())
     }
 
-    /// The newest stamp that witnesses have echoed, who have also noted the roll. A change that is under way must leave enough of them.
-    fn witnessed_at(&self, owner: &Owner) -> Micros {
+    /// The newest stamp that witnesses have echoed, who have also noted the roll.
+    fn witnessed_at(&self, cx: &Context, owner: &Owner) -> Micros {
         let stamp = |voter| match owner.peer(voter) {
             Some(peer) if peer.noted >= owner.edition => peer.stamp,
             None if voter == self.me && owner.is_announced => Micros::MAX,
             _ => 0,
         };
-        let coming = self.raft.has_pending_conf().then(|| self.undelivered_memberships()).into_iter().flatten();
-        coming.map(|next| next.witnessed_value(stamp)).fold(self.membership.witnessed_value(stamp), Micros::min)
+        // A change that is under way must not leave an earlier process a quorum that has missed the roll.
+        let has_missed_roll = |voter: &Member| {
+            owner.peer(voter.replica).is_some_and(|peer| peer.noted < owner.edition)
+                && self.lost_for(cx, voter).is_none()
+        };
+        let would_forget = |next: Membership| {
+            next.is_joint() && next.voters.iter().filter(|voter| has_missed_roll(voter)).count() + 1 >= QUORUM
+        };
+        let must_wait = self.raft.has_pending_conf() && self.undelivered_memberships().any(would_forget);
+        if must_wait { 0 } else { self.membership.witnessed_value(stamp) }
     }
 
     /// Lets those take part whose boots the latest answers cover.
@@ -76,7 +84,7 @@ impl Group {
         else {
             return;
         };
-        let witnessed_at = self.witnessed_at(owner);
+        let witnessed_at = self.witnessed_at(cx, owner);
         let mut voters = owner.unanimous.iter().filter_map(|voter| owner.peer(*voter));
         let have_all_noted = !owner.unanimous.is_empty() && voters.all(|peer| peer.noted >= owner.edition);
         let owner = self.owner.as_mut().expect("checked above");

@@ -232,11 +232,12 @@ impl Group {
         child.roll = self.roll.clone();
         if is_new {
             // A disk that has gone back to before the split meets it again, at the latest as it catches up.
-            let is_live = self.is_proven(cx) && (self.is_new || self.catch_up_to != Some(self.applied()));
+            let is_live =
+                (self.has_had_proof() || cx.trusts_disk) && (self.is_new || self.catch_up_to != Some(self.applied()));
             // If the whole group has gone back, it makes the split again.
             let is_first_time = is_live && !self.may_have_forked_before(shard);
             child.start_new(cx, is_first_time, self.is_reigning().then_some(FORK_GRACE));
-            child.lapse = (is_first_time && self.lapse.is_some()).then(Default::default);
+            child.inherit_doubts(self);
         }
         child
     }

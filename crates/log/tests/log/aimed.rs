@@ -235,11 +235,8 @@ impl Plot {
         members.iter().filter(|id| ![peer, turncoat].contains(id)).for_each(|id| self.sim.kill(*id));
         self.sim.run_for(20 * MS);
         self.sim.cuts.clear();
-        // A node that has met the twin would tell the first process.
-        self.sim.part(&members);
         self.sim.wake(first);
         self.pass(3 * SECOND);
-        self.sim.cuts.clear();
         members.iter().for_each(|id| self.sim.start(*id));
         self.mend(0, None);
     }

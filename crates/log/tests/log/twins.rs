@@ -282,6 +282,56 @@ fn three_of_five_go_on_if_one_zone_was_cut_off_while_another_restarted_and_the_t
     assert_commits(&mut sim);
 }
 
+#[test]
+fn three_of_five_go_on_if_a_fourth_starts_while_two_of_them_are_paused() {
+    for (short, long) in [(0, 1), (1, 0), (1, 2)] {
+        let mut sim = cluster(5);
+        [3, 4].into_iter().for_each(|id| sim.kill(id));
+        sim.run_for(2 * SECOND);
+        sim.node(long).paused_until = sim.now + 3 * SECOND;
+        sim.run_for(SECOND);
+        sim.node(short).paused_until = sim.now + 1500 * MS;
+        sim.run_for(500 * MS);
+        sim.start(3);
+        sim.run_for(1500 * MS);
+        assert_commits(&mut sim);
+    }
+}
+
+#[test]
+fn a_bare_quorum_serves_a_child_that_is_split_off_as_one_of_them_pauses_or_is_cut_off() {
+    for (step, is_pause) in (0..16).flat_map(|step| [(step, true), (step, false)]) {
+        let mut sim = cluster(5);
+        [3, 4].into_iter().for_each(|id| sim.kill(id));
+        sim.run_for(SECOND);
+        sim.order_split(0, 10);
+        sim.run_for(step * MS / 4);
+        match is_pause {
+            true => sim.node(2).paused_until = sim.now + 1500 * MS,
+            false => sim.part(&[2]),
+        }
+        sim.run_for(1500 * MS);
+        sim.cuts.clear();
+        sim.wait(3 * SECOND, 20 * MS, |sim| sim.owner(10).is_some());
+    }
+}
+
+#[test]
+fn an_owner_that_is_set_back_with_its_memory_does_not_go_on_with_a_zone_that_was_away() {
+    let (mut sim, snapshot) = (cluster(5), cluster(5).start_twin(0));
+    sim.part(&[3, 4]);
+    sim.run_for(2 * SECOND);
+    [1, 2].into_iter().for_each(|id| sim.kill(id));
+    sim.run_for(10 * MS);
+    sim.cuts.clear();
+    sim.wake(snapshot);
+    sim.run_for(5 * SECOND);
+    assert_eq!(sim.owner(0), None);
+    sim.start_all();
+    // What it proposed as it woke has the places of entries that it has forgotten.
+    known_bug(1016, "diverged", || sim.settle());
+}
+
 /// To those who are left, this is `among_four_a_process_that_wakes_after_its_twin_is_no_witness`.
 #[test]
 fn a_paused_member_and_a_restarted_one_name_the_fourth_and_go_on_once_it_is_back_or_declared_lost() {
@@ -387,6 +437,46 @@ fn a_fast_clock_beyond_a_link_that_is_cut_one_way_sets_no_one_back() {
     sim.cuts.insert((1, 2));
     sim.run_for(70 * SECOND);
     assert_eq!(sim.node(1).notes, [""; 0]);
+}
+
+#[test]
+fn votes_that_have_waited_while_a_twin_served_renew_no_proof() {
+    let mut sim = Sim::settled(1, Setup { round_trip: 10 * MS, ..Setup::default() });
+    sim.is_founded = true;
+    sim.run_for(SECOND);
+    let (term, old) = (sim.status(0)[0].term, sim.node(2).disk.clone());
+    sim.part(&[0]);
+    sim.wait(SECOND, MS / 4, |sim| sim.status(2)[0].term > term);
+    sim.node(1).paused_until = sim.now + SECOND;
+    sim.run_for(20 * MS);
+    let stalled = sim.start_twin(1);
+    sim.cuts.retain(|link| ![(0, 4), (4, 0)].contains(link));
+    for _ in 0..15 {
+        // It hears a node that is no member, so its proof does not lapse.
+        sim.process(0).log.ask_if_removed(0, &[4]);
+        sim.run_for(200 * MS);
+    }
+    assert_commits(&mut sim);
+    (1..4).for_each(|id| sim.kill(id));
+    sim.run_for(20 * MS);
+    sim.cuts.clear();
+    sim.wake(stalled);
+    sim.replace_disk(2, old);
+    sim.run_for(5 * SECOND);
+    assert_eq!(sim.owner(0), None);
+}
+
+#[test]
+fn restarted_members_rejoin_while_a_change_is_under_way_that_removes_a_witness() {
+    let mut sim = cluster(4);
+    sim.order_move(0, &[0, 1, 2, 4]);
+    sim.wait(SECOND, MS / 4, |sim| !sim.status(4).is_empty());
+    // The joint change reaches no quorum.
+    [1, 2].into_iter().for_each(|id| sim.kill(id));
+    sim.run_for(200 * MS);
+    sim.kill(4);
+    sim.start_all();
+    replace(&mut sim, 0, 3, 4);
 }
 
 #[track_caller]
