@@ -282,6 +282,23 @@ impl Cluster {
         }
     }
 
+    /// The node's process stalls, and a twin runs on a copy of its folder until `meanwhile` ends.
+    pub fn with_twin(&mut self, node: NodeId, meanwhile: impl FnOnce(&mut Cluster)) {
+        let is_idle = |process: &Process| process.lanes.iter().all(VecDeque::is_empty) && process.inbox.is_empty();
+        assert!(self.run_until(SECOND, |cluster| cluster.host(node).process.as_ref().is_some_and(is_idle)));
+        self.give_switch(self.host(node).machine, machine::Input::Detach(node));
+        let host = self.host_mut(node);
+        let (first, folder) = (host.process.take(), (host.disk.clone(), host.newest_map.clone()));
+        self.stop_node(node, Crash::Kill);
+        self.start(node);
+        meanwhile(self);
+        self.stop_node(node, Crash::Kill);
+        let host = self.host_mut(node);
+        host.mount_folder(folder);
+        host.process = first.map(|process| Process { attached_to: None, wake_at: Micros::MAX, ..process });
+        self.wake(node);
+    }
+
     /// Freezes a node between two steps. Its clocks run on, and its input waits.
     pub fn pause(&mut self, node: NodeId, span: Micros) {
         let (until, life) = (self.now + span, self.host(node).life);
