@@ -984,7 +984,7 @@ paths:
                           items: { type: integer }
                         obstacle:
                           type: string
-                          enum: [too_few_nodes, older_build]
+                          enum: [too_few_nodes, older_build, earlier_word]
                           description: Why no node can be declared lost now, or only one at a time.
                   ended:
                     type: array

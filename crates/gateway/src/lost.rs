@@ -9,7 +9,7 @@ use axum::Json;
 use axum::extract::Path;
 use futures_util::future::try_join_all;
 use lanternfall_model::{Code, Error, Map, NodeId, Role, ShardId, ShardMap};
-use lanternfall_world::{Holdings, Inquest, Node, Status, Unserved, Wait};
+use lanternfall_world::{Declaration, Holdings, Inquest, Node, Status, Unserved, Wait};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
@@ -68,6 +68,8 @@ pub enum Obstacle {
     TooFewNodes,
     /// Some nodes take the word for only one node at a time.
     OlderBuild,
+    /// Other silent nodes may have the bar of a word that did not finish.
+    EarlierWord,
 }
 
 pub fn unserved(map: &ShardMap, loads: &Map<NodeId, NodeLoad>) -> Vec<Unserved> {
@@ -105,12 +107,25 @@ pub fn awaited(map: &ShardMap, unserved: &[Unserved], loads: &Map<NodeId, NodeLo
         let is_at_stake = stakes.get(&shard.shard) == Some(&true);
         shard.absent().into_iter().for_each(|node| note(node, shard.shard, is_at_stake));
     }
-    for shard in unserved.iter().filter(|shard| shard.would_end_without(&Vec::from_iter(shard.absent()), &[])) {
-        for awaited in all.values_mut().filter(|awaited| awaited.shards.contains(&shard.shard)) {
+    let holdings = Vec::from_iter(loads.values().filter_map(|load| load.shards.holdings.as_ref()));
+    let mut all = Vec::from_iter(all.into_values());
+    note_refusals(map, unserved, &holdings, &mut all);
+    all
+}
+
+/// Leaves unmarked only absent nodes that can be declared lost together.
+fn note_refusals(map: &ShardMap, unserved: &[Unserved], holdings: &[&Holdings], all: &mut [Awaited]) {
+    let for_all = Declaration::of(map, &Vec::from_iter(unserved.iter().flat_map(Unserved::absent)), holdings);
+    for shard in unserved.iter().filter(|shard| for_all.would_end(shard)) {
+        for awaited in all.iter_mut().filter(|awaited| awaited.shards.contains(&shard.shard)) {
             awaited.beyond_rescue.insert(shard.shard);
         }
     }
-    all.into_values().collect()
+    let named = all.iter().filter(|awaited| !awaited.up && awaited.beyond_rescue.is_empty());
+    let word = Declaration::of(map, &Vec::from_iter(named.map(|awaited| awaited.node)), holdings);
+    if unserved.iter().any(|shard| word.may_end(shard, &[])) {
+        all.iter_mut().for_each(|awaited| awaited.obstacle = awaited.obstacle.or(Some(Obstacle::EarlierWord)));
+    }
 }
 
 /// One node's id, or several with commas between them.
@@ -160,4 +175,36 @@ async fn bar(gateway: &Gateway, claim: u64, nodes: Vec<NodeId>, timeout: Duratio
     let declared = gateway.ask_core(move |core| core.declare_lost(&inquest));
     // The core may yet get to it.
     Ok((declared.await.map_err(|error| Code::Timeout.because(error.message))??, needed))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lanternfall_model::{NodeInfo, ShardInfo};
+
+    /// The shard has nodes 1 to 4, of which 3 and 4 are down. A word for node 2 has timed out.
+    #[test]
+    fn a_word_is_not_advised_while_a_silent_node_may_have_a_bar_that_would_refuse_it() {
+        let node = |id| {
+            let [address, http, machine, zone] = Default::default();
+            NodeInfo { id, address, http, machine, zone, cell: 0 }
+        };
+        let shards = vec![ShardInfo { id: 0, first_slot: 0, members: vec![1, 2, 3, 4] }];
+        let map = ShardMap { nodes: (1..=7).map(node).collect(), shards, ..ShardMap::default() };
+        let is_advised = |up: &[NodeId]| {
+            let of = |node: &NodeId| Holdings {
+                node: *node,
+                copies: vec![(0, *node)],
+                noticed: vec![2],
+                ..Holdings::default()
+            };
+            let holdings = Vec::from_iter(up.iter().map(of));
+            let holdings = Vec::from_iter(&holdings);
+            let shards = lanternfall_world::unserved(&map, &|node| up.contains(&node), &holdings);
+            let mut all = [3, 4].map(|node| Awaited { node, shards: [0].into(), ..Awaited::default() });
+            note_refusals(&map, &shards, &holdings, &mut all);
+            all.iter().all(|awaited| awaited.obstacle.is_none() && awaited.beyond_rescue.is_empty())
+        };
+        assert!(is_advised(&[1, 2, 5, 6, 7]) && !is_advised(&[1, 2, 5, 6]));
+    }
 }

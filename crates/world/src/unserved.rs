@@ -98,7 +98,7 @@ impl Unserved {
     }
 
     /// Whether it could never be rebuilt without these nodes' disks. That takes a member of every quorum that it has had.
-    pub fn would_end_without(&self, nodes: &[NodeId], already_lost: &[NodeId]) -> bool {
+    fn would_end_without(&self, nodes: &[NodeId], already_lost: &[NodeId]) -> bool {
         self.sets.iter().any(|set| {
             let is_gone = |(node, copy): &&(NodeId, Copy)| {
                 *copy == Copy::Gone || (*copy == Copy::Absent && already_lost.contains(node))
@@ -106,6 +106,38 @@ impl Unserved {
             let taken = set.iter().filter(|holder| !is_gone(holder) && nodes.contains(&holder.0)).count();
             taken > 0 && taken + set.iter().filter(is_gone).count() >= QUORUM
         })
+    }
+}
+
+/// An operator's word that some nodes are lost, as far as it bears on the count of copies.
+pub struct Declaration {
+    nodes: Vec<NodeId>,
+    already_lost: Vec<NodeId>,
+    /// The other nodes that do not answer.
+    pub silent: Vec<NodeId>,
+    /// Those whose bars, from earlier words that did not finish, a silent node may have.
+    noticed: Vec<NodeId>,
+}
+
+impl Declaration {
+    pub fn of(map: &ShardMap, nodes: &[NodeId], holdings: &[&Holdings]) -> Declaration {
+        let up = Set::from_iter(holdings.iter().map(|holdings| holdings.node));
+        let lost = BTreeSet::from_iter(holdings.iter().flat_map(|holdings| &holdings.lost).copied());
+        let is_silent = |node: &NodeId| !up.contains(node) && !nodes.contains(node) && !lost.contains(node);
+        let silent = Vec::from_iter(map.nodes.iter().map(|node| node.id).filter(is_silent));
+        let noticed = holdings.iter().filter(|_| !silent.is_empty()).flat_map(|holdings| &holdings.noticed);
+        let noticed = Vec::from_iter(BTreeSet::from_iter(noticed.copied()));
+        Declaration { nodes: nodes.to_vec(), already_lost: Vec::from_iter(lost), silent, noticed }
+    }
+
+    pub fn would_end(&self, shard: &Unserved) -> bool {
+        shard.would_end_without(&self.nodes, &self.already_lost)
+    }
+
+    /// Whether it would together with bars that may yet surface, and those of the `claimed` nodes.
+    pub fn may_end(&self, shard: &Unserved, claimed: &[NodeId]) -> bool {
+        shard.absent().iter().any(|node| self.nodes.contains(node))
+            && shard.would_end_without(&[&self.nodes, &self.noticed, claimed].concat(), &self.already_lost)
     }
 }
 

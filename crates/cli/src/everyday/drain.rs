@@ -57,6 +57,13 @@ pub fn advice(Awaited { node, up, shards, at_stake, beyond_rescue, obstacle }: &
             shards.len()
         );
     }
+    if *obstacle == Some(Obstacle::EarlierWord) {
+        return format!(
+            "{} shards are not served until node {node} is back. An earlier `drain --lost` did not finish, and any node that is \
+             down may have its bar. So start every node that you can, and then declare all that are still down lost at once",
+            shards.len()
+        );
+    }
     let risk = match at_stake.len() {
         0 => "That loses nothing, unless other nodes were started on old copies of their folders".to_owned(),
         count => format!(

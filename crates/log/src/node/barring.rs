@@ -56,12 +56,14 @@ impl<M: Machine> Log<M> {
             let voter_sets = group.membership().voter_sets().map(|voters| voters.iter().map(voter).collect());
             Ownerless { shard, since: (term, index), voter_sets: voter_sets.collect() }
         });
+        let is_noticed = |node: &NodeId| !cx.bars.is_empty() && cx.bars.contains(&self.notice_of_bar(*node));
         Holdings {
             node: cx.node,
             owned: groups.clone().filter(|(_, group)| group.is_reigning()).map(|(&shard, _)| shard).collect(),
             copies: groups.map(|(&shard, group)| (shard, group.replica().seat)).collect(),
             ownerless: ownerless.collect(),
             lost: cx.listing.nodes().filter(|node| self.is_declared_lost(*node)).collect(),
+            noticed: cx.listing.nodes().filter(is_noticed).collect(),
         }
     }
 

@@ -14,7 +14,7 @@
 //! chooses a *stand-in* for one of them itself. With that third copy the shard is served, and the director does the rest.
 
 use super::Node;
-use crate::{Output, PeerMessage, directory, previous, unserved};
+use crate::{Declaration, Output, PeerMessage, directory, previous, unserved};
 use lanternfall_log::{Absence, GroupStatus, Holdings};
 use lanternfall_model::directory::Bulletin;
 use lanternfall_model::{Code, Error, Map, Micros, NodeId, SECOND, Set, ShardId, ShardMap, VOTERS};
@@ -39,9 +39,6 @@ pub struct Testimony {
     pub holdings: Holdings,
     /// The nodes that other words are about to bar.
     pub claimed: Vec<NodeId>,
-    /// Those whose bars some node may have.
-    #[serde(default)]
-    pub noticed: Vec<NodeId>,
 }
 
 /// What the cluster has said to one word.
@@ -118,8 +115,8 @@ impl Inquest {
         let holdings = Vec::from_iter(self.testimonies.iter().map(|testimony| &testimony.holdings));
         let up = Set::from_iter(holdings.iter().map(|holdings| holdings.node));
         let shards = unserved(map, &|node| up.contains(&node), &holdings);
-        let lost = Vec::from_iter(Set::from_iter(holdings.iter().flat_map(|holdings| &holdings.lost).copied()));
-        if let Some(ended) = shards.iter().find(|shard| shard.would_end_without(&nodes, &lost)) {
+        let word = Declaration::of(map, &nodes, &holdings);
+        if let Some(ended) = shards.iter().find(|shard| word.would_end(shard)) {
             let needed = Vec::from_iter(ended.absent().into_iter().filter(|node| nodes.contains(node)));
             return Err(Code::Conflict.because(format!(
                 "shard {} would lose a third copy with nodes {needed:?}, and could never be rebuilt, so no disk is barred. \
@@ -127,20 +124,15 @@ impl Inquest {
                 ended.shard
             )));
         }
-        let is_silent = |node: &NodeId| !up.contains(node) && !nodes.contains(node) && !lost.contains(node);
-        let silent = Vec::from_iter(map.nodes.iter().map(|node| node.id).filter(is_silent));
-        let mut doubted = nodes.clone();
-        doubted.extend(self.testimonies.iter().filter(|_| !silent.is_empty()).flat_map(|testimony| &testimony.noticed));
-        let touched = shards.iter().filter(|shard| shard.absent().iter().any(|node| nodes.contains(node)));
-        if let Some(ended) = touched.clone().find(|shard| shard.would_end_without(&doubted, &lost)) {
+        if let Some(ended) = shards.iter().find(|shard| word.may_end(shard, &[])) {
             return Err(Code::Conflict.because(format!(
                 "an earlier request to declare a node lost did not finish, and with its bar shard {} would lose a third copy. \
-                 Nodes {silent:?} may have that bar, so bring them back first, or name them too",
-                ended.shard
+                 Nodes {:?} may have that bar, so bring them back first, or name them too",
+                ended.shard, word.silent
             )));
         }
-        doubted.extend(Set::from_iter(self.testimonies.iter().flat_map(|testimony| &testimony.claimed)));
-        if touched.clone().any(|shard| shard.would_end_without(&doubted, &lost)) {
+        let claimed = Vec::from_iter(self.testimonies.iter().flat_map(|testimony| &testimony.claimed).copied());
+        if shards.iter().any(|shard| word.may_end(shard, &claimed)) {
             return Err(Code::Refused.because("other nodes of the same shard are being declared lost just now"));
         }
         Ok(())
@@ -160,12 +152,10 @@ impl Node {
     pub fn claim_lost(&mut self, claim: u64, nodes: Vec<NodeId>) -> Testimony {
         let now = self.cx.link.now;
         self.claims.retain(|other, (_, noted_at)| *other != claim && now < *noted_at + CLAIM_LIFE);
-        let has_notice = |node: &NodeId| self.bulletins.revoked.contains(&self.log.notice_of_bar(*node));
-        let noticed = self.map().nodes.iter().map(|node| node.id).filter(has_notice).collect();
         let claimed =
             self.claims.values().flat_map(|(nodes, _)| nodes).filter(|it| !nodes.contains(it)).copied().collect();
         self.claims.insert(claim, (nodes, now));
-        Testimony { holdings: self.holdings(), claimed, noticed }
+        Testimony { holdings: self.holdings(), claimed }
     }
 
     /// Gives the notices that other nodes must save before `declare_lost`.
