@@ -58,7 +58,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Rolling upgrades](rolling-upgrades.md)
 - [Waiting for an absent member, and declaring a disk lost](lost-disks.md)
 - [Where the log departs from Raft](departures-from-raft.md), and what keeps each departure safe
-- [Proofs that lapse](lapses.md), for processes that wake after their node has run elsewhere
+- [The roll, and proofs that lapse](lapses.md), for processes that wake after their node has run elsewhere
 - [Five voters in three zones](five-voters.md)
 - [Sick machines](sick-machines.md)
 - [The log's part of a turn](cost-of-the-log.md), and what did not shrink it

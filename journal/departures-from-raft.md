@@ -3,7 +3,7 @@
 Raft assumes that a disk keeps what it has synced, and that one process acts for each member. The log assumes neither, and also takes some shortcuts for speed.
 This page lists each departure with what keeps it safe. Random faults had found none of bugs [1000](bugs/1000-heir-elected-by-old-voters.md) to [1003](bugs/1003-repeated-split.md): each lay where two of these met.
 
-A quorum is three, of four voters or five. A member is *proven* once it has caught up since it started, unless that has lapsed. *Witnesses* are enough proven voters to include one of every quorum: two of four, or three of five.
+A quorum is three, of four voters or five. A member is *proven* once it has caught up since it started, unless its boot has been replaced. *Witnesses* are enough proven voters to include one of every quorum: two of four, or three of five.
 
 ## Entries and owners
 
@@ -27,9 +27,9 @@ A quorum is three, of four voters or five. A member is *proven* once it has caug
 | It may have forgotten a later owner | It follows an owner only once witnesses have confirmed that owner since it started | `group/rejoining.rs` |
 | It may have forgotten its group's moves | With no witnesses, a candidate also hears each node that the map names. If a copy is lost, most nodes must have confirmed that map. | `group/consulting.rs` |
 | What a peer said may be void after its restart | Only a boot that answers the latest challenge is heard, and all that was known of the last is dropped | `links.rs` |
-| A stalled process may wake after its twin has served | Whoever has met the twin refuses it. After a second's silence [its proof lapses](lapses.md), until it has caught up or a quorum has no news of a twin. | `links.rs`, `group/lapses.rs` |
-| A restarted voter forgets whom it had refused | A candidate counts no proof of a member if either restarted since the other last heard an owner | `group/tally.rs` |
-| A guest may be set back with its memory | The same lapse. It becomes a new boot if a peer has heard more from it than it remembers. | `node/waking.rs` |
+| A process may wake, or run on, after its twin has served | Witnesses note each new boot on [a roll](lapses.md) before it saves anything, and votes carry the roll. So three proofs are all good. | `links.rs`, `group/roll.rs` |
+| Two proofs of four may both have missed a twin | After a second's silence a proof counts only beside two others, until its member has caught up | `group/lapses.rs` |
+| A guest may be set back with its memory | After a pause it has no proof until it has asked the others. It becomes a new boot if a peer has heard more from it than it remembers. | `group/pauses.rs`, `node/waking.rs` |
 
 ## Going on without a disk
 
@@ -46,7 +46,7 @@ A quorum is three, of four voters or five. A member is *proven* once it has caug
 - The map is as current as over half of *its own* nodes say. If most nodes of a long outdated map start on old disks, cut off from all later ones, they confirm it. In a world with no id, no one need confirm it.
 - A directory that has gone back misses a later map that only absent nodes have.
 - A member that has a child's copy but not its parent's split can, after a repeated split, append to copies that began from another state. That takes three bad disks in the parent.
-- Two processes of one node that both keep hearing peers, on two sides of a cut, and a twin before an upgrade from 0.2.0 is finished: see [lapses](lapses.md#what-it-does-not-cover).
+- Among four, a process that runs on beyond a cut from its twin together with a second old disk, and a twin before an upgrade from 0.2.0 is finished: see [lapses](lapses.md#what-it-does-not-cover).
 - A guest that is set back among members which never heard it after its snapshot ([bug 1016](bugs/1016-guest-set-back-with-its-memory.md)).
 
 ## Tests

@@ -9,7 +9,7 @@ One of five voters stalled, and was started again on a copy of its folder. Write
 **Fix.** It has three parts, and changes no message.
 
 - A node never takes back a boot that it has replaced. If it has itself restarted since, it knows such a boot by its having met an earlier boot of its own.
-- A process sees from a peer's challenge that another has been accepted in its place. It then takes a new boot id and gives up its proofs, as if it had restarted on an old disk. The second time it exits, so of two that both run, one is left.
+- A process sees from a peer's challenge that another has been accepted in its place. It then takes a new boot id and gives up its proofs, as if it had restarted on an old disk. If that keeps happening it exits, so of two that both run, one is left.
 - Among five, a restarted voter follows no owner while two other voters have not met it. A twin that was cut off from a whole zone could otherwise save writes that the zone and the first process would overrule.
 
 **Wrong try.** At first the woken process simply exited. In the tester's case the other four then waited for it, since two of them had restarted.

@@ -6,16 +6,20 @@ One of five voters was snapshotted with its memory. A zone of two was cut off, a
 
 **Cause.** The process kept its boot id and its proof.
 
-**Fix.** If its clock has been put forward, it sees a silence, and [its proof lapses](../lapses.md). The proof does not hold again while two voters stay unheard, if it was hearing one of them when the silence began.
+**Fix.** If its clock has been put forward, it sees that it has not run, and has no proof until it has asked the others (`group/pauses.rs`). Unless one went on hearing an owner without it, the proof does not hold again while two voters stay unheard, if it was hearing one of them when the pause began.
 It goes on as a new boot on an old disk if a peer has seen its clock a second further on, has heard it during that silence, or has its word for an entry that it lacks.
 
-**Cost.** Among five, a shard waits if two members fail while a third is paused, or within 200 ms before. A hidden pause of a second counts as a restart. So does a jump of a peer's monotonic clock by that much.
+**Cost.** Among five, a shard waits if two members fail just as a third pauses ([bug 2006](2006-lapses-stop-a-bare-quorum.md)). A hidden pause of a second counts as a restart. So does a jump of a peer's monotonic clock by that much.
 
 ## Left
 
-The snapshot is taken while some members are away. They come back and save changes with the guest, just as the others lose touch with it. Then they go again, and the guest is set back among those others.
+The guest A saves changes with D and E, which B and C never hear of. D and E end, and A is set back among B and C. Only A, D and E ever held a trace of those changes, so the three that are left cannot tell this from a real pause.
+Any rule must either serve both or stop both. The shard serves in the two cases where the real pause is an ordinary fault:
 
-To all three that are left, this run is the same as a pause of one node during an outage of the rest. To refuse it, a shard would have to stop for good at any such pause, until an operator came.
-The same goes for a guest that is set back by less than a second. Restart the node before such a guest gets its network back.
+- D and E were away when the snapshot was taken, and came back to A alone. That looks like one pause during a zone's outage.
+- The others went on without A for 200 ms after the snapshot, and B and C never heard it again. That looks like a zone's failure during a pause. This case used to wait, which was a way of bug 2006.
 
-**Tests.** Three in `crates/log/tests/log/twins.rs` begin with `a_guest_that_is_set_back`. The one for an outage of the same zone is marked as expected to fail.
+A guest that is set back by less than a second looks like a busy node. And an owner that is set back can log new entries in the places of forgotten ones before it has asked anyone, so that its copy differs from the others'.
+To hold its proposals until the answers are in should mend that last case, and has not been tried. Restart the node before such a guest gets its network back.
+
+**Tests.** Four in `crates/log/tests/log/twins.rs` have `set_back` in their names. The one for an outage of the same zone is marked as expected to fail, and so is the end of the one for an owner.

@@ -8,8 +8,8 @@
 
 **Cause.** The woken process kept its proof until a peer that had met the twin told it otherwise. Peers forget that when they restart, and may never have met it.
 
-**Fix.** The burden is turned round: [a proof lapses](../lapses.md) after a second in which its process has heard no one. Every rescue also consults the map.
+**Fix.** Groups keep [a roll of their boots](../lapses.md), and a proof lapses after a second in which its process has heard no one. Every rescue also consults the map.
 
-**Cost.** A shard waits for an absent member if a second was paused or cut off while a third restarted, or while the owner changed without it. There are two new messages.
+**Cost.** A shard waits for an absent member if a second was paused or cut off while a third restarted. There are five new messages.
 
 **Tests.** `crates/log/tests/log/twins.rs` has a story for each way, and one with two twins. `wake_a_twin_late` in `aimed.rs` draws them at random.

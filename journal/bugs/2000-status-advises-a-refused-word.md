@@ -4,7 +4,7 @@
 
 **Cause.** The advice shared the count of copies with the command, but not its other refusals.
 
-**Fix.** The overview names the obstacle, by the command's own rule, and lists the shards that cannot be rebuilt. `status` then advises empty folders, one node at a time, or a backup.
+**Fix.** The overview names the obstacle, by the command's own rule, and lists the shards that cannot be rebuilt. `status` then advises empty folders, one node at a time, or a backup. It also knows of an earlier `--lost` that did not finish, since both count copies through `Declaration` in `crates/world/src/unserved.rs`.
 
 **Cost.** Two more fields in `GET /v1/cluster`.
 

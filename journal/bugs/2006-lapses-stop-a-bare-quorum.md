@@ -1,16 +1,29 @@
 # Bug 2006: the guard against twins can stop a shard that has three members up
 
-**Open.** The fix of [bug 1017](1017-woken-twin-of-four.md) caused it, and stays because the old bug lost writes. Testers of that fix showed four ways on real processes, all of which 0.2.0 serves.
-The shard waits until an absent member is back or declared lost.
+**Partly fixed.** The fix of [bug 1017](1017-woken-twin-of-four.md) caused it. Testers of that fix showed four ways on real processes, all of which 0.2.0 serves.
 
-- One of four is dead, and the network fails for 1.5 s just as its drain or its automatic rebuild begins. By reading, the change of members that one holds is news to the others.
-- Among five, a zone fails while a third member is paused or cut off.
-- Among five, one zone is cut off, a second restarts and catches up, and the third dies as the cut heals.
-- Two of four are down, a third pauses, and one of the two starts.
+| Way | Now |
+|---|---|
+| One of four is dead, and the network fails for 1.5 s just as its drain or rebuild begins | Served |
+| Among five, a zone fails while a third member is paused or cut off | Served, unless a pause began with the failure |
+| Among five, one zone is cut off, a second restarts and catches up, and the third dies as the cut heals | Served |
+| Two of four are down, a third pauses, and one of the two starts | It waits |
 
-**Cause.** [A lapsed proof](../lapses.md) is renewed only if no twin can have served, and in these runs the members cannot show that.
+**Cause.** A lapsed proof was renewed only if the members could show that no twin had served. They inferred that from reigns and changes of members, which ordinary faults bring too.
 
-**Tried.** Three more ways were mended: short reigns, a pause soon after a zone's death, and a blip during an upgrade. The first way here should yield in the same manner, if a change that one of the quorum proposed were no news.
-The second guards against [bug 1016](1016-guest-set-back-with-its-memory.md), and the last looks exactly like bug 1017.
+**Fix.** Groups [keep a roll of their boots](../lapses.md), so they know. Three proofs always suffice. [Bug 3001](3001-gaps-in-the-roll.md) has the mistakes of its first draft.
 
-**Test.** `three_of_five_go_on_if_a_zone_fails_while_one_of_them_is_paused` in `crates/log/tests/log/twins.rs` is marked as expected to fail. The other ways have none.
+## Where safety and service conflict
+
+In each pair, the members that are left have the same disks, memory and messages in both runs. To serve the first is to lose acknowledged changes in the second.
+So the shard waits, and `status` names the node to start or declare lost.
+
+| The ordinary run | The run that looks the same |
+|---|---|
+| Among four, C and D die. A pauses. C starts. | C and D are cut off. A stalls, and its twin saves changes with them. All three end, A wakes, and C starts on its disk as of the cut. |
+| Among five, D and E die as A pauses, before B or C has heard an owner without A | A is snapshotted, and cut off with D and E. They save changes. D and E die, and A is set back among B and C. |
+
+The second needs a pause of a second that begins within about 200 ms of B's and C's last word from an owner, or later while A still hears D or E. If A is the owner, it lasts until another is elected.
+
+**Tests.** In `crates/log/tests/log/twins.rs`, those that begin with `three_of_` have the first three ways, and `a_paused_member_and_a_restarted_one_name_the_fourth_and_go_on_once_it_is_back_or_declared_lost` has the last.
+`three_that_are_up_serve_even_where_a_twin_or_a_guest_would_look_the_same` is marked as expected to fail. `interrupt_a_bare_quorum` in `aimed.rs` draws blips and pauses beside dead members, and requires service.

@@ -311,9 +311,9 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2003](2003-late-list-revives-a-token.md) | A list that had waited through a pause revived a token | Fixed |
 | [2004](2004-no-owner-under-long-stalls.md) | Shards have no owner while every link stalls for seconds | Open |
 | [2005](2005-revoked-token-beyond-a-cut.md) | Machines that are cut off together take a revoked token | Partly fixed |
-| [2006](2006-lapses-stop-a-bare-quorum.md) | The guard against twins can stop a shard that has three members up | Open |
-| [2007](2007-woken-process-vouches-for-its-list.md) | A woken process and an old disk revive a revoked token | Open |
-| [2008](2008-two-running-processes.md) | Two processes that run on as one node can lose changes | Open |
+| [2006](2006-lapses-stop-a-bare-quorum.md) | The guard against twins can stop a shard that has three members up | Partly fixed |
+| [2007](2007-woken-process-vouches-for-its-list.md) | A woken process and an old disk revive a revoked token | Fixed |
+| [2008](2008-two-running-processes.md) | Two processes that run on as one node can lose changes | Partly fixed |
 | [1300](1300-a-write-during-a-start-is-lost.md) | An acknowledged write during an `_init` or `_upgrade` was lost | Fixed |
 | [1301](1301-a-handover-times-out-an-answered-wait.md) | A new owner timed out a call or read that had been answered | Fixed |
 | [1302](1302-a-slow-leaf-times-out-another-call.md) | A rival's slow call used up the timeout of a call to an idle object | Fixed |
@@ -517,6 +517,9 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2605](2605-a-feed-takes-another-worlds-cursor.md) | `feed` took the cursor of another world | Fixed |
 | [2606](2606-a-barred-folder-keeps-its-neighbours-down.md) | One barred folder kept all of `up`'s nodes down | Fixed |
 | [2701](2701-a-beat-slips-for-good.md) | A repeating timer lost its beat for good | Fixed |
+| [3000](3000-a-member-waits-for-its-own-seat.md) | A member waited for its own earlier seat | Fixed |
+| [3001](3001-gaps-in-the-roll.md) | The first draft of the roll lost writes, and kept members out | Fixed |
+| [3002](3002-a-process-gives-way-for-no-reason.md) | A process exited after twins that had ended, or began anew for a peer's clock | Fixed |
 | [3100](3100-old-command-mislabels-a-backup.md) | A backup by the old command passed the guard of formats | Fixed |
 | [3700](3700-first-use-needs-a-scripts-home.md) | A script's first use failed while two members of its home were down | Fixed |
 | [3701](3701-a-send-with-no-one-to-hear-vanishes.md) | A failed send vanished if its sender had gone before the reply | Partly fixed |

@@ -332,6 +332,21 @@ fn an_owner_that_is_set_back_with_its_memory_does_not_go_on_with_a_zone_that_was
     known_bug(1016, "diverged", || sim.settle());
 }
 
+#[test]
+fn three_that_are_up_serve_even_where_a_twin_or_a_guest_would_look_the_same() {
+    for voters in [4, 5] {
+        let mut sim = cluster(voters);
+        [0, 1].into_iter().for_each(|id| sim.kill(id));
+        sim.node(2).paused_until = sim.now + 1500 * MS;
+        sim.run_for(2 * SECOND);
+        if voters == 4 {
+            sim.start(1);
+        }
+        sim.run_for(10 * SECOND);
+        known_bug(2006, "no owner", || assert!(sim.owner(0).is_some(), "no owner"));
+    }
+}
+
 /// To those who are left, this is `among_four_a_process_that_wakes_after_its_twin_is_no_witness`.
 #[test]
 fn a_paused_member_and_a_restarted_one_name_the_fourth_and_go_on_once_it_is_back_or_declared_lost() {
