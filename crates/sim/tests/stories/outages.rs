@@ -67,16 +67,16 @@ impl Relays {
 
 #[test]
 fn no_event_waits_for_a_failover_behind_callers_and_all_keep_their_order() {
-    for (paused, late_ms) in [(1, 0), (1, 100), (2, 0), (2, 600)] {
+    for (paused, late_ms) in [(0..1, 0), (0..1, 100), (0..2, 0), (0..2, 1_500), (1..3, 950), (2..4, 950)] {
         let mut it = Relays::with_paused(0..0);
         // A member knows of an object from the heartbeat after its making.
         it.cluster.run_for(200 * MS);
-        it.pause(0..paused);
+        it.pause(paused.clone());
         it.cluster.run_for(late_ms * MS);
         let (began, callers, set) = (it.cluster.now(), [it.call(), it.call(), it.call()], it.set());
         it.cluster.wait(set).unwrap();
         let took_ms = (it.cluster.now() - began) / MS;
-        assert!(took_ms < 200 - late_ms.min(100), "it took {took_ms} ms, {late_ms} ms after {paused} were paused");
+        assert!(took_ms < 200 - late_ms.min(100), "it took {took_ms} ms, {late_ms} ms after {paused:?} were paused");
         assert_eq!(it.cluster.field(&it.near, "calls"), 3);
         it.heal();
         for caller in callers {
