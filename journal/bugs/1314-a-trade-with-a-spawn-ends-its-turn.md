@@ -13,7 +13,7 @@ The first try left the release to the usual `Commit`. A count right after the tr
 
 Inside `world.all`, another branch can end the turn while such a trade is open. The trade then begins again, and the spawn votes for itself.
 
-A read of a spawn still ends the turn, as the manual says. That is how its view shows what its `_init` has done, which scripts of 0.2.0 can rely on. A view from inside the turn could show only the state that the script had just passed.
+A read of a spawn still ends the turn, as the manual says. That is how its view shows what its `_init` has done, if the shard already has its script, as in 0.2.0. A view from inside the turn could show only the state that the script had just passed.
 
 **Tests.** `uses-of-a-fresh-spawn.test.luau`.
 

@@ -379,7 +379,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2411](2411-restored-transfer-names-too-low-a-version.md) | A restored transfer's answer can name too low a version | Fixed |
 | [2412](2412-a-line-puts-off-other-calls-timeouts.md) | One object's line puts off the timeouts of calls to its neighbours | Open |
 | [2413](2413-calls-time-out-in-some-lines.md) | Paid handlers' calls still time out in a lock's line, or in a slow one | Open |
-| [2400](2400-refused-call-is-passed.md) | A refused call is given up if a later letter lands first | Fixed |
+| [2400](2400-refused-call-is-passed.md) | A refused call is given up if a later letter lands first | Partly fixed |
 | [2410](2410-paid-handlers-that-cannot-wait.md) | Some paid handlers cannot wait for room | Fixed |
 | [2411](2411-restored-transfer-names-too-low-a-version.md) | A restored transfer's answer can name too low a version | Open |
 | [2412](2412-a-line-puts-off-other-calls-timeouts.md) | One object's line puts off the timeouts of calls to its neighbours | Fixed |
@@ -387,6 +387,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [3400](3400-a-starts-callee-waits-for-a-tight-bound.md) | A start's callee held its object for a bound that could not be met | Fixed |
 | [3401](3401-a-long-turn-fails-past-pcall.md) | A long turn failed at its end, where no `pcall` could catch that | Fixed |
 | [3402](3402-patient-letters-wait-too-widely.md) | Too many letters were kept for room, and two lines got no word | Fixed |
+| [3403](3403-waiting-replies-close-the-way.md) | Replies that waited for room held back the results of calls | Fixed |
 | [1418](1418-results-fill-the-callees-shard.md) | Large results filled the shard that made them | Fixed |
 | [1419](1419-emits-feeds-and-failures.md) | Emits, a feed or one object's failures crowded out the rest | Fixed |
 | [1421](1421-refused-call-and-a-failover.md) | A call that a full shard had refused was not made again after a failover | Fixed |

@@ -36,12 +36,13 @@ test("a view of it has its own version, which is newer than any earlier object's
     expect(sim.get("r:rose").state.height, 4)
 end)
 
-test("a view of it shows what its _init has done", function()
+test("a view of it shows what its _init has done, once the shard has that script", function()
     sim.deploy("chest", [[return { _init = function(self) self.state.loot = 7 end }]])
     sim.deploy("boss", [[return {
         drop = function() return world.read(world.spawn({ name = "chest", script = "chest" })).state.loot end,
     }]])
     sim.spawn("cave:boss", { script = "boss" })
+    sim.spawn("cave:first", { script = "chest" })
     expect(sim.send("cave:boss", "drop"), 7)
 end)
 

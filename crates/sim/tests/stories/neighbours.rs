@@ -55,6 +55,28 @@ fn the_results_of_replies_stay_within_the_reserve_and_each_reply_runs() {
 }
 
 #[test]
+fn replies_that_wait_for_room_leave_room_for_the_results_of_calls() {
+    let source = "return {
+        page = function() return string.rep('x', 60000) end,
+        plan = function() world.after(600000, '_hear', string.rep('x', 60000)) end,
+        ask = function(_, event) for _ = 1, 100 do world.send(event.args, 'page', nil, { reply = '_hear' }) end end,
+        buy = function(self, event) self.state.paid = true return #world.call(event.args, 'page') end,
+        _hear = function() end,
+    }";
+    for capacities in
+        [Capacities::for_shards_of(8 << 20), Capacities { unheard_bytes: 2 << 20, ..Capacities::default() }]
+    {
+        let mut cluster = street(capacities);
+        cluster.deploy("neighbour", source).unwrap();
+        let [reader, shop, library, bank] = [0, 1, 2, 3].map(|it| house(&mut cluster, 1 + it / 2, "wren", it as usize));
+        while cluster.event(&reader, "plan", json!(null)).is_ok() {}
+        cluster.event(&reader, "ask", json!(library)).unwrap();
+        cluster.run_for(2 * SECOND);
+        assert_eq!(cluster.event(&shop, "buy", json!(bank)), Ok(json!(60_000)));
+    }
+}
+
+#[test]
 fn one_creators_waiting_calls_leave_another_room_to_grow() {
     let mut cluster = small_street();
     let (cook, oven) = (house(&mut cluster, 1, "rook", 0), house(&mut cluster, 2, "rook", 0));

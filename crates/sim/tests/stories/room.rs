@@ -350,6 +350,18 @@ fn a_paid_handler_finishes_though_a_later_write_was_on_its_way_when_its_own_was_
 }
 
 #[test]
+fn so_does_one_whose_write_has_a_short_timeout() {
+    lanternfall_known_bug::known_bug(2400, "it ended half-way", || {
+        let mut it = Books::of("ann");
+        let first = it.post("mirror_in_haste", &"x".repeat(30_000));
+        it.post("mirror", "newer");
+        it.mall.cluster.run_for(500 * MS);
+        it.make_room();
+        assert_eq!(code(it.mall.cluster.wait(first)), None, "it ended half-way");
+    });
+}
+
+#[test]
 fn large_and_small_letters_of_paid_handlers_all_land_in_order_whoever_fails() {
     for (name, failing) in
         ["file", "declare"].into_iter().flat_map(|it| ["neither", "seller", "books"].map(|who| (it, who)))

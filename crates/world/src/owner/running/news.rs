@@ -42,10 +42,13 @@ impl Owner {
             && !reports_only_when_idle(cx.link.format);
         let origin = handler.start.origin.as_ref().filter(|_| is_bounded);
         origin.and_then(|origin| self.callers.sessions.by_id.get(&origin.session)).is_some_and(|session| {
+            let (held, most) = (session.unheard.outcome_bytes(), self.books.capacities.unheard_bytes);
+            // A send's result may stay unheard until its reply has room, so those leave half to calls.
+            let counted = if handler.is_send() { 2 * held } else { held };
             // Less than this may be kept until this very request has ended.
-            let held = session.unheard.outcome_bytes();
-            held > self.books.capacities.unheard_bytes / SHARE_KEPT
-                && !self.has_memory_for_outcome(held, result.bytes().len())
+            held > most / SHARE_KEPT
+                && (!self.has_memory_for_outcome(counted, result.bytes().len())
+                    || (handler.is_send() && counted > most))
                 && !self.holds_others_up(handler)
         })
     }

@@ -9,6 +9,7 @@ use crate::Letter;
 use crate::context::Context;
 use crate::ledger::Timer;
 use crate::owner::Owner;
+use crate::previous::reports_only_when_idle;
 use lanternfall_model::messages::Purpose;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Packed, limits};
@@ -89,10 +90,15 @@ impl Owner {
             Ok(_) => Ok(Packed::NIL),
         };
         let bytes = outcome.as_ref().map_or_else(|error| error.message.len(), |result| result.bytes().len());
-        if bytes > PREPAID_OUTCOME_BYTES && !self.has_room_for_outcome(id, bytes) {
-            self.triggers.unheard.letters.insert(letter, (bytes, 0));
-            return false;
-        }
+        let outcome = match outcome {
+            _ if bytes <= PREPAID_OUTCOME_BYTES || self.has_room_for_outcome(id, bytes) => outcome,
+            _ if !reports_only_when_idle(cx.link.format) => {
+                self.triggers.unheard.letters.insert(letter, (bytes, 0));
+                return false;
+            }
+            Ok(_) => Err(Code::Partial.because("there was no room for its result")),
+            Err(error) => Err(error.reworded("there was no room for this error's message")),
+        };
         let args = args_of(outcome, Packed::from_bytes(timer.args.field(b"context")));
         self.set_timer(id, Timer::new(name, self.books.timer_due_in(0), None, args), cx);
         true
