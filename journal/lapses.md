@@ -51,3 +51,7 @@ Two kinds of run wait that had been promised service, and [bug 2006](bugs/2006-l
 Among four, a first process that keeps hearing a peer, together with a second old disk ([bug 2008](bugs/2008-two-running-processes.md)).
 
 Until an upgrade from 0.2.0 is finished there is no roll, since its nodes cannot read one, and no proof lapses. Peers that have met a twin still refuse the first process.
+
+## Seeds that stall
+
+Seeds 1000000 to 1099999 of `aimed.rs` lost nothing. Ten stalled, and were not traced: 1011242, 1014481, 1023167, 1033647, 1056255, 1063746, 1078157, 1088111, 1094546 and 1097311.

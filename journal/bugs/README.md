@@ -56,8 +56,6 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [50](50-unmetered-work.md) | Unmetered work for one script hung most of a cluster | Fixed |
 | [51](51-oversized-entry.md) | A log entry of over 64 MiB took a shard down | Fixed |
 | [52](52-claims-grow-without-limit.md) | A claim grew without limit | Fixed |
-| [52](52-memory-outside-quotas.md) | Memory outside the quotas killed all four members | Fixed |
-| [52](52-reads-escape-memory-budget.md) | The ids of reads escaped the memory budget | Fixed |
 | [53](53-takeovers-never-end.md) | Takeovers of a large shard never ended | Fixed |
 | [54](54-one-object-stops-a-channel.md) | One object whose `_init` waited stopped another creator's calls, and could not be deleted | Fixed |
 | [55](55-avatar-times-out-for-good.md) | After one slow event or failover, all of an avatar's purchases timed out for good | Fixed |
@@ -71,7 +69,6 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [63](63-large-results-lock-out-keys.md) | Large results locked a game server out of keyed writes for a day | Fixed |
 | [64](64-split-stops-letters.md) | After a split, one slow call stopped a creator's other letters | Fixed |
 | [65](65-branches-hold-the-core.md) | Sleeping branches held the core | Fixed |
-| [65](65-listings-and-deletions-hold-the-core.md) | A listing, or a script's deletion, held the core for over 100 ms | Fixed |
 | [66](66-one-buyer-collapses.md) | One buyer in many trades collapsed, and a large trade starved | Fixed |
 | [67](67-crowd-of-clients.md) | A few thousand quiet clients timed out on small machines | Fixed |
 | [68](68-lost-output-exits-0.md) | Commands exited with 0, half done, when they could not print | Fixed |
@@ -312,7 +309,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2004](2004-no-owner-under-long-stalls.md) | Shards have no owner while every link stalls for seconds | Open |
 | [2005](2005-revoked-token-beyond-a-cut.md) | Machines that are cut off together take a revoked token | Partly fixed |
 | [2006](2006-lapses-stop-a-bare-quorum.md) | The guard against twins can stop a shard that has three members up | Partly fixed |
-| [2007](2007-woken-process-vouches-for-its-list.md) | A woken process and an old disk revive a revoked token | Fixed |
+| [2007](2007-woken-process-vouches-for-its-list.md) | A woken process and an old disk revive a revoked token | Open |
 | [2008](2008-two-running-processes.md) | Two processes that run on as one node can lose changes | Partly fixed |
 | [1300](1300-a-write-during-a-start-is-lost.md) | An acknowledged write during an `_init` or `_upgrade` was lost | Fixed |
 | [1301](1301-a-handover-times-out-an-answered-wait.md) | A new owner timed out a call or read that had been answered | Fixed |
@@ -374,14 +371,9 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2407](2407-one-object-fills-a-channel.md) | One object that answered no write stopped its creator's letters to its whole shard | Fixed |
 | [2408](2408-restored-calls-fill-the-keys.md) | Restored calls used up their creator's room for keys | Fixed |
 | [2409](2409-bounds-too-large-for-a-small-node.md) | Two bounds on what a creator can pin did not shrink with the node | Fixed |
-| [2400](2400-refused-call-is-passed.md) | A refused call is given up if a later letter lands first | Open |
-| [2410](2410-paid-handlers-that-cannot-wait.md) | Some paid handlers cannot wait for room | Open |
-| [2411](2411-restored-transfer-names-too-low-a-version.md) | A restored transfer's answer can name too low a version | Fixed |
-| [2412](2412-a-line-puts-off-other-calls-timeouts.md) | One object's line puts off the timeouts of calls to its neighbours | Open |
-| [2413](2413-calls-time-out-in-some-lines.md) | Paid handlers' calls still time out in a lock's line, or in a slow one | Open |
 | [2400](2400-refused-call-is-passed.md) | A refused call is given up if a later letter lands first | Partly fixed |
 | [2410](2410-paid-handlers-that-cannot-wait.md) | Some paid handlers cannot wait for room | Fixed |
-| [2411](2411-restored-transfer-names-too-low-a-version.md) | A restored transfer's answer can name too low a version | Open |
+| [2411](2411-restored-transfer-names-too-low-a-version.md) | A restored transfer's answer can name too low a version | Fixed |
 | [2412](2412-a-line-puts-off-other-calls-timeouts.md) | One object's line puts off the timeouts of calls to its neighbours | Fixed |
 | [2413](2413-calls-time-out-in-some-lines.md) | Paid handlers' calls still time out in a lock's line, or in a slow one | Fixed |
 | [3400](3400-a-starts-callee-waits-for-a-tight-bound.md) | A start's callee held its object for a bound that could not be met | Fixed |
@@ -451,29 +443,22 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1510](1510-untrue-advice-on-upgrades-and-installs.md) | The status of an upgrade offered a way back that was gone, and the install from git failed | Fixed |
 | [1511](1511-browsing-uses-up-the-keys.md) | Events that changed nothing used up a token's room for results | Fixed |
 | [1700](1700-get-runs-after-later-writes.md) | After a failover, a get ran after its client's later changes | Fixed |
-| [1702](1702-stream-shows-a-state-that-never-was.md) | A stream shows a write without the purchase before it, or two of a unique item | Open |
-| [1704](1704-remade-object-comes-as-a-view.md) | An object that is made again while a region's stream reconnects comes as a view | Open |
-| [1705](1705-clients-see-part-of-the-failures.md) | Python and TypeScript list 1,000 failures and retry 10,000, with no sign of more | Open |
-| [1706](1706-stream-omits-avatars-after-a-crowd.md) | An avatar that found a stream full is left out after the crowd has gone | Open |
-| [1707](1707-dead-nodes-streams-still-count.md) | A dead node's streams count against their creator for longer than clients wait | Open |
-| [1708](1708-deploy-key-differs-on-the-command-line.md) | The command line cannot repeat a deploy over HTTP of a script with modules | Open |
+| [1702](1702-stream-shows-a-state-that-never-was.md) | A stream shows a write without the purchase before it, or two of a unique item | Fixed |
+| [1704](1704-remade-object-comes-as-a-view.md) | An object that is made again while a region's stream reconnects comes as a view | Fixed |
+| [1705](1705-clients-see-part-of-the-failures.md) | Python and TypeScript list 1,000 failures and retry 10,000, with no sign of more | Fixed |
+| [1706](1706-stream-omits-avatars-after-a-crowd.md) | An avatar that found a stream full is left out after the crowd has gone | Fixed |
+| [1707](1707-dead-nodes-streams-still-count.md) | A dead node's streams count against their creator for longer than clients wait | Fixed |
+| [1708](1708-deploy-key-differs-on-the-command-line.md) | The command line cannot repeat a deploy over HTTP of a script with modules | Fixed |
 | [2503](2503-an-event-over-http-passes-its-avatars-purchase.md) | Over HTTP, an event passed its avatar's earlier one | Fixed |
 | [2504](2504-a-cut-off-node-denies-a-resumed-creator.md) | A node that was cut off denied a creator who had been resumed | Fixed |
 | [2505](2505-commands-and-watches-miss-their-timeouts.md) | Commands gave up at once or took four timeouts, and a watch outlasted its own | Fixed |
 | [2506](2506-a-forked-child-reads-its-parents-stream.md) | A child that was forked at a reconnection read its parent's stream | Fixed |
 | [1314](1314-a-trade-with-a-spawn-ends-its-turn.md) | A turn stood though its first trade failed, if it had spawned one of the parties | Fixed |
 | [1701](1701-addressed-emit-is-passed.md) | A stream shows an emit for one avatar after its object's later public one | Partly fixed |
-| [1702](1702-stream-shows-a-state-that-never-was.md) | A stream shows a write without the purchase before it, or two of a unique item | Fixed |
 | [1703](1703-late-frame-is-taken-for-new.md) | A late frame is taken for a new one, and a new one for late | Partly fixed |
-| [1704](1704-remade-object-comes-as-a-view.md) | An object that is made again while a region's stream reconnects comes as a view | Fixed |
-| [1705](1705-clients-see-part-of-the-failures.md) | Python and TypeScript list 1,000 failures and retry 10,000, with no sign of more | Fixed |
-| [1706](1706-stream-omits-avatars-after-a-crowd.md) | An avatar that found a stream full is left out after the crowd has gone | Fixed |
-| [1707](1707-dead-nodes-streams-still-count.md) | A dead node's streams count against their creator for longer than clients wait | Fixed |
-| [1708](1708-deploy-key-differs-on-the-command-line.md) | The command line cannot repeat a deploy over HTTP of a script with modules | Fixed |
 | [2500](2500-a-slow-reader-has-its-region-listed-again.md) | A slow reader made the owner list its region again and again | Fixed |
 | [2501](2501-a-cut-off-node-is-slow-to-refuse.md) | A node that was cut off kept each request for half of its timeout | Fixed |
 | [2502](2502-python-merges-two-keys.md) | Python saved `{1: "a", "1": "b"}` as one field | Fixed |
-| [1314](1314-a-trade-with-a-spawn-ends-its-turn.md) | A turn stands though its first trade fails, if it spawned one of the parties | Open |
 | [1315](1315-emits-for-a-stalled-region-fill-a-channel.md) | Emits for a stalled region stopped a creator's calls in a healthy shard | Fixed |
 | [1316](1316-waits-that-no-order-needs.md) | Events waited behind a stranded upgrade, and writes behind a line of readers | Fixed |
 | [1317](1317-a-retry-by-hand-repeats-or-reorders.md) | `failed --retry` repeated a watch's paid run, and gave a listener an old emit | Fixed |
@@ -496,8 +481,6 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2310](2310-askers-slow-a-healthy-line.md) | Handlers that needed a failed shard got healthy events refused, or kept them back | Fixed |
 | [2311](2311-a-shortage-loses-its-cause.md) | A paid handler ended half-way if its callee was refused for room in turn | Fixed |
 | [2312](2312-a-backlog-of-sends-is-quadratic.md) | A backlog of sends took quadratic work | Fixed |
-| [1217](1217-a-kept-table-hides-a-rivals-edit.md) | A table that a sleeper has kept does not show a rival's edit | Open |
-| [1218](1218-a-sleeper-starts-again-without-end.md) | A sleeper can start again without end | Open |
 | [1217](1217-a-kept-table-hides-a-rivals-edit.md) | A table that a sleeper had kept did not show a rival's edit | Fixed |
 | [1218](1218-a-sleeper-starts-again-without-end.md) | A sleeper could start again without end | Fixed |
 | [1220](1220-set-script-closes-an-object-with-a-sleeper.md) | After `set-script` to a higher `state_version`, a sleeper closed its object | Fixed |
@@ -536,3 +519,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [3504](3504-a-kept-emit-takes-a-nil-addressee.md) | A kept emit takes a `to` that is nil | A limit |
 | [3505](3505-a-quiet-stream-outlasts-a-cut.md) | A cut-off node's quiet stream ended a second late | Fixed |
 | [3506](3506-a-frames-event-passes-an-asker.md) | In an HTTP frame, an event passes one that asks about its callee | Open |
+| [3703](3703-calls-wait-for-room-in-a-circle.md) | Calls that wait for room can hold each other up | Open |
