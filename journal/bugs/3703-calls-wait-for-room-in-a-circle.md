@@ -1,7 +1,19 @@
-# Bug 3703: calls that wait for room can hold each other up
+# Bug 3703: calls that waited for room held each other up
 
-**Open.** The simulator shows it in about one seed of 3,000, since the fix of [bug 2400](2400-refused-call-is-passed.md): 94002200 and 94003360 at 56732cf2, and by their symptom 96000908 and 96002543 at 5715b57b. The world had not come to rest two minutes after healing.
+**Fixed.** Found by the simulator, in about one seed of 3,000: 96000908 and 96002543 at 5715b57b. The fix of [bug 2400](2400-refused-call-is-passed.md) made it.
 
-**Cause.** Not traced. Two shards keep telling each other that a call lacks room, which puts off both timeouts (`front/queued.rs`). Both seeds that were read have a tiny queue of letters. The room may be held by the very calls that wait.
+**How it showed.** The world had not come to rest two minutes after healing. Two shards kept telling each other that a call lacked room, which put off both timeouts. If no one else wanted those objects, that never ended.
 
-**Test.** None yet.
+**Cause.** A callee could wait for the call that had caused it. Reading the seeds and the code gave three such circles.
+
+| Circle | Fix |
+|---|---|
+| Once a call had lacked room, its object's other letters to that target waited until it ended. So did those of its own call back. Both seeds had this one. | Only new work is refused there. The target keeps the order of the rest. |
+| Calls filled their creator's queue of undelivered letters, and their calls back waited for that queue. | For a callee, letters that wait for room do not count in that queue. The shard's budget still bounds it. |
+| Two objects each kept a call of the other. Each callee's call back was refused behind the other kept call, so both were kept again. | A patient callee's letter waits behind a kept one, as a paid handler's does. |
+
+**Wrong guess.** That the seeds' tiny queues were full. They held three letters.
+
+**Tests.** The last three stories in `stories/room.rs`, one for each circle. All three hung before.
+
+**Cost.** A paid handler's letter now waits at its target, and not before it is written. A callee that has had no effect can hold its object while its letter waits behind a kept one.

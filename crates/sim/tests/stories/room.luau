@@ -287,6 +287,27 @@ function till.report(self: any, event: any)
     self.state.done += 1
 end
 
+-- Each stop calls the next, and the last one sends to `tell`.
+function till.relay(self: any, event: any)
+    local args = event.args
+    if args.is_paid or event.from == nil then
+        self.state.paid += 1
+        world.sleep(args.ms or 1)
+    end
+    if args.keeper == self.id then
+        pages:set("kept", args.load)
+    end
+    local stop = table.remove(args.stops, 1)
+    if stop then
+        world.call(stop, "relay", args, { hold = false })
+    else
+        world.send(args.tell, "thank")
+    end
+    if event.from == nil then
+        self.state.done += 1
+    end
+end
+
 function till.audit()
     world.lock("till")
 end

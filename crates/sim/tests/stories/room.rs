@@ -686,3 +686,53 @@ fn a_handler_may_send_after_a_restore_has_merged_its_creators_failed_sends() {
         }
     });
 }
+
+#[test]
+fn a_call_back_does_not_wait_behind_the_call_that_made_it_and_once_lacked_room() {
+    for is_paid in [true, false] {
+        let mut it = Books::of("ann");
+        let (stops, load) = ([&it.books, &it.seller], "x".repeat(30_000));
+        let args = json!({ "stops": stops, "keeper": it.books, "tell": it.books, "load": load, "is_paid": is_paid });
+        it.mall.cluster.begin_event(&it.seller, "relay", args);
+        it.mall.cluster.run_for(3 * SECOND);
+        assert_eq!(it.mall.counts(&it.seller)[2], 0);
+        it.make_room();
+        assert_eq!((&it.mall.counts(&it.seller)[2], &it.mall.counts(&it.books)[1]), (&json!(1), &json!(1)));
+    }
+}
+
+#[test]
+fn calls_back_do_not_wait_for_the_room_that_their_callers_letters_hold() {
+    for (is_paid, rounds, crowd) in [(true, 1, 12), (false, 1, 12), (true, 3, 12), (false, 3, 12), (true, 3, 60)] {
+        let mut mall = Mall::new(1);
+        let (sellers, far) = (mall.tills(crowd), mall.cluster.object_on(2, "far", &[]));
+        let books = Vec::from_iter((0..crowd).map(|number| mall.till_in(&far, &format!("books{number}"))));
+        for (seller, books) in sellers.iter().zip(&books) {
+            let (stops, load) = ([books, seller].repeat(rounds), "x".repeat(20_000));
+            let args = json!({ "stops": stops, "tell": books, "load": load, "is_paid": is_paid, "ms": 100 });
+            mall.cluster.begin_event(seller, "relay", args);
+        }
+        mall.cluster.run_for(60 * SECOND);
+        let case = format!("{is_paid}, {rounds}, {crowd}");
+        let counts = Vec::from_iter(sellers.iter().map(|seller| mall.counts(seller)));
+        assert!(counts.iter().filter(|it| it[2] == 1).count() >= 10, "{case}: {counts:?}");
+        assert!(counts.iter().all(|it| it[0] == 0 || it[2] == 1), "{case}: {counts:?}");
+    }
+}
+
+#[test]
+fn two_objects_whose_calls_to_each_other_lacked_room_do_not_refuse_each_others_calls_back() {
+    let mut mall = Mall::new(1);
+    let pair = mall.tills(2);
+    for (own, other) in [(&pair[0], &pair[1]), (&pair[1], &pair[0])] {
+        let load = "x".repeat(30_000);
+        let args = json!({ "stops": [other, own], "keeper": other, "tell": own, "load": load, "ms": 1_000 });
+        mall.cluster.begin_event(own, "relay", args);
+    }
+    let (_, _, hoard) = mall.sell_in_a_full_shard("caught");
+    mall.cluster.run_for(3 * SECOND);
+    assert_eq!([mall.counts(&pair[0]), mall.counts(&pair[1])], [json!([1, 0, 0]), json!([1, 0, 0])]);
+    mall.cluster.call(&hoard, Op::Delete).unwrap();
+    mall.cluster.run_for(11 * SECOND);
+    assert_eq!([mall.counts(&pair[0]), mall.counts(&pair[1])], [json!([1, 1, 1]), json!([1, 1, 1])]);
+}

@@ -129,7 +129,8 @@ impl Owner {
         let (None, Op::Event { name, args, .. }) = (letter.waiter, &letter.op) else { return None };
         let Some((_, Purpose::ToAvatar)) = Purpose::split(name) else { return None };
         let (creator, roster) = (&letter.sender.creator, roster_id(&self.books.stay_of(&letter.to)?.region));
-        let room = self.check_outbox(creator, &roster, link).and(self.check_reserve(creator, args.bytes().len()));
+        let room =
+            self.check_outbox(creator, &roster, false, link).and(self.check_reserve(creator, args.bytes().len()));
         let shard = link.routes.shard_of(&roster);
         (room.is_err() && self.letters.outbox.has_letters_for_rosters(creator, shard)).then_some(shard)
     }

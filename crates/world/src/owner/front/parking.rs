@@ -77,7 +77,7 @@ impl Owner {
         // Its handler can take a refusal, but after a timeout it would still apply.
         if matches!(&job.caller, Caller::Script { sender, .. } if sender.depth > 0)
             && self.first_without_room(lane).is_some_and(|first| first < job.origin.seq)
-            && job.caller.patience() != Patience::Always
+            && job.caller.patience() == Patience::Never
         {
             return self.refuse_for_load(job, "this object's earlier writes and calls are waiting for room there", cx);
         }
