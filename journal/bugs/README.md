@@ -520,3 +520,5 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [3505](3505-a-quiet-stream-outlasts-a-cut.md) | A cut-off node's quiet stream ended a second late | Fixed |
 | [3506](3506-a-frames-event-passes-an-asker.md) | In an HTTP frame, an event passes one that asks about its callee | Open |
 | [3703](3703-calls-wait-for-room-in-a-circle.md) | Calls that waited for room held each other up | Fixed |
+| [3703](3703-calls-wait-for-room-in-a-circle.md) | Calls that wait for room can hold each other up | Open |
+| [4300](4300-later-kinds-are-overlooked.md) | Objects that were made after a script's delete were overlooked | Fixed |

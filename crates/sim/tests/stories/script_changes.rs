@@ -221,6 +221,8 @@ fn a_standing_offer_is_no_data_that_would_stop_an_init() {
     gets_ready_on_another_script(cluster, "r:window");
 }
 
+const MAKER: &str = "return { make = function() return world.spawn({ name = 'kid', script = 'stall' }) end }";
+
 /// The operator has a `stall`, and so has Mallory, who deletes hers once `r:old` runs it.
 fn plaza_with_a_deleted_stall() -> Plaza {
     let mut plaza = Plaza::new();
@@ -267,9 +269,7 @@ fn a_new_object_gets_the_operators_script_once_its_creators_is_deleted() {
 #[test]
 fn so_does_one_that_is_spawned_or_given_that_script_in_any_shard() {
     let cluster = &mut plaza_with_a_deleted_stall().cluster;
-    cluster
-        .deploy("maker", "return { make = function() return world.spawn({ name = 'kid', script = 'stall' }) end }")
-        .unwrap();
+    cluster.deploy("maker", MAKER).unwrap();
     for id in ["r:maker", "s:maker", "t:maker", "u:maker"] {
         make_for_mallory(cluster, id, "maker");
         let kid = cluster.event(id, "make", json!(null)).unwrap();
@@ -277,6 +277,70 @@ fn so_does_one_that_is_spawned_or_given_that_script_in_any_shard() {
         cluster.call(id, set_script("stall")).unwrap();
         assert_eq!(codes_of(cluster, [id]), [Ok(json!("common"))]);
     }
+}
+
+#[test]
+fn a_spawn_that_has_no_script_starts_as_soon_as_one_is_deployed() {
+    let source = "return { _init = function(self) self.state.is_ready = true end }";
+    for (was_deleted, is_own) in [(true, true), (true, false), (false, true)] {
+        let plaza = &mut Plaza::new();
+        if was_deleted {
+            change_own_stall(plaza, Op::Deploy { source: rental("own", 1) });
+            make_for_mallory(&mut plaza.cluster, "r:old", "stall");
+            change_own_stall(plaza, Op::Delete);
+        }
+        plaza.cluster.deploy("maker", MAKER).unwrap();
+        make_for_mallory(&mut plaza.cluster, "r:maker", "maker");
+        let kid = plaza.cluster.event("r:maker", "make", json!(null)).unwrap();
+        plaza.cluster.run_for(9 * SECOND);
+        if is_own {
+            change_own_stall(plaza, Op::Deploy { source: source.into() });
+        } else {
+            plaza.cluster.deploy("stall", source).unwrap();
+            plaza.cluster.run_for(SECOND);
+        }
+        assert_eq!(plaza.cluster.field(kid.as_str().unwrap(), "is_ready"), true, "{was_deleted}, {is_own}");
+    }
+}
+
+#[test]
+fn a_restored_start_takes_the_mended_code_of_the_operators_script() {
+    let stall = |step: &str| {
+        format!(
+            "return {{ _init = function(self) self.state.n = 1 world.sleep(10) {step} end, which = function() end }}"
+        )
+    };
+    let cluster = &mut plaza_with_a_deleted_stall().cluster;
+    cluster.deploy("stall", &stall("error('typo')")).unwrap();
+    make_for_mallory(cluster, "r:new", "stall");
+    cluster.run_for(SECOND);
+    let cluster = &mut crate::restore::restored(cluster);
+    assert_eq!(codes_of(cluster, ["r:new"]), [Err(Code::ScriptError)]);
+    cluster.deploy("stall", &stall("self.state.is_ready = true")).unwrap();
+    cluster.run_for(SECOND);
+    assert_eq!(codes_of(cluster, ["r:new"]), [Ok(json!(null))]);
+    assert_eq!(cluster.field("r:new", "is_ready"), true);
+}
+
+#[test]
+fn members_know_a_leaf_of_the_operators_script_after_the_creators_is_deleted() {
+    let cluster = &mut plaza_with_a_deleted_stall().cluster;
+    let relay = "return { call = function(self) self.state.n = 1 world.call('r:new', 'which') end, set = function(self) self.state.n = 2 end }";
+    cluster.deploy("relay", relay).unwrap();
+    make_for_mallory(cluster, "r:new", "stall");
+    // The other members then have replicas of both scripts.
+    for node in 1..=5 {
+        make_for_mallory(cluster, &format!("{}:main", cluster.id_on(node, "stall")), "stall");
+    }
+    let owner = cluster.owner_of("r:new").unwrap();
+    let near = format!("{}:main", cluster.id_on(owner % 5 + 1, "relay"));
+    make_for_mallory(cluster, &near, "relay");
+    cluster.run_for(SECOND);
+    cluster.pause(owner, 60 * SECOND);
+    let began = cluster.now();
+    let [_, set] = ["call", "set"].map(|event| cluster.begin_event(&near, event, json!(null)));
+    cluster.wait(set).unwrap();
+    assert!(cluster.now() < began + 250 * MS, "it took {} ms", (cluster.now() - began) / MS);
 }
 
 fn rental(label: &str, version: u32) -> String {

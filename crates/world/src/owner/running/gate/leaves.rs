@@ -9,7 +9,7 @@ use super::questions::{Query, send_question};
 use crate::context::Context;
 use crate::ledger::{Kind, Ledger, Role};
 use crate::owner::Owner;
-use crate::owner::code::scripts::copies_of;
+use crate::owner::code::scripts::has_newest_code;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::Actions;
 use crate::request::marks::Mark;
@@ -46,10 +46,9 @@ pub struct Leaves {
 /// `Owner::has_leaf` for a member that has only the ledger. It says no if its node has seen a later deploy.
 pub fn was_leaf(ledger: &Ledger, (id, name): Callee, engine: &mut Engine, cx: &Context) -> bool {
     let kind = ledger.objects.get(id).map(|object| &ledger.kinds[object.kind as usize]);
-    let Some(Kind { creator, script: Some(script), code: Some(code) }) = kind else { return false };
-    let is_newest = copies_of(creator, script, cx).all(|(rank, _)| rank <= code.rank);
+    let Some(kind @ Kind { creator, code: Some(code), .. }) = kind else { return false };
     ledger.scripts.get(&code.hash).is_some_and(|script| {
-        is_newest
+        has_newest_code(kind, cx)
             && script.state_version() == ledger.state_version_of(id)
             && engine.leaf(script, creator, name).0 == Some(Leaf::AwaitsNoLetter)
     })
