@@ -506,7 +506,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [3002](3002-a-process-gives-way-for-no-reason.md) | A process exited after twins that had ended, or began anew for a peer's clock | Fixed |
 | [3100](3100-old-command-mislabels-a-backup.md) | A backup by the old command passed the guard of formats | Fixed |
 | [3700](3700-first-use-needs-a-scripts-home.md) | A script's first use failed while two members of its home were down | Fixed |
-| [3701](3701-a-send-with-no-one-to-hear-vanishes.md) | A failed send vanished if its sender had gone before the reply | Partly fixed |
+| [3701](3701-a-send-with-no-one-to-hear-vanishes.md) | A failed send vanished if its sender had gone before the reply | Fixed |
 | [3500](3500-an-empty-or-partial-answer-is-a-success.md) | `logs`, `top` and `trace` succeeded with nodes missing, or a mistyped name | Fixed |
 | [3501](3501-a-second-cluster-file-loses-its-token.md) | `--client-file` overwrote a second file with an operator's token | Fixed |
 | [3300](3300-a-loop-of-retries-holds-its-object.md) | A loop of retries held its object, though it used nothing of it | Fixed |

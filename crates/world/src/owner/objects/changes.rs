@@ -38,6 +38,7 @@ impl Owner {
     pub(in crate::owner) fn remove_object(&mut self, id: &Name, doomed: &Set<u64>, cx: &mut Context) {
         let creator = self.books.kind_of(self.books.objects.get(id).expect("the caller found it")).creator.clone();
         self.return_last_sends(id, doomed, cx);
+        self.list_last_replies(id, doomed, cx);
         self.wake_scriptless(id, cx);
         self.objects.retries.forget(id);
         self.drop_timers(id);

@@ -34,7 +34,7 @@ impl Owner {
             Op::Event { name, args, avatar, .. }
                 if let (Some((name, Purpose::Ask(_))), Ok(Reply::Unmade(error)) | Err(error)) =
                     (Purpose::split(name), &outcome)
-                    && self.books.objects.get(&letter.sender.object).is_none() =>
+                    && self.has_lost_sender(number, letter) =>
             {
                 let op = Op::Event { name: name.into(), args: args.clone(), avatar: avatar.clone(), offer: None };
                 let (sender, to) = (letter.sender.clone(), letter.to.clone());

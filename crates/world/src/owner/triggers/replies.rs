@@ -4,6 +4,8 @@
 //! receipt brings the timer forward, with the outcome in place of the error. So the reply runs once, whichever comes first.
 //!
 //! An outcome that has no room stays with the callee's shard. Its letter goes again once there is room, and gets the same receipt.
+//!
+//! A failure whose sender has gone goes on that sender's list: as the send while its letter is out, and afterwards as the reply.
 
 use crate::Letter;
 use crate::context::Context;
@@ -12,7 +14,7 @@ use crate::owner::Owner;
 use crate::previous::reports_only_when_idle;
 use lanternfall_model::messages::Purpose;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
-use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Packed, limits};
+use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Packed, Value, handler_of, is_unnamed_timer_of, limits};
 use lanternfall_script::Call;
 use std::collections::BTreeMap;
 
@@ -59,6 +61,18 @@ fn timed_out(context: Packed) -> Packed {
     args_of(Err(Code::Timeout.because("no reply came within a minute")), context)
 }
 
+/// What a run of this timer would tell its script, if it is the reply to a send that has failed with no effect.
+fn failure_in(timer: &str, args: &Packed) -> Option<Error> {
+    if !is_unnamed_timer_of(timer, handler_of(timer)) {
+        return None;
+    }
+    let (words, context) = (Packed::from_bytes(args.field(b"error")), Packed::from_bytes(args.field(b"context")));
+    let word =
+        |key| if let Value::Text(text) = Value::read(words.field(key)) { str::from_utf8(text).ok() } else { None };
+    let error = Code::parse(word(b"code")?)?.because(word(b"message")?);
+    (*args != timed_out(context.clone()) && *args == args_of(Err(error.clone()), context)).then_some(error)
+}
+
 /// The timer that a send with this reply sets.
 pub fn timer_for((handler, context): &(Name, Packed)) -> Call {
     Call::Timer { name: handler.clone(), ms: limits::REPLY_MS, repeats: false, args: timed_out(context.clone()) }
@@ -102,6 +116,21 @@ impl Owner {
         let args = args_of(outcome, Packed::from_bytes(timer.args.field(b"context")));
         self.set_timer(id, Timer::new(name, self.books.timer_due_in(0), None, args), cx);
         true
+    }
+
+    /// Whether the object that has written this letter is gone, even if another has its id.
+    pub(in crate::owner) fn has_lost_sender(&self, number: u64, letter: &Letter) -> bool {
+        let id = &letter.sender.object;
+        let is_awaited = || timer_of(letter).is_some_and(|name| self.books.timer(id, &name).is_some());
+        self.books.objects.get(id).is_none_or(|object| object.made_by() > number && !is_awaited())
+    }
+
+    /// A timer will never run, since its object is going or gone. If it has a failure to tell, it is listed as a send to that object.
+    pub(super) fn list_untold_failure(&mut self, own: (&Name, &Name), timer: &str, args: &Packed, cx: &mut Context) {
+        if let Some(error) = failure_in(timer, args) {
+            let op = Op::Event { name: handler_of(timer).into(), args: args.clone(), avatar: None, offer: None };
+            self.add_refused_send(own, own.0, &op, &error, cx);
+        }
     }
 
     pub(in crate::owner) fn ask_for_unheard_replies(&mut self, cx: &mut Context) {
