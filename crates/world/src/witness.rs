@@ -1,4 +1,5 @@
-//! The calls that scripts make, and the undoing of their turns, for a simulator. Nothing else tells of a run that was undone.
+//! The calls that scripts make, the undoing of their turns and their ends, for a simulator. Nothing else tells of a run
+//! that was undone, or a handler that was dropped.
 
 use crate::ledger::Start;
 use lanternfall_model::{Name, Packed, Reign, ShardId};
@@ -38,9 +39,22 @@ pub struct WitnessedMove {
     pub unix_ms: u64,
 }
 
+pub struct WitnessedEnd {
+    pub object: Name,
+    pub args: Packed,
+    pub unix_ms: u64,
+}
+
+#[derive(Default)]
+pub struct Witnessed {
+    pub calls: Vec<WitnessedCall>,
+    pub moves: Vec<WitnessedMove>,
+    pub ends: Vec<WitnessedEnd>,
+}
+
 /// Keeps nothing until it is first asked.
 #[derive(Default)]
-pub struct Witness(Option<(Vec<WitnessedCall>, Vec<WitnessedMove>)>);
+pub struct Witness(Option<Witnessed>);
 
 impl Witness {
     #[inline]
@@ -57,7 +71,7 @@ impl Witness {
         inquiry: Option<Inquiry>,
         unix_ms: u64,
     ) {
-        let Some((calls, _)) = &mut self.0 else { return };
+        let Some(Witnessed { calls, .. }) = &mut self.0 else { return };
         let (object, args) = (event.object.clone(), event.args.clone());
         calls.push(WitnessedCall { object, args, ticket, unix_ms, call: call.cloned(), inquiry });
     }
@@ -71,12 +85,18 @@ impl Witness {
     ) {
         self.keep(&start.event, Ticket::MAX, None, inquiry, unix_ms);
         let (Start { event, life, .. }, (reign, handler)) = (start, handler);
-        let Some((_, moves)) = &mut self.0 else { return };
+        let Some(Witnessed { moves, .. }) = &mut self.0 else { return };
         let (object, args, event) = (event.object.clone(), event.args.clone(), event.name.clone());
         moves.push(WitnessedMove { reign, handler, object, life: *life, event, args, unix_ms });
     }
 
-    pub fn take(&mut self) -> (Vec<WitnessedCall>, Vec<WitnessedMove>) {
+    #[inline]
+    pub fn note_end(&mut self, event: &Invocation, unix_ms: u64) {
+        let Some(Witnessed { ends, .. }) = &mut self.0 else { return };
+        ends.push(WitnessedEnd { object: event.object.clone(), args: event.args.clone(), unix_ms });
+    }
+
+    pub fn take(&mut self) -> Witnessed {
         self.0.replace(Default::default()).unwrap_or_default()
     }
 }

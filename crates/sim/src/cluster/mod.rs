@@ -43,7 +43,7 @@ use lanternfall_log::Lane;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::{Error, Formats, MS, Map, Micros, NodeId, NodeInfo, Principal, ShardMap, repeat_hashes_from};
 use lanternfall_script::Script;
-use lanternfall_world::{LogLine, WitnessedCall, WitnessedMove};
+use lanternfall_world::{LogLine, WitnessedCall, WitnessedEnd, WitnessedMove};
 use packet::Flow;
 use std::collections::BTreeMap;
 use std::fmt::Arguments;
@@ -85,7 +85,7 @@ pub struct Setup {
     pub checks_contract: bool,
     // Gives the checkers their evidence. Off because the record grows with the run, by an amount that was not measured.
     // Turn it on wherever those checkers run, as seeds do. See journal/lines.md.
-    /// Fills `Cluster::witnessed`, `witnessed_moves` and `clock_checks`.
+    /// Fills `Cluster::witnessed`, `witnessed_moves`, `witnessed_ends` and `clock_checks`.
     pub witnesses_calls: bool,
     // Shows how a run went wrong. Off because the output is long. Turn it on to trace one failing story or seed, as in
     // journal/runs/open-seeds.md. The gain was not measured.
@@ -221,6 +221,7 @@ pub struct Cluster {
     /// Every call that scripts have made on each node, in runs that were undone too.
     pub witnessed: BTreeMap<NodeId, Vec<WitnessedCall>>,
     pub witnessed_moves: Vec<WitnessedMove>,
+    pub witnessed_ends: Vec<WitnessedEnd>,
     /// Why nodes refused what `send_raw` gave them.
     pub refused_frames: Vec<Error>,
     /// Faults and changes of owner, with their true times.
@@ -258,6 +259,7 @@ impl Cluster {
             samples: Vec::new(),
             witnessed: BTreeMap::new(),
             witnessed_moves: Vec::new(),
+            witnessed_ends: Vec::new(),
             refused_frames: Vec::new(),
             story: Vec::new(),
             mishaps: Mishaps::default(),

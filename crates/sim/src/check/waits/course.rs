@@ -22,6 +22,8 @@ pub struct Course<'h> {
     /// By step: when turns that began it, and turns that ended it, counted.
     begins: Map<Tag, Vec<Micros>>,
     ends: Map<Tag, Vec<Micros>>,
+    /// By handler: when an owner ended it, also if it failed or was dropped before its last step.
+    exits: Map<Tag, Vec<Micros>>,
 }
 
 /// The spans in order, with those joined that are at most `gap` apart.
@@ -49,7 +51,7 @@ fn times(of: &Map<Tag, Vec<Micros>>, tag: Tag) -> impl Iterator<Item = Micros> {
 
 impl<'h> Course<'h> {
     pub fn of(history: &'h History<'h>) -> Course<'h> {
-        let mut course = Course { history, begins: Map::default(), ends: Map::default() };
+        let mut course = Course { history, begins: Map::default(), ends: Map::default(), exits: Map::default() };
         for line in &history.cluster.logs {
             let (times, tag) = match line.text.split_once('\t') {
                 Some(("begins", tag)) => (&mut course.begins, tag),
@@ -57,6 +59,12 @@ impl<'h> Course<'h> {
                 _ => continue,
             };
             times.entry(tag.parse().expect("a tag")).or_default().push(true_time_of(line.unix_ms));
+        }
+        for end in history.cluster.witnessed_ends.iter().filter(|end| !end.args.field(b"tag").is_empty()) {
+            let handler = number_in(&end.args, "tag") as Tag;
+            if history.plan.steps.get(handler).is_some_and(|step| step.host == end.object) {
+                course.exits.entry(handler).or_default().push(true_time_of(end.unix_ms));
+            }
         }
         course
     }
@@ -120,6 +128,11 @@ impl<'h> Course<'h> {
         times(&self.ends, step).max()
     }
 
+    /// When an owner last ended the handler.
+    pub fn left_at(&self, handler: Tag) -> Option<Micros> {
+        times(&self.exits, handler).max()
+    }
+
     /// When the handler was sent, called or due.
     pub fn asked_at(&self, handler: Tag) -> Option<Micros> {
         let plan = self.history.plan;
@@ -163,11 +176,13 @@ impl<'h> Course<'h> {
     /// From the turn that ended in the step until the one that heard of it.
     pub fn waited(&self, step: Tag) -> Option<Span> {
         let (began, last_began) = (self.began_at(step)?, times(&self.begins, step).max()?);
-        let ended = self.ended_at(step).filter(|at| *at >= last_began).unwrap_or_else(|| {
-            // Its handler was dropped, or lost its object. In a storm, the shard's clock may have stood still till then.
-            let is_stormy = self.history.scenario.trouble.is_stormy();
-            last_began.max(if is_stormy { self.history.ending.healed_at } else { 0 }) + 2 * LONGEST_CALL
-        });
+        let left = self.history.plan.handler_of(step).and_then(|handler| self.left_at(handler));
+        let ended =
+            [self.ended_at(step), left].into_iter().flatten().find(|at| *at >= last_began).unwrap_or_else(|| {
+                // Its handler was lost with its owner. In a storm, the shard's clock may have stood still till then.
+                let is_stormy = self.history.scenario.trouble.is_stormy();
+                last_began.max(if is_stormy { self.history.ending.healed_at } else { 0 }) + 2 * LONGEST_CALL
+            });
         Some((began, ended + SCRIPT_TICK))
     }
 

@@ -5,7 +5,7 @@
 
 use super::course::{Course, LONGEST_CALL, Span, time_covered};
 use super::obstacles;
-use crate::history::{Attempt, History};
+use crate::history::{Attempt, History, SCRIPT_TICK};
 use crate::workload::{Action, Step, Tag};
 use lanternfall_model::{MS, Micros};
 
@@ -21,8 +21,8 @@ impl<'h> Events<'h> {
         let (course, plan) = (&self.0, self.0.history.plan);
         let overlaps = |handler: &Tag| {
             let copies = course.history.attempts[*handler].iter().map(|it| it.ended);
-            // A reader whose client has given up holds its object until its letter is refused, and is then dropped with no end.
-            let copies = copies.chain(course.holds(*handler).map(|(_, (_, until))| until));
+            // A reader whose client has given up holds its object until its letter is refused, and then prints no end.
+            let copies = copies.chain(course.left_at(*handler).map(|at| at + SCRIPT_TICK));
             course.asked_at(*handler).is_some_and(|at| at <= event.ended)
                 && course.ended_at(*handler).or(copies.max()).is_none_or(|at| at >= event.began)
         };

@@ -183,9 +183,10 @@ impl Cluster {
         let rows = process.node.take_rows_walked();
         process.rests_until += rows * self.setup.row_time;
         if self.setup.witnesses_calls {
-            let (calls, moves) = process.node.take_witnessed();
+            let lanternfall_world::Witnessed { calls, moves, ends } = process.node.take_witnessed();
             self.witnessed.entry(id).or_default().extend(calls);
             self.witnessed_moves.extend(moves);
+            self.witnessed_ends.extend(ends);
             let awaited = process.node.awaited_confirmations().collect();
             process.clock_checks.note_step(now, awaited, &mut self.clock_checks);
         }
