@@ -1,17 +1,23 @@
-# Bug 2103: a suspended handler's sale was posted from both worlds
+# Bug 2103: a sale that a backup held was posted from both worlds
 
-**Partly fixed.** It was a lead of a tester of backups. A handler that was paid before a backup, and kept its emit afterwards, did so in the restored world too, under another key.
+**Fixed.** It was a lead of a tester of backups. A handler that was paid before a backup, and kept its emit afterwards, did so in the restored world too, under another key. So did a timer or a send.
 
-**Cause.** The key came from the shard's revision and the time of the emit, and nothing named a handler in both worlds.
+**Cause.** The key came from the shard's revision and the time of the emit, and nothing named a run in both worlds.
 
-**Fix.** A handler gets a serial with its first logged turn. The key of each later emit is a hash of that, the call's ticket, and the emit's name and data. So an emit that says something else in the restored world is not taken for a repeat.
+**Fix.** Each run has a *serial* (`crates/model/src/serial.rs`). A client's event gets a new one. Each timer, send and call carries a hash of its maker's serial and its own ticket, and gives that to the run that it begins.
+A repeating timer hashes its serial at each tick, and a run that fails with no effect leaves its serial to the next try. A kept emit's key is a hash of the serial, the ticket, and the emit's object, name and data.
+A timer, sleeper or retry that 0.2.0's format stored has no serial, and takes one from its name, id or number.
 
-**Cost.** About 12 bytes in each logged turn, and 20 more in such an entry of a feed.
+**Why no emit is lost.** In one world, at most one run with a serial has an effect, so no two emits share a key. Two worlds share one only for emits with the same object, name and data.
+So a receiver that drops repeats has had a post with just those words for each emit of the restored world.
 
-**Left.** A handler that begins after the backup, from a timer or a send that the backup holds, is a run of its own in each world, with its own keys. So is one whose last turn was logged in 0.2.0's format. The marked test is `what_a_timer_of_the_backup_emits_has_one_key_in_both_worlds`.
+**Why the data is in the key.** A tester showed that an emit with `world.now()` or a new unique item in its data gets another key. It must: a restored auction with another winner would otherwise be taken for a repeat, and never delivered.
+Nothing can tell which differences matter to the receiver. The runs of watches, listens, sensors and starts, and retries by hand, are each world's own, and get new serials.
 
-A tester of backups also showed that an emit with `world.now()` or a new unique item in its data gets another key. Without the data in the key, a restored auction with another winner would be taken for a repeat, and never delivered.
+**Cost.** About 10 bytes in each logged turn, timer, send and call, and 20 more in each entry of a feed.
 
-**Weighed for timers.** A key from the object, the handler, its arguments and the state would be the same at each tick of a timer that changes nothing, and those emits would be lost. A backup's number cannot serve, since any earlier backup may be restored. What is left to try is a serial stored in every timer, letter and delivery.
+**Weighed.** A key from the object, the handler, its arguments and the state would be the same at each tick of a timer that changes nothing. A backup's number cannot serve, since any earlier backup may be restored.
 
-**Test.** `what_a_suspended_handler_goes_on_to_emit_has_one_key_in_both_worlds_if_it_is_the_same`, in `crates/sim/tests/stories/continued.rs`.
+**A wrong first try.** Every page of a backup had the serials, and 0.2.0's `backup` then saved no file of an upgraded world. Only a new request gets them now, so that command's files give new keys.
+
+**Tests.** `crates/sim/tests/stories/emit_keys.rs`, and two in `continued.rs` beside it.

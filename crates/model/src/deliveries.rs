@@ -1,5 +1,6 @@
 //! An object's list of failures: sends, timers and watches, of which no caller hears, and any handler that ended half-way.
 
+use crate::serial::{Serial, encode_with_serial};
 use crate::{Error, Name, Packed};
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +43,7 @@ pub enum Stage {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Delivery {
     /// Names it among its object's. Later ones have higher numbers.
     pub number: u64,
@@ -60,7 +62,12 @@ pub struct Delivery {
     pub had_effect: bool,
     /// While it is retried: when that ends. A ledger has this on its shard's clock, and all else counts it from now.
     pub gives_up_ms: u64,
+    /// For its next try, while it waits. No list shows it.
+    #[serde(skip)]
+    pub serial: Option<Serial>,
 }
+
+encode_with_serial!(Delivery, creator);
 
 impl Delivery {
     /// The entry for its sender's list, as yet with no number. `handler` has the letter's marks.
@@ -88,6 +95,7 @@ impl Delivery {
             unix_ms,
             had_effect: false,
             gives_up_ms: 0,
+            serial: None,
         })
     }
 

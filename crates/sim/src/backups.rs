@@ -4,6 +4,7 @@
 
 use crate::cluster::{ClientIndex, Cluster, RequestId};
 use crate::faults::Faults;
+use crate::rolling::page_request;
 use fastrand::Rng;
 use lanternfall_client::Call;
 use lanternfall_model::backup::{Backup, Captured, Cut, Cutter, Page, Round, Row, Settlement, may_pass};
@@ -109,8 +110,8 @@ impl Taker {
             Ok(Some(cut)) => {
                 // A small world is read at once, so this wait is what lets owners change between the cut and its reading.
                 let wait = self.rng.u64(..GIVES_WAY);
-                let first_page = Backup::Page { take: cut.take, after: None };
                 let read = move |faults: &mut Faults, cluster: &mut Cluster| {
+                    let first_page = page_request(cluster, cut.take, None);
                     let part =
                         |shard| Part { pages: vec![], request: Some(self.ask(cluster, shard, first_page.clone())) };
                     let parts = cut.shards.iter().map(part).collect();
@@ -145,7 +146,10 @@ impl Taker {
                     self.ask(cluster, shard, Backup::Abandon { take });
                     None
                 }
-                next => Some(self.ask(cluster, shard, Backup::Page { take, after: next.flatten() })),
+                next => {
+                    let request = page_request(cluster, take, next.flatten());
+                    Some(self.ask(cluster, shard, request))
+                }
             };
         }
         if parts.iter().any(|part| part.request.is_some()) {

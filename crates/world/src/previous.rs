@@ -2,6 +2,8 @@
 //!
 //! No other code compares formats to decide what to write. The release that raises the format again replaces these with its own.
 
+use lanternfall_model::backup::{Backup, Position};
+use lanternfall_model::serial::Serial;
 use lanternfall_model::{Format, Formats};
 
 const PREVIOUS: Format = Format(7);
@@ -30,9 +32,15 @@ pub fn lacks_whole_lives(format: Format) -> bool {
     format <= PREVIOUS
 }
 
-/// Format 7 has no `Reply::KeyedFeed`, so its kept emits are known by their numbers.
-pub fn lacks_keyed_feeds(format: Format) -> bool {
-    format <= PREVIOUS
+/// Format 7 has no place for a serial in a timer, a letter or a delivery. Its kept emits are known by their numbers.
+#[inline]
+pub fn storable(serial: Option<Serial>, format: Format) -> Option<Serial> {
+    serial.filter(|_| format > PREVIOUS)
+}
+
+/// Format 7 has no `Backup::PageWithSerials`.
+pub fn page_request(format: Format, take: u64, after: Option<Position>) -> Backup {
+    if format <= PREVIOUS { Backup::Page { take, after } } else { Backup::PageWithSerials { take, after } }
 }
 
 /// An owner of format 7 passes on every emit for an avatar, so the emitter's owner must show none itself.

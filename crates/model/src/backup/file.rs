@@ -162,6 +162,7 @@ impl Line {
             body,
             key: None,
             is_key_new: false,
+            serial: None,
         })
     }
 }

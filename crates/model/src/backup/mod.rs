@@ -35,6 +35,7 @@ pub use restoring::{is_restored_key, pieces_of};
 use crate::deliveries::Delivery;
 use crate::directory::Directory;
 use crate::protocol::{Outcome, TransferRecord, Write};
+use crate::serial::{Serial, encode_with_serial};
 use crate::tokens::TokenRecord;
 use crate::{Code, Items, Name, Offer, Packed, Reign, Set, ShardMap, Slot, format_name, slot_of};
 use serde::{Deserialize, Serialize};
@@ -119,6 +120,11 @@ pub enum Backup {
         take: u64,
         from: usize,
     },
+    /// As `Page`, which leaves the serials out, since the command of 0.2.0 would take them for damage.
+    PageWithSerials {
+        take: u64,
+        after: Option<Position>,
+    },
 }
 
 /// What the directory keeps beside its map and revocations.
@@ -198,6 +204,15 @@ pub struct Page {
     pub bytes: usize,
 }
 
+impl Page {
+    pub fn drop_serials(&mut self) {
+        let timers = self.rows.iter_mut().flat_map(|row| &mut row.plans).flat_map(|plans| &mut plans.timers);
+        timers.for_each(|timer| timer.serial = None);
+        self.letters.iter_mut().for_each(|letter| letter.serial = None);
+        self.deliveries.iter_mut().for_each(|(_, delivery)| delivery.serial = None);
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Script {
     pub creator: Name,
@@ -274,12 +289,17 @@ pub struct Plans {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Timer {
     pub name: Name,
     pub in_ms: u64,
     pub every_ms: Option<u64>,
     pub args: Packed,
+    #[serde(skip)]
+    pub serial: Option<Serial>,
 }
+
+encode_with_serial!(Timer, name);
 
 /// Follows the handler's name in a watch, a letter or a refused send, if a client named its target as an avatar. No handler's
 /// own name can end so.
@@ -370,6 +390,7 @@ impl Callers {
 
 /// A script's send, write or call that was on its way.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Letter {
     pub id: LetterId,
     pub from: Name,
@@ -383,7 +404,11 @@ pub struct Letter {
     pub key: Option<Name>,
     /// The script gave no key, so the backup made one.
     pub is_key_new: bool,
+    #[serde(skip)]
+    pub serial: Option<Serial>,
 }
+
+encode_with_serial!(Letter, from_creator);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

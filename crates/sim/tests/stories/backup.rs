@@ -32,7 +32,8 @@ pub fn read_pages(cluster: &mut Cluster, shard: &Name, take: u64) -> Vec<Page> {
     let mut pages = Vec::<Page>::new();
     while pages.last().is_none_or(|page| page.next.is_some()) {
         let after = pages.last().and_then(|page| page.next);
-        let Reply::Page(page) = ask(cluster, shard, Backup::Page { take, after }).unwrap() else { panic!() };
+        let request = lanternfall_sim::rolling::page_request(cluster, take, after);
+        let Reply::Page(page) = ask(cluster, shard, request).unwrap() else { panic!() };
         pages.retain(|_| !page.is_first);
         pages.push(*page);
     }

@@ -194,7 +194,7 @@ fn what_a_timer_of_the_backup_emits_has_one_key_in_both_worlds() {
         feed_keys(cluster).unwrap()
     });
     assert_eq!((old.len(), new.len()), (1, 1));
-    lanternfall_known_bug::known_bug(2103, "two keys", || assert_eq!(old, new, "one sale has two keys"));
+    assert_eq!(old, new, "one sale has two keys");
 }
 
 #[test]

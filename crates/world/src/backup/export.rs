@@ -40,7 +40,7 @@ pub fn page(ledger: &Ledger, take: u64, at: u64) -> Result<(Page, Option<u64>), 
             4 => export.part(outbox, from, Export::letter),
             5 => export.answers(from),
             6 => export.deliveries(from),
-            _ => export.part(handlers, from, |export, id, handler| export.handler(rank_of(id), handler)),
+            _ => export.part(handlers, from, |export, id, handler| export.handler(*id, rank_of(id), handler)),
         }
         if export.next.is_some() {
             break;
@@ -140,11 +140,12 @@ impl Export<'_> {
             return add(&mut page.scripts, script, &mut page.bytes);
         }
         let now_ms = ledger.clock_ms + ledger.calendar.lead_ms;
-        let timer = |Timer { name, due_ms, every_ms, args, .. }| backup::Timer {
+        let timer = |Timer { name, due_ms, every_ms, args, serial, .. }| backup::Timer {
             name,
             in_ms: u64::saturating_sub(due_ms, now_ms),
             every_ms,
             args,
+            serial,
         };
         let watch = |Watch { target, handler, max_age_ms, gap_ms }| backup::Watch {
             told: ledger.told(id, &target),
@@ -209,8 +210,16 @@ impl Export<'_> {
     fn letter(&mut self, number: &u64, letter: &Arc<Letter>) {
         let Letter { session, sender, to, op, key, waiter } = Letter::clone(letter);
         // With no `..`, a new field cannot be forgotten here. A restore has the last two from the handler that waits.
-        let Sender { object: from, creator: from_creator, depth, callers, is_exempt: _, may_retry: _, is_patient: _ } =
-            sender;
+        let Sender {
+            object: from,
+            creator: from_creator,
+            depth,
+            callers,
+            serial,
+            is_exempt: _,
+            may_retry: _,
+            is_patient: _,
+        } = sender;
         let body = match op {
             Op::Event { name, args, avatar, offer } => {
                 let name = backup::with_avatar_mark(name, avatar.is_some());
@@ -230,6 +239,7 @@ impl Export<'_> {
             body,
             key: if is_key_new { Some(format_name!("backup {:x} {number}", self.take)) } else { key },
             is_key_new,
+            serial,
         };
         add(&mut self.page.letters, letter, &mut self.page.bytes);
     }
@@ -245,7 +255,7 @@ impl Export<'_> {
         });
     }
 
-    fn handler(&mut self, rank: u32, saved: &SavedHandler) {
+    fn handler(&mut self, id: u64, rank: u32, saved: &SavedHandler) {
         let (Export { ledger, page, .. }, start) = (&mut *self, &saved.start);
         let (object, origin) = (start.event.object.clone(), start.origin.as_ref());
         let from_script = origin.filter(|_| start.event.from.is_some());
@@ -261,7 +271,7 @@ impl Export<'_> {
                 is_unversioned: script.state_version() == 1,
             });
         }
-        let frame = HandlerFrame::encode(saved, rank, script, ledger);
+        let frame = HandlerFrame::encode(saved, id, rank, script, ledger);
         add(&mut page.handlers, backup::Handler { object, code: start.script, frame, caller }, &mut page.bytes);
     }
 }

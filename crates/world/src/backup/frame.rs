@@ -4,6 +4,7 @@ use crate::ledger::{Awaited, KeyClaim, Ledger, Progress, SPENT, SavedHandler, St
 use crate::tickets::{NO_TICKET, RUN_AGAIN, START_AGAIN};
 use bytes::Bytes;
 use lanternfall_model::backup::require;
+use lanternfall_model::serial::{Serial, Source};
 use lanternfall_model::{Code, Error, Name, Set, check_name, limits, wire};
 use lanternfall_script::{Invocation, Script};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -43,6 +44,8 @@ pub struct Margins {
     pub code_digest: Option<u64>,
     /// How many of its shard's handlers are older. Since format 6.
     pub rank: Option<u32>,
+    /// What it will get at its next turn, if its progress has none.
+    pub serial: Option<Serial>,
 }
 
 fn take_if_any<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<Option<T>, Error> {
@@ -50,7 +53,7 @@ fn take_if_any<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<Option<T>, Erro
 }
 
 impl HandlerFrame {
-    pub fn encode(saved: &SavedHandler, rank: u32, code: &Script, ledger: &Ledger) -> Vec<u8> {
+    pub fn encode(saved: &SavedHandler, id: u64, rank: u32, code: &Script, ledger: &Ledger) -> Vec<u8> {
         // With no `..`, a new field cannot be forgotten here. The code's source has the script's name.
         let SavedHandler { start, notes, progress } = saved;
         let Start { event, life, kind, script: _, origin, depth, is_init } = Start::clone(start);
@@ -70,8 +73,10 @@ impl HandlerFrame {
         };
         let is_awaited = origin.is_some();
         let (key, notes) = (origin.and_then(|origin| origin.key), notes.concat().into());
+        let serial = progress.serial.is_none().then(|| Serial::of(&event.object, Source::Handler(id)));
         let frame = HandlerFrame { event, depth, is_init, key, notes, progress };
         wire::put(&mut bytes, &(frame, is_awaited, code.code_digest(), rank));
+        serial.iter().for_each(|serial| wire::put(&mut bytes, serial));
         bytes
     }
 
@@ -87,7 +92,8 @@ impl HandlerFrame {
         let mut frame: HandlerFrame = wire::take(bytes)?;
         // Before format 5 a frame ended here.
         let is_awaited = take_if_any(bytes)?.unwrap_or(frame.key.is_some() || frame.event.avatar.is_some());
-        let margins = Margins { orphan, is_awaited, code_digest: take_if_any(bytes)?, rank: take_if_any(bytes)? };
+        let (code_digest, rank, serial) = (take_if_any(bytes)?, take_if_any(bytes)?, take_if_any(bytes)?);
+        let margins = Margins { orphan, is_awaited, code_digest, rank, serial };
         require(frame.event.object == *object, "the handler is another object's")?;
         require(frame.key.as_ref().is_none_or(|key| key.life_ms <= limits::COUNT_END), "a key lives too long")?;
         let mut tickets = Set::from_iter([START_AGAIN, RUN_AGAIN, NO_TICKET]);

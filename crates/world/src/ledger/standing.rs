@@ -3,6 +3,7 @@
 use super::{Offerer, Progress};
 use lanternfall_model::Name;
 use lanternfall_model::deliveries::Delivery;
+use lanternfall_model::serial::Serial;
 use lanternfall_script::Ticket;
 use serde::{Deserialize, Serialize};
 use std::num::NonZeroU64;
@@ -35,7 +36,7 @@ pub enum Detail {
     /// Its request has not named its `stay`, so its first sleep lets go of that.
     UnnamedStay,
     /// In memory, this is `Progress::serial`.
-    Serial(u64),
+    Serial(Serial),
     /// A patient call has begun it.
     Patient,
 }

@@ -30,6 +30,7 @@ fn sender_and_op(letter: &backup::Letter) -> (Sender, Op) {
             is_exempt: false,
             may_retry: false,
             is_patient: false,
+            serial: None,
         },
         op,
     )
@@ -68,6 +69,7 @@ impl Owner {
             // A shard knows its sessions of letters by its kinds, and the sender may be gone.
             self.kind(&letter.from_creator, &None, cx);
             let ((mut sender, op), is_send) = (sender_and_op(letter), matches!(letter.body, Body::Send { .. }));
+            sender.serial = crate::previous::storable(letter.serial, cx.link.format);
             let waiter = (!is_send).then(|| waiters.get(&(letter.id.number | UNLINKED)).copied().unwrap_or(NO_HANDLER));
             if let Some(waiting) = waiter.and_then(|(handler, _)| self.running.handlers.by_id.get(&handler)) {
                 (sender.is_exempt, sender.may_retry) = (waiting.is_exempt, waiting.may_stall() && !letter.is_key_new);

@@ -7,8 +7,10 @@ use crate::ledger::{Lane, Object, Start, is_start_timer};
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
 use crate::owner::schedule::queue::Work;
+use crate::previous;
 use crate::request::{Caller, Job};
 use lanternfall_model::Name;
+use lanternfall_model::serial::{Serial, Source};
 use lanternfall_script::{Invocation, Script};
 use std::sync::Arc;
 
@@ -104,12 +106,13 @@ impl Owner {
         if !runs {
             return None;
         }
+        let serial = previous::storable((!is_start).then(|| timer.serial_at(&id)), cx.link.format);
         let (name, args) =
             if is_start { self.begin_start(&id, &timer.name, &cast.script, cx)? } else { (timer.name, timer.args) };
         let setbacks = self.triggers.timers.take_setbacks(&id, &name);
         let mut handler =
             self.triggered(Invocation { object: id, name, args, ..Invocation::default() }, cast, is_start);
-        handler.recall.setbacks = setbacks;
+        (handler.recall.setbacks, handler.progress.serial) = (setbacks, serial);
         Some(handler)
     }
 
@@ -136,9 +139,10 @@ impl Owner {
     fn fire_retry(&mut self, id: Name, lane: Lane, cx: &mut Context) -> Option<Handler> {
         let delivery = self.due_retry(&id, &lane)?;
         let cast = self.cast(&id, false, || Work::Retry { object: id.clone(), lane }, cx)?;
+        let serial = delivery.serial.unwrap_or_else(|| Serial::of(&id, Source::Delivery(delivery.number)));
         let (event, retry) = self.take_retry(&id, cast.life, delivery, cx)?;
         let mut handler = self.triggered(event, cast, false);
-        handler.retry = Some(retry);
+        (handler.retry, handler.progress.serial) = (Some(retry), previous::storable(Some(serial), cx.link.format));
         Some(handler)
     }
 }

@@ -8,7 +8,6 @@ use crate::ledger::Trace;
 use crate::owner::Owner;
 use crate::owner::books::outputs::Outgoing;
 use crate::owner::running::handlers::Handler;
-use crate::previous;
 use lanternfall_model::messages::{Purpose, feed_id};
 use lanternfall_model::{Name, Packed, streams, wire};
 use lanternfall_script::{Emit, Ticket};
@@ -22,26 +21,22 @@ pub fn letters_of(emit: &Emit, creator: &str) -> impl Iterator<Item = (Name, Pur
 
 impl Owner {
     pub(super) fn emit(&mut self, handler: &mut Handler, ticket: Ticket, emit: Emit, cx: &mut Context) {
+        let serial = if emit.keep { self.serial_of(handler, cx) } else { None };
         let (own, kind) = (&handler.start.event.object, handler.start.kind as usize);
         for (to, purpose) in letters_of(&emit, &self.books.kinds[kind].creator) {
             let unix_ms = Packed::number(cx.link.unix_ms as f64);
             let (id, name) = (Packed::text(own), Packed::text(&emit.name));
-            // This tells it from its object's other emits, whichever world numbers it.
-            let has_serial = purpose == Purpose::Keep && !previous::lacks_keyed_feeds(cx.link.format);
-            let serial = has_serial.then(|| match handler.progress.serial {
-                // A backup may have this handler, which then makes the same emit in the restored world.
-                Some(serial) => {
-                    let key = xxh3_128(&wire::encode(&(own, serial, ticket, &emit.name, &emit.data)));
-                    ("key", Packed::text(&format!("{key:x}")))
-                }
-                None => ("serial", Packed::number(self.books.revision as f64)),
+            // A backup may have this handler, or what begins it, which then makes the same emit in the restored world.
+            let key = serial.filter(|_| purpose == Purpose::Keep).map(|serial| {
+                let key = xxh3_128(&wire::encode(&(own, serial, ticket, &emit.name, &emit.data)));
+                ("key", Packed::text(&format!("{key:x}")))
             });
             let fields = [("id", id), ("name", name), ("data", emit.data.clone()), ("unix_ms", unix_ms)];
             let place = (purpose == Purpose::ToAvatar).then(|| {
                 let (id, name, data) = (own.clone(), emit.name.clone(), emit.data.clone());
                 self.keep_place_for(streams::Emit { id, name, data, to: emit.to.clone() }, cx)
             });
-            let args = Packed::map(fields.into_iter().chain(serial).chain(place.into_iter().flatten()));
+            let args = Packed::map(fields.into_iter().chain(key).chain(place.into_iter().flatten()));
             let sender = (own.clone(), self.books.kinds[kind].creator.clone());
             self.post_send(sender, to, purpose.mark(&emit.name), args, cx);
         }

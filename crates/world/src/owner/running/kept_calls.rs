@@ -50,7 +50,8 @@ impl Owner {
         let Invocation { object: to, name, args, offer, from, .. } = handler.start.event.clone();
         let ((object, creator), &Handler { is_exempt, patience, .. }) = (*from.expect("it is a call"), handler);
         let (depth, callers) = (handler.start.depth, handler.progress.callers.clone());
-        let sender = Sender { depth, callers, is_exempt, ..Sender::of_send(object, creator) };
+        let serial = handler.progress.serial;
+        let sender = Sender { depth, callers, is_exempt, serial, ..Sender::of_send(object, creator) };
         let sender = Box::new(sender.with_patience(patience));
         let op = Op::Event { name, args, avatar: is_bare(&to).then(|| to.clone()), offer };
         let mut job = new_job(origin, to, op, Caller::Script { sender, is_send: false });

@@ -13,6 +13,7 @@ use crate::request::access::is_bare;
 use lanternfall_model::backup::with_avatar_mark;
 use lanternfall_model::messages::{split_topic, topic_of_run};
 use lanternfall_model::protocol::{Outcome, Reply};
+use lanternfall_model::serial::Serial;
 use lanternfall_model::{Error, Map, Name, Packed, Set, handler_of, is_unnamed_timer_of, limits};
 use lanternfall_script::{Call, Invocation, Ticket};
 
@@ -113,7 +114,7 @@ impl TurnHost<'_> {
 }
 
 impl Owner {
-    pub(super) fn do_plan(&mut self, event: &Invocation, call: Call, cx: &mut Context) {
+    pub(super) fn do_plan(&mut self, event: &Invocation, call: Call, serial: Option<Serial>, cx: &mut Context) {
         let own = &event.object;
         match call {
             Call::Timer { mut name, ms, repeats, args } => {
@@ -122,7 +123,8 @@ impl Owner {
                 } else {
                     self.replace_runs(own, &name, ms == 0, cx);
                 }
-                self.set_timer(own, Timer::new(name, self.books.timer_due_in(ms), repeats.then_some(ms), args), cx);
+                let timer = Timer::new(name, self.books.timer_due_in(ms), repeats.then_some(ms), args);
+                self.set_timer(own, Timer { serial, ..timer }, cx);
             }
             Call::Cancel { name } => {
                 let running = self.unnamed_runs(own, &name);

@@ -14,6 +14,7 @@ use crate::owner::Owner;
 use crate::previous::reports_only_when_idle;
 use lanternfall_model::messages::Purpose;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
+use lanternfall_model::serial::Serial;
 use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Packed, Value, handler_of, is_unnamed_timer_of, limits};
 use lanternfall_script::Call;
 use std::collections::BTreeMap;
@@ -80,10 +81,18 @@ pub fn timer_for((handler, context): &(Name, Packed)) -> Call {
 
 impl Owner {
     /// Sets the timer, and returns the name for the call.
-    pub(in crate::owner) fn await_reply(&mut self, id: &Name, name: &str, reply: (Name, Packed), cx: &Context) -> Name {
+    pub(in crate::owner) fn await_reply(
+        &mut self,
+        id: &Name,
+        name: &str,
+        reply: (Name, Packed),
+        of_send: Option<Serial>,
+        cx: &Context,
+    ) -> Name {
         let (timer, due_ms) = (self.free_timer_name(id, &reply.0), self.books.timer_due_in(limits::REPLY_MS));
         let name = Purpose::Ask(&timer).mark(name);
-        self.set_timer(id, Timer::new(timer, due_ms, None, timed_out(reply.1)), cx);
+        let serial = of_send.map(Serial::next);
+        self.set_timer(id, Timer { serial, ..Timer::new(timer, due_ms, None, timed_out(reply.1)) }, cx);
         name
     }
 
@@ -114,7 +123,11 @@ impl Owner {
             Err(error) => Err(error.reworded("there was no room for this error's message")),
         };
         let args = args_of(outcome, Packed::from_bytes(timer.args.field(b"context")));
-        self.set_timer(id, Timer::new(name, self.books.timer_due_in(0), None, args), cx);
+        self.set_timer(
+            id,
+            Timer { serial: timer.serial, ..Timer::new(name, self.books.timer_due_in(0), None, args) },
+            cx,
+        );
         true
     }
 

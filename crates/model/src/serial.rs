@@ -1,0 +1,83 @@
+//! What names one run of a handler in every world that is restored from a backup, so that its kept emits have one key in all.
+//!
+//! A run that a client has asked for gets a new serial. Its timers, sends and calls each carry one that follows from that,
+//! and give it to the run that they begin. At most one run with a serial has an effect in any one world.
+
+use crate::{Name, format_name, wire};
+use serde::{Deserialize, Serialize};
+use std::num::NonZeroU64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Serial(NonZeroU64);
+
+/// Begins a name that has a serial before it. No name of a handler or a creator can.
+const MARK: char = '#';
+const DIGITS: usize = 16;
+
+impl Serial {
+    fn hash(bytes: &[u8], seed: u64) -> Serial {
+        Serial(NonZeroU64::new(xxh3_64_with_seed(bytes, seed)).unwrap_or(NonZeroU64::MIN))
+    }
+
+    /// For a run at this object that was given none.
+    pub fn of(object: &str, source: Source) -> Serial {
+        Serial::hash(&wire::encode(&(object, source)), 0)
+    }
+
+    /// For what the run's call with this ticket begins.
+    pub fn of_call(self, ticket: u32) -> Serial {
+        Serial::hash(&ticket.to_le_bytes(), self.0.get())
+    }
+
+    /// For a repeating timer's next tick, or a send's reply.
+    pub fn next(self) -> Serial {
+        Serial::hash(&[], self.0.get())
+    }
+
+    pub(crate) fn put_before(self, name: &Name) -> Name {
+        format_name!("{MARK}{:0DIGITS$x}{name}", self.0)
+    }
+
+    pub(crate) fn take_from(name: &mut Name) -> Option<Serial> {
+        let (digits, rest) = name.strip_prefix(MARK)?.split_at_checked(DIGITS)?;
+        let serial = NonZeroU64::new(u64::from_str_radix(digits, 16).ok()?)?;
+        *name = Name::new(rest);
+        Some(Serial(serial))
+    }
+}
+
+/// What tells a run from its object's others.
+#[derive(Serialize)]
+pub enum Source<'a> {
+    /// No backup has anything of it yet.
+    Now { revision: u64, unix_ms: u64 },
+    /// The id of a handler that was logged before there were serials.
+    Handler(u64),
+    /// The name of such a timer.
+    Timer(&'a str),
+    /// The number of a delivery.
+    Delivery(u64),
+}
+
+/// Encodes a struct with its `serial` before one of its names, so that one with none has the bytes that it always had. The
+/// struct derives its plain encoding with `remote = "Self"`.
+macro_rules! encode_with_serial {
+    ($type:ident, $name:ident) => {
+        impl Serialize for $type {
+            fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                let marked = self.serial.map(|it| $type { $name: it.put_before(&self.$name), ..self.clone() });
+                $type::serialize(marked.as_ref().unwrap_or(self), serializer)
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $type {
+            fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<$type, D::Error> {
+                let mut plain = $type::deserialize(deserializer)?;
+                plain.serial = crate::serial::Serial::take_from(&mut plain.$name);
+                Ok(plain)
+            }
+        }
+    };
+}
+pub(crate) use encode_with_serial;

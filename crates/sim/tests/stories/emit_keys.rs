@@ -1,0 +1,106 @@
+//! What a backup holds goes on in the old world and in the restored one. Its kept emits have one key in both, and no others share one.
+
+use crate::backup::ask;
+use crate::restore::restored;
+use crate::rolling::{finish, roll};
+use crate::world::World;
+use lanternfall_model::backup::{Backup, FREEZE_MS};
+use lanternfall_model::messages::{KeyedPage, feed_id};
+use lanternfall_model::protocol::Reply;
+use lanternfall_model::{MS, Name, OPERATOR, SECOND};
+use lanternfall_sim::cluster::{Cluster, Setup};
+use lanternfall_sim::rolling::{NEWER, OLDER};
+use lanternfall_world::PeerMessage;
+use serde_json::json;
+use std::collections::BTreeSet;
+
+const SHOP: &str = include_str!("emit_keys.luau");
+
+/// The shop, whose letters to its partner cross the network.
+fn shop_in(cluster: &mut Cluster, script: &str) -> Name {
+    cluster.deploy("shop", script).unwrap();
+    let [shop, far] = [1, 2].map(|node| cluster.id_on(node, "shop"));
+    for id in [&shop, &far] {
+        cluster.create(id, Some("shop"), json!({ "far": far }), &[]).unwrap();
+    }
+    shop
+}
+
+fn begin_twice(cluster: &mut Cluster, shop: &str, way: &str) {
+    (0..2).for_each(|_| _ = cluster.begin_event(shop, "begin", json!(way)));
+    cluster.run_for(100 * MS);
+}
+
+fn keys_after(cluster: &mut Cluster, seconds: u64) -> BTreeSet<Name> {
+    cluster.let_go();
+    cluster.run_for(seconds * SECOND);
+    let page = KeyedPage::of(cluster.call(&feed_id(OPERATOR), KeyedPage::request(None, 100)).unwrap()).unwrap();
+    let keys = BTreeSet::from_iter(page.entries.iter().map(|entry| entry.key.clone()));
+    assert_eq!(keys.len(), page.entries.len(), "two emits of one world share a key");
+    keys
+}
+
+#[test]
+fn a_kept_emit_has_one_key_in_both_worlds_whatever_leads_to_it() {
+    let ways = ["timer", "tick", "send", "call", "retry", "chain", "sleeper"].map(|way| (way, 4));
+    let differing = ways.into_iter().chain([("reply", 12)]).filter(|&(way, emits)| {
+        let old = &mut Cluster::ready(Setup::new(5, 1));
+        let shop = shop_in(old, SHOP);
+        old.hold(|message| matches!(message, PeerMessage::Letters(batch) if batch.from != batch.to));
+        begin_twice(old, &shop, way);
+        let new = &mut restored(&mut restored(old));
+        let [old, new] = [old, new].map(|cluster| keys_after(cluster, 10));
+        assert_eq!((old.len(), new.len()), (emits, emits), "{way}");
+        old != new
+    });
+    assert_eq!(Vec::from_iter(differing), []);
+}
+
+#[test]
+fn so_it_has_if_that_was_stored_before_the_upgrade_was_finished() {
+    let differing = ["timer", "tick", "retry", "sleeper"].into_iter().filter(|way| {
+        let old = &mut Cluster::ready(Setup { formats: OLDER, ..Setup::new(5, 1) });
+        let shop = shop_in(old, &SHOP.replace("2000", "20000"));
+        roll(old, NEWER);
+        begin_twice(old, &shop, way);
+        finish(old);
+        let new = &mut restored(&mut restored(old));
+        let [old, new] = [old, new].map(|cluster| keys_after(cluster, 100));
+        assert_eq!((old.len(), new.len()), (4, 4), "{way}");
+        old != new
+    });
+    assert_eq!(Vec::from_iter(differing), [""; 0]);
+}
+
+#[test]
+fn what_clients_begin_after_the_backup_has_other_keys_in_each_world() {
+    let old = &mut Cluster::ready(Setup::new(5, 1));
+    let shop = shop_in(old, SHOP);
+    let [new, old] = [&mut restored(old), old].map(|cluster| {
+        ["timer", "send", "sleeper"].iter().for_each(|way| begin_twice(cluster, &shop, way));
+        keys_after(cluster, 5)
+    });
+    assert_eq!((old.len(), new.len(), old.intersection(&new).count()), (12, 12, 0));
+}
+
+/// That command would take them for damage, and save no backup.
+#[test]
+fn the_last_releases_command_is_sent_no_serials() {
+    let cluster = &mut Cluster::ready(Setup::new(5, 1));
+    let shop = shop_in(cluster, SHOP);
+    cluster.hold(|message| matches!(message, PeerMessage::Letters(batch) if batch.from != batch.to));
+    ["retry", "send"].iter().for_each(|way| begin_twice(cluster, &shop, way));
+    for request in [Backup::Freeze { take: 1, ms: FREEZE_MS }, Backup::Capture { take: 1 }] {
+        ask(cluster, &shop, request).unwrap();
+    }
+    let requests = [Backup::Page { take: 1, after: None }, Backup::PageWithSerials { take: 1, after: None }];
+    let have_serials = requests.map(|request| {
+        let Ok(Reply::Page(page)) = ask(cluster, &shop, request) else { panic!("no page") };
+        [
+            page.rows.iter().flat_map(|row| &row.plans).flat_map(|plans| &plans.timers).any(|it| it.serial.is_some()),
+            page.letters.iter().any(|it| it.serial.is_some()),
+            page.deliveries.iter().any(|(_, it)| it.serial.is_some()),
+        ]
+    });
+    assert_eq!(have_serials, [[false; 3], [true; 3]]);
+}
