@@ -193,8 +193,8 @@ fn an_avatars_separate_request_does_not_wait_for_its_open_call() {
     });
 }
 
-#[test]
-fn a_frames_event_for_no_avatar_stays_behind_one_that_asks_about_its_callee() {
+/// Each of ten frames opens a door for the first of `avatars`, and closes it for the second.
+fn doors_left_open(avatars: [Option<&str>; 2]) -> usize {
     const DOOR: &str = "return {
         open = function(self, event) self.state.is_open = true; world.call(event.args, 'count') end,
         close = function(self) self.state.is_open = false end,
@@ -207,11 +207,23 @@ fn a_frames_event_for_no_avatar_stays_behind_one_that_asks_about_its_callee() {
         for id in [&door, &counter] {
             cluster.ok(1, "PUT", &format!("/v1/objects/{id}"), json!({ "script": "hatch", "state": { "n": 0 } }));
         }
-        let events = ["open", "close"].map(|name| json!({ "object": door, "name": name, "args": counter }));
+        let events = [("open", avatars[0]), ("close", avatars[1])]
+            .map(|(name, avatar)| json!({ "object": door, "name": name, "avatar": avatar, "args": counter }));
         let frame = json!({ "number": 1, "positions": {}, "events": events });
         Visitor::operator(&cluster, 1).send(&format!("POST /v1/regions/near{number}/frames"), frame).ok();
         cluster.ok(1, "GET", &format!("/v1/objects/{door}"), "")["state"]["is_open"] == true
     };
-    let left_open = (0..10).filter(is_left_open).count();
+    (0..10).filter(is_left_open).count()
+}
+
+/// Bug 3506.
+#[test]
+fn a_frames_event_for_no_avatar_stays_behind_one_that_asks_about_its_callee() {
+    assert_eq!(doors_left_open([None, None]), 0);
+}
+
+#[test]
+fn a_frames_event_stays_behind_another_avatars_that_asks_about_its_callee() {
+    let left_open = doors_left_open([Some("ann"), Some("bob")]);
     known_bug(3506, "left open", || assert_eq!(left_open, 0, "left open"));
 }
