@@ -319,6 +319,28 @@ fn a_mistyped_filter_is_not_shown_as_empty() {
     }
 }
 
+/// Bug 3500.
+#[test]
+fn a_traces_handler_is_looked_for_in_every_script_that_fits() {
+    const COMPUTED: &str = "local s = {}; for i = 1, 2 do s['pull' .. i] = function() end end; return s -- not push";
+    let cluster = Cluster::start(4);
+    sell(&cluster);
+    let wren = format!("--token {}", cluster.run("token creator wren"));
+    cluster.ok(1, "PUT", "/v1/scripts/till?creator=wren", "return { idle = function() end }");
+    cluster.ok(1, "PUT", "/v1/scripts/lever?creator=wren", COMPUTED);
+    cluster.run(&format!("spawn fair:lever --script lever {wren}"));
+    let (own, lever) = (format!("pull1 {wren}"), "pull2 fair:lever");
+    for known in ["sell", "idle", "idle --script till", "sell --script till", "pull1 --creator wren", lever, &own] {
+        let line = format!("trace --handler {known}");
+        let told = wait_for(&line, || cluster.typed(&line).output().ok().filter(|it| it.status.success()));
+        assert!(told.stderr.is_empty(), "{line}: {told:?}");
+    }
+    let others = format!("sell {wren}");
+    for unknown in ["sel", "sel fair:till", "push --script lever", "pull3 fair:lever", "idle fair:till", &others] {
+        cluster.refuses(&format!("trace --handler {unknown}"), "has a handler named");
+    }
+}
+
 #[test]
 fn an_answer_that_lacks_a_node_is_printed_and_is_no_success() {
     let mut cluster = Cluster::start(4);

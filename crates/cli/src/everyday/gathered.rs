@@ -1,10 +1,11 @@
 //! What `logs`, `top` and `trace` share: an answer may lack some nodes, or be empty only because a name is mistyped.
 
-use super::http::{Http, query_of};
-use super::{Common, creators, scripts};
+use super::handlers::{self, Used};
+use super::http::Http;
+use super::{Common, creators};
 use lanternfall_model::diagnosis::TraceQuery;
 use lanternfall_model::{Code, NodeId, OPERATOR, check_id};
-use serde_json::{Value as Json, json};
+use serde_json::Value as Json;
 use std::fmt;
 
 /// The answer has been printed, without these nodes.
@@ -27,21 +28,24 @@ pub fn check_complete(unreachable: Vec<NodeId>) -> Result<(), Incomplete> {
 pub async fn check_names(filter: &TraceQuery, common: &Common) -> anyhow::Result<()> {
     check_creator(filter.creator.as_deref(), common).await?;
     let http = common.http()?;
-    let (mut creator, mut script) = (json!(filter.creator), json!(filter.script));
-    filter.script.iter().try_for_each(|name| check_script(name, &http))?;
     filter.avatar.iter().try_for_each(|id| read_object(id, &http).map(drop))?;
-    if let Some(id) = &filter.object {
-        let mut object = read_object(id, &http)?;
-        (creator, script) = (object["creator"].take(), object["script"].take());
+    let object = filter.object.as_ref().map(|id| read_object(id, &http)).transpose()?;
+    if filter.script.is_none() && filter.handler.is_none() {
+        return Ok(());
     }
-    // Several creators may have a script of one name.
-    if let (Some(handler), Some(script), false) = (&filter.handler, script.as_str(), creator.is_null())
-        && let Ok(code) = http.get::<Json>(&format!("/v1/scripts/{script}"), &query_of(&json!({ "creator": creator })))
-        && code["source"].as_str().is_some_and(|source| !source.contains(handler.as_str()))
-    {
-        Err(Code::NotFound.because(format!("the script {script} names no handler {handler}")))?;
+    let Some(mut scripts) = handlers::known_scripts(common)? else { return Ok(()) };
+    if let Some(name) = &filter.script {
+        scripts.retain(|used| used.script == **name);
+        let why = format!("no script named {name} is listed or has run");
+        anyhow::ensure!(!scripts.is_empty(), Code::NotFound.because(why));
     }
-    Ok(())
+    let Some(handler) = &filter.handler else { return Ok(()) };
+    let may_run = |used: &Used| filter.creator.as_ref().is_none_or(|it| [it, OPERATOR].contains(&&*used.creator));
+    let scripts = match object {
+        Some(object) => Vec::from_iter(serde_json::from_value(object).ok()),
+        None => Vec::from_iter(scripts.into_iter().filter(may_run)),
+    };
+    handlers::check(handler, &scripts, common).await
 }
 
 pub async fn check_creator(name: Option<&str>, common: &Common) -> anyhow::Result<()> {
@@ -56,16 +60,4 @@ pub async fn check_creator(name: Option<&str>, common: &Common) -> anyhow::Resul
 fn read_object(id: &str, http: &Http) -> anyhow::Result<Json> {
     check_id(id)?;
     http.get(&format!("/v1/objects/{id}"), &[])
-}
-
-fn check_script(name: &str, http: &Http) -> anyhow::Result<()> {
-    let (scripts, is_complete) = scripts::listed(None, http)?;
-    if !is_complete || scripts.iter().any(|script| script.name == name) {
-        return Ok(());
-    }
-    // A creator's list lacks the operator's scripts, which its objects may run.
-    let usage: Json = http.get("/v1/usage", &[])?;
-    let has_run = usage["scripts"].as_array().into_iter().flatten().any(|row| row["script"] == name);
-    anyhow::ensure!(has_run, Code::NotFound.because(format!("no script named {name} is listed or has run")));
-    Ok(())
 }

@@ -16,6 +16,7 @@ mod feed;
 pub mod found;
 mod frames;
 mod gathered;
+mod handlers;
 pub mod http;
 pub mod load;
 mod logs;

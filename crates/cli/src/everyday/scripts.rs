@@ -26,7 +26,7 @@ pub struct Args {
 
 #[derive(Serialize, Deserialize)]
 pub struct Script {
-    creator: String,
+    pub creator: String,
     pub name: String,
 }
 
