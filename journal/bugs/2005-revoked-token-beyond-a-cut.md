@@ -9,7 +9,7 @@ A review found two plainer ways. A node that had just been cut off took the toke
 If any node has not saved it, the answer then waits two seconds more. By then such a node has heard from a member, or has stopped taking tokens.
 
 **Cost.** While a node is down, a revocation or suspension is answered after 2 to 3 s, though it takes effect at once. While three members of one shard are away, a revocation or suspension answers `timeout`.
-A tester saw `timeout` too for an operator who revoked its own token while the first node that it tried was paused: the token has ended before a later try can ask.
+A tester saw `timeout` too for an operator who revoked its own token while the first node that it tried was paused: the command gave up when a later try was refused, with the real answer a moment away. It now waits for its open tries (`a_token_that_ends_itself_hears_its_slow_answer_though_a_later_try_is_refused`). The libraries and the console have one try open at a time.
 Once a world has a revocation, each node sends about eight more small messages a second.
 
 | Weighed or tried | Why not |

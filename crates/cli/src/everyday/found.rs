@@ -82,7 +82,7 @@ pub enum Step {
 impl Attempt {
     pub fn new(http: Http) -> anyhow::Result<Attempt> {
         let id = (getrandom::u32()? % DRAWN_WORLD_IDS.end).max(DRAWN_WORLD_IDS.start);
-        Ok(Attempt { http, id, was_unnamed: false, progress: None, progressed_at: Instant::now() })
+        Ok(Attempt { http: http.probing(), id, was_unnamed: false, progress: None, progressed_at: Instant::now() })
     }
 
     pub fn step(&mut self) -> anyhow::Result<Step> {

@@ -19,9 +19,8 @@ pub struct Secret {
 impl Secret {
     /// Gives the options and the connection that the nodes accept, and whether those are an operator's.
     pub fn sign_in(&self, common: &Common) -> anyhow::Result<(Common, Http, bool)> {
-        let http = common.http()?;
-        let refusal = match http.get::<Json>("/v1/whoami", &[]) {
-            Ok(holder) => return Ok((common.clone(), http, holder["role"] == "operator")),
+        let refusal = match common.http()?.probing().get::<Json>("/v1/whoami", &[]) {
+            Ok(holder) => return Ok((common.clone(), common.http()?, holder["role"] == "operator")),
             Err(refusal) => refusal,
         };
         if refusal.downcast_ref::<Error>().is_none_or(|error| error.code != Code::Refused) {
@@ -35,14 +34,13 @@ impl Secret {
             },
         };
         let common = Common { token: Some(credentials.tokens().nodes()), ..common.clone() };
-        let http = common.http()?;
         // The first refusal says more about a node that is alone, or has no world.
-        let overview = http.get::<Json>("/v1/cluster", &[]).unwrap_or_default();
+        let overview = common.http()?.probing().get::<Json>("/v1/cluster", &[]).unwrap_or_default();
         let has_world = |node: &Json| {
             node["up"] == true && !node["why_unready"].as_str().is_some_and(|why| why.contains("lanternfall found"))
         };
         match overview["nodes"].as_array().is_some_and(|nodes| nodes.iter().any(has_world)) {
-            true => Ok((common, http, true)),
+            true => Ok((common.clone(), common.http()?, true)),
             false => Err(refusal),
         }
     }

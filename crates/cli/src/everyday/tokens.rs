@@ -139,7 +139,7 @@ fn note_unsaved(writes: impl IntoIterator<Item = anyhow::Result<()>>) {
 
 /// Whether the cluster takes the file's token, if it says.
 pub fn is_live(file: ClusterFile, timeout: Duration) -> Option<bool> {
-    match Http::new(file, timeout).and_then(|http| http.get::<Json>("/v1/whoami", &[])) {
+    match Http::new(file, timeout).and_then(|http| http.probing().get::<Json>("/v1/whoami", &[])) {
         Ok(_) => Some(true),
         Err(failure) => (*failure.downcast_ref::<Error>()?.cause() == Cause::Revoked).then_some(false),
     }

@@ -5,10 +5,11 @@ use crate::world::{self, Visitor};
 use lanternfall_client::ClusterFile;
 use serde_json::{Value, json};
 use std::fs::{self, File};
-use std::io::Read;
+use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Command, Stdio};
 use std::thread;
+use std::time::Duration;
 
 /// `line` is split at spaces. It runs in the cluster's folder.
 pub fn command(cluster: &Cluster, line: &str) -> Command {
@@ -106,6 +107,121 @@ fn a_change_whose_answer_is_lost_is_in_doubt_or_gets_its_real_outcome() {
     // The second try gets 401, because the first has applied.
     assert_eq!(through(&[&proxy, &node], "token rotate 0000000000000000"), in_doubt);
     assert!(!is_live(&cluster.file.token));
+}
+
+/// Passes one request on to node 1, and its answer back between the two steps. Returns its URL.
+fn stepping_proxy(cluster: &Cluster, steps: [Box<dyn FnOnce() + Send>; 2]) -> String {
+    let (listener, node) = (TcpListener::bind("127.0.0.1:0").unwrap(), cluster.node(1).http.replace("http://", ""));
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        let ([before, after], mut caller) = (steps, listener.accept().unwrap().0);
+        let mut upstream = TcpStream::connect(&node).unwrap();
+        let (mut from, mut to) = (caller.try_clone().unwrap(), upstream.try_clone().unwrap());
+        thread::spawn(move || std::io::copy(&mut from, &mut to));
+        let answer = read_to_brace(&mut upstream);
+        before();
+        _ = caller.write_all(&answer).and_then(|()| {
+            after();
+            std::io::copy(&mut upstream, &mut caller)
+        });
+    });
+    url
+}
+
+/// All that has come, once a JSON body has begun to end.
+fn read_to_brace(connection: &mut TcpStream) -> Vec<u8> {
+    let (mut all, mut bytes) = (Vec::new(), [0; 4096]);
+    while !all.contains(&b'}') {
+        let count = connection.read(&mut bytes).unwrap();
+        assert!(count > 0, "it hung up");
+        all.extend(&bytes[..count]);
+    }
+    all
+}
+
+/// Bug 2005.
+#[test]
+fn a_token_that_ends_itself_hears_its_slow_answer_though_a_later_try_is_refused() {
+    let cluster = world::start();
+    // On a busy machine, the time can run out for another reason.
+    crate::cluster::wait_for("the real outcome", || {
+        let (token, (refused, heard)) = (world::token(&cluster, "operator", "deputy"), std::sync::mpsc::channel());
+        let wait = move || _ = heard.recv().map(|()| thread::sleep(Duration::from_millis(300)));
+        let slow = stepping_proxy(&cluster, [Box::new(wait), Box::new(|| {})]);
+        let quick = stepping_proxy(&cluster, [Box::new(|| {}), Box::new(move || _ = refused.send(()))]);
+        let nodes = [slow, quick].map(|http| json!({ "id": 1, "http": http, "address": "" }));
+        fs::write(cluster.dir().join("slow.json"), json!({ "token": token, "nodes": nodes }).to_string()).unwrap();
+        let id = token.rsplit('.').nth(1).unwrap();
+        let told = outcome(&mut command(&cluster, &format!("token revoke {id} --cluster slow.json --timeout-ms 6000")));
+        (told.0 != 3).then(|| assert_eq!(told, (0, json!({ "revoked": [id] }))))
+    });
+}
+
+fn turn_away(caller: &mut TcpStream) {
+    let body = json!({ "error": { "code": "overloaded", "message": "too many requests wait" } }).to_string();
+    let head = format!("HTTP/1.1 429 Too Many Requests\r\nConnection: close\r\nContent-Length: {}", body.len());
+    write!(caller, "{head}\r\n\r\n{body}").unwrap();
+}
+
+/// A balancer that holds a copy of the one request that it takes, and passes on another node's refusal.
+fn copy_keeping_balancer() -> (String, thread::JoinHandle<Vec<u8>>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let keep = move || {
+        let mut caller = listener.accept().unwrap().0;
+        let copy = read_to_brace(&mut caller);
+        turn_away(&mut caller);
+        copy
+    };
+    (url, thread::spawn(keep))
+}
+
+/// Bug 3502.
+#[test]
+fn a_change_of_which_a_balancer_has_kept_a_copy_is_not_called_refused() {
+    let (cluster, (url, copy)) = (world::start(), copy_keeping_balancer());
+    let file = json!({ "token": cluster.file.token, "nodes": [{ "id": 1, "http": url, "address": "" }] });
+    fs::write(cluster.dir().join("balanced.json"), file.to_string()).unwrap();
+    let (exit, told) = outcome(&mut command(&cluster, "token game north --cluster balanced.json --timeout-ms 4000"));
+    let mut node = TcpStream::connect(cluster.node(1).http.replace("http://", "")).unwrap();
+    node.write_all(&copy.join().unwrap()).unwrap();
+    node.read_exact(&mut [0]).unwrap();
+    let made = || {
+        let listed = cluster.ok(1, "GET", "/v1/tokens", "");
+        listed["tokens"].as_array().unwrap().iter().filter(|token| token["name"] == "north").count()
+    };
+    assert_eq!((exit, &told["error"]["code"], made()), (3, &json!("timeout"), 1), "{told}");
+    let (cause, key) = told["error"]["message"].as_str().unwrap().split_once("--key ").unwrap();
+    assert!(cause.contains("too many requests wait"), "{cause}");
+    assert_eq!((outcome(&mut command(&cluster, &format!("token game north --key {key}"))).0, made()), (0, 1));
+}
+
+/// Bug 4500.
+#[test]
+fn a_command_asks_again_when_every_node_has_turned_it_away() {
+    let cluster = world::start();
+    for line in ["token game north", "token list"] {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let nodes = [json!({ "id": 1, "http": format!("http://{}", listener.local_addr().unwrap()), "address": "" })];
+        let file = json!({ "token": cluster.file.token, "nodes": nodes });
+        fs::write(cluster.dir().join("busy.json"), file.to_string()).unwrap();
+        let node = cluster.node(1).http.replace("http://", "");
+        thread::spawn(move || {
+            for (number, mut caller) in listener.incoming().map(Result::unwrap).enumerate() {
+                if number < 3 {
+                    caller.read_exact(&mut [0]).unwrap();
+                    turn_away(&mut caller);
+                    _ = std::io::copy(&mut caller, &mut std::io::sink());
+                } else {
+                    let upstream = TcpStream::connect(&node).unwrap();
+                    crate::doubts::pump(caller.try_clone().unwrap(), upstream.try_clone().unwrap(), |_| true);
+                    crate::doubts::pump(upstream, caller, |_| true);
+                }
+            }
+        });
+        let (exit, told) = outcome(&mut command(&cluster, &format!("{line} --cluster busy.json --timeout-ms 60000")));
+        assert_eq!(exit, 0, "{line}: {told}");
+    }
 }
 
 #[tokio::test]
