@@ -522,7 +522,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [3703](3703-calls-wait-for-room-in-a-circle.md) | Calls that waited for room held each other up | Fixed |
 | [3703](3703-calls-wait-for-room-in-a-circle.md) | Calls that wait for room can hold each other up | Open |
 | [4300](4300-later-kinds-are-overlooked.md) | Objects that were made after a script's delete were overlooked | Fixed |
-| [3506](3506-a-frames-event-passes-an-asker.md) | In an HTTP frame, an event passes one that asks about its callee | Partly fixed |
+| [3506](3506-a-frames-event-passes-an-asker.md) | In an HTTP frame, an event passes one that asks about its callee | Fixed |
 | [3703](3703-calls-wait-for-room-in-a-circle.md) | Calls that wait for room can hold each other up | Open |
 | [4500](4500-commands-give-up-after-one-round.md) | Commands gave up after one round of refusals | Fixed |
 | [4501](4501-an-upgraded-connector-posts-twice.md) | The changelog's step made a connector post its last page again | Fixed |

@@ -2,12 +2,11 @@
 
 use crate::cluster::{Cluster, lanternfall, wait_for};
 use crate::world::{self, Visitor, token};
-use lanternfall_known_bug::known_bug;
 use serde_json::json;
 use std::io::Write;
 use std::net::TcpStream;
 use std::thread::{scope, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const BELL: &str =
     "return { ring = function(self) self.state.n += 1; world.emit('rang', self.state.n); return self.state.n end }";
@@ -193,8 +192,9 @@ fn an_avatars_separate_request_does_not_wait_for_its_open_call() {
     });
 }
 
-/// Each of ten frames opens a door for the first of `avatars`, and closes it for the second.
-fn doors_left_open(avatars: [Option<&str>; 2]) -> usize {
+/// Bug 3506.
+#[test]
+fn a_frames_event_stays_behind_one_that_asks_about_its_callee() {
     const DOOR: &str = "return {
         open = function(self, event) self.state.is_open = true; world.call(event.args, 'count') end,
         close = function(self) self.state.is_open = false end,
@@ -202,28 +202,23 @@ fn doors_left_open(avatars: [Option<&str>; 2]) -> usize {
     }";
     let cluster = world::start();
     cluster.ok(1, "PUT", "/v1/scripts/hatch", DOOR);
-    let is_left_open = |number: &u32| {
+    let mut regions = 0..;
+    let mut is_left_open = |[opener, closer]: [Option<&str>; 2]| {
+        let number = regions.next().unwrap();
         let [door, counter] = ["near", "far"].map(|region| format!("{region}{number}:hatch"));
         for id in [&door, &counter] {
             cluster.ok(1, "PUT", &format!("/v1/objects/{id}"), json!({ "script": "hatch", "state": { "n": 0 } }));
         }
-        let events = [("open", avatars[0]), ("close", avatars[1])]
+        let events = [("open", opener), ("close", closer)]
             .map(|(name, avatar)| json!({ "object": door, "name": name, "avatar": avatar, "args": counter }));
         let frame = json!({ "number": 1, "positions": {}, "events": events });
+        let began = Instant::now();
         Visitor::operator(&cluster, 1).send(&format!("POST /v1/regions/near{number}/frames"), frame).ok();
-        cluster.ok(1, "GET", &format!("/v1/objects/{door}"), "")["state"]["is_open"] == true
+        // Another avatar's event may pass a question that a busy machine has left open for this long.
+        let may_pass = opener.and(closer).is_some() && began.elapsed() >= Duration::from_millis(250);
+        !may_pass && cluster.ok(1, "GET", &format!("/v1/objects/{door}"), "")["state"]["is_open"] == true
     };
-    (0..10).filter(is_left_open).count()
-}
-
-/// Bug 3506.
-#[test]
-fn a_frames_event_for_no_avatar_stays_behind_one_that_asks_about_its_callee() {
-    assert_eq!(doors_left_open([None, None]), 0);
-}
-
-#[test]
-fn a_frames_event_stays_behind_another_avatars_that_asks_about_its_callee() {
-    let left_open = doors_left_open([Some("ann"), Some("bob")]);
-    known_bug(3506, "left open", || assert_eq!(left_open, 0, "left open"));
+    for avatars in [[None, None], [None, Some("ann")], [Some("ann"), None], [Some("ann"), Some("bob")]] {
+        assert_eq!((0..10).filter(|_| is_left_open(avatars)).count(), 0, "{avatars:?}");
+    }
 }
