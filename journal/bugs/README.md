@@ -526,3 +526,5 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [3703](3703-calls-wait-for-room-in-a-circle.md) | Calls that wait for room can hold each other up | Open |
 | [4500](4500-commands-give-up-after-one-round.md) | Commands gave up after one round of refusals | Fixed |
 | [4501](4501-an-upgraded-connector-posts-twice.md) | The changelog's step made a connector post its last page again | Fixed |
+| [4700](4700-two-restores-write-to-one-cluster.md) | Two restores wrote to one cluster | Fixed |
+| [4701](4701-a-restore-hides-an-unsaved-token.md) | A restore that could not save the new token exited with 0 | Fixed |

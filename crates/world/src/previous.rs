@@ -63,6 +63,11 @@ pub fn backup_format(format: Format) -> u32 {
     if format <= PREVIOUS { 6 } else { lanternfall_model::backup::file::FORMAT }
 }
 
+/// Format 7 has no `Backup::ClaimForRestore`.
+pub fn lacks_claims_of_restores(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
 /// Format 7 has no `Backup::Lists`, so its backups have the tokens and suspensions of a moment after the cut.
 pub fn lacks_lists_of_cuts(format: Format) -> bool {
     format <= PREVIOUS

@@ -89,6 +89,33 @@ fn a_restore_keeps_to_the_file_that_it_began_with() {
     assert_eq!(new.ok(1, "GET", "/v1/objects/bank/stores/vault/deposit", "")["value"], 0);
 }
 
+/// Bug 4700. After an empty backup the cluster is still empty, as a run that stalled has seen it.
+#[test]
+fn a_restore_writes_nothing_where_another_has_been() {
+    let new = Cluster::start(4);
+    let (first, second) = (new.dir().join("first.jsonl"), new.dir().join("second.jsonl"));
+    std::fs::write(&first, file_of(Page::default())).unwrap();
+    std::fs::write(&second, file_of(Page { rows: vec![row("ada", "cleo", 1)], ..Page::default() })).unwrap();
+    succeed(command("restore", &new, &first));
+    let told = refusal(&mut command("restore", &new, &second));
+    assert!(told.contains("another has begun"), "{told}");
+    assert_eq!(new.request(1, "GET", "/v1/objects/ada", &[], "").0, 404);
+    succeed(command("backup", &new, &first));
+}
+
+#[test]
+fn of_two_restores_at_once_one_is_whole_and_the_other_is_refused() {
+    let new = Cluster::start(4);
+    let file = new.dir().join("world.jsonl");
+    std::fs::write(&file, bank(0)).unwrap();
+    let runs = [(); 2].map(|()| command("restore", &new, &file).stderr(Stdio::piped()).spawn().unwrap());
+    let mut ends = runs.map(|run| run.wait_with_output().unwrap());
+    ends.sort_by_key(|end| end.status.code());
+    assert!(ends[0].status.success(), "{ends:?}");
+    assert!(String::from_utf8_lossy(&ends[1].stderr).contains("a restore needs"), "{ends:?}");
+    assert_eq!(succeed(command("backup", &new, &file))["objects"], PURSES + 1);
+}
+
 #[test]
 fn a_restore_that_was_killed_is_never_backed_up_over_its_file() {
     let new = Cluster::start(4);

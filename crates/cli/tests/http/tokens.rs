@@ -240,6 +240,22 @@ fn a_restore_replaces_the_root_token_only_under_the_old_credentials() {
     }
 }
 
+/// Bug 4701.
+#[test]
+fn a_restore_that_cannot_save_the_new_token_exits_with_4() {
+    let old = Cluster::start(4);
+    let (backup, heir) = (back_up(&old), heir_of(&old));
+    let file = heir.dir().join("north.json");
+    run(&heir, &["token", "game", "north", "--client-file", file.to_str().unwrap()]);
+    let mut restore = lanternfall();
+    let output = restore.args(["restore", &backup, "--cluster"]).arg(file).env("LANTERNFALL_TOKEN", &heir.file.token);
+    let output = output.output().unwrap();
+    let told = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(4), "{told}");
+    let successor = told.split("Keep this one:\n").nth(1).unwrap().lines().next().unwrap();
+    expect(&heir, &[successor], &[&heir.file.token]);
+}
+
 #[test]
 fn a_restore_with_a_recovered_token_ends_the_root_token_though_the_backup_lists_none() {
     let old = Cluster::start(4);

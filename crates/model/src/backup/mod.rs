@@ -125,7 +125,12 @@ pub enum Backup {
         take: u64,
         after: Option<Position>,
     },
+    /// Begins a restore at [`CLAIMED`]'s shard, or gets `exists` if any has ever begun there. So no two write to one cluster.
+    ClaimForRestore,
 }
+
+/// The object that every `Backup::ClaimForRestore` is for. It need not exist.
+pub const CLAIMED: Name = Name::new_static("restore");
 
 /// What the directory keeps beside its map and revocations.
 #[derive(Debug, Default, Serialize, Deserialize)]

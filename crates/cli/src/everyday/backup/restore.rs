@@ -1,12 +1,12 @@
 //! Restoring a backup. The file is read whole before the cluster is touched, and no script runs until the world is whole.
 
 use super::sending::{TIMEOUT_MS, call_of, send_all};
-use super::{aside, count, progress, register, tokens};
+use super::{aside, call, count, progress, register, tokens};
 use crate::everyday::{Common, load};
 use crate::terminal::warn;
 use anyhow::Context;
 use lanternfall_client::Client;
-use lanternfall_model::backup::{Request, Restore};
+use lanternfall_model::backup::{Backup, CLAIMED, Request, Restore};
 use lanternfall_model::{Code, Error, ShardMap};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -42,6 +42,10 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     if let found @ 1.. = count(&client, common.timeout_ms as u32).await? {
         let message = format!("a restore needs an empty cluster, and this one has {found} objects and scripts");
         return Err(Code::Exists.because(message).into());
+    }
+    // The count alone lets two runs begin at once, or one wake in the world that another has restored.
+    if !lanternfall_world::lacks_claims_of_restores(client.map().format) {
+        client.request(call(&CLAIMED, Backup::ClaimForRestore, TIMEOUT_MS)).await?;
     }
     let stages = async {
         tell_every_shard(&client, |map| restore.beginning(map)).await?;

@@ -8,7 +8,7 @@ use crate::everyday::Common;
 use crate::everyday::doubt::new_key;
 use crate::everyday::http::Http;
 use crate::everyday::tokens::{Made, route_of, save_operator_token};
-use crate::terminal::{escaped, warn};
+use crate::terminal::{escaped, note_lost_file, warn};
 use anyhow::Context;
 use lanternfall_client::{Call, Client};
 use lanternfall_gateway::claims_of;
@@ -94,7 +94,10 @@ fn hand_over(made: &Made, common: &Common) {
         Ok(files) => {
             warn(format_args!("{news}. The new one is in {files}; update any other copy, and LANTERNFALL_TOKEN"))
         }
-        Err(cause) => warn(format_args!("{news}, and was not saved ({cause:#}). Keep this one:\n{}", made.token)),
+        Err(cause) => {
+            warn(format_args!("{news}, and was not saved ({cause:#}). Keep this one:\n{}", made.token));
+            note_lost_file(&cause);
+        }
     }
 }
 
