@@ -27,7 +27,8 @@ The reader wrote none of these changes. Those with figures were run, and the res
 | `guard.rs` and `stored_scripts.rs` no longer stop a stored sleeper's timer | A timer, spawn or kept emit with an old value that the handler leaves alone, even before its first effect | Stands. 0.2.0 ran these, and the guard stopped right programs |
 | The token story of twelve nodes needs an eighth | A bare majority that takes no token after a blackout | Stands. Seven could take a revoked one |
 | A restored transfer's `to_version` has bounds, and no exact value | A version that is in no row of the list of transfers | Stands. It now also covers a receiver that had not applied it |
-| Bug 1217's test asks for a refusal at deploy | A stored sleeper that misses an edit | The old case is marked as bug 2212, where an error would now pass too |
+| Bug 1217's test asks for a refusal at deploy | A stored sleeper that misses an edit | The old case is marked as bug 2212 |
+| `names.rs` and `accepted.luau` each lost a case, with a fix that was taken back | A stored sleeper that oversells by a kept table; a refusal of an update under a made key | As before those fixes. The oversell now has a marked test of its own |
 | Bug 132's stories strike one handler | A third creator that loses that handler, and paid handlers that end at a third strike | The old stories asked for more, and nothing marks the difference |
 | `room.rs` expects a half-way end only of a write with a short timeout | Nothing new, but it asserts what is left of bug 2400 as right | That rest has no mark |
 | The clients' tests expect `timeout` for a change that nodes have only turned away | Doubt about a change that never applied | Stands. A balancer's copy may still apply it |

@@ -16,4 +16,8 @@ So `world.sleep(PHASES[step].ms)` before `step += 1` goes on while there is such
 That would repeat its effects. To stop both would end right handlers that 0.2.0 accepted. Builtins that raise for some values, apart from `math.random` and `math.clamp`, are treated alike.
 So is a value that a stored handler has paid before its sleep, which no stop would undo, or only returns, as one that reports an old total also does.
 
-The tests are `a_lookup_that_raises_counts_as_a_test_after_an_effect` and the marked one after it, in `crates/script/tests/engine/gaps.rs`, and `random_shops.rs` beside it.
+**A failed try.** A node stopped every update of a value that had been spent before the sleep. That ended both marked cases, and with them both handlers of `a_stored_sleeper_that_has_only_reported_a_total_adds_to_it`, half-way.
+Those follow 0.2.0's manual, which allows an update in place of what was not tested. Each differs from its wrong twin only in names, so no rule for stored code can stop one and spare the other.
+To make the second sleeper wait for the first would suit both, but a crowd at a right one would then time out.
+
+The tests are `a_lookup_that_raises_counts_as_a_test_after_an_effect` and the three after it, of which two are marked, in `crates/script/tests/engine/gaps.rs`, and `random_shops.rs` beside it.

@@ -9,4 +9,7 @@
 **A failed try.** A node [made a stored handler's tests again](2215-a-right-stored-sleeper-is-stopped.md) for each kept entry that some handler edits, and raised `conflict` if one came out otherwise.
 A tester at once had right, paid sleepers end half-way: a rival had replaced the table or shifted its list, which the stored value does not tell from an edit. It was taken back.
 
-The tests are the last two in `crates/script/tests/engine/names.rs`. The last is marked.
+**Why no narrower rule helps.** A node could stop only an update of the very entry that was tested. But `if old.left > 0 then self.state.round.left += old.left end` carries a replaced round's rest over, and is right.
+To a node it is the overselling handler, with the same values before and after. Only the rival's turn knew whether it edited or replaced, and no release has logged that.
+
+The tests are the last three in `crates/script/tests/engine/names.rs`. The last two are marked: the old read, and the oversell.

@@ -12,7 +12,6 @@
 | A maximum in place of a sum, or a search that breaks early | All loops' results were spelled alike | The two loops must have the same steps |
 | `math.clamp(n, 1, stock)` | It raises at 0, but was no test | It is one |
 
-**Cost.** The same tester found right handlers that are now stopped, since a node cannot work out their test: an id such as `"desk" .. n % 3`, a cap that comes from a view, or a random amount that is given back.
-`check` refuses each, and the changelog says so. To let an unknown test pass would let their wrong twins oversell in silence.
+**Cost.** Some right handlers are now stopped, which is [bug 4200](4200-an-unknown-test-stops-a-right-sleeper.md).
 
 The tests are `no_excuse_lets_a_stored_sleeper_pass_its_limit` and the next, in `crates/script/tests/engine/gaps.rs`.

@@ -528,3 +528,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4501](4501-an-upgraded-connector-posts-twice.md) | The changelog's step made a connector post its last page again | Fixed |
 | [4700](4700-two-restores-write-to-one-cluster.md) | Two restores wrote to one cluster | Fixed |
 | [4701](4701-a-restore-hides-an-unsaved-token.md) | A restore that could not save the new token exited with 0 | Fixed |
+| [4200](4200-an-unknown-test-stops-a-right-sleeper.md) | A right stored sleeper is stopped if a node cannot work out its test | Open |
