@@ -90,6 +90,10 @@ paths:
           in: query
           description: For a load in several requests under one key, the number of objects in the earlier ones.
           schema: { type: integer, minimum: 0, maximum: 4294967295, default: 0 }
+        - name: round
+          in: query
+          description: With a key, refused lines stay refused until this rises, or reaches 16. Without it, every request tries them afresh.
+          schema: { type: integer, minimum: 1, maximum: 4294967295 }
       requestBody: { required: true, content: { application/jsonl: { schema: { type: string } } } }
       responses:
         "200":

@@ -2,9 +2,30 @@
 
 import re
 from collections.abc import Iterable, Iterator
+from typing import NamedTuple, Self
+
+from .keys import lasting_key
 
 BATCH_LINES = 5_000
 BATCH_BYTES = 1 << 20
+
+
+class Key(NamedTuple):
+    """A load's refusals hold until its round rises, so that a late copy makes nothing. A caller's own key has none."""
+
+    base: str
+    round: int | None
+
+    @classmethod
+    def of(cls, given: str | None) -> Self:
+        if given is None:
+            return cls(lasting_key(), 1)
+        found = re.fullmatch(r"lf2-([1-9][0-9]{0,8})-([0-9a-f]{32})", given)
+        return cls(found[2], int(found[1])) if found else cls(given, None)
+
+    def after(self, code: str) -> str:
+        """The key under which to go on after this error."""
+        return self.base if self.round is None else f"lf2-{self.round + (code != 'timeout')}-{self.base}"
 
 
 def batches(lines: Iterable[bytes]) -> Iterator[list[bytes]]:

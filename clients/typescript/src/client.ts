@@ -6,7 +6,7 @@ import { type Failure, inDoubt, LanternfallError, mayPass, type Refusal } from "
 import { byFetch, type Exchange } from "./exchange.js";
 import { type Outcome, settle } from "./frames.js";
 import { withWholeItems } from "./inventories.js";
-import { BriefKeys, isBrief, lastingKey } from "./keys.js";
+import { BriefKeys, isBrief, keyOfLoad, lastingKey } from "./keys.js";
 import { refuseUnknown } from "./options.js";
 import { objectUpdates, regionUpdates } from "./streams.js";
 import { FIRST_ATTEMPT_MS, type Query, type Request, type StreamEvent, Transport } from "./transport.js";
@@ -131,15 +131,16 @@ export class Client {
   /** Makes many objects, and returns how many. After a timeout, load the same ones with the error's `key`. */
   async load(
     objects: Iterable<NewObject & { id: string }> | AsyncIterable<NewObject & { id: string }>,
-    { key = lastingKey(), ...unknown }: Keyed = {},
+    { key: given, ...unknown }: Keyed = {},
   ): Promise<number> {
     refuseUnknown(unknown);
+    const { key, round, after } = keyOfLoad(given);
     let made = 0;
     for await (const lines of batches(objects)) {
       const request = {
         method: "POST",
         path: route`/objects`,
-        query: { loaded_before: made },
+        query: { loaded_before: made, round },
         body: lines.join("\n"),
         key,
       };
@@ -150,7 +151,7 @@ export class Client {
           error = inDoubt(key, error);
         }
         error.message += ` (line 1 is object ${made + 1}, and none after object ${made + lines.length} was tried)`;
-        throw error;
+        throw error instanceof LanternfallError ? Object.assign(error, { key: after(error.code) }) : error;
       });
       made += lines.length;
     }

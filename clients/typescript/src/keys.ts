@@ -16,6 +16,24 @@ export function lastingKey(): string {
   return words.map((word) => word.toString(16).padStart(8, "0")).join("");
 }
 
+/**
+ * A load's refusals hold until its round rises, so that a late copy makes nothing. A caller's own key has none.
+ * `after` gives the key under which to go on after an error.
+ */
+export function keyOfLoad(given = `lf2-1-${lastingKey()}`): {
+  key: string;
+  round: number | undefined;
+  after: (code: string) => string;
+} {
+  const [, round, key] = /^lf2-([1-9][0-9]{0,8})-([0-9a-f]{32})$/.exec(given) ?? [];
+  if (key === undefined) return { key: given, round: undefined, after: () => given };
+  return {
+    key,
+    round: Number(round),
+    after: (code) => (code === "timeout" ? given : `lf2-${Number(round) + 1}-${key}`),
+  };
+}
+
 /** The key's UTF-8, a character for each byte. One that a header would not keep whole goes by its digest. */
 export async function keyHeader(key: string): Promise<string> {
   // UTF-8 has one stand-in for all of these, so two keys would become one.

@@ -2,6 +2,9 @@
 //!
 //! Thousands of lines are under way at once, so a bad line cannot stop those after it at any exact place. Lines are
 //! therefore independent: every good one is created, and the answer names the bad ones.
+//!
+//! A load that is sent again tries its refused lines afresh, and a late copy must not. So each *round* of a load gives a line
+//! another key, which is used only once the earlier rounds' keys have refusals. A load with no round frees its keys instead.
 
 use crate::caller::{Caller, parse_object, without_bom};
 use crate::failure::{Answer, Refusal, status_of};
@@ -17,6 +20,7 @@ use lanternfall_model::{Cause, Code, Error, Map, Name, Role, check_id};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 use tokio::time::{sleep, timeout};
 
@@ -27,6 +31,8 @@ const LINES_PER_BATCH: u64 = 512;
 /// Two loads at once fit in a creator's room, so they cannot fill the queues that all callers share.
 const STREAM_WEIGHT: usize = 2_000;
 const FAILURES_LISTED: usize = 1_000;
+/// Each round keeps a key for every refused line, so the last is used again.
+const LAST_ROUND: u32 = 16;
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Serialize)]
@@ -39,6 +45,9 @@ struct BadLine {
 
 struct Sent {
     call: Call,
+    /// The number of its object in the whole load.
+    object: u64,
+    round: u32,
     bytes: usize,
     at: Instant,
 }
@@ -46,6 +55,7 @@ struct Sent {
 struct Load {
     caller: Caller,
     pipeline: Pipeline,
+    round: Option<u32>,
     /// By line number.
     in_flight: Map<u64, Sent>,
     bytes_in_flight: usize,
@@ -68,15 +78,20 @@ pub struct Place {
     /// How many objects of the same load went in earlier requests.
     #[serde(default)]
     loaded_before: u32,
+    round: Option<NonZeroU32>,
 }
 
 pub async fn load(caller: Caller, Query(place): Query<Place>, body: Body) -> Answer {
     caller.require(Role::Creator, "create objects")?;
+    if place.round.is_some() && caller.key.is_none() {
+        Err(Code::Invalid.because("only a load with an Idempotency-Key has rounds"))?;
+    }
     let _place = caller.gateway.streams.enter(&caller.holder, STREAM_WEIGHT)?;
     let upload = caller.gateway.uploads.reserve(&caller.holder, BYTES_IN_FLIGHT + 2 * BODY_BYTES)?;
     let mut load = Load {
         pipeline: caller.client().pipeline(),
         caller,
+        round: place.round.map(|round| round.get().min(LAST_ROUND)),
         in_flight: Map::default(),
         bytes_in_flight: 0,
         lines: 0,
@@ -140,7 +155,8 @@ impl Load {
         }
         self.objects += 1;
         match self.parse(text) {
-            Ok(call) => self.send(self.lines, Sent { call, bytes: text.len(), at: Instant::now() }),
+            Ok(call) => self
+                .send(self.lines, Sent { call, object: self.objects, round: 1, bytes: text.len(), at: Instant::now() }),
             Err(error) => self.fail(self.lines, None, error),
         }
     }
@@ -156,17 +172,20 @@ impl Load {
         let mut new: NewObject = parse_object(text).map_err(invalid)?;
         let id = new.id.take().ok_or_else(|| Code::Invalid.because("the object has no id"))?;
         check_id(&id)?;
-        let mut call = self.caller.call(&id, new.into_op());
-        call.extra.get_or_insert_default().retries_creation = true;
-        Ok(match &self.caller.key {
-            // With its number in the key, an id that is listed twice gets `exists`, as it does without a key.
-            Some(key) => call.key(keys::parse(format!("{}#{}", keys::format(key), self.objects).as_bytes())?),
-            None => call,
-        })
+        Ok(self.caller.call(&id, new.into_op()))
+    }
+
+    /// With its number in the key, an id that is listed twice gets `exists`, as it does without a key.
+    fn keyed(&self, Sent { call, object, round, .. }: &Sent) -> Call {
+        let (mut call, Some(key)) = (call.clone(), &self.caller.key) else { return call.clone() };
+        let later = if *round > 1 { format!("/{round}") } else { String::new() };
+        let key = keys::parse(format!("{}#{object}{later}", keys::format(key)).as_bytes()).expect("it is not empty");
+        call.extra.get_or_insert_default().retries_creation = self.round.is_none() || *round == LAST_ROUND;
+        call.key(key)
     }
 
     fn send(&mut self, line: u64, sent: Sent) {
-        self.pipeline.submit(line, sent.call.clone());
+        self.pipeline.submit(line, self.keyed(&sent));
         self.bytes_in_flight += sent.bytes;
         self.in_flight.insert(line, sent);
     }
@@ -191,6 +210,9 @@ impl Load {
                 Ok(_) => self.created += 1,
                 Err(error) if error.code == Code::Overloaded && sent.at.elapsed() < self.caller.timeout() => {
                     again.push((line, sent));
+                }
+                Err(error) if error.is_final() && self.round.is_some_and(|last| sent.round < last) => {
+                    self.send(line, Sent { round: sent.round + 1, ..sent });
                 }
                 Err(error) => {
                     self.has_stopped |= error.code.is_transient() || *error.cause() == Cause::Revoked;

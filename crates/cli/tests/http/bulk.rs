@@ -1,5 +1,6 @@
 use crate::backup::{command, succeed};
 use crate::world::{self, Visitor};
+use lanternfall_known_bug::known_bug;
 use serde_json::{Value, json};
 
 #[test]
@@ -44,6 +45,28 @@ fn a_keyed_load_that_was_refused_makes_the_rest_once_the_cause_is_gone() {
     assert_eq!(operator.keyed("load").send("POST /v1/objects", &lines).failure(), (404, "not_found"));
     operator.send("PUT /v1/scripts/gate", "return {}").ok();
     assert_eq!(operator.keyed("load").send("POST /v1/objects", &lines).ok(), json!({ "created": 2 }));
+}
+
+/// Bug 4502. Each load is refused, and then comes again once its cause is gone.
+#[test]
+fn a_late_copy_of_a_refused_load_makes_nothing() {
+    let cluster = world::start();
+    let operator = Visitor::operator(&cluster, 1);
+    let load = |name: &str, query: &str| {
+        let rug = json!({ "id": format!("hall:{name}-rug") });
+        let lines = format!("{rug}\n{}\n", json!({ "id": format!("hall:{name}"), "script": name }));
+        operator.keyed(name).send(&format!("POST /v1/objects{query}"), lines).body["created"].clone()
+    };
+    let made_by_copy = |name: &str, query: &str| {
+        assert_eq!(load(name, query), 1);
+        operator.send(&format!("PUT /v1/scripts/{name}"), "return {}").ok();
+        load(name, query)
+    };
+    assert_eq!([made_by_copy("gate", "?round=1"), load("gate", "?round=2"), load("gate", "?round=3")], [1, 2, 2]);
+    assert_eq!([made_by_copy("latch", "?round=15"), load("latch", "?round=99")], [1, 2]);
+    assert_eq!(operator.send("POST /v1/objects?round=1", "").failure(), (400, "invalid"));
+    let with_no_round = made_by_copy("hatch", "");
+    known_bug(4502, "made late", || assert_eq!(with_no_round, 1, "made late"));
 }
 
 #[test]
