@@ -147,6 +147,7 @@ mod tests {
             unix_ms: *at,
             call: None,
             inquiry: None,
+            is_held: false,
         };
         let asks = nodes.map(|times| times.iter().map(ask).collect::<Vec<_>>());
         let nodes = (1..).zip(&asks).map(|(node, asks)| (node, asks.iter().collect())).collect();

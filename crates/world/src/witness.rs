@@ -17,6 +17,8 @@ pub struct WitnessedCall {
     /// `None` stands for the moment at which the run was undone.
     pub call: Option<Call>,
     pub inquiry: Option<Inquiry>,
+    /// The run was undone to wait for its object's new code, and so stands in no line.
+    pub is_held: bool,
 }
 
 /// What a run was undone to send to another object's owner.
@@ -73,7 +75,14 @@ impl Witness {
     ) {
         let Some(Witnessed { calls, .. }) = &mut self.0 else { return };
         let (object, args) = (event.object.clone(), event.args.clone());
-        calls.push(WitnessedCall { object, args, ticket, unix_ms, call: call.cloned(), inquiry });
+        calls.push(WitnessedCall { object, args, ticket, unix_ms, call: call.cloned(), inquiry, is_held: false });
+    }
+
+    /// For the run that has just been undone.
+    pub fn note_held(&mut self) {
+        if let Some(undone) = self.0.as_mut().and_then(|it| it.calls.last_mut()) {
+            undone.is_held = true;
+        }
     }
 
     pub fn note_undone(

@@ -169,6 +169,11 @@ impl<'h> Course<'h> {
         self.undoings(handler).filter(|at| *at <= now && Some(*at) >= counted).max()
     }
 
+    pub fn was_held_for_new_code(&self, handler: Tag, at: Micros) -> bool {
+        let mut undoings = self.witnessed(handler).filter(|it| it.call.is_none() && true_time_of(it.unix_ms) == at);
+        undoings.all(|it| it.is_held)
+    }
+
     pub fn was_undone_during(&self, handler: Tag, (from, until): Span) -> bool {
         self.undone_before(handler, from).is_some() || self.undoings(handler).any(|at| (from..=until).contains(&at))
     }

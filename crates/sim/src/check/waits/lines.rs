@@ -39,6 +39,7 @@ pub fn explain_timeout(history: &History, request: &Attempt) -> bool {
         spans.extend(course.steps_of(request.tag).skip(1).filter_map(|step| course.waited(step)));
         spans.extend(obstacles::of_only_write(&course, request));
         spans.extend(obstacles::at_knocks(&course, request.tag));
+        spans.extend(obstacles::of_receipts(&course, request.tag));
         spans.extend(obstacles::of_rivals(&course, request.tag));
         let trails = shops::trails(history, host);
         let (own, others): (Vec<_>, Vec<_>) = trails.iter().partition(|it| it.began_at(request.tag).is_some());
@@ -91,6 +92,9 @@ pub fn overtaker(course: &Course, event: &Attempt, since: Micros) -> Option<Tag>
     let asked_at = course.first_inquiry_at(event.tag).map(|at| at.saturating_sub(SCRIPT_TICK));
     let event = &Attempt { ended: asked_at.into_iter().fold(event.ended, Micros::min), ..event.clone() };
     let undone_at = course.undone_before(event.tag, event.ended).filter(|at| *at + SCRIPT_TICK >= event.began)?;
+    if course.was_held_for_new_code(event.tag, undone_at) {
+        return None;
+    }
     // It may have been outdated, and then have paused once more before it joined the line.
     let paused_until = course.pauses(event.tag).into_iter().map(|(_, until)| until).max();
     // Or it let its avatar's earlier events go first, in the session of whichever copy the others have joined.

@@ -6,6 +6,8 @@ use crate::cluster::true_time_of;
 use crate::history::{Attempt, History, Party};
 use crate::workload::{Action, Part, Step, Tag};
 use lanternfall_model::{MS, Micros, Name, SECOND};
+use lanternfall_script::Call;
+use lanternfall_world::WitnessedCall;
 
 /// A write that has timed out may stay in its target's line for this long.
 const LINGERS: Micros = 2 * SECOND;
@@ -247,6 +249,25 @@ fn last_writes(course: &Course, host: &Name, action: &Action) -> Vec<Span> {
         .flat_map(|event| &history.attempts[event])
         .map(|it| (it.began, it.ended + LINGERS * u64::from(it.is_in_doubt())))
         .collect()
+}
+
+/// A handler whose run was undone at a call waits for the receipts of its object's open writes, each for a call's time at most.
+pub fn of_receipts(course: &Course, handler: Tag) -> Vec<Span> {
+    let (plan, calls) = (course.history.plan, Vec::from_iter(course.witnessed(handler)));
+    let is_write = |step: &Tag| plan.steps[*step].host == plan.steps[handler].host && course.only_writes(*step);
+    let open = plan.tags().filter(is_write).filter_map(|write| {
+        let writer = plan.handler_of(write)?;
+        let last_run = course.witnessed(writer).max_by_key(|it| (it.unix_ms, it.call.is_none()))?;
+        let written = last_run.call.as_ref().map(|_| true_time_of(last_run.unix_ms))?;
+        let answered = course.history.attempts[writer].iter().map(|it| it.ended).max()?;
+        Some((written, answered.min(written + LONGEST_CALL)))
+    });
+    let is_undone_call =
+        |pair: &&[&WitnessedCall]| matches!((&pair[0].call, &pair[1].call), (Some(Call::Call { .. }), None));
+    let Some(since) = calls.windows(2).filter(is_undone_call).map(|pair| true_time_of(pair[1].unix_ms)).min() else {
+        return Vec::new();
+    };
+    open.map(|(from, until)| (from.max(since), until)).filter(|(from, until)| from < until).collect()
 }
 
 /// A rival that is undone to wait for a receipt keeps its place, until that comes or is overdue.

@@ -168,6 +168,7 @@ impl Owner {
 
     /// See `lingering`.
     fn hold_for_new_code(&mut self, handler: &mut Handler, cx: &mut Context) -> Obstacle {
+        cx.link.witness.note_held();
         self.drop_calls(handler, cx);
         self.step_aside(handler, cx);
         self.keep_place(handler);
