@@ -9,11 +9,13 @@
 | Circle | Fix |
 |---|---|
 | Once a call had lacked room, its object's other letters to that target waited until it ended. So did those of its own call back. Both seeds had this one. | Only new work is refused there. The target keeps the order of the rest. |
-| Calls filled their creator's queue of undelivered letters, and their calls back waited for that queue. | For a callee, letters that wait for room do not count in that queue. The shard's budget still bounds it. |
+| Calls, or sends that waited for their callees, filled their creator's queue of undelivered letters. The calls back, or the holders in their way, waited for that queue. Seed 94003360 had this one. | Towards a shard that is up, only the budget limits the letters of a callee, or of a holder that others wait for. |
 | Two objects each kept a call of the other. Each callee's call back was refused behind the other kept call, so both were kept again. | A patient callee's letter waits behind a kept one, as a paid handler's does. |
 
 **Wrong guess.** That the seeds' tiny queues were full. They held three letters.
 
-**Tests.** The last three stories in `stories/room.rs`, one for each circle. All three hung before.
+**Failed tries.** Leaving the calls that lack room out of a callee's count, and lifting the limit only while there are some. In that seed the queue held only sends, and the one that waited was a holder.
 
-**Cost.** A paid handler's letter now waits at its target, and not before it is written. A callee that has had no effect can hold its object while its letter waits behind a kept one.
+**Tests.** Four stories in `stories/room.rs`, from `a_call_back_does_not_wait_behind_the_call_that_made_it_and_once_lacked_room` on. All hung before.
+
+**Cost.** Callees can queue more letters for a slow shard. Chains of calls that need more than a shard's whole reserve can still wait for each other, until room is made or ten minutes in others' way. A paid handler's letter now waits at its target, and not before it is written. A callee that has had no effect can hold its object while its letter waits behind a kept one.

@@ -308,6 +308,19 @@ function till.relay(self: any, event: any)
     end
 end
 
+function till.take_stock(self: any, event: any)
+    self.state.paid += 1
+    world.sleep(300, { hold = false })
+    self.state.taken = world.call(event.args.clerk, "count_slowly") + self.state.taken
+    world.send(event.args.books, "thank")
+    self.state.done += 1
+end
+
+function till.count_slowly(): number
+    world.sleep(500)
+    return 1
+end
+
 function till.audit()
     world.lock("till")
 end

@@ -736,3 +736,20 @@ fn two_objects_whose_calls_to_each_other_lacked_room_do_not_refuse_each_others_c
     mall.cluster.run_for(11 * SECOND);
     assert_eq!([mall.counts(&pair[0]), mall.counts(&pair[1])], [json!([1, 1, 1]), json!([1, 1, 1])]);
 }
+
+#[test]
+fn a_holder_does_not_wait_for_the_room_of_calls_whose_calls_back_wait_for_it() {
+    let mut mall = Mall::new(1);
+    let (bank, clerk, sellers) = (mall.till("bank"), mall.till("clerk"), mall.tills(12));
+    let far = mall.cluster.object_on(2, "far", &[]);
+    let books = Vec::from_iter((0..12).map(|number| mall.till_in(&far, &format!("books{number}"))));
+    mall.cluster.begin_event(&bank, "take_stock", json!({ "clerk": clerk, "books": books[0] }));
+    for (seller, books) in sellers.iter().zip(&books) {
+        let load = "x".repeat(20_000);
+        let args = json!({ "stops": [books, bank], "tell": clerk, "load": load, "is_paid": true, "ms": 200 });
+        mall.cluster.begin_event(seller, "relay", args);
+    }
+    mall.cluster.run_for(30 * SECOND);
+    assert_eq!(mall.counts(&bank), json!([13, 0, 1]));
+    assert!(sellers.iter().all(|seller| mall.counts(seller) == json!([1, 0, 1])));
+}

@@ -1,9 +1,8 @@
 //! What other shards have said of the writes and calls that wait there. `front::queued` is the other end.
 
-use crate::owner::letters::outbox::size_of;
 use crate::owner::letters::refused::Way;
 use crate::{Letter, Queued};
-use lanternfall_model::{Map, Name};
+use lanternfall_model::Map;
 
 #[derive(Clone, Copy, Default)]
 pub struct Word {
@@ -13,19 +12,11 @@ pub struct Word {
     pub short_since_ms: Option<u64>,
 }
 
-#[derive(Clone, Copy, Default)]
-pub struct Load {
-    pub letters: usize,
-    pub bytes: usize,
-}
-
 #[derive(Default)]
 pub struct Words {
     by_letter: Map<u64, Word>,
     /// The last letter of each way that waits for room.
     short: Map<Way, u64>,
-    /// All those that wait for room, by creator.
-    short_loads: Map<Name, Load>,
     has_news: bool,
 }
 
@@ -47,10 +38,6 @@ impl Words {
         self.short.get(way).copied()
     }
 
-    pub fn short_load_of(&self, creator: &Name) -> Load {
-        self.short_loads.get(creator).copied().unwrap_or_default()
-    }
-
     /// Whether a line has moved since this was last asked.
     pub fn take_news(&mut self) -> bool {
         std::mem::take(&mut self.has_news)
@@ -60,10 +47,8 @@ impl Words {
         let (word, moved_ms) = (self.by_letter.entry(number).or_default(), now_ms.saturating_sub(age_ms));
         self.has_news |= moved_ms > word.moved_ms;
         word.moved_ms = word.moved_ms.max(moved_ms);
-        if lacks_room && word.short_since_ms.is_none() {
-            word.short_since_ms = Some(now_ms);
-            let load = self.short_loads.entry(letter.sender.creator.clone()).or_default();
-            (load.letters, load.bytes) = (load.letters + 1, load.bytes + size_of(letter));
+        if lacks_room {
+            word.short_since_ms.get_or_insert(now_ms);
             let last = self.short.entry(way_of(letter)).or_default();
             *last = number.max(*last);
         }
@@ -72,12 +57,7 @@ impl Words {
     /// The letter is leaving the outbox.
     #[inline]
     pub fn forget(&mut self, number: u64, letter: &Letter) {
-        if self.by_letter.remove(&number).is_none_or(|word| word.short_since_ms.is_none()) {
-            return;
-        }
-        let load = self.short_loads.get_mut(&letter.sender.creator).expect("it was counted");
-        (load.letters, load.bytes) = (load.letters - 1, load.bytes - size_of(letter));
-        if self.last_short_of(&way_of(letter)) == Some(number) {
+        if self.by_letter.remove(&number).is_some() && self.last_short_of(&way_of(letter)) == Some(number) {
             self.short.remove(&way_of(letter));
         }
     }

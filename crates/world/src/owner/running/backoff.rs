@@ -6,12 +6,13 @@
 
 use crate::backoff::Backoff;
 use crate::context::Context;
+use crate::ledger::Start;
 use crate::owner::Owner;
 use crate::owner::memory::shortage::PATIENCE_MS;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::Handler;
 use crate::tickets::RUN_AGAIN;
-use lanternfall_model::Error;
+use lanternfall_model::{Error, Name};
 
 /// It grows slowly, since the handler may be keeping its object from others.
 const BACKOFF: Backoff = Backoff { first_ms: 80, longest_ms: 10_000, tries_per_doubling: 5 };
@@ -67,10 +68,13 @@ impl Owner {
     }
 
     pub(super) fn holds_others_up(&self, handler: &Handler) -> bool {
+        self.is_wanted(&handler.start, handler.has_gate(), &handler.progress.locks)
+    }
+
+    /// Whether anyone waits for one of these locks of a handler's object, or for its gate.
+    pub(super) fn is_wanted(&self, start: &Start, counts_gate: bool, locks: &[Name]) -> bool {
         // A full shard refuses those who would wait for a lock, but the lock's line still names them.
-        let is_wanted =
-            |name| self.running.handlers.locks.get(&handler.start.lock_key(name)).is_some_and(|it| !it.is_empty());
-        (handler.has_gate() && self.running.handlers.gates.has_waiters(&handler.start))
-            || handler.progress.locks.iter().any(is_wanted)
+        let has_line = |name| self.running.handlers.locks.get(&start.lock_key(name)).is_some_and(|it| !it.is_empty());
+        (counts_gate && self.running.handlers.gates.has_waiters(start)) || locks.iter().any(has_line)
     }
 }
