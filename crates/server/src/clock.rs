@@ -49,10 +49,36 @@ pub fn unix_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
+/// [`now`] and [`unix_ms`] of one moment. Scripts see the second, and their timers run on the first.
+pub fn both() -> (Micros, u64) {
+    together(now, unix_ms)
+}
+
+/// Reads again if the thread was stopped between the readings.
+fn together(now: impl Fn() -> Micros, unix_ms: impl Fn() -> u64) -> (Micros, u64) {
+    const APART_MAX: Micros = 500;
+    loop {
+        let (before, wall, after) = (now(), unix_ms(), now());
+        if after <= before + APART_MAX {
+            return (after, wall);
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use std::time::Duration;
+
+    #[test]
+    fn both_clocks_show_one_moment_wherever_the_thread_is_stopped() {
+        for stopped_at in 0..4 {
+            let readings = Cell::new(0);
+            let time = || if readings.replace(readings.get() + 1) < stopped_at { SECOND } else { 2 * SECOND };
+            let (now, unix_ms) = together(time, || time() / 1_000);
+            assert_eq!(now / 1_000, unix_ms, "stopped before reading {stopped_at}");
+        }
+    }
 
     #[test]
     fn working_time_follows_work_and_leaves_out_waits() {
