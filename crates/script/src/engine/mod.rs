@@ -108,6 +108,11 @@ impl Handler {
         self.0.run.is_forked()
     }
 
+    /// Whether a `world.all` keeps an error, which it will raise once its other branches have ended.
+    pub fn has_failed_branch(&self) -> bool {
+        self.0.run.has_failed_branch()
+    }
+
     /// Whether a paused turn has read something that is different in this state and version of its object.
     pub fn is_outdated(&self, state: &Packed, version: u64) -> bool {
         self.0.run.state.is_outdated(state, version)

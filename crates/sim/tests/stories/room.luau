@@ -321,6 +321,32 @@ function till.count_slowly(): number
     return 1
 end
 
+function till.file_twice(self: any, event: any)
+    local args = event.args
+    if args.is_paid then
+        self.state.paid += 1
+    end
+    if args.clerk then
+        world.call(args.clerk, "file_twice", { to = args.to, log = args.log, load = args.load })
+    else
+        world.all({
+            function()
+                world.call(args.log, "take_slowly", nil, { hold = false })
+            end,
+            function()
+                world.call(args.to, "keep", args.load, { hold = false })
+            end,
+        })
+    end
+    self.state.done += 1
+end
+
+function till.forward(self: any, event: any)
+    self.state.paid += 1
+    world.call(event.args.via, "send_on", event.args.send)
+    self.state.done += 1
+end
+
 function till.audit()
     world.lock("till")
 end

@@ -753,3 +753,54 @@ fn a_holder_does_not_wait_for_the_room_of_calls_whose_calls_back_wait_for_it() {
     assert_eq!(mall.counts(&bank), json!([13, 0, 1]));
     assert!(sellers.iter().all(|seller| mall.counts(seller) == json!([1, 0, 1])));
 }
+
+#[test]
+fn a_first_turn_is_refused_whole_if_one_of_its_branches_finds_no_room() {
+    let mut it = Books::of("ann");
+    let office = it.mall.cluster.object_on(3, "office", &[]);
+    let log = it.mall.till_in(&office, "log");
+    it.post("file", &"x".repeat(30_000));
+    it.mall.cluster.run_for(SECOND);
+    let args = json!({ "is_paid": true, "to": it.books, "log": log, "load": "small" });
+    let error = it.mall.cluster.event(&it.seller, "file_twice", args).unwrap_err();
+    assert_eq!((error.code, error.had_effect), (Code::Overloaded, false));
+    it.make_room();
+    assert_eq!((it.mall.counts(&it.seller), it.mall.cluster.field(&log, "taken")), (json!([1, 0, 1]), json!(0)));
+}
+
+#[test]
+fn a_branchs_refused_call_is_made_again_if_anothers_lands_later() {
+    for (has_clerk, fails_over) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut it = Books::of("ann");
+        let office = it.mall.cluster.object_on(3, "office", &[]);
+        let (log, clerk) = (it.mall.till_in(&office, "log"), has_clerk.then(|| it.mall.till_in(&office, "clerk")));
+        let load = "x".repeat(30_000);
+        let args = json!({ "is_paid": has_clerk, "clerk": clerk, "to": it.books, "log": log, "load": load });
+        it.mall.cluster.begin_event(&it.seller, "file_twice", args);
+        it.mall.cluster.run_for(300 * MS);
+        if fails_over {
+            it.mall.cluster.fail_over(clerk.as_ref().unwrap_or(&it.seller));
+        }
+        it.mall.cluster.run_for(5 * SECOND);
+        it.make_room();
+        let taken = [&log, &it.books].map(|id| it.mall.cluster.field(id, "taken"));
+        assert_eq!(json!([it.mall.counts(&it.seller)[2], taken]), json!([1, [1, 1]]), "{has_clerk}, {fails_over}");
+    }
+}
+
+#[test]
+fn a_callees_send_waits_for_room_though_its_creator_has_a_listed_failure() {
+    let mut mall = Mall::new(1);
+    let (books, far) = (mall.till("books"), mall.cluster.object_on(2, "far", &[]));
+    let seller = mall.till_in(&far, "seller");
+    let (_, _, hoard) = mall.sell_in_a_full_shard("caught");
+    let astray = json!({ "to": "nowhere:sign", "load": "x".repeat(20_000) });
+    mall.cluster.event(&seller, "forward", json!({ "via": books, "send": astray })).unwrap();
+    mall.cluster.run_for(SECOND);
+    let sale = mall.cluster.begin_event(&seller, "forward", json!({ "via": books, "send": { "to": seller } }));
+    mall.cluster.run_for(3 * SECOND);
+    assert_eq!(mall.counts(&seller), json!([2, 0, 1]));
+    mall.cluster.call(&hoard, Op::Delete).unwrap();
+    assert_eq!(code(mall.cluster.wait(sale)), None);
+    assert_eq!(mall.counts(&seller), json!([2, 0, 2]));
+}
