@@ -113,11 +113,15 @@ pub fn overtaker(course: &Course, event: &Attempt, since: Micros) -> Option<Tag>
         Some(Action::Call { .. } | Action::Send { .. }) => !may_have_parted_circle(course, *other),
         _ => true,
     };
+    let overdue = obstacles::of_overdue_receipts(course, event.tag);
+    let was_let_by = |at: Micros| overdue.iter().any(|(from, until)| (*from..=*until).contains(&at));
     let mut overtakers =
         course.handlers_of(&course.history.plan.steps[event.tag].host).filter(keeps_to_line).filter(|&other| {
             // A run's time is known only to the tick.
             course.asked_at(other).is_some_and(|at| at >= in_line_at + SCRIPT_TICK)
-                && course.served_at(other).is_some_and(|at| at < too_late && course.reign_at(other, at) == reign)
+                && course
+                    .served_at(other)
+                    .is_some_and(|at| at < too_late && !was_let_by(at) && course.reign_at(other, at) == reign)
         });
     overtakers.next()
 }

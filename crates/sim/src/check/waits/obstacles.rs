@@ -253,6 +253,15 @@ fn last_writes(course: &Course, host: &Name, action: &Action) -> Vec<Span> {
 
 /// A handler whose run was undone at a call waits for the receipts of its object's open writes, each for a call's time at most.
 pub fn of_receipts(course: &Course, handler: Tag) -> Vec<Span> {
+    open_writes(course, handler, 0)
+}
+
+/// Once such a write is overdue, the handler lets later ones by. One failed target would otherwise stall them all.
+pub fn of_overdue_receipts(course: &Course, handler: Tag) -> Vec<Span> {
+    open_writes(course, handler, OVERDUE)
+}
+
+fn open_writes(course: &Course, handler: Tag, least_age: Micros) -> Vec<Span> {
     let (plan, calls) = (course.history.plan, Vec::from_iter(course.witnessed(handler)));
     let is_write = |step: &Tag| plan.steps[*step].host == plan.steps[handler].host && course.only_writes(*step);
     let open = plan.tags().filter(is_write).filter_map(|write| {
@@ -260,7 +269,7 @@ pub fn of_receipts(course: &Course, handler: Tag) -> Vec<Span> {
         let last_run = course.witnessed(writer).max_by_key(|it| (it.unix_ms, it.call.is_none()))?;
         let written = last_run.call.as_ref().map(|_| true_time_of(last_run.unix_ms))?;
         let answered = course.history.attempts[writer].iter().map(|it| it.ended).max()?;
-        Some((written, answered.min(written + LONGEST_CALL)))
+        Some((written + least_age, answered.min(written + LONGEST_CALL)))
     });
     let is_undone_call =
         |pair: &&[&WitnessedCall]| matches!((&pair[0].call, &pair[1].call), (Some(Call::Call { .. }), None));
