@@ -20,4 +20,4 @@ Nothing can tell which differences matter to the receiver. The runs of watches, 
 
 **A wrong first try.** Every page of a backup had the serials, and 0.2.0's `backup` then saved no file of an upgraded world. Only a new request gets them now, so that command's files give new keys.
 
-**Tests.** `crates/sim/tests/stories/emit_keys.rs`, and two in `continued.rs` beside it.
+**Tests.** `crates/sim/tests/stories/emit_keys.rs`, and two in `continued.rs` beside it. `accounts.rs` requires equal emits to have different keys, through crashes, retries and deploys.

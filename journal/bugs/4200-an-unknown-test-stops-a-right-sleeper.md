@@ -14,9 +14,11 @@
 
 **Cause.** A node makes the handler's old test again on the new value, and a test that it cannot work out has failed. A bounded step is excused only if its bounds are known and nothing else follows.
 
+A tester of upgrades saw another way, which 0.2.0 has too. If a rival changes an entry that the handler might overwrite, its whole table is frozen, so a right `+=` of another entry fails. [Nothing sees](../check-of-sleeps.md) which entry an edit is for.
+
 **A failed try.** With such tests taken as passed, the call to a desk goes on, but `random_shops.rs` sells four of a stock of two, and `random_sleepers.rs` oversells too. That was taken back: goods that are made twice in silence are worse than a listed error.
 To hold the object through such a sleep would be right for both twins, but would shut every rival out for as long as it lasts, and hang a loop that waits for one.
 
 **What a user can do.** `lanternfall check` refuses each of these scripts and names the line, and the changelog's first step is to run it. With `hold = false` there, the handler runs as it did.
 
-**Test.** The marked `nor_is_one_whose_test_a_node_cannot_work_out`, in `crates/script/tests/engine/gaps.rs`.
+**Tests.** The marked `nor_is_one_whose_test_a_node_cannot_work_out` and the next, in `crates/script/tests/engine/gaps.rs`.

@@ -81,10 +81,27 @@ fn rounds_of<T: Serialize>(rows: Vec<T>, address: impl Fn(&T) -> Name, request: 
     rounds
 }
 
+/// A shard drops the rows first that it got first, and may get those of several. An object's keep their order whatever its
+/// owners' clocks have said.
+fn oldest_first(transfers: Vec<Transfer>) -> Vec<Transfer> {
+    let mut latest_ms = Map::<Name, u64>::default();
+    let mut timed = Vec::from_iter(transfers.into_iter().map(|transfer| {
+        let ms = latest_ms.entry(transfer.id.clone()).or_default();
+        *ms = transfer.record.unix_ms.max(*ms);
+        (*ms, transfer)
+    }));
+    timed.sort_by_key(|(ms, _)| *ms);
+    timed.into_iter().map(|(_, transfer)| transfer).collect()
+}
+
 /// `transfers` has each object's oldest first.
 pub fn history_rounds(transfers: Vec<Transfer>, map: &ShardMap) -> Vec<Round> {
     let shards = shard_addresses(map);
-    rounds_of(transfers, |transfer| address_of(slot_of(&transfer.id), &shards, map).clone(), Backup::RestoreHistory)
+    rounds_of(
+        oldest_first(transfers),
+        |transfer| address_of(slot_of(&transfer.id), &shards, map).clone(),
+        Backup::RestoreHistory,
+    )
 }
 
 /// A backup's letters, and what became of those that had arrived.

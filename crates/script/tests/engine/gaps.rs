@@ -289,6 +289,18 @@ fn nor_is_one_whose_test_a_node_cannot_work_out() {
 }
 
 #[test]
+fn nor_is_one_that_leaves_out_its_refused_change_of_the_same_table() {
+    let body =
+        "local a = self.state.t.a; world.sleep(1); self.state.t.b += 1; if event.args then self.state.t.a = a end";
+    let mut rig = Rig::new(body, json!({"t": {"a": 1, "b": 1}})).keeping_tables(false);
+    rig.host.had_effect = true;
+    let sleeper = rig.start();
+    rig.set(json!({"t": {"a": 2, "b": 1}}));
+    let code = rig.finish(sleeper).err().map(|error| error.code);
+    lanternfall_known_bug::known_bug(4200, "it is stopped", || assert_ne!(code, Some(Code::Conflict), "it is stopped"));
+}
+
+#[test]
 fn no_excuse_lets_a_stored_sleeper_pass_its_limit() {
     for body in [
         "math.clamp(1, self.state.n, 4); world.sleep(1); self.state.n += 1",

@@ -39,6 +39,8 @@ function desk.work(self: any, event: any)
         error({ code = self.state.fault, message = "out of order" })
     end
     keep("ran", job.number)
+    -- Only its key tells this from the others.
+    keep("tally", 1)
     if job.wait == "lock" then
         world.sleep(200, { hold = false })
     end

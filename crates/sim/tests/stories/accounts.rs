@@ -3,13 +3,13 @@
 use crate::world::{World, seeds, world_of};
 use fastrand::Rng;
 use lanternfall_model::deliveries::FailedOp;
-use lanternfall_model::messages::feed_id;
+use lanternfall_model::messages::{KeyedPage, feed_id};
 use lanternfall_model::protocol::{Op, Reply, Write};
 use lanternfall_model::{Code, MS, Name, OPERATOR, Packed, SECOND, format_name, script_object_id};
 use lanternfall_sim::cluster::event_op;
 use lanternfall_sim::{Cluster, Setup};
 use serde_json::{Value as Json, json};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const SCRIPTS: [&str; 2] = ["desk", "counter"];
 
@@ -169,15 +169,15 @@ impl Office {
 
     /// The numbers of the kept emits with this name.
     fn feed(&mut self, name: &str) -> Vec<usize> {
-        let (mut numbers, mut after) = (Vec::new(), None);
+        let (mut numbers, mut after, mut keys) = (Vec::new(), None, BTreeSet::new());
         loop {
-            let Ok(Reply::Feed(page)) = self.cluster.call(&feed_id(OPERATOR), Op::Feed { after, limit: 100 }) else {
-                panic!("the feed is gone")
-            };
-            let named = page.entries.iter().filter(|entry| entry.name == name);
+            let reply = self.cluster.call(&feed_id(OPERATOR), KeyedPage::request(after, 100));
+            let page = KeyedPage::of(reply.expect("the feed is gone")).unwrap();
+            assert!(page.entries.iter().all(|it| keys.insert(it.key.clone())), "two kept emits share a key");
+            let named = page.entries.iter().map(|it| &it.entry).filter(|entry| entry.name == name);
             numbers.extend(named.map(|entry| entry.data.to_json().as_u64().unwrap() as usize));
             let Some(last) = page.entries.last() else { return numbers };
-            after = Some(last.number);
+            after = Some(last.entry.number);
         }
     }
 

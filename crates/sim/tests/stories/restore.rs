@@ -258,6 +258,24 @@ fn both_sides_of_every_transfer_keep_their_history_across_a_restore() {
     assert!(settled > 0, "no transfer was under way");
 }
 
+/// A shard that is short of room drops its first rows.
+#[test]
+fn a_shard_that_takes_the_history_of_several_has_its_oldest_rows_first() {
+    let ids = Vec::from_iter((0..60).map(|number| format!("purse{number}")));
+    let ids = Vec::from_iter(ids.iter().map(String::as_str));
+    let (mut old, random) = (world(1, &ids), &mut Rng::with_seed(1));
+    for pair in ids.windows(2) {
+        let transfer = Transfer { to: pair[1].into(), give: Items::of([("coins", 1)]), take: Items::NONE };
+        old.call(pair[0], Op::Transfer(Box::new(transfer))).unwrap();
+        old.run_for(10 * MS);
+    }
+    let mut new = Cluster::ready(Setup::new(4, 1));
+    new.restore(&back_up(&mut old, random), random).unwrap();
+    let pages = back_up(&mut new, random);
+    assert_eq!(pages.iter().map(|page| page.transfers.len()).sum::<usize>(), 60 + 2 * 59);
+    assert!(pages.iter().all(|page| page.transfers.is_sorted_by_key(|row| row.record.unix_ms)));
+}
+
 #[test]
 fn a_world_that_is_half_restored_cannot_be_backed_up() {
     let mut cluster = world(1, &[]);
