@@ -534,3 +534,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4400](4400-branch-without-room.md) | A branch of `world.all` with no room ended its handler half-way | Fixed |
 | [4401](4401-listed-failure-ends-a-paid-handler.md) | One listed failure ended a paid handler in a full shard | Fixed |
 | [4201](4201-a-restore-mixes-the-ages-of-history.md) | After a restore, new transfers pushed out recent rows of history before old ones | Fixed |
+| [4301](4301-a-paid-call-times-out-at-its-knock.md) | A paid handler's call timed out in a line that moved | Fixed |

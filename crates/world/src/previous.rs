@@ -120,7 +120,7 @@ pub fn reports_only_when_idle(format: Format) -> bool {
     format <= PREVIOUS
 }
 
-/// Format 7 has no `LettersQueued` and no patient letters, so a call's time runs while it waits in a line.
+/// Format 7 has no `LettersQueued`, no `KnockQueued` and no patient letters, so a call's time runs while it waits in a line.
 pub fn lacks_word_of_queues(format: Format) -> bool {
     format <= PREVIOUS
 }

@@ -37,11 +37,14 @@ enum Place {
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Who {
-    /// By session and number, as is any other request, and whether its creator is its target's.
-    Letter(u64, u64, bool),
-    Request(u64, u64),
+    /// With whether its creator is its target's.
+    Letter(Asked, bool),
+    Request(Asked),
     Handler(u64),
 }
+
+/// A request's session and number, and its key. A restored handler has only that.
+type Asked = (u64, u64, Option<u128>);
 
 #[derive(PartialEq, Eq, Hash)]
 struct Waiter {
@@ -92,6 +95,9 @@ impl Owner {
             };
             words.extend(word.map(|word| (*who, *word)));
         }
+        for ((object, _), word) in moved.iter().filter(|((_, place), _)| *place == Place::Gate) {
+            self.report_to_knocks(object, *word, cx);
+        }
         self.front.reports.last_waiters = waiters;
         if !words.is_empty() {
             self.send_words(words, cx);
@@ -110,9 +116,10 @@ impl Owner {
                 (origin, &start.event.object, start.event.from.as_ref().filter(|_| start.depth > 0).map(|it| &it.1))
             }
         };
+        let asked = (origin.session, origin.seq, origin.key.as_ref().map(|key| key.hash));
         match caller.zip(self.books.objects.get(object)) {
-            Some((caller, it)) => Who::Letter(origin.session, origin.seq, self.books.kind_of(it).creator == *caller),
-            None => Who::Request(origin.session, origin.seq),
+            Some((caller, it)) => Who::Letter(asked, self.books.kind_of(it).creator == *caller),
+            None => Who::Request(asked),
         }
     }
 
@@ -152,7 +159,7 @@ impl Owner {
             return Some(Queued::FOR_ROOM);
         }
         let words = handler.progress.waits.iter().filter_map(|wait| self.letters.words.of(wait.letter?));
-        words.max_by_key(|word| word.moved_ms).map(|word| Queued {
+        words.chain(handler.word_on_knock()).max_by_key(|word| word.moved_ms).map(|word| Queued {
             age_ms: self.books.now_ms - word.moved_ms + INTERVAL / MS,
             lacks_room: word.short_since_ms.is_some(),
         })
@@ -166,16 +173,19 @@ impl Owner {
                 .deferred
                 .iter()
                 .flat_map(|it| it.calls())
-                .map(|seq| (Who::Letter(*id, seq, false), Queued::default()))
+                .map(|seq| (Who::Letter((*id, seq, None), false), Queued::default()))
         });
         let mut by_channel = BTreeMap::<u64, BTreeMap<u64, Queued>>::new();
         for (who, word) in words.into_iter().chain(deferred) {
             // Whoever fills its own share must not keep a stranger waiting by that.
-            if let Who::Letter(session, seq, is_own) = who
+            if let Who::Letter((session, seq, key), is_own) = who
                 && (is_own || !word.lacks_room)
             {
-                let channel = sessions.channels_of_old.get(&(session, seq)).copied().unwrap_or(session);
-                by_channel.entry(channel).or_default().entry(seq).or_insert(word).merge(word);
+                let repeats = key.into_iter().flat_map(|key| self.callers.keys.repeats_of(key));
+                for (session, seq) in repeats.map(|it| (it.session, it.seq)).chain([(session, seq)]) {
+                    let channel = sessions.channels_of_old.get(&(session, seq)).copied().unwrap_or(session);
+                    by_channel.entry(channel).or_default().entry(seq).or_insert(word).merge(word);
+                }
             }
         }
         for (id, letters) in by_channel {

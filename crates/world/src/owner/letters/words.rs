@@ -12,6 +12,16 @@ pub struct Word {
     pub short_since_ms: Option<u64>,
 }
 
+impl Word {
+    /// Says whether the line has moved since the last word.
+    pub fn hear(&mut self, Queued { age_ms, lacks_room }: Queued, now_ms: u64) -> bool {
+        let before_ms = self.moved_ms;
+        self.moved_ms = before_ms.max(now_ms.saturating_sub(age_ms));
+        self.short_since_ms = self.short_since_ms.or(lacks_room.then_some(now_ms));
+        self.moved_ms > before_ms
+    }
+}
+
 #[derive(Default)]
 pub struct Words {
     by_letter: Map<u64, Word>,
@@ -43,12 +53,14 @@ impl Words {
         std::mem::take(&mut self.has_news)
     }
 
-    pub fn note(&mut self, number: u64, letter: &Letter, Queued { age_ms, lacks_room }: Queued, now_ms: u64) {
-        let (word, moved_ms) = (self.by_letter.entry(number).or_default(), now_ms.saturating_sub(age_ms));
-        self.has_news |= moved_ms > word.moved_ms;
-        word.moved_ms = word.moved_ms.max(moved_ms);
-        if lacks_room {
-            word.short_since_ms.get_or_insert(now_ms);
+    /// A knock's line has.
+    pub fn note_news(&mut self) {
+        self.has_news = true;
+    }
+
+    pub fn note(&mut self, number: u64, letter: &Letter, queued: Queued, now_ms: u64) {
+        self.has_news |= self.by_letter.entry(number).or_default().hear(queued, now_ms);
+        if queued.lacks_room {
             let last = self.short.entry(way_of(letter)).or_default();
             *last = number.max(*last);
         }

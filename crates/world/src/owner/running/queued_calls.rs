@@ -6,6 +6,7 @@
 use crate::context::Context;
 use crate::ledger::{Awaited, Trace, Wait};
 use crate::owner::Owner;
+use crate::owner::letters::words::Word;
 use crate::owner::memory::shortage::PATIENCE_MS;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::locks::not_free;
@@ -46,6 +47,14 @@ impl Handler {
         (letters.map(|(ticket, _)| *ticket).filter(|ticket| !is_caught(*ticket)).collect(), patience)
     }
 
+    /// Whether a write or call that no `pcall` would catch has its time anew when its line moves. A callee's caller may have had
+    /// an effect. A start has rules of its own.
+    pub(super) fn waits_its_turn(&self, timeout_ms: u64) -> bool {
+        (self.progress.trace == Trace::Stands || self.start.depth > 0)
+            && !self.may_stall()
+            && timeout_ms > HASTY_TIMEOUT_MS
+    }
+
     /// Whether such a call may wait at its target for room.
     pub(in crate::owner) fn can_be_patient(&self, timeout_ms: u64, format: Format) -> bool {
         timeout_ms > HASTY_TIMEOUT_MS
@@ -70,12 +79,15 @@ impl Owner {
         }
         let &Wait { on: Awaited::Receipt, letter: Some(letter), timeout_ms, .. } = wait else { return None };
         let word = self.letters.words.of(letter)?;
-        // A callee's caller may have had an effect. A start has rules of its own.
-        let must_finish = (handler.progress.trace == Trace::Stands || handler.start.depth > 0) && !handler.may_stall();
-        let is_in_the_way = word.short_since_ms.is_some_and(|since_ms| self.books.now_ms >= since_ms + PATIENCE_MS)
-            && self.holds_others_up(handler);
         let due_ms = word.moved_ms + timeout_ms;
-        (must_finish && !is_in_the_way && timeout_ms > HASTY_TIMEOUT_MS && due_ms > self.books.now_ms).then_some(due_ms)
+        (handler.waits_its_turn(timeout_ms) && !self.is_in_the_way(handler, word) && due_ms > self.books.now_ms)
+            .then_some(due_ms)
+    }
+
+    /// Whether it has kept others waiting for too long, while it has waited for room elsewhere.
+    pub(super) fn is_in_the_way(&self, handler: &Handler, word: Word) -> bool {
+        word.short_since_ms.is_some_and(|since_ms| self.books.now_ms >= since_ms + PATIENCE_MS)
+            && self.holds_others_up(handler)
     }
 
     /// If the handler has been woken by such an alarm, its call gets more time, or else its error.

@@ -5,7 +5,8 @@
 //! before it knocks, so of two that call each other, at least one finds the other's gate taken while it has still done
 //! nothing. `partings` has that one let go.
 //!
-//! A knock is in no log and reserves nothing, so a lost, late or repeated one costs only time.
+//! A knock is in no log and reserves nothing, so a lost, late or repeated one costs only time. That time is its letter's,
+//! and starts anew whenever the letter's would (`queued_calls`).
 
 use super::callers::may_include;
 use super::want::{Asker, CallId, Keeps, Need, PassesStart, Want};
@@ -13,11 +14,12 @@ use super::{Key, writes};
 use crate::context::Context;
 use crate::ledger::Footprint;
 use crate::owner::Owner;
+use crate::owner::letters::words::Word;
 use crate::owner::running::gate::is_awaited;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::Actions;
 use crate::resends::Sent;
-use crate::{Knock, PeerMessage};
+use crate::{Knock, PeerMessage, Queued};
 use lanternfall_model::{Micros, Name, NodeId};
 use lanternfall_script::Call;
 use std::collections::BTreeMap;
@@ -30,6 +32,8 @@ pub struct Knocking {
     pub since_unix_ms: u64,
     /// When it made this knock, on the node's clock.
     made: Micros,
+    waits_its_turn: bool,
+    word: Option<Word>,
 }
 
 #[derive(Clone, Copy)]
@@ -66,6 +70,11 @@ impl Handler {
         self.knocking().filter(|it| matches!(it.stage, Stage::Asked(_))).map(|it| &it.knock)
     }
 
+    /// What the target of its open knock has said of its line.
+    pub fn word_on_knock(&self) -> Option<Word> {
+        self.open_knock().and(self.knocking()?.word)
+    }
+
     /// The knock that must be answered before this turn may stand and hold. A start has no rival that it could let in, and
     /// a call back goes straight in.
     pub(super) fn knock_for(&self, actions: &Actions) -> Option<Knock> {
@@ -97,12 +106,14 @@ impl Owner {
         &mut self,
         handler: &mut Handler,
         knock: Knock,
-        call: Option<(CallId, u32)>,
+        (call, is_caught): (Option<(CallId, u32)>, bool),
         cx: &mut Context,
     ) -> Want {
         let since_unix_ms = handler.knocking().map_or(cx.link.unix_ms, |earlier| earlier.since_unix_ms);
         let stage = Stage::Asked(send(&knock, cx));
-        handler.draft().seat.knocking = Some(Box::new(Knocking { knock, stage, since_unix_ms, made: cx.link.now }));
+        let waits_its_turn = !is_caught && call.as_ref().is_some_and(|(_, ms)| handler.waits_its_turn((*ms).into()));
+        let knocking = Knocking { knock, stage, since_unix_ms, made: cx.link.now, waits_its_turn, word: None };
+        handler.draft().seat.knocking = Some(Box::new(knocking));
         Want::answer(call)
     }
 
@@ -171,11 +182,49 @@ impl Owner {
         }
     }
 
-    pub fn handle_knock_answer(&mut self, id: u64, number: u32) {
-        let Some(handler) = self.running.handlers.by_id.get(&id) else { return };
-        if handler.open_knock().is_some_and(|knock| knock.number == number) {
-            self.end_knock(id, if handler.has_gate() { Stage::Answered } else { Stage::Lapsed });
+    /// Tells those who knock at this object that its line has moved.
+    pub(in crate::owner) fn report_to_knocks(&self, id: &Name, word: Queued, cx: &mut Context) {
+        let knocks = self.gate_at(id).into_iter().flat_map(|(_, gate)| gate.knocks.0.values());
+        for (from, Knock { caller, handler, number, .. }) in knocks.cloned() {
+            let creator = self.books.creator_of(id);
+            cx.link.send(from, PeerMessage::KnockQueued { caller, handler, number, creator, word });
         }
+    }
+
+    fn knocker(&self, (id, number): (u64, u32)) -> Option<&Handler> {
+        let handler = self.running.handlers.by_id.get(&id)?;
+        handler.open_knock().is_some_and(|knock| knock.number == number).then_some(handler)
+    }
+
+    pub fn handle_knock_queued(&mut self, knock @ (id, _): (u64, u32), creator: &Name, queued: Queued) {
+        let Some(handler) = self.knocker(knock) else { return };
+        // Whoever fills its own share must not keep a stranger waiting by that.
+        if queued.lacks_room && self.books.kinds[handler.start.kind as usize].creator != *creator {
+            return;
+        }
+        let mut word = handler.word_on_knock().unwrap_or_default();
+        let is_news = word.hear(queued, self.books.now_ms);
+        if !self.is_in_the_way(handler, word) {
+            self.renew_knock(id, word.moved_ms);
+        }
+        if is_news {
+            self.letters.words.note_news();
+        }
+        self.running.handlers.get_mut(id).knocking_mut().expect("just seen").word = Some(word);
+    }
+
+    fn renew_knock(&mut self, id: u64, moved_ms: u64) {
+        let seat = &mut self.running.handlers.get_mut(id).draft().seat;
+        if seat.knocking.as_ref().is_some_and(|it| it.waits_its_turn) {
+            seat.renew_time(moved_ms, self.books.now_ms);
+        }
+    }
+
+    pub fn handle_knock_answer(&mut self, id: u64, number: u32) {
+        let Some(handler) = self.knocker((id, number)) else { return };
+        let stage = if handler.has_gate() { Stage::Answered } else { Stage::Lapsed };
+        self.renew_knock(id, self.books.now_ms);
+        self.end_knock(id, stage);
     }
 
     pub(super) fn end_knock(&mut self, id: u64, stage: Stage) {

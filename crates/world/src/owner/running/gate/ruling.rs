@@ -371,7 +371,8 @@ impl Owner {
         let may_knock = claim.role == Role::Holds && is_first && !claim.is_reader;
         if let Some(knock) = may_knock.then(|| handler.knock_for(actions)).flatten() {
             self.take_gate(handler, &used, handler.has_heard_from_outside(actions));
-            return waits_for(self.knock(handler, knock, call, cx));
+            let is_caught = actions.calls.iter().any(|(ticket, it)| is_awaited(it) && engine.catches(frame, *ticket));
+            return waits_for(self.knock(handler, knock, (call, is_caught), cx));
         }
         match keeps {
             Keeps::Share { firm, counts, .. } => (claim.footprint, claim.counts) = (firm, counts),

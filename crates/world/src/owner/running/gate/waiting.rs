@@ -69,6 +69,13 @@ impl Seat {
         runs.then_some(now_ms + call.timeout_ms.saturating_sub(call.spent_ms))
     }
 
+    /// The line in which its call would wait has moved, so only the time since then counts.
+    pub(super) fn renew_time(&mut self, moved_ms: u64, now_ms: u64) {
+        let Some(call) = self.calls.last_mut() else { return };
+        let running_ms = call.since_ms.as_mut().map_or(0, |since_ms| now_ms - std::mem::replace(since_ms, now_ms));
+        call.spent_ms = (call.spent_ms + running_ms).min(now_ms - moved_ms);
+    }
+
     /// Fails the call at which it waits, and says whether it has. A script that keeps trying is paced.
     fn give_up_call(&mut self) -> bool {
         let is_repeat = self.calls.iter().any(|call| call.is_hopeless);
