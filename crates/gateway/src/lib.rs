@@ -53,7 +53,7 @@ pub use machines::MachineLoad;
 pub use metrics::note_sync;
 pub use objects::NewObject;
 pub use switch::{ProcessUse, SwitchGauges, SwitchStatus};
-pub use tokens::{Grant, Tokens, claims_of};
+pub use tokens::{FOREIGN_TOKEN, Grant, Tokens, claims_of};
 pub use upgrade::{NodeBuild, Upgrade};
 
 use lanternfall_client::{ClusterFile, Options};

@@ -232,9 +232,12 @@ impl Tokens {
         let fits = |prefix: &&str| hmac::verify(&self.key, [prefix, claims].concat().as_bytes(), &signature).is_ok();
         let prefix = [LISTED, ""].into_iter().find(fits);
         let signed = prefix.map(|prefix| (claims, prefix == LISTED));
-        signed.ok_or_else(|| Code::Denied.because("the token is not one of this cluster's"))
+        signed.ok_or_else(|| Code::Denied.because(FOREIGN_TOKEN))
     }
 }
+
+/// Why a token is refused whose signature does not fit.
+pub const FOREIGN_TOKEN: &str = "the token is not one of this cluster's";
 
 /// Reads a token's holder and shown id, without checking it.
 pub fn claims_of(token: &str) -> Option<(TokenHolder, u64)> {

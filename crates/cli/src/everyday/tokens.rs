@@ -6,7 +6,7 @@ use super::http::Http;
 use crate::terminal::{is_output_lost, note_lost_file, note_only_reads, say_json, say_table, time, warn};
 use anyhow::Context;
 use lanternfall_client::{ClusterFile, ClusterNode};
-use lanternfall_gateway::claims_of;
+use lanternfall_gateway::{FOREIGN_TOKEN, claims_of};
 use lanternfall_model::presence::Regions;
 use lanternfall_model::protocol::Key;
 use lanternfall_model::tokens::{TokenHolder, TokenRole};
@@ -141,15 +141,35 @@ fn note_unsaved(writes: impl IntoIterator<Item = anyhow::Result<()>>) {
 pub fn is_live(file: ClusterFile, timeout: Duration) -> Option<bool> {
     match Http::new(file, timeout).and_then(|http| http.probing().get::<Json>("/v1/whoami", &[])) {
         Ok(_) => Some(true),
-        Err(failure) => (*failure.downcast_ref::<Error>()?.cause() == Cause::Revoked).then_some(false),
+        Err(failure) => is_revoked(&failure).then_some(false),
     }
 }
 
-/// A token that has ended itself cannot ask again.
-fn with_advice(key: &Key, failure: anyhow::Error) -> anyhow::Error {
+/// Refuses a whole token that is not this cluster's, since its id may be another's here. Says whether it is known to be live.
+fn verify(token_or_id: &str, common: &Common) -> anyhow::Result<bool> {
+    if claims_of(token_or_id).is_none() {
+        return Ok(false);
+    }
+    let http = Http::new(common.cluster_file()?.with_token(token_or_id), common.timeout())?;
+    // It may have ended, or be only for metrics.
+    let is_ours = |error: &Error| error.code == Code::Denied && error.message != FOREIGN_TOKEN;
+    match http.get::<Json>("/v1/whoami", &[]) {
+        Ok(_) => Ok(true),
+        Err(failure) if failure.downcast_ref().is_some_and(is_ours) => Ok(false),
+        Err(failure) => Err(failure.context("cannot check the token that would end")),
+    }
+}
+
+fn is_revoked(failure: &anyhow::Error) -> bool {
+    failure.downcast_ref::<Error>().is_some_and(|error| *error.cause() == Cause::Revoked)
+}
+
+/// A token that has ended itself cannot ask again. Nor can a balancer that repeats its request.
+fn with_advice(route: &str, key: &Key, common: &Common, failure: anyhow::Error) -> anyhow::Error {
     let advice = "if your own token no longer works, use `token recover`";
+    let is_own = common.cluster_file().is_ok_and(|file| has_route(&file.token, route));
     match failure.downcast_ref::<Error>() {
-        Some(Error { code: Code::Timeout, message, .. }) => {
+        Some(Error { code, message, .. }) if *code == Code::Timeout || (is_own && is_revoked(&failure)) => {
             doubt::naming(key, Code::Timeout.because(format!("{message}; {advice}"))).into()
         }
         _ => failure,
@@ -160,7 +180,8 @@ impl Delivery {
     /// Runs before the change. `ending` is the route of the token that the new one succeeds.
     fn check(&self, ending: Option<&str>, common: &Common) -> anyhow::Result<()> {
         let Some(path) = &self.client_file else { return Ok(()) };
-        if ClusterFile::read(path).is_ok_and(|file| ending.is_none_or(|route| !has_route(&file.token, route))) {
+        let is_ending = |token: &str| ending.is_some_and(|it| has_route(token, it)) && verify(token, common).is_ok();
+        if ClusterFile::read(path).is_ok_and(|file| !is_ending(&file.token)) {
             anyhow::ensure!(
                 !is_operators(path)? && path.canonicalize().ok() != common.cluster_path()?.canonicalize().ok(),
                 "{} is the cluster's file or an operator's, whose token would be lost: give --client-file another",
@@ -236,9 +257,9 @@ fn list(common: &Common) -> anyhow::Result<()> {
 fn revoke(token: &str, key: &Key, common: &Common) -> anyhow::Result<()> {
     let id = id_of(token)?;
     // The register cannot tell whether a token that it does not list was live.
-    let was_live =
-        claims_of(token).is_some() && is_live(common.cluster_file()?.with_token(token), common.timeout()) == Some(true);
-    let answer: Json = common.http()?.delete(&route_of(&id)?, key).map_err(|failure| with_advice(key, failure))?;
+    let (was_live, route) = (verify(token, common)?, route_of(&id)?);
+    let answer: Json =
+        common.http()?.delete(&route, key).map_err(|failure| with_advice(&route, key, common, failure))?;
     let mut ids = Vec::<String>::deserialize(&answer["revoked"])?;
     if was_live && !ids.contains(&id) {
         ids.push(id);
@@ -255,6 +276,7 @@ fn revoke(token: &str, key: &Key, common: &Common) -> anyhow::Result<()> {
 
 fn rotate(token: &str, delivery: &Delivery, key: &Key, common: &Common) -> anyhow::Result<()> {
     let (route, path) = (route_of(token)?, common.cluster_path()?);
+    verify(token, common)?;
     let in_file = ClusterFile::read(&path)?.token;
     let is_in_file = has_route(&in_file, &route);
     let holder = claims_of(if is_in_file { &in_file } else { token }).map_or(json!({}), |(holder, _)| json!(holder));
@@ -263,8 +285,9 @@ fn rotate(token: &str, delivery: &Delivery, key: &Key, common: &Common) -> anyho
         check_writable(&path.canonicalize()?)?;
     }
     let http = common.http()?;
-    let made: Made =
-        http.post(&format!("{route}/rotate"), &holder, key).map_err(|failure| with_advice(key, failure))?;
+    let made: Made = http
+        .post(&format!("{route}/rotate"), &holder, key)
+        .map_err(|failure| with_advice(&route, key, common, failure))?;
     // First, so that a file that cannot be written does not lose the token.
     made.announce(&http, common)?;
     let saved = if is_in_file { replace_token(&path, &made.token).map(drop) } else { Ok(()) };

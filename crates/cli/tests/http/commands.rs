@@ -98,15 +98,21 @@ fn a_change_whose_answer_is_lost_is_in_doubt_or_gets_its_real_outcome() {
         assert_eq!((&through(urls, "token recover credentials"), count()), (told, before + 2));
         for action in ["rotate", "revoke"] {
             let old = world::token(&cluster, "game", "south");
-            assert_eq!((&through(urls, &format!("token {action} {old}")), is_live(&old)), (told, false));
+            // A whole token is checked first, which takes an answer.
+            let named = if told == &done { &old } else { old.rsplit('.').nth(1).unwrap() };
+            assert_eq!((&through(urls, &format!("token {action} {named}")), is_live(&old)), (told, false));
         }
         assert_eq!(&through(urls, &format!("scripts --delete {script}")), told);
         assert_eq!(Visitor::operator(&cluster, 1).send(&format!("GET /v1/scripts/{script}"), "").status, 404);
     }
     assert_eq!(through(&[&proxy], "token list"), (1, "refused".into()));
+    let kept = world::token(&cluster, "game", "south");
+    assert_eq!((through(&[&proxy], &format!("token revoke {kept}")), is_live(&kept)), ((1, "refused".into()), true));
     // The second try gets 401, because the first has applied.
     assert_eq!(through(&[&proxy, &node], "token rotate 0000000000000000"), in_doubt);
     assert!(!is_live(&cluster.file.token));
+    // As if a balancer had repeated it.
+    assert_eq!(through(&[&node], "token rotate 0000000000000000"), in_doubt);
 }
 
 /// Passes one request on to node 1, and its answer back between the two steps. Returns its URL.

@@ -1,6 +1,6 @@
 //! Making, listing, rotating and revoking tokens on a running cluster.
 
-use crate::cluster::{Cluster, lanternfall, wait_for};
+use crate::cluster::{Cluster, lanternfall, refusal, wait_for};
 use crate::library::connect;
 use crate::world::Visitor;
 use lanternfall_client::ClusterFile;
@@ -62,6 +62,29 @@ fn revoking_an_operator_ends_all_that_it_made() {
     cluster.kill_all_and_restart();
     expect(&cluster, &[&other, &kept], &[&root, &lost, &ops, &deputy, &game]);
     assert_eq!(makers(&cluster, &other), json!({ "other": null, "kept": id_of(&other) }));
+}
+
+/// Bug 4703.
+#[test]
+fn a_token_that_is_not_this_clusters_ends_none_that_is() {
+    let (cluster, other) = (Cluster::start(4), Cluster::start(4));
+    let root = cluster.file.token.clone();
+    let game = make(&cluster, &root, "game", "north");
+    let mistyped = game.replace(id_of(&game), "0123456789abcdef");
+    let refuse = |arguments: &[&str]| refusal(lanternfall().args(arguments).arg("--cluster").arg(cluster.path()));
+    for (action, token) in ["revoke", "rotate"].into_iter().flat_map(|it| [(it, &other.file.token), (it, &mistyped)]) {
+        let told = refuse(&["token", action, token]);
+        assert!(told.contains("not one of this cluster's"), "{told}");
+    }
+    refuse(&["token", "rotate", ROOT, "--client-file", other.path().to_str().unwrap()]);
+    assert_eq!(ClusterFile::read(other.path()).unwrap().token, other.file.token);
+    expect(&cluster, &[&root, &game], &[]);
+    assert_eq!(makers(&cluster, &root), json!({ "operator": null, "north": ROOT }));
+
+    for role in ["creator", "game", "login", "metrics", "operator"] {
+        let successor = run(&cluster, &["token", "rotate", &make(&cluster, &root, role, "any")]);
+        run(&cluster, &["token", "revoke", &successor]);
+    }
 }
 
 #[test]
