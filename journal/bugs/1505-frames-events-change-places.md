@@ -20,4 +20,4 @@ An order that the owner keeps was considered. But an event can be turned away af
 
 That costs a commit, and such an event needs a new key to be tried afresh. Until an upgrade is finished it is resent, as in 0.2.0.
 
-**Left.** If a frame arrives only while its client is already resending its events, and an overload then turns one away, that one lands after its successor. Both apply once, and both answers are true. This was only read.
+**Left.** If a frame arrives only while its client is already resending its events, and an overload then turns one away, that one lands after its successor. Both apply once, and both answers are true. This was only read. A way with no overload was [bug 4503](4503-a-late-frame-passes-its-resent-event.md).

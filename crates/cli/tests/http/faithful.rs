@@ -192,6 +192,40 @@ fn an_avatars_separate_request_does_not_wait_for_its_open_call() {
     });
 }
 
+/// Bug 4503.
+#[test]
+fn a_late_frames_event_does_not_pass_the_resend_of_the_one_before_it() {
+    const SHOP: &str = "return {
+        buy = function(self) repeat world.sleep(20) until self.state.is_paid end,
+        use = function(self, event) self.state[event.avatar] = true end,
+    }";
+    let cluster = world::start();
+    cluster.ok(1, "PUT", "/v1/scripts/shop", SHOP);
+    cluster.ok(1, "PUT", "/v1/objects/fair:shop", json!({ "script": "shop" }));
+    let (visitor, shop) = (Visitor::operator(&cluster, 1), "/v1/objects/fair:shop");
+    let resend = |name: &str| {
+        let line = format!("POST {shop}/events/{name}?timeout_ms=60000");
+        Visitor::operator(&cluster, 2).keyed(name).send(&line, json!({ "avatar": "ann" })).ok()
+    };
+    let event = |name, avatar, key| json!({ "object": "fair:shop", "name": name, "avatar": avatar, "key": key });
+    let events = [event("buy", "ann", "buy"), event("use", "ann", "use"), event("use", "bob", "other")];
+    let frame = json!({ "number": 1, "positions": {}, "events": events });
+    let state = scope(|scope| {
+        scope.spawn(|| resend("buy"));
+        let taken = || visitor.send(&format!("POST {shop}/keys"), json!({ "keys": ["buy"] })).ok();
+        wait_for("the resend", || (taken()["taken"][0] == true).then_some(()));
+        let state = wait_for("the frame", || {
+            visitor.send("POST /v1/regions/fair/frames?timeout_ms=900", &frame);
+            Some(visitor.get(shop)["state"].take()).filter(|state| state["bob"] == true)
+        });
+        cluster.ok(1, "PATCH", shop, json!({ "set": { "is_paid": true } }));
+        state
+    });
+    assert_eq!(state, json!({ "bob": true }));
+    resend("use");
+    assert_eq!(visitor.get(shop)["state"]["ann"], true);
+}
+
 /// Bug 3506.
 #[test]
 fn a_frames_event_stays_behind_one_that_asks_about_its_callee() {

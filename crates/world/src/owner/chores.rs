@@ -117,6 +117,7 @@ impl Owner {
         self.readers.streams.probe_creators(&mut cx.link);
         self.expire_settling(cx);
         self.front.addressed.age();
+        self.front.frame_copies.age(cx.link.now);
         self.sweep_lines(cx);
         self.sweep_offers(cx);
         self.advance_upgrades(cx);

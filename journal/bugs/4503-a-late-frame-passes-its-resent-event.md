@@ -1,0 +1,13 @@
+# Bug 4503: a late frame's event passed the resend of the one before it
+
+**Fixed.** A tester of the clients found it, and 0.2.0 has it too. A frame had `buy` and then `use`, for one avatar. A proxy answered 502, and delivered the frame while the client's resend of `buy` waited for its trade. `use` ran first, and said "pay first".
+
+**Cause.** The frame's `buy` only joined its resend, which stands in no lane. So nothing kept `use` back. [Bug 1505](1505-frames-events-change-places.md)'s page had guessed that this takes an overload.
+
+**Fix.** Once a frame's event has joined another try, the owner turns away that gateway's further frames' events for that avatar and object, for 250 ms (`front/frame_copies.rs`). Their keys stay free, and the client resends them in order.
+
+**Considered.** Barring the lane until the resend ends would stall later frames behind a handler that sleeps. Lanes are also a gateway's own, so marking the resend is not enough.
+
+**Cost.** Just after a repeated frame, such an event in a new frame can get `overloaded` too. The libraries resend it. A request does not name its frame, so events of one frame that a stall parts by over 250 ms are not covered.
+
+**Test.** `a_late_frames_event_does_not_pass_the_resend_of_the_one_before_it`, in `crates/cli/tests/http/faithful.rs`.
