@@ -56,7 +56,10 @@ impl Link {
             if let Some((before, _)) = self.clock.filter(|(before, _)| message.clock.saturating_sub(*before) >= LAPSE) {
                 self.clock_before_gap = before;
             }
-            self.clock = Some((message.clock, now));
+            // A clock that is far behind may have been set back, which the echoes must then show.
+            if self.clock.is_none_or(|(before, _)| before.saturating_sub(message.clock) < LAPSE) {
+                self.clock = Some((message.clock, now));
+            }
             self.echo = message.echo.unwrap_or(0);
             self.round_trip = message.echo.map(|echo| now.saturating_sub(echo));
         }

@@ -156,12 +156,12 @@ impl Group {
 
     pub(super) fn run_handover(&mut self, cx: &mut Context) {
         let Some(handover) = self.owner.as_ref().and_then(|owner| owner.handover.as_ref()) else { return };
-        let (term, last_index) = (self.raft.term, self.last_index());
+        let term = self.raft.term;
         if cx.now < handover.expires_at {
-            self.send(cx, handover.to, Body::TakeOver { term, last_index });
+            self.send(cx, handover.to, Body::TakeOver { term, last_index: self.last_index() });
         } else {
             self.step_down(cx);
-            self.election.succession = Some((term, last_index));
+            self.election.succession = Some((term, self.last_index()));
         }
     }
 

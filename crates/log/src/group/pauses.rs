@@ -62,6 +62,12 @@ impl Group {
         self.pause.as_ref().is_some_and(|pause| pause.knew.stamp.0 == term)
     }
 
+    /// Whether a follower has a stamp of this reign from a time at which this process did not run.
+    pub fn has_forgotten_stamp(&self, cx: &Context, news: &News) -> bool {
+        let (term, stamp) = news.latest.stamp;
+        self.owner.as_ref().is_some_and(|owner| owner.term == term) && cx.pause.start < stamp && stamp < cx.pause.end
+    }
+
     fn knowledge(&self) -> Knowledge {
         Knowledge { stamp: self.heard_stamp, members: self.membership.since.index }
     }

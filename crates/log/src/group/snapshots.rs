@@ -198,6 +198,9 @@ impl Group {
 
     /// Moves on to a received snapshot, which is already on disk and later than all that was delivered.
     pub fn install(&mut self, cx: &mut Context, meta: SnapshotMeta, bytes: u64) {
+        if self.owner.is_some() {
+            self.step_down(cx);
+        }
         self.log_changes(cx);
         let Position { term, index } = meta.position;
         // Entries that agree with the snapshot may have been acknowledged, so they stay.
@@ -206,7 +209,6 @@ impl Group {
         let unsent = std::mem::take(&mut self.raft.msgs);
         self.raft = start_raft(self.me, &meta, self.record().hard, entries);
         self.raft.msgs = unsent;
-        self.follow_role(cx);
         (self.membership, self.skips) = (meta.membership, meta.skips);
         self.unsynced.clear();
         self.snapshot_saved(index, bytes);

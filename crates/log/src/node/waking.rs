@@ -6,9 +6,18 @@ use crate::{
     message::{Body, Item},
     timing::{LAPSE, TWINS_TURN},
 };
-use lanternfall_model::NodeId;
+use lanternfall_model::{Micros, NodeId};
 
 impl<M: Machine> Log<M> {
+    /// A pause is noted before anything is done at the new time.
+    #[inline]
+    pub(super) fn set_time(&mut self, now: Micros) {
+        self.cx.set_time(now);
+        if self.cx.pause.end > self.cx.silence.end {
+            self.note_silence();
+        }
+    }
+
     /// Lets every proof lapse, if no peer has been believed for long (`group::lapses`). That guards nothing without a roll.
     pub(super) fn note_silence(&mut self) {
         if self.cx.since(self.cx.in_touch_at) >= LAPSE && self.cx.world.keeps_rolls() {
@@ -24,9 +33,13 @@ impl<M: Machine> Log<M> {
 
     /// Whether the peer has heard something from this boot that it does not remember saying.
     pub(super) fn has_forgotten(&self, peer: NodeId, item: &Item) -> bool {
+        let group = || self.groups.all.get(&item.shard);
         match &item.body {
-            Body::News(news) => self.cx.links.was_silent_at(peer, news.clock_before_gap),
-            Body::Beat(beat) => self.groups.all.get(&item.shard).is_some_and(|group| {
+            Body::News(news) => {
+                self.cx.links.was_silent_at(peer, news.clock_before_gap)
+                    || group().is_some_and(|group| group.has_forgotten_stamp(&self.cx, news))
+            }
+            Body::Beat(beat) => group().is_some_and(|group| {
                 group.replica().seat == item.to
                     && beat.term >= group.term()
                     && beat.matched > group.last_position().index

@@ -3,7 +3,7 @@
 use crate::outdated::{cluster, replace};
 use crate::sim::{Setup, Sim};
 use lanternfall_known_bug::known_bug;
-use lanternfall_model::{MS, SECOND};
+use lanternfall_model::{MS, NodeId, SECOND};
 
 #[test]
 fn a_process_that_wakes_after_its_twin_has_served_elects_no_one() {
@@ -328,8 +328,54 @@ fn an_owner_that_is_set_back_with_its_memory_does_not_go_on_with_a_zone_that_was
     sim.run_for(5 * SECOND);
     assert_eq!(sim.owner(0), None);
     sim.start_all();
-    // What it proposed as it woke has the places of entries that it has forgotten.
-    known_bug(1016, "diverged", || sim.settle());
+    sim.settle();
+}
+
+/// What it proposes as it wakes has the places and the term of entries that it has forgotten.
+#[test]
+fn an_owner_that_is_set_back_with_its_memory_keeps_no_entry_in_the_place_of_a_forgotten_one() {
+    for (voters, case) in [4, 5].into_iter().flat_map(|voters| (0..12).map(move |case| (voters, case))) {
+        let (is_clock_set_back, is_one_dead, gap) = (case & 1 > 0, case & 2 > 0, [0, 500 * MS, 2 * SECOND][case / 4]);
+        let (mut sim, snapshot) = (older_cluster(voters), older_cluster(voters).start_twin(0));
+        sim.run_for(2 * SECOND);
+        if is_one_dead {
+            sim.kill(3);
+        }
+        sim.kill(0);
+        sim.run_for(gap + 10 * MS);
+        sim.wake(snapshot);
+        if is_clock_set_back {
+            // To just after its lease, which rests on a true clock.
+            let node = sim.node(0);
+            node.clock_offset -= (1740 * MS + gap) * node.clock_rate / 1000;
+        }
+        (0..250).for_each(|number| sim.process(0).propose(0, vec![number]));
+        sim.run_for(2 * SECOND);
+        sim.start_all();
+        sim.settle();
+        sim.wait_for_copies();
+        assert_commits(&mut sim);
+    }
+}
+
+#[test]
+fn a_guest_whose_clock_is_set_back_too_hears_so_even_if_it_speaks_first() {
+    let (mut sim, snapshot) = (older_cluster(5), older_cluster(5).start_twin(2));
+    sim.run_for(2 * SECOND);
+    sim.part(&[3, 4]);
+    sim.run_for(SECOND);
+    [0, 1].into_iter().for_each(|id| sim.kill(id));
+    sim.run_for(10 * MS);
+    sim.cuts.retain(|(from, _)| *from != 2);
+    sim.wake(snapshot);
+    let node = sim.node(2);
+    node.clock_offset -= 3 * SECOND * node.clock_rate / 1000;
+    sim.run_for(600 * MS);
+    sim.cuts.clear();
+    sim.run_for(5 * SECOND);
+    assert_eq!(sim.owner(0), None);
+    sim.start_all();
+    sim.settle();
 }
 
 #[test]
@@ -492,6 +538,13 @@ fn restarted_members_rejoin_while_a_change_is_under_way_that_removes_a_witness()
     sim.kill(4);
     sim.start_all();
     replace(&mut sim, 0, 3, 4);
+}
+
+/// Its clocks have run for long enough to be set back.
+fn older_cluster(voters: NodeId) -> Sim {
+    let mut sim = cluster(voters);
+    sim.run_for(3 * SECOND);
+    sim
 }
 
 #[track_caller]
