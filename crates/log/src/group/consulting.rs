@@ -23,6 +23,8 @@ pub struct Consulting {
     cleared: BTreeMap<NodeId, Micros>,
     /// The highest shard that the map had while this copy could not tell which splits had happened.
     newest_earlier_shard: Option<ShardId>,
+    /// Whether that map was current. A member that keeps its proof after that has seen every later split for the first time.
+    was_map_current: bool,
 }
 
 impl Consulting {
@@ -32,10 +34,11 @@ impl Consulting {
 }
 
 impl Group {
-    /// Call it with each map, and say whether the one before was current.
-    pub fn note_map(&mut self, cx: &Context, was_current: bool) {
-        if !was_current || !(self.has_had_proof() || cx.trusts_disk) {
+    /// Call it with each map, and when a proof is lost.
+    pub fn note_map(&mut self, cx: &Context) {
+        if !self.consulting.was_map_current || !(self.has_had_proof() || cx.trusts_disk) {
             self.consulting.newest_earlier_shard = cx.listing.newest_shard();
+            self.consulting.was_map_current = cx.listing.is_current;
         }
     }
 

@@ -29,13 +29,14 @@ impl Group {
         self.step_down(cx);
         self.held.clear();
         self.raft.msgs.clear();
-        self.drop_proof();
+        self.drop_proof(cx);
         (self.election, self.tally) = Default::default();
         self.await_owner(cx);
     }
 
-    pub(super) fn drop_proof(&mut self) {
+    pub(super) fn drop_proof(&mut self, cx: &Context) {
         (self.is_caught_up, self.is_new, self.catch_up_to) = (false, false, None);
+        self.note_map(cx);
         self.end_lapse();
     }
 

@@ -35,7 +35,7 @@ impl Group {
                 // Whoever has met the twin says so now, and not once this process is relied on again.
                 cx.links.greet_all();
             }
-            self.drop_proof();
+            self.drop_proof(cx);
         }
     }
 

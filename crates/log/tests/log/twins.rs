@@ -304,8 +304,10 @@ fn a_bare_quorum_serves_a_child_that_is_split_off_as_one_of_them_pauses_or_is_cu
         let mut sim = cluster(5);
         [3, 4].into_iter().for_each(|id| sim.kill(id));
         sim.run_for(SECOND);
+        sim.list(10, sim.listed(0));
         sim.order_split(0, 10);
         sim.run_for(step * MS / 4);
+        sim.node(2).doubts_map_until = sim.now + 1502 * MS;
         match is_pause {
             true => sim.node(2).paused_until = sim.now + 1500 * MS,
             false => sim.part(&[2]),

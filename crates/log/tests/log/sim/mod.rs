@@ -370,7 +370,7 @@ impl Sim {
         let node = &mut self.nodes[id as usize];
         let (clock, process) = (node.clock(now), node.process.as_mut().unwrap());
         node.steps += 1;
-        process.log.follow_map(&self.map, true);
+        process.log.follow_map(&self.map, now >= node.doubts_map_until);
         for (from, message) in process.inbox.drain(..) {
             if level > 1 {
                 trace(format!("from {from} {}", format!("{message:?}").split_once("health").unwrap().1));

@@ -98,6 +98,8 @@ pub struct Node {
     pub notes: Vec<String>,
     pub steps: u64,
     pub has_had_twin: bool,
+    /// Others have not confirmed its map, as after a silence.
+    pub doubts_map_until: Micros,
 }
 
 impl Node {

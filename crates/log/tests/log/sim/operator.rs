@@ -27,7 +27,7 @@ impl Sim {
         self.map.shards.iter().find(|listed| listed.id == shard).map_or(Vec::new(), |listed| listed.members.clone())
     }
 
-    fn list(&mut self, id: ShardId, members: Vec<NodeId>) {
+    pub fn list(&mut self, id: ShardId, members: Vec<NodeId>) {
         if self.listed(id) != members {
             let shards = &mut Arc::make_mut(&mut self.map).shards;
             shards.retain(|listed| listed.id != id);
