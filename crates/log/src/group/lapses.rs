@@ -2,9 +2,22 @@
 //!
 //! Among four, two proofs are enough for an election, and both may be of members that have missed a twin's enrolment (`roll`): the
 //! first process, and one that was away. So a lapsed proof counts only beside two others.
+//!
+//! The same holds at an owner, which may be the one that was away, and may have been deposed unawares. It takes each peer to have
+//! lapsed that has not answered for that long, until witnesses have confirmed the reign since the peer's return (`rejoining`).
 
-use super::Group;
-use crate::context::Context;
+use super::{
+    Group,
+    owner::{Owner, Peer},
+};
+use crate::{
+    context::Context,
+    membership::Replica,
+    message::Body,
+    timing::{DRIFT, LAPSE},
+};
+use lanternfall_model::Micros;
+use raft::eraftpb::MessageType;
 
 pub const LAPSED: &str = "this node has heard no other for a second";
 
@@ -14,9 +27,33 @@ pub struct Lapse {
     pub ends_at: Option<u64>,
 }
 
+impl Owner {
+    /// Whether the peer may be in a silence that makes its proof lapse. No twin can have served without one of a rescue's two.
+    pub(super) fn has_lost_touch(&self, cx: &Context, peer: &Peer) -> bool {
+        self.edition > 0 && !self.is_rescuing && cx.since(peer.in_touch_at) >= LAPSE - LAPSE / DRIFT
+    }
+}
+
 impl Group {
+    /// Takes an answer which shows that the peer heard this owner at `at` or later.
+    pub(super) fn keep_in_touch(&mut self, cx: &mut Context, from: Replica, at: Micros) {
+        let Some(owner) = &mut self.owner else { return };
+        let is_back = owner.peer(from).is_some_and(|peer| owner.has_lost_touch(cx, peer));
+        let Some(peer) = owner.peer_mut(from) else { return };
+        peer.in_touch_at = peer.in_touch_at.max(at.min(cx.now));
+        if is_back {
+            peer.doubted_since = Some(cx.now);
+            if !std::mem::replace(&mut peer.may_have_lapsed, true) {
+                self.beat(cx, true);
+            }
+        }
+    }
+
     pub fn let_proof_lapse(&mut self, cx: &mut Context) {
         self.tally.forget_all();
+        // A vote that left now would say nothing of the silence.
+        self.held.retain(|(.., body)| !matches!(body, Body::Vote(_)));
+        self.raft.msgs.retain(|message| message.msg_type != MessageType::MsgRequestVoteResponse);
         if !self.is_caught_up {
             self.catch_up_to = None;
         }

@@ -80,7 +80,7 @@ impl Group {
         let entry = store.entry(after.index + 1);
         let (total, first) = (entry.data.len(), entry.data.len().min(offset as usize));
         let entries = vec![Entry { data: entry.data.slice(first..total.min(first + PIECE_BYTES)), ..*entry }];
-        let (commit, may_rejoin) = (self.committed(), self.may_rejoin(from));
+        let (commit, may_rejoin) = (self.committed(), self.may_rejoin(cx, from));
         let append = Append { term: self.raft.term, stamp: cx.now, after, commit, may_rejoin, entries };
         self.send(cx, from, Body::Piece(Box::new(Piece { append, total: total as u64, offset })));
     }

@@ -51,9 +51,9 @@ impl Group {
         cx.since(cx.booted_at) > LAPSE + LAPSE / DRIFT || cx.began_empty || self.membership.voter_sets().all(are_aware)
     }
 
-    pub(super) fn may_rejoin(&self, member: Replica) -> bool {
+    pub(super) fn may_rejoin(&self, cx: &Context, member: Replica) -> bool {
         let Some(owner) = self.owner.as_ref().filter(|_| self.lapse.is_none()) else { return false };
-        owner.peer(member).is_some_and(|peer| peer.doubted_since.is_none())
+        owner.peer(member).is_some_and(|peer| peer.doubted_since.is_none() && !owner.has_lost_touch(cx, peer))
     }
 
     /// The newest stamp that witnesses have echoed, who have also noted the roll.
@@ -72,7 +72,8 @@ impl Group {
             next.is_joint() && next.voters.iter().filter(|voter| has_missed_roll(voter)).count() + 1 >= QUORUM
         };
         let must_wait = self.raft.has_pending_conf() && self.undelivered_memberships().any(would_forget);
-        if must_wait { 0 } else { self.membership.witnessed_value(stamp) }
+        let unlapsed = |voter| if owner.peer(voter).is_some_and(|it| it.may_have_lapsed) { 0 } else { stamp(voter) };
+        if must_wait { 0 } else { self.membership.witnessed_value(unlapsed).max(self.membership.quorum_value(stamp)) }
     }
 
     /// Lets those take part whose boots the latest answers cover.
@@ -93,7 +94,7 @@ impl Group {
         let mut waiting = Vec::new();
         for peer in owner.peers.iter_mut().filter(|peer| is_waiting(peer)) {
             if peer.doubted_since.take_if(|at| *at <= witnessed_at || voters.contains(&peer.replica)).is_some()
-                && (!peer.is_live(cx) || peer.stamp == 0)
+                && (std::mem::take(&mut peer.may_have_lapsed) || !peer.is_live(cx) || peer.stamp == 0)
             {
                 waiting.push(peer.replica);
             }

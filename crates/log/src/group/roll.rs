@@ -14,6 +14,7 @@ use crate::{
     context::Context,
     membership::{Replica, Seat},
     message::{Appended, Body, Enrolment, Roll},
+    timing::MEMBER_MISSED,
 };
 use lanternfall_model::Micros;
 
@@ -54,7 +55,7 @@ impl Group {
         true
     }
 
-    /// Asks those that have yet to note its latest edition.
+    /// Asks those that have yet to note its latest edition, and those that are up and silent, as members with no proof are.
     pub(super) fn call_roll(&mut self, cx: &mut Context) {
         if let Some(owner) = self.owner.as_mut().filter(|_| cx.world.keeps_rolls()) {
             owner.edition = owner.edition.max(1);
@@ -62,7 +63,9 @@ impl Group {
         }
         let Some(owner) = &self.owner else { return };
         for peer in &owner.peers {
-            if peer.noted < owner.edition {
+            let is_up = cx.links.heard_at(peer.replica.node).is_some_and(|at| cx.since(at) < MEMBER_MISSED);
+            let is_silent = owner.edition > 0 && cx.since(peer.in_touch_at) >= MEMBER_MISSED;
+            if peer.noted < owner.edition || (is_up && is_silent) {
                 let (term, edition, roll) = (owner.term, owner.edition, self.roll.clone());
                 self.send(cx, peer.replica, Body::RollCall { term, edition, roll });
             }
@@ -97,13 +100,16 @@ impl Group {
         if self.owner.as_ref().is_none_or(|owner| owner.term != term || owner.peer(from).is_none()) {
             return;
         }
+        self.keep_in_touch(cx, from, cx.links.echo_from(from.node));
         if self.enrol(from.seat, boot) {
             self.call_roll(cx);
         }
         let owner = self.owner.as_mut().expect("checked above");
         let knows_its_place = edition == owner.edition || self.roll[&from.seat].is_first;
         let peer = owner.peer_mut(from).expect("checked above");
-        (peer.noted, peer.expected_since) = (peer.noted.max(edition), cx.now);
+        if edition > peer.noted {
+            (peer.noted, peer.expected_since) = (edition, cx.now);
+        }
         let was_ignored = knows_its_place && peer.believed_from.is_none();
         if was_ignored {
             peer.believed_from = Some(clock);

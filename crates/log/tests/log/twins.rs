@@ -529,6 +529,41 @@ fn votes_that_have_waited_while_a_twin_served_renew_no_proof() {
     assert_eq!(sim.owner(0), None);
 }
 
+/// The owner's patience keeps it in office. Its voter either returns to it, or has to elect it again with a restarted one.
+#[test]
+fn an_owner_that_was_deposed_unawares_renews_no_proof_and_lets_no_one_rejoin() {
+    for is_patient_to_the_end in [true, false] {
+        let mut sim = cluster(4);
+        let old = sim.node(2).disk.clone();
+        sim.part(&[0]);
+        sim.cuts.retain(|link| ![(0, 4), (4, 0)].contains(link));
+        let pass = |sim: &mut Sim, tenths| {
+            for _ in 0..tenths {
+                // It hears a node that is no member, so its proof does not lapse.
+                sim.process(0).log.ask_if_removed(0, &[4]);
+                sim.process(0).log.note_lateness(SECOND);
+                sim.run_for(100 * MS);
+            }
+        };
+        let (before, stalled) = (sim.histories[&0].acknowledged, sim.start_twin(1));
+        pass(&mut sim, 22);
+        assert!(sim.histories[&0].acknowledged > before + 20);
+        (1..4).for_each(|id| sim.kill(id));
+        sim.run_for(10 * MS);
+        sim.cuts.clear();
+        sim.wake(stalled);
+        pass(&mut sim, 3);
+        if !is_patient_to_the_end {
+            sim.run_for(4 * SECOND);
+        }
+        sim.replace_disk(2, old);
+        sim.run_for(5 * SECOND);
+        assert_eq!(sim.owner(0), None);
+        sim.start_all();
+        sim.settle();
+    }
+}
+
 #[test]
 fn restarted_members_rejoin_while_a_change_is_under_way_that_removes_a_witness() {
     let mut sim = cluster(4);
