@@ -56,8 +56,8 @@ impl Link {
             if let Some((before, _)) = self.clock.filter(|(before, _)| message.clock.saturating_sub(*before) >= LAPSE) {
                 self.clock_before_gap = before;
             }
-            // A clock that is far behind may have been set back, which the echoes must then show.
-            if self.clock.is_none_or(|(before, _)| before.saturating_sub(message.clock) < LAPSE) {
+            // The message may be late, or the clock may have been set back, which the echoes must then show.
+            if self.clock.is_none_or(|(before, _)| message.clock >= before) {
                 self.clock = Some((message.clock, now));
             }
             self.echo = message.echo.unwrap_or(0);
