@@ -14,13 +14,20 @@ use crate::{
     timing::OWNER_MISSED,
 };
 use lanternfall_model::{Micros, NodeId};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub struct Pause {
     knew: Knowledge,
-    /// The nodes that it heard just before.
-    were_there: BTreeSet<NodeId>,
+    /// The nodes that it heard just before, and their boots then.
+    were_there: BTreeMap<NodeId, Option<u64>>,
     answered: BTreeSet<NodeId>,
+}
+
+impl Pause {
+    /// Such a peer has forgotten nothing of that time, with a proof or without.
+    fn has_run_throughout(&self, cx: &Context, node: NodeId) -> bool {
+        self.were_there.get(&node).is_some_and(|boot| boot.is_some() && *boot == cx.links.boot_of(node))
+    }
 }
 
 impl Knowledge {
@@ -36,7 +43,7 @@ impl Group {
         let mut knew = self.knowledge();
         // Its own later beats show nothing.
         knew.stamp = self.owner.as_ref().map_or(knew.stamp, |owner| (owner.term, Micros::MAX));
-        Pause { knew, were_there: BTreeSet::new(), answered: [self.me.node].into() }
+        Pause { knew, were_there: BTreeMap::new(), answered: [self.me.node].into() }
     }
 
     pub(super) fn doubt_pause(&mut self, cx: &mut Context) {
@@ -44,7 +51,9 @@ impl Group {
             let last_moments = cx.pause.start.saturating_sub(OWNER_MISSED)..=cx.pause.start;
             let was_there = |node: &NodeId| cx.links.heard_at(*node).is_some_and(|at| last_moments.contains(&at));
             let mut pause = self.pause.take().unwrap_or_else(|| self.new_pause());
-            pause.were_there.extend(self.membership.all_voters().map(|voter| voter.replica.node).filter(was_there));
+            for node in self.membership.all_voters().map(|voter| voter.replica.node).filter(was_there) {
+                pause.were_there.entry(node).or_insert(cx.links.boot_of(node));
+            }
             pause.answered = [cx.node].into();
             self.pause = Some(pause);
             self.ask_for_news(cx, self.membership.all_voters().map(|voter| voter.replica));
@@ -79,13 +88,16 @@ impl Group {
     }
 
     pub(super) fn on_news(&mut self, cx: &mut Context, from: Replica, news: News) {
-        let Some(pause) = self.pause.as_mut().filter(|_| news.has_had_proof && cx.has_fresh_word_from(from.node))
-        else {
+        let Some(pause) = self.pause.as_mut().filter(|_| cx.has_fresh_word_from(from.node)) else { return };
+        if !news.has_had_proof && !pause.has_run_throughout(cx, from.node) {
             return;
-        };
+        }
         pause.answered.insert(from.node);
-        let is_absent = |voter: &Member| !pause.answered.contains(&voter.replica.node);
-        let was_there = |voter: &Member| pause.were_there.contains(&voter.replica.node);
+        let pause = self.pause.as_ref().expect("checked above");
+        let has_no_copy =
+            |it: &Member| pause.has_run_throughout(cx, it.replica.node) && self.lost_for(cx, it).is_some();
+        let is_absent = |voter: &Member| !pause.answered.contains(&voter.replica.node) && !has_no_copy(voter);
+        let was_there = |voter: &Member| pause.were_there.contains_key(&voter.replica.node);
         let may_have_served = self.membership.is_quorum_with_one_more(is_absent)
             && self.membership.all_voters().any(|voter| is_absent(voter) && was_there(voter));
         let has_quorum = self.membership.quorum_value(|voter| pause.answered.contains(&voter.node).into()) == 1;

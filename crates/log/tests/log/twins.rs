@@ -299,6 +299,24 @@ fn three_of_five_go_on_if_a_fourth_starts_while_two_of_them_are_paused() {
 }
 
 #[test]
+fn three_of_five_go_on_if_their_owner_pauses_while_a_fourth_is_back_with_no_proof() {
+    for is_emptied in [true, false] {
+        let mut sim = cluster(5);
+        [3, 4].into_iter().for_each(|id| sim.kill(id));
+        sim.run_for(4 * SECOND);
+        match is_emptied {
+            true => (sim.node(4).disk, sim.is_bulk_cut) = (Default::default(), true),
+            false => sim.node(4).disk_stuck_until = sim.now + 60 * SECOND,
+        }
+        sim.start(4);
+        sim.run_for(SECOND);
+        sim.node(0).paused_until = sim.now + 1500 * MS;
+        sim.run_for(2 * SECOND);
+        assert_commits(&mut sim);
+    }
+}
+
+#[test]
 fn a_bare_quorum_serves_a_child_that_is_split_off_as_one_of_them_pauses_or_is_cut_off() {
     for (step, is_pause) in (0..16).flat_map(|step| [(step, true), (step, false)]) {
         let mut sim = cluster(5);
