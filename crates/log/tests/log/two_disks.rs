@@ -236,9 +236,14 @@ fn an_empty_disk_for_the_fourth_ends_the_wait() {
 /// By the time that the fourth is back, the owner has only a snapshot to send it, or has replaced it. No one knows of its bar.
 #[test]
 fn a_fourth_that_is_sent_a_snapshot_or_has_been_replaced_keeps_its_changes_and_says_so() {
+    // The same seed shows how much of its log it knows to be committed. Settling shows that the log has all that was acknowledged.
+    let mut in_time = with_old_disks(Sim::settled(1, Setup::default()), 0);
+    in_time.start(2);
+    let held = in_time.stored_count(2, 0);
+    assert!(held > in_time.stored_count(0, 0) + 100);
+    in_time.settle();
     for is_replaced in [false, true] {
         let mut sim = with_old_disks(Sim::settled(1, Setup::default()), 0);
-        let acknowledged = sim.histories[&0].acknowledged;
         sim.run_for(5 * SECOND);
         sim.garble = Some(|_, _| {});
         go_on_without(&mut sim, 2);
@@ -253,7 +258,7 @@ fn a_fourth_that_is_sent_a_snapshot_or_has_been_replaced_keeps_its_changes_and_s
             sim.start(2);
             sim.run_for(10 * SECOND);
             assert!(has_noted(&mut sim, 2, "has saved changes here that its owner"), "{is_replaced}");
-            assert!((acknowledged - 2..=acknowledged).contains(&sim.stored_count(2, 0)));
+            assert_eq!(sim.stored_count(2, 0), held);
             sim.kill(2);
         }
     }
