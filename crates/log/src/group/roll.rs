@@ -32,10 +32,7 @@ impl Group {
         }
         let is_news = self.roll.get(&self.me.seat) != known.as_ref();
         if is_news && !self.is_on_roll(self.me.seat, Some(cx.links.own_boot()), known) {
-            if self.has_had_proof() {
-                // Whoever has met the twin says so now, and not once this process is relied on again.
-                cx.links.greet_all();
-            }
+            cx.has_heard_of_twin |= self.has_had_proof();
             self.drop_proof(cx);
         }
     }

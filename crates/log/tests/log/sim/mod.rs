@@ -391,6 +391,7 @@ impl Sim {
         while let Some(note) = process.log.poll_note() {
             trace(note.clone());
             assert!(self.garble.is_some() || !note.contains("impossible"), "{note}");
+            assert!(self.garble.is_some() || node.has_had_twin || !note.contains("another process"), "{note}");
             node.notes.push(note);
         }
         while let Some(job) = process.log.poll_disk_job() {
