@@ -76,6 +76,10 @@ impl Group {
         self.lapse.is_some() && !cx.trusts_disk
     }
 
+    pub fn is_witness(&self, cx: &Context) -> bool {
+        self.is_proven(cx) && !self.has_lapsed(cx)
+    }
+
     pub(super) fn end_lapse(&mut self) {
         (self.lapse, self.pause) = (None, None);
     }

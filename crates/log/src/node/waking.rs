@@ -64,6 +64,11 @@ impl<M: Machine> Log<M> {
         });
     }
 
+    /// It changes when this process goes on as if it had restarted. What it has vouched for until then may be old.
+    pub fn boot(&self) -> u64 {
+        self.cx.links.own_boot()
+    }
+
     /// Whether another process keeps taking this one's place, and so still runs. It then takes no further part.
     pub fn is_superseded(&self) -> bool {
         self.times_superseded > 2

@@ -282,3 +282,40 @@ fn a_follower_that_has_restarted_takes_no_old_stream_again() {
         Err(error) => assert!(matches!(error.code, Code::Refused | Code::Timeout), "{error}"),
     }
 }
+
+#[test]
+fn a_process_that_wakes_after_its_twin_vouches_for_no_old_copy() {
+    for has_caught_up in [false, true] {
+        let mut cluster = world();
+        let (name, id) = deployed(&mut cluster);
+        let followers = Vec::from_iter(cluster.map().shard_of(&id).members.iter().copied().filter(|node| *node != 3));
+        let [woken, behind, third] = followers[..] else { unreachable!() };
+        let outsider = (1..=5).find(|node| *node != 3 && !followers.contains(node)).unwrap();
+        let user = cluster.id_on(outsider, "first");
+        // The first process is left with the copies that it had, and may hear no more of the script's shard.
+        let withhold = |cluster: &mut Cluster, deaf: Vec<NodeId>, hides_twin: bool| {
+            cluster.intercept(move |packet| {
+                let is_to_deaf = deaf.iter().any(|node| packet.to == Address::Node(*node));
+                let is_from_aware = [3, third].iter().any(|node| packet.from == Address::Node(*node));
+                match packet.peer_message() {
+                    Some(PeerMessage::ScriptCopies(_)) if is_to_deaf => Fate::Drop,
+                    Some(PeerMessage::CopyAnswer { .. }) if is_from_aware => Fate::Drop,
+                    Some(PeerMessage::Log(_)) if hides_twin && packet.to == Address::Node(woken) => Fate::Drop,
+                    Some(message) if is_from_home(&message) && packet.from == Address::Node(3) => Fate::Drop,
+                    _ => Fate::Pass,
+                }
+            })
+        };
+        withhold(&mut cluster, vec![behind], false);
+        cluster.with_twin(woken, |cluster| {
+            cluster.run_for(5 * SECOND);
+            cluster.deploy(&name, &edition(2)).unwrap();
+            withhold(cluster, vec![behind, woken], !has_caught_up);
+        });
+        cluster.run_for(5 * SECOND);
+        match cluster.create(&user, Some(&name), json!({}), &[]) {
+            Ok(_) => assert_eq!(cluster.event(&user, "which", json!(null)), Ok(json!(2)), "{has_caught_up}"),
+            Err(error) => assert!(matches!(error.code, Code::Refused | Code::Timeout), "{error}"),
+        }
+    }
+}
