@@ -36,16 +36,13 @@ impl Owner {
 
 impl Group {
     /// Takes an answer which shows that the peer heard this owner at `at` or later.
-    pub(super) fn keep_in_touch(&mut self, cx: &mut Context, from: Replica, at: Micros) {
+    pub(super) fn keep_in_touch(&mut self, cx: &Context, from: Replica, at: Micros) {
         let Some(owner) = &mut self.owner else { return };
         let is_back = owner.peer(from).is_some_and(|peer| owner.has_lost_touch(cx, peer));
         let Some(peer) = owner.peer_mut(from) else { return };
         peer.in_touch_at = peer.in_touch_at.max(at.min(cx.now));
         if is_back {
-            peer.doubted_since = Some(cx.now);
-            if !std::mem::replace(&mut peer.may_have_lapsed, true) {
-                self.beat(cx, true);
-            }
+            (peer.doubted_since, peer.may_have_lapsed) = (Some(cx.now), true);
         }
     }
 
