@@ -537,3 +537,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4201](4201-a-restore-mixes-the-ages-of-history.md) | After a restore, new transfers pushed out recent rows of history before old ones | Fixed |
 | [4301](4301-a-paid-call-times-out-at-its-knock.md) | A paid handler's call timed out in a line that moved | Fixed |
 | [4703](4703-a-foreign-token-ends-this-clusters.md) | Revoking another cluster's root token ended this cluster's | Fixed |
+| [4302](4302-refused-buyers-outdate-each-other.md) | Buyers who were refused ran again until they got `conflict` | Fixed |

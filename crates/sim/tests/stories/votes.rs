@@ -4,9 +4,9 @@ use crate::world::{World, world_of};
 use fastrand::Rng;
 use lanternfall_client::Call;
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{Code, MS, SECOND};
+use lanternfall_model::{Code, Items, MS, Offer, SECOND};
 use lanternfall_sim::Setup;
-use lanternfall_sim::cluster::Fate;
+use lanternfall_sim::cluster::{Fate, event_op};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
 
@@ -152,5 +152,39 @@ fn a_vote_that_lapses_around_a_long_turn_trades_on_both_sides_or_neither() {
         // The longest toil passes a turn's limit, after the turn has been told of its trade.
         assert_eq!(gave, u64::from(toil < 6_000_000), "seed {seed}");
         assert_eq!([cluster.count(&ada, "coins"), cluster.count(&giver, "coins")], [gave, 5 - gave], "seed {seed}");
+    }
+}
+
+/// A draft that has waited in vain marks its partner's shard as overdue, and none keeps the gate for that shard until it answers.
+#[test]
+fn buyers_who_are_refused_do_not_outdate_each_other_for_ever_once_their_shard_has_been_late() {
+    let source = "return { buy = function(self, event)
+        self.state.last_at = world.now()
+        return (pcall(world.trade, { with = event.avatar, take = { coins = 1 } }))
+    end }";
+    for rounds in 1..5 {
+        let mut cluster = world_of(Setup::new(5, 1));
+        cluster.deploy("shop", source).unwrap();
+        let (shop, avatars) = (cluster.id_on(1, "shop"), ["ada", "bob"].map(|name| cluster.object_on(3, name, &[])));
+        cluster.create(&shop, Some("shop"), json!({}), &[]).unwrap();
+        cluster.hold(|it| matches!(it, PeerMessage::Vote { .. }));
+        let offer = Offer { give: Items::of([("coins", 1)]), ..Offer::default() };
+        let buy = |avatar: &str| event_op("buy", json!(null), Some(avatar), Some(offer.clone()));
+        let purchases = avatars.map(|avatar| cluster.begin(&shop, buy(&avatar)));
+        for n in 0..rounds {
+            cluster.run_for(10 * MS);
+            cluster.set_n(&shop, n);
+            cluster.release_held();
+        }
+        // By now one has had setbacks enough to take the gate.
+        cluster.run_for(500 * MS);
+        cluster.stop_intercepting();
+        cluster.setup.step_gap = MS;
+        cluster.release_held();
+        cluster.run_for(100 * MS);
+        for purchase in purchases {
+            assert!(cluster.outcome(purchase).is_some(), "it still runs, after {rounds} rounds");
+            assert_eq!(cluster.wait_for_result(purchase), Ok(json!(false)));
+        }
     }
 }

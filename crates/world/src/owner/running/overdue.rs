@@ -7,7 +7,7 @@ use crate::context::Context;
 use crate::ledger::{Awaited, Wait};
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
-use lanternfall_model::ShardId;
+use lanternfall_model::{Name, ShardId};
 use lanternfall_script::Ticket;
 
 /// Those that a read or a trade has asked.
@@ -35,6 +35,11 @@ impl Owner {
     pub(super) fn end_patience(&mut self, handler: &mut Handler, cx: &Context) {
         self.running.handlers.overdue.extend(handler.progress.waits.iter().flat_map(|wait| shards_of(wait, cx)));
         self.let_go_if_alone(handler);
+    }
+
+    /// A refusal is an answer too, but the wait that it ends no longer says whom it had asked.
+    pub(super) fn note_refusal_by(&mut self, party: &Name, cx: &Context) {
+        self.running.handlers.overdue.remove(&cx.link.routes.shard_of(party));
     }
 
     /// A paused draft has been woken for this call. A timeout is no answer: it is neither a round trip nor progress.

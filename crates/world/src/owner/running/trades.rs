@@ -35,6 +35,9 @@ impl Owner {
     }
 
     pub fn handle_vote(&mut self, from: NodeId, id: TradeId, participant: Name, vote: Vote, cx: &mut Context) {
+        if matches!(vote, Vote::No(_)) {
+            self.note_refusal_by(&participant, cx);
+        }
         let news = self.take_vote(from, id, participant, vote, cx);
         self.follow_trade(news, cx);
     }
