@@ -110,3 +110,17 @@ fn a_condemned_script_fails_on_every_node_until_it_is_changed_or_lifted() {
     cluster.run_for(61 * SECOND);
     assert_eq!(cluster.event(&vat, "ask", json!(null)), Ok(json!(1)));
 }
+
+#[test]
+fn a_handler_that_has_had_an_effect_ends_whole_though_three_others_of_its_script_strike() {
+    lanternfall_known_bug::known_bug(132, "it ended half-way", || {
+        let mut plaza = Plaza::new();
+        let (vat, cluster) = (plaza.id("vat"), &mut plaza.cluster);
+        let Ok(Reply::Deployed { hash }) = cluster.deploy("poison", POISON) else { panic!("it is sound") };
+        cluster.create(&vat, Some("poison"), json!({}), &[]).unwrap();
+        let blameless = cluster.begin(&vat, event("linger", json!(0)));
+        cluster.run_for(SECOND / 10);
+        strike(cluster, &hash, [1, 2, 3].map(|number| (OPERATOR, lingering(&vat, number))));
+        assert!(cluster.wait(blameless).is_ok(), "it ended half-way");
+    });
+}
