@@ -16,6 +16,6 @@
 
 **Failed tries.** Leaving the calls that lack room out of a callee's count, and lifting the limit only while there are some. In that seed the queue held only sends, and the one that waited was a holder.
 
-**Tests.** Four stories in `stories/room.rs`, from `a_call_back_does_not_wait_behind_the_call_that_made_it_and_once_lacked_room` on. All hung before.
+**Tests.** Four stories in `stories/room.rs`, from `a_call_back_does_not_wait_behind_the_call_that_made_it_and_once_lacked_room` on. All hung before, as did `chains_of_calls_that_fill_the_reserve_and_all_need_more_hold_it_for_ten_minutes_at_most`.
 
-**Cost.** Callees can queue more letters for a slow shard. Chains of calls that need more than a shard's whole reserve can still wait for each other, until room is made or ten minutes in others' way. A paid handler's letter now waits at its target, and not before it is written. A callee that has had no effect can hold its object while its letter waits behind a kept one.
+**Cost.** Callees can queue more letters for a slow shard. Chains of calls that together need more than a shard's whole reserve still wait for each other. That used to last for good if no one wanted their objects. Now callers time out after ten minutes while the reserve is spent, and are listed. The story needs chains of seven handlers for that. A paid handler's letter now waits at its target, and not before it is written. A callee that has had no effect can hold its object while its letter waits behind a kept one.

@@ -804,3 +804,24 @@ fn a_callees_send_waits_for_room_though_its_creator_has_a_listed_failure() {
     assert_eq!(code(mall.cluster.wait(sale)), None);
     assert_eq!(mall.counts(&seller), json!([2, 0, 2]));
 }
+
+#[test]
+fn chains_of_calls_that_fill_the_reserve_and_all_need_more_hold_it_for_ten_minutes_at_most() {
+    let mut mall = Mall::new(3);
+    let (sellers, far) = (mall.tills(130), mall.cluster.object_on(2, "far", &[]));
+    let books = Vec::from_iter((0..130).map(|number| mall.till_in(&far, &format!("books{number}"))));
+    for (seller, books) in sellers.iter().zip(&books) {
+        let (stops, load) = ([books, seller].repeat(3), "x".repeat(2_000));
+        let args = json!({ "stops": stops, "tell": books, "load": load, "is_paid": true, "ms": 100 });
+        mall.cluster.begin_event(seller, "relay", args);
+    }
+    let waiting = |mall: &Mall| [1, 2].map(|it| mall.cluster.host(it).status().unwrap().gauges.suspended_handlers);
+    mall.cluster.run_for(580 * SECOND);
+    assert_ne!(waiting(&mall), [0, 0]);
+    mall.cluster.run_for(120 * SECOND);
+    assert_eq!(waiting(&mall), [0, 0]);
+    for seller in &sellers {
+        let counts = mall.counts(seller);
+        assert!(counts[0] == 0 || counts[2] == 1 || !half_done(&mut mall.cluster, seller).is_empty(), "{seller}");
+    }
+}
