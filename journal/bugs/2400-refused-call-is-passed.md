@@ -15,6 +15,7 @@ The same holds for a key, a full line, or a start that has no room.
 | One letter at a time on each way | It would end plain handlers' calls side by side |
 
 The sender still makes a refused call again in an upgrade from 0.2.0, for a `timeout_ms` of 1,000 or less, and after ten minutes in others' way. Only then can a later letter pass.
+Keeping those too was weighed, and not built. A kept letter with a short timeout would end its handler with `timeout` and land later, which is worse than a refusal that did nothing. An owner of 0.2.0 cannot keep letters at all.
 
 **Tests.** `a_paid_handler_finishes_though_a_later_write_was_on_its_way_when_its_own_was_refused` and the next three in `stories/room.rs`, of which the first is marked. The story before them expected the half-way end, and now does so of a write with a short timeout.
 

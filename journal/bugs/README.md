@@ -534,6 +534,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4702](4702-a-timer-fires-early-on-a-busy-core.md) | A timer fired some milliseconds early on a busy core | Fixed |
 | [4400](4400-branch-without-room.md) | A branch of `world.all` with no room ended its handler half-way | Fixed |
 | [4401](4401-listed-failure-ends-a-paid-handler.md) | One listed failure ended a paid handler in a full shard | Fixed |
+| [4402](4402-start-without-room-elsewhere.md) | A paid call failed if its callee's start had found no room elsewhere | Fixed |
 | [4201](4201-a-restore-mixes-the-ages-of-history.md) | After a restore, new transfers pushed out recent rows of history before old ones | Fixed |
 | [4301](4301-a-paid-call-times-out-at-its-knock.md) | A paid handler's call timed out in a line that moved | Fixed |
 | [4703](4703-a-foreign-token-ends-this-clusters.md) | Revoking another cluster's root token ended this cluster's | Fixed |

@@ -825,3 +825,18 @@ fn chains_of_calls_that_fill_the_reserve_and_all_need_more_hold_it_for_ten_minut
         assert!(counts[0] == 0 || counts[2] == 1 || !half_done(&mut mall.cluster, seller).is_empty(), "{seller}");
     }
 }
+
+#[test]
+fn a_call_waits_if_its_callees_init_has_found_no_room_elsewhere() {
+    let mut it = Books::of("ann");
+    let source = r#"return { keep = function(self) self.state.kept = true end,
+        _init = function(self) world.call(self.state.books, "keep", string.rep("x", 30000)) end }"#;
+    it.mall.cluster.deploy("clerk", source).unwrap();
+    let clerk = format_name!("{}:clerk", it.mall.cluster.object_on(3, "office", &[]));
+    it.mall.cluster.call(&clerk, Op::Create(Box::new(made_by("ann", "clerk", json!({ "books": it.books }))))).unwrap();
+    it.mall.cluster.begin_event(&it.seller, "sell", json!({ "way": "call", "to": clerk, "ms": 1 }));
+    it.mall.cluster.run_for(3 * SECOND);
+    it.make_room();
+    assert_eq!((it.mall.counts(&it.seller), it.mall.cluster.field(&clerk, "kept")), (json!([1, 1, 1]), json!(true)));
+    assert_eq!(it.mall.cluster.field(&it.books, "taken"), 1);
+}

@@ -90,8 +90,9 @@ impl Owner {
         };
         let Some(waiter) = self.running.handlers.by_id.get_mut(&handler) else { return self.remove_letter(number, cx) };
         let (may_stall, is_opening) = (waiter.may_stall(), waiter.recall.opening_letter() == Some(number));
-        // A callee with no effect does not wait for room, but its caller may.
-        let may_repeat = receipt.has_done_nothing() && (waiter.start.depth > 0 || waiter.has_effect_beside(ticket));
+        // A callee or a start with no effect does not wait for room, but its caller may.
+        let may_repeat = receipt.has_done_nothing()
+            && (waiter.start.depth > 0 || waiter.start.is_init || waiter.has_effect_beside(ticket));
         let answer = if may_repeat { answer } else { answer.map_err(for_good) };
         // A callee that passed this on would be run again, and so would the one that has drawn.
         let answer = answer.map_err(|error| match error.cause() {
