@@ -17,13 +17,14 @@ The reader wrote none of these changes. Those with figures were run, and the res
 | The unit test of `saving.rs` was deleted | Counts of savers and readers that do not overlap | Restored |
 | `guard.rs` rewrote two stored sleepers | A deploy that accepts their old shapes | Those must be refused, and their outcomes are exact |
 | `disks.rs` times the rest between snapshots by proposals | A short rest in a burst. One takes 45 ms, where the old test wanted 50. That test was wrong, since a rest is a number of bytes, but its slack for bursts was kept | 80 ms in place of 50. The shortest is 100 |
+| `isolation` counted a handler with no end as a rival while it might hold (seed 91002302) | A needless wait for about 4 s after a dropped handler's last step began | The witness records each end, and every checker of waits goes by that. 1,500 new seeds pass |
+| `outages.rs` allowed 200 ms, after 180 had failed | 20 ms more behind a question | [A node that has just started](bugs/380-question-delays-its-client.md) is granted those. A second run, on a settled cluster, has 180 |
 
 ### Less strict, and still so
 
 | Change | What it lets through | Verdict |
 |---|---|---|
 | `shares.rs` again allows 14 ms beside a heartbeat of scripts' copies, but now needs two busy followers | Of 120 pings, 29 may take 14 ms, where 25 could. One takes 12 ms and fails the old test | A new allowance, twice taken back before. The step is the followers', so a second run now holds those heartbeats back and allows nothing for them |
-| `isolation` counts a handler with no end as a rival while it may hold (seed 91002302) | A needless wait for about 4 s after a dropped handler's last step began, since the checker does not see when it let go | A new allowance. Such a holder is a true rival, but the witness should record its end |
 | `guard.rs` and `stored_scripts.rs` no longer stop a stored sleeper's timer | A timer, spawn or kept emit with an old value that the handler leaves alone, even before its first effect | Stands. 0.2.0 ran these, and the guard stopped right programs |
 | The token story of twelve nodes needs an eighth | A bare majority that takes no token after a blackout | Stands. Seven could take a revoked one |
 | A restored transfer's `to_version` has bounds, and no exact value | A version that is in no row of the list of transfers | Stands. It now also covers a receiver that had not applied it |

@@ -1,6 +1,6 @@
 # Bug 2304: a start that had changed something repeated a lost `if_version` for ever
 
-**Fixed.** A review of the causes predicted it, and it was left over from [bug 1310](1310-starts-that-never-end.md).
+**Partly fixed.** A review of the causes predicted it, and it was left over from [bug 1310](1310-starts-that-never-end.md).
 
 **How it showed.** Lockers each set a field, read a desk and took its next number by a conditional write. All but one stayed closed.
 
@@ -16,6 +16,18 @@ Only the write and the values of the last turn's fields may differ, and those fi
 | Make the write with the new version | It would overwrite the rival's change |
 
 A start that has passed the old view on, as in a send, stays stalled, and its error advises a loop. So does one whose write has a key, or whose version came from a count.
+
+**Why no rule opens the first of those.** Its saved turn has told others "my number is 1", and a rival has taken 1. Each way on is a wrong result that no one would hear of:
+
+| It goes on | What is wrong |
+|---|---|
+| With the old number | Two objects have it, and the rival's write is lost |
+| With a new number | Its send or timer has named the rival's |
+| From its first line | That too, and its other effects happen twice |
+| By opening without the rest | Events run on state that is half made |
+
+Only its author can choose, so it waits for a deploy, and a test shows that the advised one opens it. To hold the send back until the write has landed would be a new rule for all handlers' turns.
+A key or a count could be revised as a view is. That was left, since each needs a further case in the replay, and the same deploy mends them.
 
 **Tests.** `starts-that-lose-a-race.test.luau`.
 

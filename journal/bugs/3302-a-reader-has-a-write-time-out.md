@@ -12,7 +12,8 @@ A `push` to that cell allows 400 ms, of which its own trips take 120 to 160. It 
 | The reader goes on with its old state | It would show a client's second write without the first, which the history check's scenes forbid |
 | A script's letter takes the gate from a reader | Three letters a second would then time the reader out |
 | The wait does not count towards a short `timeout_ms` | A script that allows 400 ms could wait for seconds |
+| A letter takes the gate from each reader once | The reader's last try still holds for all of its reads, so the same push times out, only more seldom |
 
-Not tried: have the reader fetch all of its objects at once under the gate, and then confirm their versions in order without it.
+Not tried: have the reader fetch all of its objects at once under the gate, and then confirm their versions in order without it. That changes what a fresh read promises of its order, so it must start in the model.
 
 **Test.** `writes-behind-a-reader.test.luau`, which is marked.

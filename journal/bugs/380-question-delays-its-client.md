@@ -14,6 +14,13 @@ A large shard loads no sooner than its failover ends.
 
 **Tests.** `stories/outages.rs`, and the input `promises/call-to-a-dead-shard-delays-the-next-event`.
 
+**The input still fails in about one run of ten, for another cause.** It pauses two machines, and its client links to two. If those are the same, all of the client's requests wait 1.4 s, until it has found that it is stranded.
+All slow runs whose links were looked at had both. With the first link forced to one of them, the input's control, which calls no failed shard, was slow in 4 runs of 20.
+A sweep of 60 moments for the pause found no wait over 151 ms in the simulator.
+
+**The story's bound** was first 180 ms, and failed at 180. A trace shows 160 ms of silence from the last heartbeat, 20 ms more that members grant a node which has just started, and 5 ms for the load and the commit.
+So 200 ms is right for that moment. The story now also runs on a cluster that has settled, with the first bound.
+
 ## The earlier tries
 
 An independent review of changed tests found it. A client's next call to a healthy object waits until the failed callee has a new owner, or until the first call's timeout. On 62b93f0 it took 3 or 4 ms.

@@ -472,7 +472,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2301](2301-a-fired-timer-outlives-set-script.md) | A timer that had fired ran after `set-script --init` | Fixed |
 | [2302](2302-a-receipt-goes-to-the-wrong-half.md) | After a split, a call's receipt went to the wrong half | Fixed |
 | [2303](2303-orders-that-break-no-promise.md) | Five orders that were listed as bugs | No bug |
-| [2304](2304-a-start-repeats-a-lost-write.md) | A start that had changed something repeated a lost `if_version` for ever | Fixed |
+| [2304](2304-a-start-repeats-a-lost-write.md) | A start that had changed something repeated a lost `if_version` for ever | Partly fixed |
 | [2305](2305-a-key-keeps-a-retry-failing.md) | A call's key kept a send failing for a day | Fixed |
 | [2306](2306-a-send-with-a-reply-passes-a-retry.md) | A send with a reply passed one that was tried again | Fixed |
 | [2307](2307-a-tick-waits-for-itself.md) | A slow timer's next tick stopped all of its object's timers | Fixed |

@@ -88,6 +88,33 @@ test("a write to its field is not overwritten", function()
     expect(sim.get(loser).state.number, 77)
 end)
 
+test("one that has sent its number on is mended by the deploy that its error advises", function()
+    local ring = "world.after(1, '_ring', number)"
+    local loser = loser_of_two(ring)
+    sim.advance(2000)
+    local _, failure = pcall(sim.send, loser, "look")
+    assert(string.find(failure.message, "reads anew in a loop", 1, true), failure.message)
+    sim.deploy("locker", string.format([[return {
+        _init = function(self)
+            self.state.runs += 1
+            while true do
+                local desk = world.read("town:desk", { fresh = true })
+                local number = desk.state.last + 1
+                %s
+                if pcall(world.write, desk.id, { set = { last = number }, if_version = desk.version }) then
+                    self.state.number = number
+                    return
+                end
+            end
+        end,
+        _ring = function(self) self.state.rings += 1 end,
+        look = function() end,
+    }]], ring))
+    sim.advance(2000)
+    sim.send(loser, "look")
+    expect({ sim.get(loser).state.runs, sim.get(loser).state.number, sim.get("town:desk").state.last }, { 1, 2, 2 })
+end)
+
 test("one that has sent its number on opens in the end", require("./known_bug")(2304, "it stays closed", function()
     local loser = loser_of_two("world.after(1, '_ring', number)")
     sim.advance(60000)

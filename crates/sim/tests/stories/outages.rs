@@ -2,7 +2,7 @@
 
 use crate::world::{World, world_of};
 use lanternfall_client::Call;
-use lanternfall_model::{Code, MS, Name, NodeId, SECOND};
+use lanternfall_model::{Code, MS, Micros, Name, NodeId, SECOND};
 use lanternfall_sim::cluster::{RequestId, event_op};
 use lanternfall_sim::{Cluster, Setup};
 use serde_json::json;
@@ -65,18 +65,24 @@ impl Relays {
     }
 }
 
+/// A member stands in after 160 ms of silence, and loads in 5 ms. It also grants a node that has just started some 20 ms more.
 #[test]
 fn no_event_waits_for_a_failover_behind_callers_and_all_keep_their_order() {
+    callers_keep_no_one_waiting(200 * MS, 200);
+    callers_keep_no_one_waiting(10 * SECOND, 180);
+}
+
+fn callers_keep_no_one_waiting(calm: Micros, most_ms: u64) {
     for (paused, late_ms) in [(0..1, 0), (0..1, 100), (0..2, 0), (0..2, 1_500), (1..3, 950), (2..4, 950)] {
         let mut it = Relays::with_paused(0..0);
         // A member knows of an object from the heartbeat after its making.
-        it.cluster.run_for(200 * MS);
+        it.cluster.run_for(calm);
         it.pause(paused.clone());
         it.cluster.run_for(late_ms * MS);
         let (began, callers, set) = (it.cluster.now(), [it.call(), it.call(), it.call()], it.set());
         it.cluster.wait(set).unwrap();
         let took_ms = (it.cluster.now() - began) / MS;
-        assert!(took_ms < 200 - late_ms.min(100), "it took {took_ms} ms, {late_ms} ms after {paused:?} were paused");
+        assert!(took_ms < most_ms - late_ms.min(100), "it took {took_ms} ms, {late_ms} ms after {paused:?} were paused");
         assert_eq!(it.cluster.field(&it.near, "calls"), 3);
         it.heal();
         for caller in callers {
