@@ -27,8 +27,7 @@ One page for each design decision: the problem, the options with their numbers, 
 
 - [Turns](turns.md): atomic until the first effect
 - [The gate](gate.md), which replaced [claims](claims.md) and the search of [the code ahead](code-ahead.md)
-- [Why each wait is needed](waits.md)
-- [Which waits for a failed server are forced](forced-waits.md)
+- [Why each wait for a failed server is needed](waits.md)
 - [What a waiting handler keeps](waiting-handlers.md), and [sharers that follow each other](followers.md)
 - [The whitelist](whitelist.md) of plain code, and [circles](circles.md) of calls
 - [Drafts](drafts.md): when a turn runs again, and what it may reuse

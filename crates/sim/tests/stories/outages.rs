@@ -82,7 +82,10 @@ fn callers_keep_no_one_waiting(calm: Micros, most_ms: u64) {
         let (began, callers, set) = (it.cluster.now(), [it.call(), it.call(), it.call()], it.set());
         it.cluster.wait(set).unwrap();
         let took_ms = (it.cluster.now() - began) / MS;
-        assert!(took_ms < most_ms - late_ms.min(100), "it took {took_ms} ms, {late_ms} ms after {paused:?} were paused");
+        assert!(
+            took_ms < most_ms - late_ms.min(100),
+            "it took {took_ms} ms, {late_ms} ms after {paused:?} were paused"
+        );
         assert_eq!(it.cluster.field(&it.near, "calls"), 3);
         it.heal();
         for caller in callers {
