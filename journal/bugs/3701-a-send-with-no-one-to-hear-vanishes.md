@@ -20,4 +20,4 @@ A sender whose id was made again before the receipt came used to count as having
 
 **Cost.** A removal looks at each of its object's timers. A reply is known by its arguments, so a script's own unnamed timer that passes a reply's `error` and `context` on unchanged is listed too.
 
-**Test.** `failed-sends.test.luau`.
+**Tests.** `failed-sends.test.luau`, and the seeded story `each_failure_is_heard_or_listed_once_whenever_its_sender_goes`.

@@ -1,4 +1,4 @@
-//! A send whose object goes while it waits is listed by its sender.
+//! A send whose object goes while it waits is listed by its sender. So is a failure whose sender goes before it has heard.
 
 use crate::restore::{back_up, restore};
 use crate::strangers::made_by;
@@ -230,4 +230,59 @@ fn sends_that_have_failed_go_back_too_however_many_they_are_and_however_their_ob
             assert_eq!(cluster.get(&pot).unwrap_err().code, Code::NotFound);
         }
     }
+}
+
+const COURIER: &str = "return {
+    run = function(self, event)
+        self.state.is_out = true
+        world.send(event.args.to, 'pay', event.args.ms, { reply = '_heard', context = event.args })
+    end,
+    pay = function(_, event) world.sleep(event.args) error('no') end,
+    _heard = function(self, event)
+        local it = event.args.context
+        if it.way == 1 then world.read('far:book', { fresh = true }) end
+        if it.way == 2 and world.now() % 4 > 0 then error({ code = 'conflict', message = 'not yet' }) end
+        if it.way == 3 then world.sleep(it.ms) end
+        world.send('far:book', 'note', self.id)
+        if it.way == 4 then world.destroy() end
+    end,
+    note = function(self, event) self.state[event.args] = (self.state[event.args] or 0) + 1 end,
+    leave = function(self, event) self.state.is_out = false world.sleep(event.args, { hold = true }) world.destroy() end,
+}";
+
+#[test]
+fn each_failure_is_heard_or_listed_once_whenever_its_sender_goes() {
+    let mut totals = [0, 0];
+    for seed in 0..20 {
+        let (mut cluster, mut random) = (crate::world::world(), Rng::with_seed(seed));
+        cluster.deploy("courier", COURIER).unwrap();
+        let couriers = Vec::from_iter((0..30).map(|n| format!("arena:courier{n}")));
+        for id in couriers.iter().map(String::as_str).chain(["far:book", "bank:till"]) {
+            cluster.create(id, Some("courier"), json!({}), &[]).unwrap();
+        }
+        for id in &couriers {
+            let (to, ms) = (["bank:till", "bank:nothing"][random.usize(..2)], random.u64(1..30));
+            cluster.event(id, "run", json!({ "to": to, "ms": ms, "way": random.u8(..5) })).unwrap();
+            cluster.run_for(random.u64(..3) * random.u64(..10 * MS));
+            match random.bool() {
+                true => cluster.begin_event(id, "leave", json!(random.u64(1..30))),
+                false => cluster.begin(id, Op::Delete),
+            };
+            if random.u8(..15) == 0 {
+                cluster.run_for(random.u64(..3 * MS));
+                cluster.fail_over(id);
+            }
+        }
+        cluster.run_for(5 * SECOND);
+        for id in &couriers {
+            let heard = cluster.field("far:book", id).as_u64().unwrap_or(0) as usize;
+            let listed = match cluster.call(id, Op::Failed(FailedOp::List)) {
+                Ok(Reply::Failed(list)) => list.failed.len(),
+                _ => 0,
+            };
+            assert_eq!(heard + listed, 1, "seed {seed}: {id} heard {heard} times, and has {listed} listed");
+            totals[listed] += 1;
+        }
+    }
+    assert!(totals.iter().all(|total| *total > 50), "{totals:?}");
 }
