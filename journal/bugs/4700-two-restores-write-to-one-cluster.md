@@ -12,4 +12,4 @@
 
 **Tests.** `a_restore_writes_nothing_where_another_has_been` and the next, in `crates/cli/tests/http/restores.rs`.
 
-**Cost.** One request. A restore that stops before its first object now needs a new cluster too, as the manual always said. A cluster that has not finished its upgrade from 0.2.0 cannot be claimed.
+**Cost.** One request. A restore that stops before its first object now needs a new cluster too, as the manual always said. A cluster that has not finished its upgrade from 0.2.0 cannot be claimed, and that release's command makes no claim.

@@ -539,3 +539,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4301](4301-a-paid-call-times-out-at-its-knock.md) | A paid handler's call timed out in a line that moved | Fixed |
 | [4703](4703-a-foreign-token-ends-this-clusters.md) | Revoking another cluster's root token ended this cluster's | Fixed |
 | [4302](4302-refused-buyers-outdate-each-other.md) | Buyers who were refused ran again until they got `conflict` | Fixed |
+| [4704](4704-a-beat-is-lost-after-a-freeze.md) | A repeating timer lost its beat at a takeover after a freeze | Fixed |

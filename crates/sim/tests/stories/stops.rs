@@ -269,6 +269,34 @@ fn a_timer_that_is_set_just_after_a_freeze_does_not_make_the_freeze_up() {
     assert_end_at(&mut cluster, &id, &["rang"], due);
 }
 
+/// Bug 4704. What it has heard of its members' wall clocks is then behind by the freeze.
+#[test]
+fn an_owner_whose_machine_froze_as_it_was_elected_keeps_the_beat() {
+    let ownerless = || {
+        let (mut cluster, id) = with_clock(Cluster::ready(Setup { checks_contract: false, ..Setup::new(4, 1) }));
+        let due = set(&mut cluster, &id, &["every"], 6 * SECOND);
+        cluster.run_for(2 * SECOND);
+        cluster.crash(1, Crash::Kill);
+        (cluster, id, due)
+    };
+    let (mut calm, id, _) = ownerless();
+    assert!(calm.run_until(SECOND, |cluster| cluster.owner_of(&id).is_some()));
+    let elected_at = calm.now();
+    for before in (1..=12).map(|step| step * 100) {
+        let (mut cluster, id, due) = ownerless();
+        cluster.run_to(elected_at - before);
+        for machine in 2..=4 {
+            cluster.set_drift(machine, -999_999);
+            cluster.pause_machine(machine, 500 * MS);
+        }
+        cluster.run_for(500 * MS);
+        (2..=4).for_each(|machine| cluster.set_drift(machine, 0));
+        cluster.run_to(due + SECOND);
+        let ticks = times(&mut cluster, &id, "ticked");
+        assert!(ticks[0].abs_diff(due) < 20 * MS, "at {ticks:?}, not {due}, with a freeze {before} µs before");
+    }
+}
+
 #[test]
 fn ticks_that_a_stop_has_left_behind_a_timer_regain_their_beat() {
     for machines in [1, 4] {

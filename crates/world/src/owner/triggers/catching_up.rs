@@ -71,11 +71,10 @@ impl Owner {
         let may_have_frozen = previous::may_have_owners_that_log_no_freeze(cx.link.format)
             && (0..FREEZE_MS_MAX).contains(&last_owners_ms.saturating_sub(members_ms));
         let before_ms = if may_have_frozen { last_owners_ms } else { members_ms };
-        let (least_ms, most_ms) = (lost_by(wall.earliest_ms, before_ms), lost_by(wall.latest_ms, members_ms));
+        let least_ms = lost_by(wall.earliest_ms, before_ms);
         let leap_ms = if least_ms >= LEAP_MS_MIN { least_ms } else { 0 };
         let beat_ms = by_owners_ms.saturating_sub(leap_ms);
-        let is_credible =
-            beat_ms.unsigned_abs() <= BEAT_MS_MAX && by_owners_ms <= most_ms.saturating_add(*SLACK_MS.end());
+        let is_credible = beat_ms.unsigned_abs() <= BEAT_MS_MAX;
         Loss {
             calendar: self.calendar_for(lead_ms + leap_ms as u64, Some(wall)),
             beat_ms: is_credible.then_some(beat_ms),
