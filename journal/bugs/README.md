@@ -540,3 +540,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4703](4703-a-foreign-token-ends-this-clusters.md) | Revoking another cluster's root token ended this cluster's | Fixed |
 | [4302](4302-refused-buyers-outdate-each-other.md) | Buyers who were refused ran again until they got `conflict` | Fixed |
 | [4704](4704-a-beat-is-lost-after-a-freeze.md) | A repeating timer lost its beat at a takeover after a freeze | Fixed |
+| [4705](4705-a-rotation-strips-the-clusters-file.md) | `token rotate --client-file` stripped the cluster's own file | Fixed |

@@ -103,8 +103,8 @@ pub async fn run(Args { action, once }: Args, common: &Common) -> anyhow::Result
         Action::Operator(new) => (TokenRole::Operator, new),
         Action::Metrics(new) => (TokenRole::Metrics, new),
         Action::List => return list(common),
-        Action::Rotate { target, delivery } => return rotate(&target, &delivery, key, common),
-        Action::Revoke { target } => return revoke(&target, key, common),
+        Action::Rotate { target, delivery } => return rotate(target.trim(), &delivery, key, common),
+        Action::Revoke { target } => return revoke(target.trim(), key, common),
         Action::Recover { credentials } => return recover(&credentials, key, common),
     };
     delivery.check(None, common)?;
@@ -194,6 +194,10 @@ impl Delivery {
 
     fn write(&self, made: &Made, common: &Common) -> anyhow::Result<()> {
         let Some(path) = &self.client_file else { return Ok(()) };
+        // It held the token that has ended, and has more than a client needs.
+        if is_operators(path).unwrap_or(false) {
+            return rewrite(path, &made.token);
+        }
         let ClusterFile { nodes, ca, .. } = common.cluster_file()?;
         let address = |ClusterNode { id, http, address, .. }| json!({ "id": id, "http": http, "address": address });
         let mut file = json!({ "token": made.token, "nodes": Vec::from_iter(nodes.into_iter().map(address)) });

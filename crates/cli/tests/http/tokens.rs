@@ -82,9 +82,19 @@ fn a_token_that_is_not_this_clusters_ends_none_that_is() {
     assert_eq!(makers(&cluster, &root), json!({ "operator": null, "north": ROOT }));
 
     for role in ["creator", "game", "login", "metrics", "operator"] {
-        let successor = run(&cluster, &["token", "rotate", &make(&cluster, &root, role, "any")]);
-        run(&cluster, &["token", "revoke", &successor]);
+        let successor = run(&cluster, &["token", "rotate", &(make(&cluster, &root, role, "any") + "\n")]);
+        run(&cluster, &["token", "revoke", &(successor + "\r\n")]);
     }
+}
+
+/// Bug 4705.
+#[test]
+fn a_rotation_into_the_clusters_own_file_changes_only_its_token() {
+    let cluster = Cluster::start(4);
+    let read = || serde_json::from_slice::<Value>(&std::fs::read(cluster.path()).unwrap()).unwrap();
+    let mut expected = read();
+    expected["token"] = run(&cluster, &["token", "rotate", ROOT, "--client-file", "cluster.json"]).into();
+    assert_eq!(read(), expected);
 }
 
 #[test]
