@@ -23,3 +23,5 @@ Later emits wait a second at most, and only once for a silent avatar. The emit t
 **Cost.** A public emit behind an addressed one waits for a commit of the avatar's shard. An outage of that shard that lasts over a second now loses addressed emits that used to come late, and so does a change of the object's own owner. Both say `missed`, but a Rust client of 0.2.0 does not hear the first. An emit within its region takes one letter less. None of this was timed.
 
 **Left.** An object that the stream does not show keeps its order only for each avatar. So does an attachment, for avatars other than its wearer, which has a marked test. Its public emit can also pass one for its wearer that was made before the stream had taken that avatar on. To mend these, an attachment's emits need one way. Its owner would keep them until each stream has asked for its part, or else send them all by the region.
+
+Neither was built. Keeping emits for streams that have yet to ask needs the attachment's owner to know the region's streams, and still leaves the copies that a wearer's move cuts off, which undid the second try. Sending all by the region makes each public emit a logged letter that a quota can refuse, and parts it from its object's views and its `delete`.

@@ -22,3 +22,5 @@ A sensor now skips inherited numbers only in frames that were first sent before 
 It costs a client one more request for each region and minute. `frames.test.js` shows it for both clients. The Rust client's session already keeps its frames in order.
 
 **Left.** With no time, a late copy of a run's first frame is byte for byte what a restarted server sends, and the released manual says that such a server's frame is taken. No rule can refuse the one and take the other. The same holds for a late frame at an owner that has had no other, and for the later of two late frames that are a second apart. One test is marked for the first case.
+
+A gateway's own second try, after a second with no owner, is such a frame too. It cannot supply the missing time, since that would make a copy that a proxy has held look new.

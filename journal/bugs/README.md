@@ -531,6 +531,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4200](4200-an-unknown-test-stops-a-right-sleeper.md) | A right stored sleeper is stopped if a node cannot work out its test | Open |
 | [4502](4502-a-refused-load-applies-late.md) | A late copy of a refused load made its objects | Partly fixed |
 | [4503](4503-a-late-frame-passes-its-resent-event.md) | A late frame's event passed the resend of the one before it | Fixed |
+| [4504](4504-four-slips-of-deploy-and-the-libraries.md) | Four slips of `deploy` and the libraries | Fixed |
 | [4702](4702-a-timer-fires-early-on-a-busy-core.md) | A timer fired some milliseconds early on a busy core | Fixed |
 | [4400](4400-branch-without-room.md) | A branch of `world.all` with no room ended its handler half-way | Fixed |
 | [4401](4401-listed-failure-ends-a-paid-handler.md) | One listed failure ended a paid handler in a full shard | Fixed |

@@ -177,6 +177,14 @@ class HealthyCluster(unittest.TestCase):
         self.assertEqual([(entry.number, entry.data) for entry in entries[599:601]], [(600, 600), (601, 1)])
         self.assertEqual(list(self.client.feed(1_199, creator="host")), entries[-1:])
 
+    def test_a_load_that_cannot_encode_a_later_object_says_how_to_go_on(self) -> None:
+        kegs = [{"id": f"cellar:keg{n}"} for n in range(5_001)]
+        with self.assertRaises(TypeError) as caught:
+            self.client.load([*kegs, {"id": "cellar:odd", "state": {"at": object()}}])
+        count, key = caught.exception.__notes__[0].split(" key=")
+        self.assertIn("first 5000 objects were made", count)
+        self.assertEqual(self.client.load(kegs, key=key), 5_001)
+
     def test_a_load_names_its_bad_object_and_goes_on_under_its_key(self) -> None:
         crates = [{"id": f"dock{n % 7}:crate{n}", "items": {"nails": n}} for n in range(1, 10_101)]
         self.client.create("dock3:crate5001")

@@ -61,10 +61,13 @@ function failedPath(id: string, number?: number): string {
   return number === undefined ? route`/objects/${id}/failed` : route`/objects/${id}/failed/${number}`;
 }
 
-async function* batches(objects: Iterable<object> | AsyncIterable<object>): AsyncGenerator<string[]> {
+async function* batches(
+  objects: Iterable<object> | AsyncIterable<object>,
+  encodeLine: (object: object) => string,
+): AsyncGenerator<string[]> {
   let [lines, characters]: [string[], number] = [[], 0];
   for await (const object of objects) {
-    const line = encode(object);
+    const line = encodeLine(object);
     lines.push(line);
     characters += line.length;
     if (lines.length < LOAD_LINES && characters < LOAD_CHARACTERS) continue;
@@ -136,7 +139,16 @@ export class Client {
     refuseUnknown(unknown);
     const { key, round, after } = keyOfLoad(given);
     let made = 0;
-    for await (const lines of batches(objects)) {
+    const encodeLine = (object: object): string => {
+      try {
+        return encode(object);
+      } catch (error) {
+        if (made === 0 || !(error instanceof LanternfallError)) throw error;
+        error.message += ` (the first ${made} objects were made)`;
+        throw Object.assign(error, { key: after("timeout") });
+      }
+    };
+    for await (const lines of batches(objects, encodeLine)) {
       const request = {
         method: "POST",
         path: route`/objects`,
@@ -411,7 +423,9 @@ export class Client {
     }
   }
 
-  private read<Answer>(path: string, query?: Query): Promise<Answer> {
+  private async read<Answer>(path: string, query?: Query): Promise<Answer> {
+    // A node would never see it, and so could not refuse it as it does any other.
+    if (query?.timeout_ms !== undefined) refuseUnknown({ timeout_ms: query.timeout_ms });
     return this.transport.request({ method: "GET", path, query }, this.timeoutMs);
   }
 

@@ -73,6 +73,12 @@ test("a load goes on under its key, and names its bad object", async (scope) => 
   for await (const id of world.listRegion("field")) listed.add(id);
   assert.equal(listed.size, 5003);
   await assert.rejects(world.load([{ id: "yard:a" }, { id: "no good" }]), { code: "invalid", message: /line 2/ });
+
+  const rest = objects.map(({ id }) => ({ id: `${id}-more` }));
+  const unsent = await failureOf(world.load([...rest, { id: "yard:b", state: { at: NaN } }]));
+  assert.match(unsent.message, /^invalid: .*first 5000 objects were made/);
+  assert.equal(await world.load(rest, { key: unsent.key }), 5003);
+  await assert.rejects(world.get("yard:a", { timeout_ms: 1 }), { code: "invalid", message: /timeout_ms/ });
 });
 
 for (const [status, code] of [

@@ -180,6 +180,22 @@ fn saves_are_deployed_logged_and_rolled_back() {
     assert_eq!((&status["scripts"][0]["script"], &status["scripts"][0]["handlers"]), (&json!("s"), &json!(runs)));
 }
 
+/// Bug 4504.
+#[test]
+fn a_save_during_an_outage_is_deployed_afterwards() {
+    let mut cluster = Cluster::start(4);
+    let file = cluster.dir().join("s.luau");
+    let save = |result: &str| fs::write(&file, format!("return {{ go = function() return '{result}' end }}")).unwrap();
+    save("old");
+    let deploys = Streaming::start(&cluster, "deploy s.luau --watch --timeout-ms 5000");
+    let first = wait_for("the first deploy", || deploys.next().get("hash").cloned());
+    cluster.kill_all();
+    save("new");
+    assert!(deploys.next()["error"].is_object());
+    cluster.restart_all(&cluster.ids());
+    assert_ne!(wait_for("the second deploy", || deploys.next().get("hash").cloned()), first);
+}
+
 #[test]
 fn following_the_log_outlives_its_node() {
     let mut cluster = Cluster::start(5);

@@ -93,9 +93,8 @@ impl Program {
         let read = |file: &PathBuf| Ok(Program::new(name.unwrap_or(&script_name(file)), Source::read(file)?));
         let programs = files.iter().map(read).collect::<anyhow::Result<Vec<_>>>()?;
         let whole = programs.iter().filter(|program| program.bundle.is_ok());
-        let modules: Vec<PathBuf> = whole.flat_map(|it| &it.files[1..]).map(|(_, file)| file.path.clone()).collect();
-        Ok(programs
-            .into_iter()
-            .partition(|it| !modules.iter().any(|path| path == it.path()) || !it.cannot_stand_alone()))
+        let real = |path: &Path| path.canonicalize().unwrap_or_else(|_| path.to_owned());
+        let modules: Vec<PathBuf> = whole.flat_map(|it| &it.files[1..]).map(|(_, file)| real(&file.path)).collect();
+        Ok(programs.into_iter().partition(|it| !modules.contains(&real(it.path())) || !it.cannot_stand_alone()))
     }
 }

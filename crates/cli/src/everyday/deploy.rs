@@ -159,6 +159,19 @@ async fn deploy(
     Ok(())
 }
 
+/// Sits out an outage, under one key, so that no later save comes between its tries.
+async fn deploy_save(program: &Program, client: &Client, common: &Common) {
+    let key = doubt::new_key();
+    while let Err(error) = deploy(program, None, &key, client, common).await {
+        let may_pass = error.code.is_transient() && !error.is_final();
+        common.report(&error.into());
+        if !may_pass {
+            return;
+        }
+        tokio::time::sleep(10 * POLL_PERIOD).await;
+    }
+}
+
 /// Compares contents, a script's modules' too, which sees a save however the editor makes it. The files must hold
 /// still for one period, so that half a save is not deployed.
 async fn watch(args: &Args, client: &Client, common: &Common) -> anyhow::Result<()> {
@@ -169,9 +182,7 @@ async fn watch(args: &Args, client: &Client, common: &Common) -> anyhow::Result<
         for (seen, tried) in seen.iter_mut().zip(&mut tried) {
             let Ok(now) = Source::read(seen.path()).map(|source| Program::new(&seen.name, source)) else { continue };
             if now == *seen && tried.as_ref() != Some(&now) {
-                if let Err(failure) = deploy(&now, None, &doubt::new_key(), client, common).await {
-                    common.report(&failure.into());
-                }
+                deploy_save(&now, client, common).await;
                 *tried = Some(now.clone());
             }
             *seen = now;

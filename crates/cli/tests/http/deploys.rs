@@ -114,6 +114,8 @@ fn a_required_file_is_a_mere_module_only_if_it_cannot_stand_alone() {
         lanternfall().current_dir(&folder).args(["check", "door.luau", "part.luau"]).output().unwrap().status.success()
     };
     assert!(passes("return { go = function() world.after(100, 'close') end }"));
+    let by_another_path = lanternfall().current_dir(&folder).args(["check", "door.luau", "./part.luau"]).output();
+    assert!(by_another_path.unwrap().status.success());
     assert!(!passes("return { go = function() world.after(100, 'clos') end }"));
     assert!(!passes("return { state_version = '2', _upgrade = function() end, go = function() end }"));
 }
