@@ -4,6 +4,39 @@ A fix may not weaken the test that it has to pass. So independent reviews, which
 They judged by reading, except where [a fault was planted](#planted-faults).
 Each verdict speaks of the bugs as they were then. Many have since been fixed, and [their list](bugs/README.md) says which.
 
+## From db3fe5cb on
+
+The reader wrote none of these changes, and went through every removed or altered line. They were judged by reading, and no fault was planted. None hides a loss.
+Tests that only lost a mark or gained cases are left out.
+
+### New allowances and weaker promises
+
+| Change | What it lets through | Verdict |
+|---|---|---|
+| `line` lets later handlers pass a call that waits behind an overdue write (seed 101005958) | Any overtaker, from 250 ms after that write until its answer | A new allowance. 0.2.0 does this too, but its manual does not say so. Isolation forces it, since a slow target looks like a failed one. Too wide, as in the next row |
+| `errors` counts a call's wait for its object's open writes (seed 96004068) | Up to 2 s for each such write | A new allowance, for a wait that 0.2.0's promises list. Too wide: it has no end, and counts writes that the waiter should have barred |
+| limits.md lifts the limit on undelivered letters for a handler that others wait for | One creator can fill a shard's budget | A weaker promise. A tester showed it shutting another creator out |
+| limits.md ends a handler that has kept memory from others for ten minutes | A paid caller ends half-way and is listed, even if room would have come | A weaker promise. It replaces [a hang](bugs/3703-calls-wait-for-room-in-a-circle.md), but its story accepts any listed end |
+| http-api.md says that a late copy of a load with no `round` tries refused lines afresh | Objects from a load that was refused | A warning, and no fix. [That rest](bugs/4502-a-refused-load-applies-late.md) is marked and listed |
+| security.md needs one more node beside a restarted one and one that was out of touch | A bare majority that takes no token | Stands. It could take [a revoked one](bugs/2007-woken-process-vouches-for-its-list.md) |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `line` leaves out an event that is kept for new code (seed 96003487) | The checker was wrong. 0.2.0's manual has that wait, and the witness names the very run |
+| The checkers of waits go by a dropped handler's witnessed end | Stricter. The 4 s remain only for one that was lost with its owner |
+| `two_disks.rs` wants the count of a twin run, not one within 2 of all that was acknowledged | A wrong test, replaced by one as strict. Nothing bounds a commit index's lag. The count is now exact, and the twin run shows that nothing is lost |
+| Bug 2007's story kills a switch, where it cut the power | A wrong test, replaced by one as strict. It had reset the clock under a process that survives. Its assertions are the same |
+| The split in `twins.rs` always has a doubted map | Harder, but the old cases no longer run |
+| The simulator's taker and `read_pages` ask for serials | As strict, under a changed rule. But nothing restores the pages that 0.2.0's command reads from a finished upgrade |
+| `commands.rs` names a token by its id when all answers are lost | As strict. A whole token is now checked first, and must then stay live |
+| A token that ends itself, in `commands.rs` | New. It starts over after a `timeout`, so it would miss a fault that shows only sometimes |
+| Bug 3506's test excuses another avatar's event after 250 ms | Stricter. 0.2.0's promises say so, and the old case has no excuse |
+| `outages.rs`, `accounts.rs`, `gaps.rs`, `failed-sends.test.luau`, the log's notes of twins | Stricter. Each keeps its old case |
+| promises.md names `world.destroy` and `conflict` beside an undecided trade | As strict. 0.2.0 did that, and its manual said so of a burn and a destroy |
+| limits.md on a letter behind one that lacks room, and on stored sleepers; script-api.md on a sender that goes | Stricter. Each lost an excuse |
+
 ## From 1d7699ed on, by a later reader
 
 The reader wrote none of these changes. Those with figures were run, and the rest judged by reading. No fault was planted. Tests that only lost a mark or gained cases are left out.
@@ -30,8 +63,8 @@ The reader wrote none of these changes. Those with figures were run, and the res
 | A restored transfer's `to_version` has bounds, and no exact value | A version that is in no row of the list of transfers | Stands. It now also covers a receiver that had not applied it |
 | Bug 1217's test asks for a refusal at deploy | A stored sleeper that misses an edit | The old case is marked as bug 2212 |
 | `names.rs` and `accepted.luau` each lost a case, with a fix that was taken back | A stored sleeper that oversells by a kept table; a refusal of an update under a made key | As before those fixes. The oversell now has a marked test of its own |
-| Bug 132's stories strike one handler | A third creator that loses that handler, and paid handlers that end at a third strike | The old stories asked for more, and nothing marks the difference |
-| `room.rs` expects a half-way end only of a write with a short timeout | Nothing new, but it asserts what is left of bug 2400 as right | That rest has no mark |
+| Bug 132's stories strike one handler | A third creator that loses that handler, and paid handlers that end at a third strike | The old stories asked for more. The paid handlers now have a marked story |
+| `room.rs` expects a half-way end only of a write with a short timeout | Nothing new, but it asserts what is left of bug 2400 as right | That rest has since been marked |
 | The clients' tests expect `timeout` for a change that nodes have only turned away | Doubt about a change that never applied | Stands. A balancer's copy may still apply it |
 
 ### As strict, or stricter
@@ -409,7 +442,7 @@ One reader, who wrote none of these changes, judged them by their diffs. No faul
 | Change | Verdict | Why |
 |---|---|---|
 | `serial` reads a self-call's views in place (b339762e) | As strict | Each view is still checked, and now at one place among its callee's writes |
-| `line` names its overtakers (b339762e) | As [asked for](#two-allowances-of-the-simulators-checkers) | It allows no other. Sends and the next of a lane have no bound, so it would miss starvation by those |
+| `line` names its overtakers (b339762e) | As [asked for](#two-allowances-of-the-simulators-checkers) | It allowed no other, until [an overdue write](#from-db3fe5cb-on) became a third. Sends and the next of a lane have no bound, so it would miss starvation by those |
 | The checkers and stories of bare names (b67f0c56) | As strict, under a changed rule | Every use must be refused. Only stories have such objects now, and none has a key's outcome that a release kept for one |
 | `contract` lets a watermark be lost | As strict, under a changed rule | It still may not pass a frame, and ages are judged as before |
 | `followers_that_restart_during_a_hidden_pause…` brings node 3 back | As strict | The manual has that shard wait. The owner has 2 s to give an old answer, and another story needs an answer with one restarted |
