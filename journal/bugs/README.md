@@ -542,3 +542,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4302](4302-refused-buyers-outdate-each-other.md) | Buyers who were refused ran again until they got `conflict` | Fixed |
 | [4704](4704-a-beat-is-lost-after-a-freeze.md) | A repeating timer lost its beat at a takeover after a freeze | Fixed |
 | [4705](4705-a-rotation-strips-the-clusters-file.md) | `token rotate --client-file` stripped the cluster's own file | Fixed |
+| [4202](4202-a-restore-leaves-an-empty-roster.md) | A restore left an empty roster behind | Fixed |

@@ -7,7 +7,7 @@ use crate::world::World;
 use fastrand::Rng;
 use lanternfall_client::Call;
 use lanternfall_model::backup::{Backup, FREEZE_MS, Lists, PAGE_BYTES, Page, Row, address_of, shard_addresses};
-use lanternfall_model::messages::{KeyedPage, feed_id};
+use lanternfall_model::messages::{KeyedPage, feed_id, region_of_roster, roster_id};
 use lanternfall_model::protocol::{Admin, Create, Op, Reply, Transfer};
 use lanternfall_model::space::{Sensor, Sphere};
 use lanternfall_model::{
@@ -116,6 +116,21 @@ fn a_send_whose_refusal_was_on_its_way_does_not_run_after_a_later_one() {
         let codes = failures(cluster, &desk).failed.into_iter().map(|it| it.error.unwrap().code);
         assert_eq!((cluster.field("far:desk", "n"), Vec::from_iter(codes)), (json!(1), vec![Code::NotFound]));
     }
+}
+
+#[test]
+fn a_roster_that_is_emptied_during_a_restore_is_removed() {
+    let old = &mut world();
+    let node = old.owner_of("ada").unwrap() % 5 + 1;
+    let [first, second] = ["north", "south"].map(|prefix| old.id_on(node, prefix));
+    place(old, &first);
+    old.run_for(100 * MS);
+    old.hold(|message| matches!(message, PeerMessage::Letters(_)));
+    place(old, &second);
+    let new = &mut Cluster::ready(Setup::new(5, 1));
+    new.restore_file(&file_of(&back_up(old, &mut random())), &mut random(), |new| new.run_for(100 * MS)).unwrap();
+    let ids = back_up(new, &mut random()).into_iter().flat_map(|page| page.rows).map(|row| row.id);
+    assert_eq!(Vec::from_iter(ids.filter(|id| region_of_roster(id).is_some())), [roster_id(&second)]);
 }
 
 /// The pages of a world that has been given the rows which `make` derives from an ordinary one.

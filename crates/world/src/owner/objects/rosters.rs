@@ -43,16 +43,20 @@ impl Owner {
         let news = if value.is_nil() { News::Went(avatar.clone()) } else { News::Came(avatar.clone()) };
         let has_gone = value.is_nil();
         self.record(Effect::Stored { id: id.clone(), store: AVATARS, key: avatar.clone(), value }, cx);
-        // A restore must still find the object that it has yet to start.
-        if self.books.store_of(id, &AVATARS).is_none() && !self.books.is_dormant(id) {
-            self.record(Effect::Delete { id: id.clone() }, cx);
-        }
+        self.remove_roster_if_empty(id, cx);
         if self.readers.streams.count_of(id) > 0 {
             self.books.emit_with_turn(Outgoing::Roster(region_of(id).into(), Box::new(news)));
             // A stream forgets those for whom it had no room.
             if has_gone && self.books.store_of(id, &AVATARS).is_some_and(|it| it.len() == limits::AVATARS_PER_STREAM) {
                 self.show_roster(region_of(id).into());
             }
+        }
+    }
+
+    pub(in crate::owner) fn remove_roster_if_empty(&mut self, id: &Name, cx: &Context) {
+        // A restore must still find the object that it has yet to start.
+        if self.books.store_of(id, &AVATARS).is_none() && !self.books.is_dormant(id) {
+            self.record(Effect::Delete { id: id.clone() }, cx);
         }
     }
 
