@@ -10,7 +10,7 @@
 
 **The rest.** A tester of the fix showed that the failure can come first, and the sender go before the reply has run. The reply then ended with the object's other timers, whether it was due, waiting in the line or to be tried again.
 Its letter has gone by then, so the reply itself is listed, with its `error` and `context`, as a send from the object to itself. A retry runs it on an object that has that id again.
-A sender whose id was made again before the receipt came used to count as having cancelled. An object that is younger than the letter is now not taken for its sender.
+A sender whose id was made again before the receipt came used to count as having cancelled. An object that is younger than the reply's timer is now not taken for its sender.
 
 | Not chosen | Why |
 |---|---|
@@ -18,6 +18,9 @@ A sender whose id was made again before the receipt came used to count as having
 | List the send at once, and take it off when the reply has run | A retry by hand in between would repeat a send that the script may repeat too |
 | Keep the send in the reply's timer | Large arguments would need room there, and could make the reply wait or time out |
 
-**Cost.** A removal looks at each of its object's timers. A reply is known by its arguments, so a script's own unnamed timer that passes a reply's `error` and `context` on unchanged is listed too.
+**Cost.** A removal looks at each of its object's timers. A reply that a node of 0.2.0 has set lacks the mark below, and still ends with its object once it is due.
+
+**The retest** found two faults. A reply was known by its arguments, so a script's own timer that passed those on was listed too. Its timer's number now has the top bit set, which any release can store.
+And the sender's age was held against the letter's number, which a restore gives anew. The timer's number is in the letter, and stays.
 
 **Tests.** `failed-sends.test.luau`, and the seeded story `each_failure_is_heard_or_listed_once_whenever_its_sender_goes`.

@@ -66,6 +66,7 @@ local COURIER = [[return {
         if event.args.context == "reads" then world.read("far:book", { fresh = true }) end
         self.state.heard = event.args.error and event.args.error.code
         if event.args.context == "leaves on hearing" then world.destroy() end
+        if event.args.context == "keeps a reminder" then world.after(60000, "_heard", event.args) end
     end,
     leave = function() world.destroy() end,
     pay = function() end,
@@ -96,7 +97,8 @@ for _, way in { "holds", "is closing", "is retried", "reads" } do
     end)
 end
 
-for way, to in { ["cancels"] = "bank:nothing", ["leaves on hearing"] = "bank:nothing", ["holds"] = "bank:treasury" } do
+for _, way in { "cancels", "leaves on hearing", "keeps a reminder", "holds" } do
+    local to = if way == "holds" then "bank:treasury" else "bank:nothing"
     test(`nothing is listed if one that sends to {to} {way}`, function()
         send_courier(way, to)
         expect(#sim.failed("arena:courier"), 0)

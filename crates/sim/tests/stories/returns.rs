@@ -286,3 +286,19 @@ fn each_failure_is_heard_or_listed_once_whenever_its_sender_goes() {
     }
     assert!(totals.iter().all(|total| *total > 50), "{totals:?}");
 }
+
+#[test]
+fn a_restore_lists_the_failure_of_a_sender_whose_id_has_been_made_again() {
+    let cluster = &mut crate::world::world();
+    cluster.deploy("courier", COURIER).unwrap();
+    for id in ["arena:courier", "bank:till"] {
+        cluster.create(id, Some("courier"), json!({}), &[]).unwrap();
+    }
+    cluster.event("arena:courier", "run", json!({ "to": "bank:till", "ms": 3_000 })).unwrap();
+    cluster.call("arena:courier", Op::Delete).unwrap();
+    cluster.create("arena:courier", Some("courier"), json!({}), &[]).unwrap();
+    let cluster = &mut crate::restore::restored(cluster);
+    cluster.run_for(5 * SECOND);
+    let Ok(Reply::Failed(list)) = cluster.call("arena:courier", Op::Failed(FailedOp::List)) else { panic!("no list") };
+    assert_eq!(list.failed.len(), 1);
+}

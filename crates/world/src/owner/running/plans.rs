@@ -119,7 +119,7 @@ impl Owner {
         match call {
             Call::Timer { mut name, ms, repeats, args } => {
                 if is_unnamed(&name, repeats, &args) {
-                    name = self.free_timer_name(own, &name);
+                    name = self.free_timer_name(own, &name, 0);
                 } else {
                     self.replace_runs(own, &name, ms == 0, cx);
                 }

@@ -32,9 +32,9 @@ impl Owner {
         match &letter.op {
             // No reply can run, so it ends as a plain send does.
             Op::Event { name, args, avatar, .. }
-                if let (Some((name, Purpose::Ask(_))), Ok(Reply::Unmade(error)) | Err(error)) =
+                if let (Some((name, Purpose::Ask(timer))), Ok(Reply::Unmade(error)) | Err(error)) =
                     (Purpose::split(name), &outcome)
-                    && self.has_lost_sender(number, letter) =>
+                    && self.has_lost_sender(&letter.sender.object, timer) =>
             {
                 let op = Op::Event { name: name.into(), args: args.clone(), avatar: avatar.clone(), offer: None };
                 let (sender, to) = (letter.sender.clone(), letter.to.clone());

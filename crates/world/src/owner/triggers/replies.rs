@@ -9,18 +9,21 @@
 
 use crate::Letter;
 use crate::context::Context;
-use crate::ledger::Timer;
+use crate::ledger::{Object, Timer};
 use crate::owner::Owner;
 use crate::previous::reports_only_when_idle;
 use lanternfall_model::messages::Purpose;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::serial::Serial;
-use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Packed, Value, handler_of, is_unnamed_timer_of, limits};
+use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Packed, Value, handler_of, limits};
 use lanternfall_script::Call;
 use std::collections::BTreeMap;
 
 /// What a timer is charged covers an outcome of this size.
 const PREPAID_OUTCOME_BYTES: usize = 128;
+
+/// An unnamed timer's number is the revision at which it was set. That of a reply has this added, which tells it from a script's own.
+const REPLY_NUMBERS: u64 = 1 << 63;
 
 const ASKING_INTERVAL: Micros = 100 * MS;
 const ANSWER_TIME: Micros = 1_000 * MS;
@@ -64,14 +67,17 @@ fn timed_out(context: Packed) -> Packed {
 
 /// What a run of this timer would tell its script, if it is the reply to a send that has failed with no effect.
 fn failure_in(timer: &str, args: &Packed) -> Option<Error> {
-    if !is_unnamed_timer_of(timer, handler_of(timer)) {
-        return None;
-    }
     let (words, context) = (Packed::from_bytes(args.field(b"error")), Packed::from_bytes(args.field(b"context")));
     let word =
         |key| if let Value::Text(text) = Value::read(words.field(key)) { str::from_utf8(text).ok() } else { None };
     let error = Code::parse(word(b"code")?)?.because(word(b"message")?);
-    (*args != timed_out(context.clone()) && *args == args_of(Err(error.clone()), context)).then_some(error)
+    (number_of(timer)? >= REPLY_NUMBERS && words.field(b"had_effect").is_empty() && *args != timed_out(context))
+        .then_some(error)
+}
+
+/// That of an unnamed timer.
+fn number_of(timer: &str) -> Option<u64> {
+    u64::from_str_radix(timer.strip_prefix(handler_of(timer))?.strip_prefix('#')?, 16).ok()
 }
 
 /// The timer that a send with this reply sets.
@@ -89,7 +95,8 @@ impl Owner {
         of_send: Option<Serial>,
         cx: &Context,
     ) -> Name {
-        let (timer, due_ms) = (self.free_timer_name(id, &reply.0), self.books.timer_due_in(limits::REPLY_MS));
+        let (timer, due_ms) =
+            (self.free_timer_name(id, &reply.0, REPLY_NUMBERS), self.books.timer_due_in(limits::REPLY_MS));
         let name = Purpose::Ask(&timer).mark(name);
         let serial = of_send.map(Serial::next);
         self.set_timer(id, Timer { serial, ..Timer::new(timer, due_ms, None, timed_out(reply.1)) }, cx);
@@ -131,11 +138,10 @@ impl Owner {
         true
     }
 
-    /// Whether the object that has written this letter is gone, even if another has its id.
-    pub(in crate::owner) fn has_lost_sender(&self, number: u64, letter: &Letter) -> bool {
-        let id = &letter.sender.object;
-        let is_awaited = || timer_of(letter).is_some_and(|name| self.books.timer(id, &name).is_some());
-        self.books.objects.get(id).is_none_or(|object| object.made_by() > number && !is_awaited())
+    /// Whether the object that has set this reply's timer is gone, even if another has its id. A restore keeps both numbers.
+    pub(in crate::owner) fn has_lost_sender(&self, id: &Name, timer: &str) -> bool {
+        let is_younger = |object: &Object| number_of(timer).is_some_and(|it| object.made_by() > it % REPLY_NUMBERS);
+        self.books.objects.get(id).is_none_or(|it| is_younger(it) && self.books.timer(id, &timer.into()).is_none())
     }
 
     /// A timer will never run, since its object is going or gone. If it has a failure to tell, it is listed as a send to that object.
