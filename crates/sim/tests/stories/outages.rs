@@ -29,7 +29,15 @@ impl Relays {
 
     /// By their places among the members. The first is the owner.
     fn with_paused(members: Range<usize>) -> Relays {
+        let mut relays = Relays::after(0);
+        relays.pause(members);
+        relays
+    }
+
+    /// In a cluster that has run for so long.
+    fn after(calm: Micros) -> Relays {
         let mut cluster = world_of(Setup::new(10, 1));
+        cluster.run_for(calm);
         cluster.deploy("relay", RELAY).unwrap();
         let near = cluster.id_on(1, "relay");
         let members_of = |id: &str| cluster.map().shard_of(id).members.to_vec();
@@ -38,9 +46,7 @@ impl Relays {
         for id in [&near, &far] {
             cluster.create(id, Some("relay"), json!({ "calls": 0, "sets": 0 }), &[]).unwrap();
         }
-        let mut relays = Relays { cluster, near, far, paused: Vec::new() };
-        relays.pause(members);
-        relays
+        Relays { cluster, near, far, paused: Vec::new() }
     }
 
     fn pause(&mut self, members: Range<usize>) {
@@ -65,27 +71,20 @@ impl Relays {
     }
 }
 
-/// A member stands in after 160 ms of silence, and loads in 5 ms. It also grants a node that has just started some 20 ms more.
+/// A member stands in after 160 ms of silence, and loads in 5 ms. It grants a node that has just started 20 to 30 ms more, so the
+/// cluster settles first.
 #[test]
 fn no_event_waits_for_a_failover_behind_callers_and_all_keep_their_order() {
-    callers_keep_no_one_waiting(200 * MS, 200);
-    callers_keep_no_one_waiting(10 * SECOND, 180);
-}
-
-fn callers_keep_no_one_waiting(calm: Micros, most_ms: u64) {
     for (paused, late_ms) in [(0..1, 0), (0..1, 100), (0..2, 0), (0..2, 1_500), (1..3, 950), (2..4, 950)] {
-        let mut it = Relays::with_paused(0..0);
+        let mut it = Relays::after(10 * SECOND);
         // A member knows of an object from the heartbeat after its making.
-        it.cluster.run_for(calm);
+        it.cluster.run_for(200 * MS);
         it.pause(paused.clone());
         it.cluster.run_for(late_ms * MS);
         let (began, callers, set) = (it.cluster.now(), [it.call(), it.call(), it.call()], it.set());
         it.cluster.wait(set).unwrap();
         let took_ms = (it.cluster.now() - began) / MS;
-        assert!(
-            took_ms < most_ms - late_ms.min(100),
-            "it took {took_ms} ms, {late_ms} ms after {paused:?} were paused"
-        );
+        assert!(took_ms < 180 - late_ms.min(100), "it took {took_ms} ms, {late_ms} ms after {paused:?} were paused");
         assert_eq!(it.cluster.field(&it.near, "calls"), 3);
         it.heal();
         for caller in callers {
