@@ -33,7 +33,7 @@ A handler that has had an effect is not subject to its client's deadline, the pa
 | `conflict` | Its burn or destroy meets a trade that has no verdict for a second | That trade needs a failed server. |
 | `limit`, `overloaded` | The full share is another creator's, or the avatars' | Whoever fills that share could keep the handler's object closed. |
 | `limit` | Its creator's objects have used 2,000 script names, which is twice the quota, or its party's inventory is full | Nothing frees the first, and only that player the second. |
-| The one that it waits out | It has kept others waiting, or waited in a spent reserve, for ten minutes; or such handlers fill a quarter of the budget | It may be in the way of the handler that would make room. |
+| The one that it waits out | It has kept others waiting, or waited while handlers nearly fill its share, for ten minutes; or such handlers fill a quarter of the budget | It may be in the way of the handler that would make room. |
 | `partial` | A keyed callee has had its effect, and the keys' reserve cannot hold its result | The result is gone. |
 
 Calls' keys last a day. So once they are full, a shop that is paid before its keyed call loses one sale in each ten minutes, and its other buyers are refused.

@@ -519,7 +519,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [3504](3504-a-kept-emit-takes-a-nil-addressee.md) | A kept emit takes a `to` that is nil | A limit |
 | [3505](3505-a-quiet-stream-outlasts-a-cut.md) | A cut-off node's quiet stream ended a second late | Fixed |
 | [3506](3506-a-frames-event-passes-an-asker.md) | In an HTTP frame, an event passes one that asks about its callee | Open |
-| [3703](3703-calls-wait-for-room-in-a-circle.md) | Calls that waited for room held each other up | Fixed |
+| [3703](3703-calls-wait-for-room-in-a-circle.md) | Calls that waited for room held each other up | Partly fixed |
 | [3703](3703-calls-wait-for-room-in-a-circle.md) | Calls that wait for room can hold each other up | Open |
 | [4300](4300-later-kinds-are-overlooked.md) | Objects that were made after a script's delete were overlooked | Fixed |
 | [3506](3506-a-frames-event-passes-an-asker.md) | In an HTTP frame, an event passes one that asks about its callee | Fixed |
@@ -533,7 +533,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4503](4503-a-late-frame-passes-its-resent-event.md) | A late frame's event passed the resend of the one before it | Fixed |
 | [4504](4504-four-slips-of-deploy-and-the-libraries.md) | Four slips of `deploy` and the libraries | Fixed |
 | [4702](4702-a-timer-fires-early-on-a-busy-core.md) | A timer fired some milliseconds early on a busy core | Fixed |
-| [4400](4400-branch-without-room.md) | A branch of `world.all` with no room ended its handler half-way | Fixed |
+| [4400](4400-branch-without-room.md) | A branch of `world.all` with no room ended its handler half-way | Partly fixed |
 | [4401](4401-listed-failure-ends-a-paid-handler.md) | One listed failure ended a paid handler in a full shard | Fixed |
 | [4402](4402-start-without-room-elsewhere.md) | A paid call failed if its callee's start had found no room elsewhere | Fixed |
 | [4201](4201-a-restore-mixes-the-ages-of-history.md) | After a restore, new transfers pushed out recent rows of history before old ones | Fixed |

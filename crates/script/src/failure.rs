@@ -152,6 +152,16 @@ pub fn has_place(message: &str) -> bool {
     message.split(':').nth(1).is_some_and(|line| line.parse::<u32>().is_ok())
 }
 
+/// The error on top of the stack, if `push_error` has made it. The stack stays as it is.
+pub fn raised_by_world(stack: Stack, run: &Run) -> Option<Error> {
+    stack.at(-1).table().filter(|table| is_error(stack, *table))?;
+    let top = stack.top();
+    stack.reserve(4);
+    let error = coded(stack);
+    stack.set_top(top);
+    error.map(|error| run.causes.restore(error))
+}
+
 /// The reply for the uncaught error on top of the stack.
 pub fn uncaught(stack: Stack, run: &Run, script: &str, line: Option<u32>) -> Error {
     stack.reserve(4);

@@ -14,7 +14,7 @@ use crate::running::{self, Culprit, Piece, Refused, Running, Strike, Suspect, Ta
 use crate::store::{FEW_STRINGS, FailedLoad, Holding, ModuleId, Store};
 use crate::{Answer, Call, Host, Invocation, Looks, Script, StoreRead, Ticket, Turn, TurnEnd};
 use lanternfall_model::stores::StoreQuery;
-use lanternfall_model::{Name, Packed, handler_of};
+use lanternfall_model::{Error, Name, Packed, handler_of};
 use replay::Replay;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -106,11 +106,6 @@ impl Handler {
     /// Whether it waits inside `world.all`.
     pub fn is_forked(&self) -> bool {
         self.0.run.is_forked()
-    }
-
-    /// Whether a `world.all` keeps an error, which it will raise once its other branches have ended.
-    pub fn has_failed_branch(&self) -> bool {
-        self.0.run.has_failed_branch()
     }
 
     /// Whether a paused turn has read something that is different in this state and version of its object.
@@ -285,6 +280,12 @@ impl Engine {
     /// Whether a suspended handler would catch an error in answer to this call.
     pub fn catches(&self, handler: &Handler, ticket: Ticket) -> bool {
         handler.0.run.catches(&self.store.heaps[self.store.modules[handler.0.module].heap], ticket)
+    }
+
+    /// An error of a branch's call that will end a suspended handler once its other branches have ended.
+    pub fn find_uncaught(&self, handler: &Handler, is_wanted: impl Fn(&Error) -> bool) -> Option<Error> {
+        let heap = &self.store.heaps[self.store.modules[handler.0.module].heap];
+        handler.0.run.uncaught_errors(heap).find(|error| is_wanted(error)).cloned()
     }
 
     /// Where a handler waits for this call, or else where it was preempted, as in `Place::stack`.

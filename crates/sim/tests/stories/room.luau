@@ -327,10 +327,13 @@ function till.file_twice(self: any, event: any)
         self.state.paid += 1
     end
     if args.clerk then
-        world.call(args.clerk, "file_twice", { to = args.to, log = args.log, load = args.load })
+        world.call(args.clerk, "file_twice", { to = args.to, log = args.log, load = args.load, ms = args.ms })
     else
         world.all({
             function()
+                if args.ms then
+                    world.sleep(args.ms)
+                end
                 world.call(args.log, "take_slowly", nil, { hold = false })
             end,
             function()
@@ -345,6 +348,41 @@ function till.forward(self: any, event: any)
     self.state.paid += 1
     world.call(event.args.via, "send_on", event.args.send)
     self.state.done += 1
+end
+
+function till.try_both(self: any, event: any)
+    local function note()
+        world.call(event.args.log, "take")
+    end
+    local function keep()
+        world.call(event.args.to, "keep", "small")
+    end
+    if event.args.is_caught_inside then
+        world.all({
+            note,
+            function()
+                pcall(keep)
+                error("sold out")
+            end,
+        })
+    end
+    self.state.refusal = select(2, pcall(world.all, { note, keep })).code
+end
+
+function till.scatter(_, event: any)
+    world.call(event.args.clerk, "send_load", event.args)
+end
+
+function till.send_load(_, event: any)
+    for _ = 1, 3 do
+        world.send(event.args.to, "take_in_turn", { ms = event.args.ms, load = string.rep("x", 20_000) })
+    end
+end
+
+function till.take_in_turn(self: any, event: any)
+    self.state.taken += 1
+    world.sleep(event.args.ms, { hold = true })
+    self.state.done = self.state.taken
 end
 
 function till.audit()

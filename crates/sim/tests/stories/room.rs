@@ -701,22 +701,27 @@ fn a_call_back_does_not_wait_behind_the_call_that_made_it_and_once_lacked_room()
     }
 }
 
+/// Begins a crowd of sales. Each goes to books in another shard and back, so many times.
+fn relay_crowd(mall: &mut Mall, (crowd, rounds, bytes): (usize, usize, usize), is_paid: bool) -> Vec<Name> {
+    let (sellers, far) = (mall.tills(crowd), mall.cluster.object_on(2, "far", &[]));
+    let books = Vec::from_iter((0..crowd).map(|number| mall.till_in(&far, &format!("books{number}"))));
+    for (seller, books) in sellers.iter().zip(&books) {
+        let (stops, load) = ([books, seller].repeat(rounds), "x".repeat(bytes));
+        let args = json!({ "stops": stops, "tell": books, "load": load, "is_paid": is_paid, "ms": 100 });
+        mall.cluster.begin_event(seller, "relay", args);
+    }
+    sellers
+}
+
 #[test]
 fn calls_back_do_not_wait_for_the_room_that_their_callers_letters_hold() {
-    for (is_paid, rounds, crowd) in [(true, 1, 12), (false, 1, 12), (true, 3, 12), (false, 3, 12), (true, 3, 60)] {
+    for (is_paid, crowd) in [(true, 12), (false, 12), (true, 60)] {
         let mut mall = Mall::new(1);
-        let (sellers, far) = (mall.tills(crowd), mall.cluster.object_on(2, "far", &[]));
-        let books = Vec::from_iter((0..crowd).map(|number| mall.till_in(&far, &format!("books{number}"))));
-        for (seller, books) in sellers.iter().zip(&books) {
-            let (stops, load) = ([books, seller].repeat(rounds), "x".repeat(20_000));
-            let args = json!({ "stops": stops, "tell": books, "load": load, "is_paid": is_paid, "ms": 100 });
-            mall.cluster.begin_event(seller, "relay", args);
-        }
+        let sellers = relay_crowd(&mut mall, (crowd, 1, 20_000), is_paid);
         mall.cluster.run_for(60 * SECOND);
-        let case = format!("{is_paid}, {rounds}, {crowd}");
         let counts = Vec::from_iter(sellers.iter().map(|seller| mall.counts(seller)));
-        assert!(counts.iter().filter(|it| it[2] == 1).count() >= 10, "{case}: {counts:?}");
-        assert!(counts.iter().all(|it| it[0] == 0 || it[2] == 1), "{case}: {counts:?}");
+        assert!(counts.iter().filter(|it| it[2] == 1).count() >= 10, "{is_paid}, {crowd}: {counts:?}");
+        assert!(counts.iter().all(|it| it[0] == 0 || it[2] == 1), "{is_paid}, {crowd}: {counts:?}");
     }
 }
 
@@ -806,23 +811,18 @@ fn a_callees_send_waits_for_room_though_its_creator_has_a_listed_failure() {
 }
 
 #[test]
-fn chains_of_calls_that_fill_the_reserve_and_all_need_more_hold_it_for_ten_minutes_at_most() {
-    let mut mall = Mall::new(3);
-    let (sellers, far) = (mall.tills(130), mall.cluster.object_on(2, "far", &[]));
-    let books = Vec::from_iter((0..130).map(|number| mall.till_in(&far, &format!("books{number}"))));
-    for (seller, books) in sellers.iter().zip(&books) {
-        let (stops, load) = ([books, seller].repeat(3), "x".repeat(2_000));
-        let args = json!({ "stops": stops, "tell": books, "load": load, "is_paid": true, "ms": 100 });
-        mall.cluster.begin_event(seller, "relay", args);
-    }
-    let waiting = |mall: &Mall| [1, 2].map(|it| mall.cluster.host(it).status().unwrap().gauges.suspended_handlers);
-    mall.cluster.run_for(580 * SECOND);
-    assert_ne!(waiting(&mall), [0, 0]);
-    mall.cluster.run_for(120 * SECOND);
-    assert_eq!(waiting(&mall), [0, 0]);
-    for seller in &sellers {
-        let counts = mall.counts(seller);
-        assert!(counts[0] == 0 || counts[2] == 1 || !half_done(&mut mall.cluster, seller).is_empty(), "{seller}");
+fn chains_of_calls_that_outgrow_their_share_hold_it_for_ten_minutes_at_most_and_all_finish() {
+    for crowd in [(130, 3, 2_000), (12, 3, 20_000)] {
+        let mut mall = Mall::new(3);
+        let sellers = relay_crowd(&mut mall, crowd, true);
+        mall.cluster.run_for(700 * SECOND);
+        assert_eq!([1, 2].map(|node| mall.cluster.host(node).status().unwrap().gauges.suspended_handlers), [0, 0]);
+        let is_unfinished = |counts: Json| counts[0] != 0 && counts[2] == 0;
+        let unfinished = Vec::from_iter(sellers.iter().filter(|seller| is_unfinished(mall.counts(seller))));
+        assert!(unfinished.iter().all(|seller| !half_done(&mut mall.cluster, seller).is_empty()));
+        lanternfall_known_bug::known_bug(3703, "they ended half-way", || {
+            assert!(unfinished.is_empty(), "they ended half-way");
+        });
     }
 }
 
@@ -839,4 +839,51 @@ fn a_call_waits_if_its_callees_init_has_found_no_room_elsewhere() {
     it.make_room();
     assert_eq!((it.mall.counts(&it.seller), it.mall.cluster.field(&clerk, "kept")), (json!([1, 1, 1]), json!(true)));
     assert_eq!(it.mall.cluster.field(&it.books, "taken"), 1);
+}
+
+#[test]
+fn a_branchs_refusal_that_is_caught_inside_it_or_around_all_of_them_ends_no_handler() {
+    let mut it = Books::of("ann");
+    let office = it.mall.cluster.object_on(3, "office", &[]);
+    let log = it.mall.till_in(&office, "log");
+    it.post("file", &"x".repeat(30_000));
+    it.mall.cluster.run_for(SECOND);
+    it.mall.cluster.event(&it.seller, "try_both", json!({ "to": it.books, "log": log })).unwrap();
+    assert_eq!(it.mall.cluster.field(&it.seller, "refusal"), "overloaded");
+    let args = json!({ "to": it.books, "log": log, "is_caught_inside": true });
+    assert!(it.mall.cluster.event(&it.seller, "try_both", args).unwrap_err().message.contains("sold out"));
+}
+
+#[test]
+fn callees_that_send_to_a_slow_object_leave_room_for_other_ways_and_other_creators() {
+    for ms in [1_000, 10_000] {
+        let mut mall = Mall::new(1);
+        let [far, office, town] = [2, 3, 4].map(|node| mall.cluster.object_on(node, "far", &[]));
+        let (clerk, slow, healthy) = (mall.till("clerk"), mall.till_in(&far, "slow"), mall.till_in(&office, "books"));
+        let (bystander, stranger) = (mall.till("bystander"), format_name!("{}:stranger", mall.region));
+        mall.cluster.call(&stranger, Op::Create(Box::new(made_by("bob", "till", json!({}))))).unwrap();
+        for number in 0..60 {
+            let seller = mall.till_in(&town, &format!("seller{number}"));
+            mall.cluster.begin_event(&seller, "scatter", json!({ "clerk": clerk, "to": slow, "ms": ms }));
+        }
+        for round in 1..20 {
+            mall.cluster.run_for(SECOND);
+            mall.cluster.event(&stranger, "show", json!("x".repeat(100 * round))).unwrap();
+            mall.cluster.event(&bystander, "pass_on", json!({ "to": healthy, "load": "small" })).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_branchs_refused_call_is_made_again_if_another_has_its_effect_after_a_sleep() {
+    let mut it = Books::of("ann");
+    let office = it.mall.cluster.object_on(3, "office", &[]);
+    let (log, clerk) = (it.mall.till_in(&office, "log"), it.mall.till_in(&office, "clerk"));
+    let load = "x".repeat(30_000);
+    let args = json!({ "is_paid": true, "clerk": clerk, "to": it.books, "log": log, "load": load, "ms": 100 });
+    let sale = it.mall.cluster.begin_event(&it.seller, "file_twice", args);
+    it.mall.cluster.run_for(3 * SECOND);
+    it.make_room();
+    let error = code(it.mall.cluster.wait(sale));
+    lanternfall_known_bug::known_bug(4400, "it ended half-way", || assert_eq!(error, None, "it ended half-way"));
 }

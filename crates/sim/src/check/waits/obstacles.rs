@@ -7,7 +7,6 @@ use crate::history::{Attempt, History, Party};
 use crate::workload::{Action, Part, Step, Tag};
 use lanternfall_model::{MS, Micros, Name, SECOND};
 use lanternfall_script::Call;
-use lanternfall_world::WitnessedCall;
 
 /// A write that has timed out may stay in its target's line for this long.
 const LINGERS: Micros = 2 * SECOND;
@@ -261,22 +260,34 @@ pub fn of_overdue_receipts(course: &Course, handler: Tag) -> Vec<Span> {
     open_writes(course, handler, OVERDUE)
 }
 
+/// From each undoing at a call until the next run: the writes made before it, and those that passed while such a one was overdue.
 fn open_writes(course: &Course, handler: Tag, least_age: Micros) -> Vec<Span> {
-    let (plan, calls) = (course.history.plan, Vec::from_iter(course.witnessed(handler)));
+    let (plan, mut calls) = (course.history.plan, Vec::from_iter(course.witnessed(handler)));
+    calls.sort_by_key(|it| it.unix_ms);
     let is_write = |step: &Tag| plan.steps[*step].host == plan.steps[handler].host && course.only_writes(*step);
-    let open = plan.tags().filter(is_write).filter_map(|write| {
+    let mut writes = Vec::from_iter(plan.tags().filter(is_write).filter_map(|write| {
         let writer = plan.handler_of(write)?;
         let last_run = course.witnessed(writer).max_by_key(|it| (it.unix_ms, it.call.is_none()))?;
         let written = last_run.call.as_ref().map(|_| true_time_of(last_run.unix_ms))?;
         let answered = course.history.attempts[writer].iter().map(|it| it.ended).max()?;
-        Some((written + least_age, answered.min(written + LONGEST_CALL)))
-    });
-    let is_undone_call =
-        |pair: &&[&WitnessedCall]| matches!((&pair[0].call, &pair[1].call), (Some(Call::Call { .. }), None));
-    let Some(since) = calls.windows(2).filter(is_undone_call).map(|pair| true_time_of(pair[1].unix_ms)).min() else {
-        return Vec::new();
-    };
-    open.map(|(from, until)| (from.max(since), until)).filter(|(from, until)| from < until).collect()
+        Some((written, answered.min(written + LONGEST_CALL)))
+    }));
+    writes.sort_unstable();
+    let mut spans = Vec::new();
+    for (at, pair) in calls.windows(2).enumerate() {
+        let (Some(Call::Call { .. }), None) = (&pair[0].call, &pair[1].call) else { continue };
+        let undone = true_time_of(pair[1].unix_ms);
+        let next_run = calls.get(at + 2).map_or(Micros::MAX, |it| true_time_of(it.unix_ms));
+        let mut ahead = Vec::<Span>::new();
+        for &(written, answered) in &writes {
+            if written <= undone || ahead.iter().any(|it| (it.0 + OVERDUE..=it.1).contains(&written)) {
+                ahead.push((written, answered));
+            }
+        }
+        let within = |(written, answered): Span| ((written + least_age).max(undone), answered.min(next_run));
+        spans.extend(ahead.into_iter().map(within).filter(|(from, until)| from < until));
+    }
+    spans
 }
 
 /// A rival that is undone to wait for a receipt keeps its place, until that comes or is overdue.
