@@ -11,13 +11,13 @@ use lanternfall_model::{MS, Map, Micros, Name};
 const FRAME_SPAN: Micros = 250 * MS;
 
 /// A gateway's session, an object and an avatar.
-type Place = (u64, Name, Option<Name>);
+type PlaceInFrame = (u64, Name, Option<Name>);
 
 /// When a frame's event last joined another try.
 #[derive(Default)]
-pub struct FrameCopies(Map<Place, Micros>);
+pub struct FrameCopies(Map<PlaceInFrame, Micros>);
 
-fn place_of(job: &Job) -> Option<Place> {
+fn place_of(job: &Job) -> Option<PlaceInFrame> {
     let Op::Event { avatar, .. } = &job.op else { return None };
     job.is_of_frame.then(|| (job.origin.session, job.object.clone(), avatar.clone()))
 }
