@@ -1,12 +1,12 @@
 # Bug 2103: a sale that a backup held was posted from both worlds
 
-**Fixed.** It was a lead of a tester of backups. A handler that was paid before a backup, and kept its emit afterwards, did so in the restored world too, under another key. So did a timer or a send.
+**Partly fixed.** It was a lead of a tester of backups. A handler that was paid before a backup, and kept its emit afterwards, did so in the restored world too, under another key. So did a timer or a send.
 
 **Cause.** The key came from the shard's revision and the time of the emit, and nothing named a run in both worlds.
 
 **Fix.** Each run has a *serial* (`crates/model/src/serial.rs`). A client's event gets a new one. Each timer, send and call carries a hash of its maker's serial and its own ticket, and gives that to the run that it begins.
 A repeating timer hashes its serial at each tick, and a run that fails with no effect leaves its serial to the next try. A kept emit's key is a hash of the serial, the ticket, and the emit's object, name and data.
-A timer, sleeper or retry that 0.2.0's format stored has no serial, and takes one from its name, id or number.
+A timer, sleeper or retry that 0.2.0's format stored has no serial, and takes one from its name and time, its id or its number.
 
 **Why no emit is lost.** In one world, at most one run with a serial has an effect, so no two emits share a key. Two worlds share one only for emits with the same object, name and data.
 So a receiver that drops repeats has had a post with just those words for each emit of the restored world.
@@ -19,5 +19,12 @@ Nothing can tell which differences matter to the receiver. The runs of watches, 
 **Weighed.** A key from the object, the handler, its arguments and the state would be the same at each tick of a timer that changes nothing. A backup's number cannot serve, since any earlier backup may be restored.
 
 **A wrong first try.** Every page of a backup had the serials, and 0.2.0's `backup` then saved no file of an upgraded world. Only a new request gets them now, so that command's files give new keys.
+
+**A second.** A tester then restored such a file. A timer that 0.2.0 had set took its serial from its name once more, and its new ticks repeated the keys of old ones, so a receiver would have dropped them. A restore now gives a new serial to a timer that has none.
+The same tester saw a slow tick hash its serial twice, which changed all later keys. Only a tick's start does that now.
+
+**What is left.** A ticket counts all of a run's calls. So an emit gets another key if branches of `world.all` end in another order, or an earlier call is made in one world only.
+To number an emit among its run's equal ones would mend that, but each run must then log a count for every different emit, send and timer that it has made. That has not been tried. A mistake there would lose posts, where today one comes twice.
+The marked test is `an_emit_keeps_its_key_if_its_handler_has_made_other_calls_before`.
 
 **Tests.** `crates/sim/tests/stories/emit_keys.rs`, and two in `continued.rs` beside it. `accounts.rs` requires equal emits to have different keys, through crashes, retries and deploys.

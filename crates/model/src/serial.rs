@@ -54,8 +54,8 @@ pub enum Source<'a> {
     Now { revision: u64, unix_ms: u64 },
     /// The id of a handler that was logged before there were serials.
     Handler(u64),
-    /// The name of such a timer.
-    Timer(&'a str),
+    /// The name and time of such a timer.
+    Timer(&'a str, u64),
     /// The number of a delivery.
     Delivery(u64),
 }

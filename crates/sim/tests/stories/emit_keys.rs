@@ -1,10 +1,11 @@
 //! What a backup holds goes on in the old world and in the restored one. Its kept emits have one key in both, and no others share one.
 
 use crate::backup::ask;
-use crate::restore::restored;
+use crate::restore::{back_up, restore, restored};
 use crate::rolling::{finish, roll};
 use crate::world::World;
-use lanternfall_model::backup::{Backup, FREEZE_MS};
+use fastrand::Rng;
+use lanternfall_model::backup::{Backup, FREEZE_MS, Page};
 use lanternfall_model::messages::{KeyedPage, feed_id};
 use lanternfall_model::protocol::Reply;
 use lanternfall_model::{MS, Name, OPERATOR, SECOND};
@@ -103,4 +104,61 @@ fn the_last_releases_command_is_sent_no_serials() {
         ]
     });
     assert_eq!(have_serials, [[false; 3], [true; 3]]);
+}
+
+#[test]
+fn a_timer_that_has_lost_its_serial_in_such_a_backup_repeats_no_key() {
+    let rent = "return {
+        begin = function() world.every(1000, '_rent') end,
+        _rent = function() world.emit('rent', 5, { keep = true }) end,
+    }";
+    let (old, random) = (&mut Cluster::ready(Setup { formats: OLDER, ..Setup::new(5, 1) }), &mut Rng::with_seed(1));
+    let shop = shop_in(old, rent);
+    roll(old, NEWER);
+    begin_twice(old, &shop, "rent");
+    finish(old);
+    let before = keys_after(old, 3).len();
+    let mut pages = back_up(old, random);
+    pages.iter_mut().for_each(Page::drop_serials);
+    assert!(keys_after(&mut restore(&pages, random), 5).len() >= before + 4);
+}
+
+/// The timer of the backup runs `work`. `differ` does something in the restored world alone.
+fn keys_of_timer(timer: &str, work: &str, differ: impl Fn(&mut Cluster, &str)) -> [BTreeSet<Name>; 2] {
+    let script = format!(
+        "return {{
+            begin = function() world.{timer}(1000, 'work') end,
+            mark = function(self) self.state.is_marked = true end,
+            work = function(self) {work} end,
+        }}"
+    );
+    let old = &mut Cluster::ready(Setup::new(5, 1));
+    let shop = shop_in(old, &script);
+    begin_twice(old, &shop, "work");
+    let (new, random) = (&mut Cluster::ready(Setup::new(5, 1)), &mut Rng::with_seed(1));
+    new.restore(&back_up(old, random), random).unwrap();
+    differ(new, &shop);
+    [old, new].map(|cluster| keys_after(cluster, 6))
+}
+
+#[test]
+fn a_tick_that_outlasts_a_beat_leaves_the_later_ones_their_keys() {
+    let tick = "world.read(self.state.far, { fresh = true, timeout_ms = 9000 })
+        self.state.day = (self.state.day or 0) + 1
+        world.emit('rent', self.state.day, { keep = true })
+        if self.state.day == 3 then world.cancel('work') end";
+    let [old, new] = keys_of_timer("every", tick, |new, shop| {
+        new.hold(|message| matches!(message, PeerMessage::Fetched { .. }));
+        new.run_for(2_500 * MS);
+        assert_eq!(new.field(shop, "day"), json!(null), "the read is not slow");
+    });
+    assert_eq!((old.len(), old), (3, new));
+}
+
+#[test]
+fn an_emit_keeps_its_key_if_its_handler_has_made_other_calls_before() {
+    let work = "if self.state.is_marked then world.emit('sparkle') end; world.emit('sale', 'loaf', { keep = true })";
+    let [old, new] = keys_of_timer("after", work, |new, shop| _ = new.event(shop, "mark", json!(null)).unwrap());
+    assert_eq!((old.len(), new.len()), (1, 1));
+    lanternfall_known_bug::known_bug(2103, "two keys", || assert_eq!(old, new, "one sale has two keys"));
 }

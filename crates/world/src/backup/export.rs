@@ -140,12 +140,12 @@ impl Export<'_> {
             return add(&mut page.scripts, script, &mut page.bytes);
         }
         let now_ms = ledger.clock_ms + ledger.calendar.lead_ms;
-        let timer = |Timer { name, due_ms, every_ms, args, serial, .. }| backup::Timer {
-            name,
-            in_ms: u64::saturating_sub(due_ms, now_ms),
-            every_ms,
-            args,
-            serial,
+        let timer = |timer: Timer| backup::Timer {
+            serial: Some(timer.serial_at(id)),
+            name: timer.name,
+            in_ms: timer.due_ms.saturating_sub(now_ms),
+            every_ms: timer.every_ms,
+            args: timer.args,
         };
         let watch = |Watch { target, handler, max_age_ms, gap_ms }| backup::Watch {
             told: ledger.told(id, &target),
