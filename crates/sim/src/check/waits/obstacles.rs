@@ -260,7 +260,8 @@ pub fn of_overdue_receipts(course: &Course, handler: Tag) -> Vec<Span> {
     open_writes(course, handler, OVERDUE)
 }
 
-/// From each undoing at a call until the next run: the writes made before it, and those that passed while such a one was overdue.
+/// From each undoing at a call until the next run: the writes of handlers that had run before it, and so are ahead in the
+/// line, and those that passed while such a one was overdue.
 fn open_writes(course: &Course, handler: Tag, least_age: Micros) -> Vec<Span> {
     let (plan, mut calls) = (course.history.plan, Vec::from_iter(course.witnessed(handler)));
     calls.sort_by_key(|it| it.unix_ms);
@@ -270,7 +271,8 @@ fn open_writes(course: &Course, handler: Tag, least_age: Micros) -> Vec<Span> {
         let last_run = course.witnessed(writer).max_by_key(|it| (it.unix_ms, it.call.is_none()))?;
         let written = last_run.call.as_ref().map(|_| true_time_of(last_run.unix_ms))?;
         let answered = course.history.attempts[writer].iter().map(|it| it.ended).max()?;
-        Some((written, answered.min(written + LONGEST_CALL)))
+        let first_run = course.witnessed(writer).map(|it| true_time_of(it.unix_ms)).min()?;
+        Some((written, answered.min(written + LONGEST_CALL), first_run))
     }));
     writes.sort_unstable();
     let mut spans = Vec::new();
@@ -279,8 +281,8 @@ fn open_writes(course: &Course, handler: Tag, least_age: Micros) -> Vec<Span> {
         let undone = true_time_of(pair[1].unix_ms);
         let next_run = calls.get(at + 2).map_or(Micros::MAX, |it| true_time_of(it.unix_ms));
         let mut ahead = Vec::<Span>::new();
-        for &(written, answered) in &writes {
-            if written <= undone || ahead.iter().any(|it| (it.0 + OVERDUE..=it.1).contains(&written)) {
+        for &(written, answered, first_run) in &writes {
+            if first_run <= undone || ahead.iter().any(|it| (it.0 + OVERDUE..=it.1).contains(&written)) {
                 ahead.push((written, answered));
             }
         }
