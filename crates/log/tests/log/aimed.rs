@@ -245,7 +245,7 @@ impl Plot {
     fn interrupt_a_bare_quorum(&mut self) {
         let (mut target, dead) = (self.sim.listed(0), self.members(0).split_off(3));
         dead.iter().for_each(|id| self.sim.kill(*id));
-        let before = self.fresh_starts();
+        // A pause that begins with the failure is a wait of bug 2006.
         self.sim.run_for(300 * MS);
         for leaver in &dead {
             if self.sim.random.chance(70) {
@@ -267,16 +267,40 @@ impl Plot {
             self.sim.run_for(span);
             self.sim.cuts.clear();
         }
-        if self.fresh_starts() == before {
-            self.mend(0, Some(&target));
-        }
+        self.mend(0, Some(&target));
         dead.iter().for_each(|id| self.sim.start(*id));
         self.mend(0, Some(&target));
     }
 
-    /// To hear of an earlier twin counts as a restart.
-    fn fresh_starts(&self) -> usize {
-        self.sim.nodes.iter().flat_map(|node| &node.notes).filter(|note| note.contains("another process")).count()
+    /// The owner is cut off with a bystander, and its patience keeps it in office while a twin serves with the others.
+    fn wake_a_twin_beside_a_deposed_owner(&mut self) {
+        let Some(owner) = self.sim.owner(0) else { return };
+        let mut others = self.members(0);
+        others.retain(|id| *id != owner);
+        let bystanders = Vec::from_iter((0..NODES).filter(|id| !others.contains(id)));
+        let old_disk = self.sim.node(others[1]).disk.clone();
+        let keep_in_office = |plot: &mut Plot, tenths| {
+            for _ in 0..tenths {
+                plot.sim.process(owner).log.ask_if_removed(0, &bystanders);
+                plot.sim.process(owner).log.note_lateness(SECOND);
+                plot.sim.run_for(100 * MS);
+            }
+        };
+        self.sim.part(&others);
+        let stalled = self.sim.start_twin(others[0]);
+        let [before, after] = [10 + self.sim.random.below(15), self.sim.random.below(6)];
+        keep_in_office(self, before);
+        others.iter().take(3).for_each(|id| self.sim.kill(*id));
+        self.sim.run_for(20 * MS);
+        self.sim.cuts.clear();
+        self.sim.wake(stalled);
+        keep_in_office(self, after);
+        let most = self.sim.random.pick(&[MS, 5 * SECOND]);
+        self.pass(most);
+        self.sim.replace_disk(others[1], old_disk);
+        self.pass(3 * SECOND);
+        others.iter().for_each(|id| self.sim.start(*id));
+        self.mend(0, None);
     }
 
     fn repeat_a_split(&mut self) {
@@ -336,7 +360,8 @@ fn run(seed: u64, episodes: u64) {
             9 => plot.wake_a_twin(),
             10..12 => plot.wake_a_twin_late(),
             12 => plot.run_a_twin_beyond_a_cut(),
-            _ => plot.interrupt_a_bare_quorum(),
+            13..16 => plot.interrupt_a_bare_quorum(),
+            _ => plot.wake_a_twin_beside_a_deposed_owner(),
         }
     }
     if plot.sim.random.chance(30) {
@@ -354,4 +379,9 @@ fn faults_that_are_aimed_at_changes_of_members_lose_nothing_and_heal() {
 #[test]
 fn nor_do_they_among_twins_that_run_on_and_blips_that_a_bare_quorum_must_outlast() {
     run_seeds("0..150", |seed| run(seed, 16));
+}
+
+#[test]
+fn nor_beside_owners_that_were_deposed_unawares() {
+    run_seeds("0..100", |seed| run(seed, 18));
 }
