@@ -91,6 +91,10 @@ impl Group {
         let have_all_noted = !owner.unanimous.is_empty() && voters.all(|peer| peer.noted >= owner.edition);
         let owner = self.owner.as_mut().expect("checked above");
         let voters = if have_all_noted { std::mem::take(&mut owner.unanimous) } else { Vec::new() };
+        if witnessed_at > 0 {
+            // From now on, the others may have the proofs to elect another owner without this one.
+            owner.unanimous.clear();
+        }
         let mut waiting = Vec::new();
         for peer in owner.peers.iter_mut().filter(|peer| is_waiting(peer)) {
             if peer.doubted_since.take_if(|at| *at <= witnessed_at || voters.contains(&peer.replica)).is_some()

@@ -385,3 +385,9 @@ fn nor_do_they_among_twins_that_run_on_and_blips_that_a_bare_quorum_must_outlast
 fn nor_beside_owners_that_were_deposed_unawares() {
     run_seeds("0..100", |seed| run(seed, 18));
 }
+
+/// In these, the owner was elected by every member, some of whom witnesses let in before the last had noted the roll.
+#[test]
+fn an_election_by_all_excuses_no_one_later_in_the_reign() {
+    [3001296, 3001490, 3003617, 3050070].into_iter().for_each(|seed| run(seed, 18));
+}
