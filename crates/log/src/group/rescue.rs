@@ -46,6 +46,10 @@ impl Losses {
         self.0.get(&node).filter(|said| cx.since(said.at) < STANDING_LIFE)
     }
 
+    pub fn has_said_it_for(&self, cx: &Context, node: NodeId) -> Micros {
+        self.lately_said(cx, node).map_or(0, |said| cx.since(said.since))
+    }
+
     pub fn standing(&self, cx: &Context, node: NodeId) -> Option<Standing> {
         self.lately_said(cx, node).map(|said| said.standing)
     }

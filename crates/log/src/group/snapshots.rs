@@ -22,6 +22,9 @@ const BACKLOG_BYTES_MAX: u64 = 8 << 20;
 const REBUILD_BYTES_MAX: u64 = 64 << 20;
 /// How long members get to reach a split by themselves before they are sent the child.
 const FORK_GRACE: Micros = 500 * MS;
+/// The same for one that returns to a group with no owner. Only a copy that it splits off itself has a proof, and its parent may
+/// first need an election.
+const RETURN_GRACE: Micros = 2 * SECOND;
 
 /// A member that has just had a routine snapshot may still be saving it, and asking for one.
 const SAVING_GRACE: Micros = SECOND;
@@ -115,9 +118,10 @@ impl Group {
 
     /// For a member whose node says that it has never had its copy.
     pub(super) fn offer_first_copy(&mut self, cx: &Context, to: Replica) {
+        let is_founding = self.compaction.fork.is_none() && self.committed() == Position::ORIGIN.index;
         let is_up_to_us = match &self.owner {
             Some(owner) => owner.peer(to).is_some_and(|peer| peer.heard_at.is_none()),
-            None => !self.has_owner(cx),
+            None => !self.has_owner(cx) && (is_founding || self.losses.has_said_it_for(cx, to.node) >= RETURN_GRACE),
         };
         if is_up_to_us && cx.now >= self.transfers.no_copies_before && !self.transfers.is_copying_to(to) {
             self.transfers.waiting.push(to);

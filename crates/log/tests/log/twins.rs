@@ -336,6 +336,35 @@ fn a_bare_quorum_serves_a_child_that_is_split_off_as_one_of_them_pauses_or_is_cu
     }
 }
 
+fn zone_that_has_missed_a_split(dies: NodeId, snapshot_after_bytes: u64) -> Sim {
+    let mut sim = Sim::settled(1, Setup { nodes: 6, voters: 5, snapshot_after_bytes, ..Setup::default() });
+    sim.part(&[3, 4]);
+    sim.list(10, sim.listed(0));
+    sim.order_split(0, 10);
+    sim.run_for(SECOND);
+    // The newcomer's copy is no fork.
+    replace(&mut sim, 10, (dies + 1) % 3, 5);
+    sim.run_for(4 * SECOND);
+    sim.kill(dies);
+    sim.run_for(SECOND);
+    sim.cuts.clear();
+    sim.run_for(5 * SECOND);
+    sim
+}
+
+#[test]
+fn a_zone_that_has_missed_a_split_serves_the_child_beside_two_that_have_it() {
+    for dies in 0..3 {
+        assert!(zone_that_has_missed_a_split(dies, 1 << 20).owner(10).is_some(), "{dies}");
+    }
+}
+
+#[test]
+fn so_does_one_that_is_sent_a_snapshot_in_place_of_the_split() {
+    let sim = zone_that_has_missed_a_split(0, 2 << 10);
+    known_bug(4005, "no owner", || assert!(sim.owner(10).is_some(), "no owner"));
+}
+
 #[test]
 fn an_owner_that_is_set_back_with_its_memory_does_not_go_on_with_a_zone_that_was_away() {
     let (mut sim, snapshot) = (cluster(5), cluster(5).start_twin(0));
