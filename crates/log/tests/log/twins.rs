@@ -318,14 +318,16 @@ fn three_of_five_go_on_if_their_owner_pauses_while_a_fourth_is_back_with_no_proo
 
 #[test]
 fn a_bare_quorum_serves_a_child_that_is_split_off_as_one_of_them_pauses_or_is_cut_off() {
-    for (step, is_pause) in (0..16).flat_map(|step| [(step, true), (step, false)]) {
+    for (step, is_pause, is_map_first) in (0..64).map(|case| (case / 4, case & 1 > 0, case & 2 > 0)) {
         let mut sim = cluster(5);
         [3, 4].into_iter().for_each(|id| sim.kill(id));
         sim.run_for(SECOND);
-        sim.list(10, sim.listed(0));
+        if is_map_first {
+            sim.list(10, sim.listed(0));
+        }
         sim.order_split(0, 10);
         sim.run_for(step * MS / 4);
-        sim.node(2).doubts_map_until = sim.now + 1502 * MS;
+        sim.node(2).doubts_map_until = if is_map_first { sim.now + 1502 * MS } else { 0 };
         match is_pause {
             true => sim.node(2).paused_until = sim.now + 1500 * MS,
             false => sim.part(&[2]),
@@ -504,6 +506,46 @@ fn among_five_such_a_process_is_no_witness_beside_a_voter_that_has_restarted_and
         sim.start_all();
         sim.settle();
     }
+}
+
+/// Node 5 is no member. It meets the first process, then its twin, and the first again once two members have died.
+fn has_owner_after_late_word_of_a_twin(is_twin_enrolled: bool) -> bool {
+    let mut sim = cluster(5);
+    let meet_bystander = |sim: &mut Sim| {
+        sim.process(2).log.ask_if_removed(0, &[5]);
+        sim.run_for(2 * SECOND);
+    };
+    meet_bystander(&mut sim);
+    sim.part(if is_twin_enrolled { &[] } else { &[2, 5] });
+    let stalled = sim.start_twin(2);
+    meet_bystander(&mut sim);
+    // Members that restart forget whom they have met, and keep only the roll.
+    for id in [0, 1, 3, 4].into_iter().filter(|_| is_twin_enrolled) {
+        sim.kill(2);
+        sim.kill(id);
+        sim.start(id);
+        sim.run_for(2 * SECOND);
+    }
+    sim.cuts.clear();
+    sim.part(&[5]);
+    sim.wake(stalled);
+    sim.settle();
+    sim.cuts.clear();
+    [3, 4].into_iter().for_each(|id| sim.kill(id));
+    meet_bystander(&mut sim);
+    sim.run_for(3 * SECOND);
+    sim.owner(0).is_some()
+}
+
+#[test]
+fn a_process_that_has_found_its_twin_on_the_roll_is_refused_by_no_one_later() {
+    assert!(has_owner_after_late_word_of_a_twin(true));
+}
+
+#[test]
+fn three_that_are_up_serve_although_a_bystander_tells_one_of_a_twin_that_no_member_met() {
+    let has_owner = has_owner_after_late_word_of_a_twin(false);
+    known_bug(2006, "no owner", || assert!(has_owner, "no owner"));
 }
 
 #[test]
