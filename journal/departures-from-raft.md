@@ -14,8 +14,9 @@ A quorum is three, of four voters or five. A member is *proven* once it has caug
 | Any member may send a snapshot | It holds only committed state | `group/snapshots.rs` |
 | A member that has left tells others that a change was committed | The receiver commits only an entry that it has at that index and term | `group/reconfigure.rs` |
 | An owner answers on a lease | A quorum has promised not to vote for longer than the lease, and a start renews that promise | `group/owner.rs` |
+| An owner that leaves office drops the entries that it has not committed | Only it could have counted its own copy of them, so it might as well have crashed before saving them | `group/withdrawing.rs` |
 | A handover ignores those promises | The owner has given up its lease for the term. The votes are counted as in any election. | `group/handover.rs` |
-| A split makes a group with no founding vote | Its first election consults the map. A member is proven in the child only if the map lacked the child when it caught up in the parent. | `group/snapshots.rs` |
+| A split makes a group with no founding vote | Its first election consults the map. A member is proven in the child only if the first current map since it caught up in the parent lacked the child. | `group/snapshots.rs`, `group/consulting.rs` |
 
 ## Disks and processes that go back
 
@@ -24,11 +25,12 @@ A quorum is three, of four voters or five. A member is *proven* once it has caug
 | An empty disk returns under its node's id | A seat names one disk, and is never given out again | `membership.rs` |
 | A disk may have forgotten entries | An election needs witnesses, or else every voter that has not lost its copy | `group/tally.rs` |
 | It may have forgotten votes | A restarted member first hears out others. No one votes twice in a term, even for the same candidate. | `group/election.rs` |
-| It may have forgotten a later owner | It follows an owner only once witnesses have confirmed that owner since it started | `group/rejoining.rs` |
+| It may have forgotten a later owner | It follows an owner only once witnesses have confirmed that owner since it started, or every member has just elected it | `group/rejoining.rs` |
 | It may have forgotten its group's moves | With no witnesses, a candidate also hears each node that the map names. If a copy is lost, most nodes must have confirmed that map. | `group/consulting.rs` |
 | What a peer said may be void after its restart | Only a boot that answers the latest challenge is heard, and all that was known of the last is dropped | `links.rs` |
 | A process may wake, or run on, after its twin has served | Witnesses note each new boot on [a roll](lapses.md) before it saves anything, and votes carry the roll. So three proofs are all good. | `links.rs`, `group/roll.rs` |
-| Two proofs of four may both have missed a twin | After a second's silence a proof counts only beside two others, until its member has caught up | `group/lapses.rs` |
+| Two proofs of four may both have missed a twin | After a second's silence a proof counts only beside two others, until its member has caught up. An owner counts it so too, and lets it catch up only once witnesses have confirmed the reign since. | `group/lapses.rs`, `group/rejoining.rs` |
+| Two members of four, or three of five, answer for a shard's scripts | Each is proven and has not lapsed, and its copies are of this boot | `settled_term` in `node/mod.rs` |
 | A guest may be set back with its memory | After a pause it has no proof until it has asked the others. It becomes a new boot if a peer has heard more from it than it remembers. | `group/pauses.rs`, `node/waking.rs` |
 
 ## Going on without a disk
@@ -47,20 +49,24 @@ A quorum is three, of four voters or five. A member is *proven* once it has caug
 - A directory that has gone back misses a later map that only absent nodes have.
 - A member that has a child's copy but not its parent's split can, after a repeated split, append to copies that began from another state. That takes three bad disks in the parent.
 - Among four, a process that runs on beyond a cut from its twin together with a second old disk, and a twin before an upgrade from 0.2.0 is finished: see [lapses](lapses.md#what-it-does-not-cover).
-- A guest that is set back among members which never heard it after its snapshot ([bug 1016](bugs/1016-guest-set-back-with-its-memory.md)).
+- A guest that is set back among members which never heard it after its snapshot, or by too little to be seen ([bug 1016](bugs/1016-guest-set-back-with-its-memory.md)).
 
 ## Tests
 
-`crates/log/tests/log/outdated.rs` and `twins.rs` have a story for each of the four bugs. `aimed.rs` draws such faults at random, and CI runs 300 of its seeds.
+`crates/log/tests/log/outdated.rs` and `twins.rs` have a story for each of the four bugs. `aimed.rs` draws such faults at random, and CI runs 550 of its seeds.
 
 | Fix taken out | Those of CI's seeds that then fail a check of safety |
 |---|---|
-| 1000 | 2 |
-| 1001 | 3 |
-| 1002 with 1017, or 1017's lapses alone | 96 |
-| 1003 | 60 |
+| 1000: an heir takes changes of members from followers | 1 |
+| 1001: only a first election consults the map | 2 |
+| 1002: replaced boots are taken back, with no roll and no lapses | 237 |
+| The roll alone | 84 |
+| Lapses alone | 102 |
+| 1003: every split counts as the first, and its election consults no one | 86 |
+| 4000: an owner doubts no peer that returns | 27 |
 
-With all in, seeds 400000 to 499999 lost nothing. Seven stalled, and pass now that the plot restarts a process which has exited at its second twin. The log's only later change concerns unfinished upgrades.
+This simulator has no directory, so it cannot show [bug 1007](bugs/1007-directory-behind-the-map.md), which has a story in the other.
+[Long runs](lapses.md#long-runs) have all fixes in.
 An earlier run had lost entries in seeds 301369 and 314756, where two voters restarted and forgot a twin within its first second.
 
 Seed 147 found a hang in the fix of 1001: a consulted node held a seat that had long been removed, and its answers were dropped. Such a seat now counts as none.

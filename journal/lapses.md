@@ -7,7 +7,7 @@ Rules about who had met the twin were broken three ways ([bug 1017](bugs/1017-wo
 
 **Each group knows which boot holds each seat, and only that boot's proof counts** (`group/roll.rs`). No clock is involved.
 
-1. An owner enrols the boots that answer it, and believes no other. A process that finds its seat enrolled anew gives up its proof.
+1. An owner enrols the boots that answer it, and believes no other. A process that finds its seat enrolled anew goes on as a new boot.
 2. A new boot saves nothing, as follower or owner, until witnesses other than itself have noted that roll. So at most one other voter has missed it. After an election with no witnesses, all who voted must note it.
 3. No one forgets it and stays proven. A restarted member or a newcomer notes the roll before it may catch up, and a split's child inherits it. While a joint change is pending, at most one of the new voters may have missed it.
 4. Every vote carries its voter's roll, and the candidate takes the latest word on each seat.
@@ -19,6 +19,8 @@ Among four, two proofs elect an owner with one restarted member. They may be the
 
 So **a proof lapses once its process has heard no other for a second, and then counts only beside two others** (`group/lapses.rs`). The lapse ends when the member has caught up with an owner again, or is elected. A lapsed owner sends, commits and confirms nothing until a quorum follows it.
 Only votes and owners' words count that left after the silence, by the receiver's own clock in their echoes. What waited in a socket proves nothing.
+
+The owner may be the voter that missed the roll, and may not know that it has been deposed. So it doubts a peer that has not answered for a second. That peer's lapse does not end, and it is a witness only beside two others, until witnesses have confirmed the reign since its return ([bug 4000](bugs/4000-a-deposed-owner-ends-a-lapse.md)).
 
 A twin could serve within the first second. So for that long, a new boot neither follows nor stands while those that have not met it would be witnesses with the first process.
 
@@ -38,7 +40,7 @@ A guest that is set back with its memory keeps its boot id, so the roll cannot s
 | The owner waits a second before it lets a new boot in | Every restart took a second longer, and seven tests failed |
 | A lapsed owner goes on serving until it is renewed | 16 of 300 seeds found one that was never renewed, and let no one rejoin |
 | Among four, one voter need not have met a twin in its first second | A tester lost writes with a stall of half a second and an old disk |
-| Peers tell a woken process of its twin when they next have cause to talk | 4 of 2,000 seeds found it told just after two others had died. It now greets every peer as it wakes, or finds itself replaced on a roll. |
+| Peers tell a woken process of its twin when they next have cause to talk | 4 of 2,000 seeds found it told just after two others had died. It now greets every peer as it wakes. |
 | An owner believes even its voters only after their roll call | An overtaken answer cost a failover one more round trip |
 
 ## The cost

@@ -16,4 +16,4 @@ One of five voters stalled, and was started again on a copy of its folder. Write
 
 **Cost.** A restarted member of five that cannot reach two others stays behind until it can.
 
-**Test.** `a_process_that_wakes_after_its_twin_has_served_elects_no_one` in `crates/log/tests/log/outdated.rs`.
+**Test.** `a_process_that_wakes_after_its_twin_has_served_elects_no_one` in `crates/log/tests/log/twins.rs`.

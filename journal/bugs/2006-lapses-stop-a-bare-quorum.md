@@ -25,5 +25,7 @@ So the shard waits, and `status` names the node to start or declare lost.
 
 The second needs a pause of a second that begins within about 200 ms of B's and C's last word from an owner, or later while A still hears D or E. If A is the owner, it lasts until another is elected.
 
+A process also counts as restarted when a node refuses it for a twin. If no member knows of that twin, the word can come at any later time ([bug 4004](4004-late-word-of-a-twin.md)).
+
 **Tests.** In `crates/log/tests/log/twins.rs`, those that begin with `three_of_` have the first three ways, and `a_paused_member_and_a_restarted_one_name_the_fourth_and_go_on_once_it_is_back_or_declared_lost` has the last.
-`three_that_are_up_serve_even_where_a_twin_or_a_guest_would_look_the_same` is marked as expected to fail. `interrupt_a_bare_quorum` in `aimed.rs` draws blips and pauses beside dead members, and requires service.
+The two that begin with `three_that_are_up_serve` are marked as expected to fail. `interrupt_a_bare_quorum` in `aimed.rs` draws blips and pauses beside dead members, and requires service.

@@ -504,6 +504,12 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [3000](3000-a-member-waits-for-its-own-seat.md) | A member waited for its own earlier seat | Fixed |
 | [3001](3001-gaps-in-the-roll.md) | The first draft of the roll lost writes, and kept members out | Fixed |
 | [3002](3002-a-process-gives-way-for-no-reason.md) | A process exited after twins that had ended, or began anew for a peer's clock | Fixed |
+| [4000](4000-a-deposed-owner-ends-a-lapse.md) | An owner that was deposed unawares ended a lapse, and writes were lost | Fixed |
+| [4001](4001-a-doubted-map-stops-a-child.md) | A pause or cut during a split left the child with no owner | Fixed |
+| [4002](4002-a-pause-beside-a-rebuild.md) | Among five, an owner's pause beside a rebuild stopped its shard | Fixed |
+| [4003](4003-a-woken-process-denies-a-deploy.md) | A process that woke after its twin vouched for old scripts | Fixed |
+| [4004](4004-late-word-of-a-twin.md) | A process heard of its twin long after it had caught up, and a shard waited | Fixed |
+| [4005](4005-a-missed-split-is-no-proof.md) | Members that had missed a split had no proof in the child | Partly fixed |
 | [3100](3100-old-command-mislabels-a-backup.md) | A backup by the old command passed the guard of formats | Fixed |
 | [3700](3700-first-use-needs-a-scripts-home.md) | A script's first use failed while two members of its home were down | Fixed |
 | [3701](3701-a-send-with-no-one-to-hear-vanishes.md) | A failed send vanished if its sender had gone before the reply | Fixed |
