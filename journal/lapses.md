@@ -54,6 +54,6 @@ Among four, a first process that keeps hearing a peer, together with a second ol
 
 Until an upgrade from 0.2.0 is finished there is no roll, since its nodes cannot read one, and no proof lapses. Peers that have met a twin still refuse the first process.
 
-## Seeds that stall
+## Long runs
 
-Seeds 1000000 to 1099999 of `aimed.rs` lost nothing. Ten stalled, and were not traced: 1011242, 1014481, 1023167, 1033647, 1056255, 1063746, 1078157, 1088111, 1094546 and 1097311.
+Seeds 1000000 to 1099999 of `aimed.rs` lost nothing. Ten stalled, all after [late word of a twin](bugs/4004-late-word-of-a-twin.md).
