@@ -9,7 +9,7 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Command, Stdio};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// `line` is split at spaces. It runs in the cluster's folder.
 pub fn command(cluster: &Cluster, line: &str) -> Command {
@@ -149,7 +149,7 @@ fn read_to_brace(connection: &mut TcpStream) -> Vec<u8> {
 #[test]
 fn a_token_that_ends_itself_hears_its_slow_answer_though_a_later_try_is_refused() {
     let cluster = world::start();
-    // On a busy machine, the time can run out for another reason.
+    // A busy machine can keep the slow try silent for the 5 s after which it is dropped. The bug gives up after 3.
     crate::cluster::wait_for("the real outcome", || {
         let (token, (refused, heard)) = (world::token(&cluster, "operator", "deputy"), std::sync::mpsc::channel());
         let wait = move || _ = heard.recv().map(|()| thread::sleep(Duration::from_millis(300)));
@@ -158,8 +158,10 @@ fn a_token_that_ends_itself_hears_its_slow_answer_though_a_later_try_is_refused(
         let nodes = [slow, quick].map(|http| json!({ "id": 1, "http": http, "address": "" }));
         fs::write(cluster.dir().join("slow.json"), json!({ "token": token, "nodes": nodes }).to_string()).unwrap();
         let id = token.rsplit('.').nth(1).unwrap();
+        let began = Instant::now();
         let told = outcome(&mut command(&cluster, &format!("token revoke {id} --cluster slow.json --timeout-ms 6000")));
-        (told.0 != 3).then(|| assert_eq!(told, (0, json!({ "revoked": [id] }))))
+        let has_run_out = told.0 == 3 && began.elapsed() >= Duration::from_secs(5);
+        (!has_run_out).then(|| assert_eq!(told, (0, json!({ "revoked": [id] }))))
     });
 }
 
