@@ -54,7 +54,7 @@ The reader wrote none of these changes. Those with figures were run, and the res
 | `guard.rs` rewrote two stored sleepers | A deploy that accepts their old shapes | Those must be refused, and their outcomes are exact |
 | `disks.rs` times the rest between snapshots by proposals | A short rest in a burst. One takes 45 ms, where the old test wanted 50. That test was wrong, since a rest is a number of bytes, but its slack for bursts was kept | 80 ms in place of 50. The shortest is 100 |
 | `isolation` counted a handler with no end as a rival while it might hold (seed 91002302) | A needless wait for about 4 s after a dropped handler's last step began | The witness records each end, and every checker of waits goes by that. 1,500 new seeds pass |
-| `outages.rs` allowed 200 ms, after 180 had failed | 20 ms more behind a question | [A node that has just started](bugs/380-question-delays-its-client.md) is granted those, and sometimes more. It has 180 again, on a cluster that has settled |
+| `outages.rs` allowed 200 ms, after 180 had failed | 20 ms more behind a question | [A node that has just started](bugs/380-question-delays-its-client.md) is granted those, and sometimes more. That run keeps 200. A second, on a cluster that has settled, has 180 |
 
 ### Less strict, and still so
 

@@ -19,7 +19,7 @@ All slow runs whose links were looked at had both. With the first link forced to
 A sweep of 60 moments for the pause found no wait over 151 ms in the simulator.
 
 **The story's bound** was first 180 ms, and failed at 180. A trace shows 160 ms of silence from the last heartbeat, 20 ms more that members grant a node which has just started, and 5 ms for the load and the commit.
-That grant varies, so even 200 ms failed at some moments. The story now lets its cluster settle first, and has its first bound again.
+That grant varies, and 1 to 3 moments of 40 take 201 or 202 ms. The story keeps 200 ms for its own moment. A second run, on a cluster that has settled, has the first bound, and took 165 ms at most.
 
 ## The earlier tries
 

@@ -71,12 +71,16 @@ impl Relays {
     }
 }
 
-/// A member stands in after 160 ms of silence, and loads in 5 ms. It grants a node that has just started 20 to 30 ms more, so the
-/// cluster settles first.
+/// A member stands in after 160 ms of silence, and loads in 5 ms. It grants a node that has just started some 20 ms more.
 #[test]
 fn no_event_waits_for_a_failover_behind_callers_and_all_keep_their_order() {
+    callers_keep_no_one_waiting(0, 200);
+    callers_keep_no_one_waiting(10 * SECOND, 180);
+}
+
+fn callers_keep_no_one_waiting(calm: Micros, most_ms: u64) {
     for (paused, late_ms) in [(0..1, 0), (0..1, 100), (0..2, 0), (0..2, 1_500), (1..3, 950), (2..4, 950)] {
-        let mut it = Relays::after(10 * SECOND);
+        let mut it = Relays::after(calm);
         // A member knows of an object from the heartbeat after its making.
         it.cluster.run_for(200 * MS);
         it.pause(paused.clone());
@@ -84,7 +88,10 @@ fn no_event_waits_for_a_failover_behind_callers_and_all_keep_their_order() {
         let (began, callers, set) = (it.cluster.now(), [it.call(), it.call(), it.call()], it.set());
         it.cluster.wait(set).unwrap();
         let took_ms = (it.cluster.now() - began) / MS;
-        assert!(took_ms < 180 - late_ms.min(100), "it took {took_ms} ms, {late_ms} ms after {paused:?} were paused");
+        assert!(
+            took_ms < most_ms - late_ms.min(100),
+            "it took {took_ms} ms, {late_ms} ms after {paused:?} were paused"
+        );
         assert_eq!(it.cluster.field(&it.near, "calls"), 3);
         it.heal();
         for caller in callers {
