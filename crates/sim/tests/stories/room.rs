@@ -715,9 +715,9 @@ fn relay_crowd(mall: &mut Mall, (crowd, rounds, bytes): (usize, usize, usize), i
 
 #[test]
 fn calls_back_do_not_wait_for_the_room_that_their_callers_letters_hold() {
-    for (is_paid, crowd) in [(true, 12), (false, 12), (true, 60)] {
+    for (is_paid, rounds, crowd) in [(true, 1, 12), (false, 1, 12), (true, 1, 60), (false, 3, 12)] {
         let mut mall = Mall::new(1);
-        let sellers = relay_crowd(&mut mall, (crowd, 1, 20_000), is_paid);
+        let sellers = relay_crowd(&mut mall, (crowd, rounds, 20_000), is_paid);
         mall.cluster.run_for(60 * SECOND);
         let counts = Vec::from_iter(sellers.iter().map(|seller| mall.counts(seller)));
         assert!(counts.iter().filter(|it| it[2] == 1).count() >= 10, "{is_paid}, {crowd}: {counts:?}");
@@ -815,8 +815,11 @@ fn chains_of_calls_that_outgrow_their_share_hold_it_for_ten_minutes_at_most_and_
     for crowd in [(130, 3, 2_000), (12, 3, 20_000)] {
         let mut mall = Mall::new(3);
         let sellers = relay_crowd(&mut mall, crowd, true);
-        mall.cluster.run_for(700 * SECOND);
-        assert_eq!([1, 2].map(|node| mall.cluster.host(node).status().unwrap().gauges.suspended_handlers), [0, 0]);
+        let waiting = |mall: &Mall| [1, 2].map(|it| mall.cluster.host(it).status().unwrap().gauges.suspended_handlers);
+        mall.cluster.run_for(580 * SECOND);
+        assert_ne!(waiting(&mall), [0, 0], "{crowd:?}");
+        mall.cluster.run_for(120 * SECOND);
+        assert_eq!(waiting(&mall), [0, 0], "{crowd:?}");
         let is_unfinished = |counts: Json| counts[0] != 0 && counts[2] == 0;
         let unfinished = Vec::from_iter(sellers.iter().filter(|seller| is_unfinished(mall.counts(seller))));
         assert!(unfinished.iter().all(|seller| !half_done(&mut mall.cluster, seller).is_empty()));
@@ -886,4 +889,15 @@ fn a_branchs_refused_call_is_made_again_if_another_has_its_effect_after_a_sleep(
     it.make_room();
     let error = code(it.mall.cluster.wait(sale));
     lanternfall_known_bug::known_bug(4400, "it ended half-way", || assert_eq!(error, None, "it ended half-way"));
+}
+
+#[test]
+fn a_paid_handlers_write_with_a_short_timeout_is_made_again_once_there_is_room() {
+    let mut it = Books::of("ann");
+    let large = "x".repeat(30_000);
+    let sale = it.post("mirror_in_haste", &large);
+    it.mall.cluster.run_for(3 * SECOND);
+    it.make_room();
+    assert_eq!(code(it.mall.cluster.wait(sale)), None);
+    assert!(it.mall.cluster.field(&it.books, "load") == large);
 }
