@@ -226,6 +226,18 @@ fn a_late_frames_event_does_not_pass_the_resend_of_the_one_before_it() {
     assert_eq!(visitor.get(shop)["state"]["ann"], true);
 }
 
+/// Bug 4503.
+#[test]
+fn a_key_that_frames_repeat_turns_no_other_event_away() {
+    let cluster = world::start();
+    cluster.ok(1, "PUT", "/v1/scripts/bell", BELL);
+    cluster.ok(1, "PUT", "/v1/objects/hall:bell", json!({ "script": "bell", "state": { "n": 0 } }));
+    let ring = |key| json!({ "object": "hall:bell", "name": "ring", "avatar": "ann", "key": key });
+    let frame = json!({ "number": 1, "positions": {}, "events": (["click", "click", "next"].map(ring)) });
+    let taken = Visitor::operator(&cluster, 1).send("POST /v1/regions/hall/frames?timeout_ms=60000", frame).ok();
+    assert_eq!([0, 1, 2].map(|at| &taken["results"][at]["result"]), [1, 1, 2], "{taken}");
+}
+
 /// Bug 3506.
 #[test]
 fn a_frames_event_stays_behind_one_that_asks_about_its_callee() {

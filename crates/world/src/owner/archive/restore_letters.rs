@@ -45,7 +45,7 @@ impl Owner {
         let job = new_job(origin, letter.to.clone(), op, caller);
         match self.claim_key(&job, Key::Caller(letter.key.clone().unwrap_or_default().into()), Relay::None)? {
             Claim::New(claim) => Ok(Some(claim)),
-            Claim::Joined | Claim::Known(_) => Ok(None),
+            Claim::Joined { .. } | Claim::Known(_) => Ok(None),
         }
     }
 

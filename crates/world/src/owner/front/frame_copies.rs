@@ -13,7 +13,7 @@ const FRAME_SPAN: Micros = 250 * MS;
 /// A gateway's session, an object and an avatar.
 type PlaceInFrame = (u64, Name, Option<Name>);
 
-/// When a frame's event last joined another try.
+/// When a frame's event last joined a try that came in no frame.
 #[derive(Default)]
 pub struct FrameCopies(Map<PlaceInFrame, Micros>);
 
