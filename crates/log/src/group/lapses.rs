@@ -41,7 +41,9 @@ impl Group {
         let is_back = owner.peer(from).is_some_and(|peer| owner.has_lost_touch(cx, peer));
         let Some(peer) = owner.peer_mut(from) else { return };
         peer.in_touch_at = peer.in_touch_at.max(at.min(cx.now));
-        if is_back {
+        // A voter has nothing to answer while the election waits for another's disk, but it goes on greeting.
+        let has_stayed = peer.gap_before_vote.take() == Some(cx.links.clock_before_gap(from.node));
+        if is_back && !has_stayed {
             (peer.doubted_since, peer.may_have_lapsed) = (Some(cx.now), true);
         }
     }

@@ -654,6 +654,18 @@ fn an_owner_that_was_deposed_unawares_renews_no_proof_and_lets_no_one_rejoin() {
 }
 
 #[test]
+fn a_voter_is_a_witness_although_the_election_has_waited_long_for_a_restarted_members_disk() {
+    let mut sim = cluster(4);
+    [2, 3].into_iter().for_each(|id| sim.kill(id));
+    sim.run_for(SECOND);
+    // Each of its writes takes over a second.
+    sim.node(2).sync_time = 2200 * MS;
+    sim.start(2);
+    let before = sim.histories[&0].acknowledged;
+    sim.wait(120 * SECOND, 20 * MS, |sim| sim.histories[&0].acknowledged > before);
+}
+
+#[test]
 fn restarted_members_rejoin_while_a_change_is_under_way_that_removes_a_witness() {
     let mut sim = cluster(4);
     sim.order_move(0, &[0, 1, 2, 4]);
