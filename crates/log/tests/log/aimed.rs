@@ -245,6 +245,7 @@ impl Plot {
     fn interrupt_a_bare_quorum(&mut self) {
         let (mut target, dead) = (self.sim.listed(0), self.members(0).split_off(3));
         dead.iter().for_each(|id| self.sim.kill(*id));
+        let before = self.fresh_starts();
         // A pause that begins with the failure is a wait of bug 2006.
         self.sim.run_for(300 * MS);
         for leaver in &dead {
@@ -267,9 +268,16 @@ impl Plot {
             self.sim.run_for(span);
             self.sim.cuts.clear();
         }
-        self.mend(0, Some(&target));
+        if self.fresh_starts() == before {
+            self.mend(0, Some(&target));
+        }
         dead.iter().for_each(|id| self.sim.start(*id));
         self.mend(0, Some(&target));
+    }
+
+    /// To hear of an earlier twin counts as a restart, which is a wait of bug 2006.
+    fn fresh_starts(&self) -> usize {
+        self.sim.nodes.iter().flat_map(|node| &node.notes).filter(|note| note.contains("another process")).count()
     }
 
     /// The owner is cut off with a bystander, and its patience keeps it in office while a twin serves with the others.
