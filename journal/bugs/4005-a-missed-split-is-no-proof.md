@@ -10,7 +10,7 @@ Among five, a zone was cut off while a shard split. A third member died, and the
 
 **Cost.** A group with no owner that needs such a member's vote waits 2 s longer.
 
-**Left.** The copy still comes first if an owner had begun to send it, if the parent takes longer, or if the parent has only a snapshot to give. The tester's input then still fails.
+**Left.** The copy still comes first if an owner had begun to send it, if the parent takes longer, or if the parent has only a snapshot to give. The tester's input still failed in one try of eight.
 To prove a received copy, a node would need the parent's [roll](../lapses.md) as of the split, and a snapshot does not even name its parent. `status` names the node to start or declare lost.
 
 **Tests.** `a_zone_that_has_missed_a_split_serves_the_child_beside_two_that_have_it` in `crates/log/tests/log/twins.rs`. `so_does_one_that_is_sent_a_snapshot_in_place_of_the_split` is marked as expected to fail.
