@@ -410,3 +410,26 @@ fn timers_that_were_overdue_in_a_backup_still_fire_as_they_fell_due() {
         assert_eq!(cluster.field("tower:clock", "trail"), "1 5 30 ");
     }
 }
+
+#[test]
+fn a_reader_whose_callee_is_no_leaf_starts_again_after_a_restore_too() {
+    let source = "return {
+        order = function(self) self.state.is_paid = true world.call('town:clerk', 'relay') self.state.is_done = true end,
+        relay = function() return world.call('books:bank', 'book') end,
+        book = function() world.write('town:sheet', { add = { entries = 1 } }) end,
+    }";
+    let cluster = &mut crate::world::world();
+    cluster.deploy("desk", source).unwrap();
+    for id in ["mall:shop", "town:clerk", "books:bank", "town:sheet"] {
+        cluster.create(id, Some("desk"), json!({}), &[]).unwrap();
+    }
+    cluster.hold(|message| {
+        matches!(message, lanternfall_world::PeerMessage::Letters(it) if it.letters.iter().any(|(_, it)| it.to == "books:bank"))
+    });
+    cluster.begin_event("mall:shop", "order", json!(null));
+    cluster.await_held();
+    let cluster = &mut restored(cluster);
+    cluster.run_for(SECOND);
+    let (is_done, listed) = (cluster.field("mall:shop", "is_done"), crate::half_done::half_done(cluster, "mall:shop"));
+    lanternfall_known_bug::known_bug(4303, "now calls others", || assert_eq!(is_done, true, "{listed:?}"));
+}
