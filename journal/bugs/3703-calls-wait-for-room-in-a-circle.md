@@ -20,6 +20,7 @@
 |---|---|
 | Leave only the calls that lack room out of a callee's count | In seed 94003360 the queue held only sends, and the one that waited was a holder |
 | Lift the limit for every callee | A tester found that sends to one slow object then closed their creator's other ways, and took the reserve from other creators |
+| Ask only whether a creator's share is nearly full | That holds for every creator in a shard that others have filled. Calls back jammed there, and a lone caller timed out. It must now hold a quarter of the budget itself. |
 
 **What is left.** Chains that together need more than their creator's share still wait for each other, which used to last for good. Now a caller times out after ten minutes if that share is nearly full of handlers and letters.
 That does not look for a circle, so it can end one that would have finished. No fix can finish them all, since what a chain will need is not known before its first effect. The story needs chains of seven handlers.

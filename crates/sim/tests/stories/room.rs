@@ -901,3 +901,17 @@ fn a_paid_handlers_write_with_a_short_timeout_is_made_again_once_there_is_room()
     assert_eq!(code(it.mall.cluster.wait(sale)), None);
     assert!(it.mall.cluster.field(&it.books, "load") == large);
 }
+
+#[test]
+fn a_lone_caller_in_a_full_shard_waits_for_room_past_ten_minutes() {
+    let mut mall = Mall::new(1);
+    let (seller, books) = (mall.till("seller"), mall.till("books"));
+    let args = json!({ "way": "call", "to": books, "ms": 1_500 });
+    mall.cluster.begin_event(&seller, "sell", args);
+    let (_, _, hoard) = mall.sell_in_a_full_shard("caught");
+    mall.cluster.run_for(650 * SECOND);
+    assert_eq!(mall.counts(&seller), json!([1, 1, 0]));
+    mall.cluster.call(&hoard, Op::Delete).unwrap();
+    mall.cluster.run_for(11 * SECOND);
+    assert_eq!(mall.counts(&seller), json!([1, 1, 1]));
+}
