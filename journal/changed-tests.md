@@ -15,11 +15,12 @@ Tests that only lost a mark or gained cases are left out.
 |---|---|---|
 | `line` lets later handlers pass a call that waits behind an overdue write (seed 101005958) | Any overtaker, from 250 ms after that write until its answer | A new allowance, and stands. 0.2.0 does this too, but its manual does not say so. Isolation forces it, since a slow target looks like a failed one |
 | `errors` counts a call's wait for its object's open writes (seed 96004068) | Up to 2 s for each such write | A new allowance, and stands. 0.2.0's promises list that wait. It and the last were too wide, and now cover only writes that are ahead, until the call's next run |
-| `outages.rs` lets its cluster settle first, and has 180 ms again | Any wait behind a question in a cluster that has just started | A new allowance. That run went because it takes over 200 ms at some moments |
+| `outages.rs` dropped its run on a cluster that has just started, which takes over 200 ms at some moments | Any wait behind a question there | A new allowance, and taken back. A settled run with 180 ms is beside it |
 | limits.md lifts the limit on undelivered letters for a handler that others wait for | A longer queue, on a way that stands still | A weaker promise, and stands. It parts circles. At first it let one creator shut others out, so it now ends at that creator's share |
 | limits.md ended a handler that has kept memory from others for ten minutes | A paid caller that ends half-way | A weaker promise, and taken back. The behaviour is now a marked rest of [bug 3703](bugs/3703-calls-wait-for-room-in-a-circle.md) |
-| That marked story took the place of three deep crowds in `room.rs` | An end before the ten minutes, and a hang of unpaid callers | Less strict than the stories that came with the fix |
-| script-api.md no longer says that a short `timeout_ms` gets the error for lack of room | A wait for room, however short the timeout | A weaker promise. The old sentence was untrue, and in no release. Nothing marks it |
+| That marked story took the place of three deep crowds in `room.rs` | An end before the ten minutes, and a hang of unpaid callers | Less strict, and tightened. Both are checked again |
+| script-api.md no longer says that a short `timeout_ms` gets the error for lack of room | A wait for room, however short the timeout | A weaker promise, and stands. The old sentence was untrue, and in no release. A story has the new one |
+| architecture.md lets a script's home be down only while enough members have stayed in touch | A first use that is refused, where 0.2.0 served it | A weaker promise, and stands as the cost of bug 4003's fix. No test marks it |
 | http-api.md says that a late copy of a load with no `round` tries refused lines afresh | Objects from a load that was refused | A warning, and no fix. [That rest](bugs/4502-a-refused-load-applies-late.md) is marked and listed |
 | security.md needs one more node beside a restarted one and one that was out of touch | A bare majority that takes no token | Stands. It could take [a revoked one](bugs/2007-woken-process-vouches-for-its-list.md) |
 
@@ -31,10 +32,11 @@ Tests that only lost a mark or gained cases are left out.
 | The checkers of waits go by a dropped handler's witnessed end | Stricter. The 4 s remain only for one that was lost with its owner |
 | `two_disks.rs` wants the count of a twin run, not one within 2 of all that was acknowledged | A wrong test, replaced by one as strict. Nothing bounds a commit index's lag. The count is now exact, and the twin run shows that nothing is lost |
 | Bug 2007's story kills a switch, where it cut the power | A wrong test, replaced by one as strict. It had reset the clock under a process that survives. Its assertions are the same |
-| The split in `twins.rs` has a doubted map; `aimed.rs` excuses no late word of a twin | Stricter. The split's old cases had gone, and are back. What is left of that wait has a marked test |
+| The split in `twins.rs` has a doubted map | Stricter. The old cases had gone, and are back |
+| `aimed.rs` lost its excuse for late word of a twin, and got it back when seed 73 failed | As strict as before. The excuse still hides a stall, which now has a marked test |
 | The simulator's taker and `read_pages` ask for serials | As strict, under a changed rule. A story now restores pages without them |
 | `commands.rs` names a token by its id when all answers are lost | As strict. A whole token is now checked first, and must then stay live |
-| A token that ends itself, in `commands.rs` | New. It starts over after a `timeout`, so it would miss a fault that shows only sometimes |
+| A token that ends itself, in `commands.rs` | New. It started over after any `timeout`, which is the bug's own sign. It now does so only after 5 s, and the bug gives up after 3 |
 | Bug 3506's test excuses another avatar's event after 250 ms | Stricter. 0.2.0's promises say so, and the old case has no excuse |
 | `accounts.rs`, `gaps.rs`, `failed-sends.test.luau`, the log's notes of twins | Stricter. Each keeps its old case |
 | promises.md names `world.destroy` and `conflict` beside an undecided trade | As strict. 0.2.0 did that, and its manual said so of a burn and a destroy |
