@@ -666,6 +666,23 @@ fn a_voter_is_a_witness_although_the_election_has_waited_long_for_a_restarted_me
 }
 
 #[test]
+fn a_restarted_member_is_let_in_by_an_owner_that_joined_while_it_was_down() {
+    let mut sim = cluster(4);
+    sim.kill(3);
+    replace(&mut sim, 0, 0, 4);
+    sim.order_move(0, &[4, 1, 2, 3]);
+    sim.wait(10 * SECOND, 20 * MS, |sim| sim.owner(0) == Some(4));
+    // It follows no one in its first second, since node 0 does not meet it.
+    sim.kill(0);
+    sim.start(3);
+    sim.run_for(200 * MS);
+    sim.cut_both_ways(3, 4);
+    sim.run_for(1500 * MS);
+    sim.cuts.clear();
+    sim.wait(5 * SECOND, 20 * MS, |sim| sim.status(3)[0].caught_up);
+}
+
+#[test]
 fn restarted_members_rejoin_while_a_change_is_under_way_that_removes_a_witness() {
     let mut sim = cluster(4);
     sim.order_move(0, &[0, 1, 2, 4]);
