@@ -20,7 +20,7 @@ Tests that only lost a mark or gained cases are left out.
 | limits.md ended a handler that has kept memory from others for ten minutes | A paid caller that ends half-way | A weaker promise, and taken back. The behaviour is now a marked rest of [bug 3703](bugs/3703-calls-wait-for-room-in-a-circle.md) |
 | That marked story took the place of three deep crowds in `room.rs` | An end before the ten minutes, and a hang of unpaid callers | Less strict, and tightened. Both are checked again |
 | script-api.md no longer says that a short `timeout_ms` gets the error for lack of room | A wait for room, however short the timeout | A weaker promise, and stands. The old sentence was untrue, and in no release. A story has the new one |
-| architecture.md lets a script's home be down only while enough members have stayed in touch | A first use that is refused, where 0.2.0 served it | A weaker promise, and stands as the cost of bug 4003's fix. No test marks it |
+| architecture.md lets a script's home be down only while enough members have stayed in touch | A first use that is refused, where 0.2.0 served it | A weaker promise, and stands as the cost of bug 4003's fix. A marked test shows it |
 | http-api.md says that a late copy of a load with no `round` tries refused lines afresh | Objects from a load that was refused | A warning, and no fix. [That rest](bugs/4502-a-refused-load-applies-late.md) is marked and listed |
 | security.md needs one more node beside a restarted one and one that was out of touch | A bare majority that takes no token | Stands. It could take [a revoked one](bugs/2007-woken-process-vouches-for-its-list.md) |
 

@@ -1,6 +1,6 @@
 # Bug 4503: a late frame's event passed the resend of the one before it
 
-**Fixed.** A tester of the clients found it, and 0.2.0 has it too. A frame had `buy` and then `use`, for one avatar. A proxy answered 502, and delivered the frame while the client's resend of `buy` waited for its trade. `use` ran first, and said "pay first".
+**Partly fixed.** A tester of the clients found it, and 0.2.0 has it too. A frame had `buy` and then `use`, for one avatar. A proxy answered 502, and delivered the frame while the client's resend of `buy` waited for its trade. `use` ran first, and said "pay first".
 
 **Cause.** The frame's `buy` only joined its resend, which stands in no lane. So nothing kept `use` back. [Bug 1505](1505-frames-events-change-places.md)'s page had guessed that this takes an overload.
 
@@ -12,4 +12,4 @@
 
 **Cost.** While frames repeat an event that is running as a request of its own, such an event in a new frame can get `overloaded` too. The libraries resend it. A request does not name its frame, so events of one frame that a stall parts by over 250 ms are not covered.
 
-**Tests.** `a_late_frames_event_does_not_pass_the_resend_of_the_one_before_it` and `a_key_that_frames_repeat_turns_no_other_event_away`, in `crates/cli/tests/http/faithful.rs`.
+**Tests.** `a_late_frames_event_does_not_pass_the_resend_of_the_one_before_it` and `a_key_that_frames_repeat_turns_no_other_event_away`, in `crates/cli/tests/http/faithful.rs`. `a_late_frames_events_keep_their_order_though_a_stall_parts_them`, in `crates/sim/tests/stories/frame_copies.rs`, parts them by 300 ms, and is marked.

@@ -507,7 +507,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4000](4000-a-deposed-owner-ends-a-lapse.md) | An owner that was deposed unawares ended a lapse, and writes were lost | Fixed |
 | [4001](4001-a-doubted-map-stops-a-child.md) | A pause or cut during a split left the child with no owner | Fixed |
 | [4002](4002-a-pause-beside-a-rebuild.md) | Among five, an owner's pause beside a rebuild stopped its shard | Fixed |
-| [4003](4003-a-woken-process-denies-a-deploy.md) | A process that woke after its twin vouched for old scripts | Fixed |
+| [4003](4003-a-woken-process-denies-a-deploy.md) | A process that woke after its twin vouched for old scripts | Partly fixed |
 | [4004](4004-late-word-of-a-twin.md) | A process heard of its twin long after it had caught up, and a shard waited | Fixed |
 | [4005](4005-a-missed-split-is-no-proof.md) | Members that had missed a split had no proof in the child | Partly fixed |
 | [3100](3100-old-command-mislabels-a-backup.md) | A backup by the old command passed the guard of formats | Fixed |
@@ -533,7 +533,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4701](4701-a-restore-hides-an-unsaved-token.md) | A restore that could not save the new token exited with 0 | Fixed |
 | [4200](4200-an-unknown-test-stops-a-right-sleeper.md) | A right stored sleeper is stopped if a node cannot work out its test | Open |
 | [4502](4502-a-refused-load-applies-late.md) | A late copy of a refused load made its objects | Partly fixed |
-| [4503](4503-a-late-frame-passes-its-resent-event.md) | A late frame's event passed the resend of the one before it | Fixed |
+| [4503](4503-a-late-frame-passes-its-resent-event.md) | A late frame's event passed the resend of the one before it | Partly fixed |
 | [4504](4504-four-slips-of-deploy-and-the-libraries.md) | Four slips of `deploy` and the libraries | Fixed |
 | [4702](4702-a-timer-fires-early-on-a-busy-core.md) | A timer fired some milliseconds early on a busy core | Fixed |
 | [4400](4400-branch-without-room.md) | A branch of `world.all` with no room ended its handler half-way | Partly fixed |
@@ -547,3 +547,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4705](4705-a-rotation-strips-the-clusters-file.md) | `token rotate --client-file` stripped the cluster's own file | Fixed |
 | [4202](4202-a-restore-leaves-an-empty-roster.md) | A restore left an empty roster behind | Fixed |
 | [4303](4303-a-restored-reader-hears-of-its-guess.md) | After a restore, a reader can get `conflict` for a call that it should only make again | Open |
+| [4403](4403-lock-behind-a-wait-for-room.md) | A paid handler ends half-way behind a lock whose holder waits for room | Open |

@@ -915,3 +915,34 @@ fn a_lone_caller_in_a_full_shard_waits_for_room_past_ten_minutes() {
     mall.cluster.run_for(11 * SECOND);
     assert_eq!(mall.counts(&seller), json!([1, 1, 1]));
 }
+
+#[test]
+fn a_paid_handler_waits_for_a_lock_while_its_holder_waits_for_room() {
+    let source = r#"return { sell = function(self, event)
+        self.state.paid += 1
+        world.sleep(1, { hold = false })
+        world.lock("till")
+        world.call(event.args, "keep", string.rep("x", 30000), { hold = false })
+        self.state.done += 1
+    end }"#;
+    let listed_after = |seconds: u64| {
+        let mut it = Books::of("ann");
+        it.mall.cluster.deploy("shop", source).unwrap();
+        let shop = format_name!("{}:shop", it.mall.cluster.object_on(3, "street", &[]));
+        let create = made_by("ann", "shop", json!({ "paid": 0, "done": 0 }));
+        it.mall.cluster.call(&shop, Op::Create(Box::new(create))).unwrap();
+        for _ in 0..2 {
+            it.mall.cluster.begin_event(&shop, "sell", json!(it.books));
+            it.mall.cluster.run_for(300 * MS);
+        }
+        it.mall.cluster.run_for(seconds * SECOND);
+        it.make_room();
+        let listed = half_done(&mut it.mall.cluster, &shop);
+        let counts = ["paid", "done"].map(|field| it.mall.cluster.field(&shop, field));
+        assert_eq!(json!(counts), json!([2, 2 - listed.len()]));
+        listed
+    };
+    assert!(listed_after(15).is_empty());
+    let listed = listed_after(36);
+    lanternfall_known_bug::known_bug(4403, "it ended half-way", || assert!(listed.is_empty(), "it ended half-way"));
+}

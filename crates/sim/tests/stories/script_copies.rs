@@ -319,3 +319,30 @@ fn a_process_that_wakes_after_its_twin_vouches_for_no_old_copy() {
         }
     }
 }
+
+#[test]
+fn a_first_use_is_served_with_two_of_its_homes_members_dead_though_a_survivor_was_paused() {
+    let first_use = |is_paused: bool| {
+        let mut cluster = world_of(Setup::new(9, 1));
+        let (name, id) = deployed(&mut cluster);
+        let members = cluster.map().shard_of(&id).members.clone();
+        let is_apart = |shard: &&ShardInfo| members[..3].iter().all(|member| !shard.members.contains(member));
+        let asker = cluster.map().shards.iter().rfind(is_apart).unwrap().members[0];
+        let (user, neighbour) = (cluster.id_on(asker, "first"), cluster.object_on(asker, "neighbour", &[]));
+        members[..2].iter().for_each(|member| cluster.crash(*member, Crash::Kill));
+        cluster.run_for(1_500 * MS);
+        if is_paused {
+            cluster.pause(members[2], 1_300 * MS);
+        }
+        cluster.run_for(6 * SECOND);
+        cluster.set_n(&neighbour, 1);
+        let made = cluster.create(&user, Some(&name), json!({}), &[]);
+        made.and_then(|_| cluster.event(&user, "which", json!(null))).map_err(|error| error.code)
+    };
+    assert_eq!(first_use(false), Ok(json!(1)));
+    let got = first_use(true);
+    lanternfall_known_bug::known_bug(4003, "it is refused", || {
+        assert_ne!(got, Err(Code::Refused), "it is refused");
+        assert_eq!(got, Ok(json!(1)));
+    });
+}
