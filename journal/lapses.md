@@ -57,3 +57,6 @@ Until an upgrade from 0.2.0 is finished there is no roll, since its nodes cannot
 ## Long runs
 
 Seeds 1000000 to 1099999 of `aimed.rs` lost nothing. Ten stalled, all after [late word of a twin](bugs/4004-late-word-of-a-twin.md).
+
+Seeds 5000000 to 5099999, with deposed owners too, lost nothing. They ran with no excuse for such word, and before members greeted owners that they cannot follow. 24 stalled, each just after such word.
+In 5077687 a process exited, as it must when its place keeps being taken, and the plot could not go on.

@@ -8,7 +8,7 @@ In all ten, a first process had run on beyond a cut from its twin, and come back
 
 **Fix.** It takes a new boot id then and there, so later refusals are not of it.
 
-**Left.** If no roll shows it the twin, a bystander's refusal is the first word of it. Nothing is lost, and `status` names the node to start. The simulator excuses a bare quorum from serving after such word. Without that excuse, [about one seed in 3,000 stalls](../lapses.md#long-runs), and one of CI's.
+**Left.** If no roll shows it the twin, a bystander's refusal is the first word of it. Nothing is lost, and `status` names the node to start. The simulator excuses a bare quorum from serving after such word. Without that excuse, [about one seed in 4,000 stalls](../lapses.md#long-runs), and one of CI's.
 
 **Cost.** All of the node's shards catch up again, as they did after the refusal.
 
