@@ -559,3 +559,18 @@ The record does not show who has the gate, so these causes are those that fit it
 
 Some set-ups were fitted to deliberate changes, and no verdict was touched. They now run `found` and build an offer with `Offer::new`. `two-old-disks-lose-changes` starts all four nodes after its power cut, and then kills one.
 The 14 patches and the input that needs 76422ca were not run.
+
+## 9 January 2027, on 05d7647b
+
+Its product code is the last of these fixes. All runs shared one machine of 32 cores, each on cores of its own. None showed a lost or doubled change.
+
+| Check | Result |
+|---|---|
+| A tester's record of clients' requests under faults, judged against 94 promises | 92 held, some judged only in part, and the figures were not judged. Isolation broke: a delete or destroy waits 1.9 s beside a sale to a stopped shard, which the manual [now lists](../waits.md). |
+| The 148 inputs of the bugs of 0.2.0 | 146 were right, and [3504](../bugs/3504-a-kept-emit-takes-a-nil-addressee.md) shows. A rolling restart refused requests while its cores were shared with other inputs, and none in a second run on an idle machine. |
+| The history check, seed 4042, seven parts | `near`, `cuts`, `rivals-far` and `fair-near` held. `far` had 2 slow bystanders, `down` showed [4707](../bugs/4707-bystanders-are-refused-beside-a-dead-shard.md), and `scenes` [4709](../bugs/4709-first-uses-are-slower-beside-a-paused-node.md). |
+| All 13 parts, seed 4041, on ab18a030 | Nine held. `far` had 9 slow bystanders and 7 errors, which fit bug 3302. `scenes` showed 4709. `down` had 3 slow bystanders and `rivals-far` 1, which were not traced. |
+
+The simulator ran 10,000 new seeds on db3fe5cb, of which 10 failed, and 6,000 on f2066130, of which 4 failed. Fewer than 3,000 ran on 05d7647b, and one failed.
+Bugs [4706](../bugs/4706-timers-slip-after-a-hidden-pause.md) and [4708](../bugs/4708-two-waits-with-no-known-cause.md) have those that still fail, apart from 103004704. There a view's age is 36 ms too small after its reader's clock stood still, as in bug 34.
+Seed 101006605 failed `serial` on db3fe5cb, whose search gave up, and was not traced.
