@@ -545,6 +545,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4302](4302-refused-buyers-outdate-each-other.md) | Buyers who were refused ran again until they got `conflict` | Fixed |
 | [4704](4704-a-beat-is-lost-after-a-freeze.md) | A repeating timer lost its beat at a takeover after a freeze | Fixed |
 | [4705](4705-a-rotation-strips-the-clusters-file.md) | `token rotate --client-file` stripped the cluster's own file | Fixed |
+| [5700](5700-a-restart-loses-its-ports.md) | A restarted cluster lost its ports to another | Fixed |
 | [4202](4202-a-restore-leaves-an-empty-roster.md) | A restore left an empty roster behind | Fixed |
 | [4303](4303-a-restored-reader-hears-of-its-guess.md) | After a restore, a reader can get `conflict` for a call that it should only make again | Open |
 | [4403](4403-lock-behind-a-wait-for-room.md) | A paid handler ends half-way behind a lock whose holder waits for room | Open |

@@ -43,6 +43,23 @@ fn the_same_world_comes_back_after_everything_is_killed() {
 }
 
 #[test]
+fn port_0_moves_a_world_whose_ports_another_cluster_has_taken() {
+    for is_listening in [true, false] {
+        // The test's own reservation stands for the other cluster's.
+        let mut cluster = Cluster::start(4);
+        cluster.ok(1, "PUT", "/v1/objects/a", json!({"items": {"coins": 10}}));
+        cluster.kill_all();
+        let old = cluster.node(2).address.clone();
+        let _other = is_listening.then(|| TcpListener::bind(&old).unwrap());
+        let mut up = lanternfall();
+        cluster.up = up.args(["up", "--port", "0", "--dir"]).arg(cluster.dir()).stdout(Stdio::null()).spawn().unwrap();
+        cluster.wait_until_up();
+        assert_ne!(cluster.node(2).address, old);
+        assert_eq!(cluster.ok(2, "GET", "/v1/objects/a", "")["items"], json!({"coins": 10}));
+    }
+}
+
+#[test]
 fn a_folder_keeps_its_size_and_has_one_up_at_a_time() {
     let cluster = Cluster::start(4);
     let up = |options: &[&str]| refusal(lanternfall().args(["up", "--dir"]).arg(cluster.dir()).args(options));

@@ -22,6 +22,7 @@ mod memory;
 mod net;
 mod node;
 mod port;
+pub mod ports;
 pub mod sentry;
 mod status;
 pub mod switch;

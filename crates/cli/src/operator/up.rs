@@ -11,20 +11,15 @@ use clap::value_parser;
 use lanternfall_client::ClusterFile;
 use lanternfall_model::VOTERS;
 use lanternfall_server::hosts::{DEFAULT_HTTP_PORT, DEFAULT_SHARDS_PER_NODE, Hosts};
-use lanternfall_server::{Folder, credentials::Credentials, files::write_private, listen};
+use lanternfall_server::{Folder, credentials::Credentials, files::write_private, ports::Ports};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::{io, net::Ipv4Addr, ops::Range, thread, time::Duration};
+use std::{io, thread, time::Duration};
 
 const DEFAULT_NODES: u16 = 5;
 const SHAPE_VERSION: u32 = 1;
-/// Below the ports that the kernel gives to outgoing connections, which could take a stopped node's.
-const FREE_PORTS: Range<u16> = 20_000..32_000;
-const PORT_BLOCK: u16 = 16;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -82,7 +77,7 @@ pub struct Running {
     /// Where `cluster` is written.
     pub path: PathBuf,
     children: Children,
-    _ports: Vec<UnixDatagram>,
+    _ports: Ports,
 }
 
 impl Running {
@@ -118,7 +113,7 @@ pub fn start(args: &Args) -> Result<Running> {
         fs::rename(&path, &early_path).with_context(|| format!("cannot remove {}", path.display()))?;
     }
 
-    let ports = shape.claim_ports()?;
+    let ports = shape.claim_ports(args.port == Some(0))?;
     let hosts = dir.join("hosts");
     let founding = shape.save(dir, &hosts)?;
     let mut cluster = founding.cluster_file(&Hosts::read(&hosts)?)?;
@@ -226,26 +221,16 @@ impl Shape {
         self.machines.unwrap_or(self.nodes)
     }
 
-    /// Checks that the ports are free, or picks some that are.
-    fn claim_ports(&mut self) -> Result<Vec<UnixDatagram>> {
-        let count = self.nodes + self.machines();
-        if self.port != 0 {
-            let advice = || format!("the nodes need {count} ports from {}: choose others with --port", self.port);
-            check_ports(self.port, count).with_context(advice)?;
-            return Ok(reserve(self.port, count).unwrap_or_default());
-        }
-        // Each run starts somewhere else, so that a stopped cluster is likely to find its ports again.
-        let starts = FREE_PORTS.step_by(PORT_BLOCK.into());
-        let skipped = std::process::id() as usize % starts.len();
-        for start in starts.clone().skip(skipped).chain(starts) {
-            if let Ok(reservation) = reserve(start, count)
-                && check_ports(start, count).is_ok()
-            {
-                self.port = start;
-                return Ok(reservation);
-            }
-        }
-        bail!("there are no {count} free ports in a row")
+    /// `may_move` lets a folder leave the ports that it had, if another cluster has them now.
+    fn claim_ports(&mut self, may_move: bool) -> Result<Ports> {
+        let (count, kept) = (self.nodes + self.machines(), Some(self.port).filter(|port| *port != 0));
+        let ports = match kept {
+            Some(first) if !may_move => Ports::take(first, count)
+                .with_context(|| format!("the nodes need {count} ports from {first}: choose others with --port"))?,
+            _ => Ports::pick(count, kept)?,
+        };
+        self.port = ports.first;
+        Ok(ports)
     }
 
     /// Writes all that the nodes need beside their data.
@@ -265,18 +250,4 @@ impl Shape {
         let Shape { shards_per_node, cell_size, .. } = *self;
         Ok(Founding { security: Security { credentials, plaintext: !self.tls }, shards_per_node, cell_size })
     }
-}
-
-fn check_ports(first: u16, count: u16) -> Result<()> {
-    for port in first..=first.checked_add(count - 1).context("the last port is 65535")? {
-        listen((Ipv4Addr::LOCALHOST, port).into()).with_context(|| format!("port {port} is not free"))?;
-    }
-    Ok(())
-}
-
-/// Keeps other `up`s from picking the ports before the nodes listen, or while one is down. It ends with the process.
-fn reserve(first: u16, count: u16) -> io::Result<Vec<UnixDatagram>> {
-    let blocks = first / PORT_BLOCK..=first.saturating_add(count - 1) / PORT_BLOCK;
-    let name = |block| SocketAddr::from_abstract_name(format!("lanternfall-ports-{block}"));
-    blocks.map(|block| UnixDatagram::bind_addr(&name(block)?)).collect()
 }

@@ -3,6 +3,7 @@
 
 use lanternfall_client::{ClusterFile, ClusterNode, transport::crypto};
 use lanternfall_model::NodeId;
+use lanternfall_server::ports::Ports;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::collections::BTreeMap;
@@ -15,6 +16,9 @@ use ureq::tls::{Certificate, TlsConfig};
 
 /// Long enough for a busy machine. Nothing is measured against it.
 pub const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Enough for a node and a machine each in the largest cluster.
+const PORTS: u16 = 32;
 
 /// This build, unless `TESTED_PROGRAM` names another.
 pub fn lanternfall() -> Command {
@@ -56,6 +60,8 @@ pub struct Cluster {
     pub up: Child,
     restarted: BTreeMap<NodeId, Child>,
     folder: tempfile::TempDir,
+    /// Held here, so that no other test takes them while `up` is down.
+    ports: Ports,
 }
 
 impl Cluster {
@@ -77,13 +83,15 @@ impl Cluster {
     }
 
     pub fn start_in(folder: tempfile::TempDir, options: &[&str]) -> Cluster {
-        let up = spawn_up(folder.path(), options);
-        let mut cluster = Cluster { file: ClusterFile::default(), up, restarted: BTreeMap::new(), folder };
+        let ports = Ports::pick(PORTS, None).unwrap();
+        let up = spawn_up(folder.path(), &ports, options);
+        let mut cluster = Cluster { file: ClusterFile::default(), up, restarted: BTreeMap::new(), folder, ports };
         cluster.wait_until_up();
+        assert!(cluster.file.nodes.len() + cluster.file.machines.len() <= PORTS.into());
         cluster
     }
 
-    fn wait_until_up(&mut self) {
+    pub fn wait_until_up(&mut self) {
         self.file = wait_for("cluster.json", || {
             assert_eq!(self.up.try_wait().unwrap(), None, "`up` ended");
             ClusterFile::read(self.path()).ok().filter(|file| !has_ended(file.nodes[0].pid))
@@ -221,12 +229,17 @@ impl Cluster {
 
     pub fn kill_all_and_restart_with(&mut self, options: &[&str]) {
         self.kill_all();
-        self.up = spawn_up(self.dir(), options);
+        self.up = spawn_up(self.dir(), &self.ports, options);
         self.wait_until_up();
     }
 
     pub fn kill_all(&mut self) {
-        let running: Vec<_> = self.ids().into_iter().filter(|id| !has_ended(self.node(*id).pid)).collect();
+        // The id of a node that ended long ago may be another process's by now.
+        let is_running = |node: &&ClusterNode| {
+            let words = fs::read_to_string(format!("/proc/{}/cmdline", node.pid)).unwrap_or_default();
+            !has_ended(node.pid) && (words.is_empty() || words.contains(self.dir().to_str().unwrap()))
+        };
+        let running: Vec<_> = self.file.nodes.iter().filter(is_running).map(|node| node.id).collect();
         running.iter().for_each(|id| self.pause(*id));
         running.iter().for_each(|id| self.kill(*id));
         self.up.kill().unwrap();
@@ -264,8 +277,10 @@ impl Cluster {
     }
 }
 
-fn spawn_up(dir: &Path, options: &[&str]) -> Child {
-    lanternfall().args(["up", "--port", "0", "--dir"]).arg(dir).args(options).stdout(Stdio::null()).spawn().unwrap()
+fn spawn_up(dir: &Path, ports: &Ports, options: &[&str]) -> Child {
+    let mut up = lanternfall();
+    up.args(["up", "--port", &ports.first.to_string(), "--dir"]).arg(dir).args(options);
+    up.stdout(Stdio::null()).spawn().unwrap()
 }
 
 impl Drop for Cluster {

@@ -21,11 +21,17 @@ pub const LISTEN_BACKLOG: i32 = 4_096;
 /// The kernel's timer stops while the machine is suspended.
 const SLEEP_MAX: Micros = SECOND - 1;
 
-pub fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
+/// Fails if another socket listens there.
+pub fn bind(address: SocketAddr) -> io::Result<socket2::Socket> {
     let socket = socket2::Socket::new(socket2::Domain::for_address(address), socket2::Type::STREAM, None)?;
     socket.set_reuse_address(true)?;
     socket.set_nonblocking(true)?;
     socket.bind(&address.into())?;
+    Ok(socket)
+}
+
+pub fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
+    let socket = bind(address)?;
     socket.listen(LISTEN_BACKLOG)?;
     Ok(socket.into())
 }
