@@ -385,6 +385,25 @@ function till.take_in_turn(self: any, event: any)
     self.state.done = self.state.taken
 end
 
+function till.consult(self: any, event: any)
+    self.state.paid += 1
+    world.sleep(1)
+    world.call(event.args.books, "ponder", event.args, { hold = false })
+    self.state.done += 1
+end
+
+function till.ponder(self: any, event: any)
+    if event.args.is_paid then
+        self.state.paid += 1
+    end
+    world.sleep(event.args.ms, { hold = false })
+    if event.args.clerk then
+        world.call(event.args.clerk, "send_on", { to = self.id }, { hold = false })
+    else
+        pages:set("kept", string.rep("x", 30_000))
+    end
+end
+
 function till.audit()
     world.lock("till")
 end

@@ -916,33 +916,102 @@ fn a_lone_caller_in_a_full_shard_waits_for_room_past_ten_minutes() {
     assert_eq!(mall.counts(&seller), json!([1, 1, 1]));
 }
 
-#[test]
-fn a_paid_handler_waits_for_a_lock_while_its_holder_waits_for_room() {
+/// Each sale is paid, takes its locks, and may then call books in a full shard.
+fn shop_with_locks(it: &mut Books, sales: &[Json]) -> Name {
     let source = r#"return { sell = function(self, event)
         self.state.paid += 1
         world.sleep(1, { hold = false })
-        world.lock("till")
-        world.call(event.args, "keep", string.rep("x", 30000), { hold = false })
-        self.state.done += 1
+        for _, name in event.args.locks do world.lock(name, { hold = false }) end
+        world.sleep(event.args.ms or 1, { hold = false })
+        world.sleep(1, { hold = false })
+        if event.args.to then
+            world.call(event.args.to, "keep", string.rep("x", 30000), { hold = event.args.holds == true })
+        end
+        self.state.done = self.state.done + 1
     end }"#;
-    let listed_after = |seconds: u64| {
+    it.mall.cluster.deploy("shop", source).unwrap();
+    let shop = format_name!("{}:shop", it.mall.cluster.object_on(3, "street", &[]));
+    let create = made_by("ann", "shop", json!({ "paid": 0, "done": 0 }));
+    it.mall.cluster.call(&shop, Op::Create(Box::new(create))).unwrap();
+    for sale in sales {
+        it.mall.cluster.begin_event(&shop, "sell", sale.clone());
+        it.mall.cluster.run_for(300 * MS);
+    }
+    shop
+}
+
+#[test]
+fn a_paid_handler_waits_for_a_lock_while_its_holder_waits_for_room() {
+    for shape in ["direct", "failover", "behind a lock", "behind a hold"] {
         let mut it = Books::of("ann");
-        it.mall.cluster.deploy("shop", source).unwrap();
-        let shop = format_name!("{}:shop", it.mall.cluster.object_on(3, "street", &[]));
-        let create = made_by("ann", "shop", json!({ "paid": 0, "done": 0 }));
-        it.mall.cluster.call(&shop, Op::Create(Box::new(create))).unwrap();
-        for _ in 0..2 {
-            it.mall.cluster.begin_event(&shop, "sell", json!(it.books));
-            it.mall.cluster.run_for(300 * MS);
+        let (first, last) = (json!({ "locks": ["till"], "to": it.books }), json!({ "locks": ["door"] }));
+        let sales = match shape {
+            "behind a lock" => vec![first, json!({ "locks": ["door", "till"] }), last],
+            "behind a hold" => {
+                vec![
+                    json!({ "locks": ["door"], "ms": 1_000 }),
+                    last,
+                    json!({ "locks": [], "to": it.books, "holds": true }),
+                ]
+            }
+            _ => vec![first.clone(), first],
+        };
+        let shop = shop_with_locks(&mut it, &sales);
+        it.mall.cluster.run_for(29 * SECOND);
+        if shape == "failover" {
+            it.mall.cluster.fail_over(&shop);
         }
-        it.mall.cluster.run_for(seconds * SECOND);
+        it.mall.cluster.run_for(70 * SECOND);
+        assert_eq!(it.mall.cluster.field(&shop, "done"), 0, "{shape}");
         it.make_room();
-        let listed = half_done(&mut it.mall.cluster, &shop);
         let counts = ["paid", "done"].map(|field| it.mall.cluster.field(&shop, field));
-        assert_eq!(json!(counts), json!([2, 2 - listed.len()]));
-        listed
-    };
-    assert!(listed_after(15).is_empty());
-    let listed = listed_after(36);
-    lanternfall_known_bug::known_bug(4403, "it ended half-way", || assert!(listed.is_empty(), "it ended half-way"));
+        assert_eq!(json!(counts), json!([sales.len(), sales.len()]), "{shape}");
+    }
+}
+
+#[test]
+fn paid_handlers_that_wait_for_each_others_locks_time_out_beside_one_that_waits_for_room() {
+    let mut it = Books::of("ann");
+    let sales = [
+        json!({ "locks": ["till", "door"], "ms": 2_000 }),
+        json!({ "locks": ["till", "door"] }),
+        json!({ "locks": ["door", "till"] }),
+        json!({ "locks": ["safe"], "to": it.books }),
+    ];
+    let shop = shop_with_locks(&mut it, &sales);
+    it.mall.cluster.run_for(35 * SECOND);
+    assert_eq!((it.mall.cluster.field(&shop, "done"), half_done(&mut it.mall.cluster, &shop).len()), (json!(1), 2));
+}
+
+#[test]
+fn paid_calls_outlast_slow_callees_whose_calls_back_find_the_queue_full() {
+    for ms in [300, 1_000, 1_300, 1_600, 1_850] {
+        let mut mall = Mall::new(1);
+        let (sellers, far) = (mall.tills(12), mall.cluster.object_on(2, "far", &[]));
+        let books = Vec::from_iter((0..12).map(|number| mall.till_in(&far, &format!("books{number}"))));
+        let clerk = mall.till("clerk");
+        for (seller, books) in sellers.iter().zip(&books) {
+            let args = json!({ "books": books, "clerk": clerk, "ms": ms, "load": "x".repeat(20_000) });
+            mall.cluster.begin_event(seller, "consult", args);
+        }
+        mall.cluster.run_for(30 * SECOND);
+        let counts = Vec::from_iter(sellers.iter().map(|seller| mall.counts(seller)));
+        assert!(counts.iter().all(|it| *it == json!([1, 0, 1])), "{ms} ms: {counts:?}");
+    }
+}
+
+#[test]
+fn a_paid_call_outlasts_a_callee_that_is_slow_to_find_that_it_has_no_room() {
+    for (ms, is_paid) in (1_660..=1_900).step_by(60).flat_map(|ms| [(ms, false), (ms, true)]) {
+        let mut mall = Mall::new(1);
+        let (books, far) = (mall.till("books"), mall.cluster.object_on(2, "far", &[]));
+        let seller = mall.till_in(&far, "seller");
+        mall.cluster.begin_event(&seller, "consult", json!({ "books": books, "ms": ms, "is_paid": is_paid }));
+        let (_, _, hoard) = mall.sell_in_a_full_shard("caught");
+        mall.cluster.run_for(3 * SECOND);
+        assert_eq!(mall.counts(&seller), json!([1, 0, 0]), "{ms} ms, {is_paid}");
+        mall.cluster.call(&hoard, Op::Delete).unwrap();
+        mall.cluster.run_for(11 * SECOND);
+        assert_eq!(mall.counts(&seller), json!([1, 0, 1]), "{ms} ms, {is_paid}");
+    }
 }

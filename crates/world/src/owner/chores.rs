@@ -39,7 +39,8 @@ fn at_once(is_due: bool) -> Option<Micros> {
 const CHORES: &[Chore] = &[
     lazy(|it| Some(it.schedule.throttle.earliest_adjustment()), |it, cx| it.adjust_throttle(cx)),
     lazy(|it| Some(it.memory.budget.next_measure), |it, cx| it.review_budget(it.callers.memory_use(), cx)),
-    lazy(|it| Some(it.front.reports.next), |it, cx| it.report_queued_letters(cx)),
+    lazy(|it| Some(it.next_report()), |it, cx| it.report_queued_letters(cx)),
+    punctual(|it| it.next_report_of_shortage(), |it, cx| it.report_queued_letters(cx)),
     punctual(|it| at_once(it.triggers.order.is_stirred()), |it, cx| it.release_timers(cx)),
     punctual(|it| it.on_shard_clock(it.next_timer_ms()), |it, cx| it.fire_timers(cx)),
     punctual(|it| it.on_shard_clock(it.triggers.redelivery.next_ms()), |it, cx| it.fire_retries(cx)),
@@ -63,7 +64,7 @@ const CHORES: &[Chore] = &[
     punctual(|it| it.on_shard_clock(it.running.handlers.gates.next_ms()), |it, cx| it.move_lines(cx)),
     punctual(|it| it.schedule.queues.resting.next(), |it, _| it.schedule.queues.end_rests()),
     punctual(|it| it.schedule.lanes.deadline(), |it, cx| it.hurry_lanes(cx)),
-    punctual(|it| it.schedule.lanes.next_try_for_room(), |it, cx| it.retry_lanes_without_room(cx.link.now)),
+    punctual(|it| it.next_try_of_kept_letters(), |it, cx| it.retry_lanes_without_room(cx.link.now)),
     punctual(|it| at_once(it.schedule.queues.must_recount()), |it, cx| it.recount_parked(cx)),
     punctual(|it| at_once(it.owes_repeats()), |it, cx| it.answer_repeats(cx)),
     punctual(|it| Some(it.next_housekeeping), |it, cx| it.keep_house(cx)),

@@ -20,10 +20,13 @@ use crate::request::Caller;
 use crate::sessions::Address;
 use crate::{PeerMessage, Queued, previous};
 use lanternfall_model::{MS, Map, Micros, Name};
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 /// Word goes this often.
 const INTERVAL: Micros = 250 * MS;
+/// A callee may use most of its caller's time before it finds that it has no room. So word of that goes sooner.
+const SHORTAGE_INTERVAL: Micros = 40 * MS;
 
 /// One of an object's lines.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -52,37 +55,48 @@ struct Waiter {
     who: Who,
 }
 
+/// Each with the time at which its client gives up.
+type Waiters = Map<Waiter, Option<u64>>;
+
 #[derive(Default)]
 pub struct Reports {
-    pub next: Micros,
-    /// Each with the time at which its client gives up.
-    last_waiters: Map<Waiter, Option<u64>>,
+    last: Micros,
+    last_waiters: Waiters,
+}
+
+fn places_kept_by(handler: &Handler) -> impl Iterator<Item = Place> {
+    let gate = (handler.progress.claim.is_some() || handler.has_gate()).then_some(Place::Gate);
+    handler.progress.locks.iter().cloned().map(Place::Lock).chain(gate)
 }
 
 impl Owner {
+    pub(in crate::owner) fn next_report(&self) -> Micros {
+        self.front.reports.last + INTERVAL
+    }
+
+    pub(in crate::owner) fn next_report_of_shortage(&self) -> Option<Micros> {
+        self.memory.waiting.has_untold_shortage.then(|| self.front.reports.last + SHORTAGE_INTERVAL)
+    }
+
+    /// A report sees only those who wait at that moment. So a kept letter stays until one has seen it.
+    pub(in crate::owner) fn next_try_of_kept_letters(&self) -> Option<Micros> {
+        self.schedule.lanes.next_try_for_room().filter(|_| !self.memory.waiting.has_untold_shortage)
+    }
+
     pub(in crate::owner) fn report_queued_letters(&mut self, cx: &mut Context) {
-        self.front.reports.next = cx.link.now + INTERVAL;
+        (self.front.reports.last, self.memory.waiting.has_untold_shortage) = (cx.link.now, false);
         if previous::lacks_word_of_queues(cx.link.format) {
             return;
         }
         let late = cx.link.now.saturating_sub(INTERVAL);
         let queued = self.schedule.queues.all.iter().flat_map(|queue| queue.requests_if_late(late));
         let mut words = Vec::from_iter(queued.map(|job| (self.who(&InLine::Request(job)), Queued::default())));
-        let (waiters, mut moved) = (self.waiters(), Map::default());
+        let waiters = self.waiters();
+        let mut moved = self.pass_words_on(&waiters, &mut words);
         for (gone, due_ms) in std::mem::take(&mut self.front.reports.last_waiters) {
             if !waiters.contains_key(&gone) && due_ms.is_none_or(|due_ms| due_ms > self.books.now_ms) {
                 words.push((gone.who, Queued::default()));
-                moved.insert(gone.line, Queued::default());
-            }
-        }
-        if self.letters.words.take_news() || self.memory.waiting.short.total() > 0 {
-            for handler in self.running.handlers.by_id.values() {
-                let Some(word) = self.word_to_pass_on(handler) else { continue };
-                words.push((self.who(&InLine::Handler(handler)), word));
-                let gate = (handler.progress.claim.is_some() || handler.has_gate()).then_some(Place::Gate);
-                for place in handler.progress.locks.iter().cloned().map(Place::Lock).chain(gate) {
-                    moved.entry((handler.start.event.object.clone(), place)).or_insert(word).merge(word);
-                }
+                moved.entry(gone.line).or_default().merge(Queued::default());
             }
         }
         for Waiter { line: line @ (object, place), who } in waiters.keys() {
@@ -102,6 +116,43 @@ impl Owner {
         if !words.is_empty() {
             self.send_words(words, cx);
         }
+    }
+
+    /// Word of a handler's wait goes for its caller, and for the lines that it holds up. If one in such a line has a lock,
+    /// it goes on to that lock's line.
+    fn pass_words_on(&mut self, waiters: &Waiters, words: &mut Vec<(Who, Queued)>) -> Map<(Name, Place), Queued> {
+        let (mut moved, mut locks) = (Map::<_, Queued>::default(), Vec::new());
+        if !self.letters.words.take_news() && self.memory.waiting.short.total() == 0 {
+            return moved;
+        }
+        let (mut told, mut keepers) = (Vec::new(), Map::default());
+        for handler in self.running.handlers.by_id.values() {
+            if let Some(word) = self.word_to_pass_on(handler) {
+                words.push((self.who(&InLine::Handler(handler)), word));
+                told.push((handler, word));
+            }
+            if !handler.progress.locks.is_empty() {
+                keepers.insert(self.who(&InLine::Handler(handler)), handler);
+            }
+        }
+        let mut keepers_in_line = Map::<_, Vec<_>>::default();
+        for Waiter { line, who } in waiters.keys().filter(|it| keepers.contains_key(&it.who)) {
+            keepers_in_line.entry(line).or_default().push(keepers[who]);
+        }
+        // The newest word comes to each line first.
+        told.sort_by_key(|(_, word)| Reverse(word.age_ms));
+        while let Some((handler, word)) = told.pop() {
+            for place in places_kept_by(handler) {
+                if let Place::Lock(name) = &place {
+                    locks.push((handler.start.lock_key(name), self.books.now_ms.saturating_sub(word.age_ms)));
+                }
+                let line = (handler.start.event.object.clone(), place);
+                told.extend(keepers_in_line.remove(&line).into_iter().flatten().map(|keeper| (keeper, word)));
+                moved.entry(line).or_insert(word).merge(word);
+            }
+        }
+        locks.into_iter().for_each(|(key, moved_ms)| self.note_move_of_lock(key, moved_ms));
+        moved
     }
 
     /// Only a write or a call has a depth.
@@ -132,7 +183,7 @@ impl Owner {
     }
 
     /// All that have left their queues to wait at an object.
-    fn waiters(&self) -> Map<Waiter, Option<u64>> {
+    fn waiters(&self) -> Waiters {
         let behind_drafts = self.schedule.lanes.drafts.values().flat_map(|it| &it.rest).flat_map(|it| &it.handlers);
         let behind_drafts = behind_drafts.filter_map(|id| self.running.handlers.by_id.get(id));
         let undone = behind_drafts.filter(|it| it.obstacle() == Some(Obstacle::Lane)).map(|it| InLine::Handler(it));

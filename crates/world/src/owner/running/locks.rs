@@ -102,16 +102,22 @@ impl Owner {
         !tickets.is_empty()
     }
 
+    /// From then on, those in a held lock's line who must finish have their time anew.
+    pub(in crate::owner) fn note_move_of_lock(&mut self, key: LockKey, moved_ms: u64) {
+        let last_ms = self.running.handlers.moved_locks.entry(key).or_default();
+        *last_ms = moved_ms.max(*last_ms);
+    }
+
     /// Frees all of a handler's locks but the first `kept`.
     pub(in crate::owner) fn release_locks(&mut self, handler: &mut Handler, kept: usize) {
         for name in handler.progress.locks.split_off(kept) {
             let key = handler.start.lock_key(&name);
-            self.running.handlers.passed_locks.remove(&key);
+            self.running.handlers.moved_locks.remove(&key);
             // The line may still name handlers that have stopped waiting.
             loop {
                 match self.running.handlers.locks.get_mut(&key).and_then(|line| line.pop_front()) {
                     Some((next, _)) if self.grant_lock(next, &name) => {
-                        self.running.handlers.passed_locks.insert(key, self.books.now_ms);
+                        self.note_move_of_lock(key, self.books.now_ms);
                         break;
                     }
                     Some(_) => {}

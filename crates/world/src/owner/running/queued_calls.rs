@@ -69,10 +69,9 @@ impl Owner {
     pub(super) fn later_deadline(&self, handler: &Handler, ticket: Ticket) -> Option<u64> {
         let wait = handler.progress.waits.iter().find(|wait| wait.ticket == ticket)?;
         if let Awaited::Lock(name) = &wait.on {
-            // If it was due in an earlier reign, that one had put it off.
-            let inherited = Some(self.books.clock_ms_since).filter(|since_ms| wait.due_ms < *since_ms);
-            let moved_ms =
-                self.running.handlers.passed_locks.get(&handler.start.lock_key(name)).copied().or(inherited)?;
+            // The line may have moved just before this reign.
+            let moved_ms = self.running.handlers.moved_locks.get(&handler.start.lock_key(name));
+            let moved_ms = self.books.clock_ms_since.max(moved_ms.copied().unwrap_or(0));
             let must_finish = handler.progress.trace == Trace::Stands || handler.patience != Patience::Never;
             return Some(moved_ms + LOCK_WAIT_MS)
                 .filter(|ms| must_finish && !handler.may_stall() && *ms > self.books.now_ms);
