@@ -170,3 +170,75 @@ fn a_knock_is_answered_by_a_node_that_has_missed_the_news_of_its_callers_owner()
         assert!(cluster.now() - began < SECOND, "node {target_node}");
     }
 }
+
+const RING: &str = r#"
+local shop = {}
+function shop.note() end
+function shop.hop(self, event)
+    local args, sales = event.args, self.state.sales
+    local to = table.remove(args.path, 1)
+    if to then
+        world.call(to, #args.path == 0 and args.last or "hop", args)
+    else
+        world.write(args.log, { add = { notes = 1 } })
+    end
+    self.state.sales = sales + 1
+end
+function shop.buy(self, event)
+    self.state.paid += 1
+    world.sleep(event.args.ms, { hold = false })
+    local sales = self.state.sales
+    world.call(table.remove(event.args.path, 1), "hop", event.args)
+    self.state.sales = sales + 1
+end
+return shop
+"#;
+
+/// Gives a log, and six shops.
+fn shops_for_rings() -> (Cluster, Name, Vec<Name>) {
+    let mut cluster = world();
+    cluster.deploy("ring", RING).unwrap();
+    let log = cluster.id_on(1, "log");
+    let shops = Vec::from_iter((0..6).map(|it| cluster.id_on(1 + it % 4, &format!("shop{it}"))));
+    for id in shops.iter().chain([&log]) {
+        cluster.create(id, Some("ring"), json!({ "paid": 0, "sales": 0 }), &[]).unwrap();
+    }
+    (cluster, log, shops)
+}
+
+#[test]
+fn two_callees_that_need_each_others_callers_are_parted_at_once_and_served_if_they_can_pass() {
+    for (last, conflicts) in [("note", 0), ("hop", 1)] {
+        let (mut cluster, log, shops) = shops_for_rings();
+        cluster.hold(|message| matches!(message, PeerMessage::Letters(_)));
+        let sales = [(0, 2), (2, 0)].map(|(own, other)| {
+            let args = json!({ "path": [shops[1], shops[other]], "log": log, "ms": 1, "last": last });
+            cluster.begin_event(&shops[own], "buy", args)
+        });
+        cluster.run_for(50 * MS);
+        cluster.stop_intercepting();
+        cluster.release_held();
+        cluster.run_for(200 * MS);
+        let errors = Vec::from_iter(sales.iter().filter_map(|sale| cluster.outcome(*sale).unwrap().clone().err()));
+        assert!(errors.len() == conflicts && errors.iter().all(|it| it.message.contains("circle")), "{errors:?}");
+    }
+}
+
+#[test]
+fn a_crowd_of_paid_calls_in_rings_meets_no_error_but_that_of_a_circle() {
+    let ((mut cluster, log, mut shops), random) = (shops_for_rings(), &mut fastrand::Rng::with_seed(2));
+    let (mut open, mut left) = (Vec::new(), 300);
+    while left > 0 || !open.is_empty() {
+        while open.len() < 24 && left > 0 {
+            random.shuffle(&mut shops);
+            let args = json!({ "path": shops[1..random.usize(2..=4)], "log": log, "ms": random.u64(1..20) });
+            open.push(cluster.begin_event(&shops[0], "buy", args));
+            left -= 1;
+        }
+        cluster.run_for(5 * MS);
+        for sale in open.extract_if(.., |sale| cluster.outcome(*sale).is_some()) {
+            let error = cluster.outcome(sale).unwrap().as_ref().err();
+            assert!(error.is_none_or(|it| it.message.contains("in a circle of calls")), "{error:?}");
+        }
+    }
+}

@@ -21,11 +21,15 @@ use lanternfall_model::{Code, Error, Name};
 use lanternfall_script::Ticket;
 use std::sync::Arc;
 
+/// Letters can hand a gate round for ever, if each needs an object whose holder waits for another of them. So no holder lets go
+/// for one that has passed the gate on this often.
+const WASTED_FAVOURS_MAX: u8 = 3;
+
 /// Why the stop before a party waits for it. That decides what would free that stop.
 pub enum Approach {
     /// The party is this letter, or runs for it.
     Letter(TracedLetter),
-    /// It is a holder or a sharer.
+    /// It is a holder or a sharer, and letting go may free that stop.
     Gate,
     /// It is ahead in a lane. No one waits any more for that lane's letters below this number.
     Lane(u64),
@@ -66,6 +70,12 @@ impl Handler {
 }
 
 impl Owner {
+    /// For the holder or sharer that keeps this party out.
+    pub(super) fn approach_from(&self, party: &Party) -> Approach {
+        let wasted = self.handler_of(party).and_then(|it| it.draft.as_ref()).map_or(0, |it| it.seat.wasted_favours);
+        if wasted < WASTED_FAVOURS_MAX { Approach::Gate } else { Approach::Other }
+    }
+
     /// The best way to part a circle at a party that waits.
     pub(super) fn parting_at(&self, object: &Name, party: &Party, approach: &Approach) -> Option<Parting> {
         let Some(handler) = self.handler_of(party) else {
@@ -96,7 +106,7 @@ impl Owner {
         let (party, before) = parties.split_last().expect("the circle passes through this object");
         let Party::Handler(id) = *party else { return self.refuse_job(object, party, cx) };
         match parting {
-            Parting::LetGo => self.give_way(id, before.last().and_then(|party| self.place_in_line(party))),
+            Parting::LetGo => self.give_way(id, before.last()),
             Parting::Retry => {
                 let letter = self.running.handlers.get_mut(id);
                 letter.draft().seat.has_retried = true;
@@ -120,14 +130,20 @@ impl Owner {
         }
     }
 
-    /// Has a holder let go, for a knock or for the letter at this place in the line.
+    /// Has a holder let go, for a knock or for a letter in the line.
     ///
     /// The letter goes first, or each older waiter in turn would take the gate and have to let go. The holder comes next,
     /// and knocks anew. If it waited for its old knock, younger ones would take the gate meanwhile, for as long as they came.
-    fn give_way(&mut self, id: u64, letter: Option<u64>) {
+    fn give_way(&mut self, id: u64, waiter: Option<&Party>) {
+        let letter = waiter.and_then(|party| self.place_in_line(party));
         let mut holder = self.running.handlers.by_id.remove(&id).expect("it is in the circle");
         self.let_go(&mut holder);
         if let Some(letter) = letter {
+            let seat = &mut holder.draft().seat;
+            seat.wasted_favours = seat.wasted_favours.saturating_add(std::mem::take(&mut seat.is_favoured).into());
+            if let Some(Party::Handler(favoured)) = waiter {
+                self.running.handlers.get_mut(*favoured).draft().seat.is_favoured = true;
+            }
             let (key, place) = (key(&holder.start), holder.place());
             self.gates_mut().open(key.clone()).line.favoured = Some(letter);
             self.test_again(key.clone(), letter);

@@ -199,7 +199,7 @@ impl Owner {
                 Next::Keeper(keeper) => {
                     // A holder waits only for its own calls back.
                     tracer.lent = lent.filter(|_| self.handler_of(&party).is_some_and(Handler::has_gate));
-                    next = Some((Party::Handler(keeper), Approach::Gate));
+                    next = Some((Party::Handler(keeper), self.approach_from(&party)));
                 }
                 Next::AheadInLane(party) => next = Some((party, approach.into_lane())),
                 Next::Locker(locker) => next = Some((Party::Handler(locker), Approach::Other)),

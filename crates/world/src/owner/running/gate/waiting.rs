@@ -47,6 +47,10 @@ pub struct Seat {
     pub(super) knocking: Option<Box<Knocking>>,
     /// It has tried once more to pass, before a circle refuses it.
     pub(super) has_retried: bool,
+    /// A holder has let go for it, since it last did so for another letter.
+    pub(super) is_favoured: bool,
+    /// How often it has had the gate in that way, only to pass it on to another letter.
+    pub(super) wasted_favours: u8,
 }
 
 /// The next run may give the call another timeout, so only the time spent carries over.
