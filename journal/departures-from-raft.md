@@ -53,7 +53,7 @@ A quorum is three, of four voters or five. A member is *proven* once it has caug
 
 ## Tests
 
-`crates/log/tests/log/outdated.rs` and `twins.rs` have a story for each of the four bugs. `aimed.rs` draws such faults at random, and CI runs 550 of its seeds.
+`crates/log/tests/log/outdated.rs` and `twins.rs` have a story for each of the four bugs. `aimed.rs` draws such faults at random, and CI runs 610 of its seeds.
 
 | Fix taken out | Those of CI's seeds that then fail a check of safety |
 |---|---|

@@ -21,6 +21,7 @@ So **a proof lapses once its process has heard no other for a second, and then c
 Only votes and owners' words count that left after the silence, by the receiver's own clock in their echoes. What waited in a socket proves nothing.
 
 The owner may be the voter that missed the roll, and may not know that it has been deposed. So it doubts a peer that has not answered for a second. That peer's lapse does not end, and it is a witness only beside two others, until witnesses have confirmed the reign since its return ([bug 4000](bugs/4000-a-deposed-owner-ends-a-lapse.md)).
+A voter has had nothing to answer before the reign, so its first answer to the roll call says whether it has lapsed ([bug 5000](bugs/5000-a-voter-lapses-with-no-gap.md)).
 
 A twin could serve within the first second. So for that long, a new boot neither follows nor stands while those that have not met it would be witnesses with the first process.
 

@@ -17,9 +17,8 @@ may not rejoin, and is a witness only beside two others. A member also gives no 
 
 **Wrong tries.** Answers to the repeated roll call counted as signs of life, so an owner with no quorum stayed in office, and eight tests failed.
 An election by every member excused its voters from doubt at any time in the reign. That lost entries in 20 of about 9,000 aimed seeds, and the excuse now ends once there are witnesses.
-A voter's silence was first counted from its vote, so an election that waited a second for a slow disk made the quick voters lapse, and a tester's shards never served. A voter is now doubted only if its messages have had a gap since.
+A voter's silence was first counted from its vote, so an election that waited a second for a slow disk made the quick voters lapse, and a tester's shards never served. The next try doubted it only after a gap in its messages, which lost writes ([bug 5000](5000-a-voter-lapses-with-no-gap.md)).
 An owner that had joined while a member was down never heard it again after its first second, and kept it out (seed 103004526). A member now greets an owner that it cannot follow yet.
-A voter that hears no one during an election and goes on sending is missed, as a process that runs on ([bug 2008](2008-two-running-processes.md)).
 
 **Cost.** A lapse ends a heartbeat or two later. If one of four is dead and another restarts, the third must not fall silent for a second before that one has rejoined, as [bug 2006](2006-lapses-stop-a-bare-quorum.md) already says.
 

@@ -35,14 +35,15 @@ impl Owner {
 }
 
 impl Group {
-    /// Takes an answer which shows that the peer heard this owner at `at` or later.
-    pub(super) fn keep_in_touch(&mut self, cx: &Context, from: Replica, at: Micros) {
+    /// Takes an answer which shows that the peer heard this owner at `at` or later, and may say that its proof had not lapsed.
+    pub(super) fn keep_in_touch(&mut self, cx: &Context, from: Replica, at: Micros, is_witness: bool) {
+        let has_voted = self.has_grant_from(from.node);
         let Some(owner) = &mut self.owner else { return };
         let is_back = owner.peer(from).is_some_and(|peer| owner.has_lost_touch(cx, peer));
         let Some(peer) = owner.peer_mut(from) else { return };
+        // A voter has had nothing to answer until the reign began, so only it knows whether it has stayed in touch.
+        let has_stayed = has_voted && is_witness && peer.in_touch_at == 0;
         peer.in_touch_at = peer.in_touch_at.max(at.min(cx.now));
-        // A voter has nothing to answer while the election waits for another's disk, but it goes on greeting.
-        let has_stayed = peer.gap_before_vote.take() == Some(cx.links.clock_before_gap(from.node));
         if is_back && !has_stayed {
             (peer.doubted_since, peer.may_have_lapsed) = (Some(cx.now), true);
         }

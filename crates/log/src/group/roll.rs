@@ -85,19 +85,27 @@ impl Group {
     pub(super) fn on_roll_call(&mut self, cx: &mut Context, from: Replica, term: u64, edition: u64, roll: &Roll) {
         if term >= self.raft.term {
             self.merge_roll(cx, roll);
-            self.send(cx, from, Body::Noted { term, edition, clock: cx.now });
+            self.send(cx, from, Body::Noted { term, edition, clock: cx.now, is_witness: self.is_witness(cx) });
         } else {
             let later = Appended { term: self.raft.term, stamp: 0, clock: cx.now, index: 0, refusal: None };
             self.send(cx, from, Body::Appended(later));
         }
     }
 
-    pub(super) fn on_noted(&mut self, cx: &mut Context, from: Replica, term: u64, edition: u64, clock: Micros) {
+    pub(super) fn on_noted(
+        &mut self,
+        cx: &mut Context,
+        from: Replica,
+        term: u64,
+        edition: u64,
+        clock: Micros,
+        is_witness: bool,
+    ) {
         let Some(boot) = cx.links.boot_of(from.node) else { return };
         if self.owner.as_ref().is_none_or(|owner| owner.term != term || owner.peer(from).is_none()) {
             return;
         }
-        self.keep_in_touch(cx, from, cx.links.echo_from(from.node));
+        self.keep_in_touch(cx, from, cx.links.echo_from(from.node), is_witness);
         if self.enrol(from.seat, boot) {
             self.call_roll(cx);
         }

@@ -311,6 +311,38 @@ impl Plot {
         self.mend(0, None);
     }
 
+    /// A voter's links hold up all that follows its vote, while its twin serves with the others.
+    fn run_a_twin_beside_a_new_owner(&mut self) {
+        let Some(former) = self.sim.owner(0) else { return };
+        let members = self.members(0);
+        let holds_office =
+            |sim: &Sim, id: NodeId| id != former && sim.status(id).iter().any(|it| it.leader == Some(id));
+        self.sim.part(&[former]);
+        self.sim.wait(10 * SECOND, MS / 16, |sim| members.iter().any(|id| holds_office(sim, *id)));
+        let (owner, mut others): (Vec<_>, Vec<_>) = members.iter().partition(|id| holds_office(&self.sim, **id));
+        others.sort_by_key(|id| *id == former);
+        let (owner, twin, old_disk) = (owner[0], others[0], self.sim.node(others[1]).disk.clone());
+        let bystanders = Vec::from_iter((0..NODES).filter(|id| !members.contains(id)));
+        let heals_at = self.sim.now + 1500 * MS + self.sim.random.below(1500 * MS);
+        self.sim.stalls.extend([((owner, twin), heals_at), ((twin, owner), heals_at)]);
+        self.sim.cuts.clear();
+        others[1..].iter().for_each(|id| self.sim.cut_both_ways(owner, *id));
+        let mut first = self.sim.start_twin(twin);
+        while self.sim.now + 100 * MS < heals_at {
+            self.sim.process(owner).log.ask_if_removed(0, &bystanders);
+            self.sim.process(owner).log.note_lateness(SECOND);
+            first = self.sim.run_both(first, owner, 80 * MS);
+        }
+        others.iter().take(3).for_each(|id| self.sim.kill(*id));
+        self.sim.run_for(20 * MS);
+        self.sim.cuts.clear();
+        self.sim.wake(first);
+        self.sim.replace_disk(others[1], old_disk);
+        self.pass(3 * SECOND);
+        members.iter().for_each(|id| self.sim.start(*id));
+        self.mend(0, None);
+    }
+
     fn repeat_a_split(&mut self) {
         let (child, members) = (ShardId::from(CHILD), self.members(0));
         let (old_disks, gone, behind) = (copies(&mut self.sim, &members[..2]), members[2], &members[3..]);
@@ -369,7 +401,8 @@ fn run(seed: u64, episodes: u64) {
             10..12 => plot.wake_a_twin_late(),
             12 => plot.run_a_twin_beyond_a_cut(),
             13..16 => plot.interrupt_a_bare_quorum(),
-            _ => plot.wake_a_twin_beside_a_deposed_owner(),
+            16..18 => plot.wake_a_twin_beside_a_deposed_owner(),
+            _ => plot.run_a_twin_beside_a_new_owner(),
         }
     }
     if plot.sim.random.chance(30) {
@@ -392,6 +425,11 @@ fn nor_do_they_among_twins_that_run_on_and_blips_that_a_bare_quorum_must_outlast
 #[test]
 fn nor_beside_owners_that_were_deposed_unawares() {
     run_seeds("0..100", |seed| run(seed, 18));
+}
+
+#[test]
+fn nor_beside_owners_that_were_cut_off_as_they_took_office() {
+    run_seeds("0..60", |seed| run(seed, 20));
 }
 
 /// In these, the owner was elected by every member, some of whom witnesses let in before the last had noted the roll.

@@ -653,6 +653,40 @@ fn an_owner_that_was_deposed_unawares_renews_no_proof_and_lets_no_one_rejoin() {
     }
 }
 
+/// The links of node 2 hold up what they carry, so the new owner sees no gap in its messages.
+#[test]
+fn a_voter_that_has_heard_no_one_since_its_vote_is_no_witness_beside_its_owner() {
+    let mut sim = cluster(4);
+    let term = sim.status(0)[0].term;
+    sim.part(&[0]);
+    sim.wait(SECOND, MS / 4, |sim| sim.status(3)[0].term > term);
+    let heals_at = sim.now + 2800 * MS;
+    sim.stalls.insert((1, 2), heals_at);
+    sim.cuts.insert((1, 3));
+    sim.wait(SECOND, MS / 4, |sim| sim.status(1)[0].leader == Some(1));
+    sim.stalls.insert((2, 1), heals_at);
+    sim.cuts.clear();
+    [0, 3].into_iter().for_each(|id| sim.cut_both_ways(1, id));
+    let (before, old) = (sim.histories[&0].acknowledged, sim.node(3).disk.clone());
+    let mut first = sim.start_twin(2);
+    while sim.now + 100 * MS < heals_at {
+        // It hears a node that is no member, so its proof does not lapse.
+        sim.process(1).log.ask_if_removed(0, &[4]);
+        sim.process(1).log.note_lateness(2 * SECOND);
+        first = sim.run_both(first, 1, 80 * MS);
+    }
+    assert!(sim.histories[&0].acknowledged > before + 20);
+    [0, 2, 3].into_iter().for_each(|id| sim.kill(id));
+    sim.run_for(10 * MS);
+    sim.cuts.clear();
+    sim.wake(first);
+    sim.replace_disk(3, old);
+    sim.run_for(5 * SECOND);
+    assert_eq!(sim.owner(0), None);
+    sim.start_all();
+    sim.settle();
+}
+
 #[test]
 fn a_voter_is_a_witness_although_the_election_has_waited_long_for_a_restarted_members_disk() {
     let mut sim = cluster(4);

@@ -107,7 +107,8 @@ impl Sim {
             self.cuts = cuts.clone();
             // What the peer sends meanwhile waits for the next turn.
             self.cuts.remove(&(peer, id));
-            self.stalls.insert((peer, id), self.now + 41 * MS);
+            let until = self.stalls.entry((peer, id)).or_default();
+            *until = (*until).max(self.now + 41 * MS);
             self.wake(twin);
         }
         self.cuts = cuts;
