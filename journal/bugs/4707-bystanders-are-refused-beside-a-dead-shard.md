@@ -1,7 +1,12 @@
 # Bug 4707: healthy requests are refused while a shard stays down
 
-**Open.** The history check found it, in `down` with seed 4042. Of 18,212 requests that needed no failed node, 24 got `overloaded`, and db3fe5cb gave much the same. Seed 4041 did not show it.
+**Fixed.** The history check found it, in `down` with seed 4042. Of 18,212 requests that needed no failed node, 24 got `overloaded`.
 
-**Cause.** Not traced. Those that the check printed were events at relays, which at other times call the shard that was down. So a relay's line may be full of such calls.
+**Cause.** No queue was full. An object's line refuses a newcomer that it would not serve in time, by its length and its pace, and handlers that waited for the failed shard were in both.
+They counted as ahead of a newcomer, who would in fact pass them. And since the line was never empty, the quiet time between two healthy events counted as the time that one had taken.
 
-**Test.** None is marked, and no fix was tried. `tests/history/check PROGRAM --seed 4042 --only down` shows it.
+**Fix.** A handler that waits for an overdue letter is neither in a line's length nor in its pace (`running/gate/line.rs`). The line already let later ones pass it.
+
+**Test.** `those_who_wait_for_a_shard_that_stays_down_get_no_bystander_refused` in `stories/outages.rs`. Without the fix, 11 of one seed's 503 bystanders were refused. With it, 30 seeds had none.
+
+**Cost.** None is known. Such handlers still count towards their creator's memory.

@@ -1,6 +1,6 @@
 //! A caller that must ask a failed owner about its callee does not keep its client's later requests back.
 
-use crate::world::{World, world_of};
+use crate::world::{World, seeds, world_of};
 use lanternfall_client::Call;
 use lanternfall_model::{Code, MS, Micros, Name, NodeId, SECOND};
 use lanternfall_sim::cluster::{RequestId, event_op};
@@ -12,6 +12,9 @@ const RELAY: &str = "return {
     call = function(self, event) self.state.calls += 1; world.call(event.args, 'set', nil, { timeout_ms = 4000 }) end,
     set = function(self) self.state.sets += 1 end,
     none = function() end,
+    write = function(self, event) self.state.calls += 1; world.write(event.args, { add = { sets = 1 } }) end,
+    bare = function(_, event) world.call(event.args, 'set') end,
+    read = function(_, event) world.read(event.args, { fresh = true }) end,
 }";
 
 struct Relays {
@@ -202,4 +205,30 @@ fn newcomers_to_a_line_that_stands_still_do_not_put_off_a_writes_timeout() {
     }
     assert!(cluster.outcome(add).is_some(), "the write still waits");
     assert_eq!(cluster.wait(add).unwrap_err().code, Code::Timeout);
+}
+
+/// Bug 4707.
+#[test]
+fn those_who_wait_for_a_shard_that_stays_down_get_no_bystander_refused() {
+    for seed in seeds(3) {
+        let (mut it, mut random) = (Relays::after(0), fastrand::Rng::with_seed(seed));
+        it.cluster.network.delay = 5 * MS;
+        let shards = [&it.far, &it.near].map(|id| it.cluster.map().shard_of(id).id);
+        let targets = Vec::from_iter((0..24).map(|at| it.cluster.id_in(shards[at.min(8) / 8], &format!("t{at}-"))));
+        for id in &targets {
+            it.cluster.create(id, Some("relay"), json!({ "calls": 0, "sets": 0 }), &[]).unwrap();
+        }
+        it.pause(0..2);
+        it.cluster.run_for(3 * SECOND);
+        let (end, mut bystanders) = (it.cluster.now() + 40 * SECOND, Vec::new());
+        while it.cluster.now() < end {
+            let (name, target) = (["write", "call", "bare", "read"][random.usize(..4)], random.usize(..targets.len()));
+            let call = Call::new(it.near.clone(), event_op(name, json!(targets[target]), None, None));
+            let request = it.cluster.submit(0, call.timeout_ms(2_000));
+            bystanders.extend((target >= 8).then_some(request));
+            it.cluster.run_for(random.u64(..100 * MS));
+        }
+        let errors = Vec::from_iter(bystanders.iter().filter_map(|request| it.cluster.wait(*request).err()));
+        assert!(errors.is_empty(), "seed {seed}: {} of {} failed: {}", errors.len(), bystanders.len(), errors[0]);
+    }
 }

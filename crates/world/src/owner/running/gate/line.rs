@@ -75,6 +75,8 @@ pub struct Line {
     pub writes: usize,
     /// How many wait for other owners' answers, and so side by side.
     askers: usize,
+    /// How many handlers wait for the object itself, and not for an overdue letter. Only they would go before a newcomer.
+    queued: usize,
 }
 
 impl Line {
@@ -84,7 +86,14 @@ impl Line {
 
     /// About how long a newcomer would wait.
     pub fn wait_time(&self) -> Micros {
-        self.pace.turn_time() * (self.waiters.len() - self.askers - self.writes) as u64
+        self.pace.turn_time() * self.queued as u64
+    }
+
+    /// Someone is about to join. A line with no queue has been idle, however long others have waited in it.
+    pub fn restart_pace_if_idle(&mut self, now: Micros) {
+        if self.queued == 0 {
+            (self.served, self.pace) = (now, Pace::default());
+        }
     }
 
     /// Whether no one waits for the object itself.
@@ -204,6 +213,9 @@ impl Line {
         let waiter = self.waiters.get_mut(&place).expect("it is in the line");
         if std::mem::replace(&mut waiter.bars, bars) == bars {
             return;
+        }
+        if matches!(waiter.who, Who::Handler(_)) && !matches!(waiter.need, Need::Answer) {
+            self.queued = if bars { self.queued + 1 } else { self.queued - 1 };
         }
         let index = if bars { Index::add } else { Index::remove };
         let list = |set: &mut BTreeSet<u64>| if bars { set.insert(place) } else { set.remove(&place) };

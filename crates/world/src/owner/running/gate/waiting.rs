@@ -6,7 +6,6 @@ use super::questions::Asking;
 use super::want::{Asker, Blocker, CallId, Keeps, Need, Want};
 use super::{Key, LOOK_COST, key};
 use crate::context::Context;
-use crate::load::pace::Pace;
 use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::Handler;
@@ -38,6 +37,8 @@ pub struct Seat {
     /// It has waited for declared letters to an object that it reads or trades with.
     pub(super) has_met_letters: bool,
     has_waited: bool,
+    /// It has waited for a server that may have failed, which says nothing of the line's pace.
+    was_overdue: bool,
     in_line_since_ms: Option<u64>,
     /// It has asked a question, or has come behind an event of its client's that has.
     leads_client: bool,
@@ -145,10 +146,7 @@ impl Owner {
             self.trace_soon(key.clone());
         }
         let line = &mut self.gates_mut().open(key.clone()).line;
-        // Those who wait for answers say nothing of the pace, however long they have been there.
-        if line.has_only_askers() {
-            (line.served, line.pace) = (cx.link.now, Pace::default());
-        }
+        line.restart_pace_if_idle(cx.link.now);
         line.join(place, Who::Handler(handler.id), want.need, client);
         line.file(place, Some(Shelf::Ready));
         line.set_bars(place, true);
@@ -285,6 +283,7 @@ impl Owner {
         if let Some(id) = handler {
             let mut handler = self.running.handlers.by_id.remove(&id).expect("just seen");
             let seat = &mut handler.draft.as_mut().expect("it waits").seat;
+            seat.was_overdue |= is_overdue;
             alarms[0] = seat.run_time(blocker == Blocker::Answer, now_ms);
             let waited_ms = now_ms - *seat.in_line_since_ms.get_or_insert(now_ms);
             insists = blocker != Blocker::Answer && waited_ms >= YIELDING_MS && handler.dropped_at_ms().is_none();
@@ -390,11 +389,15 @@ impl Owner {
         let Some(draft) = &mut handler.draft else { return };
         let was_waiting = draft.obstacle == Some(Obstacle::Gate);
         let was_served = std::mem::take(&mut draft.seat.has_waited) && !was_waiting;
+        let was_overdue = std::mem::take(&mut draft.seat.was_overdue);
         if was_waiting {
             self.take_from_line(&key(&handler.start), handler.place());
         }
         if was_served && let Some(gate) = self.gates_mut().by_object.get_mut(&key(&handler.start)) {
-            gate.line.pace.note(cx.link.now - std::mem::replace(&mut gate.line.served, cx.link.now));
+            let took = cx.link.now - std::mem::replace(&mut gate.line.served, cx.link.now);
+            if !was_overdue {
+                gate.line.pace.note(took);
+            }
         }
         self.let_go(handler);
     }
