@@ -554,5 +554,8 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [5401](5401-two-callees-hand-a-gate-back-and-forth.md) | Two callees handed a gate back and forth, and their circle was never parted | Fixed |
 | [4706](4706-timers-slip-after-a-hidden-pause.md) | A timer can be early, or off its beat, after a hidden pause | Open |
 | [4707](4707-bystanders-are-refused-beside-a-dead-shard.md) | Healthy requests are refused while a shard stays down | Open |
+| [4403](4403-lock-behind-a-wait-for-room.md) | A paid handler ends half-way behind a lock whose holder waits for room | Open |
+| [4706](4706-timers-slip-after-a-hidden-pause.md) | A timer can be early, or off its beat, after a hidden pause | Fixed |
+| [4707](4707-bystanders-are-refused-beside-a-dead-shard.md) | Healthy requests are refused while a shard stays down | Fixed |
 | [4708](4708-two-waits-with-no-known-cause.md) | Two waits that no rule explains | Open |
 | [4709](4709-first-uses-are-slower-beside-a-paused-node.md) | First uses of scripts are slower while a node is paused | Open |

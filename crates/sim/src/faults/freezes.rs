@@ -16,6 +16,8 @@ pub struct Freeze {
     pub woke_at: Option<Micros>,
     pub nodes: Vec<NodeId>,
     pub reigns: Vec<FrozenReign>,
+    /// The actors and ghosts whose shards those nodes led. A shard's clock runs from the start of its takeover.
+    pub led: Vec<Name>,
 }
 
 /// A shard that one of those nodes owned.
@@ -29,7 +31,7 @@ pub struct FrozenReign {
 
 impl Freeze {
     pub fn stopped_owner_of(&self, object: &str) -> bool {
-        self.reigns.iter().any(|reign| reign.objects.iter().any(|id| id == object))
+        self.led.iter().any(|id| id == object)
     }
 }
 
@@ -48,15 +50,21 @@ impl Faults {
         let node = self.target(cluster);
         let (machine, from) = (cluster.host(node).machine, cluster.now());
         let nodes = cluster.machine(machine).nodes.clone();
-        let mut reigns = Vec::new();
+        let (mut reigns, mut led) = (Vec::new(), Vec::new());
         for status in nodes.iter().filter_map(|node| cluster.host(*node).status()) {
-            for group in status.groups.iter().filter(|group| status.owned.iter().any(|it| it.shard == group.shard)) {
-                let followers = group.voters.iter().copied().filter(|voter| *voter != status.node).collect();
-                let objects = objects.iter().filter(|id| cluster.map().shard_of(id).id == group.shard);
-                reigns.push(FrozenReign { owner: status.node, followers, objects: objects.cloned().collect() });
+            for group in &status.groups {
+                let objects = objects.iter().filter(|id| cluster.map().shard_of(id).id == group.shard).cloned();
+                let serves = status.owned.iter().any(|it| it.shard == group.shard);
+                if serves || group.leader == Some(status.node) {
+                    led.extend(objects.clone());
+                }
+                if serves {
+                    let followers = group.voters.iter().copied().filter(|voter| *voter != status.node).collect();
+                    reigns.push(FrozenReign { owner: status.node, followers, objects: objects.collect() });
+                }
             }
         }
-        cluster.freezes.push(Freeze { from, until: from + span, woke_at: None, nodes, reigns });
+        cluster.freezes.push(Freeze { from, until: from + span, woke_at: None, nodes, reigns, led });
         cluster.tell(format!("machine {machine}'s clock stands still for {} ms", span / MS));
         cluster.pause_machine(machine, span + 1);
         cluster.set_drift(machine, -999_999);

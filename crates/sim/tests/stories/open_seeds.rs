@@ -11,16 +11,6 @@ fn shows(bug: u32, seed: u64, words: &str) {
 }
 
 #[test]
-fn a_timer_that_is_set_just_after_a_hidden_pause_is_not_early() {
-    shows(4706, 105_000_413, "fired after 432 ms");
-}
-
-#[test]
-fn a_beat_outlasts_hidden_pauses_and_restarts_on_one_machine() {
-    shows(4706, 103_001_635, "last ticked at");
-}
-
-#[test]
 fn an_event_waits_for_no_later_one() {
     shows(4708, 103_005_714, "came later and took the gate");
 }

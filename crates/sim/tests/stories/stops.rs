@@ -2,9 +2,11 @@
 
 use crate::restore::back_up;
 use crate::world::{World, world};
-use lanternfall_model::{Code, MS, Micros, Name, SECOND};
-use lanternfall_sim::cluster::{Cluster, Crash, Setup, true_time_of};
+use lanternfall_model::protocol::{Admin, Op};
+use lanternfall_model::{Code, MAP_OBJECT, MS, Micros, Name, SECOND};
+use lanternfall_sim::cluster::{Cluster, Crash, Setup, node_info, true_time_of};
 use serde_json::json;
+use std::ops::RangeInclusive;
 
 const HOUR: Micros = 3_600 * SECOND;
 
@@ -258,15 +260,84 @@ fn a_stop_is_made_up_though_the_owner_has_run_alone_before_it() {
 fn a_timer_that_is_set_just_after_a_freeze_does_not_make_the_freeze_up() {
     let (mut cluster, id) = with_clock(Cluster::ready(Setup { checks_contract: false, ..Setup::new(4, 1) }));
     cluster.run_for(2 * SECOND);
-    for machine in 1..=4 {
-        cluster.set_drift(machine, -999_999);
-        cluster.pause_machine(machine, 5 * SECOND);
-    }
-    cluster.run_for(5 * SECOND);
-    (1..=4).for_each(|machine| cluster.set_drift(machine, 0));
+    freeze(&mut cluster, 1..=4, 5 * SECOND);
     let due = set(&mut cluster, &id, &["after"], 20 * SECOND);
     stop_at_once(&mut cluster, 10 * SECOND, |_| {});
     assert_end_at(&mut cluster, &id, &["rang"], due);
+}
+
+fn freeze(cluster: &mut Cluster, machines: RangeInclusive<u32>, span: Micros) {
+    for machine in machines.clone() {
+        cluster.set_drift(machine, -999_999);
+        cluster.pause_machine(machine, span);
+    }
+    cluster.run_for(span);
+    machines.for_each(|machine| cluster.set_drift(machine, 0));
+}
+
+/// Bug 4706. The owner's first step after the freeze sets the timer and ends the reign.
+#[test]
+fn a_timer_that_is_set_between_a_freeze_and_a_split_does_not_make_the_freeze_up() {
+    for owner in 2..=4 {
+        let (mut cluster, _) = with_clock(Cluster::ready(Setup { checks_contract: false, ..Setup::new(4, 1) }));
+        let id = cluster.id_on(owner, "late");
+        cluster.create(&id, Some("clock"), json!({}), &[]).unwrap();
+        cluster.run_for(2 * SECOND);
+        cluster.pause(owner, 50 * MS);
+        for node in 5..=8 {
+            cluster.begin(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(node)))));
+        }
+        let request = cluster.begin_event(&id, "after", json!(20_000));
+        cluster.run_for(40 * MS);
+        freeze(&mut cluster, 1..=4, 3 * SECOND);
+        let due = cluster.now() + 20 * SECOND;
+        cluster.wait(request).unwrap();
+        (1..=4).for_each(|node| cluster.crash(node, Crash::PowerLoss));
+        (1..=4).for_each(|node| cluster.start(node));
+        cluster.run_to(due + 5 * SECOND);
+        let rang = times(&mut cluster, &id, "rang");
+        assert!(rang[0] >= due - MS, "at {rang:?}, not {due}, on node {owner}");
+    }
+}
+
+/// Bug 4706. The shard's clock runs from the start of a takeover, so this is as a freeze of its owner.
+#[test]
+fn a_freeze_within_a_takeover_makes_no_timer_early_and_a_tick_late_only_by_its_length() {
+    let mut setup = Setup { checks_contract: false, ..Setup::new(4, 1) };
+    setup.capacities.due_per_step = 1;
+    let (mut cluster, id) = with_clock(Cluster::ready(setup));
+    let tick_due = set(&mut cluster, &id, &["every"], 30 * SECOND);
+    cluster.run_for(2 * SECOND);
+    cluster.crash(1, Crash::Kill);
+    let has_begun = |cluster: &Cluster| cluster.total(|counters| counters.takeovers);
+    let before = has_begun(&cluster);
+    assert!(cluster.run_until(SECOND, |cluster| has_begun(cluster) > before));
+    assert_eq!(cluster.owner_of(&id), None);
+    freeze(&mut cluster, 2..=4, 3 * SECOND);
+    let due = set(&mut cluster, &id, &["after"], 20 * SECOND);
+    stop_at_once(&mut cluster, 5 * SECOND, |_| {});
+    assert_end_at(&mut cluster, &id, &["rang"], due);
+    assert_end_at(&mut cluster, &id, &["ticked"], tick_due + 3 * SECOND - 20 * MS);
+}
+
+#[test]
+fn a_wall_clock_that_is_off_by_under_a_second_leaves_nothing_early_once_its_node_has_handed_back() {
+    for skew_ms in [-600, 600] {
+        let (mut cluster, id) = with_clock(Cluster::ready(Setup::new(4, 1)));
+        cluster.machine_mut(2).clock.set_wall_skew_ms(skew_ms);
+        cluster.run_for(2 * SECOND);
+        let due = set(&mut cluster, &id, &["after", "every", "sleep"], 100 * SECOND);
+        for _ in 0..4 {
+            cluster.crash(1, Crash::Kill);
+            assert!(cluster.poll_until(5 * SECOND, |cluster| cluster.owner_of(&id) == Some(2)));
+            cluster.start(1);
+            assert!(cluster.poll_until(20 * SECOND, |cluster| cluster.owner_of(&id) == Some(1)));
+        }
+        cluster.run_to(due + 4 * SECOND);
+        for what in ["rang", "ticked", "woke"] {
+            assert!(times(&mut cluster, &id, what)[0] >= due - 10 * MS, "{what} early, with a skew of {skew_ms} ms");
+        }
+    }
 }
 
 /// Bug 4704. What it has heard of its members' wall clocks is then behind by the freeze.
@@ -285,12 +356,7 @@ fn an_owner_whose_machine_froze_as_it_was_elected_keeps_the_beat() {
     for before in (1..=12).map(|step| step * 100) {
         let (mut cluster, id, due) = ownerless();
         cluster.run_to(elected_at - before);
-        for machine in 2..=4 {
-            cluster.set_drift(machine, -999_999);
-            cluster.pause_machine(machine, 500 * MS);
-        }
-        cluster.run_for(500 * MS);
-        (2..=4).for_each(|machine| cluster.set_drift(machine, 0));
+        freeze(&mut cluster, 2..=4, 500 * MS);
         cluster.run_to(due + SECOND);
         let ticks = times(&mut cluster, &id, "ticked");
         assert!(ticks[0].abs_diff(due) < 20 * MS, "at {ticks:?}, not {due}, with a freeze {before} µs before");

@@ -3,7 +3,7 @@
 use super::Node;
 use crate::context::Link;
 use crate::ledger::Ledger;
-use crate::owner::WallTime;
+use crate::owner::{FREEZE_MS_MAX, WallTime};
 use crate::replica::{longest, shortest};
 use lanternfall_log::Log;
 use lanternfall_model::{MS, Map, Micros, NodeId, SECOND, ShardId};
@@ -29,19 +29,30 @@ pub struct WallClocks {
     next_check: Micros,
     /// How far this node's wall clock was ahead of its other clock at the last turn.
     own_offset_ms: Option<i64>,
+    /// By how much the readings may be behind, and until when.
+    doubt: (i64, Micros),
 }
 
 impl Node {
-    /// At the end of every turn, which the log's ticks bring often enough. A shard with no agreed time, as when a restore
-    /// has just ended, logs it with that turn's entries. A stop could not be measured otherwise.
-    pub(super) fn follow_wall_clocks(&mut self) {
+    /// At the start of every turn, so that no log has a timer that was set after a freeze without word of that freeze.
+    pub(super) fn look_for_freeze(&mut self) {
         let (clocks, now) = (&mut self.wall_clocks, self.cx.link.now);
         let offset_ms = self.cx.link.unix_ms.wrapping_sub(now / MS) as i64;
         let jump_ms = offset_ms.saturating_sub(clocks.own_offset_ms.replace(offset_ms).unwrap_or(offset_ms));
         if jump_ms >= JUMP_MS_MIN {
             clocks.next_check = now + JUMP_DOUBT;
-            self.shards.owners.iter_mut().for_each(|owner| owner.follow_jump(jump_ms, &self.cx));
         }
+        if (JUMP_MS_MIN..FREEZE_MS_MAX).contains(&jump_ms) {
+            clocks.doubt = (clocks.doubt_ms(now) + jump_ms, now + JUMP_DOUBT);
+            self.shards.owners.iter_mut().for_each(|owner| owner.follow_freeze(jump_ms, &self.cx));
+            self.shards.takeovers.iter_mut().for_each(|takeover| takeover.frozen_ms += jump_ms);
+        }
+    }
+
+    /// At the end of every turn, which the log's ticks bring often enough. A shard with no agreed time, as when a restore
+    /// has just ended, logs it with that turn's entries. A stop could not be measured otherwise.
+    pub(super) fn follow_wall_clocks(&mut self) {
+        let (clocks, now) = (&mut self.wall_clocks, self.cx.link.now);
         let is_due = now >= clocks.next_check;
         if is_due {
             clocks.next_check = now + CHECK_INTERVAL;
@@ -58,6 +69,11 @@ impl Node {
 }
 
 impl WallClocks {
+    fn doubt_ms(&self, now: Micros) -> i64 {
+        let (ms, until) = self.doubt;
+        if now < until { ms } else { 0 }
+    }
+
     #[inline]
     pub fn note(&mut self, from: NodeId, unix_ms: u64, sent_after: Micros, now: Micros) {
         let sent_after = if sent_after == 0 { self.date_by_last(from, unix_ms).min(now) } else { sent_after };
@@ -90,7 +106,8 @@ impl WallClocks {
         let reading = self.readings.get(&node).filter(|it| link.now <= it.received_at + READING_LIFE)?;
         let after = |span: Micros| reading.unix_ms.saturating_add(span / MS);
         let (least, most) = (link.now - reading.received_at, link.now - reading.sent_after);
-        Some(WallTime { earliest_ms: after(shortest(least)), latest_ms: after(longest(most)) })
+        let latest_ms = after(longest(most)).saturating_add_signed(self.doubt_ms(link.now));
+        Some(WallTime { earliest_ms: after(shortest(least)), latest_ms })
     }
 }
 

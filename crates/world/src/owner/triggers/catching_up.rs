@@ -21,7 +21,7 @@ const FIRST_SLACK_MS: i64 = 100;
 /// A failover loses less, and a leap goes through every sleeping handler.
 const LEAP_MS_MIN: i64 = 500;
 /// A longer jump of the owner's wall clock is taken for that clock's error, and not for a freeze of its machine.
-const FREEZE_MS_MAX: i64 = 10_000;
+pub const FREEZE_MS_MAX: i64 = 10_000;
 /// What the last owner's wall clock and this one's may add to a leap, for repeating timers only.
 const BEAT_MS_MAX: u64 = 1_000;
 /// The same if the members have no measure, as on a single machine.
@@ -104,11 +104,9 @@ impl Owner {
 
     /// The owner's wall clock has jumped ahead of the shard's. If its machine was frozen, timers that it sets before it hears the
     /// others' clocks again must not make up that time.
-    pub fn follow_jump(&mut self, jump_ms: i64, cx: &Context) {
-        if jump_ms < FREEZE_MS_MAX {
-            let unix_offset_ms = self.books.calendar.unix_offset_ms.map(|offset_ms| offset_ms.saturating_add(jump_ms));
-            self.log_calendar(Calendar { unix_offset_ms, ..self.books.calendar }, cx);
-        }
+    pub fn follow_freeze(&mut self, jump_ms: i64, cx: &Context) {
+        let unix_offset_ms = self.books.calendar.unix_offset_ms.map(|offset_ms| offset_ms.saturating_add(jump_ms));
+        self.log_calendar(Calendar { unix_offset_ms, ..self.books.calendar }, cx);
     }
 
     fn log_calendar(&mut self, calendar: Calendar, cx: &Context) {
