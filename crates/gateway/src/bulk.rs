@@ -17,6 +17,7 @@ use axum::{Extension, Json};
 use futures_util::StreamExt;
 use lanternfall_client::{Call, Pipeline};
 use lanternfall_model::{Cause, Code, Error, Map, Name, Role, check_id};
+use lanternfall_world::may_have_gateways_without_rounds;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::collections::BTreeMap;
@@ -86,12 +87,16 @@ pub async fn load(caller: Caller, Query(place): Query<Place>, body: Body) -> Ans
     if place.round.is_some() && caller.key.is_none() {
         Err(Code::Invalid.because("only a load with an Idempotency-Key has rounds"))?;
     }
+    let mut round = place.round.map(|round| round.get().min(LAST_ROUND));
+    if round > Some(1) && may_have_gateways_without_rounds(caller.gateway.map().await?.format) {
+        round = None;
+    }
     let _place = caller.gateway.streams.enter(&caller.holder, STREAM_WEIGHT)?;
     let upload = caller.gateway.uploads.reserve(&caller.holder, BYTES_IN_FLIGHT + 2 * BODY_BYTES)?;
     let mut load = Load {
         pipeline: caller.client().pipeline(),
         caller,
-        round: place.round.map(|round| round.get().min(LAST_ROUND)),
+        round,
         in_flight: Map::default(),
         bytes_in_flight: 0,
         lines: 0,

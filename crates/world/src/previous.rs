@@ -58,6 +58,11 @@ pub fn cannot_tell_taken_keys(format: Format) -> bool {
     format <= PREVIOUS
 }
 
+/// A gateway of format 7 knows only the keys of a load's first round.
+pub fn may_have_gateways_without_rounds(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
 /// That of a backup of a world in this format.
 pub fn backup_format(format: Format) -> u32 {
     if format <= PREVIOUS { 6 } else { lanternfall_model::backup::file::FORMAT }

@@ -248,6 +248,22 @@ fn the_last_releases_world_stays_in_the_older_format_until_the_finish_and_a_powe
     assert_eq!((token_status(&cluster, "kept"), token_status(&cluster, "revoked")), (200, 401));
 }
 
+/// Bug 5500. A node of 0.2.0 takes every load as one with no round.
+#[test]
+fn a_load_that_is_resumed_before_the_finish_is_counted_by_a_node_that_knows_no_rounds() {
+    let cluster = Cluster::start_in(releases().last().unwrap().0, &[]);
+    let load = |round: &str| {
+        let (path, line) = (format!("/v1/objects?timeout_ms=30000{round}"), r#"{"id":"fair:stall","script":"booth"}"#);
+        let (_, answer) = cluster.request(1, "POST", &path, &[("idempotency-key", "fair")], line);
+        answer["error"]["code"].as_str().unwrap_or("created").to_owned()
+    };
+    assert_eq!(load("&round=1"), "not_found");
+    cluster.ok(1, "PUT", "/v1/scripts/booth", "return {}");
+    assert_eq!([load("&round=1"), load("&round=2"), load("")], ["not_found", "created", "created"]);
+    cluster.ok(1, "POST", "/v1/cluster/upgrade", "");
+    assert_eq!(load("&round=3"), "created");
+}
+
 #[test]
 fn a_cluster_whose_upgrade_is_unfinished_refuses_a_newer_backup() {
     let (newer, older) = (Cluster::start(4), Cluster::start_in(releases().last().unwrap().0, &[]));
