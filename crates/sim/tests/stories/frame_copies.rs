@@ -2,8 +2,7 @@
 
 use crate::world::{World, world};
 use lanternfall_client::Call;
-use lanternfall_known_bug::known_bug;
-use lanternfall_model::protocol::Key;
+use lanternfall_model::protocol::{Key, Op};
 use lanternfall_model::{Code, Items, MS, Micros, Offer, Principal, SECOND};
 use lanternfall_sim::cluster::event_op;
 use serde_json::{Value as Json, json};
@@ -17,7 +16,8 @@ const SHOP: &str = r#"return {
 }"#;
 
 /// A frame has `buy` and then `use`, which reach the shop `gap` apart while the trade is slow. Gives what `use` said.
-fn use_after_buy(is_resent: bool, gap: Micros) -> Result<Json, Code> {
+/// With `is_parted`, the gateway sends another request in between, as it does between two frames.
+fn use_after_buy(is_resent: bool, gap: Micros, is_parted: bool) -> Result<Json, Code> {
     let mut cluster = world();
     cluster.deploy("shop", SHOP).unwrap();
     let (shop, ann) = (cluster.id_on(1, "shop"), cluster.object_on(2, "ann", &[("coins", 1)]));
@@ -41,6 +41,9 @@ fn use_after_buy(is_resent: bool, gap: Micros) -> Result<Json, Code> {
     }
     let bought = cluster.submit(gateway, event("buy", true));
     cluster.run_for(gap);
+    if is_parted {
+        cluster.submit(gateway, Call::new(shop.clone(), Op::Absence));
+    }
     let used = cluster.submit(gateway, event("use", true));
     cluster.wait(bought).unwrap();
     cluster.wait_for_result(used).map_err(|error| error.code)
@@ -48,8 +51,12 @@ fn use_after_buy(is_resent: bool, gap: Micros) -> Result<Json, Code> {
 
 #[test]
 fn a_late_frames_events_keep_their_order_though_a_stall_parts_them() {
-    assert_eq!(use_after_buy(false, 300 * MS), Ok(json!("used")));
-    assert_eq!(use_after_buy(true, 200 * MS), Err(Code::Overloaded));
-    let said = use_after_buy(true, 300 * MS);
-    known_bug(4503, "they changed places", || assert_ne!(said, Ok(json!("pay first")), "they changed places"));
+    assert_eq!(use_after_buy(false, 300 * MS, false), Ok(json!("used")));
+    assert_eq!(use_after_buy(true, 200 * MS, false), Err(Code::Overloaded));
+    assert_eq!(use_after_buy(true, 300 * MS, false), Err(Code::Overloaded));
+}
+
+#[test]
+fn a_late_frame_turns_no_event_of_the_next_frame_away() {
+    assert_ne!(use_after_buy(true, 20 * MS, true), Err(Code::Overloaded));
 }
