@@ -118,6 +118,13 @@ pub struct FeedPage {
     pub last: u64,
 }
 
+impl FeedEntry {
+    /// The key that 0.2.0 gives every entry. Two worlds may post to one service, and both count from 1.
+    pub fn key_by_number(&self) -> Name {
+        format_name!("{}-{}", self.number, self.unix_ms)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct KeyedEntry {
     #[serde(flatten)]
@@ -156,8 +163,7 @@ impl KeyedPage {
         let mut keys = keys.into_iter();
         let keyed = |entry: FeedEntry| match keys.next().flatten() {
             Some(key) => KeyedEntry { key: format_name!("{key:032x}"), entry },
-            // Two worlds may post to one service, and both count from 1.
-            None => KeyedEntry { key: format_name!("{}-{}", entry.number, entry.unix_ms), entry },
+            None => KeyedEntry { key: entry.key_by_number(), entry },
         };
         Some(KeyedPage { entries: page.entries.into_iter().map(keyed).collect(), last: page.last })
     }

@@ -2,6 +2,8 @@
 //!
 //! Other programs take the whole file for that number, and every feed counts from 1. So a hidden file beside it says which
 //! entry that was.
+//!
+//! A blank line after the number tells this version's cursor from one of 0.2.0, even if it is copied without the hidden file.
 
 use crate::replacing::folder_of;
 use anyhow::Context;
@@ -13,6 +15,8 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use tempfile::NamedTempFile;
+
+const ENDING: &str = "\n\n";
 
 #[derive(PartialEq, Serialize, Deserialize)]
 pub struct Landmark {
@@ -45,6 +49,11 @@ pub fn read(path: &Path) -> anyhow::Result<Option<u64>> {
     number().with_context(|| format!("{} is no cursor", path.display()))
 }
 
+/// Whether a connector of 0.2.0 may have posted some of the page that follows the cursor.
+pub fn is_of_last_release(path: &Path) -> bool {
+    !landmark_path(path).exists() && fs::read_to_string(path).is_ok_and(|text| !text.ends_with(ENDING))
+}
+
 /// A crash leaves the old number or the new one. The old one only has some entries posted again.
 pub fn save(path: &Path, number: u64, entry: Option<&FeedEntry>) -> anyhow::Result<()> {
     replace(path, &number)?;
@@ -58,7 +67,7 @@ fn draft_beside(path: &Path) -> io::Result<NamedTempFile> {
 fn replace(path: &Path, contents: &impl Serialize) -> anyhow::Result<()> {
     let write = || {
         let mut draft = draft_beside(path)?;
-        writeln!(draft, "{}", serde_json::to_string(contents)?)?;
+        write!(draft, "{}{ENDING}", serde_json::to_string(contents)?)?;
         draft.as_file().sync_all()?;
         anyhow::Ok(draft.persist(path).map(drop)?)
     };

@@ -117,8 +117,13 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         }
     }
     let mut may_be_mistyped = after.is_none() && creator != client.holder().name;
+    let mut takes_over = service.is_some() && args.cursor.as_deref().is_some_and(cursor::is_of_last_release);
     loop {
-        let page = next_page(&client, creator, after, args.follow).await?;
+        let mut page = next_page(&client, creator, after, args.follow).await?;
+        let needs_old_keys = std::mem::take(&mut takes_over);
+        if needs_old_keys {
+            page.entries.iter_mut().for_each(|keyed| keyed.key = keyed.entry.key_by_number());
+        }
         if std::mem::take(&mut may_be_mistyped) && page.entries.is_empty() {
             super::creators::check_known(&client, &creator.into(), common).await?;
         }
@@ -134,7 +139,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         }
         // After a restore the feed may end before the cursor, which must not go back.
         let reached = page.entries.last().map_or(page.last.max(after.unwrap_or(0)), |keyed| keyed.entry.number);
-        if let Some(path) = args.cursor.as_ref().filter(|_| after != Some(reached)) {
+        if let Some(path) = args.cursor.as_ref().filter(|_| needs_old_keys || after != Some(reached)) {
             cursor::save(path, reached, page.entries.last().map(|keyed| &keyed.entry))?;
         }
         after = Some(reached);

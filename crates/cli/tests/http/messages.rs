@@ -35,6 +35,7 @@ struct Service {
     is_down: bool,
     refusals: usize,
     taken: Vec<Value>,
+    keys: Vec<String>,
 }
 
 fn serve(stream: TcpStream, service: &Mutex<Service>) {
@@ -49,8 +50,16 @@ fn serve(stream: TcpStream, service: &Mutex<Service>) {
         true => 503,
         false => 200,
     };
+    service.keys.extend(head.iter().find_map(|line| line.strip_prefix("idempotency-key: ").map(String::from)));
     service.taken.extend((status == 200).then_some(entry));
     write!(reader.get_mut(), "HTTP/1.1 {status} \r\ncontent-length: 0\r\nconnection: close\r\n\r\n").unwrap();
+}
+
+fn start_service() -> (String, Arc<Mutex<Service>>) {
+    let (listener, service) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::<Mutex<Service>>::default());
+    let (url, served) = (format!("http://{}/sales", listener.local_addr().unwrap()), service.clone());
+    std::thread::spawn(move || listener.incoming().for_each(|stream| serve(stream.unwrap(), &served)));
+    (url, service)
 }
 
 struct Running(Child);
@@ -64,9 +73,7 @@ impl Drop for Running {
 #[test]
 fn all_of_a_vendors_sales_reach_a_service_that_has_had_an_outage() {
     let (mut cluster, token) = open_fair();
-    let (listener, service) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::<Mutex<Service>>::default());
-    let (url, served) = (format!("http://{}/sales", listener.local_addr().unwrap()), service.clone());
-    std::thread::spawn(move || listener.incoming().for_each(|stream| serve(stream.unwrap(), &served)));
+    let (url, service) = start_service();
     let (cursor, file) = (cluster.dir().join("sales.cursor"), cluster.path());
     let post = || {
         let mut command = lanternfall();
@@ -86,7 +93,7 @@ fn all_of_a_vendors_sales_reach_a_service_that_has_had_an_outage() {
     (0..10).for_each(|_| buy(&cluster, node));
     wait_for("some refusals", || (service.lock().unwrap().refusals >= 3).then_some(()));
     service.lock().unwrap().is_down = false;
-    wait_for("the cursor", || std::fs::read_to_string(&cursor).ok().filter(|number| number == "30\n"));
+    wait_for("the cursor", || std::fs::read_to_string(&cursor).ok().filter(|number| number == "30\n\n"));
     drop(follower);
     (0..10).for_each(|_| buy(&cluster, node));
     wait_for("the last sale", || {
@@ -97,6 +104,30 @@ fn all_of_a_vendors_sales_reach_a_service_that_has_had_an_outage() {
     let taken = std::mem::take(&mut service.lock().unwrap().taken);
     assert!(taken.iter().map(|entry| entry["number"].as_u64().unwrap()).eq(1..=40));
     assert!(taken.iter().all(|entry| entry["id"] == "fair:vendor" && entry["data"]["buyer"] == "ada"));
+}
+
+/// Bug 4501. A connector of 0.2.0 has saved its cursor, and may have posted the next page.
+#[test]
+fn a_connector_repeats_the_keys_of_the_one_whose_cursor_it_takes_over() {
+    let ((cluster, token), (url, service)) = (open_fair(), start_service());
+    let post = |name: &str, text: &str| {
+        let (cursor, mut command) = (cluster.dir().join(name), lanternfall());
+        std::fs::write(&cursor, text).unwrap();
+        command.args(["feed", "--post", &url, "--timeout-ms", "60000", "--token", &token, "--cursor"]).arg(&cursor);
+        assert!(command.arg("--cluster").arg(cluster.path()).output().unwrap().status.success());
+        let mut keys = std::mem::take(&mut service.lock().unwrap().keys);
+        keys.dedup();
+        (keys, std::fs::read_to_string(cursor).unwrap())
+    };
+    let (_, taken_over) = post("idle", "0\n");
+    buy(&cluster, 1);
+    let entry = wait_for("the sale", || {
+        cluster.ok(1, "GET", "/v1/feed?creator=wren", "")["entries"].as_array().unwrap().first().cloned()
+    });
+    assert_eq!(post("old", "0\n").0, [format!("wren-1-{}", entry["unix_ms"])]);
+    let own_key = [format!("wren-{}", entry["key"].as_str().unwrap())];
+    assert_eq!(post("copied", &taken_over).0, own_key, "a new cursor lacks its hidden file");
+    assert_eq!(post("copied", "0\n").0, own_key, "a new cursor is set back by hand");
 }
 
 #[test]

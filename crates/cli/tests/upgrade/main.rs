@@ -254,13 +254,15 @@ fn a_load_that_is_resumed_before_the_finish_is_counted_by_a_node_that_knows_no_r
     let cluster = Cluster::start_in(releases().last().unwrap().0, &[]);
     let load = |round: &str| {
         let (path, line) = (format!("/v1/objects?timeout_ms=30000{round}"), r#"{"id":"fair:stall","script":"booth"}"#);
-        let (_, answer) = cluster.request(1, "POST", &path, &[("idempotency-key", "fair")], line);
-        answer["error"]["code"].as_str().unwrap_or("created").to_owned()
+        wait_for("an outcome", || {
+            let (status, answer) = cluster.request(1, "POST", &path, &[("idempotency-key", "fair")], line);
+            (status < 429).then(|| answer["error"]["code"].as_str().unwrap_or("created").to_owned())
+        })
     };
     assert_eq!(load("&round=1"), "not_found");
     cluster.ok(1, "PUT", "/v1/scripts/booth", "return {}");
     assert_eq!([load("&round=1"), load("&round=2"), load("")], ["not_found", "created", "created"]);
-    cluster.ok(1, "POST", "/v1/cluster/upgrade", "");
+    wait_for("the finish", || (cluster.request(1, "POST", "/v1/cluster/upgrade", &[], "").0 == 200).then_some(()));
     assert_eq!(load("&round=3"), "created");
 }
 
