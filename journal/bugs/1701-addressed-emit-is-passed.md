@@ -14,14 +14,27 @@ Later emits wait a second at most, and only once for a silent avatar. The emit t
 
 **A second try, also undone.** An attachment's emits waited in its line whoever they were for, and a stream kept an avatar's part until its lines were empty. That ordered them while the wearer stayed. But around each move some still go by way of the region, and the two ways pass each other. Dropping those that were passed, with `missed`, lost 203 of 8,456 emits in a tester's run with no fault. Showing them would have broken the order for each avatar, which holds today. And 37 of 100 pairs just after an arrival were still swapped, since both went by the region, through different shards.
 
+**A third try, which holds.** The second failed because one emit could take either of two ways. Now an attachment's emit for another avatar always goes by the region, as in 0.2.0, and the wearer's part only says where it belongs. The client holds whichever comes first until the other is there, or the owner says that the emit is for another region (`session/places.rs`). It only delays, for a second at most, and gives all that it holds when the part ends. So it can lose nothing, and one avatar's emits keep their order. The words travel as absent objects, which a client of 0.2.0 passes over.
+
+On five real nodes, eight wearers moved about every 2 s while their attachments emitted for all, for themselves and for a hundred bystanders. No emit was repeated, lost with no `missed`, or swapped for one hearer.
+
+| Run | Emits owed | Swapped with no `missed`: wearer staying | Coming or leaving | Lost, with `missed` |
+|---|---|---|---|---|
+| Before, 30 s | 11,422 | 2,215 | 556 | 0 |
+| After, 30 s | 10,547 | 0 | 45 | 0 |
+| Before, 100 s with a kill every 10 s | 32,270 | 5,900 | 1,252 | 46 |
+| After, 300 s of the same | 95,562 | 0 | 434 | 157 |
+
+Two earlier runs with kills had five swaps in all with the wearer staying. Their count did not allow for a wearer who left while an emit was held up, and they were not traced.
+
 **An emit for the wearer.** In a run with kills, one of 23,000 came behind a later one. The run itself was not traced, but a story shows one way: an emit that is made while the stream has no part goes by way of the region, and a new owner has forgotten that later ones must wait for it. A client now drops such an emit once the wearer's own part has shown one, and says `missed` (`session/streams.rs`).
 
 **What was considered.** Showing the emit at once to the avatars on the region's roster needs no wait, but a roster lags. Holding later emits until the second letter comes back leaves out attachments, whose two ways have different owners.
 
 **Tests.** `stories/true_streams.rs`.
 
-**Cost.** A public emit behind an addressed one waits for a commit of the avatar's shard. An outage of that shard that lasts over a second now loses addressed emits that used to come late, and so does a change of the object's own owner. Both say `missed`, but a Rust client of 0.2.0 does not hear the first. An emit within its region takes one letter less. None of this was timed.
+**Cost.** A public emit behind an addressed one waits for a commit of the avatar's shard. An outage of that shard that lasts over a second now loses addressed emits that used to come late, and so does a change of the object's own owner. Both say `missed`, but a Rust client of 0.2.0 does not hear the first. An emit within its region takes one letter less. An attachment's emits that follow one for another avatar wait for two commits, or for a second while that avatar's shard is down. In the runs above the median delay grew by 2 to 5 ms, and with kills the 99th percentile from 0.04 s to 0.3 s.
 
-**Left.** An object that the stream does not show keeps its order only for each avatar. So does an attachment, for avatars other than its wearer, which has a marked test. Its public emit can also pass one for its wearer that was made before the stream had taken that avatar on. To mend these, an attachment's emits need one way. Its owner would keep them until each stream has asked for its part, or else send them all by the region.
+**Left.** An object that the stream does not show keeps its order only for each avatar. So does an attachment whose emits were made before the stream had taken its wearer on, which has a marked test, or are still on their way when the wearer leaves.
 
-Neither was built. Keeping emits for streams that have yet to ask needs the attachment's owner to know the region's streams, and still leaves the copies that a wearer's move cuts off, which undid the second try. Sending all by the region makes each public emit a logged letter that a quota can refuse, and parts it from its object's views and its `delete`.
+To mend the first moments, the owner would keep the places until each stream has asked for its part. But it cannot know which of those emits a stream has had already, so each new stream would wait in vain for some. Sending all by the region makes each public emit a logged letter that a quota can refuse, and parts it from its object's views and its `delete`. Neither was built.

@@ -5,7 +5,7 @@
 //! Each asking is a *round*, in which the owner shows every object, says `Synced`, and goes on with the changes.
 
 use crate::protocol::ObjectView;
-use crate::{Error, Name, Packed, Principal, Reign, ShardId, check_id, check_name, region_of};
+use crate::{Error, Name, Packed, Principal, Reign, ShardId, check_id, check_name, format_name, region_of};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,6 +65,35 @@ impl News {
 
     pub fn is_gap(&self) -> bool {
         matches!(self, News::Absent(id) if id.is_empty())
+    }
+}
+
+/// An attachment's emit for another avatar than its wearer comes by the region's part, and its other emits by the wearer's. These
+/// words let a client put them in one order. Each names the attachment and the emit's number, which rises.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Place {
+    /// On the wearer's part: the emit belongs here.
+    Kept,
+    /// On the wearer's part: it will not come, since it is not for this region.
+    Freed,
+    /// On the region's part: it comes next.
+    Filled,
+}
+
+impl Place {
+    const SIGNS: [char; 3] = ['+', '-', '='];
+
+    /// No object's id has a space, so a client of 0.2.0 passes over it.
+    pub fn news(self, id: &str, number: u64) -> News {
+        News::Absent(format_name!("{}{number} {id}", Place::SIGNS[self as usize]))
+    }
+
+    pub fn told_by(news: &News) -> Option<(Place, Name, u64)> {
+        let News::Absent(text) = news else { return None };
+        let (word, id) = text.split_once(' ')?;
+        [Place::Kept, Place::Freed, Place::Filled]
+            .into_iter()
+            .find_map(|place| Some((place, id.into(), word.strip_prefix(Place::SIGNS[place as usize])?.parse().ok()?)))
     }
 }
 

@@ -4,11 +4,12 @@
 //! which have gone. So a round after a failover gives just the differences.
 
 use super::outbox::Outbox;
+use super::places::{PATIENCE, Places};
 use super::{Event, Session};
 use lanternfall_model::items::HeardItems;
 use lanternfall_model::protocol::{ObjectView, ToNode};
-use lanternfall_model::streams::{self, Ask, Emit, News, Round, check_region};
-use lanternfall_model::{Error, Map, Micros, Name, NodeId, Principal, Route, ShardId, limits, region_of};
+use lanternfall_model::streams::{self, Ask, Emit, News, Place, Round, check_region};
+use lanternfall_model::{Error, Map, Micros, Name, NodeId, Principal, Route, ShardId, is_of_avatar, limits, region_of};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 #[derive(Clone, Debug, PartialEq)]
@@ -47,6 +48,14 @@ pub struct Streams {
     by_tag: Map<u64, Stream>,
     last_part: u64,
     pub part_count: usize,
+    /// When a wait in some `Places` may be over, soonest first, with the stream's tag and the attachment.
+    expiries: VecDeque<(Micros, u64, Name)>,
+}
+
+impl Streams {
+    pub fn deadline(&self) -> Micros {
+        self.expiries.front().map_or(Micros::MAX, |(due, ..)| *due)
+    }
 }
 
 struct Shown {
@@ -76,6 +85,10 @@ pub struct Part {
     whisperers: BTreeSet<Name>,
     /// The round in which it has said `Synced`, with no gap since.
     synced_in: Option<u64>,
+    /// In a wearer's part, the attachments that have updates waiting.
+    places: BTreeMap<Name, Places>,
+    /// In a region's part, the number of its next emit, if that has a place.
+    next_number: Option<u64>,
 }
 
 /// Those in one shard, by number.
@@ -98,8 +111,38 @@ impl Part {
         self.event(RegionUpdate::Missed { region: self.wanted.region.clone() })
     }
 
+    /// Any other part has said `Missed`, or has yet to say `Synced`.
+    fn tell_of_gap(&self, events: &mut VecDeque<Event>) {
+        if self.synced_in == Some(self.round) && self.stage == Stage::Answered {
+            events.extend([self.missed(), self.event(RegionUpdate::Synced { region: self.wanted.region.clone() })]);
+        }
+    }
+
+    /// Gives what need not wait after the change.
+    fn change_places(&mut self, id: &Name, change: impl FnOnce(&mut Places), events: &mut VecDeque<Event>) {
+        let mut places = self.places.remove(id).unwrap_or_default();
+        change(&mut places);
+        events.extend(std::iter::from_fn(|| places.pop()).map(|update| self.event(update)));
+        self.places.extend((!places.is_empty()).then(|| (id.clone(), places)));
+    }
+
+    fn give_in_turn(&mut self, id: &Name, update: RegionUpdate, events: &mut VecDeque<Event>) {
+        self.change_places(id, |places| places.push(update), events);
+    }
+
+    fn stop_waiting_for(&mut self, id: &Name, events: &mut VecDeque<Event>) {
+        let updates = self.places.remove(id).into_iter().flat_map(Places::into_updates);
+        events.extend(updates.map(|update| self.event(update)));
+    }
+
+    fn stop_waiting(&mut self, events: &mut VecDeque<Event>) {
+        let updates = std::mem::take(&mut self.places).into_values().flat_map(Places::into_updates);
+        events.extend(updates.map(|update| self.event(update)));
+    }
+
     /// Ends the round, whose news may have a gap.
     fn interrupt(&mut self, events: &mut VecDeque<Event>) {
+        self.stop_waiting(events);
         events.extend((self.stage == Stage::Answered).then(|| self.missed()));
         if self.stage != Stage::Suspended {
             self.stage = Stage::Unasked;
@@ -112,6 +155,7 @@ impl Part {
             Some(old) if old.version == version => {}
             Some(old) if old.life == life => events.push_back(self.event(RegionUpdate::View(view))),
             old => {
+                self.stop_waiting_for(&id, events);
                 events.extend(old.map(|_| self.event(RegionUpdate::Delete { id })));
                 events.push_back(Event::Life { tag: self.tag, life });
                 events.push_back(self.event(RegionUpdate::Spawn(view)));
@@ -121,7 +165,7 @@ impl Part {
 
     fn delete_if(&mut self, is_gone: impl Fn(&Shown) -> bool, events: &mut VecDeque<Event>) {
         let gone = Vec::from_iter(self.objects.extract_if(.., |_, shown| is_gone(shown)));
-        events.extend(gone.into_iter().map(|(id, _)| self.event(RegionUpdate::Delete { id })));
+        gone.into_iter().for_each(|(id, _)| self.give_in_turn(&id.clone(), RegionUpdate::Delete { id }, events));
     }
 
     fn hear(&mut self, news: News, events: &mut VecDeque<Event>) {
@@ -131,12 +175,13 @@ impl Part {
                 events.push_back(self.missed());
             }
             News::Absent(id) => {
-                let shown = self.objects.remove(&id);
-                events.extend(shown.map(|_| self.event(RegionUpdate::Delete { id })));
+                if self.objects.remove(&id).is_some() {
+                    self.give_in_turn(&id.clone(), RegionUpdate::Delete { id }, events);
+                }
             }
             News::Emit(emit) => {
                 self.whisperers.extend(is_for_wearer(&emit).then(|| emit.id.clone()));
-                events.push_back(self.event(RegionUpdate::Emit(emit)));
+                self.give_in_turn(&emit.id.clone(), RegionUpdate::Emit(emit), events);
             }
             News::Synced => {
                 let round = *self.synced_in.insert(self.round);
@@ -145,6 +190,7 @@ impl Part {
             }
             News::Away => {
                 self.whisperers.clear();
+                self.stop_waiting(events);
                 self.delete_if(|_| true, events);
             }
             News::Object { .. }
@@ -191,6 +237,7 @@ impl Parts {
     pub fn warn(&mut self, events: &mut VecDeque<Event>) {
         for part in self.all.values_mut().filter(|part| part.stage != Stage::Suspended) {
             (part.stage, self.has_unasked) = (Stage::Unasked, true);
+            part.stop_waiting(events);
             events.push_back(part.missed());
         }
     }
@@ -208,7 +255,7 @@ impl Parts {
         }
         self.has_unasked = false;
         for (number, part) in self.all.iter_mut().filter(|(_, part)| part.stage == Stage::Unasked) {
-            (part.round, part.stage) = (part.round + 1, Stage::Asked);
+            (part.round, part.stage, part.next_number) = (part.round + 1, Stage::Asked, None);
             let round = Round { shard, part: *number, number: part.round };
             outbox.put(route.node, &ToNode::Stream(round, Ask::Begin(route.reign, Box::new(part.wanted.clone()))));
         }
@@ -279,6 +326,8 @@ impl Session {
                 objects: BTreeMap::new(),
                 whisperers: BTreeSet::new(),
                 synced_in: None,
+                places: BTreeMap::new(),
+                next_number: None,
             },
         );
     }
@@ -299,11 +348,19 @@ impl Session {
             return self.outbox.put(from, &ToNode::Stream(round, Ask::End));
         };
         part.stage = Stage::Answered;
-        if let News::Absent(id) = &news {
+        let (tag, place) = (part.tag, Place::told_by(&news));
+        if let (News::Absent(id), None) = (&news, &place) {
             self.marks.note_unknown(now, id);
         }
-        let tag = part.tag;
         match news {
+            _ if let Some((place, id, number)) = place => match place {
+                Place::Kept => {
+                    part.change_places(&id, |places| places.keep(number, now), &mut self.events);
+                    self.streams.expiries.push_back((now + PATIENCE, tag, id));
+                }
+                Place::Freed => part.change_places(&id, |places| places.free(number), &mut self.events),
+                Place::Filled => part.next_number = Some(number),
+            },
             News::Object { life, items_since, mut view } => {
                 let mut items = part.objects.get(&view.id).map(|shown| shown.items.clone()).unwrap_or_default();
                 let is_whole = items.complete(view.version, Some(&mut view.items), items_since);
@@ -330,26 +387,53 @@ impl Session {
             News::Emit(emit) if is_for_wearer(&emit) && part.wanted.region != region_of(&emit.id) => {
                 self.hear_copy(tag, emit)
             }
+            News::Emit(emit) if emit.to.is_some() && !is_for_wearer(&emit) && is_of_avatar(&emit.id) => {
+                let number = part.next_number.take();
+                self.hear_emit_for_other(now, tag, emit, number)
+            }
             news => part.hear(news, &mut self.events),
         }
         self.lanes[round.shard as usize].hear(now);
     }
 
+    /// The stream's part for the attachment's wearer, and the events that it may add to.
+    fn part_of_wearer(&mut self, tag: u64, id: &str) -> Option<(&mut Part, &mut VecDeque<Event>)> {
+        let number = self.streams.by_tag.get(&tag)?.parts.get(region_of(id))?;
+        let part = self.lanes[self.routes.shard_of(id) as usize].follows.parts.all.get_mut(number)?;
+        Some((part, &mut self.events))
+    }
+
     /// An emit for a wearer has come by way of the region. If the wearer's own part has shown such emits, one may have passed it.
     fn hear_copy(&mut self, tag: u64, emit: Box<Emit>) {
-        let wearer = region_of(&emit.id);
-        if let Some(number) = self.streams.by_tag[&tag].parts.get(wearer).copied()
-            && let shard = self.routes.shard_of(wearer)
-            && let Some(part) = self.lanes[shard as usize].follows.parts.all.get(&number)
-            && part.whisperers.contains(&emit.id)
-        {
-            // Any other part has said `Missed`, or has yet to say `Synced`.
-            if part.synced_in == Some(part.round) && part.stage == Stage::Answered {
-                self.events.extend([part.missed(), part.event(RegionUpdate::Synced { region: wearer.into() })]);
+        match self.part_of_wearer(tag, &emit.id) {
+            Some((part, events)) if part.whisperers.contains(&emit.id) => part.tell_of_gap(events),
+            _ => self.events.push_back(Event::Region { tag, update: Ok(RegionUpdate::Emit(emit)) }),
+        }
+    }
+
+    /// An attachment's emit for another avatar. One with no place must still not pass an earlier one for that avatar.
+    fn hear_emit_for_other(&mut self, now: Micros, tag: u64, emit: Box<Emit>, number: Option<u64>) {
+        let id = emit.id.clone();
+        if let Some((part, events)) = self.part_of_wearer(tag, &id) {
+            if let Some(number) = number {
+                part.change_places(&id, |places| places.fill(number, RegionUpdate::Emit(emit), now), events);
+                return self.streams.expiries.push_back((now + PATIENCE, tag, id));
             }
-            return;
+            if part.places.get(&id).is_some_and(|places| places.has_emit_for(&emit.to)) {
+                part.stop_waiting_for(&id, events);
+            }
         }
         self.events.push_back(Event::Region { tag, update: Ok(RegionUpdate::Emit(emit)) });
+    }
+
+    pub(super) fn expire_places(&mut self, now: Micros) {
+        while let Some((_, tag, id)) = self.streams.expiries.pop_front_if(|(due, ..)| *due <= now) {
+            let Some((part, events)) = self.part_of_wearer(tag, &id) else { continue };
+            if part.places.get_mut(&id).is_some_and(|places| places.expire(now)) {
+                part.tell_of_gap(events);
+            }
+            part.change_places(&id, |_| {}, events);
+        }
     }
 
     fn refuse_region(&mut self, tag: u64, error: Error) {

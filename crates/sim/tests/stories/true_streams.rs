@@ -10,7 +10,7 @@ use lanternfall_model::presence::Placing;
 use lanternfall_model::protocol::{ObjectView, Op, Supply, Transfer};
 use lanternfall_model::{Items, MS, Name, Offer, Principal, Role, SECOND, limits, region_of};
 use lanternfall_sim::Cluster;
-use lanternfall_sim::cluster::{Address, ClientIndex, Setup, create_op, event_op};
+use lanternfall_sim::cluster::{Address, ClientIndex, Fate, Setup, create_op, event_op};
 use lanternfall_sim::rolling::{NEWER, OLDER};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
@@ -169,8 +169,69 @@ fn an_attachments_emits_for_avatars_keep_their_places_among_its_public_ones() {
         cluster.run_for(500 * MS);
         story(&cluster, client, skipped)
     });
-    assert_eq!(for_wearer, "e1 e2 e3");
-    known_bug(1701, "out of order", || assert_eq!(for_another, "e1 e2 e3", "out of order"));
+    assert_eq!([for_wearer, for_another], ["e1 e2 e3"; 2]);
+}
+
+#[test]
+fn an_attachments_emits_wait_only_briefly_for_those_that_the_stream_does_not_get() {
+    let Party { mut cluster, client, skipped, avatars: [ada, bo, cy], .. } = party();
+    let (hud, neighbour) = (format!("{ada}:worn.hud"), cluster.object_on(2, "di", &[]));
+    cluster.event(&hud, "count", json!([cy, bo, ada, "nobody", "all", neighbour, bo, "all"])).unwrap();
+    cluster.event(&hud, "fold", json!(bo)).unwrap();
+    cluster.run_for(200 * MS);
+    assert_eq!(story(&cluster, client, skipped), "e2 e3 e5 e7 e8 e1 delete");
+}
+
+#[test]
+fn an_attachments_emit_that_is_over_a_second_late_is_passed_with_a_word_and_not_lost() {
+    let Party { mut cluster, client, skipped, avatars: [ada, bo, _], .. } = party();
+    cluster.hold(|message| matches!(message, PeerMessage::Letters(_)));
+    cluster.event(&format!("{ada}:worn.hud"), "count", json!([bo, "all"])).unwrap();
+    cluster.run_for(1_100 * MS);
+    assert_eq!(story(&cluster, client, skipped), "missed synced e2");
+    cluster.let_go();
+    cluster.run_for(2 * SECOND);
+    assert_eq!(story(&cluster, client, skipped), "missed synced e2 e1");
+}
+
+#[test]
+fn an_attachments_emits_keep_one_order_just_after_its_wearer_has_come() {
+    let Party { mut cluster, client, skipped, table, avatars: [_, bo, cy] } = party();
+    let hud = format!("{cy}:worn.hud");
+    cluster.create(&hud, Some("table"), json!({}), &[]).unwrap();
+    cluster.hold(|message| matches!(message, PeerMessage::Letters(_)));
+    cluster.call(&cy, place(Some(region_of(&table)))).unwrap();
+    cluster.event(&hud, "count", json!([bo, cy])).unwrap();
+    cluster.let_go();
+    let told = story(&cluster, client, skipped).replace("synced", "");
+    let heard = Vec::from_iter(told.split_whitespace());
+    assert_eq!(heard.len(), 2, "{told}");
+    known_bug(1701, "out of order", || assert_eq!(heard, ["e1", "e2"], "out of order"));
+}
+
+/// Each way is stalled in turn, for less than the second after which a stream says `missed`.
+#[test]
+fn an_attachments_emits_keep_one_order_through_random_stalls() {
+    for seed in 0..20 {
+        let Party { mut cluster, client, skipped, avatars: [ada, bo, cy], .. } = party();
+        let (mut rng, hud, mut owed) = (fastrand::Rng::with_seed(seed), format!("{ada}:worn.hud"), Vec::new());
+        for n in 0..40 {
+            if n % 4 == 0 {
+                let owner = rng.u32(1..=4);
+                cluster.intercept(
+                    move |packet| if packet.from == Address::Node(owner) { Fate::Stall } else { Fate::Pass },
+                );
+            }
+            let to = [None, Some(&*ada), Some(&*bo), Some(&*cy)][rng.usize(..4)];
+            cluster.begin(&hud, event_op(if to.is_some() { "whisper" } else { "shout" }, json!(n), to, None));
+            owed.extend((to != Some(&cy)).then(|| format!("e{n}")));
+            cluster.run_for(rng.u64(..20) * MS);
+            if n % 4 == 3 {
+                cluster.let_go();
+            }
+        }
+        assert_eq!(story(&cluster, client, skipped), owed.join(" "), "seed {seed}");
+    }
 }
 
 #[test]

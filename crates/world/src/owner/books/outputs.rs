@@ -25,6 +25,13 @@ pub struct Way {
     pub only: Option<BTreeSet<crate::ClientId>>,
 }
 
+/// The clients that hear of an emit for an avatar from its object's owner.
+pub struct Served {
+    pub clients: Vec<crate::ClientId>,
+    /// They have only had its place, under this number, and still need the emit.
+    pub place: Option<u64>,
+}
+
 pub enum Outgoing {
     /// The answer to a deploy, which also waits for the script's copies.
     Deployed(Answer),
@@ -46,13 +53,20 @@ pub enum Outgoing {
         spell: u64,
         emit: Box<lanternfall_model::streams::Emit>,
         /// The clients that get it from its object's owner.
-        except: Vec<crate::ClientId>,
+        served: Served,
     },
     /// An object's emit for an avatar. It takes its place on the object's streams, and waits there.
     Awaited {
         spell: u64,
         emit: Box<lanternfall_model::streams::Emit>,
         way: Box<Way>,
+    },
+    /// For the streams that show an attachment in the region `home`.
+    Place {
+        place: lanternfall_model::streams::Place,
+        id: Name,
+        home: Name,
+        number: u64,
     },
     /// News of a region's avatars.
     Roster(Name, Box<lanternfall_model::streams::News>),

@@ -158,8 +158,8 @@ impl Owner {
         let Some(spell) = self.readers.spell_of(region) else { return };
         let FeedEntry { id, name, data, .. } = entry_of(0, args);
         let emit = Box::new(Emit { id, name, data, to: Some(avatar.clone()) });
-        let except = homes::served_clients(args, region);
-        self.books.emit_with_turn(Outgoing::Addressed { region: region.clone(), spell, emit, except });
+        let served = homes::served_in(args, region);
+        self.books.emit_with_turn(Outgoing::Addressed { region: region.clone(), spell, emit, served });
     }
 
     fn add_to_feed(&mut self, id: &Name, creator: &Name, entry: Packed, cx: &mut Context) {

@@ -5,12 +5,14 @@
 //! that has held them up for too long is dropped, and the stream says so.
 
 use crate::owner::reading::kept_back::PATIENCE;
-use lanternfall_model::streams::Emit;
+use lanternfall_model::streams::{Emit, News};
 use lanternfall_model::{Micros, Name, Set};
 use std::collections::{BTreeMap, VecDeque};
 
 pub enum Next {
     Emit(Emit),
+    /// Word of the place of an emit that comes another way.
+    Place(News),
     /// Word that the object is gone, which follows its last emit.
     End,
     /// In the place of an emit that was dropped.
@@ -61,8 +63,8 @@ impl EmitLines {
         line.entries.push_back((Next::Emit(emit), awaited));
     }
 
-    pub fn push_end(&mut self, id: Name) {
-        self.by_object.entry(id).or_default().entries.push_back((Next::End, None));
+    pub fn push(&mut self, id: Name, next: Next) {
+        self.by_object.entry(id).or_default().entries.push_back((next, None));
     }
 
     /// The avatar's shard has said whether the emit belongs here.

@@ -7,15 +7,16 @@
 //! case, and names the clients that need no copy. The first emit that a client gets from here must not pass the last that it gets
 //! from there, so it keeps its place until its own copy has reached the region.
 //!
-//! That holds only for an emit to the wearer. One for another avatar is just passed on, since the wearer's part may end first.
+//! That holds only for an emit to the wearer. One for another avatar is always passed on, since the wearer's part may end first.
+//! That part only says where it belongs, and the clients that the letter names put it there. See `streams::Place`.
 
 use crate::context::Context;
 use crate::owner::Owner;
-use crate::owner::books::outputs::{Outgoing, Way};
+use crate::owner::books::outputs::{Outgoing, Served, Way};
 use crate::{ClientId, Letter, previous};
 use lanternfall_model::messages::Purpose;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
-use lanternfall_model::streams::Emit;
+use lanternfall_model::streams::{Emit, Place};
 use lanternfall_model::{Map, Name, Packed, Value, is_of_avatar, region_of};
 use std::collections::BTreeSet;
 
@@ -25,6 +26,8 @@ const HOME: &str = "home";
 const SERVED: &str = "served";
 /// The number of the first letter, in an emit that waits for its copy.
 const PLACE: &str = "place";
+/// The same, in an emit whose place its clients keep.
+const NUMBER: &str = "number";
 
 /// By attachment, the clients that got the last emit from here. The second map is the older.
 #[derive(Default)]
@@ -57,10 +60,10 @@ pub fn needs_no_copy(args: &Packed, region: &str) -> bool {
     is_home(args, region) && text_in(args, SERVED).is_none()
 }
 
-/// The clients to whose streams of the region the object's owner shows the emit.
-pub fn served_clients(args: &Packed, region: &str) -> Vec<ClientId> {
+pub fn served_in(args: &Packed, region: &str) -> Served {
     let listed = text_in(args, SERVED).filter(|_| is_home(args, region)).unwrap_or_default();
-    listed.split(' ').filter_map(|client| client.parse().ok()).collect()
+    let clients = listed.split(' ').filter_map(|client| client.parse().ok()).collect();
+    Served { clients, place: text_in(args, NUMBER).and_then(|number| number.parse().ok()) }
 }
 
 impl Owner {
@@ -72,12 +75,19 @@ impl Owner {
         let (mut home, mut only, mut fields) = (Name::from(region_of(&emit.id)), None, Vec::new());
         let letter = self.books.revision + 1;
         if is_of_avatar(&emit.id) {
-            let Some(stay) = self.books.stay_of(&home).filter(|_| emit.to.as_ref() == Some(&home)) else {
-                return fields;
-            };
+            let Some(stay) = self.books.stay_of(&home) else { return fields };
+            let is_for_wearer = emit.to.as_ref() == Some(&home);
             home = stay.region.clone();
             let clients = self.readers.streams.clients_showing(&home, &emit.id);
             fields.push((SERVED, Packed::text(&Vec::from_iter(clients.iter().map(ClientId::to_string)).join(" "))));
+            if !is_for_wearer {
+                if clients.is_empty() {
+                    return Vec::new();
+                }
+                fields.extend([(NUMBER, Packed::text(&letter.to_string())), (HOME, Packed::text(&home))]);
+                self.books.emit_with_turn(Outgoing::Place { place: Place::Kept, id: emit.id, home, number: letter });
+                return fields;
+            }
             let is_first = self.readers.last_served.replace(emit.id.clone(), &clients);
             fields.extend(is_first.then(|| (PLACE, Packed::text(&letter.to_string()))));
             only = Some(clients);
@@ -95,6 +105,12 @@ impl Owner {
     pub(in crate::owner) fn settle_if_emit(&mut self, number: u64, letter: &Letter, outcome: &Outcome) {
         let Op::Event { name, args, .. } = &letter.op else { return };
         match Purpose::split(name) {
+            Some((_, Purpose::ToAvatar)) if text_in(args, NUMBER).is_some() => {
+                if let Some(home) = text_in(args, HOME).filter(|_| *outcome != Ok(AT_HOME)) {
+                    let (id, home) = (letter.sender.object.clone(), home.into());
+                    self.books.emit(Outgoing::Place { place: Place::Freed, id, home, number });
+                }
+            }
             Some((_, Purpose::ToAvatar)) if *outcome == Ok(AT_HOME) && text_in(args, PLACE).is_some() => {}
             Some((_, Purpose::ToAvatar)) => {
                 self.readers.streams.settle_emit((&letter.sender.object, &letter.to), number, *outcome == Ok(AT_HOME));

@@ -10,7 +10,7 @@
 use crate::ClientId;
 use crate::context::{Context, Link};
 use crate::owner::books::Books;
-use crate::owner::books::outputs::Way;
+use crate::owner::books::outputs::{Served, Way};
 use crate::owner::reading::emit_lines::{EmitLines, Next};
 use crate::owner::reading::kept_back::{KeptBack, PATIENCE, must_keep_back};
 use crate::table::PARTS;
@@ -18,7 +18,7 @@ use indexmap::IndexSet;
 use lanternfall_model::items::SentInventories;
 use lanternfall_model::messages::region_of_roster;
 use lanternfall_model::protocol::ToClient;
-use lanternfall_model::streams::{Ask, Emit, News, Part, Round};
+use lanternfall_model::streams::{Ask, Emit, News, Part, Place, Round};
 use lanternfall_model::{
     ATTACHMENT_MARK, Code, Error, Map, Micros, Name, Principal, Role, SECOND, Seeded, Set, format_name, is_of_avatar,
     limits, region_of,
@@ -279,7 +279,7 @@ impl Stream {
             let is_owed = self.marked.remove(&id);
             let exists = !is_owed || self.show(&id, books, link);
             if !exists && self.lines.has(&id) {
-                self.lines.push_end(id);
+                self.lines.push(id, Next::End);
             } else if !exists {
                 self.tell(News::Absent(id), link);
             }
@@ -315,6 +315,7 @@ impl Stream {
         while may_emit && let Some(next) = self.lines.pop(id, link.now) {
             match next {
                 Next::Emit(emit) => self.tell(News::Emit(Box::new(emit)), link),
+                Next::Place(news) => self.tell(news, link),
                 Next::End if books.saved_row(id).object.is_some() && self.may_show(id) => {}
                 Next::End => self.tell(News::Absent(id.clone()), link),
                 Next::Gap => self.tell_of_gap(link),
@@ -513,17 +514,29 @@ impl Streams {
         });
     }
 
+    /// It goes among the attachment's emits, in their order.
+    pub fn send_place(&mut self, (id, home): (&Name, &str), news: &News, link: &mut Link) {
+        self.for_each_of(region_of(id), |stream| match stream.lines.has(id) {
+            _ if !stream.shows_in(home, id) => {}
+            true => stream.lines.push(id.clone(), Next::Place(news.clone())),
+            false => stream.tell(news.clone(), link),
+        });
+    }
+
     /// The letter of an object's emit for an avatar has its receipt.
     pub fn settle_emit(&mut self, (id, avatar): (&Name, &Name), letter: u64, is_at_home: bool) {
         self.for_each_of(region_of(id), |stream| stream.lines.settle((id, avatar), letter, is_at_home));
     }
 
     /// Sends an emit that an avatar's shard has passed on, except to the clients that get it from its object's owner.
-    pub fn pass_emit_on(&mut self, (region, spell): (&str, u64), emit: &Emit, except: &[ClientId], link: &mut Link) {
+    pub fn pass_emit_on(&mut self, (region, spell): (&str, u64), emit: &Emit, served: &Served, link: &mut Link) {
         self.for_each_of(region, |stream| {
-            let may_hear = stream.is_of_game_server() && stream.is_showing() && !except.contains(&stream.client);
-            if !may_hear || spell < stream.spell {
+            if !stream.is_of_game_server() || !stream.is_showing() || spell < stream.spell {
                 return;
+            }
+            if served.clients.contains(&stream.client) {
+                let Some(number) = served.place else { return };
+                stream.tell(Place::Filled.news(&emit.id, number), link);
             }
             // Such an emit is from before an upgrade was finished, and later ones may have passed it.
             if stream.lines.has_kept_place && region_of(&emit.id) == region && !is_of_avatar(&emit.id) {
