@@ -18,8 +18,10 @@ Once a world has a revocation, each node sends about eight more small messages a
 | The answer waits for every node | It would never come during the loss of a zone |
 | Members compare lists even if they have none, or an unproven map | Tried first. Two folders from an earlier world bore each other out. |
 | A rotation waits too | Tried. With one node paused and a timeout of 1.5 s, the operator lost both tokens. |
+| `token rotate` saves the new token, and then waits | Weighed only. It helps no caller of the route, and a rotation would newly fail while three members of any shard are away. |
+| Nodes that reach no shard's quorum take only the cluster's secret | Weighed only. `status` and `logs` with a token would stop in just the outages that they are for, where they work in 0.2.0. |
 
-**Left.** Machines that are cut off together with no shard's quorum cannot tell that from the death of the rest, when an operator needs `status` and `drain --lost`. They take the token for those, and for whatever else needs no owner.
+**Left.** Machines that are cut off together with no shard's quorum cannot tell that from the death of the rest, when an operator needs `status` and `drain --lost`. They take the token for whatever needs no owner. But `drain --lost` now needs over half of the nodes, so a side that can do it has a node with the revocation.
 A rotation is answered as soon as before, so its old token works at a node that has yet to hear, and on any shard that serves beyond a cut.
 
 **Tests.** `crates/sim/tests/stories/revocations.rs`. The simulator's `bans` had excused every owner that had not heard, and now judges from the answer on.

@@ -529,12 +529,13 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4300](4300-later-kinds-are-overlooked.md) | Objects that were made after a script's delete were overlooked | Fixed |
 | [3506](3506-a-frames-event-passes-an-asker.md) | In an HTTP frame, an event passes one that asks about its callee | Fixed |
 | [4500](4500-commands-give-up-after-one-round.md) | Commands gave up after one round of refusals | Fixed |
-| [4501](4501-an-upgraded-connector-posts-twice.md) | The changelog's step made a connector post its last page again | Fixed |
+| [4501](4501-an-upgraded-connector-posts-twice.md) | An upgraded connector posted its last page again, under other keys | Fixed |
+| [5500](5500-a-resumed-load-gets-a-false-exists.md) | A load that was resumed through a node of 0.2.0 got a false `exists` | Fixed |
 | [4700](4700-two-restores-write-to-one-cluster.md) | Two restores wrote to one cluster | Fixed |
 | [4701](4701-a-restore-hides-an-unsaved-token.md) | A restore that could not save the new token exited with 0 | Fixed |
 | [4200](4200-an-unknown-test-stops-a-right-sleeper.md) | A right stored sleeper is stopped if a node cannot work out its test | Open |
 | [4502](4502-a-refused-load-applies-late.md) | A late copy of a refused load made its objects | Partly fixed |
-| [4503](4503-a-late-frame-passes-its-resent-event.md) | A late frame's event passed the resend of the one before it | Partly fixed |
+| [4503](4503-a-late-frame-passes-its-resent-event.md) | A late frame's event passed the resend of the one before it | Fixed |
 | [4504](4504-four-slips-of-deploy-and-the-libraries.md) | Four slips of `deploy` and the libraries | Fixed |
 | [4702](4702-a-timer-fires-early-on-a-busy-core.md) | A timer fired some milliseconds early on a busy core | Fixed |
 | [4400](4400-branch-without-room.md) | A branch of `world.all` with no room ended its handler half-way | Partly fixed |
