@@ -530,6 +530,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [3506](3506-a-frames-event-passes-an-asker.md) | In an HTTP frame, an event passes one that asks about its callee | Fixed |
 | [4500](4500-commands-give-up-after-one-round.md) | Commands gave up after one round of refusals | Fixed |
 | [4501](4501-an-upgraded-connector-posts-twice.md) | An upgraded connector posted its last page again, under other keys | Fixed |
+| [5501](5501-a-balancers-copy-meets-a-refused-token.md) | A change that applied is called `denied` if a balancer's copy meets a refused token | Open |
 | [5500](5500-a-resumed-load-gets-a-false-exists.md) | A load that was resumed through a node of 0.2.0 got a false `exists` | Fixed |
 | [4700](4700-two-restores-write-to-one-cluster.md) | Two restores wrote to one cluster | Fixed |
 | [4701](4701-a-restore-hides-an-unsaved-token.md) | A restore that could not save the new token exited with 0 | Fixed |
