@@ -411,6 +411,27 @@ fn timers_that_were_overdue_in_a_backup_still_fire_as_they_fell_due() {
     }
 }
 
+/// Gives the shops their orders, and restores a backup that has caught so many letters to the banks.
+fn restored_in_mid_call(source: &str, orders: &[(&str, &str)], to_banks: usize) -> Cluster {
+    let cluster = &mut crate::world::world();
+    cluster.deploy("desk", source).unwrap();
+    for id in ["mall:shop", "fair:shop", "town:clerk", "books:bank", "port:bank", "town:sheet"] {
+        cluster.create(id, Some("desk"), json!({}), &[]).unwrap();
+    }
+    cluster.hold(|message| {
+        matches!(message, PeerMessage::Letters(it) if it.letters.iter().any(|(_, it)| it.to.ends_with(":bank") && !it.sender.object.ends_with(":shop")))
+    });
+    for (shop, args) in orders {
+        cluster.begin_event(shop, "order", json!(args));
+    }
+    cluster.run_for(100 * MS);
+    let random = &mut Rng::with_seed(1);
+    let pages = back_up(cluster, random);
+    let letters = pages.iter().flat_map(|page| &page.letters);
+    assert!(letters.filter(|it| it.to.ends_with(":bank")).count() >= to_banks);
+    restore(&pages, random)
+}
+
 #[test]
 fn a_reader_whose_callee_is_no_leaf_starts_again_after_a_restore_too() {
     let source = "return {
@@ -418,18 +439,55 @@ fn a_reader_whose_callee_is_no_leaf_starts_again_after_a_restore_too() {
         relay = function() return world.call('books:bank', 'book') end,
         book = function() world.write('town:sheet', { add = { entries = 1 } }) end,
     }";
-    let cluster = &mut crate::world::world();
-    cluster.deploy("desk", source).unwrap();
-    for id in ["mall:shop", "town:clerk", "books:bank", "town:sheet"] {
-        cluster.create(id, Some("desk"), json!({}), &[]).unwrap();
-    }
-    cluster.hold(|message| {
-        matches!(message, lanternfall_world::PeerMessage::Letters(it) if it.letters.iter().any(|(_, it)| it.to == "books:bank"))
-    });
-    cluster.begin_event("mall:shop", "order", json!(null));
-    cluster.await_held();
-    let cluster = &mut restored(cluster);
+    let cluster = &mut restored_in_mid_call(source, &[("mall:shop", "")], 1);
     cluster.run_for(SECOND);
     let (is_done, listed) = (cluster.field("mall:shop", "is_done"), crate::half_done::half_done(cluster, "mall:shop"));
-    lanternfall_known_bug::known_bug(4303, "now calls others", || assert_eq!(is_done, true, "{listed:?}"));
+    assert_eq!(is_done, true, "{listed:?}");
+    assert_eq!(cluster.field("town:sheet", "entries"), 1);
+}
+
+#[test]
+fn so_does_one_whose_letter_closes_a_circle() {
+    let letters = ["world.call(other, 'book')", "world.write(other, { add = { entries = 1 } })"];
+    let failed = letters.into_iter().filter(|letter| {
+        let source = format!(
+            "return {{
+                order = function(self, event) self.state.is_paid = true world.call(event.args, 'relay') self.state.is_done = true end,
+                relay = function(self)
+                    local other = if self.id == 'books:bank' then 'port:bank' else 'books:bank'
+                    local entries = self.state.entries
+                    {letter}
+                    world.write('town:sheet', {{ set = {{ seen = entries }}, add = {{ entries = 1 }} }})
+                end,
+                book = function(self) self.state.entries = (self.state.entries or 0) + 1 end,
+            }}"
+        );
+        let orders = [("mall:shop", "books:bank"), ("fair:shop", "port:bank")];
+        let cluster = &mut restored_in_mid_call(&source, &orders, 4);
+        cluster.run_for(SECOND);
+        let entries = ["books:bank", "port:bank", "town:sheet"].map(|id| cluster.field(id, "entries"));
+        orders.iter().any(|(shop, _)| cluster.field(shop, "is_done") != true) || entries != [1, 1, 2]
+    });
+    assert_eq!(Vec::from_iter(failed), [""; 0]);
+}
+
+#[test]
+fn a_watch_whose_call_a_backup_has_caught_is_tried_again() {
+    let cases = ["stale", "conflict"].into_iter().flat_map(|code| ["nil", "'order-1'"].map(|key| (code, key)));
+    let failed = cases.filter(|(code, key)| {
+        let source = format!(
+            "return {{
+                order = function() world.send('town:clerk', 'look') end,
+                look = function() world.watch('town:sheet', 'relay') end,
+                relay = function(self) world.call('books:bank', 'book', nil, {{ key = {key} }}) self.state.is_done = true end,
+                book = function(self) if not self.state.n then error({{ code = '{code}', message = 'not yet' }}) end end,
+            }}"
+        );
+        let cluster = &mut restored_in_mid_call(&source, &[("mall:shop", "")], 1);
+        cluster.run_for(SECOND);
+        cluster.set_n("books:bank", 1);
+        cluster.run_for(5 * SECOND);
+        cluster.field("town:clerk", "is_done") != true
+    });
+    assert_eq!(Vec::from_iter(failed), []);
 }

@@ -72,7 +72,8 @@ impl Owner {
             sender.serial = crate::previous::storable(letter.serial, cx.link.format);
             let waiter = (!is_send).then(|| waiters.get(&(letter.id.number | UNLINKED)).copied().unwrap_or(NO_HANDLER));
             if let Some(waiting) = waiter.and_then(|(handler, _)| self.running.handlers.by_id.get(&handler)) {
-                (sender.is_exempt, sender.may_retry) = (waiting.is_exempt, waiting.may_stall() && !letter.is_key_new);
+                sender.is_exempt = waiting.is_exempt;
+                sender.may_retry = waiting.may_be_tried_again() && !letter.is_key_new;
                 let wait = waiting.progress.waits.iter().find(|wait| waiter == Some((waiting.id, wait.ticket)));
                 // A backup does not say whether a `pcall` would catch the error. If one does, it gets a timeout in its place.
                 sender.is_patient = wait.is_some_and(|wait| {

@@ -22,7 +22,7 @@ impl Handler {
     }
 
     /// Whether a call's failure may have the handler make that call again. Its key must then not keep the failure.
-    pub(super) fn may_be_tried_again(&self) -> bool {
+    pub(in crate::owner) fn may_be_tried_again(&self) -> bool {
         self.may_stall() || (lane_of_handler(&self.start).is_some() && self.progress.trace == Trace::Nothing)
     }
 

@@ -150,10 +150,10 @@ impl Owner {
     /// Ends a called handler that has ended no turn. Its caller starts again if it is a reader, and otherwise gets the error.
     pub(in crate::owner) fn refuse_letter(&mut self, handler: &mut Handler, error: Error, cx: &mut Context) {
         handler.drop_frame(cx);
-        let outcome = match handler.start.origin.as_mut().filter(|origin| origin.key.is_some()) {
-            Some(origin) => Err(self.free_key(origin, error, cx)),
-            None => Ok(Reply::Unmade(error)),
+        let error = match &mut handler.start.origin {
+            Some(origin) => self.free_key(origin, error, cx),
+            None => error,
         };
-        self.end(handler, outcome, cx);
+        self.end(handler, Ok(Reply::Unmade(error)), cx);
     }
 }

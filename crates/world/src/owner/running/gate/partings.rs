@@ -167,7 +167,7 @@ impl Owner {
     }
 
     fn refuse_job(&mut self, object: &Name, party: &Party, cx: &mut Context) {
-        let job = match party {
+        let mut job = match party {
             Party::Parked(line, at)
                 if let Some(job) = self.schedule.queues.take_parked(line, *at..=*at, |_| true).pop() =>
             {
@@ -182,12 +182,8 @@ impl Owner {
             }
             _ => unreachable!("the tracer has just seen it"),
         };
-        match job {
-            job if job.origin.key.is_none() => {
-                self.answer(job.origin, Ok(Reply::Unmade(in_circle(object))), Some(self.books.revision), cx)
-            }
-            job => self.refuse(job, in_circle(object), self.books.revision, cx),
-        }
+        let error = self.free_key(&mut job.origin, in_circle(object), cx);
+        self.answer(job.origin, Ok(Reply::Unmade(error)), Some(self.books.revision), cx);
     }
 
     /// A start runs inside any call or write that waits for it. So a letter that the start has caused gets that call's causes, if
