@@ -4,8 +4,8 @@
 
 **Cause.** The key came from the shard's revision and the time of the emit, and nothing named a run in both worlds.
 
-**Fix.** Each run has a *serial* (`crates/model/src/serial.rs`). A client's event gets a new one. Each timer, send and call carries a hash of its maker's serial and its own ticket, and gives that to the run that it begins.
-A repeating timer hashes its serial at each tick, and a run that fails with no effect leaves its serial to the next try. A kept emit's key is a hash of the serial, the ticket, and the emit's object, name and data.
+**Fix.** Each run has a *serial* (`crates/model/src/serial.rs`). A client's event gets a new one. Each timer, send and call carries a hash of its maker's serial and its own *step*, and gives that to the run that it begins.
+A repeating timer hashes its serial at each tick, and a run that fails with no effect leaves its serial to the next try. A kept emit's key is a hash of the serial, the step, and the emit's object, name and data.
 A timer, sleeper or retry that 0.2.0's format stored has no serial, and takes one from its name and time, its id or its number.
 
 **Why no emit is lost.** In one world, at most one run with a serial has an effect, so no two emits share a key. Two worlds share one only for emits with the same object, name and data.
@@ -23,8 +23,15 @@ Nothing can tell which differences matter to the receiver. The runs of watches, 
 **A second.** A tester then restored such a file. A timer that 0.2.0 had set took its serial from its name once more, and its new ticks repeated the keys of old ones, so a receiver would have dropped them. A restore now gives a new serial to a timer that has none.
 The same tester saw a slow tick hash its serial twice, which changed all later keys. Only a tick's start does that now.
 
-**What is left.** A ticket counts all of a run's calls. So an emit gets another key if branches of `world.all` end in another order, or an earlier call is made in one world only.
-To number an emit among its run's equal ones would mend that, but each run must then log a count for every different emit, send and timer that it has made. That has not been tried. A mistake there would lose posts, where today one comes twice.
-The marked test is `an_emit_keeps_its_key_if_its_handler_has_made_other_calls_before`.
+**A third.** A call was first known by its ticket, which counts all of a run's calls. So an emit got another key if branches of `world.all` ended in another order, or an earlier call was made in one world only.
+A step counts only the run's earlier calls of the same sort (`crates/script/src/steps.rs`). An emit's sort is its name and data. That of a timer, send or call is its branch, its target and its handler, since arguments may hold a time that no emit shows.
+
+It had seemed that each run must log those counts. But a replay makes every call again, so the engine counts them as it does tickets, and an undone turn's counts go with its frame. No format has changed.
+No two calls of a run share a step: they differ in their sort's hash, or else the count has risen between them. A replay that made other calls would be stopped by their fingerprints.
+That costs a small map in each handler that has made such a call.
+
+**What is left.** A timer, send or call still begins another run if its branch has made one more like it before, as a loop of retries may. Nothing says which of two equal calls is the old world's.
+A start has no serial either. Its timer fires again after a start that has had effects and was abandoned, so a serial that it inherited could come twice, and lose posts.
+A watch, listen or sensor runs for news that its own world has timed. The marked test is `a_spawns_start_has_one_key_in_both_worlds`.
 
 **Tests.** `crates/sim/tests/stories/emit_keys.rs`, and two in `continued.rs` beside it. `accounts.rs` requires equal emits to have different keys, through crashes, retries and deploys.

@@ -25,9 +25,9 @@ impl Serial {
         Serial::hash(&wire::encode(&(object, source)), 0)
     }
 
-    /// For what the run's call with this ticket begins.
-    pub fn of_call(self, ticket: u32) -> Serial {
-        Serial::hash(&ticket.to_le_bytes(), self.0.get())
+    /// For what the run's call with this step begins.
+    pub fn of_call(self, step: Step) -> Serial {
+        Serial::hash(&step.bytes(), self.0.get())
     }
 
     /// For a repeating timer's next tick, or a send's reply.
@@ -44,6 +44,20 @@ impl Serial {
         let serial = NonZeroU64::new(u64::from_str_radix(digits, 16).ok()?)?;
         *name = Name::new(rest);
         Some(Serial(serial))
+    }
+}
+
+/// What tells a call from its run's others. The script engine gives no two of them the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Step {
+    pub sort: u32,
+    /// How many of that sort the run has made before.
+    pub earlier: u32,
+}
+
+impl Step {
+    pub fn bytes(self) -> [u8; 8] {
+        (u64::from(self.sort) << 32 | u64::from(self.earlier)).to_le_bytes()
     }
 }
 

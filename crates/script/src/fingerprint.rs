@@ -84,7 +84,7 @@ pub fn of_call(call: &Call) -> [u8; 4] {
         }
         Call::Lock { name, .. } => kind(8).name(name),
         Call::Sleep { ms, .. } => kind(9).word(*ms),
-        Call::Send { id, name, args, reply } => {
+        Call::Send { id, name, args, reply, .. } => {
             let send = kind(10).name(id).name(name).bytes(args.bytes());
             reply.as_deref().map_or(send, |(handler, context)| send.name(handler).bytes(context.bytes()))
         }
@@ -92,7 +92,7 @@ pub fn of_call(call: &Call) -> [u8; 4] {
             kind(11).name(id).name(name).word(*max_age_ms).option(max_hz.map(f64::to_bits), Fingerprint::word)
         }
         Call::Unwatch { id } => kind(12).name(id),
-        Call::Timer { name, ms, repeats, args } => kind(13).name(name).word(*ms).word(*repeats).bytes(args.bytes()),
+        Call::Timer { name, ms, repeats, args, .. } => kind(13).name(name).word(*ms).word(*repeats).bytes(args.bytes()),
         Call::Cancel { name } => kind(14).name(name),
         Call::Emit(emit) => {
             let for_all = kind(if emit.keep { 40 } else { 15 }).name(&emit.name).bytes(emit.data.bytes());

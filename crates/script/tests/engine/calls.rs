@@ -87,7 +87,7 @@ fn every_call_reaches_the_host() {
     assert_eq!(rig.host.printed, ["n\t1\t{\"a\":true}\tnil\tfunction"]);
     let calls = format!("{:?}", rig.host.calls);
     for part in [
-        r#"Send { id: "a", name: "hi", args: [1], reply: None }"#,
+        r#"Send { id: "a", name: "hi", args: [1], reply: None,"#,
         "max_age_ms: 250, max_hz: Some(5.0)",
         r#"ms: 50, repeats: true, args: "x""#,
         "Sleep { ms: 1, hold: None }",

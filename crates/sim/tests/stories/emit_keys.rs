@@ -130,6 +130,8 @@ fn keys_of_timer(timer: &str, work: &str, differ: impl Fn(&mut Cluster, &str)) -
             begin = function() world.{timer}(1000, 'work') end,
             mark = function(self) self.state.is_marked = true end,
             work = function(self) {work} end,
+            post = function(_, event) world.emit('sale', event.args.good, {{ keep = true }}) end,
+            dawdle = function(_, event) world.sleep(event.args, {{ hold = false }}) end,
         }}"
     );
     let old = &mut Cluster::ready(Setup::new(5, 1));
@@ -155,10 +157,86 @@ fn a_tick_that_outlasts_a_beat_leaves_the_later_ones_their_keys() {
     assert_eq!((old.len(), old), (3, new));
 }
 
+/// Each leads to a sale of `good`. The time in their arguments is not in the emit.
+const SALES: [&str; 4] = [
+    "world.emit('sale', good, { keep = true })",
+    "world.send(self.state.far, 'post', { good = good, at = world.now() })",
+    "world.call(self.state.far, 'post', { good = good, at = world.now() })",
+    "world.after(100, 'post', { good = good, at = world.now() })",
+];
+
+/// The ways of selling by which `work` gives its two sales other keys in a restored world whose shop is marked.
+fn sales_with_other_keys(work: &str) -> Vec<&'static str> {
+    Vec::from_iter(SALES.into_iter().filter(|sale| {
+        let work = format!("local function sell(good) {sale} end {work}");
+        let [old, new] = keys_of_timer("after", &work, |new, shop| _ = new.event(shop, "mark", json!(null)).unwrap());
+        assert_eq!((old.len(), new.len()), (2, 2), "{sale}");
+        old != new
+    }))
+}
+
 #[test]
 fn an_emit_keeps_its_key_if_its_handler_has_made_other_calls_before() {
-    let work = "if self.state.is_marked then world.emit('sparkle') end; world.emit('sale', 'loaf', { keep = true })";
-    let [old, new] = keys_of_timer("after", work, |new, shop| _ = new.event(shop, "mark", json!(null)).unwrap());
+    let work = "if self.state.is_marked then
+            world.emit('sparkle') world.after(10, 'mark') world.send(self.state.far, 'mark') world.call(self.state.far, 'mark')
+        end
+        sell('loaf') sell('loaf')";
+    assert_eq!(sales_with_other_keys(work), [""; 0]);
+}
+
+#[test]
+fn and_if_its_handlers_branches_end_in_another_order() {
+    let work =
+        "local function after(ms, good) return function() world.call(self.state.far, 'dawdle', ms) sell(good) end end
+        world.all({ after(200, 'loaf'), after(if self.state.is_marked then 100 else 300, 'bun') })";
+    assert_eq!(sales_with_other_keys(work), [""; 0]);
+}
+
+/// Each new owner counts the handler's earlier sales as it replays it.
+#[test]
+fn equal_emits_of_one_run_have_different_keys_across_failovers_and_restores() {
+    for sale in SALES {
+        let script = format!(
+            "local function sell(self, good) {sale} end
+            return {{
+                begin = function(self)
+                    local function sell_twice()
+                        for _ = 1, 2 do sell(self, 'loaf') world.sleep(3000, {{ hold = false }}) end
+                    end
+                    sell_twice()
+                    for _ = 1, 2 do world.all({{ sell_twice, function() world.all({{ sell_twice, sell_twice }}) end }}) end
+                end,
+                post = function(_, event) world.emit('sale', event.args.good, {{ keep = true }}) end,
+            }}"
+        );
+        let old = &mut Cluster::ready(Setup::new(5, 1));
+        let shop = shop_in(old, &script);
+        begin_twice(old, &shop, "");
+        old.run_for(7 * SECOND);
+        let [new, old] = [&mut restored(old), old].map(|cluster| {
+            // A restore in the simulator leaves one node down.
+            cluster.nodes().into_iter().for_each(|node| cluster.start(node));
+            for _ in 0..4 {
+                cluster.fail_over(&shop);
+                cluster.run_for(2 * SECOND);
+            }
+            keys_after(cluster, 20)
+        });
+        assert_eq!((old.len(), &old), (28, &new), "{sale}");
+    }
+}
+
+#[test]
+fn a_spawns_start_has_one_key_in_both_worlds() {
+    let script = "return {
+        begin = function() world.after(2000, 'hatch') end,
+        hatch = function() world.spawn({ name = 'pet', script = 'shop', state = { is_pet = true } }) end,
+        _init = function(self) if self.state.is_pet then world.emit('born', self.id, { keep = true }) end end,
+    }";
+    let old = &mut Cluster::ready(Setup::new(5, 1));
+    let shop = shop_in(old, script);
+    begin_twice(old, &shop, "");
+    let [new, old] = [&mut restored(old), old].map(|cluster| keys_after(cluster, 5));
     assert_eq!((old.len(), new.len()), (1, 1));
-    lanternfall_known_bug::known_bug(2103, "two keys", || assert_eq!(old, new, "one sale has two keys"));
+    lanternfall_known_bug::known_bug(2103, "two keys", || assert_eq!(old, new, "one birth has two keys"));
 }

@@ -10,7 +10,7 @@ use crate::owner::books::outputs::Outgoing;
 use crate::owner::running::handlers::Handler;
 use lanternfall_model::messages::{Purpose, feed_id};
 use lanternfall_model::{Name, Packed, streams, wire};
-use lanternfall_script::{Emit, Ticket};
+use lanternfall_script::Emit;
 use xxhash_rust::xxh3::xxh3_128;
 
 /// The letters that the emit needs, each with its receiver.
@@ -20,7 +20,7 @@ pub fn letters_of(emit: &Emit, creator: &str) -> impl Iterator<Item = (Name, Pur
 }
 
 impl Owner {
-    pub(super) fn emit(&mut self, handler: &mut Handler, ticket: Ticket, emit: Emit, cx: &mut Context) {
+    pub(super) fn emit(&mut self, handler: &mut Handler, emit: Emit, cx: &mut Context) {
         let serial = if emit.keep { self.serial_of(handler, cx) } else { None };
         let (own, kind) = (&handler.start.event.object, handler.start.kind as usize);
         for (to, purpose) in letters_of(&emit, &self.books.kinds[kind].creator) {
@@ -28,7 +28,7 @@ impl Owner {
             let (id, name) = (Packed::text(own), Packed::text(&emit.name));
             // A backup may have this handler, or what begins it, which then makes the same emit in the restored world.
             let key = serial.filter(|_| purpose == Purpose::Keep).map(|serial| {
-                let key = xxh3_128(&wire::encode(&(own, serial, ticket, &emit.name, &emit.data)));
+                let key = xxh3_128(&wire::encode(&(own, serial, emit.step.bytes(), &emit.name, &emit.data)));
                 ("key", Packed::text(&format!("{key:x}")))
             });
             let fields = [("id", id), ("name", name), ("data", emit.data.clone()), ("unix_ms", unix_ms)];
@@ -40,7 +40,7 @@ impl Owner {
             let sender = (own.clone(), self.books.kinds[kind].creator.clone());
             self.post_send(sender, to, purpose.mark(&emit.name), args, cx);
         }
-        let Emit { name, data, to: None, keep: false } = emit else { return };
+        let Emit { name, data, to: None, keep: false, .. } = emit else { return };
         let (spell, nodes) = (self.readers.spell_of(own), self.readers.audiences.note_emit(own, &name, cx.link.now));
         // With no follower and no listener it reaches no one, so it is no effect and needs no record.
         if spell.is_none() && nodes == 0 {

@@ -81,7 +81,7 @@ impl TurnHost<'_> {
     }
 
     pub fn check_timer(&mut self, call: &Call) -> Result<(), Error> {
-        let Call::Timer { name, ms, repeats, args } = call else { unreachable!("the caller matched it") };
+        let Call::Timer { name, ms, repeats, args, .. } = call else { unreachable!("the caller matched it") };
         let least = limits::TIMER_PERIOD_MS_MIN;
         limit(!repeats || *ms >= least, || format!("world.every needs at least {least} ms"))?;
         let (most, most_bytes) = (limits::TIMERS_PER_OBJECT, limits::TIMER_ARGS_BYTES_PER_OBJECT);
@@ -117,7 +117,7 @@ impl Owner {
     pub(super) fn do_plan(&mut self, event: &Invocation, call: Call, serial: Option<Serial>, cx: &mut Context) {
         let own = &event.object;
         match call {
-            Call::Timer { mut name, ms, repeats, args } => {
+            Call::Timer { mut name, ms, repeats, args, .. } => {
                 if is_unnamed(&name, repeats, &args) {
                     name = self.free_timer_name(own, &name, 0);
                 } else {

@@ -14,7 +14,7 @@ use crate::owner::Owner;
 use crate::previous::reports_only_when_idle;
 use lanternfall_model::messages::Purpose;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
-use lanternfall_model::serial::Serial;
+use lanternfall_model::serial::{Serial, Step};
 use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Packed, Value, handler_of, limits};
 use lanternfall_script::Call;
 use std::collections::BTreeMap;
@@ -82,7 +82,8 @@ fn number_of(timer: &str) -> Option<u64> {
 
 /// The timer that a send with this reply sets.
 pub fn timer_for((handler, context): &(Name, Packed)) -> Call {
-    Call::Timer { name: handler.clone(), ms: limits::REPLY_MS, repeats: false, args: timed_out(context.clone()) }
+    let (name, args) = (handler.clone(), timed_out(context.clone()));
+    Call::Timer { name, ms: limits::REPLY_MS, repeats: false, args, step: Step::default() }
 }
 
 impl Owner {
