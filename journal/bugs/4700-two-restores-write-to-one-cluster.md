@@ -8,8 +8,11 @@
 
 **Fix.** Before its first write, a restore claims the cluster at one fixed shard, which refuses if any restore has ever begun there. The ledger already kept that time.
 
-**Weighed.** Letting the later run take over would need its name in every request, deploys and revocations included. Refusing each shard's `BeginRestore` would refuse a run's own repeats after a split.
+**The rest.** A tester of the fix showed that 0.2.0's command makes no claim, and no command can before an upgrade is finished. So each shard now also takes a `BeginRestore` from one session only, and none once its restore is over.
+A run writes only when every shard has agreed, and may repeat its own beginning after a split. The session is kept as a key until the restore ends, which every format can store and a new owner finds.
 
-**Tests.** `a_restore_writes_nothing_where_another_has_been` and the next, in `crates/cli/tests/http/restores.rs`.
+**Weighed.** Letting the later run take over would need its name in every request, deploys and revocations included. A session that was kept only in memory would be forgotten at a failover.
 
-**Cost.** One request. A restore that stops before its first object now needs a new cluster too, as the manual always said. A cluster that has not finished its upgrade from 0.2.0 cannot be claimed, and that release's command makes no claim.
+**Tests.** `a_restore_writes_nothing_where_another_has_been` and the next, in `crates/cli/tests/http/restores.rs`. `a_shard_takes_only_one_restore_from_the_last_releases_command`, in `crates/sim/tests/stories/continued.rs`.
+
+**Cost.** One request. A restore that stops before its first object now needs a new cluster too, as the manual always said. Two runs that make no claim can both be refused.

@@ -6,7 +6,9 @@ use crate::restore::{back_up, restore, restored};
 use crate::world::World;
 use fastrand::Rng;
 use lanternfall_client::Call;
-use lanternfall_model::backup::{Backup, FREEZE_MS, Lists, PAGE_BYTES, Page, Row, address_of, shard_addresses};
+use lanternfall_model::backup::{
+    Backup, FREEZE_MS, Lists, NUMBER_END, PAGE_BYTES, Page, Row, address_of, shard_addresses,
+};
 use lanternfall_model::messages::{KeyedPage, feed_id, region_of_roster, roster_id};
 use lanternfall_model::protocol::{Admin, Create, Op, Reply, Transfer};
 use lanternfall_model::space::{Sensor, Sphere};
@@ -15,6 +17,7 @@ use lanternfall_model::{
     wire,
 };
 use lanternfall_sim::cluster::{Cluster, Setup, file_of};
+use lanternfall_sim::rolling::{NEWER, OLDER};
 use lanternfall_world::PeerMessage;
 use serde_json::{Value as Json, json};
 use std::collections::BTreeSet;
@@ -264,4 +267,38 @@ fn a_cut_lists_the_creators_that_were_suspended_at_its_moment() {
     let Ok(Reply::Result { result, .. }) = ask(cluster, &shard, Backup::Lists { take: 1, from: 0 }) else { panic!() };
     let Value::Text(bytes) = result.value() else { panic!("no lists") };
     assert_eq!(wire::decode::<Lists>(bytes).unwrap().suspended_creators, ["rook"]);
+}
+
+/// That command makes no claim, nor does any before an upgrade is finished.
+#[test]
+fn a_shard_takes_only_one_restore_from_the_last_releases_command() {
+    for formats in [OLDER, NEWER] {
+        let cluster = &mut Cluster::ready(Setup { formats, ..Setup::new(5, 1) });
+        let (id, slots) = (Name::new("ada"), (slot_of("ada"), slot_of("ada")));
+        let begin = Backup::BeginRestore { slots, clock_ms: NUMBER_END - 1, revision: 0 };
+        let of_another = |cluster: &mut Cluster| {
+            cluster.call_as_another(&id, Op::Backup(Box::new(begin.clone()))).map_err(|error| error.code)
+        };
+        for _ in 0..2 {
+            ask(cluster, &id, begin.clone()).expect("a run may repeat its beginning");
+            assert_eq!(of_another(cluster), Err(Code::Exists));
+            cluster.fail_over(&id);
+            assert_eq!(of_another(cluster), Err(Code::Exists));
+        }
+        ask(cluster, &id, Backup::FinishRestore { slots }).unwrap();
+        assert_eq!(of_another(cluster), Err(Code::Exists));
+        assert!(back_up(cluster, &mut random()).iter().all(|page| page.keys.is_empty()));
+    }
+}
+
+/// It cannot read the page, and would wait a minute for it.
+#[test]
+fn the_last_releases_command_is_told_that_it_cannot_back_up_a_restored_world() {
+    let (cluster, id) = (&mut restored(&mut world_with("return {}", &["town:well"])), Name::new("town:well"));
+    for request in [Backup::Freeze { take: 1, ms: FREEZE_MS }, Backup::Capture { take: 1 }] {
+        ask(cluster, &id, request).unwrap();
+    }
+    let refusal = ask(cluster, &id, Backup::Page { take: 1, after: None }).map(drop).unwrap_err();
+    assert!(refusal.code == Code::Invalid && refusal.message.contains("the nodes' own program"), "{refusal}");
+    assert!(ask(cluster, &id, Backup::PageWithSerials { take: 1, after: None }).is_ok());
 }
