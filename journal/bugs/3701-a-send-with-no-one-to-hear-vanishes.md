@@ -18,9 +18,10 @@ A sender whose id was made again before the receipt came used to count as having
 | List the send at once, and take it off when the reply has run | A retry by hand in between would repeat a send that the script may repeat too |
 | Keep the send in the reply's timer | Large arguments would need room there, and could make the reply wait or time out |
 
-**Cost.** A removal looks at each of its object's timers. A reply that a node of 0.2.0 has set lacks the mark below, and still ends with its object once it is due.
+**Cost.** A removal looks at each of its object's timers. A script's own timer that a node of 0.2.0 has set lacks the mark below, so it is listed too if it passes a failed reply's arguments on.
 
-**The retest** found two faults. A reply was known by its arguments, so a script's own timer that passed those on was listed too. Its timer's number now has the top bit set, which any release can store.
+**The retest** found two faults. A reply was known by its arguments, so a script's own timer that passed those on was listed too. Such a timer's number now has a high bit set, which any release can store.
+At first the replies had that mark instead, so one that a node of 0.2.0 had set still vanished. One entry too many on a list loses nothing.
 And the sender's age was held against the letter's number, which a restore gives anew. The timer's number is in the letter, and stays.
 
-**Tests.** `failed-sends.test.luau`, and the seeded story `each_failure_is_heard_or_listed_once_whenever_its_sender_goes`.
+**Tests.** `failed-sends.test.luau`, and the seeded story `each_failure_is_heard_or_listed_once_whenever_its_sender_goes`. `continued.rs` has a reply of 0.2.0.

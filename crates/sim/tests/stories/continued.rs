@@ -7,14 +7,14 @@ use crate::world::World;
 use fastrand::Rng;
 use lanternfall_client::Call;
 use lanternfall_model::backup::{
-    Backup, FREEZE_MS, Lists, NUMBER_END, PAGE_BYTES, Page, Row, address_of, shard_addresses,
+    Backup, FREEZE_MS, Lists, NUMBER_END, PAGE_BYTES, Page, Row, Timer, address_of, shard_addresses,
 };
 use lanternfall_model::messages::{KeyedPage, feed_id, region_of_roster, roster_id};
 use lanternfall_model::protocol::{Admin, Create, Op, Reply, Transfer};
 use lanternfall_model::space::{Sensor, Sphere};
 use lanternfall_model::{
     Code, Error, Items, MAP_OBJECT, MS, Name, OPERATOR, Packed, Principal, Role, SECOND, Value, format_name, slot_of,
-    wire,
+    unnamed_timer, wire,
 };
 use lanternfall_sim::cluster::{Cluster, Setup, file_of};
 use lanternfall_sim::rolling::{NEWER, OLDER};
@@ -301,4 +301,18 @@ fn the_last_releases_command_is_told_that_it_cannot_back_up_a_restored_world() {
     let refusal = ask(cluster, &id, Backup::Page { take: 1, after: None }).map(drop).unwrap_err();
     assert!(refusal.code == Code::Invalid && refusal.message.contains("the nodes' own program"), "{refusal}");
     assert!(ask(cluster, &id, Backup::PageWithSerials { take: 1, after: None }).is_ok());
+}
+
+#[test]
+fn a_failure_that_the_last_release_has_yet_to_tell_is_listed_if_its_sender_goes() {
+    let id = "town:well";
+    let mut pages = back_up(&mut world_with("return { _hear = function() end }", &[id]), &mut random());
+    let args = Packed::from_json(&json!({ "error": { "code": "denied", "message": "no" }, "context": 7 }));
+    let reply = Timer { name: unnamed_timer("_hear", 3), in_ms: 50_000, every_ms: None, args, serial: None };
+    let row = pages.iter_mut().flat_map(|page| &mut page.rows).find(|row| row.id == id).unwrap();
+    row.plans.get_or_insert_default().timers.push(reply.clone());
+    let cluster = &mut restore(&pages, &mut random());
+    cluster.call(id, Op::Delete).unwrap();
+    cluster.create(id, None, json!({}), &[]).unwrap();
+    assert_eq!(Vec::from_iter(failures(cluster, id).failed.into_iter().map(|it| it.args)), [reply.args]);
 }

@@ -8,6 +8,7 @@ use crate::owner::Owner;
 use crate::owner::running::actions::limit;
 use crate::owner::running::lingering::LOOK_COST;
 use crate::owner::running::turn::TurnHost;
+use crate::owner::triggers::replies::mark_of_own_timer;
 use crate::owner::triggers::timers::timer_of;
 use crate::request::access::is_bare;
 use lanternfall_model::backup::with_avatar_mark;
@@ -119,7 +120,7 @@ impl Owner {
         match call {
             Call::Timer { mut name, ms, repeats, args, .. } => {
                 if is_unnamed(&name, repeats, &args) {
-                    name = self.free_timer_name(own, &name, 0);
+                    name = self.free_timer_name(own, &name, mark_of_own_timer(&args));
                 } else {
                     self.replace_runs(own, &name, ms == 0, cx);
                 }

@@ -22,8 +22,8 @@ use std::collections::BTreeMap;
 /// What a timer is charged covers an outcome of this size.
 const PREPAID_OUTCOME_BYTES: usize = 128;
 
-/// An unnamed timer's number is the revision at which it was set. That of a reply has this added, which tells it from a script's own.
-const REPLY_NUMBERS: u64 = 1 << 63;
+/// An unnamed timer's number is the revision at which it was set. A script's own has this added, if its arguments look like a reply's.
+const NO_REPLY: u64 = 1 << 62;
 
 const ASKING_INTERVAL: Micros = 100 * MS;
 const ANSWER_TIME: Micros = 1_000 * MS;
@@ -65,14 +65,18 @@ fn timed_out(context: Packed) -> Packed {
     args_of(Err(Code::Timeout.because("no reply came within a minute")), context)
 }
 
-/// What a run of this timer would tell its script, if it is the reply to a send that has failed with no effect.
-fn failure_in(timer: &str, args: &Packed) -> Option<Error> {
+/// What a reply with these arguments would tell its script, if its send has failed with no effect.
+fn failure_in(args: &Packed) -> Option<Error> {
     let (words, context) = (Packed::from_bytes(args.field(b"error")), Packed::from_bytes(args.field(b"context")));
     let word =
         |key| if let Value::Text(text) = Value::read(words.field(key)) { str::from_utf8(text).ok() } else { None };
     let error = Code::parse(word(b"code")?)?.because(word(b"message")?);
-    (number_of(timer)? >= REPLY_NUMBERS && words.field(b"had_effect").is_empty() && *args != timed_out(context))
-        .then_some(error)
+    (words.field(b"had_effect").is_empty() && *args != timed_out(context)).then_some(error)
+}
+
+/// What to add to the number of a script's own unnamed timer.
+pub fn mark_of_own_timer(args: &Packed) -> u64 {
+    if failure_in(args).is_some() { NO_REPLY } else { 0 }
 }
 
 /// That of an unnamed timer.
@@ -96,8 +100,7 @@ impl Owner {
         of_send: Option<Serial>,
         cx: &Context,
     ) -> Name {
-        let (timer, due_ms) =
-            (self.free_timer_name(id, &reply.0, REPLY_NUMBERS), self.books.timer_due_in(limits::REPLY_MS));
+        let (timer, due_ms) = (self.free_timer_name(id, &reply.0, 0), self.books.timer_due_in(limits::REPLY_MS));
         let name = Purpose::Ask(&timer).mark(name);
         let serial = of_send.map(Serial::next);
         self.set_timer(id, Timer { serial, ..Timer::new(timer, due_ms, None, timed_out(reply.1)) }, cx);
@@ -141,13 +144,15 @@ impl Owner {
 
     /// Whether the object that has set this reply's timer is gone, even if another has its id. A restore keeps both numbers.
     pub(in crate::owner) fn has_lost_sender(&self, id: &Name, timer: &str) -> bool {
-        let is_younger = |object: &Object| number_of(timer).is_some_and(|it| object.made_by() > it % REPLY_NUMBERS);
+        let is_younger = |object: &Object| number_of(timer).is_some_and(|it| object.made_by() > it % NO_REPLY);
         self.books.objects.get(id).is_none_or(|it| is_younger(it) && self.books.timer(id, &timer.into()).is_none())
     }
 
     /// A timer will never run, since its object is going or gone. If it has a failure to tell, it is listed as a send to that object.
     pub(super) fn list_untold_failure(&mut self, own: (&Name, &Name), timer: &str, args: &Packed, cx: &mut Context) {
-        if let Some(error) = failure_in(timer, args) {
+        if number_of(timer).is_some_and(|number| number & NO_REPLY == 0)
+            && let Some(error) = failure_in(args)
+        {
             let op = Op::Event { name: handler_of(timer).into(), args: args.clone(), avatar: None, offer: None };
             self.add_refused_send(own, own.0, &op, &error, cx);
         }
