@@ -556,6 +556,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [5401](5401-two-callees-hand-a-gate-back-and-forth.md) | Two callees handed a gate back and forth, and their circle was never parted | Fixed |
 | [4303](4303-a-restored-reader-hears-of-its-guess.md) | After a restore, a reader can get `conflict` for a call that it should only make again | Fixed |
 | [5200](5200-an-old-command-hangs-on-a-restored-world.md) | 0.2.0's `backup` waited a minute on a restored world, and blamed a shard | Fixed |
+| [5201](5201-large-tokens-stop-a-restore.md) | Tokens with many regions stopped `restore --keep-tokens` | Fixed |
 | [4403](4403-lock-behind-a-wait-for-room.md) | A paid handler ends half-way behind a lock whose holder waits for room | Open |
 | [4706](4706-timers-slip-after-a-hidden-pause.md) | A timer can be early, or off its beat, after a hidden pause | Open |
 | [4707](4707-bystanders-are-refused-beside-a-dead-shard.md) | Healthy requests are refused while a shard stays down | Open |

@@ -5,7 +5,7 @@ use crate::cluster::{Cluster, lanternfall, refusal, wait_for};
 use crate::library::connect;
 use lanternfall_client::Call;
 use lanternfall_model::backup::file::{Header, Writer};
-use lanternfall_model::backup::{Backup, Object, Page, Row, StorePart};
+use lanternfall_model::backup::{Backup, Object, Page, Restore, Row, StorePart};
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Items, Packed, slot_of};
 use serde_json::json;
@@ -151,4 +151,24 @@ fn a_feeds_cursor_that_is_past_the_backup_does_not_go_back() {
     let feed = lanternfall().args(["feed", "--cursor"]).arg(&cursor).arg("--cluster").arg(new.path()).status();
     assert!(feed.unwrap().success());
     assert_eq!(std::fs::read_to_string(cursor).unwrap(), "200\n");
+}
+
+#[test]
+fn a_restore_keeps_tokens_and_wards_that_fill_several_requests() {
+    let regions = Vec::from_iter((0..30).map(|number| format!("mainland-north-of-the-river-{number}")));
+    let token = |number: u64| {
+        let holder = json!({ "role": "game", "name": "simulator", "regions": regions });
+        serde_json::from_value(json!({ "number": number, "holder": holder, "unix_ms": 1, "signer": 1 })).unwrap()
+    };
+    let wards = vec![(1, Vec::from_iter((0..60_000).map(|number| 1 << 63 | number)))];
+    let header = Header { tokens: (1..=1_000).map(token).collect(), wards, ..Header::default() };
+    let new = Cluster::start(4);
+    let file = new.dir().join("world.jsonl");
+    std::fs::write(&file, Writer::begin(Vec::new(), header.clone()).unwrap().finish().unwrap().0).unwrap();
+    let mut restore = command("restore", &new, &file);
+    restore.arg("--keep-tokens");
+    succeed(restore);
+    succeed(command("backup", &new, &file));
+    let again = Restore::read(std::fs::File::open(file).unwrap()).unwrap().header;
+    assert!(again.tokens == header.tokens && again.wards == header.wards);
 }

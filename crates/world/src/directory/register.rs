@@ -110,8 +110,7 @@ impl Register<'_> {
             }
             TokenRequest::Revoke { number, asker } => {
                 self.check_asker(*asker, None)?;
-                let wards = self.wards().filter(|(it, _)| it == number).flat_map(|(_, wards)| wards);
-                let wards = wards.filter(|ward| asker.is_none_or(|asker| asker.number != *ward));
+                let wards = self.wards_of(*number).filter(|ward| asker.is_none_or(|asker| asker.number != *ward));
                 let family = self.family(wards.chain([*number]), *asker);
                 let spared = asker.and_then(|asker| self.record(asker.number));
                 let orphan = spared.filter(|it| it.made_by.is_some_and(|maker| maker.is_among(|n| family.contains(n))));
@@ -124,8 +123,11 @@ impl Register<'_> {
             TokenRequest::Restore(records) => {
                 amendment.written.extend(records.iter().filter(|record| !self.is_revoked(&record.number)).cloned());
             }
-            TokenRequest::RestoreWards(wards) => {
-                amendment.wards.extend(wards.iter().filter(|(number, _)| !self.is_revoked(number)).cloned());
+            TokenRequest::RestoreWards(lists) => {
+                // A long list comes in several requests.
+                for (number, more) in lists.iter().filter(|(number, _)| !self.is_revoked(number)) {
+                    amendment.wards.push((*number, self.wards_of(*number).chain(more.iter().copied()).collect()));
+                }
             }
             TokenRequest::ListRevoked { from } => {
                 amendment.reply.revoked.extend(self.revoked.numbers().iter().skip(*from).take(REVOKED_PAGE));
@@ -163,6 +165,10 @@ impl Register<'_> {
             let wards = table.fields().filter_map(|(ward, _)| number_in(ward)).filter(|ward| !self.is_revoked(ward));
             Some((number, wards.collect()))
         })
+    }
+
+    fn wards_of(&self, number: u64) -> impl Iterator<Item = u64> {
+        self.wards().filter(move |(it, _)| *it == number).flat_map(|(_, wards)| wards)
     }
 
     /// The lists that change. The new token gets the old one's wards and `more`, and they take its place as another's ward.

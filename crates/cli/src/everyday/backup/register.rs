@@ -3,10 +3,11 @@
 use super::unexpected;
 use lanternfall_client::{Call, Client};
 use lanternfall_model::backup::file::Header;
-use lanternfall_model::backup::{Backup, Lists};
+use lanternfall_model::backup::{Backup, Lists, PAGE_BYTES};
 use lanternfall_model::protocol::{Admin, Op, Reply};
 use lanternfall_model::tokens::{TokenRecord, TokenRequest};
 use lanternfall_model::{Error, Format, MAP_OBJECT, Name, Value, limits, wire};
+use serde::Serialize;
 
 fn call(admin: Admin) -> Call {
     Call::new(MAP_OBJECT, Op::Admin(Box::new(admin))).timeout_ms(limits::TIMEOUT_MS)
@@ -53,8 +54,15 @@ pub fn ban(creator: Name) -> Call {
     call(Admin::Ban { creator, is_banned: true })
 }
 
+/// Each fits in a request, however large its rows are.
+fn pages_of<T: Serialize>(rows: &[T]) -> impl Iterator<Item = &[T]> {
+    let largest = rows.iter().map(wire::size).max().unwrap_or(1);
+    rows.chunks(PAGE_BYTES.div_ceil(largest).min(limits::LIST_PAGE))
+}
+
 pub fn restore(Header { tokens, wards, revoked_tokens, .. }: &Header) -> Vec<Call> {
-    let pages = tokens.chunks(limits::LIST_PAGE).map(|page| TokenRequest::Restore(page.into()));
-    let requests = pages.chain(wards.iter().map(|of_one| TokenRequest::RestoreWards(vec![of_one.clone()])));
+    let pages = pages_of(tokens).map(|page| TokenRequest::Restore(page.into()));
+    let lists = wards.iter().flat_map(|(number, all)| pages_of(all).map(|page| (*number, page.into())));
+    let requests = pages.chain(lists.map(|list| TokenRequest::RestoreWards(vec![list])));
     revoked_tokens.iter().copied().map(revoke).chain(requests.map(Admin::Tokens).map(call)).collect()
 }
