@@ -43,6 +43,7 @@ function desk.work(self: any, event: any)
     keep("tally", 1)
     if job.wait == "lock" then
         world.sleep(200, { hold = false })
+        keep("tally", 1)
     end
 end
 
