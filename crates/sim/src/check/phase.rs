@@ -15,12 +15,15 @@ pub fn start(cluster: &mut Cluster, actor: &str) -> Verdict {
 }
 
 /// Runs until the object has been free for `span`. Sends and timers may hold it long after the last request is answered, and an
-/// event that reads the clock waits for them as a tick does.
+/// event that reads the clock waits for them as a tick does. A tick also waits for a timer that is being tried again, which only the log shows.
 fn await_free_spell(cluster: &mut Cluster, actor: &str, span: Micros, slack: Micros) -> Verdict {
     let (mut free_since, end) = (cluster.now(), cluster.now() + DRAINING);
+    let mut lines_read = cluster.logs.len();
     while cluster.now() < free_since + span {
         let asked_at = cluster.now();
-        if cluster.event(actor, "tell_time", json!(null)).is_err() || cluster.now() > asked_at + slack {
+        let lines = &cluster.logs[std::mem::replace(&mut lines_read, cluster.logs.len())..];
+        let has_balked = lines.iter().any(|line| line.object == actor && line.text.ends_with("refused: not yet"));
+        if has_balked || cluster.event(actor, "tell_time", json!(null)).is_err() || cluster.now() > asked_at + slack {
             free_since = cluster.now();
             require!(free_since < end, "{actor} is never free");
         }
