@@ -42,6 +42,20 @@ In seed 60408375 a request was sent 15 ms into a hidden pause of 46 ms. Its clie
 Now the fall is added to the age of every replica that was vouched for before the request came. That bounds the age as of the sending, and costs no round trip. On a jittery network, ages read up to 20 ms higher, and a bound that tight makes a fetch.
 That seed had already stopped failing by its schedule, so the proof is `a_peek_keeps_its_bound_after_a_hidden_pause_that_passes_for_jitter`, which had been marked.
 
+## A pause that slow messages hide
+
+In seed 103004704 a view's age was 36 ms too small. Its reader had stood still for 151 ms, and was then so busy that its followers' answers took 178 ms and a client's request 154 ms.
+Each seemed to be on time, so both vouched for the clock. It is the second case above, with journeys that load has made long. The view still kept its bound as of the request's sending.
+
+| Tried or weighed | Why not |
+|---|---|
+| A client whose clock has shown a fall vouches for nothing until the followers have answered | A story of that passes already, and here they had answered |
+| Add the whole fall to the ages, and not only one of up to 20 ms | A lead also falls whenever a queue drains or a client has been idle, and one client could then make all of a node's replicas useless |
+| Add what a check's round trip took beyond the usual | Ages would rise with load, and the fetches would add to that load |
+| Go by a jump of the node's wall clock | Only the simulator's is sure to jump. A guest's stands still with its other clock |
+
+`a_slow_request_hides_no_pause` is marked for this.
+
 ## Two followers that can tell
 
 At first it took two followers to show a pause, so that one bad clock deposes no one. If one follower had stood still too, it and a second confirmed the next step, though the second had shown the loss, or had restarted ([bug 395](395-old-replica-during-a-split.md)).
@@ -77,7 +91,7 @@ The first draft of the ties asked for a reading by way of the map, and panicked 
 
 ## Tests
 
-`crates/sim/tests/stories/hidden_pause.rs`, which has one marked test: two followers stand still with their owner. `crates/grid/tests/grid/hidden_pause.rs` has the idle links. A third of the simulator's storms also stop clocks, and `age` judges them with only the allowances above.
+`crates/sim/tests/stories/hidden_pause.rs`, which has two marked tests: a slow request, and two followers that stand still with their owner. `crates/grid/tests/grid/hidden_pause.rs` has the idle links. A third of the simulator's storms also stop clocks, and `age` judges them with only the allowances above.
 
 An independent review paused real nodes and switches 40 times under reads and writes, with the first and third rows in place. No read was old, and no clock was blamed. It could not stop a real clock.
 

@@ -304,6 +304,47 @@ fn nor_do_two_whose_clocks_have_stood_still_too() {
     known_bug(34, "too old", || assert_eq!(old_reads, [0, 0], "too old, of 5 seeds: [events, peeks]"));
 }
 
+/// The request is sent after the pause, and is on its way for as long as that lasted. So it seems to be on time.
+#[test]
+fn a_slow_request_hides_no_pause() {
+    let pause = 100 * MS;
+    let is_old = |seed: &u64| {
+        let cluster = &mut world(*seed);
+        let (reader, target) = (cluster.object_on(1, "door", &[]), cluster.object_on(3, "key", &[]));
+        let client = client_on_machine_1(cluster, &reader, false);
+        let ask = |cluster: &mut Cluster, key: u64| {
+            let event = event_op("read", json!({ "id": target, "opts": { "max_age_ms": 170 } }), None, None);
+            cluster.submit(client, Call::new(&*reader, event).key(Key::Caller(key.to_string())))
+        };
+        for key in 1..=8 {
+            cluster.run_for(100 * MS);
+            let request = ask(cluster, key);
+            cluster.wait(request).unwrap();
+        }
+        let changed_by = cluster.now() + 20 * MS;
+        cluster.intercept(|packet| match (packet.from, packet.to) {
+            (Address::Node(_), Address::Node(1)) => Fate::Stall,
+            _ => Fate::Pass,
+        });
+        cluster.set_drift(1, -999_999);
+        cluster.pause_machine(1, pause);
+        let until = cluster.now() + pause;
+        cluster.set_n(&target, 1);
+        assert!(cluster.now() < changed_by);
+        cluster.run_to(until);
+        cluster.set_drift(1, 0);
+        cluster.run_for(5 * MS);
+        cluster.network.slow_one_way(Address::Client(client), Address::Node(1), pause);
+        let request = ask(cluster, 0);
+        cluster.run_for(pause + 5 * MS);
+        cluster.network.heal();
+        cluster.let_go();
+        matches!(cluster.wait(request), Ok(Reply::Result { result, .. }) if result.to_json() == json!(0))
+    };
+    let old_reads = (0..10).filter(is_old).count();
+    known_bug(34, "too old", || assert_eq!(old_reads, 0, "too old, of 10 seeds"));
+}
+
 #[test]
 fn one_fast_clock_deposes_no_owner() {
     let cluster = &mut world_of(Setup { checks_contract: false, ..Setup::new(9, 1) });
