@@ -550,18 +550,14 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4705](4705-a-rotation-strips-the-clusters-file.md) | `token rotate --client-file` stripped the cluster's own file | Fixed |
 | [5700](5700-a-restart-loses-its-ports.md) | A restarted cluster lost its ports to another | Fixed |
 | [4202](4202-a-restore-leaves-an-empty-roster.md) | A restore left an empty roster behind | Fixed |
-| [4303](4303-a-restored-reader-hears-of-its-guess.md) | After a restore, a reader can get `conflict` for a call that it should only make again | Open |
 | [4403](4403-lock-behind-a-wait-for-room.md) | A paid handler ended half-way behind a lock whose holder waited for room | Fixed |
 | [5400](5400-slow-callee-lacks-room.md) | A paid call timed out if its callee was slow to find that it had no room | Fixed |
 | [5401](5401-two-callees-hand-a-gate-back-and-forth.md) | Two callees handed a gate back and forth, and their circle was never parted | Fixed |
 | [4303](4303-a-restored-reader-hears-of-its-guess.md) | After a restore, a reader can get `conflict` for a call that it should only make again | Fixed |
 | [5200](5200-an-old-command-hangs-on-a-restored-world.md) | 0.2.0's `backup` waited a minute on a restored world, and blamed a shard | Fixed |
 | [5201](5201-large-tokens-stop-a-restore.md) | Tokens with many regions stopped `restore --keep-tokens` | Fixed |
-| [4403](4403-lock-behind-a-wait-for-room.md) | A paid handler ends half-way behind a lock whose holder waits for room | Open |
-| [4706](4706-timers-slip-after-a-hidden-pause.md) | A timer can be early, or off its beat, after a hidden pause | Open |
-| [4707](4707-bystanders-are-refused-beside-a-dead-shard.md) | Healthy requests are refused while a shard stays down | Open |
-| [4403](4403-lock-behind-a-wait-for-room.md) | A paid handler ends half-way behind a lock whose holder waits for room | Open |
 | [4706](4706-timers-slip-after-a-hidden-pause.md) | A timer can be early, or off its beat, after a hidden pause | Fixed |
 | [4707](4707-bystanders-are-refused-beside-a-dead-shard.md) | Healthy requests are refused while a shard stays down | Fixed |
-| [4708](4708-two-waits-with-no-known-cause.md) | Two waits that no rule explains | Open |
+| [4708](4708-two-waits-with-no-known-cause.md) | Two waits that no rule explains | The checkers were wrong |
 | [4709](4709-first-uses-are-slower-beside-a-paused-node.md) | First uses of scripts are slower while a node is paused | Open |
+| [5300](5300-phase-misses-a-timer-in-retry.md) | `phase` judged a tick that waited for another timer's retry | The checker was wrong |

@@ -1,5 +1,5 @@
-//! No one starves in the line at a gate: no later handler takes it first, except a letter for which a holder lets go,
-//! or while it waits for an overdue receipt.
+//! No one starves in the line at a gate: no later handler takes it first, except one for which a holder lets go,
+//! or while it waits for an overdue receipt. That one is a letter, or has a lock for which a letter waits.
 //!
 //! A breach costs only time, so no answer shows it. Under faults a line is made anew by each owner, so only calm runs count.
 

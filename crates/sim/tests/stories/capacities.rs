@@ -1,11 +1,12 @@
 //! Sessions that are full of outcomes which their senders have not reported as heard.
 
 use crate::world::{World, world_of};
+use lanternfall_client::Call;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{MS, SECOND};
 use lanternfall_sim::Setup;
-use lanternfall_sim::cluster::{Address, Crash, Fate};
+use lanternfall_sim::cluster::{Address, Crash, Fate, event_op};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
 
@@ -47,4 +48,25 @@ fn sends_from_before_a_split_all_arrive_though_their_session_fills() {
     cluster.stop_intercepting();
     cluster.run_for(20 * SECOND);
     assert_eq!(cluster.field(&receiver, "n"), 31);
+}
+
+/// Bug 4708. The owner's deadlines allow for clocks that drift, so they come a little after the client's.
+#[test]
+fn a_session_that_is_full_of_requests_that_time_out_has_room_soon_after() {
+    let source = "return {
+        hold = function(self) self.state.n += 1; world.sleep(30000, { hold = true }) end,
+        poll = function(self) return self.state.n end,
+    }";
+    let capacities = Capacities { unheard_requests: 4, ..Capacities::default() };
+    let mut cluster = world_of(Setup { capacities, ..Setup::new(5, 1) });
+    cluster.deploy("desk", source).unwrap();
+    let (desk, other) = (cluster.id_on(1, "desk"), cluster.object_on(1, "other", &[]));
+    cluster.create(&desk, Some("desk"), json!({ "n": 0 }), &[]).unwrap();
+    cluster.begin_event(&desk, "hold", json!(null));
+    for _ in 0..3 {
+        cluster.submit(0, Call::new(desk.clone(), event_op("poll", json!(null), None, None)).timeout_ms(10_000));
+    }
+    let given_up_at = cluster.now() + 10 * SECOND;
+    cluster.event(&other, "add", json!(null)).unwrap();
+    assert!((given_up_at..given_up_at + 250 * MS).contains(&cluster.now()), "at {}", cluster.now());
 }

@@ -242,3 +242,34 @@ fn a_crowd_of_paid_calls_in_rings_meets_no_error_but_that_of_a_circle() {
         }
     }
 }
+
+/// Bug 4708. The gate's holder knocks at `west`, whose holder's call waits for a lock, whose holder waits for the gate.
+#[test]
+fn a_locks_holder_passes_the_line_to_part_a_circle() {
+    let source = "local function note(self, what) self.state.trail ..= what; return world.now() end
+        return {
+            early = function(self) world.sleep(300, { hold = false }); return note(self, 'early ') end,
+            lock = function(self) world.lock('till'); world.sleep(400, { hold = false }); return note(self, 'locker ') end,
+            queue = function() world.lock('till') end,
+            call = function(self, event) self.state.calls += 1; world.call(event.args.id, event.args.name); self.state.calls += 1 end,
+            visit = function(self) world.write(self.id, { add = { calls = 1 } }) end,
+        }";
+    let mut cluster = world();
+    cluster.deploy("till", source).unwrap();
+    let [east, west] = [cluster.id_on(1, "east"), cluster.id_on(2, "west")];
+    for id in [&east, &west] {
+        cluster.create(id, Some("till"), json!({ "calls": 0, "trail": "" }), &[]).unwrap();
+    }
+    let events = [
+        (&east, "early", json!(null)),
+        (&east, "lock", json!(null)),
+        (&west, "call", json!({ "id": east, "name": "queue" })),
+        (&east, "call", json!({ "id": west, "name": "visit" })),
+    ];
+    let requests = events.map(|(id, name, args)| {
+        cluster.run_for(20 * MS);
+        cluster.begin_event(id, name, args)
+    });
+    requests.into_iter().for_each(|request| drop(cluster.wait(request).unwrap()));
+    assert_eq!(cluster.field(&east, "trail"), "locker early ");
+}

@@ -55,12 +55,13 @@ pub fn explain_timeout(history: &History, request: &Attempt) -> bool {
 }
 
 /// A session has room for so many open requests to a shard, and takes them in order. Those ahead are judged in their turn.
-/// A peek takes no place there.
+/// A peek takes no place there. One that times out keeps its place until the owner's deadline, which allows for drift.
 fn wait_for_room(history: &History, request: &Attempt) -> Option<Span> {
     let shard_of = |it: &Attempt| history.cluster.map().shard_of(&history.plan.steps[it.tag].host).id;
     let is_ahead = |it: &&Attempt| it.by == request.by && it.began < request.began && shard_of(it) == shard_of(request);
     let takes_place = |it: &&Attempt| !matches!(history.plan.action(it.tag), Action::Read { bound: Bound::Ms(_), .. });
-    let mut ends = Vec::from_iter(history.all_attempts().filter(is_ahead).filter(takes_place).map(|it| it.ended));
+    let left_at = |it: &Attempt| it.ended + if it.is_in_doubt() { time_allowed(history, it) / 25 } else { 0 };
+    let mut ends = Vec::from_iter(history.all_attempts().filter(is_ahead).filter(takes_place).map(left_at));
     ends.sort_unstable();
     let until = *ends.iter().nth_back(history.scenario.capacities.unheard_requests - 1)?;
     (matches!(request.by, Party::Client(_)) && takes_place(&request) && request.began < until)
@@ -111,7 +112,7 @@ pub fn overtaker(course: &Course, event: &Attempt, since: Micros) -> Option<Tag>
     let reign = course.reign_at(event.tag, undone_at);
     let keeps_to_line = |other: &Tag| match plan.steps[*other].parent.map(|cause| plan.action(cause)) {
         Some(Action::Call { .. } | Action::Send { .. }) => !may_have_parted_circle(course, *other),
-        _ => true,
+        _ => !(was_awaited_for_lock(course, *other) && may_have_parted_circle(course, *other)),
     };
     let overdue = obstacles::of_overdue_receipts(course, event.tag);
     let was_let_by = |at: Micros| overdue.iter().any(|(from, until)| (*from..=*until).contains(&at));
@@ -144,6 +145,18 @@ fn behind_askers_until(course: &Course, event: &Attempt) -> Option<Micros> {
         }
     }
     until
+}
+
+/// Whether it had a lock, for which a called handler was waiting, when it took the gate. It then stands for that letter.
+fn was_awaited_for_lock(course: &Course, handler: Tag) -> bool {
+    let (plan, served_at) = (course.history.plan, course.served_at(handler));
+    let Some(served_at) = served_at else { return false };
+    let locks =
+        |handler: Tag| course.steps_of(handler).filter(move |step| matches!(plan.action(*step), Action::Lock { .. }));
+    let is_called = |rival: &Tag| *rival != handler && course.causes(*rival).next().is_some();
+    let mut waits = course.handlers_of(&plan.steps[handler].host).filter(is_called).flat_map(locks);
+    locks(handler).any(|lock| course.ended_at(lock).is_some_and(|at| at <= served_at))
+        && waits.any(|lock| course.waited(lock).is_some_and(|(from, until)| (from..=until).contains(&served_at)))
 }
 
 /// A letter is let in first only in place of a holder that lets go for it. That one has knocked.
