@@ -27,8 +27,7 @@ A handler that has had an effect is not subject to its client's deadline, the pa
 | Error | When | Why it cannot wait |
 |---|---|---|
 | `timeout` | A server that it needs is silent, or its callee is slow in itself | The fifth promise asks for that. |
-| `timeout` | A lock does not change hands for 30 s, or a line at its target does not move | The holder may be waiting for it. |
-| `timeout` | It is about five calls or more above the one that waits for room | Word of the wait ages at each call, so that no circle can keep it alive. |
+| `timeout` | A lock does not change hands for 30 s while its holder waits neither for room nor its turn, or a line at its target does not move | The holder may be waiting for it. |
 | `conflict` | It is the victim of a circle, or its object was replaced | No order is left in which it could finish. |
 | `conflict` | Its burn or destroy meets a trade that has no verdict for a second | That trade needs a failed server. |
 | `limit`, `overloaded` | The full share is another creator's, or the avatars' | Whoever fills that share could keep the handler's object closed. |

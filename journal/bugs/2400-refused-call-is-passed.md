@@ -14,9 +14,18 @@ The same holds for a key, a full line, or a start that has no room.
 | Refuse all that follows a refusal | Sends cannot be refused without losing their order |
 | One letter at a time on each way | It would end plain handlers' calls side by side |
 
-The sender still makes a refused call again in an upgrade from 0.2.0, for a `timeout_ms` of 1,000 or less, and after ten minutes in others' way. Only then can a later letter pass.
-Keeping those too was weighed, and not built. A kept letter with a short timeout would end its handler with `timeout` and land later, which is worse than a refusal that did nothing. An owner of 0.2.0 cannot keep letters at all.
+A call with a short timeout is kept too. Word of that goes within 40 ms, and from then on the call has the default timeout. So is a call under a key by a callee with no effect, whose own callee may have drawn a random number and so cannot be called again.
 
-**Tests.** `a_paid_handler_finishes_though_a_later_write_was_on_its_way_when_its_own_was_refused` and the next three in `stories/room.rs`, of which the first is marked. The story before them expected the half-way end, and now does so of a write with a short timeout.
+**What is left.** The sender still makes a refused call again in these cases. Only then can a later letter pass, or a draw end the handler.
+
+| Case | Why it is not kept |
+|---|---|
+| A `timeout_ms` of 100 or less | Word might come too late. The call would then raise `timeout` and land later, which is worse than a refusal that did nothing. |
+| Before `upgrade finish` | An owner of 0.2.0 cannot keep letters |
+| A start's callee calls under a key | A letter cannot say both that it is patient and that its key should keep no failure |
+| It was posted before the handler's first effect, by a branch of `world.all` | A handler with no effect should be refused, and not wait |
+| After ten minutes in others' way | It may be in the way of the letter that would make room |
+
+**Tests.** `a_paid_handler_finishes_though_a_later_write_was_on_its_way_when_its_own_was_refused` and the next three in `stories/room.rs`, of which the first has a marked assertion; `a_paid_call_waits_for_a_callee_that_has_drawn…`. The story before them expected the half-way end, and now does so of a write with a timeout of 100 ms.
 
 **Cost.** No bytes in a letter, and two in each logged turn of its callee. A small write that was on its way now waits too. A silence of the target's server for longer than the call's timeout ends the wait with `timeout`.

@@ -24,7 +24,8 @@
 
 **What is left.** Chains that together need more than their creator's share still wait for each other, which used to last for good. Now a caller times out after ten minutes if that share is nearly full of handlers and letters.
 That does not look for a circle, so it can end one that would have finished. No fix can finish them all, since what a chain will need is not known before its first effect. The story needs chains of seven handlers.
-Word of a wait also ages at each call, so a caller about five calls up can time out early.
+
+Word of a wait used to age by up to 500 ms at each call, so a caller five calls up timed out early. Past three calls it now goes on within 40 ms, and ages by 20 more (`a_paid_call_waits_for_room_or_its_turn…`).
 
 **Tests.** In `stories/room.rs`: three from `a_call_back_does_not_wait_behind…` on, `a_holder_does_not_wait…` and `callees_that_send_to_a_slow_object…`. `chains_of_calls_that_outgrow…` has the marked assertion.
 

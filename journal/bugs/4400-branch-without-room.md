@@ -10,10 +10,20 @@
 |---|---|
 | In the turn that was about to have the first effect | Unless a `pcall` will catch it, that turn is undone, and the handler gets the refusal with nothing done |
 | Before another branch's receipt | An open letter counts as an effect, so the call is made again. If all are refused, the handler still ends with nothing done. |
+| Before the verdict of another branch's trade | An open trade counts as an effect, so the target keeps the call |
+| In a callee of a paid handler | With any other branch open, the target keeps the call, and later ones behind it |
+| While other branches only sleep, read or wait for a lock | As in the first row. The rule now asks whether anything stands, and not whether a letter has left. |
 
 **Failed try.** The first fix asked only whether some call had been refused and some branch had failed. A tester found that it skipped a `pcall` around the `world.all`, and hid a branch's own error.
 
-**What is left.** The same tester showed three more shapes: the other branch is a trade with no verdict yet, it sleeps before its call, or both calls have one target and the later passes.
-The first two need a refusal to wait for branches that may have no effect at all, and the third is [bug 2400](2400-refused-call-is-passed.md). None was tried.
+**What is left.** A handler with no effect and no paid caller makes two calls to one target. The first is refused, and the second lands. Three ways were weighed:
 
-**Tests.** `a_first_turn_is_refused_whole…` and the three `a_branchs_…` in `stories/room.rs`. The one with a sleep is marked.
+| Way | Why not |
+|---|---|
+| Have the target keep the first | If both lack room, a handler that has done nothing hangs and holds its object. That was [bug 3402](3402-patient-letters-wait-too-widely.md). |
+| Make the first again, after the second | Of two writes to one field the earlier would win, and nothing would say so |
+| Have the target refuse the second too | It would have to remember each refusal until the sender had heard it, also through a failover |
+
+**Tests.** In `stories/room.rs`: `a_first_turn_is_refused_whole…`, the three `a_branchs_…`, and the two that end in `…before_another_has_its_effect`. The last has the marked assertion.
+
+**Cost.** If a branch's call raises `overloaded` before anything stands, and no `pcall` would catch that, the other branches do not go on.

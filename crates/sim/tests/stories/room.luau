@@ -87,6 +87,9 @@ local ways: { [string]: (any, any, string) -> () } = {
     call = function(_, args, load)
         world.call(args.to, "keep", load)
     end,
+    small_call = function(_, args)
+        world.call(args.to, "keep")
+    end,
     call_of_a_clerk = function(_, args, load)
         world.call(args.clerk, "hand_on", { to = args.to, load = load })
     end,
@@ -167,6 +170,11 @@ function till.keep(self: any, event: any)
     self.state.taken += 1
 end
 
+function till.draw_and_keep(self: any)
+    pages:set("kept", string.rep("x", 30_000 + math.random(9)))
+    self.state.taken += 1
+end
+
 function till.take_then_keep(self: any, event: any)
     self.state.taken += 1
     world.write(event.from, { add = { thanks = 1 } })
@@ -197,7 +205,7 @@ end
 
 function till.mirror_in_haste(self: any, event: any)
     self.state.paid += 1
-    world.write(event.args.to, { set = { load = event.args.load } }, { timeout_ms = 1_000 })
+    world.write(event.args.to, { set = { load = event.args.load } }, { timeout_ms = event.args.timeout_ms })
 end
 
 function till.declare(self: any, event: any)

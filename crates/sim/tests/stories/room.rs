@@ -10,6 +10,7 @@ use lanternfall_model::protocol::{Create, Op};
 use lanternfall_model::{Code, Items, MS, Name, Principal, SECOND, format_name};
 use lanternfall_sim::cluster::RequestId;
 use lanternfall_sim::{Cluster, Setup};
+use lanternfall_world::PeerMessage;
 use serde_json::{Value as Json, json};
 
 const BUDGET: usize = 2 << 20;
@@ -277,6 +278,11 @@ impl Books {
         self.mall.cluster.begin_event(&self.seller, name, json!({ "to": self.books, "load": load }))
     }
 
+    fn mirror_within(&mut self, timeout_ms: u64, load: &str) -> RequestId {
+        let args = json!({ "to": self.books, "load": load, "timeout_ms": timeout_ms });
+        self.mall.cluster.begin_event(&self.seller, "mirror_in_haste", args)
+    }
+
     fn make_room(&mut self) {
         self.mall.cluster.call(&self.hoard, Op::Delete).unwrap();
         self.mall.cluster.run_for(11 * SECOND);
@@ -316,7 +322,7 @@ fn a_refused_write_is_made_again_but_never_after_a_rivals_that_was_on_its_way() 
     assert_eq!(it.mall.cluster.field(&it.books, "load"), large);
 
     let mut it = Books::of("ann");
-    let first = it.post("mirror_in_haste", &large);
+    let first = it.mirror_within(100, &large);
     it.post("mirror", "newer");
     it.mall.cluster.run_for(500 * MS);
     it.make_room();
@@ -351,14 +357,21 @@ fn a_paid_handler_finishes_though_a_later_write_was_on_its_way_when_its_own_was_
 
 #[test]
 fn so_does_one_whose_write_has_a_short_timeout() {
-    lanternfall_known_bug::known_bug(2400, "it ended half-way", || {
+    let error_within = |timeout_ms| {
         let mut it = Books::of("ann");
-        let first = it.post("mirror_in_haste", &"x".repeat(30_000));
-        it.post("mirror", "newer");
-        it.mall.cluster.run_for(500 * MS);
+        let first = it.mirror_within(timeout_ms, &"x".repeat(30_000));
+        let second = it.mirror_within(timeout_ms, "newer");
+        it.mall.cluster.run_for(3 * SECOND);
         it.make_room();
-        assert_eq!(code(it.mall.cluster.wait(first)), None, "it ended half-way");
-    });
+        assert_eq!(
+            (code(it.mall.cluster.wait(second)), it.mall.cluster.field(&it.books, "load")),
+            (None, json!("newer"))
+        );
+        code(it.mall.cluster.wait(first))
+    };
+    assert_eq!([1_000, 300, 101].map(error_within), [None; 3]);
+    let error = error_within(100);
+    lanternfall_known_bug::known_bug(2400, "it ended half-way", || assert_eq!(error, None, "it ended half-way"));
 }
 
 #[test]
@@ -887,19 +900,20 @@ fn a_branchs_refused_call_is_made_again_if_another_has_its_effect_after_a_sleep(
     let sale = it.mall.cluster.begin_event(&it.seller, "file_twice", args);
     it.mall.cluster.run_for(3 * SECOND);
     it.make_room();
-    let error = code(it.mall.cluster.wait(sale));
-    lanternfall_known_bug::known_bug(4400, "it ended half-way", || assert_eq!(error, None, "it ended half-way"));
+    assert_eq!(code(it.mall.cluster.wait(sale)), None, "it ended half-way");
 }
 
 #[test]
 fn a_paid_handlers_write_with_a_short_timeout_is_made_again_once_there_is_room() {
-    let mut it = Books::of("ann");
-    let large = "x".repeat(30_000);
-    let sale = it.post("mirror_in_haste", &large);
-    it.mall.cluster.run_for(3 * SECOND);
-    it.make_room();
-    assert_eq!(code(it.mall.cluster.wait(sale)), None);
-    assert!(it.mall.cluster.field(&it.books, "load") == large);
+    for timeout_ms in [1_000, 100] {
+        let mut it = Books::of("ann");
+        let large = "x".repeat(30_000);
+        let sale = it.mirror_within(timeout_ms, &large);
+        it.mall.cluster.run_for(3 * SECOND);
+        it.make_room();
+        assert_eq!(code(it.mall.cluster.wait(sale)), None);
+        assert!(it.mall.cluster.field(&it.books, "load") == large);
+    }
 }
 
 #[test]
@@ -1013,5 +1027,155 @@ fn a_paid_call_outlasts_a_callee_that_is_slow_to_find_that_it_has_no_room() {
         mall.cluster.call(&hoard, Op::Delete).unwrap();
         mall.cluster.run_for(11 * SECOND);
         assert_eq!(mall.counts(&seller), json!([1, 0, 1]), "{ms} ms, {is_paid}");
+    }
+}
+
+impl Books {
+    /// Makes an object with these handlers on node 3. `BOOKS` is the id of the books, and `KEEP` a call that lacks room there.
+    fn helper(&mut self, name: &str, handlers: &str) -> Name {
+        let keep = r#"world.call(BOOKS, "keep", string.rep("x", 30000))"#;
+        let source = format!("local BOOKS = {:?} return {{ {} }}", self.books, handlers.replace("KEEP", keep));
+        self.mall.cluster.deploy(name, &source).unwrap();
+        let id = format_name!("{}:{name}", self.mall.cluster.id_on(3, "office"));
+        let items = Items::of(handlers.contains("coins").then_some(("coins", 1)));
+        let create = Create { items, ..made_by("ann", name, json!({ "begun": 0 })) };
+        self.mall.cluster.call(&id, Op::Create(Box::new(create))).unwrap();
+        id
+    }
+
+    /// Has a paid handler call `keep` there, and makes room later. Gives the sale's error, and how often the books have kept a load.
+    fn sell_through(&mut self, helper: &Name) -> (Option<Code>, Json) {
+        let sale =
+            self.mall.cluster.begin_event(&self.seller, "sell", json!({ "way": "small_call", "to": helper, "ms": 1 }));
+        self.mall.cluster.run_for(5 * SECOND);
+        self.make_room();
+        (code(self.mall.cluster.wait(sale)), self.mall.cluster.field(&self.books, "taken"))
+    }
+}
+
+#[test]
+fn the_last_call_of_a_handler_that_destroys_its_object_waits_for_room() {
+    let hasty = r#"world.call(BOOKS, "keep", string.rep("x", 30000), { timeout_ms = 50 })"#;
+    let write = r#"world.write(BOOKS, { set = { load = string.rep("x", 30000) }, add = { taken = 1 } })"#;
+    for last in ["KEEP", write, hasty, "self.state.begun = 1 KEEP"] {
+        let handlers =
+            format!("keep = function(self) world.destroy() {last} end, open = function() world.after(1, 'keep') end");
+        let mut it = Books::of("ann");
+        let lot = it.helper("lot", &handlers);
+        assert_eq!(it.sell_through(&lot), (None, json!(1)), "{last}");
+
+        let mut it = Books::of("ann");
+        let lot = it.helper("lot", &handlers);
+        it.mall.cluster.event(&lot, "open", json!(null)).unwrap();
+        it.mall.cluster.run_for(3 * SECOND);
+        it.mall.cluster.fail_over(&lot);
+        it.make_room();
+        assert_eq!(it.mall.cluster.field(&it.books, "taken"), 1, "{last}");
+    }
+}
+
+#[test]
+fn a_starts_callee_waits_for_room_and_so_does_the_starts_paid_caller() {
+    let keyed = r#"world.call(BOOKS, "keep", string.rep("x", 30000), { key = "once" })"#;
+    let gift = r#"local gems = {} for _ = 1, 30 do gems[world.mint("gem", { properties = { x = string.rep("x", 900) } })] = 1 end
+        world.sleep(1, { hold = true }) world.trade({ with = BOOKS, give = gems })"#;
+    let drawn = r#"world.call(BOOKS, "draw_and_keep")"#;
+    for (has_effect, call) in [(true, "KEEP"), (true, keyed), (true, gift), (true, drawn), (false, drawn)] {
+        let mut it = Books::of("ann");
+        let effect = if has_effect { "self.state.begun += 1" } else { "" };
+        let clerk = it.helper("clerk", &format!("enrol = function(self) {effect} {call} end"));
+        let pet =
+            it.helper("pet", &format!("keep = function() end, _init = function() world.call({clerk:?}, 'enrol') end"));
+        assert_eq!(it.sell_through(&pet), (None, json!(u8::from(call != gift))), "{has_effect}, {call}");
+        assert_eq!(it.mall.cluster.field(&clerk, "begun"), u8::from(has_effect));
+    }
+}
+
+#[test]
+fn a_paid_call_outlasts_a_moving_line_in_which_a_start_or_a_destroyed_callee_waits() {
+    for handlers in
+        ["keep = function() end, _init = function() STAMP end", "keep = function() world.destroy() STAMP end"]
+    {
+        let mut it = Books::of("ann");
+        let clerk = it.helper("clerk", "stamp = function() world.lock('desk') world.sleep(300) end");
+        (0..14).for_each(|_| _ = it.mall.cluster.begin_event(&clerk, "stamp", json!(null)));
+        let helper = it.helper("helper", &handlers.replace("STAMP", &format!("world.call({clerk:?}, 'stamp')")));
+        assert_eq!(it.sell_through(&helper).0, None, "{handlers}");
+    }
+}
+
+const BRANCHES: [&str; 3] = [
+    "world.trade({ with = 'street:beggar', give = { coins = 1 } })",
+    "world.sleep(100, { hold = false }) world.trade({ with = 'street:beggar', give = { coins = 1 } })",
+    "world.call(BOOKS, 'take')",
+];
+
+fn clerk_with_branches(it: &mut Books, other: &str) -> Name {
+    it.mall.cluster.call("street:beggar", Op::Create(Box::new(made_by("ann", "till", json!({}))))).unwrap();
+    let branches = format!("world.all({{ function() KEEP end, function() {other} end }}, {{ hold = false }})");
+    let clerk = it.helper("clerk", &format!("keep = function() {branches} end"));
+    if other.contains("trade") {
+        it.mall.cluster.hold(|message| matches!(message, PeerMessage::Vote { .. }));
+    }
+    clerk
+}
+
+#[test]
+fn a_paid_handlers_callee_finishes_though_a_branch_lacks_room_before_another_has_its_effect() {
+    for other in BRANCHES {
+        let mut it = Books::of("ann");
+        let clerk = clerk_with_branches(&mut it, other);
+        it.mall.cluster.stop_intercepting();
+        assert_eq!(it.sell_through(&clerk), (None, json!(1 + u8::from(other.contains("BOOKS")))), "{other}");
+    }
+}
+
+#[test]
+fn an_event_does_all_or_nothing_if_a_branch_lacks_room_before_another_has_its_effect() {
+    let is_whole = BRANCHES.map(|other| {
+        let mut it = Books::of("ann");
+        let clerk = clerk_with_branches(&mut it, other);
+        let event = it.mall.cluster.begin_event(&clerk, "keep", json!(null));
+        it.mall.cluster.run_for(50 * MS);
+        it.mall.cluster.stop_intercepting();
+        it.mall.cluster.release_held();
+        it.mall.cluster.run_for(3 * SECOND);
+        it.make_room();
+        let taken = it.mall.cluster.field(&it.books, "taken").as_u64().unwrap();
+        let effects = taken + it.mall.cluster.count("street:beggar", "coins");
+        effects == if it.mall.cluster.wait(event).is_ok() { 2 } else { 0 }
+    });
+    assert_eq!(is_whole[..2], [true; 2]);
+    lanternfall_known_bug::known_bug(4400, "it ended half-way", || assert!(is_whole[2], "it ended half-way"));
+}
+
+#[test]
+fn a_paid_call_waits_for_a_callee_that_has_drawn_however_that_is_called() {
+    for (effect, options) in [
+        ("", "key = 'once'"),
+        ("", "timeout_ms = 900"),
+        ("world.emit('x', 1, { to = 'ada' })", ""),
+        ("world.watch(BOOKS, 'keep')", ""),
+    ] {
+        let mut it = Books::of("ann");
+        let call = format!("if event.from then {effect} world.call(BOOKS, 'draw_and_keep', nil, {{ {options} }}) end");
+        let clerk = it.helper("clerk", &format!("keep = function(_, event) {call} end"));
+        assert_eq!(it.sell_through(&clerk), (None, json!(1)), "{effect}{options}");
+    }
+}
+
+#[test]
+fn a_paid_call_waits_for_room_or_its_turn_at_the_end_of_a_long_chain() {
+    for last in ["KEEP", "world.lock('desk') world.sleep(300)"] {
+        let mut it = Books::of("ann");
+        let clerk =
+            it.helper("clerk", &format!("file = function(self) self.state.begun += 1 world.sleep(1) {last} end"));
+        (0..14).for_each(|_| _ = it.mall.cluster.begin_event(&clerk, "file", json!(null)));
+        let relay = format!(
+            "keep = function(self, event) local depth = event.args or 1
+            if depth < 13 then world.call(self.id, 'keep', depth + 1) else world.call({clerk:?}, 'file') end end"
+        );
+        let relay = it.helper("relay", &relay);
+        assert_eq!(it.sell_through(&relay).0, None, "{last}");
     }
 }

@@ -40,7 +40,7 @@ const CHORES: &[Chore] = &[
     lazy(|it| Some(it.schedule.throttle.earliest_adjustment()), |it, cx| it.adjust_throttle(cx)),
     lazy(|it| Some(it.memory.budget.next_measure), |it, cx| it.review_budget(it.callers.memory_use(), cx)),
     lazy(|it| Some(it.next_report()), |it, cx| it.report_queued_letters(cx)),
-    punctual(|it| it.next_report_of_shortage(), |it, cx| it.report_queued_letters(cx)),
+    punctual(|it| it.next_urgent_report(), |it, cx| it.report_queued_letters(cx)),
     punctual(|it| at_once(it.triggers.order.is_stirred()), |it, cx| it.release_timers(cx)),
     punctual(|it| it.on_shard_clock(it.next_timer_ms()), |it, cx| it.fire_timers(cx)),
     punctual(|it| it.on_shard_clock(it.triggers.redelivery.next_ms()), |it, cx| it.fire_retries(cx)),

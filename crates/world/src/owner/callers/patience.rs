@@ -69,7 +69,7 @@ impl Owner {
     pub(in crate::owner) fn keep_letter(&mut self, job: Job, now: Micros) {
         let pause = (now.saturating_sub(job.arrived) / 8).clamp(FIRST_PAUSE, LONGEST_PAUSE);
         self.park_for_room(job, now + pause);
-        self.memory.waiting.has_untold_shortage = true;
+        self.memory.waiting.has_urgent_word = true;
     }
 
     /// That of every run of a patient call. A second draw could be a better one.

@@ -74,12 +74,18 @@ impl Owner {
         if self.follows_parked_event(&job) {
             return self.park_at_object(job, cx);
         }
-        // Its handler can take a refusal, but after a timeout it would still apply.
         if matches!(&job.caller, Caller::Script { sender, .. } if sender.depth > 0)
             && self.first_without_room(lane).is_some_and(|first| first < job.origin.seq)
-            && job.caller.patience() == Patience::Never
         {
-            return self.refuse_for_load(job, "this object's earlier writes and calls are waiting for room there", cx);
+            // Its handler can take a refusal, but after a timeout it would still apply.
+            if job.caller.patience() == Patience::Never {
+                return self.refuse_for_load(
+                    job,
+                    "this object's earlier writes and calls are waiting for room there",
+                    cx,
+                );
+            }
+            self.memory.waiting.has_urgent_word = true;
         }
         if self.is_lane_too_slow(lane, &job) {
             return self.refuse_for_load(job, "too many of this client's requests are waiting for this object", cx);

@@ -25,8 +25,11 @@ use std::collections::BTreeMap;
 
 /// Word goes this often.
 const INTERVAL: Micros = 250 * MS;
-/// A callee may use most of its caller's time before it finds that it has no room. So word of that goes sooner.
-const SHORTAGE_INTERVAL: Micros = 40 * MS;
+/// Some goes sooner. A callee may use most of its caller's time before it finds that it has no room, and word from the end of a
+/// long chain of calls has many steps to go.
+const URGENT_INTERVAL: Micros = 40 * MS;
+/// Word grows this much older each time that it is passed on, besides the time that it has waited.
+const STEP_MS: u64 = 20;
 
 /// One of an object's lines.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -74,17 +77,17 @@ impl Owner {
         self.front.reports.last + INTERVAL
     }
 
-    pub(in crate::owner) fn next_report_of_shortage(&self) -> Option<Micros> {
-        self.memory.waiting.has_untold_shortage.then(|| self.front.reports.last + SHORTAGE_INTERVAL)
+    pub(in crate::owner) fn next_urgent_report(&self) -> Option<Micros> {
+        self.memory.waiting.has_urgent_word.then(|| self.front.reports.last + URGENT_INTERVAL)
     }
 
     /// A report sees only those who wait at that moment. So a kept letter stays until one has seen it.
     pub(in crate::owner) fn next_try_of_kept_letters(&self) -> Option<Micros> {
-        self.schedule.lanes.next_try_for_room().filter(|_| !self.memory.waiting.has_untold_shortage)
+        self.schedule.lanes.next_try_for_room().filter(|_| !self.memory.waiting.has_urgent_word)
     }
 
     pub(in crate::owner) fn report_queued_letters(&mut self, cx: &mut Context) {
-        (self.front.reports.last, self.memory.waiting.has_untold_shortage) = (cx.link.now, false);
+        (self.front.reports.last, self.memory.waiting.has_urgent_word) = (cx.link.now, false);
         if previous::lacks_word_of_queues(cx.link.format) {
             return;
         }
@@ -157,19 +160,21 @@ impl Owner {
 
     /// Only a write or a call has a depth.
     fn who(&self, in_line: &InLine) -> Who {
-        let (origin, object, caller) = match in_line {
+        let (origin, kind, caller) = match in_line {
             InLine::Request(job) if let Caller::Script { sender, .. } = &job.caller => {
-                (&job.origin, &job.object, Some(&sender.creator).filter(|_| sender.depth > 0))
+                let kind = self.books.objects.get(&job.object).map(|it| it.kind);
+                (&job.origin, kind, Some(&sender.creator).filter(|_| sender.depth > 0))
             }
-            InLine::Request(job) => (&job.origin, &job.object, None),
+            InLine::Request(job) => (&job.origin, None, None),
+            // Its object may be gone.
             InLine::Handler(Handler { id, start, .. }) => {
                 let Some(origin) = &start.origin else { return Who::Handler(*id) };
-                (origin, &start.event.object, start.event.from.as_ref().filter(|_| start.depth > 0).map(|it| &it.1))
+                (origin, Some(start.kind), start.event.from.as_ref().filter(|_| start.depth > 0).map(|it| &it.1))
             }
         };
         let asked = (origin.session, origin.seq, origin.key.as_ref().map(|key| key.hash));
-        match caller.zip(self.books.objects.get(object)) {
-            Some((caller, it)) => Who::Letter(asked, self.books.kind_of(it).creator == *caller),
+        match caller.zip(kind) {
+            Some((caller, kind)) => Who::Letter(asked, self.books.kinds[kind as usize].creator == *caller),
             None => Who::Request(asked),
         }
     }
@@ -211,7 +216,7 @@ impl Owner {
         }
         let words = handler.progress.waits.iter().filter_map(|wait| self.letters.words.of(wait.letter?));
         words.chain(handler.word_on_knock()).max_by_key(|word| word.moved_ms).map(|word| Queued {
-            age_ms: self.books.now_ms - word.moved_ms + INTERVAL / MS,
+            age_ms: self.books.now_ms - word.moved_ms + STEP_MS,
             lacks_room: word.short_since_ms.is_some(),
         })
     }

@@ -40,8 +40,8 @@ pub struct Waiting {
     pub kept: Pool,
     /// What those who wait for room keep from the reserves.
     pub short: Pool,
-    /// Something has begun to wait for room, and those who wait for it have yet to be told (`front::queued`).
-    pub has_untold_shortage: bool,
+    /// Some must be told soon why they wait (`front::queued`).
+    pub has_urgent_word: bool,
     /// The versions of scripts that sleepers keep, by payer and hash.
     pub code: Map<(u64, u128), Weak<Charge>>,
 }

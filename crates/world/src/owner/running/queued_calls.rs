@@ -12,12 +12,14 @@ use crate::owner::running::handlers::Handler;
 use crate::owner::running::locks::not_free;
 use crate::owner::running::waits::NO_RECEIPT;
 use crate::{PATIENT_DEPTHS, Patience, previous};
-use lanternfall_model::limits::LOCK_WAIT_MS;
+use lanternfall_model::limits::{DEFAULT_TIMEOUT_MS, LOCK_WAIT_MS};
 use lanternfall_model::{Code, Format, Packed};
 use lanternfall_script::{Call, Ticket};
 
-/// A script that allows a call no more than this would rather have the error than wait.
+/// A script that allows a call no more than this would rather have the error than wait in a line.
 const HASTY_TIMEOUT_MS: u64 = 1_000;
+/// Word that a call is kept might not come within this. So such a call is refused, and made again.
+const WORD_TIME_MS: u64 = 100;
 
 impl Handler {
     /// For `Actions::vital`, at the end of a turn with these changes and calls.
@@ -28,37 +30,50 @@ impl Handler {
         calls: &[(Ticket, Call)],
         is_caught: impl Fn(Ticket) -> bool,
     ) -> (Vec<Ticket>, Patience) {
+        let is_letter = |call: &Call| matches!(call, Call::Write { .. } | Call::Call { .. });
         let stands = |call: &Call| {
-            matches!(
-                call,
-                Call::Send { .. } | Call::Set { .. } | Call::Spawn { .. } | Call::Supply { .. } | Call::Timer { .. }
-            ) || matches!(call, Call::Emit(emit) if emit.keep)
+            matches!(call, Call::Send { .. } | Call::Set { .. } | Call::Spawn { .. } | Call::Supply { .. })
+                || matches!(call, Call::Timer { .. } | Call::Destroy)
+                || matches!(call, Call::Emit(emit) if emit.keep)
         };
+        let may_stand =
+            |call: &Call| !is_letter(call) && !matches!(call, Call::Emit(emit) if !emit.keep && emit.to.is_none());
         let has_effect = self.progress.trace == Trace::Stands
             || patch.has_fields()
             || self.recall.trade.is_some()
             || calls.iter().any(|(_, call)| stands(call));
+        // An open trade may have its verdict before any letter has its receipt.
+        let may_have_effect = has_effect
+            || calls.iter().any(|(_, call)| may_stand(call))
+            || self.progress.waits.iter().any(|wait| matches!(wait.on, Awaited::Trade { .. }));
+        let letters = calls.iter().filter(|(_, call)| is_letter(call));
+        let has_key = |call: &Call| matches!(call, Call::Write { key: Some(_), .. } | Call::Call { key: Some(_), .. });
         let patience = match self.patience {
-            _ if has_effect => Patience::Always,
-            Patience::Never => return Default::default(),
+            _ if may_have_effect => Patience::Always,
+            Patience::Never if !self.is_for_start() => return Default::default(),
+            // Another branch may have an effect, and then it cannot be kept in its letter's place.
+            _ if letters.clone().count() + self.progress.waits.len() > 1 => Patience::Always,
+            // A key would take `IfDrawn` for a wish to keep no failure.
+            _ if letters.clone().any(|(_, call)| has_key(call)) => Patience::Always,
             _ => Patience::IfDrawn,
         };
-        let letters = calls.iter().filter(|(_, call)| matches!(call, Call::Write { .. } | Call::Call { .. }));
-        (letters.map(|(ticket, _)| *ticket).filter(|ticket| !is_caught(*ticket)).collect(), patience)
+        // A letter cannot say both that wish and `Always`.
+        let frees_keys = self.may_stall() || (self.may_be_tried_again() && !has_effect);
+        let vital = letters.filter(|(ticket, call)| !(is_caught(*ticket) || (frees_keys && has_key(call))));
+        (vital.map(|(ticket, _)| *ticket).collect(), patience)
     }
 
-    /// Whether a write or call that no `pcall` would catch has its time anew when its line moves. A callee's caller may have had
-    /// an effect. A start has rules of its own.
+    /// Whether a write or call that no `pcall` would catch has its time anew when its line moves. Those who wait for a callee or
+    /// a start may have had an effect.
     pub(super) fn waits_its_turn(&self, timeout_ms: u64) -> bool {
-        (self.progress.trace == Trace::Stands || self.start.depth > 0)
-            && !self.may_stall()
+        (self.progress.trace == Trace::Stands || self.start.depth > 0 || self.start.is_init)
             && timeout_ms > HASTY_TIMEOUT_MS
     }
 
-    /// Whether such a call may wait at its target for room.
+    /// Whether such a call may wait at its target for room. A start hands the refusal to the events that wait for it.
     pub(in crate::owner) fn can_be_patient(&self, timeout_ms: u64, format: Format) -> bool {
-        timeout_ms > HASTY_TIMEOUT_MS
-            && !self.may_stall()
+        timeout_ms > WORD_TIME_MS
+            && !self.start.is_init
             && self.start.depth + 1 < PATIENT_DEPTHS
             && !previous::lacks_word_of_queues(format)
     }
@@ -72,12 +87,14 @@ impl Owner {
             // The line may have moved just before this reign.
             let moved_ms = self.running.handlers.moved_locks.get(&handler.start.lock_key(name));
             let moved_ms = self.books.clock_ms_since.max(moved_ms.copied().unwrap_or(0));
-            let must_finish = handler.progress.trace == Trace::Stands || handler.patience != Patience::Never;
-            return Some(moved_ms + LOCK_WAIT_MS)
-                .filter(|ms| must_finish && !handler.may_stall() && *ms > self.books.now_ms);
+            let must_finish =
+                handler.progress.trace == Trace::Stands || handler.patience != Patience::Never || handler.may_stall();
+            return Some(moved_ms + LOCK_WAIT_MS).filter(|ms| must_finish && *ms > self.books.now_ms);
         }
         let &Wait { on: Awaited::Receipt, letter: Some(letter), timeout_ms, .. } = wait else { return None };
         let word = self.letters.words.of(letter)?;
+        // A wait for room outlasts any timeout, and word of it is too seldom for a short one.
+        let timeout_ms = word.short_since_ms.map_or(timeout_ms, |_| timeout_ms.max(DEFAULT_TIMEOUT_MS.into()));
         let due_ms = word.moved_ms + timeout_ms;
         (handler.waits_its_turn(timeout_ms) && !self.is_in_the_way(handler, word) && due_ms > self.books.now_ms)
             .then_some(due_ms)

@@ -96,15 +96,15 @@ impl Owner {
         let (may_stall, is_opening) = (waiter.may_stall(), waiter.recall.opening_letter() == Some(number));
         // A callee or a start with no effect does not wait for room, but its caller may.
         let may_repeat = receipt.has_done_nothing()
-            && (waiter.start.depth > 0 || waiter.start.is_init || waiter.has_effect_beside(ticket));
+            && (waiter.start.depth > 0 || waiter.start.is_init || waiter.may_have_effect_beside(ticket));
         let answer = if may_repeat { answer } else { answer.map_err(for_good) };
+        // A start has no offer, and its errors are logged without passing through the script.
+        let answer = answer.map_err(|error| if waiter.start.is_init { error.with_draw(false) } else { error });
         // A callee that passed this on would be run again, and so would the one that has drawn.
         let answer = answer.map_err(|error| match error.cause() {
             Cause::NoRoom(_) if error.has_drawn => error.caused_by(Cause::Other),
             _ => error,
         });
-        // A start has no offer, and its errors are logged without passing through the script.
-        let answer = answer.map_err(|error| if waiter.start.is_init { error.with_draw(false) } else { error });
         self.follow_receipt((number, &letter), (handler, ticket), (receipt, &answer), cx);
         match self.running.handlers.get_mut(handler).wait(ticket).filter(|wait| wait.letter == Some(number)) {
             Some(Wait { on: Awaited::Turn(heard), receipt: none @ None, .. }) if may_stall => {

@@ -18,7 +18,7 @@
 //! no `pcall` would catch is not given to the start at all, since inside `world.all` it would be saved.
 //!
 //! A start cannot call a handler again that has failed after an effect. So a callee of the start's own creator stalls too,
-//! but only for an outage. Its object stays open, and `backoff` says when it tries again.
+//! but only for an outage. Its object stays open, and `backoff` says when it tries again. It waits for room as any handler does.
 
 use crate::context::Context;
 use crate::ledger::{Awaited, Receipt, SPENT, Wait};
@@ -186,6 +186,7 @@ impl Owner {
         match taken {
             (Err(error), wait)
                 if self.would_stall(handler, self.may_pass(handler, &error) && wait.letter != Some(SPENT))
+                    && !self.may_call_again(handler, &wait)
                     && !engine.catches(frame, wait.ticket) =>
             {
                 let why = match wait.letter {

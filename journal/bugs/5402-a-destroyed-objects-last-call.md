@@ -1,0 +1,15 @@
+# Bug 5402: the last call of a handler that destroyed its object did not wait
+
+**Fixed.** Found by a tester who checked paid orders of many shapes against the promises.
+
+| It showed | Cause | Fix |
+|---|---|---|
+| A lot's timer destroyed it and filed its result in a full shard. The write or call was dropped, and no list had it. | The list of effects that make a letter patient lacked `world.destroy`. It also lacked cancels, watches, sensors and emits for an avatar. | Whatever else a turn does counts, apart from a plain emit (`running/queued_calls.rs`). |
+| The same, with a short timeout | Only a handler with an object could wait for room | One that has let go of its object may too |
+| A paid caller timed out while such a callee waited its turn | Word of a wait needed the callee's object, to know its creator | The handler says whose it is |
+
+**What this leaves.** An object's list ends with it. So if such a last call fails in another way, as in an outage, only the creator's log says so.
+
+**Tests.** In `stories/room.rs`: `the_last_call_of_a_handler_that_destroys…` and `a_paid_call_outlasts_a_moving_line…`.
+
+**Cost.** A handler whose only effect is a cancel that found no timer now waits for room too.
