@@ -549,6 +549,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4704](4704-a-beat-is-lost-after-a-freeze.md) | A repeating timer lost its beat at a takeover after a freeze | Fixed |
 | [4705](4705-a-rotation-strips-the-clusters-file.md) | `token rotate --client-file` stripped the cluster's own file | Fixed |
 | [5700](5700-a-restart-loses-its-ports.md) | A restarted cluster lost its ports to another | Fixed |
+| [5701](5701-a-deleted-script-uses-up-a-creators-names.md) | Naming a deleted script of the operator's used up a creator's names | Fixed |
 | [4202](4202-a-restore-leaves-an-empty-roster.md) | A restore left an empty roster behind | Fixed |
 | [4403](4403-lock-behind-a-wait-for-room.md) | A paid handler ended half-way behind a lock whose holder waited for room | Fixed |
 | [5400](5400-slow-callee-lacks-room.md) | A paid call timed out if its callee was slow to find that it had no room | Fixed |

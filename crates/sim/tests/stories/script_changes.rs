@@ -280,6 +280,29 @@ fn so_does_one_that_is_spawned_or_given_that_script_in_any_shard() {
 }
 
 #[test]
+fn naming_a_script_that_the_operator_has_deleted_uses_up_no_names() {
+    for mut plaza in [Plaza::new(), plaza_with_a_deleted_stall()] {
+        let cluster = &mut plaza.cluster;
+        for script in ["stall", "lamp"] {
+            cluster.deploy(script, &rental(script, 1)).unwrap();
+        }
+        make_for_mallory(cluster, "r:first", "stall");
+        make_for_mallory(cluster, "r:plain", "stall");
+        cluster.call(&script_object_id("operator", "stall"), Op::Delete).unwrap();
+        cluster.run_for(SECOND);
+        let create = Op::Create(Box::new(made_by("mallory", "stall", json!({}))));
+        for (id, op) in [("r:late", create), ("r:plain", set_script("stall"))] {
+            assert_eq!(cluster.call(id, op).unwrap_err().code, Code::NotFound);
+        }
+        make_for_mallory(cluster, "r:lamp", "lamp");
+
+        cluster.deploy("stall", &rental("again", 1)).unwrap();
+        make_for_mallory(cluster, "r:late", "stall");
+        assert_eq!(codes_of(cluster, ["r:first", "r:late"]), [Ok(json!("again")), Ok(json!("again"))]);
+    }
+}
+
+#[test]
 fn a_spawn_that_has_no_script_starts_as_soon_as_one_is_deployed() {
     let source = "return { _init = function(self) self.state.is_ready = true end }";
     for (was_deleted, is_own) in [(true, true), (true, false), (false, true)] {
