@@ -9,10 +9,10 @@ A paid handler that waits for that one then ends half-way, and is listed.
 
 **Fix.** Such a refusal is always `Unmade`, with a key or without. A reader never gives a key itself, so nothing else starts again. A key that keeps one marks it as kept at the next try, as it does any `conflict`.
 
-**Elsewhere.** A backup's key also marked a callee's `stale` or `conflict` as kept, so a watch was listed where it should have been tried again. The caller now takes that mark off, since no later try has that key.
-If the mark came from a deeper call's own key, that costs one more try. A restored watch whose call has its script's key again asks the callee to free that key after a failure.
+**Elsewhere.** A restored watch whose call had its script's key no longer asked the callee to free that key after a failure. So it got the same error at each try, and was listed. It asks now.
 
-**A wrong guess.** The first test of that used a send, which is listed after the fix too. A new owner cannot know that no later send has passed it, and a restore is like a failover in that.
+**Wrong guesses.** The first test of that used a send, which is listed after the fix too. A new owner cannot know that no later send has passed it, and a restore is like a failover in that.
+A backup's own key also marks a passing error as kept. Code that took the mark off changed no outcome, since each watch runs again after a restore, and was removed.
 
 **Cost.** None.
 

@@ -158,15 +158,6 @@ impl Error {
         self.reworded(format!("{}; {KEPT_WORDS}", self.message)).caused_by(Cause::Kept)
     }
 
-    /// The same error as it was before a key kept it.
-    pub fn unkept(self) -> Error {
-        if *self.cause() != Cause::Kept {
-            return self;
-        }
-        let message = self.message.strip_suffix(KEPT_WORDS).and_then(|it| it.strip_suffix("; "));
-        self.reworded(message.unwrap_or(&self.message)).caused_by(Cause::Other)
-    }
-
     /// What to answer if something was done before this error.
     pub fn after_effect(self) -> Error {
         if !self.code.is_turned_away() {

@@ -10,10 +10,9 @@ use crate::owner::running::refusals::for_good;
 use crate::owner::triggers::replies::timer_of;
 use crate::sessions::Address;
 use crate::tickets::NO_HANDLER;
-use lanternfall_model::backup::is_restored_key;
 use lanternfall_model::messages::Purpose;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
-use lanternfall_model::{Cause, Error, Packed};
+use lanternfall_model::{Cause, Packed};
 use lanternfall_script::{self as script, Answered, Engine};
 
 /// How long a client may take a shortcut. `callers::shortcuts` says why.
@@ -89,9 +88,6 @@ impl Owner {
             Ok(_) => unreachable!("scripts only write, call and send"),
             Err(error) => (Receipt::NotDone, Err(error)),
         };
-        // No later try of the call has the key that a restore gave it.
-        let has_restored_key = letter.key.as_deref().is_some_and(is_restored_key);
-        let answer = if has_restored_key { answer.map_err(Error::unkept) } else { answer };
         let Some(waiter) = self.running.handlers.by_id.get_mut(&handler) else { return self.remove_letter(number, cx) };
         let (may_stall, is_opening) = (waiter.may_stall(), waiter.recall.opening_letter() == Some(number));
         // A callee or a start with no effect does not wait for room, but its caller may.
