@@ -273,6 +273,21 @@ fn a_restore_replaces_the_root_token_only_under_the_old_credentials() {
     }
 }
 
+/// Bug 5202. The second backup is of a restored world, whose marks also retire the operator's token.
+#[test]
+fn a_restore_that_keeps_tokens_outlives_the_revoked_maker_of_its_own() {
+    let old = Cluster::start(4);
+    let (root, restored) = (old.file.token.clone(), heir_of(&old));
+    let new_root = run(&old, &["token", "rotate", ROOT]);
+    let (_, operator) = restore(&restored, &back_up(&old), &[]);
+    for (source, kept) in [(&old, &new_root), (&restored, &operator)] {
+        let heir = heir_of(&old);
+        let [mine, other] = ["me", "other"].map(|name| make(&heir, &root, "operator", name));
+        let (_, in_file) = restore(&heir, &back_up(source), &["--keep-tokens", "--token", &mine]);
+        expect(&heir, &[kept, if kept == &new_root { &mine } else { &in_file }], &[&root, &other]);
+    }
+}
+
 /// Bug 4701.
 #[test]
 fn a_restore_that_cannot_save_the_new_token_exits_with_4() {

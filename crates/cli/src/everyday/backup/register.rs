@@ -5,7 +5,7 @@ use lanternfall_client::{Call, Client};
 use lanternfall_model::backup::file::Header;
 use lanternfall_model::backup::{Backup, Lists, PAGE_BYTES};
 use lanternfall_model::protocol::{Admin, Op, Reply};
-use lanternfall_model::tokens::{TokenRecord, TokenRequest};
+use lanternfall_model::tokens::{TokenId, TokenRecord, TokenRequest};
 use lanternfall_model::{Error, Format, MAP_OBJECT, Name, Value, limits, wire};
 use serde::Serialize;
 
@@ -60,9 +60,11 @@ fn pages_of<T: Serialize>(rows: &[T]) -> impl Iterator<Item = &[T]> {
     rows.chunks(PAGE_BYTES.div_ceil(largest).min(limits::LIST_PAGE))
 }
 
-pub fn restore(Header { tokens, wards, revoked_tokens, .. }: &Header) -> Vec<Call> {
+/// The token that the restore runs with is the `asker` of each revocation, and so does not fall with its maker.
+pub fn restore(Header { tokens, wards, revoked_tokens, .. }: &Header, asker: TokenId) -> Vec<Call> {
+    let revocations = revoked_tokens.iter().map(|&number| TokenRequest::Revoke { number, asker: Some(asker) });
     let pages = pages_of(tokens).map(|page| TokenRequest::Restore(page.into()));
     let lists = wards.iter().flat_map(|(number, all)| pages_of(all).map(|page| (*number, page.into())));
     let requests = pages.chain(lists.map(|list| TokenRequest::RestoreWards(vec![list])));
-    revoked_tokens.iter().copied().map(revoke).chain(requests.map(Admin::Tokens).map(call)).collect()
+    revocations.chain(requests).map(Admin::Tokens).map(call).collect()
 }

@@ -30,6 +30,11 @@ pub fn signer(http: &Http) -> anyhow::Result<u64> {
     Ok(u64::from_str_radix(page["signer"].as_str().context("the cluster runs an older version")?, 16)?)
 }
 
+/// The number in a token's text, which is 0 in the root token's.
+fn shown_by(token: &str) -> anyhow::Result<u64> {
+    Ok(claims_of(token).context("the token is not an operator's")?.1)
+}
+
 /// How the restore goes on.
 pub struct Settlement {
     pub client: Client,
@@ -42,9 +47,10 @@ pub struct Settlement {
 pub async fn settle(saved: &Header, keeps: bool, mut client: Client, common: &Common) -> anyhow::Result<Settlement> {
     let (mut cluster, mut http) = (common.cluster_file()?, common.http()?);
     let signer = signer(&http)?;
-    let (_, shown) = claims_of(&cluster.token).context("the token is not an operator's")?;
+    let shown = shown_by(&cluster.token)?;
+    let number_of = |shown: u64| if shown == 0 { signer } else { shown };
     let is_among = |records: &[TokenRecord]| shown == 0 || records.iter().any(|record| record.number == shown);
-    let own = TokenId { number: if shown == 0 { signer } else { shown }, is_unlisted: !is_among(&saved.tokens) };
+    let own = TokenId { number: number_of(shown), is_unlisted: !is_among(&saved.tokens) };
 
     let revoked = Set::from_iter(saved.revoked_tokens.iter().copied());
     // A backup from before format 5 that lists no token can be told only by its root token. Without that, assume the worst.
@@ -84,7 +90,8 @@ pub async fn settle(saved: &Header, keeps: bool, mut client: Client, common: &Co
             client.request(register::revoke(sparing(record.number))).await?;
         }
     }
-    let calls = if keeps { register::restore(saved) } else { vec![register::revoke(RETIRED)] };
+    let asker = TokenId::listed(number_of(shown_by(&cluster.token)?));
+    let calls = if keeps { register::restore(saved, asker) } else { vec![register::revoke(RETIRED)] };
     Ok(Settlement { client, calls, advice: advice(saved, keeps, has_old_credentials) })
 }
 
