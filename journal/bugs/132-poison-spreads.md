@@ -35,7 +35,13 @@ as a failed allocation, condemns the script that was running. A script can strik
 **The other handlers.** The first fix refused the whole version, so paid handlers ended half-way, and two creators could take all of a shared script from the rest.
 A strike now names its handler, and after a first turn its run, by a hash of the event. Only that run and new runs of that handler are refused.
 After three different strikes the whole version is, since ten thousand sleepers could otherwise each crash a node. Keeping those waiting would hold their locks and their objects' upgrades for good.
-So that part is open, and the last story in `condemned.rs` is marked. No fix was tried. It takes a flaw in the runtime, and none is known.
+So that part is open, and the last story in `condemned.rs` is marked. It takes a flaw in the runtime, and none is known. These ways were weighed, and none was built:
+
+| Way | Why not |
+|---|---|
+| Never refuse a whole version, or try one more run each minute | Only running a handler shows whether it strikes. One creator could then restart a node for each sleeper, and stall everyone's shards |
+| Keep the others waiting until the operator lifts the strikes | Only a mended runtime would let them finish. Until then their objects stay held, and no list shows them |
+| Refuse all runs of one handler before the whole version | Its blameless runs still end, and a script could strike seven times in place of three |
 
 **Independent review of the clock.** An abort and an endless loop were planted in `print` again, behind timers on three objects of five real nodes. All 24 doors answered within 1 s and 5 s,
 and after a restart of all nodes. The operator deleted one of the objects, and a changed version ran at once. A sound slice of 0.2 s was then stopped for 4 s at a time, and run for only 20 ms in
