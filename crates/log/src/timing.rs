@@ -33,6 +33,8 @@ pub const MEMBER_MISSED: Micros = 300 * MS;
 pub const MEMBER_SILENT: Micros = SECOND;
 /// A copy that has lacked a committed entry for this long no longer counts as caught up.
 pub const FALLEN_BEHIND: Micros = 2 * SECOND;
+/// A newcomer that stays within this time of the commit index is seated, though it may always be a little behind.
+pub const LAP: Micros = SECOND;
 /// A group that counts on a seat writes to it more often than this, with an owner or without.
 pub const SEAT_MISSED: Micros = 500 * MS;
 

@@ -331,3 +331,19 @@ fn a_drained_node_stays_until_every_shard_is_seen_to_do_without_it() {
     assert!(!has_left(&map.shards[..1], 60 * SECOND), "the others have lost their owners");
     assert!(has_left(&map.shards, 61 * SECOND));
 }
+
+#[test]
+fn a_drain_does_not_wait_for_the_leaver_to_refill_its_disk() {
+    let mut map = ShardMap::founding((1..=5).map(|id| node(id, id, 0)).collect(), 1);
+    map.plan.draining.push(4);
+    let mut director = Director::default();
+    for round in 1..=20 {
+        let now = round * report_interval(&map);
+        for shard in &map.shards {
+            let report = ShardReport { is_changing: shard.members.contains(&4), ..settled(&map, shard, 0) };
+            director.handle_report(shard.members[0], Report { shards: vec![report], ..Report::default() }, now);
+        }
+        map = director.plan(&map, now, &mut Default::default()).unwrap_or(map);
+    }
+    assert!(map.node(4).is_none(), "{:?}", map.shards);
+}
