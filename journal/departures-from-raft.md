@@ -25,7 +25,7 @@ A quorum is three, of four voters or five. A member is *proven* once it has caug
 | An empty disk returns under its node's id | A seat names one disk, and is never given out again | `membership.rs` |
 | A disk may have forgotten entries | An election needs witnesses, or else every voter that has not lost its copy | `group/tally.rs` |
 | It may have forgotten votes | A restarted member first hears out others. No one votes twice in a term, even for the same candidate. | `group/election.rs` |
-| It may have forgotten a later owner | It follows an owner only once witnesses have confirmed that owner since it started, or every member has just elected it | `group/rejoining.rs` |
+| It may have forgotten a later owner | It follows an owner only once witnesses have confirmed that owner since it started, or every member has just elected it. It follows that reign through a silence, but then gains no proof until it is let in again. | `group/rejoining.rs` |
 | It may have forgotten its group's moves | With no witnesses, a candidate also hears each node that the map names. If a copy is lost, most nodes must have confirmed that map. | `group/consulting.rs` |
 | What a peer said may be void after its restart | Only a boot that answers the latest challenge is heard, and all that was known of the last is dropped | `links.rs` |
 | A process may wake, or run on, after its twin has served | Witnesses note each new boot on [a roll](lapses.md) before it saves anything, and votes carry the roll. So three proofs are all good. | `links.rs`, `group/roll.rs` |

@@ -511,6 +511,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4004](4004-late-word-of-a-twin.md) | A process heard of its twin long after it had caught up, and a shard waited | Fixed |
 | [4005](4005-a-missed-split-is-no-proof.md) | Members that had missed a split had no proof in the child | Partly fixed |
 | [5000](5000-a-voter-lapses-with-no-gap.md) | A new owner missed its voter's lapse, and writes were lost | Fixed |
+| [5001](5001-a-backlog-is-thrown-away.md) | A restarted member behind a narrow line threw its backlog away | Fixed |
 | [5002](5002-a-late-newcomer-is-never-seated.md) | A newcomer that always answered a little late was never seated | Fixed |
 | [5003](5003-a-drain-waits-for-its-leaver.md) | A drain waited for its own node to refill | Fixed |
 | [3100](3100-old-command-mislabels-a-backup.md) | A backup by the old command passed the guard of formats | Fixed |

@@ -67,7 +67,9 @@ impl Group {
         self.heard_commit = commit;
         let saved = self.raft.raft_log.persisted;
         self.owed = self.owed.filter(|&(_, index)| index > saved).or((commit > saved).then_some((cx.now, commit)));
-        self.catch_up_to.get_or_insert(commit);
+        if self.may_catch_up(cx) {
+            self.catch_up_to.get_or_insert(commit);
+        }
         self.check_caught_up();
         true
     }

@@ -35,7 +35,7 @@ impl Group {
     }
 
     pub(super) fn drop_proof(&mut self, cx: &Context) {
-        (self.is_caught_up, self.is_new, self.catch_up_to) = (false, false, None);
+        (self.is_caught_up, self.is_new, self.let_in, self.catch_up_to) = (false, false, None, None);
         self.note_map(cx);
         self.end_lapse();
     }
@@ -49,6 +49,16 @@ impl Group {
         };
         let are_aware = |voters: &[Member]| voters.iter().filter(is_unaware).count() + 1 < witnesses_needed(voters);
         cx.since(cx.booted_at) > LAPSE + LAPSE / DRIFT || cx.began_empty || self.membership.voter_sets().all(are_aware)
+    }
+
+    /// A member that was let in follows that reign through any silence, as one does whose proof has lapsed.
+    pub(super) fn was_let_into(&self, term: u64) -> bool {
+        self.let_in.is_some_and(|(reign, _)| reign == term)
+    }
+
+    /// It gains a proof only if it has been let in since its last silence, in which a twin may have served.
+    pub(super) fn may_catch_up(&self, cx: &Context) -> bool {
+        self.has_had_proof() || cx.trusts_disk || self.let_in.is_some_and(|(_, at)| at >= cx.silence.end)
     }
 
     pub(super) fn may_rejoin(&self, cx: &Context, member: Replica) -> bool {
