@@ -8,8 +8,10 @@
 | The same, with a short timeout | Only a handler with an object could wait for room | One that has let go of its object may too |
 | A paid caller timed out while such a callee waited its turn | Word of a wait needed the callee's object, to know its creator | The handler says whose it is |
 
-**What this leaves.** An object's list ends with it. So if such a last call fails in another way, as in an outage, only the creator's log says so.
+An outage lost such a letter too, since one that has timed out is not sent again. It now stays in the outbox until it lands (`running/waits.rs`).
 
-**Tests.** In `stories/room.rs`: `the_last_call_of_a_handler_that_destroys…` and `a_paid_call_outlasts_a_moving_line…`.
+**What this leaves.** An object's list ends with it. So if the callee raises an error, or the handler had more to do after a timeout, only its caller and the creator's log hear of that.
+
+**Tests.** In `stories/room.rs`: `the_last_call_of_a_handler_that_destroys…`, `the_last_letter_of…` and `a_paid_call_outlasts_a_moving_line…`.
 
 **Cost.** A handler whose only effect is a cancel that found no timer now waits for room too.

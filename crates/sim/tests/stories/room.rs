@@ -8,7 +8,7 @@ use crate::world::{World, world_of};
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Create, Op};
 use lanternfall_model::{Code, Items, MS, Name, Principal, SECOND, format_name};
-use lanternfall_sim::cluster::RequestId;
+use lanternfall_sim::cluster::{Fate, RequestId};
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::PeerMessage;
 use serde_json::{Value as Json, json};
@@ -1177,5 +1177,22 @@ fn a_paid_call_waits_for_room_or_its_turn_at_the_end_of_a_long_chain() {
         );
         let relay = it.helper("relay", &relay);
         assert_eq!(it.sell_through(&relay).0, None, "{last}");
+    }
+}
+
+#[test]
+fn the_last_letter_of_a_handler_that_destroys_its_object_outlasts_an_outage() {
+    for last in ["world.write(BOOKS, { add = { taken = 1 } })", "world.call(BOOKS, 'take') self.state.begun = 1"] {
+        let mut it = Books::of("ann");
+        it.make_room();
+        let close = format!("close = function(self) world.destroy() {last} end");
+        let lot = it.helper("lot", &format!("{close}, open = function() world.after(1, 'close') end"));
+        it.mall.cluster.steer(|message| if let PeerMessage::Letters(_) = message { Fate::Drop } else { Fate::Pass });
+        it.mall.cluster.event(&lot, "open", json!(null)).unwrap();
+        it.mall.cluster.run_for(5 * SECOND);
+        it.mall.cluster.stop_intercepting();
+        it.mall.cluster.fail_over(&lot);
+        it.mall.cluster.run_for(5 * SECOND);
+        assert_eq!(it.mall.cluster.field(&it.books, "taken"), 1, "{last}");
     }
 }
