@@ -573,3 +573,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4708](4708-two-waits-with-no-known-cause.md) | Two waits that no rule explains | The checkers were wrong |
 | [4709](4709-first-uses-are-slower-beside-a-paused-node.md) | First uses of scripts are slower while a node is paused | Open |
 | [5300](5300-phase-misses-a-timer-in-retry.md) | `phase` judged a tick that waited for another timer's retry | The checker was wrong |
+| [5301](5301-a-reader-holds-for-a-known-outage.md) | A reader kept its object's gate for a shard that was known to be down | Fixed |

@@ -15,6 +15,11 @@ const RELAY: &str = "return {
     write = function(self, event) self.state.calls += 1; world.write(event.args, { add = { sets = 1 } }) end,
     bare = function(_, event) world.call(event.args, 'set') end,
     read = function(_, event) world.read(event.args, { fresh = true }) end,
+    compare = function(self, event)
+        local sets = self.state.sets
+        for _, id in event.args do world.read(id, { fresh = true }) end
+        return sets
+    end,
 }";
 
 struct Relays {
@@ -231,4 +236,29 @@ fn those_who_wait_for_a_shard_that_stays_down_get_no_bystander_refused() {
         let errors = Vec::from_iter(bystanders.iter().filter_map(|request| it.cluster.wait(*request).err()));
         assert!(errors.is_empty(), "seed {seed}: {} of {} failed: {}", errors.len(), bystanders.len(), errors[0]);
     }
+}
+
+/// Bug 5301. Its rivals make it take the gate, and only then does it come to the shard that is down.
+#[test]
+fn a_reader_keeps_no_gate_for_a_shard_that_its_node_knows_to_be_down() {
+    let mut it = Relays::after(0);
+    let healthy = it.cluster.id_on(2, "healthy");
+    it.cluster.create(&healthy, None, json!({}), &[]).unwrap();
+    it.cluster.network.delay = 5 * MS;
+    it.pause(0..2);
+    for _ in 0..30 {
+        it.cluster.begin_event(&it.near, "read", json!(it.far));
+        it.cluster.run_for(100 * MS);
+    }
+    it.cluster.begin_event(&it.near, "compare", json!([healthy, it.far]));
+    let sets = Vec::from_iter((0..100).map(|_| {
+        it.cluster.run_for(5 * MS);
+        let set = it.set();
+        (it.cluster.now(), set)
+    }));
+    it.cluster.run_for(SECOND);
+    let took = |(sent_at, set): &(Micros, RequestId)| it.cluster.requests[*set].answered_at - sent_at;
+    let slowest = sets.iter().map(took).max().unwrap();
+    assert!(sets.iter().all(|(_, set)| matches!(it.cluster.outcome(*set), Some(Ok(_)))));
+    assert!(slowest < 100 * MS, "one took {} ms", slowest / MS);
 }

@@ -1,7 +1,8 @@
 //! Keeps drafts from holding the gate while they wait for a shard that may have failed.
 //!
 //! One draft finds that out by running out of patience. Each later one would hold its object for as long again, so the
-//! shard counts as *overdue* until it answers any draft. A wrong mark costs one more run.
+//! shard counts as *overdue* until it answers any draft. So does one that the node has found to be down. A wrong mark costs
+//! one more run.
 
 use crate::context::Context;
 use crate::ledger::{Awaited, Wait};
@@ -23,10 +24,12 @@ fn shards_of<'a>(wait: &'a Wait, cx: &'a Context) -> impl Iterator<Item = ShardI
 impl Owner {
     /// A draft has just paused.
     #[inline]
-    pub(super) fn let_go_if_overdue(&mut self, handler: &mut Handler, cx: &Context) {
-        let overdue = &self.running.handlers.overdue;
-        let is_overdue = |wait: &Wait| shards_of(wait, cx).any(|shard| overdue.contains(&shard));
-        if handler.has_gate() && handler.progress.waits.iter().any(is_overdue) {
+    pub(super) fn let_go_if_overdue(&mut self, handler: &mut Handler, cx: &mut Context) {
+        if !handler.has_gate() {
+            return;
+        }
+        let shards = Vec::from_iter(handler.progress.waits.iter().flat_map(|wait| shards_of(wait, cx)));
+        if shards.into_iter().any(|shard| self.running.handlers.overdue.contains(&shard) || cx.link.is_down(shard)) {
             self.let_go_if_alone(handler);
         }
     }
