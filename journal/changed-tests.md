@@ -62,7 +62,7 @@ The reader wrote none of these changes. Those with figures were run, and the res
 
 | Change | What it lets through | Verdict |
 |---|---|---|
-| `shares.rs` again allows 14 ms beside a heartbeat of scripts' copies, but now needs two busy followers | Of 120 pings, 29 may take 14 ms, where 25 could. One takes 12 ms and fails the old test | A new allowance, twice taken back before. The step is the followers', so a second run now holds those heartbeats back and allows nothing for them |
+| `shares.rs` again allows 14 ms beside a heartbeat of scripts' copies, but now needs two busy followers | Of 120 pings, 29 may take 14 ms, where 25 could. One takes 12 ms and fails the old test | A new allowance, twice taken back before. The step is the followers', so a second run now holds those heartbeats back and allows nothing for them. Sending them only in a step that their owner takes anyway was tried, and one ping still took 12 ms |
 | `guard.rs` and `stored_scripts.rs` no longer stop a stored sleeper's timer | A timer, spawn or kept emit with an old value that the handler leaves alone, even before its first effect | Stands. 0.2.0 ran these, and the guard stopped right programs |
 | The token story of twelve nodes needs an eighth | A bare majority that takes no token after a blackout | Stands. Seven could take a revoked one |
 | A restored transfer's `to_version` has bounds, and no exact value | A version that is in no row of the list of transfers | Stands. It now also covers a receiver that had not applied it |
