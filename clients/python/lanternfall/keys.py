@@ -44,5 +44,10 @@ class BriefKeys:
             lead = self._leads[region] = born_ms - time.monotonic() * 1000
         return f"{round(time.monotonic() * 1000 + lead):x}"
 
+    def note(self, error: LanternfallError) -> None:
+        """A key that has expired may have been made by the clocks of a world that a restore has replaced."""
+        if error.code == "expired":
+            self._leads = {}
+
     def forget(self, region: str) -> None:
         self._leads.pop(region, None)

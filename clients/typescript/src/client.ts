@@ -2,7 +2,7 @@
 
 import type { Top, TopQuery, TraceQuery, Traces } from "./diagnosis.js";
 import { encode } from "./encode.js";
-import { type Failure, inDoubt, LanternfallError, mayPass, type Refusal } from "./errors.js";
+import { type Failure, FinalError, inDoubt, LanternfallError, mayPass, type Refusal } from "./errors.js";
 import { byFetch, type Exchange } from "./exchange.js";
 import { type Outcome, settle } from "./frames.js";
 import { withWholeItems } from "./inventories.js";
@@ -325,6 +325,7 @@ export class Client {
       });
     // The frame may only have looked late, if the shard's clock has leapt.
     if (positions_error?.code === "conflict") this.keys.forget(region);
+    for (const it of results) if ("error" in it) this.keys.note(it.error);
     const firsts = results.map((it, at) => ("error" in it ? this.transport.judge(it, keyed[at].key) : it));
     return {
       results: await settle(
@@ -443,7 +444,12 @@ export class Client {
   private async change<Answer>(request: Request, id?: string): Promise<Answer> {
     const deadline = performance.now() + this.timeoutMs;
     const key = await this.keyFor(request.key, id);
-    return this.transport.request({ ...request, key }, deadline - performance.now());
+    try {
+      return await this.transport.request({ ...request, key }, deadline - performance.now());
+    } catch (error) {
+      if (error instanceof LanternfallError) this.keys.note(error);
+      throw error;
+    }
   }
 
   /** One request does only so many. The first one's key keeps the last number, and later ones go under `KEY#N`. */
@@ -455,8 +461,9 @@ export class Client {
       try {
         ({ count } = await this.change<Done>({ ...request, query: { through: first.last }, key: `${key}#${part}` }));
       } catch (error) {
-        // A destroyed object's id is known only while it has a list.
+        // A destroyed object's id is known only while it has a list, and may since be another creator's.
         if (error instanceof LanternfallError && error.code === "not_found") break;
+        if (error instanceof FinalError && error.code === "denied") break;
         this.transport.doubt(key);
         throw inDoubt(key, error as Error);
       }

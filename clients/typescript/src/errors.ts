@@ -45,6 +45,9 @@ export class LanternfallError extends Error {
   }
 }
 
+/** The node has called it the outcome of every try of its request. */
+export class FinalError extends LanternfallError {}
+
 /** Whether the same request, under the same key, could still end otherwise. */
 export function mayPass({ code, had_effect, cause }: Failure): boolean {
   return ["overloaded", "refused", "stale", "timeout"].includes(code) && !had_effect && cause !== "kept";

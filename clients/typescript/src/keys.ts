@@ -75,6 +75,11 @@ export class BriefKeys {
     }
   }
 
+  /** A key that has expired may have been made by the clocks of a world that a restore has replaced. */
+  note({ code }: { code: string }): void {
+    if (code === "expired") this.leadsMs.clear();
+  }
+
   forget(region: string): void {
     this.leadsMs.delete(region);
   }

@@ -3,7 +3,7 @@
 // Every node answers for every object, and a change under a key applies once however often it is sent. So an attempt
 // with no verdict is simply made again, at the next node.
 
-import { type Failure, inDoubt, LanternfallError, mayPass, type Refusal } from "./errors.js";
+import { type Failure, FinalError, inDoubt, LanternfallError, mayPass, type Refusal } from "./errors.js";
 import { type Exchange, type Incoming, NotSent } from "./exchange.js";
 import { keyHeader } from "./keys.js";
 
@@ -92,8 +92,9 @@ export class Transport {
 
   /** What to tell the caller of one attempt's error. An earlier attempt, or a balancer's copy, may do what it did not. */
   judge({ error: failure, final }: Refusal, key?: string): LanternfallError {
+    if (final) return new FinalError(failure, key);
     const error = new LanternfallError(failure, key);
-    if (final || key === undefined) return error;
+    if (key === undefined) return error;
     if (mayPass(failure) && !(failure.cause instanceof NotSent)) this.doubt(key);
     return this.doubts.has(key) ? inDoubt(key, error) : error;
   }

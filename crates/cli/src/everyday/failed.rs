@@ -81,8 +81,8 @@ async fn change_all(
         let part = keys::parse(format!("{}#{answered}", keys::format(&key)).as_bytes())?;
         match client.request(common.call(id, Op::Failed(through(last))).key(part)).await.and_then(count_in) {
             Ok(0) => return Ok(done),
-            // A destroyed object's id is known only while it has a list.
-            Err(error) if error.code == Code::NotFound => return Ok(done),
+            // A destroyed object's id is known only while it has a list, and may since be another creator's.
+            Err(error) if matches!(error.code, Code::NotFound | Code::Denied) && error.is_final() => return Ok(done),
             Ok(count) => (done, answered, last_progress) = (done + count, answered + 1, Instant::now()),
             // What has been retried so far is in the same queue.
             Err(error) if error.code == Code::Overloaded && last_progress.elapsed() < PATIENCE => {

@@ -87,6 +87,24 @@ fn the_command_retries_and_clears_a_list_that_is_longer_than_one_request_takes()
     }
 }
 
+/// Bug 5503.
+#[test]
+fn the_command_clears_the_list_of_an_object_whose_id_another_creator_has_taken() {
+    let cluster = world::start();
+    let note = "return { post = function() world.send('yard:depot', 'take') world.destroy() end }";
+    cluster.ok(1, "PUT", "/v1/scripts/note", note);
+    cluster.ok(1, "PUT", "/v1/objects/post:one", json!({ "script": "note", "creator": "cleo" }));
+    cluster.ok(1, "POST", "/v1/objects/post:one/events/post", json!({}));
+    let (token, list) = (world::token(&cluster, "creator", "cleo"), "GET /v1/objects/post:one/failed");
+    let cleo = Visitor::holding(&cluster, 1, &token);
+    wait_for("the refusal", || cleo.send(list, "").body["failed"][0].is_object().then_some(()));
+    cluster.ok(1, "PUT", "/v1/objects/post:one", json!({ "creator": "dan" }));
+    let mut failed = lanternfall();
+    failed.args(["failed", "post:one", "--clear", "--timeout-ms", "60000", "--token", &token]);
+    failed.arg("--cluster").arg(cluster.path());
+    assert_eq!(succeed(failed)["count"], 1);
+}
+
 #[test]
 fn the_refused_sends_of_destroyed_objects_are_found_and_retried_after_a_restore() {
     let cluster = world::start();
