@@ -16,8 +16,19 @@ function isWhole(value: unknown): boolean {
   return ["Undefined", "Null", "Boolean", "String", "Array"].includes(kind);
 }
 
+/** JSON would leave out an item whose count is undefined, so that an offer would want nothing for its coins. */
+function checkCounts(request: Record<string, unknown> | undefined): void {
+  for (const field of ["items", "mint", "burn", "give", "take", "want"]) {
+    for (const [name, count] of Object.entries(request?.[field] ?? {})) {
+      if (count === undefined) throw new LanternfallError({ code: "invalid", message: `${name} has no count` });
+    }
+  }
+  if (request?.offer) checkCounts(request.offer as Record<string, unknown>);
+}
+
 /** JSON alone would turn NaN or an invalid date into null, which removes a field, and bytes into an empty table. */
 export function encode(body: object): string {
+  for (const request of [body].flat()) checkCounts(request as Record<string, unknown>);
   return JSON.stringify(body, function (this: Record<string, unknown>, name, value: unknown) {
     const isErased = (value ?? null) === null && (this[name] ?? null) !== null;
     if (isWhole(value) && !isErased && !ArrayBuffer.isView(this[name])) return value;

@@ -48,3 +48,21 @@ for (const name of ["Python", "TypeScript"]) {
     assert.equal(await ask("clear_failed", ["post:one"]), 1);
   });
 }
+
+test("TypeScript refuses an item with no count, and takes an undefined field in a script's own data", async (t) => {
+  const ask = await clientOf(t, "TypeScript", ({ url }) =>
+    url.includes("/key") ? { key: "lf1-0-0" } : { version: 1, result: null, results: [], created: 1 },
+  );
+  const none = { apple: undefined };
+  const event = { object: "fair:stall", name: "buy", avatar: "ada", offer: { want: none } };
+  for (const call of [
+    ["send", ["fair:stall", "buy"], { avatar: "ada", offer: { give: { coins: 5 }, want: none } }],
+    ["frame", ["fair", 1, {}], { events: [event] }],
+    ["transfer", ["ada", "bo", { coins: 5 }], { take: none }],
+    ["write", ["ada"], { burn: none }],
+    ["load", [[{ id: "cy", items: none }]]],
+  ]) {
+    await assert.rejects(ask(...call), { code: "invalid" }, call[0]);
+  }
+  await ask("send", ["fair:stall", "look"], { args: { want: none }, offer: undefined });
+});
