@@ -535,6 +535,8 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4501](4501-an-upgraded-connector-posts-twice.md) | An upgraded connector posted its last page again, under other keys | Fixed |
 | [5502](5502-new-keys-expire-after-a-restore.md) | A client's new changes got `expired` for a minute after a restore | Fixed |
 | [5503](5503-a-cleared-list-is-called-unfinished.md) | A list that had been cleared was called unfinished | Fixed |
+| [5504](5504-an-item-with-no-count-is-left-out.md) | TypeScript left out an item whose count was undefined | Fixed |
+| [5505](5505-a-restored-feed-takes-anothers-cursor.md) | A restored world took the cursor of another creator's feed | Fixed |
 | [5501](5501-a-balancers-copy-meets-a-refused-token.md) | A change that applied is called `denied` if a balancer's copy meets a refused token | Open |
 | [5500](5500-a-resumed-load-gets-a-false-exists.md) | A load that was resumed through a node of 0.2.0 got a false `exists` | Fixed |
 | [4700](4700-two-restores-write-to-one-cluster.md) | Two restores wrote to one cluster | Fixed |

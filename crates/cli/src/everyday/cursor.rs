@@ -18,16 +18,25 @@ use tempfile::NamedTempFile;
 
 const ENDING: &str = "\n\n";
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Landmark {
     pub number: u64,
+    /// A restored feed lacks the entries that came after its backup, so only this can tell that they were another's.
+    #[serde(default)]
+    creator: Option<Name>,
     id: Name,
     unix_ms: u64,
 }
 
 impl Landmark {
-    pub fn of(entry: &FeedEntry) -> Landmark {
-        Landmark { number: entry.number, id: entry.id.clone(), unix_ms: entry.unix_ms }
+    pub fn of(creator: &str, entry: &FeedEntry) -> Landmark {
+        Landmark { number: entry.number, creator: Some(creator.into()), id: entry.id.clone(), unix_ms: entry.unix_ms }
+    }
+
+    /// `next` is the feed's first entry from this number on.
+    pub fn fits(&self, creator: &str, next: Option<&FeedEntry>) -> bool {
+        self.creator.as_deref().is_none_or(|own| own == creator)
+            && next.is_none_or(|it| it.number != self.number || (&it.id, it.unix_ms) == (&self.id, self.unix_ms))
     }
 
     pub fn beside(cursor: &Path) -> Option<Landmark> {
@@ -55,9 +64,9 @@ pub fn is_of_last_release(path: &Path) -> bool {
 }
 
 /// A crash leaves the old number or the new one. The old one only has some entries posted again.
-pub fn save(path: &Path, number: u64, entry: Option<&FeedEntry>) -> anyhow::Result<()> {
+pub fn save(path: &Path, number: u64, landmark: Option<Landmark>) -> anyhow::Result<()> {
     replace(path, &number)?;
-    entry.map_or(Ok(()), |entry| replace(&landmark_path(path), &Landmark::of(entry)))
+    landmark.map_or(Ok(()), |landmark| replace(&landmark_path(path), &landmark))
 }
 
 fn draft_beside(path: &Path) -> io::Result<NamedTempFile> {

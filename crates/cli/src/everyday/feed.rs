@@ -107,11 +107,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
             Err(error) if error.code == Code::Expired => Vec::new(),
             page => page?.entries,
         };
-        if entries
-            .first()
-            .map(|it| Landmark::of(&it.entry))
-            .is_some_and(|it| it.number == landmark.number && it != landmark)
-        {
+        if !landmark.fits(creator, entries.first().map(|it| &it.entry)) {
             Err(Code::Conflict
                 .because("this cursor is of another feed, or another world's: remove its file, or name another"))?;
         }
@@ -140,7 +136,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         // After a restore the feed may end before the cursor, which must not go back.
         let reached = page.entries.last().map_or(page.last.max(after.unwrap_or(0)), |keyed| keyed.entry.number);
         if let Some(path) = args.cursor.as_ref().filter(|_| needs_old_keys || after != Some(reached)) {
-            cursor::save(path, reached, page.entries.last().map(|keyed| &keyed.entry))?;
+            cursor::save(path, reached, page.entries.last().map(|keyed| Landmark::of(creator, &keyed.entry)))?;
         }
         after = Some(reached);
         if reached >= page.last {

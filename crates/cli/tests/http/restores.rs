@@ -141,6 +141,27 @@ async fn status_says_that_a_restore_has_not_finished() {
     });
 }
 
+/// Bug 5505. The restored feeds lack the cursor's entry.
+#[test]
+fn a_restored_world_refuses_the_cursor_of_another_creators_feed() {
+    let (old, new) = (Cluster::start(4), Cluster::start(4));
+    let (file, cursor) = (old.dir().join("world.jsonl"), old.dir().join("cursor"));
+    old.ok(1, "PUT", "/v1/scripts/till", "return { sell = function() world.emit('sale', nil, { keep = true }) end }");
+    old.ok(1, "PUT", "/v1/objects/fair:till", json!({ "script": "till", "creator": "wren" }));
+    succeed(command("backup", &old, &file));
+    old.ok(1, "POST", "/v1/objects/fair:till/events/sell", "");
+    let feed = |cluster: &Cluster, creator: &str| {
+        let mut feed = lanternfall();
+        feed.args(["feed", "--timeout-ms", "60000", "--creator", creator, "--cursor"]).arg(&cursor);
+        feed.arg("--cluster").arg(cluster.path()).output().unwrap()
+    };
+    wait_for("the sale", || (!feed(&old, "wren").stdout.is_empty()).then_some(()));
+    succeed(command("restore", &new, &file));
+    let told = String::from_utf8(feed(&new, "operator").stderr).unwrap();
+    assert!(told.contains("another feed"), "{told}");
+    assert!(feed(&new, "wren").status.success());
+}
+
 #[test]
 fn a_feeds_cursor_that_is_past_the_backup_does_not_go_back() {
     let new = Cluster::start(4);
