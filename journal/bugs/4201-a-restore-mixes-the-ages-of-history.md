@@ -23,5 +23,6 @@
 | A late reply goes to another send | No: a timer's name comes from the revision, which only rises, and leaps at a restore |
 | A barred folder; an overwritten token; a mistyped revocation; `demo`; an ended watch | Bugs 2606, 1602, 2603, 1603 and 3503 |
 | An object with a bare name cannot read itself | [On purpose](../bare-names.md), and security.md says so |
+| A restored listener runs `_upgrade` sooner than in the old world | It does, as after a failover: its gap is news for its script |
 | A stored `+=` fails beside a refused change of its table | It does. That is part of bug 4200 |
 | Handlers near 7cc21189's limit on memory get `limit` | Not reproduced. That release suspended 24 handlers of eight shapes, at 80% to 99% of the largest that it ran, and all finished after a restore. No shape's largest size was smaller here |

@@ -11,6 +11,9 @@
 **The rest.** A tester of the fix showed that 0.2.0's command makes no claim, and no command can before an upgrade is finished. So each shard now also takes a `BeginRestore` from one session only, and none once its restore is over.
 A run writes only when every shard has agreed, and may repeat its own beginning after a split. The session is kept as a key until the restore ends, which every format can store and a new owner finds.
 
+That key first had an endless life. A tester showed that an owner of 0.2.0 which took the restore's end left it behind, and every later backup then refused it. It now lives as long as a caller's.
+Only real processes of both releases show that, so it was checked with those and has no test.
+
 **Weighed.** Letting the later run take over would need its name in every request, deploys and revocations included. A session that was kept only in memory would be forgotten at a failover.
 
 **Tests.** `a_restore_writes_nothing_where_another_has_been` and the next, in `crates/cli/tests/http/restores.rs`. `a_shard_takes_only_one_restore_from_the_last_releases_command`, in `crates/sim/tests/stories/continued.rs`.
