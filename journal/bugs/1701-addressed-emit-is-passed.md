@@ -27,6 +27,8 @@ On five real nodes, eight wearers moved about every 2 s while their attachments 
 
 Two earlier runs with kills had five swaps in all with the wearer staying. Their count did not allow for a wearer who left while an emit was held up, and they were not traced.
 
+A tester of this fix found that a client which took the wearer on while the emit was being saved got its place, but not its number. It waited a second in vain, and said `missed`. Only the clients that the letter names now get either.
+
 **An emit for the wearer.** In a run with kills, one of 23,000 came behind a later one. The run itself was not traced, but a story shows one way: an emit that is made while the stream has no part goes by way of the region, and a new owner has forgotten that later ones must wait for it. A client now drops such an emit once the wearer's own part has shown one, and says `missed` (`session/streams.rs`).
 
 **What was considered.** Showing the emit at once to the avatars on the region's roster needs no wait, but a roster lags. Holding later emits until the second letter comes back leaves out attachments, whose two ways have different owners.

@@ -209,6 +209,22 @@ fn an_attachments_emits_keep_one_order_just_after_its_wearer_has_come() {
     known_bug(1701, "out of order", || assert_eq!(heard, ["e1", "e2"], "out of order"));
 }
 
+/// One client has the wearer, and another takes it on while the emit is being saved.
+#[test]
+fn a_stream_that_takes_a_wearer_on_waits_for_no_emit_that_it_has_had() {
+    let Party { mut cluster, table, avatars: [ada, bo, _], .. } = party();
+    for step in 0..60 {
+        let client = cluster.add_client(Principal::operator(), false);
+        cluster.run_for(100 * MS);
+        cluster.follow_region(client, 1, region_of(&table));
+        cluster.run_for(step * MS / 10);
+        cluster.event(&format!("{ada}:worn.hud"), "count", json!([bo])).unwrap();
+        cluster.run_for(1_100 * MS);
+        let told = story(&cluster, client, 0);
+        assert!(!told.contains("missed"), "step {step}: {told}");
+    }
+}
+
 /// Each way is stalled in turn, for less than the second after which a stream says `missed`.
 #[test]
 fn an_attachments_emits_keep_one_order_through_random_stalls() {

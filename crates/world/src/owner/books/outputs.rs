@@ -61,12 +61,11 @@ pub enum Outgoing {
         emit: Box<lanternfall_model::streams::Emit>,
         way: Box<Way>,
     },
-    /// For the streams that show an attachment in the region `home`.
+    /// For an attachment's emit, to the clients that its letter names. No other is told the emit's number.
     Place {
         place: lanternfall_model::streams::Place,
         id: Name,
-        home: Name,
-        number: u64,
+        way: Box<Way>,
     },
     /// News of a region's avatars.
     Roster(Name, Box<lanternfall_model::streams::News>),

@@ -85,7 +85,8 @@ impl Owner {
                     return Vec::new();
                 }
                 fields.extend([(NUMBER, Packed::text(&letter.to_string())), (HOME, Packed::text(&home))]);
-                self.books.emit_with_turn(Outgoing::Place { place: Place::Kept, id: emit.id, home, number: letter });
+                let way = Box::new(Way { letter, home, only: Some(clients) });
+                self.books.emit_with_turn(Outgoing::Place { place: Place::Kept, id: emit.id, way });
                 return fields;
             }
             let is_first = self.readers.last_served.replace(emit.id.clone(), &clients);
@@ -107,8 +108,9 @@ impl Owner {
         match Purpose::split(name) {
             Some((_, Purpose::ToAvatar)) if text_in(args, NUMBER).is_some() => {
                 if let Some(home) = text_in(args, HOME).filter(|_| *outcome != Ok(AT_HOME)) {
-                    let (id, home) = (letter.sender.object.clone(), home.into());
-                    self.books.emit(Outgoing::Place { place: Place::Freed, id, home, number });
+                    let only = Some(BTreeSet::from_iter(served_in(args, home).clients));
+                    let way = Box::new(Way { letter: number, home: home.into(), only });
+                    self.books.emit(Outgoing::Place { place: Place::Freed, id: letter.sender.object.clone(), way });
                 }
             }
             Some((_, Purpose::ToAvatar)) if *outcome == Ok(AT_HOME) && text_in(args, PLACE).is_some() => {}

@@ -148,6 +148,10 @@ impl Stream {
         self.holder.role != Role::Creator && is_of_home && self.is_showing() && self.may_show(id)
     }
 
+    fn is_on(&self, Way { home, only, .. }: &Way, id: &str) -> bool {
+        self.shows_in(home, id) && only.as_ref().is_none_or(|only| only.contains(&self.client))
+    }
+
     fn pause(&mut self, link: &mut Link) {
         if self.paused_at.is_none() {
             (self.paused_at, self.unread_bytes) = (Some(link.now), 0);
@@ -500,9 +504,7 @@ impl Streams {
     /// Sends an emit of one of this shard's objects. One for an avatar comes with its `way`.
     pub fn send_emit(&mut self, spell: u64, emit: &Emit, way: Option<&Way>, books: &Books, link: &mut Link) {
         self.for_each_of(region_of(&emit.id), |stream| {
-            let may_hear = way.is_none_or(|Way { home, only, .. }| {
-                stream.shows_in(home, &emit.id) && only.as_ref().is_none_or(|only| only.contains(&stream.client))
-            });
+            let may_hear = way.is_none_or(|way| stream.is_on(way, &emit.id));
             if spell < stream.spell || !stream.is_showing() || !stream.may_show(&emit.id) || !may_hear {
                 return;
             }
@@ -515,9 +517,10 @@ impl Streams {
     }
 
     /// It goes among the attachment's emits, in their order.
-    pub fn send_place(&mut self, (id, home): (&Name, &str), news: &News, link: &mut Link) {
+    pub fn send_place(&mut self, place: Place, id: &Name, way: &Way, link: &mut Link) {
+        let news = place.news(id, way.letter);
         self.for_each_of(region_of(id), |stream| match stream.lines.has(id) {
-            _ if !stream.shows_in(home, id) => {}
+            _ if !stream.is_on(way, id) => {}
             true => stream.lines.push(id.clone(), Next::Place(news.clone())),
             false => stream.tell(news.clone(), link),
         });
