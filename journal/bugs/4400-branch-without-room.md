@@ -10,9 +10,8 @@
 |---|---|
 | In the turn that was about to have the first effect | Unless a `pcall` will catch it, that turn is undone, and the handler gets the refusal with nothing done |
 | Before another branch's receipt | An open letter counts as an effect, so the call is made again. If all are refused, the handler still ends with nothing done. |
-| Before the verdict of another branch's trade | An open trade counts as an effect, so the target keeps the call |
 | In a callee of a paid handler | With any other branch open, the target keeps the call, and later ones behind it |
-| While other branches only sleep, read or wait for a lock | As in the first row. The rule now asks whether anything stands, and not whether a letter has left. |
+| While other branches only sleep, read, or wait for a lock or a vote | As in the first row. The rule now asks whether anything stands, and not whether a letter has left. |
 
 **Failed try.** The first fix asked only whether some call had been refused and some branch had failed. A tester found that it skipped a `pcall` around the `world.all`, and hid a branch's own error.
 

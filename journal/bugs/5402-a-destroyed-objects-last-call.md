@@ -4,14 +4,16 @@
 
 | It showed | Cause | Fix |
 |---|---|---|
-| A lot's timer destroyed it and filed its result in a full shard. The write or call was dropped, and no list had it. | The list of effects that make a letter patient lacked `world.destroy`. It also lacked cancels, watches, sensors and emits for an avatar. | Whatever else a turn does counts, apart from a plain emit (`running/queued_calls.rs`). |
+| A lot's timer destroyed it and filed its result in a full shard. The write or call was dropped, and no list had it. | The list of effects that make a letter patient lacked `world.destroy`. | It has that now (`running/queued_calls.rs`) |
 | The same, with a short timeout | Only a handler with an object could wait for room | One that has let go of its object may too |
 | A paid caller timed out while such a callee waited its turn | Word of a wait needed the callee's object, to know its creator | The handler says whose it is |
 
 An outage lost such a letter too, since one that has timed out is not sent again. It now stays in the outbox until it lands (`running/waits.rs`).
 
+**Failed try.** Counting every other action too, and open trades. A tester showed that a cancel which finds no timer, or a trade that fails, is no effect. Such a handler's call was kept, but got no more time, so a clean refusal became a timeout.
+
 **What this leaves.** An object's list ends with it. So if the callee raises an error, or the handler had more to do after a timeout, only its caller and the creator's log hear of that.
 
-**Tests.** In `stories/room.rs`: `the_last_call_of_a_handler_that_destroys…`, `the_last_letter_of…` and `a_paid_call_outlasts_a_moving_line…`.
+**Tests.** In `stories/room.rs`: `the_last_call_of_a_handler_that_destroys…`, `the_last_letter_of…`, `an_event_whose_other_actions_change_nothing…` and `a_paid_call_outlasts_a_moving_line…`.
 
-**Cost.** A handler whose only effect is a cancel that found no timer now waits for room too.
+**Cost.** None.

@@ -10,6 +10,9 @@ And a start whose call waited in a moving line timed out after 2 s, which ended 
 **Fix.** A start's callee now waits for room as any handler does. Its calls, and the start's, have their time anew in a moving line. A start itself still fails for lack of room,
 so its events get that error at once, and paid callers are kept.
 
+**The first fix** made a new bug, which a tester found. A start that called inside `pcall` got no more time while its callee waited. But a start cannot catch a default timeout, so it failed, and so did its paid caller.
+Such a call now has its time anew, and a start's callee with no effect is refused at once, as before.
+
 **Tests.** `a_starts_callee_waits_for_room…` and `a_paid_call_outlasts_a_moving_line…`, in `stories/room.rs`.
 
 **Cost.** An event waits for as long as its object's start waits in a line, or for a callee that lacks room. It used to get the start's `timeout` after 2 s.

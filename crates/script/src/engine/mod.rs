@@ -282,6 +282,11 @@ impl Engine {
         handler.0.run.catches(&self.store.heaps[self.store.modules[handler.0.module].heap], ticket)
     }
 
+    /// Whether the script has given this open call a `timeout_ms`.
+    pub fn names_timeout(&self, handler: &Handler, ticket: Ticket) -> bool {
+        handler.0.run.names_timeout(ticket)
+    }
+
     /// An error of a branch's call that will end a suspended handler once its other branches have ended.
     pub fn find_uncaught(&self, handler: &Handler, is_wanted: impl Fn(&Error) -> bool) -> Option<Error> {
         let heap = &self.store.heaps[self.store.modules[handler.0.module].heap];

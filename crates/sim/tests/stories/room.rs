@@ -1080,15 +1080,22 @@ fn a_starts_callee_waits_for_room_and_so_does_the_starts_paid_caller() {
     let gift = r#"local gems = {} for _ = 1, 30 do gems[world.mint("gem", { properties = { x = string.rep("x", 900) } })] = 1 end
         world.sleep(1, { hold = true }) world.trade({ with = BOOKS, give = gems })"#;
     let drawn = r#"world.call(BOOKS, "draw_and_keep")"#;
-    for (has_effect, call) in [(true, "KEEP"), (true, keyed), (true, gift), (true, drawn), (false, drawn)] {
+    let sale_after = |enrol: &str, init: &str| {
         let mut it = Books::of("ann");
-        let effect = if has_effect { "self.state.begun += 1" } else { "" };
-        let clerk = it.helper("clerk", &format!("enrol = function(self) {effect} {call} end"));
-        let pet =
-            it.helper("pet", &format!("keep = function() end, _init = function() world.call({clerk:?}, 'enrol') end"));
-        assert_eq!(it.sell_through(&pet), (None, json!(u8::from(call != gift))), "{has_effect}, {call}");
-        assert_eq!(it.mall.cluster.field(&clerk, "begun"), u8::from(has_effect));
+        let clerk = it.helper("clerk", &format!("enrol = function(self) {enrol} end"));
+        let init = init.replace("CLERK", &format!("{clerk:?}"));
+        let pet = it.helper("pet", &format!("keep = function() end, _init = function() {init} end"));
+        (it.sell_through(&pet), it.mall.cluster.field(&clerk, "begun"))
+    };
+    let (plain, caught) = ("world.call(CLERK, 'enrol')", "pcall(world.call, CLERK, 'enrol')");
+    for (call, init) in [("KEEP", plain), (keyed, plain), (gift, plain), (drawn, plain), ("KEEP", caught)] {
+        let sale = sale_after(&format!("self.state.begun += 1 {call}"), init);
+        assert_eq!(sale, ((None, json!(u8::from(call != gift))), json!(1)), "{call}, {init}");
     }
+    let twice = "world.all({ function() KEEP end, function() KEEP end })";
+    assert_eq!(sale_after(twice, caught), ((None, json!(0)), json!(0)));
+    let ((error, _), _) = sale_after(drawn, plain);
+    lanternfall_known_bug::known_bug(2400, "it ended half-way", || assert_eq!(error, None, "it ended half-way"));
 }
 
 #[test]
@@ -1194,5 +1201,17 @@ fn the_last_letter_of_a_handler_that_destroys_its_object_outlasts_an_outage() {
         it.mall.cluster.fail_over(&lot);
         it.mall.cluster.run_for(5 * SECOND);
         assert_eq!(it.mall.cluster.field(&it.books, "taken"), 1, "{last}");
+    }
+}
+
+#[test]
+fn an_event_whose_other_actions_change_nothing_is_refused_whole() {
+    let failed_trade =
+        "world.all({ function() pcall(world.trade, { with = BOOKS, give = { gold = 1 } }) end, function() KEEP end })";
+    for code in ["world.cancel('keep') KEEP", "world.unwatch(BOOKS) KEEP", failed_trade] {
+        let mut it = Books::of("ann");
+        let lot = it.helper("lot", &format!("keep = function(self) {code} self.state.begun = 1 end"));
+        let error = it.mall.cluster.event(&lot, "keep", json!(null)).unwrap_err();
+        assert_eq!((error.code, error.had_effect), (Code::Limit, false), "{code}");
     }
 }

@@ -91,7 +91,10 @@ impl Owner {
     fn answer_call(&mut self, handler: &mut Handler, ticket: Ticket, engine: &mut Engine, cx: &mut Context) {
         self.note_stack(handler, ticket, engine, cx);
         let (frame, before) = (handler.take_frame(), self.books.revision);
-        self.review_queued_call(handler, ticket, || engine.catches(&frame, ticket), cx);
+        // One that may stall sits out a default timeout, even inside `pcall`.
+        let may_stall = handler.may_stall();
+        let is_caught = || engine.catches(&frame, ticket) && (!may_stall || engine.names_timeout(&frame, ticket));
+        self.review_queued_call(handler, ticket, is_caught, cx);
         let mut paused = handler.draft.as_mut().and_then(|draft| draft.paused.take());
         if paused.is_some() {
             self.end_pause(handler, ticket, cx);

@@ -31,26 +31,21 @@ impl Handler {
         is_caught: impl Fn(Ticket) -> bool,
     ) -> (Vec<Ticket>, Patience) {
         let is_letter = |call: &Call| matches!(call, Call::Write { .. } | Call::Call { .. });
+        // Any other action may turn out to change nothing, and its handler would then get no word of a wait.
         let stands = |call: &Call| {
             matches!(call, Call::Send { .. } | Call::Set { .. } | Call::Spawn { .. } | Call::Supply { .. })
                 || matches!(call, Call::Timer { .. } | Call::Destroy)
                 || matches!(call, Call::Emit(emit) if emit.keep)
         };
-        let may_stand =
-            |call: &Call| !is_letter(call) && !matches!(call, Call::Emit(emit) if !emit.keep && emit.to.is_none());
         let has_effect = self.progress.trace == Trace::Stands
             || patch.has_fields()
             || self.recall.trade.is_some()
             || calls.iter().any(|(_, call)| stands(call));
-        // An open trade may have its verdict before any letter has its receipt.
-        let may_have_effect = has_effect
-            || calls.iter().any(|(_, call)| may_stand(call))
-            || self.progress.waits.iter().any(|wait| matches!(wait.on, Awaited::Trade { .. }));
         let letters = calls.iter().filter(|(_, call)| is_letter(call));
         let has_key = |call: &Call| matches!(call, Call::Write { key: Some(_), .. } | Call::Call { key: Some(_), .. });
         let patience = match self.patience {
-            _ if may_have_effect => Patience::Always,
-            Patience::Never if !self.is_for_start() => return Default::default(),
+            _ if has_effect => Patience::Always,
+            Patience::Never => return Default::default(),
             // Another branch may have an effect, and then it cannot be kept in its letter's place.
             _ if letters.clone().count() + self.progress.waits.len() > 1 => Patience::Always,
             // A key would take `IfDrawn` for a wish to keep no failure.
@@ -58,7 +53,7 @@ impl Handler {
             _ => Patience::IfDrawn,
         };
         // A letter cannot say both that wish and `Always`.
-        let frees_keys = self.may_stall() || (self.may_be_tried_again() && !has_effect);
+        let frees_keys = self.may_stall();
         let vital = letters.filter(|(ticket, call)| !(is_caught(*ticket) || (frees_keys && has_key(call))));
         (vital.map(|(ticket, _)| *ticket).collect(), patience)
     }
