@@ -16,6 +16,8 @@ A knock is then waived, so the call is served if its callee can pass.
 | Count how often a holder lets go | One at a busy object does so for many letters, and each of those finishes |
 | Count how often a letter is let in | It may be giving way to older knocks elsewhere, which finish |
 
+The model of the rule has no such count and no such case. The fix only changes which of its partings is chosen.
+
 **Tests.** `a_crowd_of_paid_calls_in_rings…` and `two_callees_that_need_each_others_callers…`, in `stories/circles.rs`.
 
 **Cost.** None. The simulated crowd makes three to five times as many sales.
