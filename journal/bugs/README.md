@@ -564,17 +564,13 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4303](4303-a-restored-reader-hears-of-its-guess.md) | After a restore, a reader can get `conflict` for a call that it should only make again | Fixed |
 | [5200](5200-an-old-command-hangs-on-a-restored-world.md) | 0.2.0's `backup` waited a minute on a restored world, and blamed a shard | Fixed |
 | [5201](5201-large-tokens-stop-a-restore.md) | Tokens with many regions stopped `restore --keep-tokens` | Fixed |
-| [4403](4403-lock-behind-a-wait-for-room.md) | A paid handler ends half-way behind a lock whose holder waits for room | Open |
 | [5402](5402-a-destroyed-objects-last-call.md) | The last call of a handler that destroyed its object did not wait | Fixed |
 | [5403](5403-starts-did-not-wait.md) | A start and its callees waited neither for room nor for their turn | Fixed |
 | [5202](5202-a-restore-revokes-its-own-token.md) | `restore --keep-tokens` revoked the token that it ran with | Fixed |
-| [4403](4403-lock-behind-a-wait-for-room.md) | A paid handler ends half-way behind a lock whose holder waits for room | Open |
-| [4706](4706-timers-slip-after-a-hidden-pause.md) | A timer can be early, or off its beat, after a hidden pause | Open |
-| [4707](4707-bystanders-are-refused-beside-a-dead-shard.md) | Healthy requests are refused while a shard stays down | Open |
-| [4403](4403-lock-behind-a-wait-for-room.md) | A paid handler ends half-way behind a lock whose holder waits for room | Open |
 | [4706](4706-timers-slip-after-a-hidden-pause.md) | A timer can be early, or off its beat, after a hidden pause | Fixed |
 | [4707](4707-bystanders-are-refused-beside-a-dead-shard.md) | Healthy requests are refused while a shard stays down | Fixed |
 | [4708](4708-two-waits-with-no-known-cause.md) | Two waits that no rule explains | The checkers were wrong |
 | [4709](4709-first-uses-are-slower-beside-a-paused-node.md) | First uses of scripts are slower while a node is paused | Open |
 | [5300](5300-phase-misses-a-timer-in-retry.md) | `phase` judged a tick that waited for another timer's retry | The checker was wrong |
 | [5301](5301-a-reader-holds-for-a-known-outage.md) | A reader kept its object's gate for a shard that was known to be down | Fixed |
+| [5302](5302-a-line-behind-a-slow-leaf-stops-refusing.md) | A line behind a slow but healthy leaf stopped refusing early | Fixed |

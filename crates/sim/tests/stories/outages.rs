@@ -262,3 +262,29 @@ fn a_reader_keeps_no_gate_for_a_shard_that_its_node_knows_to_be_down() {
     assert!(sets.iter().all(|(_, set)| matches!(it.cluster.outcome(*set), Some(Ok(_)))));
     assert!(slowest < 100 * MS, "one took {} ms", slowest / MS);
 }
+
+/// Bug 5302. Each letter is overdue before its answer comes, and yet its shard is up.
+#[test]
+fn a_line_behind_a_slow_but_healthy_leaf_still_refuses_early() {
+    let source = "return {
+        sell = function(self, event)
+            if self.state.sold >= 1000 then return false end
+            world.call(event.args, 'check')
+            self.state.sold += 1
+        end,
+        check = function() world.sleep(400) end,
+    }";
+    let mut cluster = world_of(Setup::new(5, 1));
+    cluster.deploy("counter", source).unwrap();
+    let [counter, leaf] = [1, 2].map(|node| cluster.id_on(node, "counter"));
+    for id in [&counter, &leaf] {
+        cluster.create(id, Some("counter"), json!({ "sold": 0 }), &[]).unwrap();
+    }
+    let sales = Vec::from_iter((0..200).map(|_| {
+        cluster.run_for(100 * MS);
+        cluster.submit(0, Call::new(counter.clone(), event_op("sell", json!(leaf), None, None)).timeout_ms(2_000))
+    }));
+    let codes = Vec::from_iter(sales.into_iter().map(|sale| cluster.wait(sale).err().map(|error| error.code)));
+    let [sold, timeouts] = [None, Some(Code::Timeout)].map(|code| codes.iter().filter(|it| **it == code).count());
+    assert!(sold >= 45 && timeouts <= 10, "{sold} sold, and {timeouts} timed out");
+}

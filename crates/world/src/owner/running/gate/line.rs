@@ -48,6 +48,7 @@ pub struct Waiter {
     pub alarm_ms: Option<u64>,
     shelf: Option<Shelf>,
     bars: bool,
+    is_stranded: bool,
     /// The client whose later requests it bars.
     client: Option<Client>,
 }
@@ -75,8 +76,8 @@ pub struct Line {
     pub writes: usize,
     /// How many wait for other owners' answers, and so side by side.
     askers: usize,
-    /// How many handlers wait for the object itself, and not for an overdue letter. Only they would go before a newcomer.
-    queued: usize,
+    /// How many other handlers wait for a letter to a shard that is down. A newcomer would pass them.
+    stranded: usize,
 }
 
 impl Line {
@@ -86,12 +87,23 @@ impl Line {
 
     /// About how long a newcomer would wait.
     pub fn wait_time(&self) -> Micros {
-        self.pace.turn_time() * self.queued as u64
+        self.pace.turn_time() * self.queued() as u64
+    }
+
+    fn queued(&self) -> usize {
+        self.waiters.len() - self.askers - self.writes - self.stranded
+    }
+
+    /// Only for a handler that waits for the object itself.
+    pub fn set_stranded(&mut self, place: u64, is_stranded: bool) {
+        let waiter = self.waiters.get_mut(&place).expect("it is in the line");
+        self.stranded -= usize::from(std::mem::replace(&mut waiter.is_stranded, is_stranded));
+        self.stranded += usize::from(is_stranded);
     }
 
     /// Someone is about to join. A line with no queue has been idle, however long others have waited in it.
     pub fn restart_pace_if_idle(&mut self, now: Micros) {
-        if self.queued == 0 {
+        if self.queued() == 0 {
             (self.served, self.pace) = (now, Pace::default());
         }
     }
@@ -127,13 +139,15 @@ impl Line {
         self.firm_clients.extend(client.map(|it| (it.session, place)));
         self.writes += usize::from(matches!(who, Who::Write(_)));
         self.askers += usize::from(matches!(need, Need::Answer));
-        self.waiters.insert(place, Waiter { who, need, alarm_ms: None, shelf: None, bars: false, client });
+        self.waiters
+            .insert(place, Waiter { who, need, alarm_ms: None, shelf: None, bars: false, is_stranded: false, client });
     }
 
     pub fn leave(&mut self, place: u64) -> Option<Waiter> {
         self.waiters.get(&place)?;
         self.file(place, None);
         self.set_bars(place, false);
+        self.set_stranded(place, false);
         self.woken.take_if(|woken| *woken == place);
         let waiter = self.waiters.remove(&place)?;
         if let Some(Client { session, .. }) = waiter.client {
@@ -148,6 +162,7 @@ impl Line {
 
     pub fn change_need(&mut self, place: u64, need: Need) {
         self.set_bars(place, false);
+        self.set_stranded(place, false);
         self.askers += usize::from(matches!(need, Need::Answer));
         let old = std::mem::replace(&mut self.waiters.get_mut(&place).expect("it is in the line").need, need);
         self.askers -= usize::from(matches!(old, Need::Answer));
@@ -213,9 +228,6 @@ impl Line {
         let waiter = self.waiters.get_mut(&place).expect("it is in the line");
         if std::mem::replace(&mut waiter.bars, bars) == bars {
             return;
-        }
-        if matches!(waiter.who, Who::Handler(_)) && !matches!(waiter.need, Need::Answer) {
-            self.queued = if bars { self.queued + 1 } else { self.queued - 1 };
         }
         let index = if bars { Index::add } else { Index::remove };
         let list = |set: &mut BTreeSet<u64>| if bars { set.insert(place) } else { set.remove(&place) };

@@ -93,6 +93,10 @@ impl Sharing {
         self.at(rank).handler
     }
 
+    pub fn target_at(&self, rank: Rank) -> Option<&Name> {
+        if let Role::Declared { to, .. } = &self.at(rank).claim.role { Some(to) } else { None }
+    }
+
     fn patience_ms(&self) -> u64 {
         OVERDUE_MS.max(OVERDUE_TRIPS * self.usual_trip_ms)
     }

@@ -37,8 +37,8 @@ pub struct Seat {
     /// It has waited for declared letters to an object that it reads or trades with.
     pub(super) has_met_letters: bool,
     has_waited: bool,
-    /// It has waited for a server that may have failed, which says nothing of the line's pace.
-    was_overdue: bool,
+    /// It has waited for a shard that is down, which says nothing of the line's pace.
+    was_stranded: bool,
     in_line_since_ms: Option<u64>,
     /// It has asked a question, or has come behind an event of its client's that has.
     leads_client: bool,
@@ -275,6 +275,8 @@ impl Owner {
             _ => None,
         };
         let is_overdue = overdue_ms.is_some_and(|ms| ms <= now_ms);
+        let is_stranded = matches!(blocker, Blocker::Declared(rank) if handler.is_some()
+            && gate.sharing.target_at(rank).is_some_and(|to| cx.link.is_down(cx.link.routes.shard_of(to))));
         let lets_go = is_overdue
             && blocker != Blocker::Answer
             && handler.is_some_and(|handler| gate.holders.is_only_a_draft(handler));
@@ -283,7 +285,7 @@ impl Owner {
         if let Some(id) = handler {
             let mut handler = self.running.handlers.by_id.remove(&id).expect("just seen");
             let seat = &mut handler.draft.as_mut().expect("it waits").seat;
-            seat.was_overdue |= is_overdue;
+            seat.was_stranded |= is_stranded;
             alarms[0] = seat.run_time(blocker == Blocker::Answer, now_ms);
             let waited_ms = now_ms - *seat.in_line_since_ms.get_or_insert(now_ms);
             insists = blocker != Blocker::Answer && waited_ms >= YIELDING_MS && handler.dropped_at_ms().is_none();
@@ -325,6 +327,7 @@ impl Owner {
         let line = &mut self.gate_mut(key).line;
         line.file(place, Some(shelf));
         line.set_bars(place, !is_overdue || insists);
+        line.set_stranded(place, is_stranded);
         if let Blocker::Waiter(ahead) = blocker
             && matches!(line.need_at(ahead), Some(Need::Answer))
         {
@@ -389,13 +392,13 @@ impl Owner {
         let Some(draft) = &mut handler.draft else { return };
         let was_waiting = draft.obstacle == Some(Obstacle::Gate);
         let was_served = std::mem::take(&mut draft.seat.has_waited) && !was_waiting;
-        let was_overdue = std::mem::take(&mut draft.seat.was_overdue);
+        let was_stranded = std::mem::take(&mut draft.seat.was_stranded);
         if was_waiting {
             self.take_from_line(&key(&handler.start), handler.place());
         }
         if was_served && let Some(gate) = self.gates_mut().by_object.get_mut(&key(&handler.start)) {
             let took = cx.link.now - std::mem::replace(&mut gate.line.served, cx.link.now);
-            if !was_overdue {
+            if !was_stranded {
                 gate.line.pace.note(took);
             }
         }
