@@ -4,6 +4,43 @@ A fix may not weaken the test that it has to pass. So independent reviews, which
 They judged by reading, except where [a fault was planted](#planted-faults).
 Each verdict speaks of the bugs as they were then. Many have since been fixed, and [their list](bugs/README.md) says which.
 
+## From 813381b5 on
+
+The reader wrote none of these changes, and went through every removed or altered line. They were judged by reading, and no fault was planted. None hides a loss or a wrong answer.
+Tests that only lost a mark or gained cases are left out.
+
+### Eased, or promised more weakly
+
+| Change | What it lets through | Verdict |
+|---|---|---|
+| `line` lets a lock's holder pass while a callee waits for a lock and a rival knocks (seed 103005714) | Such an overtaker, even if the callee waits for another lock | A new allowance. It is needed, since that holder parts a circle, but too wide. It should compare the locks' names |
+| `errors` frees a request's place in a full session 4% of its timeout late (seed 91006885) | That much more of a wait for room, also behind a request that got `expired` | A new allowance. It is needed, since an owner allows for drift, and a story bounds it at 2.5%. It should cover only `timeout` |
+| `phase` counts a freeze within a takeover as its owner's (seed 103001635) | A tick that is late by that freeze | A wider allowance, and stands. The promises assume that no pause is hidden, and an early tick still fails |
+| A story of that freeze took the place of the marked seed | It asserts the late tick as right, though the known issues list it | Less strict. That assertion should be marked as bug 34's |
+| Bug 2400's marked story has a rival with a short timeout, and waits 3 s for room | A half-way end at 1000 ms beside a plain rival, which is the case that it had marked | A changed workload. The old case should run beside the new ones |
+| The story before it expects a half-way end at 100 ms, where it had 1000 | Nothing new. It still asserts the rest of bug 2400 as right | Stands. The longer timeout no longer ends so |
+| A start's callee that has no effect, and whose own callee draws, has a mark again | A paid caller that ends half-way | Stands. [Its fix](bugs/5403-starts-did-not-wait.md) made a worse bug and was undone. The case is listed |
+| script-api.md gives a start's call, and one with a short timeout, its time anew in a wait for room | A longer wait in place of an error | A changed rule, and stands. Its advice to use `pcall` does not hold for a start |
+| http-api.md tries a load's later rounds afresh until an upgrade is finished | Objects from a refused load's late copy, as in 0.2.0 | A weaker promise, and the cost of [bug 5500](bugs/5500-a-resumed-load-gets-a-false-exists.md)'s fix. It is listed, but has no marked case of its own |
+| The changelog no longer says that a change that applied is never called `denied` | That answer, after a balancer's copy | A warning, and no fix. [The bug](bugs/5501-a-balancers-copy-meets-a-refused-token.md) is marked and listed |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `phase` begins its free spell anew after a timer's failure (seed 120000552) | The checker was wrong. The manual has that wait, the ticks are judged as before, and the spell must still come in time |
+| `open_seeds.rs` is gone | Other changes had shifted its seeds. Each of the four has a story, and the early timer's is of a fix |
+| The story of a lock behind a wait for room | Stricter. It waits 99 s where it had 36, in four shapes, and no sale may end half-way |
+| The stories of bugs 2103, 4303 and 4503 | Stricter. Each keeps its old case, and has more or asks for an exact answer |
+| The marks of bugs 1701 and 2103 have moved | As strict. The old cases pass with no mark, and the new ones show what is left |
+| `accounts.luau` keeps one more equal emit, after a sleep | Stricter. It needs a key of its own |
+| `messages.rs` wants a blank line after the cursor, and `calls.rs` a comma after `reply: None` | As strict, under a changed format |
+| The log's `run_both` no longer cuts a longer stall short | As strict. The old tests draw the same episodes, and the new one has its own seeds |
+| The tests' `Cluster` holds its ports, and kills only its own processes | As strict. `up --port 0` on an old folder has a test of its own |
+| The known issues lose bugs 4303, 4403, 4503 and 4707, and narrow 1701, 2103, 3703 and 4400 | Each has a story that passes |
+
+The new tests on real processes were also read for ways to fail on a busy machine, and none was found. The six in `http` and `upgrade` passed six times out of six, side by side on two cores.
+
 ## From db3fe5cb on
 
 The reader wrote none of these changes, and went through every removed or altered line. They were judged by reading, and no fault was planted. None hides a loss.
