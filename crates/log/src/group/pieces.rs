@@ -72,6 +72,7 @@ impl Group {
     pub(super) fn on_want_piece(&self, cx: &mut Context, from: Replica, after: Position, offset: u64) {
         let store = self.raft.store();
         if self.owner.is_none()
+            || self.lapse.is_some()
             || !(store.base_index()..store.last()).contains(&after.index)
             || !self.raft.raft_log.match_term(after.index, after.term)
         {

@@ -41,3 +41,14 @@ fn a_log_that_holds_an_unsaved_large_entry_recovers_after_a_restart() {
         assert_recovers(sim);
     }
 }
+
+/// It may have been set back, and then has another entry in the place of the one that is asked for.
+#[test]
+fn an_owner_that_wakes_sends_no_piece_before_it_has_asked_for_news() {
+    let mut sim = Sim::settled(1, Setup { round_trip: 10 * MS, proposal_gap: 0, ..Setup::default() });
+    sim.process(0).propose(0, vec![0; 5 << 20]);
+    sim.run_for(8 * MS);
+    sim.node(0).paused_until = sim.now + 1500 * MS;
+    sim.run_for(2 * SECOND);
+    assert!(sim.largest_burst < 1 << 20);
+}
