@@ -8,7 +8,13 @@ In all ten, a first process had run on beyond a cut from its twin, and come back
 
 **Fix.** It takes a new boot id then and there, so later refusals are not of it.
 
-**Left.** If no roll shows it the twin, a bystander's refusal is the first word of it. Nothing is lost, and `status` names the node to start. The simulator excuses a bare quorum from serving after such word. Without that excuse, [about one seed in 4,000 stalls](../lapses.md#long-runs), and one of CI's.
+**Left.** If no roll shows it the twin, a bystander's refusal is the first word of it. Nothing is lost, and `status` names the node to start. The simulator excuses a bare quorum from serving after such word. Without that excuse, [about one seed in 4,000 stalls](../lapses.md#long-runs), and one of CI's. It does require that the shard then serves or names a dead member.
+
+| Weighed for the rest | Why not |
+|---|---|
+| A node forgets the replaced boots of one that shares no shard with it | Its refusal can be all that stops a process that [runs on](2008-two-running-processes.md) beside an old disk |
+| The word only makes the proofs lapse | The bystander must then take the same boot back. The copies of scripts rely on a new boot id after any twin, and could not be argued safe without one. |
+| Nodes keep greeting all that they have met | The word still comes late after a long cut, and in one traced seed the members died within half a second of the twin |
 
 **Cost.** All of the node's shards catch up again, as they did after the refusal.
 

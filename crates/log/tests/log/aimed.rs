@@ -7,6 +7,7 @@
 use crate::outdated::copies;
 use crate::random::run_seeds;
 use crate::sim::{MemoryDisk, Random, Setup, Sim};
+use lanternfall_log::GroupStatus;
 use lanternfall_model::{MS, Micros, NodeId, SECOND, ShardId};
 
 const NODES: NodeId = 10;
@@ -270,12 +271,17 @@ impl Plot {
         }
         if self.fresh_starts() == before {
             self.mend(0, Some(&target));
+        } else {
+            let names_the_dead = |it: &GroupStatus| it.waits_for.is_some_and(|wait| dead.contains(&wait.node));
+            self.sim.wait(60 * SECOND, 200 * MS, |sim| {
+                sim.owner(0).is_some() || (0..NODES).any(|id| sim.status(id).iter().any(names_the_dead))
+            });
         }
         dead.iter().for_each(|id| self.sim.start(*id));
         self.mend(0, Some(&target));
     }
 
-    /// To hear of an earlier twin counts as a restart, which is a wait of bug 2006.
+    /// To hear of an earlier twin counts as a restart, which is a wait of bug 2006. The shard must then name a node to start.
     fn fresh_starts(&self) -> usize {
         self.sim.nodes.iter().flat_map(|node| &node.notes).filter(|note| note.contains("another process")).count()
     }
