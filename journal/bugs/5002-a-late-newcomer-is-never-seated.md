@@ -4,10 +4,12 @@
 
 Under steady writes, a node with syncs of 110 ms or a round trip of 160 ms got every entry, and stayed a learner. Its drain or new disk never ended, and one more failure stopped the shard with three members up.
 
-**Cause.** A learner was promoted only if it had all that was committed one tick ago, which is 75 ms. A steady lag never passes that test. A group that shrinks asked the same of those that stay.
+**Cause.** A learner was promoted only if it had all that was committed one tick ago, which is 75 ms. A steady lag never passes that test.
 
-**Fix.** It is also enough to have had, twice in a row, all that was committed a second before. A handover keeps the strict test, since its successor must have every entry.
+**Fix.** It is also enough to have had, twice in a row, all that was committed a second before, if three of the new voters pass the strict test. A handover and a group that shrinks keep the strict test.
 
-**Cost.** Such a node is seated after two or three seconds. If a commit then needs it, the commit waits for it. One that stays over a second behind is still not seated.
+**Wrong try.** At first any voter passed by the looser test. Beside a dead member, a node too far away for a lease then took a healthy voter's place in the quorum, and the shard stopped. A tester showed that for a swap and for a group that shrinks.
 
-**Test.** `a_newcomer_that_always_answers_late_is_seated_under_steady_writes` in `crates/log/tests/log/members.rs`.
+**Cost.** Such a node is seated after two or three seconds. One that stays over a second behind, or that the quorum would need, is seated only in a lull, as in 0.2.0. If it is too far away for a lease and the quorum needs it, the shard then stops until the dead member is back.
+
+**Tests.** `a_newcomer_that_always_answers_late_is_seated_under_steady_writes` and the next, in `crates/log/tests/log/members.rs`.
