@@ -57,15 +57,16 @@ A quorum is three, of four voters or five. A member is *proven* once it has caug
 
 | Fix taken out | Those of CI's seeds that then fail a check of safety |
 |---|---|
-| 1000: an heir takes changes of members from followers | 1 |
+| 1000: an heir takes changes of members from followers | 3 |
 | 1001: only a first election consults the map | 2 |
-| 1002: replaced boots are taken back, with no roll and no lapses | 237 |
+| 1002: replaced boots are taken back, with no roll and no lapses | About 270 |
 | The roll alone | 84 |
 | Lapses alone | 102 |
-| 1003: every split counts as the first, and its election consults no one | 86 |
+| 1003: every split counts as the first, and its election consults no one | About 180 |
 | 4000: an owner doubts no peer that returns | 27 |
+| 5000: a new owner goes by gaps in its voters' messages | 1 |
 
-This simulator has no directory, so it cannot show [bug 1007](bugs/1007-directory-behind-the-map.md), which has a story in the other.
+The rows for the roll, lapses and 4000 are from the 550 seeds before bug 5000. This simulator has no directory, so it cannot show [bug 1007](bugs/1007-directory-behind-the-map.md), which has a story in the other.
 [Long runs](lapses.md#long-runs) have all fixes in.
 An earlier run had lost entries in seeds 301369 and 314756, where two voters restarted and forgot a twin within its first second.
 
