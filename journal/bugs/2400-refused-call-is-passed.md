@@ -26,6 +26,7 @@ A call with a short timeout is kept too. Word of that goes within 40 ms, and fro
 | It was posted before the handler's first effect, by a branch of `world.all` | A handler with no effect should be refused, and not wait |
 | Its handler's only effect is a cancel, a watch, a sensor or an emit for an avatar, in the same turn | Those may change nothing, and keeping their calls [failed](5402-a-destroyed-objects-last-call.md) |
 | A start's callee has had no effect | The start may want to catch the refusal ([bug 5403](5403-starts-did-not-wait.md)) |
+| A restore during the wait, in a chain that has drawn | A tester showed it, and 0.2.0 does the same. It was not traced, and has no marked test. |
 | After ten minutes in others' way | It may be in the way of the letter that would make room |
 
 **Tests.** `a_paid_handler_finishes_though_a_later_write_was_on_its_way_when_its_own_was_refused` and the next three in `stories/room.rs`, of which the first has a marked assertion; `a_paid_call_waits_for_a_callee_that_has_drawn…`. The story before them expected the half-way end, and now does so of a write with a timeout of 100 ms.

@@ -357,6 +357,13 @@ fn a_paid_handler_finishes_though_a_later_write_was_on_its_way_when_its_own_was_
 
 #[test]
 fn so_does_one_whose_write_has_a_short_timeout() {
+    let mut it = Books::of("ann");
+    let first = it.mirror_within(1_000, &"x".repeat(30_000));
+    it.post("mirror", "newer");
+    it.mall.cluster.run_for(500 * MS);
+    it.make_room();
+    assert_eq!(code(it.mall.cluster.wait(first)), None, "it ended half-way");
+
     let error_within = |timeout_ms| {
         let mut it = Books::of("ann");
         let first = it.mirror_within(timeout_ms, &"x".repeat(30_000));
@@ -1214,4 +1221,17 @@ fn an_event_whose_other_actions_change_nothing_is_refused_whole() {
         let error = it.mall.cluster.event(&lot, "keep", json!(null)).unwrap_err();
         assert_eq!((error.code, error.had_effect), (Code::Limit, false), "{code}");
     }
+}
+
+#[test]
+fn an_event_whose_only_effect_is_a_cancel_waits_for_a_callee_that_has_drawn() {
+    let mut it = Books::of("ann");
+    let close = "close = function() world.cancel('close') world.call(BOOKS, 'draw_and_keep') end";
+    let lot = it.helper("lot", &format!("{close}, open = function() world.after(1e6, 'close') end"));
+    it.mall.cluster.event(&lot, "open", json!(null)).unwrap();
+    let event = it.mall.cluster.begin_event(&lot, "close", json!(null));
+    it.mall.cluster.run_for(SECOND);
+    it.make_room();
+    let is_half_done = it.mall.cluster.wait(event).is_err_and(|error| error.had_effect);
+    lanternfall_known_bug::known_bug(2400, "it ended half-way", || assert!(!is_half_done, "it ended half-way"));
 }
