@@ -568,8 +568,6 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [5402](5402-a-destroyed-objects-last-call.md) | The last call of a handler that destroyed its object did not wait | Fixed |
 | [5403](5403-starts-did-not-wait.md) | A start and its callees waited neither for room nor for their turn | Fixed |
 | [5202](5202-a-restore-revokes-its-own-token.md) | `restore --keep-tokens` revoked the token that it ran with | Fixed |
-| [4706](4706-timers-slip-after-a-hidden-pause.md) | A timer can be early, or off its beat, after a hidden pause | Open |
-| [4707](4707-bystanders-are-refused-beside-a-dead-shard.md) | Healthy requests are refused while a shard stays down | Open |
 | [4706](4706-timers-slip-after-a-hidden-pause.md) | A timer can be early, or off its beat, after a hidden pause | Fixed |
 | [4707](4707-bystanders-are-refused-beside-a-dead-shard.md) | Healthy requests are refused while a shard stays down | Fixed |
 | [4708](4708-two-waits-with-no-known-cause.md) | Two waits that no rule explains | The checkers were wrong |
