@@ -22,4 +22,4 @@ The promises assume that no such pause is hidden, and do allow one wall clock to
 In seed 103001635, the only machine stood still for 725 and 513 ms, and a repeating timer then ticked 1.1 s late. An owner whose clock stands still loses that time for good, since it cannot tell that from a step of its wall clock, and to make it up could end timers early.
 The simulator's `phase` has always allowed for that. But the second pause fell within a slow takeover, where the shard's clock already runs, and `phase` counted only owners that served. It now counts both.
 
-**Tests.** `a_timer_that_is_set_between_a_freeze_and_a_split_does_not_make_the_freeze_up` in `stories/stops.rs`, whose timer was 2.5 s early, and `a_freeze_within_a_takeover_makes_no_timer_early_and_a_tick_late_only_by_its_length`.
+**Tests.** `a_timer_that_is_set_between_a_freeze_and_a_split_does_not_make_the_freeze_up` in `stories/stops.rs`, whose timer was 2.5 s early, and `a_freeze_within_a_takeover_makes_no_timer_early_and_a_tick_late_only_by_its_length`, which marks the late tick as part of [bug 34](34-hidden-pause.md).

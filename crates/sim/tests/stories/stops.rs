@@ -2,6 +2,7 @@
 
 use crate::restore::back_up;
 use crate::world::{World, world};
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::protocol::{Admin, Op};
 use lanternfall_model::{Code, MAP_OBJECT, MS, Micros, Name, SECOND};
 use lanternfall_sim::cluster::{Cluster, Crash, Setup, node_info, true_time_of};
@@ -317,7 +318,10 @@ fn a_freeze_within_a_takeover_makes_no_timer_early_and_a_tick_late_only_by_its_l
     let due = set(&mut cluster, &id, &["after"], 20 * SECOND);
     stop_at_once(&mut cluster, 5 * SECOND, |_| {});
     assert_end_at(&mut cluster, &id, &["rang"], due);
-    assert_end_at(&mut cluster, &id, &["ticked"], tick_due + 3 * SECOND - 20 * MS);
+    cluster.run_to(tick_due + 4 * SECOND);
+    let ticked = times(&mut cluster, &id, "ticked")[0];
+    assert!((tick_due - MS..tick_due + 3_580 * MS).contains(&ticked), "at {ticked}, not {tick_due}");
+    known_bug(34, "off its beat", || assert!(ticked < tick_due + 600 * MS, "off its beat: {ticked}, not {tick_due}"));
 }
 
 #[test]

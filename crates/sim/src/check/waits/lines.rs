@@ -60,7 +60,8 @@ fn wait_for_room(history: &History, request: &Attempt) -> Option<Span> {
     let shard_of = |it: &Attempt| history.cluster.map().shard_of(&history.plan.steps[it.tag].host).id;
     let is_ahead = |it: &&Attempt| it.by == request.by && it.began < request.began && shard_of(it) == shard_of(request);
     let takes_place = |it: &&Attempt| !matches!(history.plan.action(it.tag), Action::Read { bound: Bound::Ms(_), .. });
-    let left_at = |it: &Attempt| it.ended + if it.is_in_doubt() { time_allowed(history, it) / 25 } else { 0 };
+    let left_at =
+        |it: &Attempt| it.ended + if it.code() == Some(Code::Timeout) { time_allowed(history, it) / 25 } else { 0 };
     let mut ends = Vec::from_iter(history.all_attempts().filter(is_ahead).filter(takes_place).map(left_at));
     ends.sort_unstable();
     let until = *ends.iter().nth_back(history.scenario.capacities.unheard_requests - 1)?;
@@ -151,12 +152,14 @@ fn behind_askers_until(course: &Course, event: &Attempt) -> Option<Micros> {
 fn was_awaited_for_lock(course: &Course, handler: Tag) -> bool {
     let (plan, served_at) = (course.history.plan, course.served_at(handler));
     let Some(served_at) = served_at else { return false };
-    let locks =
-        |handler: Tag| course.steps_of(handler).filter(move |step| matches!(plan.action(*step), Action::Lock { .. }));
+    let lock = |step: Tag| if let Action::Lock { name } = plan.action(step) { Some((step, name)) } else { None };
+    let locks = |handler: Tag| course.steps_of(handler).filter_map(lock);
     let is_called = |rival: &Tag| *rival != handler && course.causes(*rival).next().is_some();
+    let is_held =
+        |name| locks(handler).any(|(step, own)| own == name && course.ended_at(step).is_some_and(|at| at <= served_at));
+    let is_awaited = |step| course.waited(step).is_some_and(|(from, until)| (from..=until).contains(&served_at));
     let mut waits = course.handlers_of(&plan.steps[handler].host).filter(is_called).flat_map(locks);
-    locks(handler).any(|lock| course.ended_at(lock).is_some_and(|at| at <= served_at))
-        && waits.any(|lock| course.waited(lock).is_some_and(|(from, until)| (from..=until).contains(&served_at)))
+    waits.any(|(step, name)| is_held(name) && is_awaited(step))
 }
 
 /// A letter is let in first only in place of a holder that lets go for it. That one has knocked.
