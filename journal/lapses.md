@@ -62,5 +62,5 @@ Seeds 1000000 to 1099999 of `aimed.rs` lost nothing. Ten stalled, all after [lat
 Seeds 5000000 to 5099999, with deposed owners too, lost nothing. They ran with no excuse for such word, and before members greeted owners that they cannot follow. 24 stalled, each just after such word.
 In 5077687 a process exited, as it must when its place keeps being taken, and the plot could not go on.
 
-Seeds from 7000000, 8000000 and 9000000, 20,000 of each, also cut new owners off, and lost nothing. Each run had more of the fixes of bugs 5000 to 5004.
-The first ran with no excuse for late word, and 4 stalled. In the last, 9017691 stalled, since such word came 50 ms before a split killed two members, where the plot has no excuse. `status` named the node to start.
+Seeds from 7000000, 8000000, 9000000 and 9100000, 20,000 of each, also cut new owners off, and lost nothing. Each run had more of the fixes of bugs 5000 to 5004.
+The first ran with no excuse for late word, and 4 stalled. 9017691 and 9118152 stalled too, since such word came just as a split killed two members, where the plot has no excuse. `status` named the node to start.

@@ -1,6 +1,6 @@
 # Bug 5002: a newcomer that always answered a little late was never seated
 
-**Fixed.** A tester of the log showed it on real processes, and on 0.2.0.
+**Partly fixed.** A tester of the log showed it on real processes, and on 0.2.0.
 
 Under steady writes, a node with syncs of 110 ms or a round trip of 160 ms got every entry, and stayed a learner. Its drain or new disk never ended, and one more failure stopped the shard with three members up.
 
@@ -12,4 +12,4 @@ Under steady writes, a node with syncs of 110 ms or a round trip of 160 ms got e
 
 **Cost.** Such a node is seated after two or three seconds. One that stays over a second behind, or that the quorum would need, is seated only in a lull, as in 0.2.0. If it is too far away for a lease and the quorum needs it, the shard then stops until the dead member is back.
 
-**Tests.** `a_newcomer_that_always_answers_late_is_seated_under_steady_writes` and the next, in `crates/log/tests/log/members.rs`.
+**Tests.** `a_newcomer_that_always_answers_late_is_seated_under_steady_writes` and the next, in `crates/log/tests/log/members.rs`. `nor_does_one_in_a_lull` is marked as expected to fail.

@@ -347,3 +347,24 @@ fn a_drain_does_not_wait_for_the_leaver_to_refill_its_disk() {
     }
     assert!(map.node(4).is_none(), "{:?}", map.shards);
 }
+
+/// The log keeps its five voters, since the four that the map names have no quorum up.
+#[test]
+fn a_shard_that_cannot_shrink_onto_two_dead_members_is_given_others() {
+    let mut map = ShardMap::founding((1..=8).map(|id| node(id, id, 0)).collect(), 1);
+    (map.shards[0].members, map.plan.down) = (vec![1, 3, 4, 5], vec![4, 5]);
+    let mut director = Director::default();
+    for round in 1..=20 {
+        let now = round * report_interval(&map);
+        for shard in &map.shards {
+            let mut report = settled(&map, shard, 0);
+            if shard.id == 0 && shard.members == [1, 3, 4, 5] {
+                report.voters.push(2);
+            }
+            director.handle_report(1, Report { shards: vec![report], ..Report::default() }, now);
+        }
+        map = director.plan(&map, now, &mut Default::default()).unwrap_or(map);
+    }
+    assert!(map.shards[1..].iter().all(|shard| !shard.members.contains(&4)));
+    lanternfall_known_bug::known_bug(5005, "stranded", || assert_ne!(map.shards[0].members, [1, 3, 4, 5], "stranded"));
+}
