@@ -13,14 +13,14 @@ Tests that only lost a mark or gained cases are left out.
 
 | Change | What it lets through | Verdict |
 |---|---|---|
-| `line` lets a lock's holder pass while a callee waits for a lock and a rival knocks (seed 103005714) | Such an overtaker, even if the callee waits for another lock | A new allowance. It is needed, since that holder parts a circle, but too wide. It should compare the locks' names |
-| `errors` frees a request's place in a full session 4% of its timeout late (seed 91006885) | That much more of a wait for room, also behind a request that got `expired` | A new allowance. It is needed, since an owner allows for drift, and a story bounds it at 2.5%. It should cover only `timeout` |
+| `line` lets a lock's holder pass while a callee waits for a lock and a rival knocks (seed 103005714) | Such an overtaker, even if the callee waits for another lock | A new allowance. It is needed, since that holder parts a circle, but was too wide. It now compares the locks' names |
+| `errors` frees a request's place in a full session 4% of its timeout late (seed 91006885) | That much more of a wait for room, also behind a request that got `expired` | A new allowance. It is needed, since an owner allows for drift, and a story bounds it at 2.5%. It was too wide, and now covers only `timeout` |
 | `phase` counts a freeze within a takeover as its owner's (seed 103001635) | A tick that is late by that freeze | A wider allowance, and stands. The promises assume that no pause is hidden, and an early tick still fails |
-| A story of that freeze took the place of the marked seed | It asserts the late tick as right, though the known issues list it | Less strict. That assertion should be marked as bug 34's |
-| Bug 2400's marked story has a rival with a short timeout, and waits 3 s for room | A half-way end at 1000 ms beside a plain rival, which is the case that it had marked | A changed workload. The old case should run beside the new ones |
+| A story of that freeze took the place of the marked seed | It asserts the late tick as right, though the known issues list it | Less strict, and mended: that assertion is marked as bug 34's. The story no longer requires exactly one tick |
+| Bug 2400's marked story has a rival with a short timeout, and waits 3 s for room | A half-way end at 1000 ms beside a plain rival, which is the case that it had marked | A changed workload, and mended: the old case runs beside the new ones |
 | The story before it expects a half-way end at 100 ms, where it had 1000 | Nothing new. It still asserts the rest of bug 2400 as right | Stands. The longer timeout no longer ends so |
 | A start's callee that has no effect, and whose own callee draws, has a mark again | A paid caller that ends half-way | Stands. [Its fix](bugs/5403-starts-did-not-wait.md) made a worse bug and was undone. The case is listed |
-| script-api.md gives a start's call, and one with a short timeout, its time anew in a wait for room | A longer wait in place of an error | A changed rule, and stands. Its advice to use `pcall` does not hold for a start |
+| script-api.md gives a start's call, and one with a short timeout, its time anew in a wait for room | A longer wait in place of an error | A weaker promise: `pcall` alone no longer gives a start its error. That is listed and marked as [bug 5403](bugs/5403-starts-did-not-wait.md) |
 | http-api.md tries a load's later rounds afresh until an upgrade is finished | Objects from a refused load's late copy, as in 0.2.0 | A weaker promise, and the cost of [bug 5500](bugs/5500-a-resumed-load-gets-a-false-exists.md)'s fix. It is listed, but has no marked case of its own |
 | The changelog no longer says that a change that applied is never called `denied` | That answer, after a balancer's copy | A warning, and no fix. [The bug](bugs/5501-a-balancers-copy-meets-a-refused-token.md) is marked and listed |
 

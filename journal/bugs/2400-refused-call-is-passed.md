@@ -32,3 +32,5 @@ A call with a short timeout is kept too. Word of that goes within 40 ms, and fro
 **Tests.** `a_paid_handler_finishes_though_a_later_write_was_on_its_way_when_its_own_was_refused` and the next three in `stories/room.rs`, of which the first has a marked assertion; `a_paid_call_waits_for_a_callee_that_has_drawn…`. The story before them expected the half-way end, and now does so of a write with a timeout of 100 ms.
 
 **Cost.** No bytes in a letter, and two in each logged turn of its callee. A small write that was on its way now waits too. A silence of the target's server for longer than the call's timeout ends the wait with `timeout`.
+
+**A case that was not traced.** In a tester's random orders with shared locks in full shards, one or two of 240 handlers ended half-way with `timeout`, in three runs of five. They are listed. 05d7647b has it too, and no test is marked.

@@ -566,7 +566,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4303](4303-a-restored-reader-hears-of-its-guess.md) | After a restore, a reader can get `conflict` for a call that it should only make again | Fixed |
 | [5200](5200-an-old-command-hangs-on-a-restored-world.md) | 0.2.0's `backup` waited a minute on a restored world, and blamed a shard | Fixed |
 | [5201](5201-large-tokens-stop-a-restore.md) | Tokens with many regions stopped `restore --keep-tokens` | Fixed |
-| [5402](5402-a-destroyed-objects-last-call.md) | The last call of a handler that destroyed its object did not wait | Fixed |
+| [5402](5402-a-destroyed-objects-last-call.md) | The last call of a handler that destroyed its object did not wait | Partly fixed |
 | [5403](5403-starts-did-not-wait.md) | A start and its callees waited neither for room nor for their turn | Fixed |
 | [5202](5202-a-restore-revokes-its-own-token.md) | `restore --keep-tokens` revoked the token that it ran with | Fixed |
 | [4706](4706-timers-slip-after-a-hidden-pause.md) | A timer can be early, or off its beat, after a hidden pause | Fixed |

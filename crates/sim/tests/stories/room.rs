@@ -1235,3 +1235,36 @@ fn an_event_whose_only_effect_is_a_cancel_waits_for_a_callee_that_has_drawn() {
     let is_half_done = it.mall.cluster.wait(event).is_err_and(|error| error.had_effect);
     lanternfall_known_bug::known_bug(2400, "it ended half-way", || assert!(!is_half_done, "it ended half-way"));
 }
+
+#[test]
+fn the_last_call_of_a_handler_that_destroys_its_object_and_waits_outlasts_an_outage() {
+    let taken = |outage: Fate| {
+        let mut it = Books::of("ann");
+        it.make_room();
+        let close = "close = function() world.destroy() world.sleep(10, { hold = true }) world.call(BOOKS, 'take') end";
+        let lot = it.helper("lot", &format!("{close}, open = function() world.after(1, 'close') end"));
+        let is_cut = |message: &PeerMessage| matches!(message, PeerMessage::Letters(_) | PeerMessage::Answer { .. });
+        it.mall.cluster.steer(move |message| if is_cut(message) { outage } else { Fate::Pass });
+        it.mall.cluster.event(&lot, "open", json!(null)).unwrap();
+        it.mall.cluster.run_for(6 * SECOND);
+        it.mall.cluster.stop_intercepting();
+        it.mall.cluster.run_for(14 * SECOND);
+        it.mall.cluster.field(&it.books, "taken")
+    };
+    assert_eq!(taken(Fate::Pass), 1);
+    let taken = taken(Fate::Drop);
+    lanternfall_known_bug::known_bug(5402, "the call is lost", || assert_eq!(taken, 1, "the call is lost"));
+}
+
+#[test]
+fn a_start_that_catches_errors_goes_on_beside_a_callee_that_lacks_room() {
+    let mut it = Books::of("ann");
+    let clerk = it.helper("clerk", "enrol = function(self) self.state.begun += 1 KEEP end");
+    let init = format!("_init = function() pcall(world.call, {clerk:?}, 'enrol') end");
+    let pet = it.helper("pet", &format!("{init}, greet = function() return 'woof' end"));
+    it.mall.cluster.run_for(5 * SECOND);
+    let early = it.mall.cluster.event(&pet, "greet", json!(null));
+    it.make_room();
+    assert_eq!(it.mall.cluster.event(&pet, "greet", json!(null)).unwrap(), "woof");
+    lanternfall_known_bug::known_bug(5403, "it has not started", || assert!(early.is_ok(), "it has not started"));
+}
