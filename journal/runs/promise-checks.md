@@ -574,3 +574,17 @@ Its product code is the last of these fixes. All runs shared one machine of 32 c
 The simulator ran 10,000 new seeds on db3fe5cb, of which 10 failed, and 6,000 on f2066130, of which 4 failed. Fewer than 3,000 ran on 05d7647b, and one failed.
 Bugs [4706](../bugs/4706-timers-slip-after-a-hidden-pause.md) and [4708](../bugs/4708-two-waits-with-no-known-cause.md) have those that still fail, apart from 103004704. There a view's age is 36 ms too small after its reader's clock stood still, as in bug 34.
 Seed 101006605 failed `serial` on db3fe5cb, whose search gave up, and was not traced.
+
+## 10 January 2027, on 615e93ac
+
+Its product code is the last of these fixes. All runs shared one machine of 32 cores.
+
+| Check | Result |
+|---|---|
+| A tester's record of clients' requests under faults, seeds 5051 and 5052, judged against 94 promises | 91 held, some judged only in part, and the figures were not judged. Two broke, since a handler can still end half-way in a full shard ([2400](../bugs/2400-refused-call-is-passed.md)). The record's author had eased three of its checks: for timers behind an `_upgrade`, for their order across a split, and for a destroy's wait. |
+| The same tester's own scripts | One [lost call](../bugs/5402-a-destroyed-objects-last-call.md), and [a start that waits](../bugs/5403-starts-did-not-wait.md) where it used to get an error |
+| The history check, seed 5041, all 13 parts | Twelve held. In `far`, 4 of 11,375 bystanders had to try again and 2 were slow. They look like bug 3302's, and were not traced. |
+| The log's aimed seeds | 20,000 lost nothing, and one stalled |
+| `scripts/check-install`, without link-time optimisation | Passed |
+
+The simulator ran 1,200 new seeds on 4f958282, and some hundreds on each of two later builds. None failed.
