@@ -50,9 +50,14 @@ impl World {
         World { id, ..World::default() }
     }
 
-    /// Gives a format to a world that is new, or that a release up to 7cc21189 has left.
+    /// Gives a format to a world that is new.
     pub(crate) fn or_in(self, format: Format) -> World {
         if self.format == Format::NONE && !self.is_blank() { World { format, ..self } } else { self }
+    }
+
+    /// Raises the format of a world that an earlier release has left.
+    pub(crate) fn at_least_in(self, format: Format) -> World {
+        if self.is_blank() { self } else { World { format: self.format.max(format), ..self } }
     }
 
     pub fn is_blank(self) -> bool {
@@ -62,11 +67,6 @@ impl World {
     /// Whether a disk of another world could pass for one of this.
     pub fn lacks_id(self) -> bool {
         self.id == World::UNNAMED && !matches!(self.late_id, LateId::Settled(_))
-    }
-
-    /// A node of format 7 cannot read `Body::WantNews`, or any after it.
-    pub(crate) fn keeps_rolls(self) -> bool {
-        self.format > Format(7)
     }
 
     /// The id that an operator is shown.

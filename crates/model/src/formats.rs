@@ -17,9 +17,6 @@ pub struct Format(pub u8);
 impl Format {
     /// Of a blank disk, and of what releases up to 7cc21189 saved.
     pub const NONE: Format = Format(0);
-    /// What 0.2.0 calls an earlier release's world, until that upgrade is finished. Only 0.2.0 can still be running in such a
-    /// world, and it reads format 7 as well. So the world is admitted, and written as if it were in the oldest format spoken.
-    const BEFORE_FIRST_FINISH: Format = Format(6);
 }
 
 /// The formats that a build can speak and write.
@@ -30,22 +27,21 @@ pub struct Formats {
 }
 
 impl Formats {
-    pub const OF_THIS_BUILD: Formats = Formats { oldest: Format(7), newest: Format(8) };
+    pub const OF_THIS_BUILD: Formats = Formats { oldest: Format(8), newest: Format(9) };
 
     pub fn overlap(self, others: Formats) -> bool {
         self.oldest <= others.newest && others.oldest <= self.newest
     }
 
     /// Whether such a build may take part in a world of this format. The error tells the operator what to do.
+    ///
+    /// An earlier format is always admitted. Formats only add, so its bytes are read as they are, and the builds that speak no
+    /// later one are kept out when a link opens.
     pub fn admit(self, world: Format) -> Result<(), Error> {
-        let advice = match world {
-            Format::NONE | Format::BEFORE_FIRST_FINISH => return Ok(()),
-            _ if world > self.newest => "Start the newer build, since a finished upgrade cannot go back",
-            _ if world < self.oldest => {
-                "Upgrade one release at a time, and run `lanternfall upgrade finish` after each"
-            }
-            _ => return Ok(()),
-        };
+        if world <= self.newest {
+            return Ok(());
+        }
+        let advice = "Start the newer build, since a finished upgrade cannot go back";
         Err(Code::Conflict.because(format!("the world is in format {world}, and this build speaks {self}. {advice}")))
     }
 }

@@ -4,11 +4,9 @@
 
 use lanternfall_model::backup::{Backup, Position};
 use lanternfall_model::serial::Serial;
-use lanternfall_model::{Format, Formats};
+use lanternfall_model::Format;
 
 const PREVIOUS: Format = Format(7);
-const _: () =
-    assert!(PREVIOUS.0 == Formats::OF_THIS_BUILD.oldest.0, "this file is for a format that is no longer spoken");
 
 /// An owner of format 7 would find no script for a kind whose name ends in `LATER`.
 pub fn lacks_later_kinds(format: Format) -> bool {

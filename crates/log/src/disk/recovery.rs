@@ -184,8 +184,8 @@ pub fn recover<M: Machine>(config: &Config, disk: &mut dyn Disk) -> io::Result<R
     let is_used = !logs.is_empty() || !tombstones.is_empty();
     let world = world.unwrap_or(World::with_id(if is_used { World::UNNAMED } else { World::BLANK }));
     config.formats.admit(world.format).map_err(|refusal| unsupported(refusal.message.to_string()))?;
-    // A folder from before formats takes the oldest, so that it cannot finish an upgrade by turning up.
-    let world = world.or_in(config.formats.oldest);
+    // A folder of an earlier format takes the oldest that is spoken, so that it cannot finish an upgrade by turning up.
+    let world = world.at_least_in(config.formats.oldest);
     let first_segment = match &span {
         Some(span) => SegmentId { number: span.newest.number + 1, ..span.newest },
         None => SegmentId { disk: xxh3_64_with_seed(&config.boot.to_le_bytes(), config.node.into()), number: 1 },

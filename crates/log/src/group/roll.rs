@@ -54,7 +54,7 @@ impl Group {
 
     /// Asks those that have yet to note its latest edition, and those that are up and silent, as members with no proof are.
     pub(super) fn call_roll(&mut self, cx: &mut Context) {
-        if let Some(owner) = self.owner.as_mut().filter(|_| cx.world.keeps_rolls()) {
+        if let Some(owner) = &mut self.owner {
             owner.edition = owner.edition.max(1);
             self.enrol(self.me.seat, cx.links.own_boot());
         }

@@ -18,9 +18,9 @@ impl<M: Machine> Log<M> {
         }
     }
 
-    /// Lets every proof lapse, if no peer has been believed for long (`group::lapses`). That guards nothing without a roll.
+    /// Lets every proof lapse, if no peer has been believed for long (`group::lapses`).
     pub(super) fn note_silence(&mut self) {
-        if self.cx.since(self.cx.in_touch_at) >= LAPSE && self.cx.world.keeps_rolls() {
+        if self.cx.since(self.cx.in_touch_at) >= LAPSE {
             self.cx.silence = self.cx.in_touch_at..self.cx.now;
             // Whoever has met a twin says so now, and not once this process is relied on again.
             self.cx.links.greet_all();
