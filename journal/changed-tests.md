@@ -521,3 +521,10 @@ It ends a wait and adds no vote: the loss has no age, so the seat is never given
 Two of those had each entry that the old seat helped to commit, so a loss takes three bad disks. Other candidates already counted that seat as lost, on this node's word.
 
 A stall remained, which was reasoned here and [later shown and mended](lost-disks.md#a-second-loss-in-mid-change). If a second of four disks is lost at that moment, the outgoing voters need a rescue. The newcomer never gives up its old seat, so it cannot win, and it refuses shorter logs.
+
+## For 0.4.0
+
+| Test | Change | Why |
+|---|---|---|
+| `rolling`: a build that skips a finish is refused; an unfinished upgrade to 0.2.0 rolls | Replaced by one story, in which a world whose last upgrade was never finished opens after a stop | [Such a folder must open](earlier-formats.md), and only rolling from 0.2.0 has ended |
+| Two stories of 0.2.0's `backup` command, one of an emit from before format 8, the unit test of nodes that list no copies, and `upgrade`'s tests of rounds and of a newer backup before the finish | Deleted | Each tested a switch of format 7, which no build writes any more |

@@ -17,7 +17,6 @@ use axum::{Extension, Json};
 use futures_util::StreamExt;
 use lanternfall_client::{Call, Pipeline};
 use lanternfall_model::{Cause, Code, Error, Map, Name, Role, check_id};
-use lanternfall_world::may_have_gateways_without_rounds;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::collections::BTreeMap;
@@ -87,10 +86,7 @@ pub async fn load(caller: Caller, Query(place): Query<Place>, body: Body) -> Ans
     if place.round.is_some() && caller.key.is_none() {
         Err(Code::Invalid.because("only a load with an Idempotency-Key has rounds"))?;
     }
-    let mut round = place.round.map(|round| round.get().min(LAST_ROUND));
-    if round > Some(1) && may_have_gateways_without_rounds(caller.gateway.map().await?.format) {
-        round = None;
-    }
+    let round = place.round.map(|round| round.get().min(LAST_ROUND));
     let _place = caller.gateway.streams.enter(&caller.holder, STREAM_WEIGHT)?;
     let upload = caller.gateway.uploads.reserve(&caller.holder, BYTES_IN_FLIGHT + 2 * BODY_BYTES)?;
     let mut load = Load {

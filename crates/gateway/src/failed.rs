@@ -5,10 +5,8 @@ use crate::failure::Answer;
 use crate::objects::Id;
 use axum::Json;
 use axum::extract::{Path, Query};
-use lanternfall_model::Code;
 use lanternfall_model::deliveries::{FailedOp, Failures};
 use lanternfall_model::protocol::{Op, Reply};
-use lanternfall_world::lists_only_latest_failures;
 use serde::Deserialize;
 use serde_json::json;
 
@@ -25,9 +23,6 @@ pub struct Span {
 }
 
 pub async fn list(caller: Caller, Path(id): Path<Id>, Query(span): Query<Span>) -> Answer<Json<Failures>> {
-    if span.before.is_some() && lists_only_latest_failures(caller.gateway.map().await?.format) {
-        Err(Code::Refused.because("earlier failures can be listed once the upgrade is finished"))?;
-    }
     match caller.read(id.checked()?, Op::Failed(span.before.map_or(FailedOp::List, FailedOp::ListBefore))).await? {
         Reply::Failed(failures) => Ok(Json(*failures)),
         _ => Err(unexpected().into()),

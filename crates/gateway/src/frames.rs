@@ -16,7 +16,6 @@ use lanternfall_model::presence::check_bare;
 use lanternfall_model::protocol::{Key, Op, Outcome, Reply};
 use lanternfall_model::space::{Frame, Positions};
 use lanternfall_model::{Code, Error, Name, Offer, Packed, check_id, limits, region_of, whole};
-use lanternfall_world::cannot_tell_taken_keys;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::time::Instant;
@@ -149,9 +148,6 @@ struct KeysBody {
 pub async fn taken_keys(caller: Caller, Path(id): Path<Id>, body: Body) -> Answer<Json<Value>> {
     let KeysBody { keys } = caller.json(body).await?;
     let keys = keys.iter().map(|key| keys::parse(key.as_bytes())).collect::<Result<_, _>>()?;
-    if cannot_tell_taken_keys(caller.gateway.map().await?.format) {
-        Err(Code::Conflict.because("keys can be looked up once the upgrade is finished"))?;
-    }
     let Reply::Result { result, .. } = caller.read(id.checked()?, Op::TakenKeys(keys)).await? else {
         Err(unexpected())?
     };

@@ -169,7 +169,7 @@ async fn bar(gateway: &Gateway, claim: u64, nodes: Vec<NodeId>, timeout: Duratio
     }
     let testimonies = gateway.gather(&Question::Claim { claim, nodes }).await?.testimonies;
     let inquest = Inquest { claim, absences, testimonies };
-    let check = move |core: &mut Node| (core.check_word(&inquest), inquest.nodes_needed(core.map()), inquest);
+    let check = move |core: &mut Node| (core.check_word(&inquest), Inquest::nodes_needed(core.map()), inquest);
     let (notices, needed, inquest) = gateway.ask_core(check).await?;
     save(gateway, notices?, needed, timeout).await?;
     let declared = gateway.ask_core(move |core| core.declare_lost(&inquest));

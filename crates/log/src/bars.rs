@@ -25,10 +25,10 @@ impl Bars {
     }
 
     /// What to add to declare the node lost, if these are the disks that it is known to have had.
-    pub fn to_declare(&self, world: World, node: NodeId, disks: &[DiskId], covers_unknown: bool) -> Vec<u64> {
+    pub fn to_declare(&self, world: World, node: NodeId, disks: &[DiskId]) -> Vec<u64> {
         let marks = self.marks_to_make(world, node, true);
         let is_disk_unknown = !self.is_lost(world, node) && disks.iter().all(|disk| self.contains(disk));
-        let blanket = (is_disk_unknown && covers_unknown).then(|| blanket(marks.end));
+        let blanket = is_disk_unknown.then(|| blanket(marks.end));
         disks.iter().copied().chain(blanket).chain(marks).collect()
     }
 

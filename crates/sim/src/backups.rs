@@ -4,7 +4,6 @@
 
 use crate::cluster::{ClientIndex, Cluster, RequestId};
 use crate::faults::Faults;
-use crate::rolling::page_request;
 use fastrand::Rng;
 use lanternfall_client::Call;
 use lanternfall_model::backup::{Backup, Captured, Cut, Cutter, Page, Round, Row, Settlement, may_pass};
@@ -111,7 +110,7 @@ impl Taker {
                 // A small world is read at once, so this wait is what lets owners change between the cut and its reading.
                 let wait = self.rng.u64(..GIVES_WAY);
                 let read = move |faults: &mut Faults, cluster: &mut Cluster| {
-                    let first_page = page_request(cluster, cut.take, None);
+                    let first_page = Backup::PageWithSerials { take: cut.take, after: None };
                     let part =
                         |shard| Part { pages: vec![], request: Some(self.ask(cluster, shard, first_page.clone())) };
                     let parts = cut.shards.iter().map(part).collect();
@@ -147,7 +146,7 @@ impl Taker {
                     None
                 }
                 next => {
-                    let request = page_request(cluster, take, next.flatten());
+                    let request = Backup::PageWithSerials { take, after: next.flatten() };
                     Some(self.ask(cluster, shard, request))
                 }
             };

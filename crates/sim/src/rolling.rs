@@ -8,7 +8,6 @@ use crate::faults::Faults;
 use crate::scenario::Scenario;
 use fastrand::Rng;
 use lanternfall_client::Call;
-use lanternfall_model::backup::{Backup, Position};
 use lanternfall_model::protocol::{Admin, Op};
 use lanternfall_model::{Format, Formats, MAP_OBJECT, MS, NodeId, Principal};
 
@@ -63,9 +62,4 @@ pub fn finish_op(cluster: &Cluster) -> Op {
 /// That of each running node's disk.
 pub fn formats_in_use(cluster: &mut Cluster) -> impl Iterator<Item = Format> {
     cluster.nodes().into_iter().filter_map(|node| Some(cluster.host_mut(node).node_mut()?.world().format))
-}
-
-/// As a backup's taker would ask in the format that the world is in.
-pub fn page_request(cluster: &mut Cluster, take: u64, after: Option<Position>) -> Backup {
-    lanternfall_world::page_request(formats_in_use(cluster).max().unwrap_or(Format::NONE), take, after)
 }

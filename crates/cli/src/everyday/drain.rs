@@ -7,7 +7,6 @@ use lanternfall_client::{Call, Client};
 use lanternfall_gateway::{Awaited, Obstacle};
 use lanternfall_model::protocol::{Admin, Op};
 use lanternfall_model::{Code, Error, MAP_OBJECT, NodeId};
-use lanternfall_world::orders_to_drain;
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
 use std::time::Duration;
@@ -114,16 +113,15 @@ async fn drain(nodes: Vec<NodeId>, lost: bool, no_wait: bool, once: Once, common
     let leaving = if lost {
         begin_for_lost(nodes, &client, common).await?
     } else {
-        for admin in orders_to_drain(&client.map(), &nodes)? {
-            let call = common.call(MAP_OBJECT, Op::Admin(Box::new(admin)));
-            once.request(&client, call.clone()).await?;
-            // A restore brings back the key's outcome, and not the drain that it stands for.
-            if once.key.is_some()
-                && let Err(error) = client.request(call).await
-                && error.code != Code::NotFound
-            {
-                return Err(error.into());
-            }
+        let admin = if let [node] = nodes[..] { Admin::Drain(node) } else { Admin::DrainAll(nodes.clone()) };
+        let call = common.call(MAP_OBJECT, Op::Admin(Box::new(admin)));
+        once.request(&client, call.clone()).await?;
+        // A restore brings back the key's outcome, and not the drain that it stands for.
+        if once.key.is_some()
+            && let Err(error) = client.request(call).await
+            && error.code != Code::NotFound
+        {
+            return Err(error.into());
         }
         nodes
     };

@@ -48,7 +48,7 @@ fn next_step(upgrade: &Upgrade) -> String {
         Some(obstacle) => obstacle,
         None if upgrade.format == upgrade.newest_format => "Nothing is left to do".into(),
         None => format!(
-            "Run `lanternfall upgrade finish` to begin format {}. Until then, any machine can go back to 0.2.0, but to no earlier release",
+            "Run `lanternfall upgrade finish` to begin format {}. Until then, any machine can go back to 0.3.0, but to no earlier release",
             upgrade.newest_format
         ),
     }

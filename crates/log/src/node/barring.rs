@@ -31,8 +31,8 @@ impl<M: Machine> Log<M> {
     }
 
     /// The numbers that declare a node lost. `disks` are from all the absences that could be had.
-    pub fn bars_for(&self, node: NodeId, disks: &[DiskId], covers_unknown: bool) -> Vec<u64> {
-        self.cx.bars.to_declare(self.cx.world, node, disks, covers_unknown)
+    pub fn bars_for(&self, node: NodeId, disks: &[DiskId]) -> Vec<u64> {
+        self.cx.bars.to_declare(self.cx.world, node, disks)
     }
 
     /// The number that says that a node's bar may follow.

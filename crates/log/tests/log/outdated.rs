@@ -185,7 +185,7 @@ fn a_refusal_for_an_old_term_does_not_clear_the_node_that_gives_it() {
 #[test]
 fn a_node_that_has_run_since_its_disk_was_empty_does_not_lift_its_own_bar() {
     let mut sim = cluster(4);
-    let bars = sim.process(0).log.bars_for(3, &[], true);
+    let bars = sim.process(0).log.bars_for(3, &[]);
     let log = &mut sim.process(3).log;
     log.bar_disks(&bars);
     assert!(log.is_own_disk_barred() && log.marks_of_return().is_none());

@@ -120,7 +120,7 @@ pub enum Backup {
         take: u64,
         from: usize,
     },
-    /// As `Page`, which leaves the serials out, since the command of 0.2.0 would take them for damage.
+    /// Takes the place of `Page`, which only the commands of 0.2.0 and earlier send, and which is refused.
     PageWithSerials {
         take: u64,
         after: Option<Position>,
@@ -207,15 +207,6 @@ pub struct Page {
     pub is_first: bool,
     pub next: Option<Position>,
     pub bytes: usize,
-}
-
-impl Page {
-    pub fn drop_serials(&mut self) {
-        let timers = self.rows.iter_mut().flat_map(|row| &mut row.plans).flat_map(|plans| &mut plans.timers);
-        timers.for_each(|timer| timer.serial = None);
-        self.letters.iter_mut().for_each(|letter| letter.serial = None);
-        self.deliveries.iter_mut().for_each(|(_, delivery)| delivery.serial = None);
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -32,7 +32,7 @@ pub fn read_pages(cluster: &mut Cluster, shard: &Name, take: u64) -> Vec<Page> {
     let mut pages = Vec::<Page>::new();
     while pages.last().is_none_or(|page| page.next.is_some()) {
         let after = pages.last().and_then(|page| page.next);
-        let request = lanternfall_sim::rolling::page_request(cluster, take, after);
+        let request = Backup::PageWithSerials { take, after };
         let Reply::Page(page) = ask(cluster, shard, request).unwrap() else { panic!() };
         pages.retain(|_| !page.is_first);
         pages.push(*page);
@@ -96,7 +96,8 @@ fn captures_taken_one_by_one_hold_no_transfer_in_half() {
             assert!(cover_the_world(&captures) && !cover_the_world(&captures[1..]));
             let (settlement, mut coins) = (Settlement::of(captures), 0);
             for shard in &shards {
-                let Ok(Reply::Page(mut page)) = ask(&mut cluster, shard, Backup::Page { take, after: None }) else {
+                let Ok(Reply::Page(mut page)) = ask(&mut cluster, shard, Backup::PageWithSerials { take, after: None })
+                else {
                     panic!()
                 };
                 for row in &page.rows {
@@ -148,7 +149,9 @@ fn a_backup_that_holds_a_change_holds_all_that_was_acknowledged_before_it() {
     ask(&mut cluster, &vault, Backup::Capture { take: 1 }).unwrap();
     cluster.wait(mint).unwrap();
     let coins = [&purse, &vault].map(|id| {
-        let Ok(Reply::Page(page)) = ask(&mut cluster, id, Backup::Page { take: 1, after: None }) else { panic!() };
+        let Ok(Reply::Page(page)) = ask(&mut cluster, id, Backup::PageWithSerials { take: 1, after: None }) else {
+            panic!()
+        };
         page.rows.iter().find(|row| row.id == *id).unwrap().object.items.count(b"coins")
     });
     assert_eq!(coins, [1, 0]);
@@ -232,7 +235,7 @@ fn a_new_owner_gives_a_half_read_cut_from_its_first_page() {
     let (shard, take) = (Name::from("t0"), 1);
     ask(&mut cluster, &shard, Backup::Freeze { take, ms: FREEZE_MS }).unwrap();
     ask(&mut cluster, &shard, Backup::Capture { take }).unwrap();
-    let page = |cluster: &mut Cluster, after| match ask(cluster, &shard, Backup::Page { take, after }) {
+    let page = |cluster: &mut Cluster, after| match ask(cluster, &shard, Backup::PageWithSerials { take, after }) {
         Ok(Reply::Page(page)) => page,
         other => panic!("{other:?}"),
     };

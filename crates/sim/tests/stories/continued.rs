@@ -291,18 +291,6 @@ fn a_shard_takes_only_one_restore_from_the_last_releases_command() {
     }
 }
 
-/// It cannot read the page, and would wait a minute for it.
-#[test]
-fn the_last_releases_command_is_told_that_it_cannot_back_up_a_restored_world() {
-    let (cluster, id) = (&mut restored(&mut world_with("return {}", &["town:well"])), Name::new("town:well"));
-    for request in [Backup::Freeze { take: 1, ms: FREEZE_MS }, Backup::Capture { take: 1 }] {
-        ask(cluster, &id, request).unwrap();
-    }
-    let refusal = ask(cluster, &id, Backup::Page { take: 1, after: None }).map(drop).unwrap_err();
-    assert!(refusal.code == Code::Invalid && refusal.message.contains("the nodes' own program"), "{refusal}");
-    assert!(ask(cluster, &id, Backup::PageWithSerials { take: 1, after: None }).is_ok());
-}
-
 #[test]
 fn a_failure_that_the_last_release_has_yet_to_tell_is_listed_if_its_sender_goes() {
     let id = "town:well";

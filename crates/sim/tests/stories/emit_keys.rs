@@ -1,13 +1,10 @@
 //! What a backup holds goes on in the old world and in the restored one. Its kept emits have one key in both, and no others share one.
 
-use crate::backup::ask;
 use crate::restore::{back_up, restore, restored};
 use crate::rolling::{finish, roll};
 use crate::world::World;
 use fastrand::Rng;
-use lanternfall_model::backup::{Backup, FREEZE_MS, Page};
 use lanternfall_model::messages::{KeyedPage, feed_id};
-use lanternfall_model::protocol::Reply;
 use lanternfall_model::{MS, Name, OPERATOR, SECOND};
 use lanternfall_sim::cluster::{Cluster, Setup};
 use lanternfall_sim::rolling::{NEWER, OLDER};
@@ -84,28 +81,6 @@ fn what_clients_begin_after_the_backup_has_other_keys_in_each_world() {
     assert_eq!((old.len(), new.len(), old.intersection(&new).count()), (12, 12, 0));
 }
 
-/// That command would take them for damage, and save no backup.
-#[test]
-fn the_last_releases_command_is_sent_no_serials() {
-    let cluster = &mut Cluster::ready(Setup::new(5, 1));
-    let shop = shop_in(cluster, SHOP);
-    cluster.hold(|message| matches!(message, PeerMessage::Letters(batch) if batch.from != batch.to));
-    ["retry", "send"].iter().for_each(|way| begin_twice(cluster, &shop, way));
-    for request in [Backup::Freeze { take: 1, ms: FREEZE_MS }, Backup::Capture { take: 1 }] {
-        ask(cluster, &shop, request).unwrap();
-    }
-    let requests = [Backup::Page { take: 1, after: None }, Backup::PageWithSerials { take: 1, after: None }];
-    let have_serials = requests.map(|request| {
-        let Ok(Reply::Page(page)) = ask(cluster, &shop, request) else { panic!("no page") };
-        [
-            page.rows.iter().flat_map(|row| &row.plans).flat_map(|plans| &plans.timers).any(|it| it.serial.is_some()),
-            page.letters.iter().any(|it| it.serial.is_some()),
-            page.deliveries.iter().any(|(_, it)| it.serial.is_some()),
-        ]
-    });
-    assert_eq!(have_serials, [[false; 3], [true; 3]]);
-}
-
 #[test]
 fn a_timer_that_has_lost_its_serial_in_such_a_backup_repeats_no_key() {
     let rent = "return {
@@ -119,7 +94,8 @@ fn a_timer_that_has_lost_its_serial_in_such_a_backup_repeats_no_key() {
     finish(old);
     let before = keys_after(old, 3).len();
     let mut pages = back_up(old, random);
-    pages.iter_mut().for_each(Page::drop_serials);
+    let plans = pages.iter_mut().flat_map(|page| &mut page.rows).flat_map(|row| &mut row.plans);
+    plans.flat_map(|plans| &mut plans.timers).for_each(|timer| timer.serial = None);
     assert!(keys_after(&mut restore(&pages, random), 5).len() >= before + 4);
 }
 

@@ -294,7 +294,7 @@ fn a_world_that_is_half_restored_cannot_be_backed_up() {
     for request in [Backup::Freeze { take: 1, ms: FREEZE_MS }, Backup::Capture { take: 1 }] {
         ask(&mut cluster, &"half".into(), request).unwrap();
     }
-    let refusal = ask(&mut cluster, &"half".into(), Backup::Page { take: 1, after: None }).unwrap_err();
+    let refusal = ask(&mut cluster, &"half".into(), Backup::PageWithSerials { take: 1, after: None }).unwrap_err();
     assert_eq!(refusal.message, "a restore has not finished with half");
 }
 

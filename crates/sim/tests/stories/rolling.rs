@@ -113,16 +113,6 @@ fn an_older_build_on_an_empty_folder_or_one_from_before_the_finish_stops_when_it
 }
 
 #[test]
-fn a_build_that_skips_a_finish_is_refused_and_the_node_can_go_back() {
-    let (cluster, _) = &mut older_cluster();
-    restart(cluster, 3, Formats { oldest: NEWER.newest, newest: Format(NEWER.newest.0 + 1) });
-    assert_kept_out(cluster, 3, "one release at a time");
-    restart(cluster, 3, OLDER);
-    await_ready(cluster);
-    assert_all_in(cluster, OLDER.newest);
-}
-
-#[test]
 fn the_director_refuses_a_finish_if_it_is_old_itself_or_a_node_has_joined_since_the_survey() {
     let (cluster, _) = &mut older_cluster();
     let order = finish_op(cluster);
@@ -134,13 +124,20 @@ fn the_director_refuses_a_finish_if_it_is_old_itself_or_a_node_has_joined_since_
 }
 
 #[test]
-fn a_world_whose_upgrade_to_the_first_rolling_release_was_never_finished_rolls_and_goes_back() {
-    let first = Formats { oldest: Format(6), newest: Format(7) };
-    let cluster = &mut Cluster::ready(Setup { formats: Formats { newest: first.oldest, ..first }, ..Setup::new(5, 1) });
+fn a_world_whose_last_upgrade_was_never_finished_opens_after_a_stop_and_can_go_back_one_release() {
+    let before_last = Format(OLDER.newest.0 - 1);
+    let last = Formats { oldest: before_last, newest: OLDER.newest };
+    let cluster = &mut Cluster::ready(Setup { formats: Formats { newest: before_last, ..last }, ..Setup::new(5, 1) });
     let ids = &fill(cluster);
-    for formats in [first, NEWER, first, NEWER] {
+    roll(cluster, last);
+    assert_all_in(cluster, before_last);
+
+    cluster.nodes().into_iter().for_each(|node| cluster.crash(node, Crash::Kill));
+    cluster.nodes().into_iter().for_each(|node| restart(cluster, node, NEWER));
+    await_ready(cluster);
+    for formats in [NEWER, last, NEWER] {
         roll(cluster, formats);
-        assert_all_in(cluster, first.oldest);
+        assert_all_in(cluster, OLDER.newest);
     }
     finish(cluster);
     assert_all_in(cluster, NEWER.newest);

@@ -1,8 +1,7 @@
 //! A stream shows all that happens, in its order, and only states that an object has had.
 
 use crate::foresight::{market, set};
-use crate::rolling::{finish, roll};
-use crate::world::{World, buy, world, world_of};
+use crate::world::{World, buy, world};
 use lanternfall_client::Call;
 use lanternfall_client::session::{Event, RegionUpdate};
 use lanternfall_known_bug::known_bug;
@@ -11,7 +10,6 @@ use lanternfall_model::protocol::{ObjectView, Op, Supply, Transfer};
 use lanternfall_model::{Items, MS, Name, Offer, Principal, Role, SECOND, limits, region_of};
 use lanternfall_sim::Cluster;
 use lanternfall_sim::cluster::{Address, ClientIndex, Fate, Setup, create_op, event_op};
-use lanternfall_sim::rolling::{NEWER, OLDER};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
 
@@ -350,23 +348,6 @@ fn an_attachments_emits_for_each_avatar_keep_their_order_through_random_moves_st
         }
         assert_eq!(count_shown(&cluster, client), if is_there { 4 } else { 2 }, "seed {seed}: {told}");
     }
-}
-
-#[test]
-fn an_emit_from_before_an_upgrades_finish_does_not_come_behind_a_later_one() {
-    let mut cluster = world_of(Setup { formats: OLDER, ..Setup::new(5, 1) });
-    roll(&mut cluster, NEWER);
-    cluster.run_for(10 * SECOND);
-    let Party { mut cluster, client, skipped, table, avatars: [ada, ..] } = party_in(cluster);
-    cluster.hold(|message| {
-        matches!(message, PeerMessage::Letters(batch) if batch.letters.iter().any(|(_, it)| it.to.contains(':')))
-    });
-    cluster.call(&table, event_op("whisper", json!(1), Some(&ada), None)).unwrap();
-    finish(&mut cluster);
-    cluster.call(&table, event_op("whisper", json!(2), Some(&ada), None)).unwrap();
-    cluster.run_for(500 * MS);
-    cluster.let_go();
-    assert_eq!(story(&cluster, client, skipped), "e2 missed synced");
 }
 
 #[test]

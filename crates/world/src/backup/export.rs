@@ -12,7 +12,7 @@ use crate::{Letter, Sender};
 use lanternfall_model::backup::{Answer, Body, LetterId, Lists, PAGE_BYTES, Page, Row};
 use lanternfall_model::messages::creator_of_feed;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
-use lanternfall_model::{Code, Error, Format, Name, Packed, backup, format_name, slot_of, wire};
+use lanternfall_model::{Code, Error, Name, Packed, backup, format_name, slot_of, wire};
 use std::cell::LazyCell;
 use std::sync::Arc;
 
@@ -56,10 +56,10 @@ pub fn page(ledger: &Ledger, take: u64, at: u64) -> Result<(Page, Option<u64>), 
     }
 }
 
-pub fn lists(ledger: &Ledger, format: Format) -> Lists {
+pub fn lists(ledger: &Ledger) -> Lists {
     let state_of = |id| ledger.objects.get(&id).map_or(Packed::EMPTY_MAP, |object| object.state.clone());
     let revoked = &ledger.objects.get(&MAP_ID).map(|map| directory::decode(&map.state)).unwrap_or_default().revoked;
-    let register = Register { table: &state_of(TOKENS_ID), revoked, unix_ms: ledger.unix_ms, format };
+    let register = Register { table: &state_of(TOKENS_ID), revoked, unix_ms: ledger.unix_ms };
     Lists {
         tokens: register.records().collect(),
         wards: register.wards().collect(),

@@ -5,8 +5,6 @@
 //! same order, so all of a machine's nodes keep their copies on the same few machines, and the log needs few links.
 
 use super::rows;
-use crate::previous;
-use lanternfall_model::protocol::Admin;
 use lanternfall_model::{Code, Error, NodeId, NodeInfo, QUORUM, ShardInfo, ShardMap, VOTERS, VOTERS_MAX};
 use std::sync::Arc;
 
@@ -108,17 +106,6 @@ pub fn drain(map: &mut ShardMap, node: NodeId) -> Result<(), Error> {
 /// After an error the map is of no use.
 pub fn drain_all(map: &mut ShardMap, nodes: &[NodeId]) -> Result<(), Error> {
     nodes.iter().try_for_each(|node| drain(map, *node))
-}
-
-/// The one order that drains these nodes. Until an upgrade is finished it takes one for each, so they are checked here first.
-pub fn orders_to_drain(map: &ShardMap, nodes: &[NodeId]) -> Result<Vec<Admin>, Error> {
-    match nodes {
-        [node] => Ok(vec![Admin::Drain(*node)]),
-        _ if previous::drains_one_node_at_a_time(map.format) => {
-            drain_all(&mut map.clone(), nodes).map(|()| nodes.iter().copied().map(Admin::Drain).collect())
-        }
-        _ => Ok(vec![Admin::DrainAll(nodes.to_vec())]),
-    }
 }
 
 /// The nodes that can keep shards, in ring order.

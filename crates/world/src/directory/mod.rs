@@ -18,8 +18,7 @@ mod upgrade;
 
 pub use bans::{BANS_ID, BanChange, Bans};
 pub use layout::{
-    drain, drain_all, is_doubled_without, is_zone_awaited, join, known_at, orders_to_drain, relocate, shards_bound_for,
-    stand_ins,
+    drain, drain_all, is_doubled_without, is_zone_awaited, join, known_at, relocate, shards_bound_for, stand_ins,
 };
 pub use register::{NOT_KNOWN_LIVE, Register, TOKENS_ID};
 pub use rows::deal as deal_rows;

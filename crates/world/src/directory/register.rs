@@ -7,12 +7,11 @@
 //! not with the asker. If one maker cannot say both, the children pass to the old token's maker, and are the new one's *wards*:
 //! they end when it is revoked by name. Wards are a table in a field of their own, which 0.2.0 passes over.
 
-use crate::previous;
 use lanternfall_model::directory::Revocations;
 use lanternfall_model::tokens::{
     ERAS, SERIAL_BITS, TOKENS_OBJECT, TokenHolder, TokenId, TokenRecord, TokenReply, TokenRequest, UNLISTED_TOKENS,
 };
-use lanternfall_model::{Code, Error, Format, Name, Packed, Set, Value, limits, wire};
+use lanternfall_model::{Code, Error, Name, Packed, Set, Value, limits, wire};
 use std::collections::BTreeMap;
 
 pub const TOKENS_ID: Name = Name::new_static(TOKENS_OBJECT);
@@ -26,7 +25,6 @@ pub struct Register<'a> {
     pub table: &'a Packed,
     pub revoked: &'a Revocations,
     pub unix_ms: u64,
-    pub format: Format,
 }
 
 /// What a request does.
@@ -95,9 +93,6 @@ impl Register<'_> {
                 let holder = holder.filter(|_| !self.is_revoked(number)).ok_or_else(|| unknown(*number))?;
                 let old_maker = old.as_ref().and_then(|old| old.made_by);
                 let common_maker = self.common_maker(*number, old_maker, *asker);
-                if common_maker.is_none() && previous::lacks_wards(self.format) {
-                    return Err(Code::Conflict.because("that token has made others; rotate it with itself or one that it descends from, or finish the upgrade first"));
-                }
                 let new = self.make(holder.clone(), common_maker.unwrap_or(*asker), *signer, random, &mut amendment);
                 let children =
                     Vec::from_iter(self.records().filter(|it| it.made_by.is_some_and(|maker| maker.number == *number)));

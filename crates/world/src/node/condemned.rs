@@ -5,7 +5,7 @@
 //! go to the witnesses. A node that has forgotten too early becomes a witness itself.
 
 use super::Node;
-use crate::{PeerMessage, previous};
+use crate::PeerMessage;
 use lanternfall_model::{MS, Map, Micros, NodeId, SECOND};
 use lanternfall_script::{Culprit, Running, Strike, Task};
 
@@ -64,11 +64,7 @@ impl Node {
         if !self.condemned.witnessed.is_empty() {
             let everyone: Vec<NodeId> = self.map().nodes.iter().map(|node| node.id).collect();
             let strikes = self.condemned.witnessed.clone();
-            let message = match previous::condemns_whole_scripts(self.cx.link.format) {
-                true => PeerMessage::Condemned(strikes.into_iter().map(|strike| strike.culprit).collect()),
-                false => PeerMessage::Struck(strikes),
-            };
-            self.cx.link.multicast(&everyone, message);
+            self.cx.link.multicast(&everyone, PeerMessage::Struck(strikes));
         }
     }
 

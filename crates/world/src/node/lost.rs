@@ -14,7 +14,7 @@
 //! chooses a *stand-in* for one of them itself. With that third copy the shard is served, and the director does the rest.
 
 use super::Node;
-use crate::{Declaration, Output, PeerMessage, directory, previous, unserved};
+use crate::{Declaration, Output, PeerMessage, directory, unserved};
 use lanternfall_log::{Absence, GroupStatus, Holdings};
 use lanternfall_model::directory::Bulletin;
 use lanternfall_model::{Code, Error, Map, Micros, NodeId, SECOND, Set, ShardId, ShardMap, VOTERS};
@@ -79,37 +79,15 @@ impl Inquest {
         Ok(())
     }
 
-    /// How many nodes must note the claim, and save the bars. Until an upgrade is finished, some cannot say that they have.
-    pub fn nodes_needed(&self, map: &ShardMap) -> usize {
-        let most =
-            if previous::may_have_nodes_that_note_no_claim(map.format) { self.testimonies.len() } else { usize::MAX };
-        directory::lists_to_read(map).min(most)
-    }
-
-    /// Nodes of 0.2.0 do not list their copies. Each says only which shards one more bar would end.
-    fn check_as_before(&self) -> Result<(), Error> {
-        for (node, absences) in &self.absences {
-            if let Some(shard) = absences.iter().flat_map(|absence| &absence.last_hope_of).min() {
-                return Err(Code::Conflict.because(format!(
-                    "shard {shard} has lost other disks, and could never be rebuilt without node {node}'s"
-                )));
-            }
-            if self.absences.len() > 1 && absences.len() > self.testimonies.len() {
-                return Err(
-                    Code::Conflict.because("while some nodes run an older build, declare one node lost at a time")
-                );
-            }
-        }
-        Ok(())
+    /// How many nodes must note the claim, and save the bars.
+    pub fn nodes_needed(map: &ShardMap) -> usize {
+        directory::lists_to_read(map)
     }
 
     fn check(&self, map: &ShardMap) -> Result<(), Error> {
         self.absences.iter().try_for_each(|(node, absences)| Inquest::check_silence(map, *node, absences))?;
-        if self.testimonies.len() < self.nodes_needed(map) {
+        if self.testimonies.len() < Inquest::nodes_needed(map) {
             return Err(Code::Refused.because("too few nodes have said which copies they hold"));
-        }
-        if previous::may_have_nodes_that_note_no_claim(map.format) {
-            self.check_as_before()?;
         }
         let nodes = Vec::from_iter(self.absences.iter().map(|(node, _)| *node));
         let holdings = Vec::from_iter(self.testimonies.iter().map(|testimony| &testimony.holdings));
@@ -170,12 +148,10 @@ impl Node {
     /// Bars all the nodes or none. It gives the numbers that other nodes are to save.
     pub fn declare_lost(&mut self, inquest: &Inquest) -> Result<Vec<u64>, Error> {
         self.check_word(inquest)?;
-        // A node of 0.2.0 that came back on an empty disk would never say so, and would be refused once it is upgraded.
-        let covers_unknown = !previous::may_have_nodes_that_note_no_claim(self.map().format);
         let mut numbers = Vec::new();
         for (node, absences) in &inquest.absences {
             let disks = BTreeSet::from_iter(absences.iter().flat_map(|absence| &absence.disks).copied());
-            numbers.extend(self.log.bars_for(*node, &Vec::from_iter(disks), covers_unknown));
+            numbers.extend(self.log.bars_for(*node, &Vec::from_iter(disks)));
         }
         self.spread_bars(numbers.clone());
         Ok(numbers)
@@ -231,26 +207,5 @@ impl Node {
             members.sort_by_key(|member| group.barred.contains(member));
             self.log.set_members(group.shard, members);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use lanternfall_model::NodeInfo;
-
-    #[test]
-    fn nodes_that_list_no_copies_still_keep_a_shard_from_losing_its_third() {
-        let node = |id| {
-            let [address, http, machine, zone] = [(); 4].map(|()| format!("n{id}"));
-            NodeInfo { id, address, http, machine, zone, cell: 0 }
-        };
-        let map = ShardMap::founding((1..=8).map(node).collect(), 1);
-        let check = |nodes: &[NodeId], last_hope_of| {
-            let answers = vec![Absence { last_hope_of, ..Absence::default() }; 5];
-            let absences = nodes.iter().map(|node| (*node, answers.clone())).collect();
-            Inquest { claim: 1, absences, testimonies: Vec::new() }.check(&map).is_ok()
-        };
-        assert_eq!([check(&[6], vec![]), check(&[6], vec![3]), check(&[5, 6], vec![])], [true, false, false]);
     }
 }

@@ -2,7 +2,6 @@
 
 use super::Node;
 use crate::owner::was_leaf;
-use crate::previous::lacks_stand_ins;
 use crate::{PeerMessage, Question, Topic, Word};
 use lanternfall_model::{MS, Micros, NodeId};
 
@@ -19,7 +18,7 @@ pub struct Asked {
 impl Node {
     /// For a question about a shard that this node does not own.
     pub(super) fn keep_question(&mut self, from: NodeId, question: Box<Question>) {
-        if self.questions.len() < KEPT_QUESTIONS && !lacks_stand_ins(self.cx.link.format) {
+        if self.questions.len() < KEPT_QUESTIONS {
             self.questions.push(Asked { from, question, at: self.cx.link.now });
         }
     }

@@ -98,7 +98,7 @@ impl<'a> Reader<'a> {
                 self.window_changed.notified().await;
             }
             let place = self.window.borrow_mut().enter(bytes, Instant::now());
-            let page = lanternfall_world::page_request(self.client.map().format, self.cut.take, after);
+            let page = Backup::PageWithSerials { take: self.cut.take, after };
             let request = call(shard, page, PAGE_TIMEOUT_MS);
             let outcome = self.client.request(request).await;
             self.window.borrow_mut().leave(place, Instant::now());

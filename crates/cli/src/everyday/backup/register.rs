@@ -6,7 +6,7 @@ use lanternfall_model::backup::file::Header;
 use lanternfall_model::backup::{Backup, Lists, PAGE_BYTES};
 use lanternfall_model::protocol::{Admin, Op, Reply};
 use lanternfall_model::tokens::{TokenId, TokenRecord, TokenRequest};
-use lanternfall_model::{Error, Format, MAP_OBJECT, Name, Value, limits, wire};
+use lanternfall_model::{Error, MAP_OBJECT, Name, Value, limits, wire};
 use serde::Serialize;
 
 fn call(admin: Admin) -> Call {
@@ -26,14 +26,7 @@ pub async fn read(client: &Client) -> Result<Vec<TokenRecord>, Error> {
 }
 
 /// `shard` is where the cut has the directory.
-pub async fn lists_at_cut(client: &Client, shard: &Name, take: u64, format: Format) -> Result<Lists, Error> {
-    if lanternfall_world::lacks_lists_of_cuts(format) {
-        return Ok(Lists {
-            tokens: read(client).await?,
-            wards: Vec::new(),
-            suspended_creators: client.suspended().await?,
-        });
-    }
+pub async fn lists_at_cut(client: &Client, shard: &Name, take: u64) -> Result<Lists, Error> {
     let mut whole = Vec::new();
     loop {
         let request = super::call(shard, Backup::Lists { take, from: whole.len() }, limits::TIMEOUT_MS);

@@ -44,9 +44,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         return Err(Code::Exists.because(message).into());
     }
     // The count alone lets two runs begin at once, or one wake in the world that another has restored.
-    if !lanternfall_world::lacks_claims_of_restores(client.map().format) {
-        client.request(call(&CLAIMED, Backup::ClaimForRestore, TIMEOUT_MS)).await?;
-    }
+    client.request(call(&CLAIMED, Backup::ClaimForRestore, TIMEOUT_MS)).await?;
     let stages = async {
         tell_every_shard(&client, |map| restore.beginning(map)).await?;
         let tokens::Settlement { client, calls, advice } =

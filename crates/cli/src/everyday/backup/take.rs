@@ -108,7 +108,7 @@ async fn save(
     let Directory { map, revoked } = captured.directory.clone().unwrap_or_default();
     let (format, unix_ms) = (map.format.max(client.map().format), jiff::Timestamp::now().as_millisecond());
     let Lists { tokens, wards, suspended_creators } =
-        patiently(PATIENCE, async || register::lists_at_cut(client, shard, cut.take, format).await).await?;
+        patiently(PATIENCE, async || register::lists_at_cut(client, shard, cut.take).await).await?;
     let (format, revoked_tokens) = (lanternfall_world::backup_format(format), revoked.into());
     let header = Header { format, unix_ms, revoked_tokens, tokens, wards, suspended_creators, ..header };
     let unwritable = || format!("cannot write {}", path.display());

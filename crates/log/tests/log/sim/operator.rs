@@ -61,7 +61,7 @@ impl Sim {
         self.say(format_args!("declare {lost} lost"));
         let logs = self.nodes.iter().filter_map(|node| Some(&node.process.as_ref()?.log));
         let disks = Vec::from_iter(logs.clone().flat_map(|log| log.absence_of(lost).disks));
-        let numbers = logs.take(1).flat_map(|log| log.bars_for(lost, &disks, true)).collect();
+        let numbers = logs.take(1).flat_map(|log| log.bars_for(lost, &disks)).collect();
         self.spread_bars(numbers);
     }
 

@@ -10,7 +10,6 @@ use crate::context::Context;
 use crate::ledger::{Effect, KeyClaim, SavedKey, outcome_bytes};
 use crate::owner::Owner;
 use crate::owner::memory::budget::ROW_BYTES;
-use crate::previous;
 use lanternfall_model::protocol::{Outcome, Reply};
 use lanternfall_model::{Code, Error, Packed, limits};
 use std::collections::VecDeque;
@@ -57,11 +56,9 @@ impl Digest {
     }
 }
 
-fn shrunk(outcome: &Outcome, cx: &Context) -> Outcome {
+fn shrunk(outcome: &Outcome) -> Outcome {
     match outcome {
-        Ok(Reply::Result { result, version } | Reply::Spread { result, version })
-            if !previous::lacks_digests(cx.link.format) =>
-        {
+        Ok(Reply::Result { result, version } | Reply::Spread { result, version }) => {
             Ok(Reply::Unchanged { result: digest_of(result), version: *version })
         }
         _ => Err(not_repeatable()),
@@ -81,7 +78,7 @@ impl Owner {
         {
             self.shrink_spares(cx);
             if !self.has_room_to_spare(claim.holder, bytes) {
-                return shrunk(outcome, cx);
+                return shrunk(outcome);
             }
             self.callers.spares.keys.push_back((claim.hash, bytes));
             self.callers.spares.bytes += bytes;
@@ -97,7 +94,7 @@ impl Owner {
                 if self.callers.spares.bytes <= most {
                     return;
                 }
-                let key = SavedKey { outcome: shrunk(&key.outcome, cx), ..*key };
+                let key = SavedKey { outcome: shrunk(&key.outcome), ..*key };
                 self.record(Effect::ForgetKeys(vec![hash]), cx);
                 self.record(Effect::Key { hash, key }, cx);
             }

@@ -7,7 +7,6 @@ use crate::ledger::{Lane, Object, Start, is_start_timer};
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
 use crate::owner::schedule::queue::Work;
-use crate::previous;
 use crate::request::{Caller, Job};
 use lanternfall_model::Name;
 use lanternfall_model::serial::{Serial, Source};
@@ -106,7 +105,7 @@ impl Owner {
         if !runs {
             return None;
         }
-        let serial = previous::storable((!is_start).then(|| timer.serial_at(&id)), cx.link.format);
+        let serial = (!is_start).then(|| timer.serial_at(&id));
         let (name, args) =
             if is_start { self.begin_start(&id, &timer.name, &cast.script, cx)? } else { (timer.name, timer.args) };
         let setbacks = self.triggers.timers.take_setbacks(&id, &name);
@@ -142,7 +141,7 @@ impl Owner {
         let serial = delivery.serial.unwrap_or_else(|| Serial::of(&id, Source::Delivery(delivery.number)));
         let (event, retry) = self.take_retry(&id, cast.life, delivery, cx)?;
         let mut handler = self.triggered(event, cast, false);
-        (handler.retry, handler.progress.serial) = (Some(retry), previous::storable(Some(serial), cx.link.format));
+        (handler.retry, handler.progress.serial) = (Some(retry), Some(serial));
         Some(handler)
     }
 }

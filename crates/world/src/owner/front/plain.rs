@@ -42,7 +42,7 @@ impl Owner {
                 // It comes after the key's check, so a creation that a release made is still told its outcome.
                 let naming = if cx.makes_bare_names { Ok(()) } else { check_new_id(id, &creator) };
                 let naming = naming.and_then(|()| self.check_player_name(&job, cx.link.now));
-                let name = self.kind_name(&creator, &create.script, cx);
+                let name = self.kind_name(&creator, &create.script);
                 if let Err(error) = naming.and_then(|()| self.check_creation(&creator, &name, &create.state, (0, 0))) {
                     return self.refuse(job, error, before, cx);
                 }

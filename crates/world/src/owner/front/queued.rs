@@ -18,7 +18,7 @@ use crate::owner::schedule::lines::Line;
 use crate::owner::schedule::queue::Work;
 use crate::request::Caller;
 use crate::sessions::Address;
-use crate::{PeerMessage, Queued, previous};
+use crate::{PeerMessage, Queued};
 use lanternfall_model::{MS, Map, Micros, Name};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -88,9 +88,6 @@ impl Owner {
 
     pub(in crate::owner) fn report_queued_letters(&mut self, cx: &mut Context) {
         (self.front.reports.last, self.memory.waiting.has_urgent_word) = (cx.link.now, false);
-        if previous::lacks_word_of_queues(cx.link.format) {
-            return;
-        }
         let late = cx.link.now.saturating_sub(INTERVAL);
         let queued = self.schedule.queues.all.iter().flat_map(|queue| queue.requests_if_late(late));
         let mut words = Vec::from_iter(queued.map(|job| (self.who(&InLine::Request(job)), Queued::default())));

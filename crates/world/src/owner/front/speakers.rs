@@ -3,11 +3,9 @@
 //! Each avatar has a line of its own at each object. So its requests keep their order, and a failed shard holds up only its
 //! own avatars.
 
-use crate::context::Context;
 use crate::owner::Owner;
 use crate::owner::schedule::lines::Line;
 use crate::owner::schedule::queue::Work;
-use crate::previous::lacks_sightings;
 use crate::request::{Caller, Job};
 
 /// The gateway's session is shared by all its callers.
@@ -21,13 +19,13 @@ fn is_earlier_of_same_client(work: &Work, job: &Job) -> bool {
 impl Owner {
     /// The line in which the request must wait, if any. Its avatar is followed from now on.
     #[inline]
-    pub(super) fn line_for_speaker(&mut self, job: &Job, cx: &Context) -> Option<Line> {
+    pub(super) fn line_for_speaker(&mut self, job: &Job) -> Option<Line> {
         let is_checked = job.claim().is_some();
         if !is_checked && self.schedule.queues.lines.is_empty() {
             return None;
         }
         let (avatar, queues) = (job.named_avatar()?, &self.schedule.queues);
-        if self.books.has_object_slot(avatar) || lacks_sightings(cx.link.format) {
+        if self.books.has_object_slot(avatar) {
             return None;
         }
         let (line, creator) = (Line::Speaker(job.object.clone(), avatar.clone()), &queues.all[queues.serving?].creator);

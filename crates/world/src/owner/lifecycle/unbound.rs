@@ -38,7 +38,7 @@ impl Owner {
     fn pass_deleted_script(&mut self, id: Name, cx: &mut Context) {
         let Some(object) = self.books.objects.get(&id) else { return };
         let Kind { creator, script, .. } = self.books.kind_of(object).clone();
-        let name = self.kind_name(&creator, &script, cx);
+        let name = self.kind_name(&creator, &script);
         if name != script {
             let kind = self.kind(&creator, &name, cx);
             self.record(Effect::Rescript { id, kind }, cx);

@@ -10,10 +10,9 @@
 //! That holds only for an emit to the wearer. One for another avatar is always passed on, since the wearer's part may end first.
 //! That part only says where it belongs, and the clients that the letter names put it there. See `streams::Place`.
 
-use crate::context::Context;
 use crate::owner::Owner;
 use crate::owner::books::outputs::{Outgoing, Served, Way};
-use crate::{ClientId, Letter, previous};
+use crate::{ClientId, Letter};
 use lanternfall_model::messages::Purpose;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::streams::{Emit, Place};
@@ -68,10 +67,7 @@ pub fn served_in(args: &Packed, region: &str) -> Served {
 
 impl Owner {
     /// Keeps a place on its object's streams for an emit whose letter is posted next. Returns the fields that the letter needs.
-    pub(in crate::owner) fn keep_place_for(&mut self, emit: Emit, cx: &Context) -> Vec<(&'static str, Packed)> {
-        if previous::passes_every_emit_on(cx.link.format) {
-            return Vec::new();
-        }
+    pub(in crate::owner) fn keep_place_for(&mut self, emit: Emit) -> Vec<(&'static str, Packed)> {
         let (mut home, mut only, mut fields) = (Name::from(region_of(&emit.id)), None, Vec::new());
         let letter = self.books.revision + 1;
         if is_of_avatar(&emit.id) {

@@ -21,7 +21,7 @@ pub fn letters_of(emit: &Emit, creator: &str) -> impl Iterator<Item = (Name, Pur
 
 impl Owner {
     pub(super) fn emit(&mut self, handler: &mut Handler, emit: Emit, cx: &mut Context) {
-        let serial = if emit.keep { self.serial_of(handler, cx) } else { None };
+        let serial = emit.keep.then(|| self.serial_of(handler, cx));
         let (own, kind) = (&handler.start.event.object, handler.start.kind as usize);
         for (to, purpose) in letters_of(&emit, &self.books.kinds[kind].creator) {
             let unix_ms = Packed::number(cx.link.unix_ms as f64);
@@ -34,7 +34,7 @@ impl Owner {
             let fields = [("id", id), ("name", name), ("data", emit.data.clone()), ("unix_ms", unix_ms)];
             let place = (purpose == Purpose::ToAvatar).then(|| {
                 let (id, name, data) = (own.clone(), emit.name.clone(), emit.data.clone());
-                self.keep_place_for(streams::Emit { id, name, data, to: emit.to.clone() }, cx)
+                self.keep_place_for(streams::Emit { id, name, data, to: emit.to.clone() })
             });
             let args = Packed::map(fields.into_iter().chain(key).chain(place.into_iter().flatten()));
             let sender = (own.clone(), self.books.kinds[kind].creator.clone());

@@ -12,7 +12,6 @@ use crate::owner::callers::forgetting::SHARE_KEPT;
 use crate::owner::memory::budget::SMALL_OUTCOME_BYTES;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::Handler;
-use crate::previous::reports_only_when_idle;
 use lanternfall_model::{Error, Packed};
 use lanternfall_script::TurnEnd;
 
@@ -21,12 +20,12 @@ const VERDICT_PATIENCE_MS: u64 = 1_000;
 
 impl Owner {
     #[inline]
-    pub(super) fn needs_news(&self, handler: &Handler, end: &TurnEnd, cx: &Context) -> bool {
+    pub(super) fn needs_news(&self, handler: &Handler, end: &TurnEnd) -> bool {
         let is_early = match end {
             TurnEnd::Finished { result, .. } => {
-                self.is_unsure_of_speaker(handler, cx) || self.must_keep_back(handler, result, cx)
+                self.is_unsure_of_speaker(handler) || self.must_keep_back(handler, result)
             }
-            TurnEnd::Suspended { .. } => self.is_unsure_of_speaker(handler, cx),
+            TurnEnd::Suspended { .. } => self.is_unsure_of_speaker(handler),
             _ => false,
         };
         (is_early || (handler.recall.needs_verdict && !self.has_tried_for(handler, VERDICT_PATIENCE_MS)))
@@ -36,10 +35,8 @@ impl Owner {
     }
 
     #[inline]
-    fn must_keep_back(&self, handler: &Handler, result: &Packed, cx: &Context) -> bool {
-        let is_bounded = result.bytes().len() > SMALL_OUTCOME_BYTES
-            && handler.start.event.from.is_some()
-            && !reports_only_when_idle(cx.link.format);
+    fn must_keep_back(&self, handler: &Handler, result: &Packed) -> bool {
+        let is_bounded = result.bytes().len() > SMALL_OUTCOME_BYTES && handler.start.event.from.is_some();
         let origin = handler.start.origin.as_ref().filter(|_| is_bounded);
         origin.and_then(|origin| self.callers.sessions.by_id.get(&origin.session)).is_some_and(|session| {
             let (held, most) = (session.unheard.outcome_bytes(), self.books.capacities.unheard_bytes);

@@ -8,7 +8,6 @@ use crate::ledger::Awaited;
 use crate::owner::Owner;
 use crate::owner::running::turn::{Actions, TurnHost};
 use crate::owner::trading::offers::{End, Standing};
-use crate::previous::lacks_sightings;
 use crate::tickets::NO_TICKET;
 use lanternfall_model::presence::Warrant;
 use lanternfall_model::stores::OFFERS;
@@ -102,8 +101,8 @@ impl TurnHost<'_> {
 
 impl Owner {
     /// A callee may use a call's offer long after its caller has gone. It takes from no object that is made after now.
-    pub(super) fn bound_to_caller(&self, offer: Offer, cx: &Context) -> Offer {
-        let warrant = (!lacks_sightings(cx.link.format)).then(|| Arc::new(Warrant::of_making(self.books.revision)));
+    pub(super) fn bound_to_caller(&self, offer: Offer) -> Offer {
+        let warrant = Some(Arc::new(Warrant::of_making(self.books.revision)));
         Offer { warrant, ..offer }
     }
 

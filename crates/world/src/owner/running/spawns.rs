@@ -40,9 +40,9 @@ impl TurnHost<'_> {
 
 impl Owner {
     /// Its name. A handler that spawns its own script means the one that it runs, even if that has been deleted.
-    pub(super) fn kind_of_spawn(&self, parent: u32, script: &Option<Name>, cx: &Context) -> Option<Name> {
+    pub(super) fn kind_of_spawn(&self, parent: u32, script: &Option<Name>) -> Option<Name> {
         let own = &self.books.kinds[parent as usize];
-        if *script == own.script_name() { own.script.clone() } else { self.kind_name(&own.creator, script, cx) }
+        if *script == own.script_name() { own.script.clone() } else { self.kind_name(&own.creator, script) }
     }
 
     pub(super) fn spawn(
@@ -54,7 +54,7 @@ impl Owner {
         cx: &mut Context,
     ) {
         let creator = self.books.kinds[handler.start.kind as usize].creator.clone();
-        let kind_name = self.kind_of_spawn(handler.start.kind, &script, cx);
+        let kind_name = self.kind_of_spawn(handler.start.kind, &script);
         let (kind, child) = (self.kind(&creator, &kind_name, cx), spawn_id(&handler.start.event.object, name));
         if self.bound_kind(&creator, &kind_name, cx).is_none() {
             self.code.scripts.unbound_spawns.insert(child.clone());

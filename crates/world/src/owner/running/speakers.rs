@@ -12,7 +12,6 @@ use crate::context::Context;
 use crate::ledger::Offerer;
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
-use crate::previous::lacks_sightings;
 use lanternfall_model::{Error, Micros, Name, is_bare, is_of_avatar, region_of};
 
 /// Several renewals, over the slowest links.
@@ -47,11 +46,10 @@ impl Owner {
 
     /// Whether that check would rest on old news, or on none.
     #[inline]
-    pub(super) fn is_unsure_of_speaker(&self, handler: &Handler, cx: &Context) -> bool {
+    pub(super) fn is_unsure_of_speaker(&self, handler: &Handler) -> bool {
         handler.speaker().is_some_and(|(avatar, _)| {
             handler.rests_on_speaker()
                 && !self.books.has_object_slot(avatar)
-                && !lacks_sightings(cx.link.format)
                 && self.callers.whereabouts.heard(avatar).is_none_or(|it| it.came_ms + RECENT_MS < self.books.now_ms)
         })
     }
@@ -68,7 +66,7 @@ impl Owner {
 
     /// Its turn has been undone, perhaps because it was unsure.
     pub(super) fn ask_for_speaker(&mut self, handler: &Handler, cx: &Context) {
-        if let Some((avatar, _)) = handler.speaker().filter(|_| self.is_unsure_of_speaker(handler, cx)) {
+        if let Some((avatar, _)) = handler.speaker().filter(|_| self.is_unsure_of_speaker(handler)) {
             self.callers.whereabouts.ask_since(avatar, cx.link.now).handlers.insert(handler.id);
         }
     }
@@ -79,7 +77,7 @@ impl Owner {
         let (event, progress) = (&handler.start.event, &mut handler.progress);
         let (Some(offer), Some(avatar)) = (&event.offer, &event.avatar) else { return };
         let is_bound_otherwise = offer.warrant.is_some() || offer.lasts_ms.is_some();
-        if is_bound_otherwise || progress.offer_used || !is_bare(avatar) || lacks_sightings(cx.link.format) {
+        if is_bound_otherwise || progress.offer_used || !is_bare(avatar) {
             return;
         }
         if progress.offerer == Offerer::Unasked {

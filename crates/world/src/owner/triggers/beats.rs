@@ -6,7 +6,6 @@
 use crate::context::Context;
 use crate::ledger::{Effect, EntryHeader, Timer};
 use crate::owner::Owner;
-use crate::previous;
 use lanternfall_model::{Name, Set};
 
 /// With more pairs of a repeating timer and another, some tick is taken to pass.
@@ -54,7 +53,7 @@ impl Owner {
     ) {
         let timers = self.timers_of(id);
         self.books.keep_beats_of(id, lost_ms, header);
-        if !previous::lacks_owed_beats(cx.link.format) && would_reorder(&timers, |_| lost_ms) {
+        if would_reorder(&timers, |_| lost_ms) {
             for mut timer in ticks_and_ties(timers) {
                 timer.owed_ms += timer.every_ms.map_or(0, |_| lost_ms);
                 self.record(Effect::Timer { id: id.clone(), timer }, cx);

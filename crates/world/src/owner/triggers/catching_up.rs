@@ -11,7 +11,6 @@
 use crate::context::Context;
 use crate::ledger::{Calendar, Effect};
 use crate::owner::Owner;
-use crate::previous;
 use std::ops::RangeInclusive;
 
 /// How far the logged time may be past the members' latest. The least covers drift between two checks, and the rest keeps the
@@ -68,10 +67,7 @@ impl Owner {
             let beat_ms = (by_owners_ms.unsigned_abs() <= UNCHECKED_BEAT_MS_MAX).then_some(by_owners_ms);
             return Loss { calendar: self.calendar_for(lead_ms, wall), beat_ms };
         };
-        let may_have_frozen = previous::may_have_owners_that_log_no_freeze(cx.link.format)
-            && (0..FREEZE_MS_MAX).contains(&last_owners_ms.saturating_sub(members_ms));
-        let before_ms = if may_have_frozen { last_owners_ms } else { members_ms };
-        let least_ms = lost_by(wall.earliest_ms, before_ms);
+        let least_ms = lost_by(wall.earliest_ms, members_ms);
         let leap_ms = if least_ms >= LEAP_MS_MIN { least_ms } else { 0 };
         let beat_ms = by_owners_ms.saturating_sub(leap_ms);
         let is_credible = beat_ms.unsigned_abs() <= BEAT_MS_MAX;
@@ -111,9 +107,7 @@ impl Owner {
 
     fn log_calendar(&mut self, calendar: Calendar, cx: &Context) {
         if calendar != self.books.calendar {
-            let effect =
-                if previous::paces_missed_sleeps(cx.link.format) { Effect::Calendar } else { Effect::CalendarAtOnce };
-            self.record(effect(calendar), cx);
+            self.record(Effect::CalendarAtOnce(calendar), cx);
         }
     }
 

@@ -11,7 +11,6 @@ use crate::Letter;
 use crate::context::Context;
 use crate::ledger::{Object, Timer};
 use crate::owner::Owner;
-use crate::previous::reports_only_when_idle;
 use lanternfall_model::messages::Purpose;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::serial::{Serial, Step};
@@ -124,15 +123,10 @@ impl Owner {
             Ok(_) => Ok(Packed::NIL),
         };
         let bytes = outcome.as_ref().map_or_else(|error| error.message.len(), |result| result.bytes().len());
-        let outcome = match outcome {
-            _ if bytes <= PREPAID_OUTCOME_BYTES || self.has_room_for_outcome(id, bytes) => outcome,
-            _ if !reports_only_when_idle(cx.link.format) => {
-                self.triggers.unheard.letters.insert(letter, (bytes, 0));
-                return false;
-            }
-            Ok(_) => Err(Code::Partial.because("there was no room for its result")),
-            Err(error) => Err(error.reworded("there was no room for this error's message")),
-        };
+        if bytes > PREPAID_OUTCOME_BYTES && !self.has_room_for_outcome(id, bytes) {
+            self.triggers.unheard.letters.insert(letter, (bytes, 0));
+            return false;
+        }
         let args = args_of(outcome, Packed::from_bytes(timer.args.field(b"context")));
         self.set_timer(
             id,
