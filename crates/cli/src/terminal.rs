@@ -9,6 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 /// The exit code of a command that did all its work but could not print. With 1, a caller might repeat the work.
 const OUTPUT_LOST: u8 = 4;
+/// A longer cell is printed whole, and shifts only the rest of its own row.
+const WIDEST_COLUMN: usize = 160;
 
 static FIRST_FAILURE: OnceLock<io::Error> = OnceLock::new();
 static ONLY_READS: AtomicBool = AtomicBool::new(false);
@@ -76,16 +78,24 @@ pub fn escaped(text: &str) -> String {
 
 /// Prints rows in aligned columns, under a dim heading.
 pub fn say_table<const N: usize>(heading: [&str; N], rows: impl IntoIterator<Item = [String; N]>) {
-    let rows: Vec<_> = rows.into_iter().map(|row| row.map(|cell| escaped(&cell))).collect();
+    let lines = table(heading, rows);
+    say(console::style(&lines[0]).dim());
+    lines[1..].iter().for_each(say);
+}
+
+/// The heading's line comes first.
+fn table<const N: usize>(heading: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> Vec<String> {
+    let rows = rows.into_iter().map(|row| row.map(|cell| escaped(&cell)));
+    let rows = Vec::from_iter(std::iter::once(heading.map(String::from)).chain(rows));
     let widths: [usize; N] = std::array::from_fn(|column| {
-        rows.iter().map(|row| row[column].chars().count()).fold(heading[column].len(), usize::max)
+        let lengths = rows.iter().map(|row| row[column].chars().count());
+        lengths.filter(|length| *length <= WIDEST_COLUMN).max().unwrap_or(0)
     });
-    let align = |cells: [&str; N]| {
+    let align = |cells: &[String; N]| {
         let padded = cells.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
         padded.collect::<String>().trim_end().to_owned()
     };
-    say(console::style(align(heading)).dim());
-    rows.iter().for_each(|row| say(align(row.each_ref().map(String::as_str))));
+    rows.iter().map(align).collect()
 }
 
 /// A moment in UTC, to the millisecond.
@@ -96,6 +106,14 @@ pub fn time(unix_ms: u64) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_huge_cell_is_whole_and_widens_no_other_row() {
+        let huge = "7".repeat(70_000);
+        let rows = [["bo", &huge, "late"], ["ada", "[1]", "gone"]].map(|row| row.map(String::from));
+        let expected = ["TO   ARGS  ERROR", &format!("bo   {huge}  late"), "ada  [1]   gone"];
+        assert!(table(["TO", "ARGS", "ERROR"], rows) == expected);
+    }
 
     #[test]
     fn escaped_json_has_no_controls_and_keeps_its_value() {
