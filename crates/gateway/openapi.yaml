@@ -590,7 +590,7 @@ paths:
                       key: { type: string, description: "The event's idempotency key. Without one, the node makes one and returns it beside any error." }
       responses:
         "200":
-          description: Each event's outcome, in order.
+          description: Each event's outcome, in order. An event that is not valid refuses no other.
           content:
             application/json:
               schema:

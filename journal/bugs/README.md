@@ -576,3 +576,5 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [5300](5300-phase-misses-a-timer-in-retry.md) | `phase` judged a tick that waited for another timer's retry | The checker was wrong |
 | [5301](5301-a-reader-holds-for-a-known-outage.md) | A reader kept its object's gate for a shard that was known to be down | Fixed |
 | [5302](5302-a-line-behind-a-slow-leaf-stops-refusing.md) | A line behind a slow but healthy leaf stopped refusing early | Fixed |
+| [6300](6300-a-long-cell-crashes-a-table.md) | A long cell crashed every command that prints a table | Fixed |
+| [6301](6301-one-bad-event-refuses-its-frame.md) | One player's bad event had its whole frame refused | Fixed |

@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 from multiprocessing.pool import ThreadPool
 from typing import Any
 
+from .encoding import encode
 from .transport import TRANSIENT, FinalError
 from .values import FrameEvent, LanternfallError, Reply
 
@@ -18,6 +19,15 @@ def _given(record: object) -> dict[str, Any]:
 
 def event_json(event: FrameEvent) -> dict[str, Any]:
     return _given(event) | ({"offer": _given(event.offer)} if event.offer else {})
+
+
+def fault_of(event: FrameEvent) -> LanternfallError | None:
+    """The outcome of an event that has no JSON form. The rest of its frame goes without it."""
+    try:
+        encode(event_json(event))
+    except (TypeError, ValueError, RecursionError) as error:
+        return FinalError("invalid", str(error), event.key)
+    return None
 
 
 def _is_open(outcome: Outcome) -> bool:

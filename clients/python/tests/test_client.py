@@ -101,6 +101,15 @@ class HealthyCluster(unittest.TestCase):
             self.assertEqual(isinstance(late, LanternfallError) and late.code, "denied")
         self.assertEqual(self.client.get(buyer).items, {"coins": 9_990, "apple": 1})
 
+    def test_a_bad_event_is_refused_and_the_rest_of_its_frame_is_taken(self) -> None:
+        stall, buyer = open_market(self.client, "wharf")
+        buy = FrameEvent(stall, "buy", avatar=buyer, offer=PRICE)
+        bad = [replace(buy, args=args) for args in (float("nan"), b"bytes", "cut \ud83c", 10**30)]
+        sent = self.client.frame("wharf", 1, {buyer: (1, 2, 3)}, [buy, *bad, buy])
+        told = [one.code if isinstance(one, LanternfallError) else one.result for one in sent.results]
+        self.assertEqual(told, ["enjoy", *["invalid"] * 4, "enjoy"])
+        self.assertEqual(self.client.newest_frame("wharf").number, 1)
+
     def test_a_frame_whose_answer_is_lost_is_not_resent_and_its_event_applies_once(self) -> None:
         stall, buyer = open_market(self.client, "dock")
         node = self.cluster.nodes[0]["http"]

@@ -4,7 +4,7 @@ import type { Top, TopQuery, TraceQuery, Traces } from "./diagnosis.js";
 import { encode } from "./encode.js";
 import { type Failure, FinalError, inDoubt, LanternfallError, mayPass, type Refusal } from "./errors.js";
 import { byFetch, type Exchange } from "./exchange.js";
-import { type Outcome, settle } from "./frames.js";
+import { type Outcome, copyOf, isEvent, settle } from "./frames.js";
 import { withWholeItems } from "./inventories.js";
 import { BriefKeys, isBrief, keyOfLoad, lastingKey } from "./keys.js";
 import { refuseUnknown } from "./options.js";
@@ -304,14 +304,22 @@ export class Client {
     { events = [], ...unknown }: { events?: readonly FrameEvent[] } = {},
   ): Promise<FrameOutcome> {
     refuseUnknown(unknown);
-    const deadline = performance.now() + this.timeoutMs;
     // The caller's next step may change both while the keys are being made.
-    const [head, copies] = [encode({ number, positions }), JSON.parse(encode(events)) as FrameEvent[]];
+    const [head, copies] = [encode({ number, positions }), events.map(copyOf)];
+    const sent = await this.sendFrame(region, head, copies.filter(isEvent));
+    let next = 0;
+    return { ...sent, results: copies.map((it) => (isEvent(it) ? sent.results[next++] : it)) };
+  }
+
+  /** `head` is the frame's JSON without its events. */
+  private async sendFrame(region: string, head: string, copies: FrameEvent[]): Promise<FrameOutcome> {
+    const deadline = performance.now() + this.timeoutMs;
     const [keyed, time] = await Promise.all([
       Promise.all(copies.map(async (event) => ({ ...event, key: await this.keyFor(event.key, event.object) }))),
       this.keys.timeAt(region, true),
     ]);
-    const headers = time === undefined ? undefined : { "Frame-Time": time };
+    // With no reading of the clock, the earliest time keeps these positions from replacing newer ones.
+    const headers = { "Frame-Time": time ?? "0" };
     const body = `${head.slice(0, -1)},"events":${encode(keyed)}}`;
     type Taken = { results: (Reply | Refusal)[]; positions_error?: Failure };
     const { results, positions_error } = await this.transport

@@ -1,6 +1,7 @@
 // How a frame's events that have no outcome are sent again.
 
-import { LanternfallError, mayPass } from "./errors.js";
+import { encode } from "./encode.js";
+import { FinalError, LanternfallError, mayPass } from "./errors.js";
 import type { FrameEvent, Reply } from "./values.js";
 
 export type Outcome = Reply | LanternfallError;
@@ -8,6 +9,18 @@ export type Outcome = Reply | LanternfallError;
 const isOpen = (outcome: Outcome): boolean => outcome instanceof LanternfallError && mayPass(outcome);
 const lineOf = ({ object, avatar }: FrameEvent): string => (avatar ? `avatar ${avatar}` : `object ${object}`);
 const placeOf = ({ object, avatar }: FrameEvent): string => `${object} ${avatar ?? ""}`;
+
+export const isEvent = (it: FrameEvent | LanternfallError): it is FrameEvent => !(it instanceof LanternfallError);
+
+/** An event that has no JSON form gives its outcome instead. The rest of its frame goes without it. */
+export function copyOf(event: FrameEvent): FrameEvent | LanternfallError {
+  try {
+    return JSON.parse(encode(event)) as FrameEvent;
+  } catch (cause) {
+    if (cause instanceof LanternfallError) return cause;
+    return new FinalError({ code: "invalid", message: String(cause), cause });
+  }
+}
 
 /**
  * Resends the open events in lines, side by side: one for each avatar, and one for each object's events with none. A line

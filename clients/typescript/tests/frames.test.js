@@ -103,3 +103,16 @@ for (const name of ["Python", "TypeScript"]) {
     assert.deepEqual((await world.get("fair:stall")).items, { coins: 50 });
   });
 }
+
+test("TypeScript refuses a bad event, and sends the rest of its frame", async (t) => {
+  const { world } = await startCluster(t);
+  await world.deploy("keypad", KEYPAD);
+  await world.create("vault:keypad", { script: "keypad", state: { typed: "" } });
+  const circle = {};
+  circle.next = circle;
+  const events = ["1", NaN, 7n, circle, "cut \ud83c", "2"].map((args) => ({ ...PRESSES[0], args }));
+  const answer = await world.frame("vault", 1, { ada: [1, 2, 3] }, { events });
+  assert.deepEqual(codesOf(answer), [undefined, "invalid", "invalid", "invalid", "invalid", undefined]);
+  assert.equal((await world.get("vault:keypad")).state.typed, "12");
+  assert.equal((await world.newestFrame("vault")).number, 1);
+});

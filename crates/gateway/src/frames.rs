@@ -3,7 +3,7 @@
 //! The positions go first, and then each event as a request of its own, under its own key. A frame as a whole takes no key. Its
 //! positions are not saved, so only its `Frame-Time` can tell a late copy from a frame of a game server that has begun to count anew.
 
-use crate::caller::{Caller, unexpected};
+use crate::caller::{Caller, parse_object, unexpected, without_bom};
 use crate::failure::{Answer, Refusal};
 use crate::keys;
 use crate::objects::Id;
@@ -17,17 +17,47 @@ use lanternfall_model::protocol::{Key, Op, Outcome, Reply};
 use lanternfall_model::space::{Frame, Positions};
 use lanternfall_model::{Code, Error, Name, Offer, Packed, check_id, limits, region_of, whole};
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
+use std::borrow::Cow;
 use std::time::Instant;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct FrameBody {
+struct FrameBody<'a> {
     #[serde(deserialize_with = "whole::required")]
     number: u64,
     positions: Positions,
-    #[serde(default)]
-    events: Vec<Event>,
+    /// Each is parsed by itself, so that a bad one refuses no other.
+    #[serde(default, borrow)]
+    events: Vec<&'a RawValue>,
+}
+
+impl FrameBody<'_> {
+    fn parse(text: &str) -> Result<FrameBody<'_>, Error> {
+        let invalid = |cause: String| Code::Invalid.because(format!("the request's body is not valid: {cause}"));
+        // Serde would also fill a struct from a list.
+        if !text.trim_start().starts_with('{') {
+            return Err(invalid("expected a JSON object".into()));
+        }
+        let body: FrameBody = serde_json::from_str(text).map_err(|cause| invalid(cause.to_string()))?;
+        if body.number > limits::COUNT_END {
+            return Err(invalid(format!("a frame's number can be at most {}", limits::COUNT_END)));
+        }
+        if body.events.len() > limits::FRAME_EVENTS {
+            return Err(Code::Limit.because(format!("a frame may have {} events", limits::FRAME_EVENTS)));
+        }
+        Ok(body)
+    }
+}
+
+/// Writes bytes that are no UTF-8 as escapes that no string may have. They then spoil only the event that has them.
+fn text_of(body: &[u8]) -> Cow<'_, str> {
+    let spoil = |invalid: &[u8]| if invalid.is_empty() { "" } else { r"\udc00\udc00" };
+    match str::from_utf8(body) {
+        Ok(text) => text.into(),
+        Err(_) => body.utf8_chunks().flat_map(|chunk| [chunk.valid(), spoil(chunk.invalid())]).collect(),
+    }
 }
 
 #[derive(Deserialize)]
@@ -68,13 +98,15 @@ pub struct Taken {
 }
 
 impl Event {
-    /// An event for another shard could hold up the frame's answer while that one is away.
-    fn check(&self, region: &str) -> Result<(), Error> {
-        check_id(&self.object).and(self.own_key())?;
-        if self.object == region || region_of(&self.object) != region {
-            return Err(Code::Invalid.because(format!("{} is not in {region}; send its event by itself", self.object)));
+    fn parse(json: &RawValue, region: &str) -> Result<Event, Error> {
+        let event: Event = parse_object(json.get().as_bytes())
+            .map_err(|cause| Code::Invalid.because(format!("the event is not valid: {cause}")))?;
+        check_id(&event.object).and(event.own_key())?;
+        // An event for another shard could hold up the frame's answer while that one is away.
+        if event.object == region || region_of(&event.object) != region {
+            return Err(Code::Invalid.because(format!("{} is not in {region}; send its event by itself", event.object)));
         }
-        Ok(())
+        Ok(event)
     }
 
     fn own_key(&self) -> Result<Option<Key>, Error> {
@@ -114,14 +146,12 @@ fn key_for_time(time: &HeaderValue) -> Result<Key, Error> {
 
 pub async fn take(caller: Caller, Path(region): Path<Name>, headers: HeaderMap, body: Body) -> Answer<Json<Taken>> {
     check_bare("region", &region).and(caller.holder.check_region(&region))?;
-    let FrameBody { number, positions, events } = caller.json(body).await?;
+    let body = caller.body(body).await?;
+    let text = text_of(without_bom(&body));
+    let FrameBody { number, positions, events } = FrameBody::parse(&text)?;
     if caller.key.is_some() {
         Err(Code::Invalid.because("a frame is sent once, and takes no Idempotency-Key; give each event its own `key`"))?;
     }
-    if events.len() > limits::FRAME_EVENTS {
-        Err(Code::Limit.because(format!("a frame may have {} events", limits::FRAME_EVENTS)))?;
-    }
-    events.iter().try_for_each(|event| event.check(&region))?;
 
     let began = Instant::now();
     let time = headers.get("frame-time").map(key_for_time).transpose()?;
@@ -130,12 +160,19 @@ pub async fn take(caller: Caller, Path(region): Path<Name>, headers: HeaderMap, 
         Err(error) if error.code != Code::Conflict => Err(error)?,
         taken => taken.err(),
     };
-    let left_ms = caller.left_ms(began);
-    let calls = Vec::from_iter(events.into_iter().map(|event| event.into_call(&caller, left_ms)));
+    let events = events.into_iter().map(|event| Event::parse(event, &region)).collect();
+    Ok(Json(Taken { results: run_events(&caller, events, caller.left_ms(began)).await, positions_error }))
+}
+
+/// Gives a result for each event, and runs those that are valid.
+async fn run_events(caller: &Caller, events: Vec<Result<Event, Error>>, timeout_ms: u32) -> Vec<EventResult> {
+    let faults = Vec::from_iter(events.iter().map(|event| event.as_ref().err().cloned()));
+    let calls = Vec::from_iter(events.into_iter().flatten().map(|event| event.into_call(caller, timeout_ms)));
     let needs_keys = Vec::from_iter(calls.iter().map(|(_, needs_key)| *needs_key));
     let answers = caller.gateway.sessions.ask_in_order(caller.holder.role, calls).await;
-    let results = answers.into_iter().zip(needs_keys).map(|(answer, needs)| EventResult::of(answer, needs)).collect();
-    Ok(Json(Taken { results, positions_error }))
+    let mut results = answers.into_iter().zip(needs_keys).map(|(answer, needs)| EventResult::of(answer, needs));
+    let refuse = |fault: Error| EventResult::Failed { refusal: fault.into(), key: None };
+    faults.into_iter().filter_map(|fault| fault.map(refuse).or_else(|| results.next())).collect()
 }
 
 #[derive(Deserialize)]

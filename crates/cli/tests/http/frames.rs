@@ -112,6 +112,42 @@ fn a_frames_events_see_its_positions_and_apply_once_even_if_those_are_late() {
     assert_eq!(north.get("/v1/objects/ann")["items"]["coins"], 970);
 }
 
+/// Bug 6301.
+#[test]
+fn a_bad_event_is_refused_alone() {
+    let (cluster, north) = start();
+    let north = Visitor::holding(&cluster, 1, &north);
+    cluster.ok(1, "PUT", "/v1/objects/north-1:door", json!({ "script": "door" }));
+    let say = |args: &[u8]| [br#"{"object": "north-1:door", "name": "say", "args": "#, args, b"}"].concat();
+    let bad_events = [
+        say(br#""cut \ud83c""#),
+        say(b"\"cut \xf0\x9f\""),
+        say(b"\"\\\xff\""),
+        say(b"123456789012345678901"),
+        say(b"1e999"),
+        say(["[".repeat(500), "]".repeat(500)].concat().as_bytes()),
+        say(json!("x".repeat(200_000)).to_string().as_bytes()),
+        say(br#"1, "key": """#),
+        say(br#"1, "stay": 1.5"#),
+        say(br#"1, "offer": {"give": {"coins": -1}}"#),
+        say(br#"1, "colour": "red""#),
+        br#"{"object": "town:door", "name": "say"}"#.into(),
+        br#"{"object": "north-1:a b", "name": "say"}"#.into(),
+        br#"["north-1:door", "say", null, 1, null, null, null]"#.into(),
+        b"null".into(),
+    ];
+    for (number, bad) in bad_events.into_iter().enumerate() {
+        let head = format!(r#"{{"number": {number}, "positions": {{"ann": [1, 2, 3]}}, "events": ["#);
+        let events = [say(b"1"), bad, say(b"2")].join(&b',');
+        let taken = north.send_bytes(FRAMES, &[head.as_bytes(), &events, b"]}"].concat()).ok();
+        let results = &taken["results"];
+        assert_eq!([&results[0]["result"], &results[2]["result"]], [1, 2], "{number}: {taken}");
+        let code = results[1]["error"]["code"].as_str();
+        assert!(matches!(code, Some("invalid" | "limit")), "{number}: {taken}");
+        assert_eq!(north.get("/v1/regions/north-1/frames/newest")["number"], number);
+    }
+}
+
 #[test]
 fn a_bad_frame_is_refused_whole_and_the_largest_is_taken() {
     let (cluster, north) = start();
@@ -124,7 +160,7 @@ fn a_bad_frame_is_refused_whole_and_the_largest_is_taken() {
         (json!({ "ann": [1e13, 0, 0] }), json!([touch]), "invalid"),
         (json!({ "r:ann": [0, 0, 0] }), json!([touch]), "invalid"),
         (json!([]), json!([touch]), "invalid"),
-        (json!({}), json!([touch, { "object": "town:door", "name": "touch" }]), "invalid"),
+        (json!({}), touch.clone(), "invalid"),
         (json!({}), json!(vec![&touch; 1_001]), "limit"),
         (crowd(5_001), json!([touch]), "limit"),
     ] {
