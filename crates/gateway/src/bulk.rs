@@ -9,7 +9,7 @@
 use crate::caller::{Caller, parse_object, without_bom};
 use crate::failure::{Answer, Refusal, status_of};
 use crate::uploads::{BODY_BYTES, BODY_TIMEOUT, Upload, broken_off};
-use crate::{keys, objects::NewObject};
+use crate::{NewObject, keys};
 use axum::body::Body;
 use axum::extract::Query;
 use axum::response::{IntoResponse, Response};

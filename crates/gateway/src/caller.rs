@@ -5,26 +5,24 @@ use crate::uploads::{BODY_TIMEOUT, Upload, broken_off};
 use crate::{Gateway, Grant, keys};
 use axum::Json;
 use axum::body::Body;
-use axum::extract::{FromRequestParts, Query};
+use axum::extract::FromRequestParts;
 use axum::http::{HeaderMap, StatusCode, Uri, header, request::Parts};
 use axum::response::IntoResponse;
 use futures_util::future::poll_immediate;
+use lanternfall_api::{DEFAULT_TIMEOUT_MS as TIMEOUT_MS, owners_share_ms, timeout_ms_of};
+pub use lanternfall_api::{parse_object, unexpected, without_bom};
 use lanternfall_client::{Call, Client};
 use lanternfall_model::protocol::{Admin, Extra, Key, Op, Reply};
 use lanternfall_model::tokens::{Bearer, TokenHolder, TokenId};
-use lanternfall_model::{Code, Error, Principal, Role, limits};
-use serde::{Deserialize, de::DeserializeOwned};
-use serde_json::json;
+use lanternfall_model::{Code, Error, Principal, Role};
+use serde::de::DeserializeOwned;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-/// Longer than a script's own default, so that a handler that waits out a timeout can still answer.
-const TIMEOUT_MS: u32 = 5_000;
 /// A node that has been held up needs a moment to learn of revocations. A request waits this long, or half its time.
 const DOUBT_WAIT: Duration = Duration::from_secs(1);
 const DOUBT_POLL: Duration = Duration::from_millis(10);
-const BOM: &[u8] = "\u{feff}".as_bytes();
 
 /// A request whose token is good.
 pub struct Caller {
@@ -37,11 +35,6 @@ pub struct Caller {
     stay: Option<u64>,
     timeout_ms: Option<u32>,
     upload: OnceLock<Box<Upload>>,
-}
-
-#[derive(Deserialize)]
-struct Terms {
-    timeout_ms: Option<u64>,
 }
 
 impl FromRequestParts<Arc<Gateway>> for Caller {
@@ -79,9 +72,8 @@ fn bearer_token(headers: &HeaderMap) -> Option<&str> {
 
 impl Caller {
     pub async fn of(uri: &Uri, headers: &HeaderMap, gateway: &Arc<Gateway>) -> Answer<Caller> {
-        let Query::<Terms>(terms) = Query::try_from_uri(uri).map_err(|bad| Code::Invalid.because(bad.body_text()))?;
-        let patience =
-            Duration::from_millis(terms.timeout_ms.unwrap_or(TIMEOUT_MS.into()).min(limits::TIMEOUT_MS.into()));
+        let timeout_ms = timeout_ms_of(uri);
+        let patience = Duration::from_millis(timeout_ms.clone().ok().flatten().unwrap_or(TIMEOUT_MS).into());
         let mut began = None;
         let (holder, token_id) = loop {
             match identify(headers, |token| gateway.config.tokens.identify(token)) {
@@ -96,13 +88,7 @@ impl Caller {
             }
         };
         let grant = Grant::new(holder, token_id)?;
-        let timeout_ms = match terms.timeout_ms {
-            Some(0) => Err(Code::Invalid.because("timeout_ms must be at least 1"))?,
-            Some(ms) if ms > limits::TIMEOUT_MS.into() => {
-                Err(Code::Limit.because(format!("timeout_ms can be at most {}", limits::TIMEOUT_MS)))?
-            }
-            ms => ms.map(|ms| ms as u32),
-        };
+        let timeout_ms = timeout_ms?;
         let left_after =
             |began: Instant| timeout_ms.unwrap_or(TIMEOUT_MS).saturating_sub(began.elapsed().as_millis() as u32).max(1);
         let timeout_ms = began.map(left_after).or(timeout_ms);
@@ -134,10 +120,7 @@ impl Caller {
 
     /// For what the gateway does itself. Owners check the rest. Operators always may.
     pub fn require(&self, role: Role, action: &str) -> Result<(), Error> {
-        if self.holder.role == role || self.holder.role == Role::Operator {
-            return Ok(());
-        }
-        Err(Code::Denied.because(format!("a {} token cannot {action}", json!(self.holder.role).as_str().unwrap_or(""))))
+        lanternfall_api::require(&self.holder, role, action)
     }
 
     pub async fn body(&self, body: Body) -> Result<Vec<u8>, Error> {
@@ -158,10 +141,7 @@ impl Caller {
 
     /// Reads a JSON object, whatever the `Content-Type` says. An empty body is an empty object.
     pub async fn json<T: DeserializeOwned>(&self, body: Body) -> Result<T, Error> {
-        let body = self.body(body).await?;
-        let text = without_bom(&body);
-        let parsed = parse_object(if text.trim_ascii().is_empty() { b"{}" } else { text });
-        parsed.map_err(|cause| Code::Invalid.because(format!("the request's body is not valid: {cause}")))
+        lanternfall_api::parse_body(&self.body(body).await?)
     }
 
     /// Frees the body's room, for a request that goes on to be a stream.
@@ -174,8 +154,7 @@ impl Caller {
     }
 
     pub fn call(&self, object: &str, op: Op) -> Call {
-        // A transfer gives up on its other side a little early, so that the verdict arrives in time.
-        let timeout_ms = self.timeout_ms.map(|ms| ms - ms / 10);
+        let timeout_ms = self.timeout_ms.map(owners_share_ms);
         // The register checks its asker itself, after the key. So a token that has ended itself still hears the outcome.
         let is_checked = matches!(&op, Op::Admin(admin) if matches!(&**admin, Admin::Tokens(it) if it.has_asker()));
         let bearer = self.bearer.filter(|_| !is_checked);
@@ -218,20 +197,4 @@ impl Caller {
         let answer = outcome.and_then(|reply| show(reply).ok_or_else(unexpected)).map(Json).map_err(Failure::from);
         Ok((header, answer).into_response())
     }
-}
-
-pub fn unexpected() -> Error {
-    Code::Invalid.because("the owner answered with another kind of reply")
-}
-
-pub fn without_bom(bytes: &[u8]) -> &[u8] {
-    bytes.strip_prefix(BOM).unwrap_or(bytes)
-}
-
-/// Serde would also fill a struct from a list, by position.
-pub fn parse_object<T: DeserializeOwned>(text: &[u8]) -> serde_json::Result<T> {
-    if !text.trim_ascii_start().starts_with(b"{") {
-        return Err(serde::de::Error::custom("expected a JSON object"));
-    }
-    lanternfall_model::whole::parse_json(text)
 }

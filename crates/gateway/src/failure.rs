@@ -3,8 +3,8 @@
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use lanternfall_model::{Cause, Code, Error};
-use serde::{Deserialize, Serialize};
+pub use lanternfall_api::{Refusal, status_of};
+use lanternfall_model::Error;
 
 #[derive(Debug)]
 pub struct Failure {
@@ -12,38 +12,7 @@ pub struct Failure {
     pub error: Error,
 }
 
-/// The body of an error's answer.
-#[derive(Serialize, Deserialize)]
-pub struct Refusal {
-    pub error: Error,
-    /// It is the outcome of every try of the request, so it settles one that is in doubt.
-    #[serde(rename = "final", default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_final: bool,
-}
-
-impl From<Error> for Refusal {
-    fn from(error: Error) -> Refusal {
-        Refusal { is_final: error.is_final(), error }
-    }
-}
-
 pub type Answer<T = Response> = Result<T, Failure>;
-
-pub fn status_of(error: &Error) -> StatusCode {
-    match error.code {
-        Code::Denied if *error.cause() == Cause::Revoked => StatusCode::UNAUTHORIZED,
-        Code::Invalid => StatusCode::BAD_REQUEST,
-        Code::Denied => StatusCode::FORBIDDEN,
-        Code::NotFound => StatusCode::NOT_FOUND,
-        Code::Exists | Code::Conflict | Code::Insufficient => StatusCode::CONFLICT,
-        Code::Expired => StatusCode::GONE,
-        Code::Limit | Code::ScriptError => StatusCode::UNPROCESSABLE_ENTITY,
-        Code::Partial => StatusCode::FAILED_DEPENDENCY,
-        Code::Overloaded => StatusCode::TOO_MANY_REQUESTS,
-        Code::Refused | Code::Stale => StatusCode::SERVICE_UNAVAILABLE,
-        Code::Timeout => StatusCode::GATEWAY_TIMEOUT,
-    }
-}
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Failure {

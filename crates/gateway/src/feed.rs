@@ -2,9 +2,9 @@
 
 use crate::caller::{Caller, unexpected};
 use crate::failure::Answer;
-use crate::objects::page_size;
 use axum::Json;
 use axum::extract::Query;
+use lanternfall_api::page_size;
 use lanternfall_model::messages::{KeyedPage, feed_id};
 use lanternfall_model::{Name, limits};
 use serde::Deserialize;

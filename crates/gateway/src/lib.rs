@@ -3,7 +3,6 @@
 //! The gateway is an ordinary client of the cluster. It runs beside a node's core, connects as an operator, and tells
 //! owners whose request each one is, so the core alone decides who may do what to an object.
 
-mod avatars;
 mod builds;
 mod bulk;
 mod caller;
@@ -32,7 +31,6 @@ mod register;
 mod routes;
 mod scripts;
 mod sessions;
-mod stores;
 mod streams;
 mod switch;
 mod tokens;
@@ -47,11 +45,11 @@ pub use builds::Build;
 pub use diagnosis::Recordings;
 pub use failure::Refusal;
 pub use gather::Inquiry;
+pub use lanternfall_api::objects::NewObject;
 pub use log_ring::LogRing;
 pub use lost::{Awaited, Obstacle};
 pub use machines::MachineLoad;
 pub use metrics::note_sync;
-pub use objects::NewObject;
 pub use switch::{ProcessUse, SwitchGauges, SwitchStatus};
 pub use tokens::{FOREIGN_TOKEN, Grant, Tokens, claims_of};
 pub use upgrade::{NodeBuild, Upgrade};

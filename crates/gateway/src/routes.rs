@@ -2,25 +2,23 @@
 
 use crate::caller::{Caller, identify_by_old_list};
 use crate::failure::{Answer, Failure};
-use crate::objects::Id;
 use crate::{
-    Gateway, avatars, bulk, cluster, creators, failed, founding, frames, keys, logs, lost, metrics, objects, register,
-    scripts, stores, unused, watch,
+    Gateway, bulk, cluster, creators, failed, founding, frames, keys, logs, lost, metrics, objects, register, scripts,
+    unused, watch,
 };
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Path, Request};
 use axum::http::{HeaderName, HeaderValue, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{delete, get, post, put};
+use axum::routing::{delete, get, on, post, put};
 use hyper::{body::Incoming, service::Service};
 use hyper_util::service::TowerToHyperService;
+use lanternfall_api::{routes, unused::OPENAPI};
 use lanternfall_model::tokens::TokenHolder;
 use lanternfall_model::{Code, Name};
 use std::{sync::Arc, time::Instant};
 
-pub const OPENAPI: &str = include_str!("../openapi.yaml");
-const EVENTS: &str = "/v1/objects/{id}/events/{name}";
 const REJECTION_BYTES: usize = 64 << 10;
 /// A page of any origin may call the API. Only a token gives rights, and no browser sends one by itself.
 const ANY: HeaderValue = HeaderValue::from_static("*");
@@ -32,37 +30,34 @@ const PREFLIGHT: [(HeaderName, &str); 3] = [
     (header::ACCESS_CONTROL_MAX_AGE, "7200"),
 ];
 
+fn plain_routes() -> Router<Arc<Gateway>> {
+    routes::PLAIN.into_iter().fold(Router::new(), |router, (method, path, parse)| {
+        let serve = move |caller, Path(names): Path<Vec<Name>>, uri, body| async move {
+            objects::plain(parse, caller, &names, &uri, body).await
+        };
+        router.route(path, on(method.try_into().expect("it is a usual method"), serve))
+    })
+}
+
 fn router(gateway: Arc<Gateway>) -> Router {
-    Router::new()
+    plain_routes()
         .route("/v1/scripts", get(scripts::list))
         .route("/v1/scripts/{name}", get(scripts::source).put(scripts::deploy).delete(scripts::delete))
         .route("/v1/scripts/{name}/rollback", post(scripts::rollback))
         .route("/v1/objects", post(bulk::load))
-        .route("/v1/objects/{id}", get(objects::get).put(objects::create).patch(objects::write).delete(objects::delete))
-        .route(EVENTS, post(objects::event))
-        .route("/v1/objects/{id}/offers/{avatar}", delete(objects::withdraw))
-        .route("/v1/objects/{id}/script", put(objects::set_script))
-        .route("/v1/objects/{id}/stores", get(stores::names))
-        .route("/v1/objects/{id}/stores/{store}", get(stores::list))
-        .route("/v1/objects/{id}/stores/{store}/{key}", get(stores::get))
+        .route(routes::OBJECT, get(objects::get))
         .route("/v1/objects/{id}/failed", get(failed::list).delete(failed::clear))
         .route("/v1/objects/{id}/failed/retry", post(failed::retry))
         .route("/v1/objects/{id}/failed/{number}", delete(failed::clear))
         .route("/v1/objects/{id}/failed/{number}/retry", post(failed::retry))
-        .route("/v1/objects/{id}/key", get(objects::key))
-        .route("/v1/objects/{id}/keys", post(frames::taken_keys))
-        .route("/v1/objects/{id}/owner", get(objects::owner))
-        .route("/v1/objects/{id}/transfers", get(objects::transfers))
-        .route("/v1/objects/{id}/watch", get(watch::one))
-        .route("/v1/watch", get(watch::many).post(watch::many_in_body))
-        .route("/v1/avatars/{id}/region", get(avatars::stay).put(avatars::place))
-        .route("/v1/transfers", post(objects::transfer))
-        .route("/v1/regions/{region}/objects", get(objects::list))
-        .route("/v1/regions/{region}/watch", get(watch::region))
-        .route("/v1/regions/{region}/announce", post(objects::announce))
+        .route(routes::KEY, get(objects::key))
+        .route(routes::OWNER, get(objects::owner))
+        .route(routes::WATCH_OBJECT, get(watch::one))
+        .route(routes::WATCH_OBJECTS, get(watch::many).post(watch::many_in_body))
+        .route(routes::WATCH_REGION, get(watch::region))
+        .route(routes::ANNOUNCE, post(objects::announce))
         .route("/v1/feed", get(crate::feed::page))
-        .route("/v1/regions/{region}/frames", post(frames::take))
-        .route("/v1/regions/{region}/frames/newest", get(frames::newest))
+        .route(routes::FRAMES, post(frames::take))
         .route("/v1/logs", get(logs::recent))
         .route("/v1/logs/watch", get(logs::follow))
         .route("/v1/usage", get(logs::usage))
@@ -92,11 +87,11 @@ fn router(gateway: Arc<Gateway>) -> Router {
 }
 
 /// The object and the handler, if this is an event whose path needs no decoding.
-fn plain_event(method: &Method, path: &str) -> Option<(Id, Name)> {
+fn plain_event(method: &Method, path: &str) -> Option<[Name; 2]> {
     let (id, rest) = path.strip_prefix("/v1/objects/")?.split_once('/')?;
     let name = rest.strip_prefix("events/")?;
     let is_plain = |part: &str| !part.is_empty() && !part.bytes().any(|byte| matches!(byte, b'/' | b'%'));
-    (method == Method::POST && is_plain(id) && is_plain(name)).then(|| (Id(id.into()), name.into()))
+    (method == Method::POST && is_plain(id) && is_plain(name)).then(|| [id.into(), name.into()])
 }
 
 pub struct Api {
@@ -144,10 +139,11 @@ impl Api {
     }
 
     /// Events are most of the traffic, and the router and its extractors cost as much as running one.
-    async fn event(&self, event: (Id, Name), request: Request<Incoming>) -> Answer {
-        unused::check_query(request.method(), EVENTS, request.uri())?;
+    async fn event(&self, event: [Name; 2], request: Request<Incoming>) -> Answer {
+        unused::check_query(request.method(), routes::EVENT, request.uri())?;
         let caller = Caller::of(request.uri(), request.headers(), &self.gateway).await?;
-        objects::event(caller, Path(event), Body::new(request.into_body())).await
+        let (head, body) = request.into_parts();
+        objects::plain(lanternfall_api::objects::event, caller, &event, &head.uri, Body::new(body)).await
     }
 
     async fn route(&self, request: Request<Incoming>) -> Response {

@@ -74,7 +74,7 @@ impl Streams {
 
     /// The event that shows `view` to `holder`.
     pub fn view_event(&self, holder: &Principal, view: &ObjectView) -> Bytes {
-        let render = || event("view", &crate::objects::visible_to(holder, view.clone()));
+        let render = || event("view", &lanternfall_api::objects::visible_to(holder, view.clone()));
         if view.state.bytes().len() + view.items.0.bytes().len() < LARGE_VIEW_BYTES {
             return render();
         }

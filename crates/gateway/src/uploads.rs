@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 use tokio::sync::Notify;
 
-pub const BODY_BYTES: usize = 1 << 20;
+pub const BODY_BYTES: usize = lanternfall_api::BODY_BYTES;
 pub const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 /// No more than a connection's own buffer, so the limit on connections bounds these.
 const SMALL_BYTES: usize = 8 << 10;

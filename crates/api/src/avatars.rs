@@ -1,11 +1,6 @@
 //! Where an avatar is: logins, handovers and logouts.
 
-use crate::caller::{Caller, unexpected};
-use crate::failure::Answer;
-use crate::objects::Id;
-use axum::Json;
-use axum::body::Body;
-use axum::extract::Path;
+use crate::{Order, Parsed, Parts};
 use lanternfall_model::presence::{Placing, given};
 use lanternfall_model::protocol::{Op, Reply};
 use lanternfall_model::{Code, Name, whole};
@@ -29,12 +24,12 @@ fn show(reply: Reply) -> Option<Value> {
     Some(json!({ "region": region, "stay": number }))
 }
 
-pub async fn place(caller: Caller, Path(id): Path<Id>, body: Body) -> Answer {
-    let (id, PlacingBody { region, from, stay }) = (id.checked()?, caller.json(body).await?);
+pub fn place(parts: Parts) -> Parsed {
+    let (id, PlacingBody { region, from, stay }) = (parts.id()?, parts.json()?);
     let region = region.ok_or_else(|| Code::Invalid.because("give a region, or null to log the avatar out"))?;
-    caller.in_stay(stay).change(id, Op::Place(Box::new(Placing { region, from })), show).await
+    Ok(Order::change(id, Op::Place(Box::new(Placing { region, from })), show).in_stay(stay))
 }
 
-pub async fn stay(caller: Caller, Path(id): Path<Id>) -> Answer<Json<Value>> {
-    Ok(Json(show(caller.read(id.checked()?, Op::Stay).await?).ok_or_else(unexpected)?))
+pub fn stay(parts: Parts) -> Parsed {
+    Ok(Order::read(parts.id()?, Op::Stay, show))
 }

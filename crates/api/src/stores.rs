@@ -1,0 +1,82 @@
+//! The routes that read an object's stores. Only its script changes them.
+
+use crate::{Order, Parsed, Parts, page_size};
+use lanternfall_model::protocol::{Op, Reply};
+use lanternfall_model::stores::{Found, StoreQuery};
+use lanternfall_model::{Code, Name, Packed, limits::STORE_PAGE};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Listing {
+    after: Option<Name>,
+    limit: Option<u32>,
+    top: Option<u32>,
+    /// Any request may have it, and `timeout_ms_of` reads it.
+    #[serde(rename = "timeout_ms")]
+    _timeout_ms: Option<u64>,
+}
+
+#[derive(Serialize)]
+struct Entry {
+    key: Name,
+    value: Packed,
+}
+
+#[derive(Serialize)]
+struct Entries {
+    entries: Vec<Entry>,
+    next: Option<Name>,
+    count: u64,
+    version: u64,
+}
+
+#[derive(Serialize)]
+struct Stored {
+    value: Packed,
+    version: u64,
+}
+
+/// `show` also gets the store's count and the object's version.
+fn read<T: Serialize>(
+    parts: Parts,
+    op: Op,
+    show: impl FnOnce(Found, u64, u64) -> Option<T> + Send + 'static,
+) -> Parsed {
+    Ok(Order::read(parts.id()?, op, |reply| {
+        let Reply::Stored { found, count, version } = reply else { return None };
+        show(*found, count, version)
+    }))
+}
+
+pub fn names(parts: Parts) -> Parsed {
+    read(parts, Op::Stores, |found, _, _| {
+        let Found::Entries(sizes) = found else { return None };
+        let stores: Vec<_> = sizes.iter().map(|(name, count)| json!({ "name": name, "count": count })).collect();
+        Some(json!({ "stores": stores }))
+    })
+}
+
+pub fn list(parts: Parts) -> Parsed {
+    let Listing { after, limit, top, .. } = parts.query()?;
+    if top.is_some() && (after.is_some() || limit.is_some()) {
+        return Err(Code::Invalid.because("top cannot go with after or limit"));
+    }
+    let limit = page_size(top.or(limit), STORE_PAGE as u32)? as usize;
+    let query = top.map_or(StoreQuery::Page { after: after.unwrap_or_default(), limit }, |_| StoreQuery::Top(limit));
+    read(parts, Op::Store(Box::new((parts.names[1].clone(), query))), move |found, count, version| {
+        let Found::Entries(entries) = found else { return None };
+        let next = entries.last().filter(|_| top.is_none() && entries.len() == limit).map(|(key, _)| key.clone());
+        let entries = entries.into_iter().map(|(key, value)| Entry { key, value }).collect();
+        Some(Entries { entries, next, count, version })
+    })
+}
+
+pub fn get(parts: Parts) -> Parsed {
+    let query = (parts.names[1].clone(), StoreQuery::Get(parts.names[2].clone()));
+    read(parts, Op::Store(Box::new(query)), |found, _, version| {
+        let Found::Value(value) = found else { return None };
+        Some(Stored { value, version })
+    })
+}
