@@ -13,6 +13,8 @@ pub enum Kind {
     /// To this object. The source is the sender.
     Send,
     /// From this object, and never taken, so no handler ran. The source is the receiver.
+    ///
+    /// Only this kind outlives its object, so a ledger also stores *remains* under it. See `Delivery::into_remains`.
     RefusedSend,
     /// The source is the timer's name, with its id after a `/`.
     Timer,
@@ -23,6 +25,9 @@ pub enum Kind {
     /// A script's call that failed after an effect. The source is the caller.
     Call,
 }
+
+/// The kinds whose handlers run at the listing object.
+const KINDS_THAT_RUN: [Kind; 5] = [Kind::Send, Kind::Timer, Kind::Watch, Kind::Event, Kind::Call];
 
 impl Kind {
     /// Whether a caller waited for the handler. That caller has had the error, so the entry is only a record.
@@ -106,7 +111,41 @@ impl Delivery {
 
     /// Whether it only records a handler that ended half-way, and holds nothing that is still owed to anyone.
     pub fn is_record(&self) -> bool {
-        self.kind.had_caller() || (self.had_effect && self.kind != Kind::Send && self.args.is_nil())
+        self.kind.had_caller()
+            || self.is_remains()
+            || (self.had_effect && self.kind != Kind::Send && self.args.is_nil())
+    }
+
+    /// Turns the entry of a handler that ended half-way into its *remains*, which outlive the object and belong to `keeper`.
+    ///
+    /// Remains are stored as a refused send that had an effect, which no real one has. Their source holds the entry's kind,
+    /// creator and source.
+    pub fn into_remains(self, keeper: Name) -> Delivery {
+        let kind = KINDS_THAT_RUN.iter().position(|kind| *kind == self.kind).expect("a refused send has no effect");
+        let source = crate::format_name!("{kind} {} {}", self.creator, self.source);
+        let (kind, stage) = (Kind::RefusedSend, Stage::Failed);
+        Delivery {
+            number: 0,
+            stage,
+            kind,
+            source,
+            creator: keeper,
+            had_effect: true,
+            gives_up_ms: 0,
+            serial: None,
+            ..self
+        }
+    }
+
+    pub fn is_remains(&self) -> bool {
+        self.kind == Kind::RefusedSend && self.had_effect
+    }
+
+    /// The entry that these remains were made from.
+    pub fn before_remains(&self) -> Option<Delivery> {
+        let (kind, rest) = self.source.split_once(' ').filter(|_| self.is_remains())?;
+        let (kind, (creator, source)) = (*KINDS_THAT_RUN.get(kind.parse::<usize>().ok()?)?, rest.split_once(' ')?);
+        Some(Delivery { kind, creator: creator.into(), source: source.into(), ..self.clone() })
     }
 
     pub fn note_failure(&mut self, error: &Error, unix_ms: u64) {
@@ -145,6 +184,6 @@ pub struct Failures {
     pub retrying: Vec<Delivery>,
     /// How many are retried or queued in all.
     pub waiting: u64,
-    /// The first ids in the same shard whose objects are gone, and under which the asker still has refused sends.
+    /// The first ids in the same shard whose objects are gone, and under which the asker still has refused sends or half-done handlers.
     pub destroyed: Vec<Name>,
 }

@@ -13,3 +13,8 @@ const _: () =
 pub fn backup_format(format: Format) -> u32 {
     if format <= PREVIOUS { 7 } else { lanternfall_model::backup::file::FORMAT }
 }
+
+/// An owner of format 8 would show remains as refused sends, and could send them.
+pub fn lacks_remains(format: Format) -> bool {
+    format <= PREVIOUS
+}

@@ -108,7 +108,7 @@ fn show(id: &str, Failures { failed, earlier, retrying, waiting, destroyed }: &F
         say(format_args!("{more} more are waiting"));
     }
     for gone in destroyed.iter().filter(|gone| gone.as_str() != id) {
-        say(format_args!("{gone} is gone, and has refused sends too"));
+        say(format_args!("{gone} is gone, and has failures too"));
     }
 }
 

@@ -62,6 +62,9 @@ pub(super) fn check_receipt(outcome: &Outcome) -> Result<(), Error> {
 }
 
 pub(super) fn check_delivery(delivery: &Delivery) -> Result<(), Error> {
+    if let Some(entry) = delivery.before_remains().filter(|entry| entry.stage == Stage::Failed) {
+        return check_name("creator", &delivery.creator).and(check_delivery(&entry));
+    }
     let Delivery { number, stage, kind, source, creator, handler, args, gives_up_ms, .. } = delivery;
     require((1..NUMBER_END).contains(number), "a delivery's number is out of range")?;
     require(*gives_up_ms < NUMBER_END, "a delivery is retried for too long")?;

@@ -12,6 +12,7 @@ use serde_json::json;
 const TILL: &str = r#"return {
     spill = function(self) self.state.spills += 1; world.sleep(100); error("spilt") end,
     spill_later = function(self) world.after(1, "spill"); world.send(self.id, "count") end,
+    close = function() world.destroy() end,
     count = function(self) self.state.counts += 1 end,
 }"#;
 
@@ -76,4 +77,47 @@ fn past_their_room_they_are_counted_by_handler_and_keep_no_send_or_timer_out() {
     let counted = half_done(&mut cluster, &id).into_iter().filter(|it| it.args.is_nil());
     assert_eq!(Vec::from_iter(counted.map(|it| (it.kind, it.tries))), [(Kind::Event, 20), (Kind::Timer, 3)]);
     assert_eq!(cluster.field(&id, "counts"), 3);
+}
+
+#[test]
+fn the_records_of_half_done_handlers_outlive_their_object_until_they_are_cleared() {
+    for is_destroyed in [true, false] {
+        let mut cluster = world();
+        let id = till(&mut cluster);
+        cluster.event(&id, "spill", json!("milk")).unwrap_err();
+        cluster.event(&id, "spill_later", json!(null)).unwrap();
+        cluster.run_for(SECOND);
+        let unnumbered = |all: Vec<Delivery>| Vec::from_iter(all.into_iter().map(|it| Delivery { number: 0, ..it }));
+        let before = unnumbered(half_done(&mut cluster, &id));
+        assert_eq!(Vec::from_iter(before.iter().map(|it| it.kind)), [Kind::Event, Kind::Timer]);
+        match is_destroyed {
+            true => drop(cluster.event(&id, "close", json!(null)).unwrap()),
+            false => drop(cluster.call(&id, Op::Delete).unwrap()),
+        }
+        cluster.fail_over(&id);
+        for cluster in [&mut crate::restore::restored(&mut cluster), &mut cluster] {
+            let after = half_done(cluster, &id);
+            assert_eq!(unnumbered(after.clone()), before);
+            let retry = cluster.call(&id, Op::Failed(FailedOp::Retry(Some(after[1].number))));
+            assert_eq!(retry.unwrap_err().code, Code::Invalid);
+            cluster.call(&id, Op::Failed(FailedOp::Clear(None))).unwrap();
+            assert_eq!(cluster.call(&id, Op::Failed(FailedOp::List)).unwrap_err().code, Code::NotFound);
+        }
+    }
+}
+
+#[test]
+fn half_done_handlers_of_objects_that_are_gone_are_only_counted_once_records_have_no_room() {
+    let mut cluster = world();
+    let (region, args) = (till(&mut cluster), json!("x".repeat(60_000)));
+    let ids = Vec::from_iter((0..limits::HALF_DONE_BYTES / 60_000 + 20).map(|it| format!("{region}:till{it:03}")));
+    for id in &ids {
+        cluster.create(id, Some("till"), json!({ "spills": 0 }), &[]).unwrap();
+        cluster.event(id, "spill", args.clone()).unwrap_err();
+        cluster.event(id, "close", json!(null)).unwrap();
+    }
+    let lists = ids.iter().filter_map(|id| cluster.call(id, Op::Failed(FailedOp::List)).ok());
+    let listed = Vec::from_iter(lists.flat_map(|it| if let Reply::Failed(list) = it { list.failed } else { panic!() }));
+    assert_eq!(listed.iter().map(|it| it.tries as usize).sum::<usize>(), ids.len());
+    assert!(listed.len() <= ids.len() - 18, "{} entries", listed.len());
 }
