@@ -18,3 +18,8 @@ pub fn backup_format(format: Format) -> u32 {
 pub fn lacks_remains(format: Format) -> bool {
     format <= PREVIOUS
 }
+
+/// Format 8 has no `AreTransfersSettled`, so only the latest transfers' versions are kept, for ten minutes.
+pub fn cannot_say_what_is_settled(format: Format) -> bool {
+    format <= PREVIOUS
+}

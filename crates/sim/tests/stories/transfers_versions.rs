@@ -4,7 +4,7 @@ use crate::restore::back_up;
 use crate::world::{World, world};
 use lanternfall_client::Call;
 use lanternfall_model::protocol::{Key, Op, Reply, Transfer};
-use lanternfall_model::{Items, MS, Name, Principal};
+use lanternfall_model::{Items, MS, Name, Principal, SECOND};
 use lanternfall_sim::cluster::{Fate, RequestId};
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::PeerMessage;
@@ -65,5 +65,27 @@ fn a_transfer_that_is_answered_after_a_restore_names_a_version_that_no_view_with
         assert!(without_it < named, "version {without_it} lacks the transfer of {named}");
         // As an `if_version`, it must not pass over the write.
         assert!(named < view.version && view.items.count(b"coins") == 1, "{named} and {view:?}");
+    }
+}
+
+#[test]
+fn a_transfers_version_is_kept_for_as_long_as_its_verdict_and_no_longer() {
+    for fails_over in [false, true] {
+        let mut cluster = world();
+        let (parties, _, version) = unanswered_transfer(&mut cluster);
+        cluster.set_n(&parties[1], 1);
+        if fails_over {
+            cluster.fail_over(&parties[1]);
+        }
+        cluster.run_for(700 * SECOND);
+        cluster.fail_over(&parties[0]);
+        cluster.let_go();
+        let resend = pay(&mut cluster, &parties);
+        assert_eq!(to_version(&mut cluster, resend), version);
+
+        cluster.run_for(SECOND);
+        let is_question = |message: &PeerMessage| matches!(message, PeerMessage::AreTransfersSettled { .. });
+        cluster.steer(move |message| if is_question(message) { panic!("it is still kept") } else { Fate::Pass });
+        cluster.run_for(40 * SECOND);
     }
 }

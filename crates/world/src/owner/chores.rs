@@ -109,6 +109,7 @@ impl Owner {
         self.callers.shortcuts.expire(cx.link.now);
         self.regions.expire(cx.link.now);
         self.expire_keys(cx);
+        self.find_applied_versions();
         let running = self.running.handlers.by_id.values().map(|handler| handler.start.script);
         for hash in self.code.scripts.take_unused(&self.books, running) {
             self.record(Effect::ForgetScript(hash), cx);
