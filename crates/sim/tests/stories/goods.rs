@@ -262,7 +262,7 @@ fn gifts_of_one_creators_goods_stop_and_purchases_go_on() {
     let (ada, most) = (smithy.ada.clone(), limits::CREATORS_KINDS_BY_GIFT);
     let gift = [mint_sword(), json!(["trade", { "with": ada, "give": { "@": 1 } }])];
     let gifts = json!(Vec::from_iter(gift.iter().cycle().take(2 * most + 2)));
-    // An offer is no consent to what comes with no payment.
+    // An offer is consent to one trade, and not to all that come after it.
     let got = smithy.run_with(offer(json!({ "coins": 1 }), json!({ "wren/sword": 1 })), gifts);
     assert_eq!([&got[2 * most - 1], &got[2 * most + 1]], ["nil", "limit"]);
     smithy.sell();
@@ -365,4 +365,34 @@ fn a_handler_knows_its_creator_and_its_client_also_after_a_failover() {
     cluster.fail_over(&forge);
     assert_eq!(cluster.wait_for_result(asked), Ok(json!(["wren", { "role": "game", "name": "north" }])));
     assert_eq!(cluster.event(&forge, "run", json!([["call", "self", "who", 1]])), Ok(json!([["wren", "none"]])));
+}
+
+#[test]
+fn one_delivery_of_what_an_offer_wants_passes_the_limit_on_gifts_and_uses_the_offer_up() {
+    let mut smithy = Smithy::new();
+    let (ada, forge, most) = (smithy.ada.clone(), smithy.forge.clone(), limits::CREATORS_KINDS_BY_GIFT);
+    (0..most).for_each(|_| _ = smithy.sell());
+    let give = json!(["trade", { "with": ada, "give": { "@": 1 } }]);
+    let sell = json!(["trade", { "with": ada, "give": { "@": 1 }, "take": { "coins": 1 } }]);
+    let wants = |item: &str| offer(json!({ "coins": 1 }), json!({ item: 1 }));
+    let steps = json!([mint_sword(), give, mint_sword(), give, sell]);
+    let got = smithy.run_with(wants("wren/sword"), steps);
+    assert_eq!([&got[1], &got[3], &got[4]], ["nil", "limit", "denied"]);
+    assert_eq!(smithy.run_with(wants("wren/shield"), json!([mint_sword(), give]))[1], "limit");
+
+    // Two branches rest on an event's offer, and then two handlers on a standing one.
+    let both = "local both = {} for at = 1, 2 do
+            local sword = world.mint('sword', { properties = {} })
+            both[at] = function() pcall(world.trade, { with = event.avatar, give = { [sword] = 1 } }) end
+        end world.all(both)";
+    let source = format!("return {{ both = function(self, event) {both} end }}");
+    smithy.cluster.deploy("twice", &source).unwrap();
+    let (twice, by_wren) = (format!("{forge}2"), crate::strangers::made_by("wren", "twice", json!({})));
+    smithy.cluster.call(&twice, Op::Create(Box::new(by_wren))).unwrap();
+    let request = smithy.cluster.begin(&twice, event_op("both", json!(null), Some(&ada), Some(wants("wren/sword"))));
+    smithy.cluster.wait(request).unwrap();
+    assert_eq!(smithy.cluster.get(&ada).unwrap().items.kinds_by("wren"), most + 2);
+    smithy.run_with(Offer { lasts_ms: Some(60_000), ..wants("wren/sword") }, json!([]));
+    let rivals = [(); 2].map(|()| smithy.cluster.begin_event(&forge, "run", json!([mint_sword(), give])));
+    assert_eq!(rivals.map(|it| smithy.cluster.wait_for_result(it).unwrap()[1].clone()), ["nil", "limit"]);
 }

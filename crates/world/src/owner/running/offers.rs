@@ -39,7 +39,7 @@ impl TurnHost<'_> {
             return Ok(());
         }
         match self.start.own_offer(with) {
-            Some(_) if self.has_taken_from(with) => denied("the offer covers only one trade".into()),
+            Some(_) if self.has_used_offer() => denied("the offer covers only one trade".into()),
             Some(offer) => offer.check_covers(leg),
             None => match self.standing_offer(with).map(|standing| standing.offer) {
                 None => denied(format!("taking items needs an offer from {with} on this event, or one that stands")),
@@ -53,13 +53,13 @@ impl TurnHost<'_> {
     }
 
     /// Whether an earlier trade has used the event's offer, or may yet.
-    fn has_taken_from(&self, offerer: &Name) -> bool {
+    fn has_used_offer(&self) -> bool {
         // One that lacked the object's own items may be made again until its branch has heard of that.
         let mut open = self.progress.waits.iter().map(|wait| wait.lacking.as_deref().unwrap_or(&wait.on));
         let mut asked = self.actions.calls.iter().map(|(_, call)| call);
         self.progress.offer_used
-            || open.any(|on| matches!(on, Awaited::Trade { legs, .. } if legs.takes_from(offerer)))
-            || asked.any(|call| matches!(call, Call::Trade { legs, .. } if legs.takes_from(offerer)))
+            || open.any(|on| matches!(on, Awaited::Trade { legs, .. } if self.start.uses_offer(legs)))
+            || asked.any(|call| matches!(call, Call::Trade { legs, .. } if self.start.uses_offer(legs)))
     }
 
     /// Offers end with time, so a look at one is also a look at the clock.

@@ -117,10 +117,11 @@ impl Start {
         self.event.offer.as_ref().filter(|offer| offer.lasts_ms.is_none() && self.offerer() == Some(party))
     }
 
-    /// Whether a trade uses up the event's offer.
+    /// Whether a trade uses up the event's offer, by a payment or a delivery.
     #[inline]
     pub fn uses_offer(&self, legs: &Legs) -> bool {
-        self.offerer().is_some_and(|offerer| legs.takes_from(offerer))
+        let is_delivery = |leg: &Leg| self.own_offer(&leg.with).is_some_and(|offer| offer.is_delivered_by(leg));
+        self.offerer().is_some_and(|offerer| legs.takes_from(offerer) || legs.iter().any(is_delivery))
     }
 }
 
