@@ -1,6 +1,6 @@
 # Bug 5402: the last call of a handler that destroyed its object did not wait
 
-**Partly fixed.** Found by a tester who checked paid orders of many shapes against the promises.
+**Fixed.** Found by a tester who checked paid orders of many shapes against the promises.
 
 | It showed | Cause | Fix |
 |---|---|---|
@@ -12,11 +12,10 @@ An outage lost such a letter too, since one that has timed out is not sent again
 
 **Failed try.** Counting every other action too, and open trades. A tester showed that a cancel which finds no timer, or a trade that fails, is no effect. Such a handler's call was kept, but got no more time, so a clean refusal became a timeout.
 
-**A loss that is left.** A tester of the fix had a timer destroy its object, wait once, and end with a call to a shard that had no quorum for 6 s. The call was neither delivered nor listed, as in 0.2.0. A write in its place lands.
-The call probably times out while it waits for the answer to a question, before there is a letter to keep. So a handler whose object is closing should ask nothing. That has not been tried.
-The marked test is `the_last_call_of_a_handler_that_destroys_its_object_and_waits_outlasts_an_outage`.
+**A second loss.** A timer destroyed its object, waited once, and ended with a call to a shard that had no quorum for 6 s. The call was neither delivered nor listed.
+It had timed out while it waited for the answer to a question, before there was a letter to keep. A handler whose object is closing now asks nothing, since holding that object delays no one.
 
-**What else this leaves.** An object's list ends with it. So if the callee raises an error, or the handler had more to do after a timeout, only its caller and the creator's log hear of that.
+A handler that ends half-way for any other reason, with its object gone, is now [listed under that id](6100-records-end-with-their-object.md).
 
 **Tests.** In `stories/room.rs`: `the_last_call_of_a_handler_that_destroys…`, `the_last_letter_of…`, `an_event_whose_other_actions_change_nothing…` and `a_paid_call_outlasts_a_moving_line…`.
 

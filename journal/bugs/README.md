@@ -566,7 +566,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4303](4303-a-restored-reader-hears-of-its-guess.md) | After a restore, a reader can get `conflict` for a call that it should only make again | Fixed |
 | [5200](5200-an-old-command-hangs-on-a-restored-world.md) | 0.2.0's `backup` waited a minute on a restored world, and blamed a shard | Fixed |
 | [5201](5201-large-tokens-stop-a-restore.md) | Tokens with many regions stopped `restore --keep-tokens` | Fixed |
-| [5402](5402-a-destroyed-objects-last-call.md) | The last call of a handler that destroyed its object did not wait | Partly fixed |
+| [5402](5402-a-destroyed-objects-last-call.md) | The last call of a handler that destroyed its object did not wait | Fixed |
 | [5403](5403-starts-did-not-wait.md) | A start and its callees waited neither for room nor for their turn | Fixed |
 | [5202](5202-a-restore-revokes-its-own-token.md) | `restore --keep-tokens` revoked the token that it ran with | Fixed |
 | [4706](4706-timers-slip-after-a-hidden-pause.md) | A timer can be early, or off its beat, after a hidden pause | Fixed |
@@ -578,3 +578,5 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [5302](5302-a-line-behind-a-slow-leaf-stops-refusing.md) | A line behind a slow but healthy leaf stopped refusing early | Fixed |
 | [6300](6300-a-long-cell-crashes-a-table.md) | A long cell crashed every command that prints a table | Fixed |
 | [6301](6301-one-bad-event-refuses-its-frame.md) | One player's bad event had its whole frame refused | Fixed |
+| [6100](6100-records-end-with-their-object.md) | The records of half-done handlers ended with their object | Fixed |
+| [6101](6101-own-goods-cannot-come-back.md) | A player could not take back her own goods | Fixed |
