@@ -640,7 +640,7 @@ paths:
       parameters:
         - name: after
           in: query
-          description: The last number that was read. It is `expired` if later entries have been dropped, and `conflict` past the end.
+          description: The last number that was read. It is `expired` if later entries have been dropped, and `conflict` if it is past the end or a restore has undone it.
           schema: { type: integer, minimum: 0 }
         - { name: creator, in: query, description: For operators., schema: { type: string } }
         - $ref: "#/components/parameters/limit"

@@ -1,6 +1,6 @@
 # Bug 2103: a sale that a backup held was posted from both worlds
 
-**Partly fixed.** It was a lead of a tester of backups. A handler that was paid before a backup, and kept its emit afterwards, did so in the restored world too, under another key. So did a timer or a send.
+**Fixed.** It was a lead of a tester of backups. A handler that was paid before a backup, and kept its emit afterwards, did so in the restored world too, under another key. So did a timer or a send.
 
 **Cause.** The key came from the shard's revision and the time of the emit, and nothing named a run in both worlds.
 
@@ -30,8 +30,19 @@ It had seemed that each run must log those counts. But a replay makes every call
 No two calls of a run share a step: they differ in their sort's hash, or else the count has risen between them. A replay that made other calls would be stopped by their fingerprints.
 That costs a small map in each handler that has made such a call.
 
-**What is left.** A timer, send or call still begins another run if its branch has made one more like it before, as a loop of retries may. Nothing says which of two equal calls is the old world's.
+**What no key can tell.** A timer, send or call still begins another run if its branch has made one more like it before, as a loop of retries may. Nothing says which of two equal calls is the old world's.
 A start has no serial either. Its timer fires again after a start that has had effects and was abandoned, so a serial that it inherited could come twice, and lose posts.
-A watch, listen or sensor runs for news that its own world has timed. The marked test is `a_spawns_start_has_one_key_in_both_worlds`.
+A watch, listen or sensor runs for news that its own world has timed.
 
-**Tests.** `crates/sim/tests/stories/emit_keys.rs`, and two in `continued.rs` beside it. `accounts.rs` requires equal emits to have different keys, through crashes, retries and deploys.
+**The second fix.** No key can be right in those cases, so the reader is told of the fork instead. A feed refuses a cursor that is next to none of its entries, and names the last entry that both worlds share. The reader thereby also learns that sales which it has had are undone, which it never did before.
+
+That left a connector that died in mid-page, with its saved cursor still at or before the backup. Two cures were weighed:
+
+| Cure | For | Against |
+|---|---|---|
+| Stop every reader at each leap of the numbers | It needs no state | It stops readers that have nothing to reconcile, and each new reader at every restore that the feed still holds |
+| Save the page's last entry before posting it, and look that up at the start | It stops only a connector that may have posted an undone entry | One more synced file for each page |
+
+The second was built (`everyday/cursor.rs`). The manual tells other readers how to do the same.
+
+**Tests.** `a_connector_that_died_in_a_page_that_a_restore_has_undone_stops`, `crates/sim/tests/stories/emit_keys.rs`, and two in `continued.rs` beside it. `accounts.rs` requires equal emits to have different keys, through crashes, retries and deploys.

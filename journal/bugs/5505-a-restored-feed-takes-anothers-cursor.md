@@ -6,6 +6,6 @@
 
 **Fix.** The file names the creator too.
 
-**Limit.** A restored world has a new id. So it still takes a cursor of the same creator's name from an unrelated world, if it has no entry with that number.
+**The rest.** A restored world still took a cursor of the same creator's name from an unrelated world, if it had no entry with that number. A feed now refuses every such number, as [bug 2103](2103-a-sleepers-sale-is-posted-twice.md) describes. Where it does have that entry, the hidden file tells the two apart.
 
 **Test.** `a_restored_world_refuses_the_cursor_of_another_creators_feed`, in `crates/cli/tests/http/restores.rs`.

@@ -492,7 +492,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2601](2601-a-half-done-load-says-refused.md) | The command `load` called a half-done load refused | Fixed |
 | [2602](2602-names-are-not-checked.md) | Commands took a mistyped name, or refused a right one | Fixed |
 | [2102](2102-a-restore-reorders-timers-and-replies.md) | A restore reordered tied timers, and large replies | Fixed |
-| [2103](2103-a-sleepers-sale-is-posted-twice.md) | A sale that a backup held was posted from both worlds | Partly fixed |
+| [2103](2103-a-sleepers-sale-is-posted-twice.md) | A sale that a backup held was posted from both worlds | Fixed |
 | [2104](2104-a-backup-forgets-freed-names-and-wards.md) | A backup forgot freed names and wards | Fixed |
 | [2105](2105-the-read-back-compiles-nothing.md) | A backup's read-back compiled no script | Fixed |
 | [2106](2106-a-restore-closes-a-leased-object.md) | A restore closed an object whose sleeper's version had been dropped | Fixed |
@@ -580,3 +580,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [6301](6301-one-bad-event-refuses-its-frame.md) | One player's bad event had its whole frame refused | Fixed |
 | [6100](6100-records-end-with-their-object.md) | The records of half-done handlers ended with their object | Fixed |
 | [6101](6101-own-goods-cannot-come-back.md) | A player could not take back her own goods | Fixed |
+| [6302](6302-feed-numbers-repeat-after-two-restores.md) | A feed's numbers repeated after two restores | Fixed |

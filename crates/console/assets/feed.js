@@ -14,6 +14,19 @@ function showEntry({ number, id, name, data, unix_ms }) {
   return h("li", {}, h("time", {}, clock(unix_ms)), objectLink(id), text);
 }
 
+/**
+ * Numbers leap at a restore, and the feed refuses those between, so this tries later ones.
+ * @param {number} last
+ * @param {number} after
+ * @returns {Promise<Page>}
+ */
+function pageUpTo(last, after) {
+  return get(`/v1/feed?limit=${SHOWN}&after=${after}`).catch((error) => {
+    if (error.code !== "conflict" || after >= last) throw error;
+    return pageUpTo(last, after + 1);
+  });
+}
+
 /** @param {AbortSignal} signal */
 export function feedCard(signal) {
   const [list, aside] = [h("ol", { class: "feed log" }), h("span", { class: "note" })];
@@ -23,8 +36,7 @@ export function feedCard(signal) {
     /** @type {Page} */
     const { entries, last } = await get("/v1/feed?limit=1");
     if (entries[0] && last !== shownLast) {
-      /** @type {Page} */
-      const newest = await get(`/v1/feed?limit=${SHOWN}&after=${Math.max(entries[0].number - 1, last - SHOWN)}`);
+      const newest = await pageUpTo(last, Math.max(entries[0].number - 1, last - SHOWN));
       fill(list, ...newest.entries.toReversed().map(showEntry));
       fill(place, card("Your feed", aside, list));
       [shownLast, place.hidden] = [last, false];

@@ -20,7 +20,5 @@ pub async fn page(caller: Caller, Query(Wanted { after, limit, creator }): Query
     let creator = creator.as_deref().or(caller.holder.creator()).unwrap_or(&caller.holder.name);
     let limit = page_size(limit, limits::LIST_PAGE as u32)?;
     let reply = caller.read(&feed_id(creator), KeyedPage::request(after, limit)).await?;
-    let mut page = KeyedPage::of(reply).ok_or_else(unexpected)?;
-    page.entries.truncate(limit as usize);
-    Ok(Json(page))
+    Ok(Json(KeyedPage::of(reply).ok_or_else(unexpected)?))
 }

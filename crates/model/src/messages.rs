@@ -119,8 +119,8 @@ pub struct FeedPage {
 }
 
 impl FeedEntry {
-    /// The key that 0.2.0 gives every entry. Two worlds may post to one service, and both count from 1.
-    pub fn key_by_number(&self) -> Name {
+    /// The key of an entry that was stored with none, as before format 8. Two worlds may post to one service, and both count from 1.
+    fn key_by_number(&self) -> Name {
         format_name!("{}-{}", self.number, self.unix_ms)
     }
 }
@@ -140,11 +140,9 @@ pub struct KeyedPage {
 }
 
 impl KeyedPage {
-    /// In the high half of a request's limit, this asks for keys. A node of 0.2.0 takes it as a very large limit, and has no
-    /// emit with a key of its own. A new kind of request would need the world's format, which clients learn late.
+    /// In the high half of a request's limit, this asks for keys.
     const MARK: u32 = 0x4b45 << 16;
 
-    /// A node of 0.2.0 may give more than `limit` entries.
     pub fn request(after: Option<u64>, limit: u32) -> Op {
         Op::Feed { after, limit: KeyedPage::MARK | limit.min(u16::MAX.into()) }
     }
@@ -155,11 +153,7 @@ impl KeyedPage {
     }
 
     pub fn of(reply: Reply) -> Option<KeyedPage> {
-        let (page, keys) = match reply {
-            Reply::Feed(page) => (page, Vec::new()),
-            Reply::KeyedFeed { page, keys } => (page, keys),
-            _ => return None,
-        };
+        let Reply::KeyedFeed { page, keys } = reply else { return None };
         let mut keys = keys.into_iter();
         let keyed = |entry: FeedEntry| match keys.next().flatten() {
             Some(key) => KeyedEntry { key: format_name!("{key:032x}"), entry },

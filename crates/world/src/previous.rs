@@ -23,3 +23,8 @@ pub fn lacks_remains(format: Format) -> bool {
 pub fn cannot_say_what_is_settled(format: Format) -> bool {
     format <= PREVIOUS
 }
+
+/// Format 8 has no `Effect::LeapFeeds`, so a restored feed counts on from the time of its restore.
+pub fn lacks_leaps_of_feeds(format: Format) -> bool {
+    format <= PREVIOUS
+}

@@ -1,9 +1,7 @@
 //! The file in which `feed` keeps the number of its last entry.
 //!
-//! Other programs take the whole file for that number, and every feed counts from 1. So a hidden file beside it says which
-//! entry that was.
-//!
-//! A blank line after the number tells this version's cursor from one of 0.2.0, even if it is copied without the hidden file.
+//! Other programs take the whole file for that number, and every feed counts from 1. So a hidden file beside it has a *landmark*:
+//! the last entry that may have been posted. It is saved before its page is posted, so it also tells what a run did just before a crash.
 
 use crate::replacing::folder_of;
 use anyhow::Context;
@@ -16,11 +14,12 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use tempfile::NamedTempFile;
 
-const ENDING: &str = "\n\n";
-
 #[derive(Serialize, Deserialize)]
 pub struct Landmark {
     pub number: u64,
+    /// The cursor, for as long as the landmark's page is being posted.
+    #[serde(default)]
+    after: Option<u64>,
     /// A restored feed lacks the entries that came after its backup, so only this can tell that they were another's.
     #[serde(default)]
     creator: Option<Name>,
@@ -29,14 +28,31 @@ pub struct Landmark {
 }
 
 impl Landmark {
-    pub fn of(creator: &str, entry: &FeedEntry) -> Landmark {
-        Landmark { number: entry.number, creator: Some(creator.into()), id: entry.id.clone(), unix_ms: entry.unix_ms }
+    pub fn of(creator: &str, after: u64, entry: &FeedEntry) -> Landmark {
+        let FeedEntry { number, id, unix_ms, .. } = entry.clone();
+        Landmark { number, after: Some(after), creator: Some(creator.into()), id, unix_ms }
     }
 
-    /// `next` is the feed's first entry from this number on.
-    pub fn fits(&self, creator: &str, next: Option<&FeedEntry>) -> bool {
+    /// For when the cursor has reached it. The user may then set the cursor back to where the page began.
+    pub fn finished(self) -> Landmark {
+        Landmark { after: None, ..self }
+    }
+
+    /// A cursor that has been set by hand has left its landmark behind.
+    pub fn goes_with(&self, cursor: u64) -> bool {
+        cursor == self.number || Some(cursor) == self.after
+    }
+
+    pub fn is_of(&self, creator: &str) -> bool {
         self.creator.as_deref().is_none_or(|own| own == creator)
-            && next.is_none_or(|it| it.number != self.number || (&it.id, it.unix_ms) == (&self.id, self.unix_ms))
+    }
+
+    pub fn is_at(&self, entry: &FeedEntry) -> bool {
+        (entry.number, &entry.id, entry.unix_ms) == (self.number, &self.id, self.unix_ms)
+    }
+
+    pub fn save_beside(&self, cursor: &Path) -> anyhow::Result<()> {
+        replace(&landmark_path(cursor), self)
     }
 
     pub fn beside(cursor: &Path) -> Option<Landmark> {
@@ -44,7 +60,7 @@ impl Landmark {
     }
 }
 
-fn landmark_path(cursor: &Path) -> PathBuf {
+pub fn landmark_path(cursor: &Path) -> PathBuf {
     cursor.with_file_name(format!(".{}.lanternfall", cursor.file_name().unwrap_or_default().display()))
 }
 
@@ -58,15 +74,9 @@ pub fn read(path: &Path) -> anyhow::Result<Option<u64>> {
     number().with_context(|| format!("{} is no cursor", path.display()))
 }
 
-/// Whether a connector of 0.2.0 may have posted some of the page that follows the cursor.
-pub fn is_of_last_release(path: &Path) -> bool {
-    !landmark_path(path).exists() && fs::read_to_string(path).is_ok_and(|text| !text.ends_with(ENDING))
-}
-
 /// A crash leaves the old number or the new one. The old one only has some entries posted again.
-pub fn save(path: &Path, number: u64, landmark: Option<Landmark>) -> anyhow::Result<()> {
-    replace(path, &number)?;
-    landmark.map_or(Ok(()), |landmark| replace(&landmark_path(path), &landmark))
+pub fn save(path: &Path, number: u64) -> anyhow::Result<()> {
+    replace(path, &number)
 }
 
 fn draft_beside(path: &Path) -> io::Result<NamedTempFile> {
@@ -76,7 +86,7 @@ fn draft_beside(path: &Path) -> io::Result<NamedTempFile> {
 fn replace(path: &Path, contents: &impl Serialize) -> anyhow::Result<()> {
     let write = || {
         let mut draft = draft_beside(path)?;
-        write!(draft, "{}{ENDING}", serde_json::to_string(contents)?)?;
+        writeln!(draft, "{}", serde_json::to_string(contents)?)?;
         draft.as_file().sync_all()?;
         anyhow::Ok(draft.persist(path).map(drop)?)
     };

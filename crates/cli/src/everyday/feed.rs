@@ -6,7 +6,7 @@ use crate::terminal::{self, warn};
 use lanternfall_client::{Client, transport};
 use lanternfall_model::messages::{FeedEntry, KeyedEntry, KeyedPage};
 use lanternfall_model::{Code, Error, limits};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use ureq::http::Uri;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
@@ -97,31 +97,49 @@ async fn next_page(client: &Client, creator: &str, after: Option<u64>, follows: 
     }
 }
 
+/// Refuses a cursor whose landmark is not in this feed. Where the cursor itself is not, its first page is refused.
+async fn check_landmark(client: &Client, creator: &str, path: &Path, cursor: u64, follows: bool) -> Result<(), Error> {
+    let Some(landmark) = Landmark::beside(path).filter(|landmark| landmark.goes_with(cursor)) else { return Ok(()) };
+    let of_another = || {
+        Code::Conflict.because("this cursor is of another feed, or another world's: remove its file, or name another")
+    };
+    if !landmark.is_of(creator) {
+        return Err(of_another());
+    }
+    let found = match next_page(client, creator, Some(landmark.number.saturating_sub(1)), follows).await {
+        Err(error) if error.code == Code::Expired => return Ok(()),
+        Err(error) if error.code == Code::Conflict => None,
+        page => page?.entries.into_iter().map(|keyed| keyed.entry).find(|entry| entry.number == landmark.number),
+    };
+    match found {
+        Some(entry) if !landmark.is_at(&entry) => Err(of_another()),
+        None if cursor != landmark.number => Err(Code::Conflict.because(format!(
+            "the last run may have posted the entries after {cursor}, up to {}, and this feed lacks that one. \
+             A restore has undone some of them, and their emits may come again under other keys. \
+             Reconcile those that were posted, and then remove {}",
+            landmark.number,
+            cursor::landmark_path(path).display()
+        ))),
+        _ => Ok(()),
+    }
+}
+
 pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let mut after = args.cursor.as_deref().map(cursor::read).transpose()?.flatten().max(args.after);
     let (client, service) = (common.client().await?, args.post.map(|url| Service::new(url, common.timeout())));
     let creator = args.creator.as_deref().or(client.holder().creator()).unwrap_or(&client.holder().name);
-    if let Some(landmark) = args.cursor.as_deref().and_then(Landmark::beside).filter(|it| after == Some(it.number)) {
-        // A feed that has been trimmed or restored may lack that entry.
-        let entries = match next_page(&client, creator, Some(landmark.number.saturating_sub(1)), args.follow).await {
-            Err(error) if error.code == Code::Expired => Vec::new(),
-            page => page?.entries,
-        };
-        if !landmark.fits(creator, entries.first().map(|it| &it.entry)) {
-            Err(Code::Conflict
-                .because("this cursor is of another feed, or another world's: remove its file, or name another"))?;
-        }
+    if let Some(path) = &args.cursor {
+        check_landmark(&client, creator, path, after.unwrap_or(0), args.follow).await?;
     }
     let mut may_be_mistyped = after.is_none() && creator != client.holder().name;
-    let mut takes_over = service.is_some() && args.cursor.as_deref().is_some_and(cursor::is_of_last_release);
     loop {
-        let mut page = next_page(&client, creator, after, args.follow).await?;
-        let needs_old_keys = std::mem::take(&mut takes_over);
-        if needs_old_keys {
-            page.entries.iter_mut().for_each(|keyed| keyed.key = keyed.entry.key_by_number());
-        }
+        let page = next_page(&client, creator, after, args.follow).await?;
         if std::mem::take(&mut may_be_mistyped) && page.entries.is_empty() {
             super::creators::check_known(&client, &creator.into(), common).await?;
+        }
+        let landmark = page.entries.last().map(|last| Landmark::of(creator, after.unwrap_or(0), &last.entry));
+        if let (Some(path), Some(landmark)) = (&args.cursor, &landmark) {
+            landmark.save_beside(path)?;
         }
         for entry in &page.entries {
             if let Some(service) = &service {
@@ -133,10 +151,10 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
                 return Ok(());
             }
         }
-        // After a restore the feed may end before the cursor, which must not go back.
-        let reached = page.entries.last().map_or(page.last.max(after.unwrap_or(0)), |keyed| keyed.entry.number);
-        if let Some(path) = args.cursor.as_ref().filter(|_| needs_old_keys || after != Some(reached)) {
-            cursor::save(path, reached, page.entries.last().map(|keyed| Landmark::of(creator, &keyed.entry)))?;
+        let reached = page.entries.last().map_or(page.last, |keyed| keyed.entry.number);
+        if let Some(path) = args.cursor.as_ref().filter(|_| after != Some(reached)) {
+            cursor::save(path, reached)?;
+            landmark.map_or(Ok(()), |landmark| landmark.finished().save_beside(path))?;
         }
         after = Some(reached);
         if reached >= page.last {

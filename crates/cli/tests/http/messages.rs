@@ -1,7 +1,7 @@
 //! A crowd of listeners, a creator's feed, and emits for one avatar.
 
 use crate::backup::{command, succeed};
-use crate::cluster::{Cluster, PATIENCE, lanternfall, wait_for};
+use crate::cluster::{Cluster, PATIENCE, lanternfall, refusal, wait_for};
 use crate::world::{self, Visitor};
 use lanternfall_client::Client;
 use lanternfall_model::protocol::Create;
@@ -93,7 +93,7 @@ fn all_of_a_vendors_sales_reach_a_service_that_has_had_an_outage() {
     (0..10).for_each(|_| buy(&cluster, node));
     wait_for("some refusals", || (service.lock().unwrap().refusals >= 3).then_some(()));
     service.lock().unwrap().is_down = false;
-    wait_for("the cursor", || std::fs::read_to_string(&cursor).ok().filter(|number| number == "30\n\n"));
+    wait_for("the cursor", || std::fs::read_to_string(&cursor).ok().filter(|number| number == "30\n"));
     drop(follower);
     (0..10).for_each(|_| buy(&cluster, node));
     wait_for("the last sale", || {
@@ -106,28 +106,37 @@ fn all_of_a_vendors_sales_reach_a_service_that_has_had_an_outage() {
     assert!(taken.iter().all(|entry| entry["id"] == "fair:vendor" && entry["data"]["buyer"] == "ada"));
 }
 
-/// Bug 4501. A connector of 0.2.0 has saved its cursor, and may have posted the next page.
+/// Bug 2103. The connector has posted a sale that the backup lacks, and has died before it saved its cursor.
 #[test]
-fn a_connector_repeats_the_keys_of_the_one_whose_cursor_it_takes_over() {
-    let ((cluster, token), (url, service)) = (open_fair(), start_service());
-    let post = |name: &str, text: &str| {
-        let (cursor, mut command) = (cluster.dir().join(name), lanternfall());
-        std::fs::write(&cursor, text).unwrap();
-        command.args(["feed", "--post", &url, "--timeout-ms", "60000", "--token", &token, "--cursor"]).arg(&cursor);
-        assert!(command.arg("--cluster").arg(cluster.path()).output().unwrap().status.success());
-        let mut keys = std::mem::take(&mut service.lock().unwrap().keys);
-        keys.dedup();
-        (keys, std::fs::read_to_string(cursor).unwrap())
+fn a_connector_that_died_in_a_page_that_a_restore_has_undone_stops() {
+    let ((old, _), new, (url, service)) = (open_fair(), Cluster::start(4), start_service());
+    let (file, cursor) = (old.dir().join("world.jsonl"), old.dir().join("cursor"));
+    let post = |cluster: &Cluster| {
+        let mut command = lanternfall();
+        command.args(["feed", "--post", &url, "--timeout-ms", "60000", "--creator", "wren", "--cursor"]).arg(&cursor);
+        command.arg("--cluster").arg(cluster.path());
+        command
     };
-    let (_, taken_over) = post("idle", "0\n");
-    buy(&cluster, 1);
-    let entry = wait_for("the sale", || {
-        cluster.ok(1, "GET", "/v1/feed?creator=wren", "")["entries"].as_array().unwrap().first().cloned()
-    });
-    assert_eq!(post("old", "0\n").0, [format!("wren-1-{}", entry["unix_ms"])]);
-    let own_key = [format!("wren-{}", entry["key"].as_str().unwrap())];
-    assert_eq!(post("copied", &taken_over).0, own_key, "a new cursor lacks its hidden file");
-    assert_eq!(post("copied", "0\n").0, own_key, "a new cursor is set back by hand");
+    buy(&old, 1);
+    wait_for("the sale", || (!post(&old).output().unwrap().stdout.is_empty()).then_some(()));
+    succeed(command("backup", &old, &file));
+    succeed(command("restore", &new, &file));
+    assert!(post(&new).status().unwrap().success(), "a cursor that is at the backup goes on");
+
+    service.lock().unwrap().is_down = true;
+    buy(&old, 1);
+    let follower = Running(post(&old).arg("--follow").stderr(Stdio::null()).spawn().unwrap());
+    wait_for("the post", || (service.lock().unwrap().refusals > 0).then_some(()));
+    drop(follower);
+    service.lock().unwrap().is_down = false;
+    buy(&new, 1);
+    for _ in 0..2 {
+        let told = refusal(&mut post(&new));
+        assert!(told.contains("after 1, up to 2") && told.contains(".cursor.lanternfall"), "{told}");
+    }
+    assert_eq!(service.lock().unwrap().taken.len(), 1);
+    std::fs::remove_file(old.dir().join(".cursor.lanternfall")).unwrap();
+    wait_for("the new sale", || (!post(&new).output().unwrap().stdout.is_empty()).then_some(()));
 }
 
 #[test]
@@ -152,7 +161,7 @@ fn only_its_creator_and_operators_read_a_feed() {
 }
 
 #[test]
-fn a_cursor_from_before_a_restore_skips_no_later_sale() {
+fn a_cursor_that_is_past_the_backup_is_refused_and_the_named_one_skips_no_sale() {
     for sales_in_backup in [0, 2] {
         let (old, _) = open_fair();
         let await_sales = |cluster: &Cluster, after: usize, count: usize| {
@@ -167,9 +176,13 @@ fn a_cursor_from_before_a_restore_skips_no_later_sale() {
 
         let new = Cluster::start(4);
         succeed(command("restore", &new, &file));
-        await_sales(&new, cursor, 0);
-        (0..5).for_each(|_| buy(&new, 1));
-        await_sales(&new, cursor, 5);
+        for count in [0, 5] {
+            (0..count).for_each(|_| buy(&new, 1));
+            await_sales(&new, sales_in_backup, count);
+            let refused = Visitor::operator(&new, 1).send(&format!("GET /v1/feed?creator=wren&after={cursor}"), "");
+            assert_eq!(refused.failure(), (409, "conflict"));
+            assert!(refused.message().ends_with(&format!("go on after {sales_in_backup}")), "{refused:?}");
+        }
         await_sales(&new, 0, sales_in_backup + 5);
     }
 }

@@ -159,6 +159,9 @@ fn a_restored_world_refuses_the_cursor_of_another_creators_feed() {
     succeed(command("restore", &new, &file));
     let told = String::from_utf8(feed(&new, "operator").stderr).unwrap();
     assert!(told.contains("another feed"), "{told}");
+    let told = String::from_utf8(feed(&new, "wren").stderr).unwrap();
+    assert!(told.contains("restored to entry 0"), "{told}");
+    std::fs::write(&cursor, "0\n").unwrap();
     assert!(feed(&new, "wren").status.success());
 }
 
@@ -169,8 +172,8 @@ fn a_feeds_cursor_that_is_past_the_backup_does_not_go_back() {
     succeed(command("backup", &new, &file));
     succeed(command("restore", &new, &file));
     std::fs::write(&cursor, "200\n").unwrap();
-    let feed = lanternfall().args(["feed", "--cursor"]).arg(&cursor).arg("--cluster").arg(new.path()).status();
-    assert!(feed.unwrap().success());
+    let told = refusal(lanternfall().args(["feed", "--cursor"]).arg(&cursor).arg("--cluster").arg(new.path()));
+    assert!(told.contains("has no entry 200"), "{told}");
     assert_eq!(std::fs::read_to_string(cursor).unwrap(), "200\n");
 }
 

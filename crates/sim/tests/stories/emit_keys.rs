@@ -5,7 +5,7 @@ use crate::rolling::{finish, roll};
 use crate::world::World;
 use fastrand::Rng;
 use lanternfall_model::messages::{KeyedPage, feed_id};
-use lanternfall_model::{MS, Name, OPERATOR, SECOND};
+use lanternfall_model::{Error, MS, Name, OPERATOR, SECOND};
 use lanternfall_sim::cluster::{Cluster, Setup};
 use lanternfall_sim::rolling::{NEWER, OLDER};
 use lanternfall_world::PeerMessage;
@@ -202,8 +202,9 @@ fn equal_emits_of_one_run_have_different_keys_across_failovers_and_restores() {
     }
 }
 
+/// A start is each world's own, so its emit has two keys. The feed must keep a reader from taking both unawares.
 #[test]
-fn a_spawns_start_has_one_key_in_both_worlds() {
+fn a_reader_that_has_had_a_starts_emit_is_stopped_before_its_twin() {
     let script = "return {
         begin = function() world.after(2000, 'hatch') end,
         hatch = function() world.spawn({ name = 'pet', script = 'shop', state = { is_pet = true } }) end,
@@ -212,7 +213,57 @@ fn a_spawns_start_has_one_key_in_both_worlds() {
     let old = &mut Cluster::ready(Setup::new(5, 1));
     let shop = shop_in(old, script);
     begin_twice(old, &shop, "");
-    let [new, old] = [&mut restored(old), old].map(|cluster| keys_after(cluster, 5));
-    assert_eq!((old.len(), new.len()), (1, 1));
-    lanternfall_known_bug::known_bug(2103, "two keys", || assert_eq!(old, new, "one birth has two keys"));
+    let new = &mut restored(old);
+    assert_eq!([&mut *old, &mut *new].map(|cluster| keys_after(cluster, 5).len()), [1, 1]);
+    assert_eq!(numbers_after(old, None).unwrap(), [1]);
+    assert!(numbers_after(new, Some(1)).unwrap_err().message.contains("restored to entry 0"));
+}
+
+const TILL: &str = "return { begin = function() world.emit('sold', world.now(), { keep = true }) end }";
+
+fn numbers_after(cluster: &mut Cluster, after: Option<u64>) -> Result<Vec<u64>, Error> {
+    let page = KeyedPage::of(cluster.call(&feed_id(OPERATOR), KeyedPage::request(after, 100))?).unwrap();
+    Ok(page.entries.iter().map(|keyed| keyed.entry.number).collect())
+}
+
+fn sell_twice(cluster: &mut Cluster, shop: &str) {
+    begin_twice(cluster, shop, "");
+    cluster.run_for(2 * SECOND);
+}
+
+#[test]
+fn a_reader_that_is_past_the_backup_is_told_of_the_restore() {
+    let old = &mut Cluster::ready(Setup::new(5, 1));
+    let shop = shop_in(old, TILL);
+    sell_twice(old, &shop);
+    let new = &mut restored(old);
+    sell_twice(old, &shop);
+    sell_twice(new, &shop);
+    assert_eq!(numbers_after(old, None).unwrap(), [1, 2, 3, 4]);
+    let later = numbers_after(new, Some(2)).unwrap();
+    for lost in [3, 4, later[0] - 2] {
+        assert!(numbers_after(new, Some(lost)).unwrap_err().message.contains("restored to entry 2"), "{lost}");
+    }
+    assert_eq!((later.len(), numbers_after(new, Some(later[0] - 1)).unwrap()), (2, later.clone()));
+    assert_eq!(numbers_after(new, Some(later[1])).unwrap(), [0; 0]);
+}
+
+/// Bug 6302. The first restore's clocks are an hour fast.
+#[test]
+fn a_feed_repeats_no_number_after_a_restore_whose_clocks_are_behind_the_last() {
+    let (first, random) = (&mut Cluster::ready(Setup::new(5, 1)), &mut Rng::with_seed(1));
+    let shop = shop_in(first, TILL);
+    let second = &mut Cluster::ready(Setup::new(5, 1));
+    (1..=5).for_each(|machine| second.machine_mut(machine).clock.set_wall_skew_ms(3_600_000));
+    second.restore(&back_up(first, random), random).unwrap();
+    second.nodes().into_iter().for_each(|node| second.start(node));
+    sell_twice(second, &shop);
+    let third = &mut restored(second);
+    let [lost, new] = [second, &mut *third].map(|cluster| {
+        sell_twice(cluster, &shop);
+        numbers_after(cluster, None).unwrap()
+    });
+    assert_eq!((lost.len(), new.len(), &lost[..2]), (4, 4, &new[..2]));
+    assert!(new[2] > lost[3], "{new:?} goes on from the backup as {lost:?} did");
+    assert!(numbers_after(third, Some(lost[3])).is_err());
 }

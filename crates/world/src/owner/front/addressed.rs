@@ -1,7 +1,7 @@
 //! Letters that run no handler: emits for a creator's feed or for one avatar, and news for a roster.
 //!
 //! A feed is an object that no client can name, whose store has the entries by their numbers. A reader's cursor may be past
-//! the end of a backup, so a restored world numbers its entries from the time of its restore, in microseconds.
+//! the end of a backup. So a restored feed counts on from the revision to which the restore leapt, and refuses the numbers between.
 //!
 //! Only an avatar's own shard knows where it is. That passes each emit on to the region's shard, whose streams show it to
 //! game servers. So a server hears it as soon as the avatar has been placed, even before a frame lists that avatar.
@@ -168,7 +168,7 @@ impl Owner {
             self.record(Effect::Create { id: id.clone(), kind, state, items }, cx);
         }
         let last = self.books.store_of(id, &ENTRIES).and_then(Store::last_key).map_or(0, number_of);
-        let next = self.highest_number_given(last) + 1;
+        let next = last.max(self.books.restored_ms * 1_000) + 1;
         let bytes = |owner: &Owner| owner.books.store_of(id, &ENTRIES).map_or(0, Store::bytes);
         // Nothing can trim a feed, so it must leave most of its creator's share to the objects.
         let may_grow = bytes(self) < self.books.capacities.shard_bytes / 4
@@ -183,9 +183,16 @@ impl Owner {
         }
     }
 
-    /// By this world or by the one that it was restored from, for a feed whose newest entry is `last`.
-    fn highest_number_given(&self, last: u64) -> u64 {
-        last.max(self.books.restored_ms * 1_000)
+    /// For a cursor that is next to none of the feed's entries. `newest` is the highest number below it that the feed has had.
+    fn foreign_cursor(&self, after: u64, newest: u64) -> Error {
+        Code::Conflict.because(match self.books.restored_ms {
+            0 => format!("the feed ends at entry {newest}"),
+            _ => format!(
+                "this feed has no entry {after}: either the cursor is another world's, or the feed was restored to entry {newest}. \
+                 A restore has undone the entries after that, and their emits may come again under other keys. \
+                 Reconcile those that you have read, and then go on after {newest}"
+            ),
+        })
     }
 
     pub(super) fn show_feed(&mut self, id: &Name, after: Option<u64>, limit: u32) -> Outcome {
@@ -198,13 +205,21 @@ impl Owner {
         let feed = self.books.store_of(id, &ENTRIES).unwrap_or(&empty);
         let dropped = self.books.store_of(id, &DROPPED).map_or(0, |store| number_in(store.get(&DROPPED).bytes()));
         let (after, last) = (after.unwrap_or(dropped), feed.last_key().map_or(0, number_of));
-        if after > self.highest_number_given(last) {
-            return Err(Code::Conflict.because(format!("the feed ends at entry {last}")));
-        }
         if after < dropped {
             return Err(
                 Code::Expired.because(format!("the feed has dropped its entries up to {dropped}, to make room"))
             );
+        }
+        let has = |number: u64| !feed.get(&key_of(number)).is_nil();
+        if after > last {
+            return Err(self.foreign_cursor(after, last));
+        }
+        if after > dropped && !has(after) && !has(after + 1) {
+            let start = Name::default();
+            let below = feed.entries_after(&start).map(|(key, _)| number_of(&key)).take_while(|number| *number < after);
+            let (error, bytes) = (self.foreign_cursor(after, below.last().unwrap_or(dropped)), feed.bytes());
+            self.schedule.queues.charge(bytes);
+            return Err(error);
         }
         let (mut entries, mut keys, mut bytes) = (Vec::new(), Vec::new(), 0);
         for (key, args) in feed.entries_after(&key_of(after)) {
