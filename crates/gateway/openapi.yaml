@@ -558,7 +558,7 @@ paths:
       summary: Give a region all its avatars' positions, which are not saved, and then run events at its objects.
       description: Never resend a frame, and give it no `Idempotency-Key`. Settle an event that is in doubt by sending it alone under its key.
       parameters:
-        - { name: Frame-Time, in: header, description: "When it was sent, as a brief key's TIME.", schema: { type: string } }
+        - { name: Frame-Time, in: header, required: true, description: "When it was sent, in hex milliseconds: TIME from the region's brief key `lf1-TIME-…`, plus the time since you got that key.", schema: { type: string } }
         - $ref: "#/components/parameters/region"
         - $ref: "#/components/parameters/timeout"
         - { name: first_try, in: query, deprecated: true, description: Has no effect., schema: { type: boolean } }
@@ -571,7 +571,7 @@ paths:
               additionalProperties: false
               required: [number, positions]
               properties:
-                number: { type: integer, minimum: 0, description: Rises with each frame. After a second with none it may begin again where it first began. }
+                number: { type: integer, minimum: 0, description: Rises with each frame. After a second with none it may begin anew. }
                 positions: { $ref: "#/components/schemas/Positions" }
                 events:
                   type: array

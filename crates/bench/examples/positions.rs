@@ -68,14 +68,22 @@ struct Poster(mpsc::Sender<(Frame, oneshot::Sender<u64>)>);
 impl Poster {
     /// Like a load balancer, it takes any node, which is seldom the region's owner.
     fn start(cluster: &ClusterFile, region: &str) -> Poster {
-        let url =
-            format!("{}/v1/regions/{region}/frames", cluster.nodes[rand::random_range(..cluster.nodes.len())].http);
+        let node = &cluster.nodes[rand::random_range(..cluster.nodes.len())].http;
+        let (url, key_url) = (format!("{node}/v1/regions/{region}/frames"), format!("{node}/v1/objects/{region}/key"));
         let (bearer, agent) =
             (format!("Bearer {}", cluster.token), ureq::Agent::config_builder().proxy(None).build().new_agent());
         let (sender, frames) = mpsc::channel::<(Frame, oneshot::Sender<u64>)>();
         std::thread::spawn(move || {
+            let key = agent.get(&key_url).header("Authorization", &bearer).call()?.body_mut().read_to_string()?;
+            let read_ms = u128::from_str_radix(key.split('-').nth(1).context("the key has no time")?, 16)?;
+            let read_at = std::time::Instant::now();
             for (frame, taken) in frames {
-                let answer = agent.post(&url).header("Authorization", &bearer).send(serde_json::to_vec(&frame)?);
+                let time = format!("{:x}", read_ms + read_at.elapsed().as_millis());
+                let answer = agent
+                    .post(&url)
+                    .header("Authorization", &bearer)
+                    .header("Frame-Time", time)
+                    .send(serde_json::to_vec(&frame)?);
                 let text = answer.and_then(|mut answer| answer.body_mut().read_to_string());
                 let is_taken = text.is_ok_and(|text| !text.contains("positions_error"));
                 _ = taken.send(if is_taken { frame.positions.len() as u64 } else { 0 });

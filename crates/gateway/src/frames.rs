@@ -9,12 +9,13 @@ use crate::keys;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::Path;
-use axum::http::{HeaderMap, HeaderValue};
+use axum::http::HeaderMap;
 use lanternfall_api::frames::{self, Event, EventResult, Taken};
 use lanternfall_client::Call;
 use lanternfall_model::presence::check_bare;
 use lanternfall_model::protocol::{Key, Op, Outcome};
 use lanternfall_model::{Code, Error, Name};
+use lanternfall_world::takes_frames_with_no_time;
 use std::time::Instant;
 
 /// With whether the node must make its key.
@@ -29,11 +30,19 @@ fn result_of((outcome, made_key): (Outcome, Option<Key>), needs_key: bool) -> Ev
     EventResult::of(outcome, || needs_key.then(|| made_key.unwrap_or_else(keys::unused)))
 }
 
-/// The time travels as a brief key, which an owner of 0.2.0 ignores in a frame.
-fn key_for_time(time: &HeaderValue) -> Result<Key, Error> {
-    let born_ms = time.to_str().ok().and_then(|time| u64::from_str_radix(time, 16).ok());
-    let born_ms = born_ms.ok_or_else(|| Code::Invalid.because("Frame-Time must be hex, like a brief key's TIME"))?;
-    Ok(Key::Made { born_ms, nonce: 0 })
+/// The `Frame-Time`, which travels as a brief key. The gateway cannot supply it, since a proxy may have held the frame for long.
+async fn time_of_frame(caller: &Caller, region: &str, headers: &HeaderMap) -> Result<Option<Key>, Error> {
+    let time = headers.get("frame-time");
+    if time.is_none() && takes_frames_with_no_time(caller.gateway.map().await?.format) {
+        return Ok(None);
+    }
+    let born_ms = time.and_then(|time| u64::from_str_radix(time.to_str().ok()?, 16).ok()).ok_or_else(|| {
+        Code::Invalid.because(format!(
+            "a frame needs the header Frame-Time, in hex: TIME from the key lf1-TIME-... that \
+             GET /v1/objects/{region}/key gives, plus the milliseconds since you got it"
+        ))
+    })?;
+    Ok(Some(Key::Made { born_ms, nonce: 0 }))
 }
 
 pub async fn take(caller: Caller, Path(region): Path<Name>, headers: HeaderMap, body: Body) -> Answer<Json<Taken>> {
@@ -41,7 +50,7 @@ pub async fn take(caller: Caller, Path(region): Path<Name>, headers: HeaderMap, 
     let (frame, events) = frames::parse(&region, &caller.body(body).await?, caller.key.as_ref())?;
 
     let began = Instant::now();
-    let time = headers.get("frame-time").map(key_for_time).transpose()?;
+    let time = time_of_frame(&caller, &region, &headers).await?;
     let call = caller.call(&region, Op::Frame(Box::new(frame)));
     let positions_error = match caller.ask(time.into_iter().fold(call, Call::key)).await {
         Err(error) if error.code != Code::Conflict => Err(error)?,

@@ -28,3 +28,8 @@ pub fn cannot_say_what_is_settled(format: Format) -> bool {
 pub fn lacks_leaps_of_feeds(format: Format) -> bool {
     format <= PREVIOUS
 }
+
+/// Game servers that follow the manual of 0.3.0 may send frames with no `Frame-Time`.
+pub fn takes_frames_with_no_time(format: Format) -> bool {
+    format <= PREVIOUS
+}

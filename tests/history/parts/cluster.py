@@ -56,13 +56,14 @@ class Node(Process):
             [],
         )
 
-    async def open(self, method, path, token, body=b"", key=None):
+    async def open(self, method, path, token, body=b"", key=None, frame_time=None):
         """Sends a request, and returns the connection with the answer's status and headers."""
         while self.idle and self.idle[-1][0].at_eof():
             self.idle.pop()[1].close()
         reader, writer = self.idle.pop() if self.idle else await asyncio.open_connection("127.0.0.1", self.port)
         try:
             head = f"{method} {path} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {token}\r\nContent-Length: {len(body)}\r\n"
+            head += f"Frame-Time: {frame_time}\r\n" if frame_time else ""
             writer.write((head + (f"Idempotency-Key: {key}\r\n" if key else "") + "\r\n").encode() + body)
             first, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
         except BaseException:
@@ -70,12 +71,12 @@ class Node(Process):
             raise
         return reader, writer, int(first.split()[1]), dict(line.split(": ", 1) for line in lines)
 
-    async def http(self, method, path, token, body=None, key=None, patience=10):
+    async def http(self, method, path, token, body=None, key=None, patience=10, frame_time=None):
         """Returns (error code or None, body, key). The code is `lost` if the connection broke, `silent` if none came."""
         data = b"" if body is None else (body if isinstance(body, str) else json.dumps(body)).encode()
 
         async def exchange():
-            reader, writer, status, headers = await self.open(method, path, token, data, key)
+            reader, writer, status, headers = await self.open(method, path, token, data, key, frame_time)
             answer = json.loads(await reader.readexactly(int(headers["content-length"])))
             self.idle.append((reader, writer)) if len(self.idle) < 32 else writer.close()
             return (None if status == 200 else answer["error"]["code"]), answer, headers.get("idempotency-key")

@@ -86,6 +86,7 @@ class Fair(Recorder):
         self.homes, self.swords = await self.cluster.owners(list(world)), collections.defaultdict(list)
         self.client = await Relay().start(self.relay, self.cluster.file, self.tokens["game"])
         self.frame_numbers = {it: itertools.count(1) for it in self.regions}
+        self.clocks = {}
         await asyncio.gather(*(self.event(id, "tally") for id in world if ":listener" in id or ":gate" in id))
         self.patrons_legs = [await self.pledge(f"{it}:window", *self.patrons[:2]) for it in self.regions]
         before = await self.takeovers()
@@ -107,6 +108,7 @@ class Fair(Recorder):
 
         async def attempt(timeout_ms):
             facts = {"op": op["op"], "key": None if op["kind"] == "frame" else op["op"], "timeout_ms": timeout_ms}
+            facts |= {"frame_time": op["frame_time"]} if "frame_time" in op else {}
             if role != "game" or "args" not in op or self.is_restored or self.chance(0.6):
                 return await self.call(op["kind"], role, method, path, body, **facts)
             answer = await self.client.ask(body | facts | {"do": "event", "id": op["id"], "name": op["kind"]})
@@ -287,19 +289,30 @@ class Fair(Recorder):
             at = moved["body"]
             await asyncio.sleep(0.4)
 
-    def frame(self, region, inside, events=0):
+    async def frame_time(self, region):
+        """The time on the region's shard, by a reading that is renewed every 10 s if the shard answers."""
+        read_at, clock_ms = self.clocks.get((self.is_restored, region), (None, 0))
+        if read_at is None or now() > read_at + 10:
+            node, path = self.random.choice(self.cluster.nodes), f"/v1/objects/{region}/key?timeout_ms=500"
+            code, body, _ = await node.http("GET", path, self.tokens[region], patience=1)
+            if not code:
+                read_at, clock_ms = self.clocks[self.is_restored, region] = now(), int(body["key"].split("-")[1], 16)
+        return f"{0 if read_at is None else clock_ms + int(1000 * (now() - read_at)):x}"
+
+    async def frame(self, region, inside, events=0):
         """Three far positions carry the frame's number. Each event has its own key, under which it may also go alone."""
+        frame_time = await self.frame_time(region)
         number, till = next(self.frame_numbers[region]), f"{region}:till"
         positions = {f"flag{at}": [1e6 + 100 * at, number, 0] for at in range(3)} | {id: [1, 0, 1] for id in inside}
         positions = {f"ghost{at}": [9, 0, 0] for at in range(3)} | positions
-        op = self.new_op("frame", id=till, events=events)
+        op = self.new_op("frame", id=till, events=events, frame_time=frame_time)
         keys = [f"{op['op']}.{at}" for at in range(events)]
         events = [{"object": till, "name": "tally", "args": {"op": key}, "key": key} for key in keys]
         if keys and self.chance(0.5):
             alone = "POST", f"/v1/objects/{till}/events/tally", {"args": {"op": keys[0]}}, keys[0]
             self.spawn(self.soon(lambda: self.call("frame", region, *alone, op=op["op"])))
         body = {"number": number, "positions": positions, "events": events}
-        return self.settle(op, region, "POST", f"/v1/regions/{region}/frames", body)
+        return await self.settle(op, region, "POST", f"/v1/regions/{region}/frames", body)
 
     async def simulate(self, region):
         while self.is_open:
@@ -384,7 +397,7 @@ class Fair(Recorder):
             await asyncio.gather(*(self.draw() for _ in range(10)))
         while self.tasks:
             await asyncio.wait(self.tasks)
-        # After a quiet second a resent frame counts as new, so the gates are emptied once no resend is left.
+        # A new owner may take a frame that is resent, so the gates are emptied once no resend is left.
         await asyncio.gather(*(self.frame(region, []) for region in self.regions))
         while self.tasks:
             await asyncio.wait(self.tasks)

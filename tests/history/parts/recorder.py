@@ -72,7 +72,7 @@ class Recorder(Faults):
         path += f"{'&' if '?' in path else '?'}timeout_ms={timeout_ms}"
         patience = timeout_ms / 1000 + 2 * HANG_SLACK
         call["code"], call["body"], call["made_key"] = await node.http(
-            method, path, self.tokens[role], body, key, patience
+            method, path, self.tokens[role], body, key, patience, facts.get("frame_time")
         )
         call["t1"] = now()
         self.record["calls"].append(call)

@@ -83,7 +83,7 @@ fn a_frames_events_keep_their_order_through_an_outage() {
     let (owner, followers): (u32, Vec<u32>) =
         serde_json::from_value(json!([place["node"], place["followers"]])).unwrap();
     let outsider = cluster.ids().into_iter().find(|id| *id != owner && !followers.contains(id)).unwrap();
-    let visitor = &Visitor::operator(&cluster, outsider);
+    let visitor = &Visitor::operator(&cluster, outsider).timed("hall");
     scope(|scope| {
         for number in 0..9 {
             scope.spawn(move || {
@@ -160,7 +160,10 @@ fn an_avatars_event_sees_the_purchase_before_it_in_its_frame() {
         let buy = json!({ "object": gate, "name": "buy", "avatar": "ann", "offer": { "give": { "coins": 1 } } });
         let events = [buy, json!({ "object": gate, "name": "enter", "avatar": "ann" })];
         let frame = json!({ "number": 1, "positions": {}, "events": events });
-        let taken = Visitor::operator(&cluster, 1).send(&format!("POST /v1/regions/{region}/frames"), frame).ok();
+        let taken = Visitor::operator(&cluster, 1)
+            .timed(&region)
+            .send(&format!("POST /v1/regions/{region}/frames"), frame)
+            .ok();
         assert_eq!(taken["results"][1]["result"], true, "{taken}");
     }
 }
@@ -215,7 +218,7 @@ fn a_late_frames_event_does_not_pass_the_resend_of_the_one_before_it() {
         let taken = || visitor.send(&format!("POST {shop}/keys"), json!({ "keys": ["buy"] })).ok();
         wait_for("the resend", || (taken()["taken"][0] == true).then_some(()));
         let state = wait_for("the frame", || {
-            visitor.send("POST /v1/regions/fair/frames?timeout_ms=900", &frame);
+            visitor.timed("fair").send("POST /v1/regions/fair/frames?timeout_ms=900", &frame);
             Some(visitor.get(shop)["state"].take()).filter(|state| state["bob"] == true)
         });
         cluster.ok(1, "PATCH", shop, json!({ "set": { "is_paid": true } }));
@@ -234,7 +237,8 @@ fn a_key_that_frames_repeat_turns_no_other_event_away() {
     cluster.ok(1, "PUT", "/v1/objects/hall:bell", json!({ "script": "bell", "state": { "n": 0 } }));
     let ring = |key| json!({ "object": "hall:bell", "name": "ring", "avatar": "ann", "key": key });
     let frame = json!({ "number": 1, "positions": {}, "events": (["click", "click", "next"].map(ring)) });
-    let taken = Visitor::operator(&cluster, 1).send("POST /v1/regions/hall/frames?timeout_ms=60000", frame).ok();
+    let taken =
+        Visitor::operator(&cluster, 1).timed("hall").send("POST /v1/regions/hall/frames?timeout_ms=60000", frame).ok();
     assert_eq!([0, 1, 2].map(|at| &taken["results"][at]["result"]), [1, 1, 2], "{taken}");
 }
 
@@ -259,7 +263,10 @@ fn a_frames_event_stays_behind_one_that_asks_about_its_callee() {
             .map(|(name, avatar)| json!({ "object": door, "name": name, "avatar": avatar, "args": counter }));
         let frame = json!({ "number": 1, "positions": {}, "events": events });
         let began = Instant::now();
-        Visitor::operator(&cluster, 1).send(&format!("POST /v1/regions/near{number}/frames"), frame).ok();
+        Visitor::operator(&cluster, 1)
+            .timed(&format!("near{number}"))
+            .send(&format!("POST /v1/regions/near{number}/frames"), frame)
+            .ok();
         // Another avatar's event may pass a question that a busy machine has left open for this long.
         let may_pass = opener.and(closer).is_some() && began.elapsed() >= Duration::from_millis(250);
         !may_pass && cluster.ok(1, "GET", &format!("/v1/objects/{door}"), "")["state"]["is_open"] == true

@@ -47,7 +47,7 @@ async fn a_sensor_misses_no_brief_visit_and_alternates_through_a_kill_and_near_i
         let state = || Some(visitor.get("/v1/objects/north-1:eye")["state"].clone());
         wait_for("the reports", || state().filter(|state| state[field] == trail))
     };
-    (0..30).for_each(|number| _ = visitor.send(FRAMES, json!(frame(number))).ok());
+    (0..30).for_each(|number| _ = visitor.timed("north-1").send(FRAMES, json!(frame(number))).ok());
     for sent in Vec::from_iter((30..60).map(|number| north.frame("north-1", frame(number)))) {
         assert_eq!(sent.await, Ok(3));
     }
@@ -90,7 +90,7 @@ fn a_frames_events_see_its_positions_and_apply_once_even_if_those_are_late() {
     let count = json!({ "object": "north-1:eye", "name": "count", "args": 60_000 });
     let events = json!([buy, buy, count, { "object": "north-1:nothing", "name": "buy" }]);
     let body = json!({ "number": 5, "positions": { "ann": [1, 2.5, 3], "bo": [0, 0, 99] }, "events": events });
-    let north = Visitor::holding(&cluster, 1, &token);
+    let north = Visitor::holding(&cluster, 1, &token).timed("north-1");
     let first = north.send(FRAMES, &body);
     let results = &first.body["results"];
     assert_eq!([0, 1, 2].map(|at| results[at]["result"].as_u64()), [1, 2, 1].map(Some), "{first:?}");
@@ -112,11 +112,28 @@ fn a_frames_events_see_its_positions_and_apply_once_even_if_those_are_late() {
     assert_eq!(north.get("/v1/objects/ann")["items"]["coins"], 970);
 }
 
+/// Bug 1703.
+#[test]
+fn a_frame_needs_its_time_and_a_late_copy_of_the_first_is_not_taken_for_a_restart() {
+    let (cluster, token) = start();
+    let north = Visitor::holding(&cluster, 1, &token);
+    for sender in [north.clone(), north.with("frame-time", "noon")] {
+        let refused = sender.send(FRAMES, json!(frame(1)));
+        assert!(refused.failure() == (400, "invalid") && refused.message().contains("Frame-Time"), "{refused:?}");
+    }
+    let first = north.timed("north-1");
+    first.send(FRAMES, json!(frame(1))).ok();
+    north.timed("north-1").send(FRAMES, json!(frame(2))).ok();
+    std::thread::sleep(Duration::from_millis(1_100));
+    assert_eq!(first.send(FRAMES, json!(frame(1))).ok()["positions_error"]["code"], "conflict");
+    assert_eq!(north.timed("north-1").send(FRAMES, json!(frame(1))).ok(), json!({ "results": [] }));
+}
+
 /// Bug 6301.
 #[test]
 fn a_bad_event_is_refused_alone() {
     let (cluster, north) = start();
-    let north = Visitor::holding(&cluster, 1, &north);
+    let north = Visitor::holding(&cluster, 1, &north).timed("north-1");
     cluster.ok(1, "PUT", "/v1/objects/north-1:door", json!({ "script": "door" }));
     let say = |args: &[u8]| [br#"{"object": "north-1:door", "name": "say", "args": "#, args, b"}"].concat();
     let bad_events = [
@@ -151,7 +168,7 @@ fn a_bad_event_is_refused_alone() {
 #[test]
 fn a_bad_frame_is_refused_whole_and_the_largest_is_taken() {
     let (cluster, north) = start();
-    let north = Visitor::holding(&cluster, 1, &north);
+    let north = Visitor::holding(&cluster, 1, &north).timed("north-1");
     cluster.ok(1, "PUT", "/v1/objects/north-1:door", json!({ "script": "door" }));
     let touch = json!({ "object": "north-1:door", "name": "touch", "avatar": "ann" });
     let crowd = |count| Value::from_iter((0..count).map(|at| (format!("{at:090}"), json!([at, 0, 0]))));

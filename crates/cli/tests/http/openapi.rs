@@ -114,6 +114,7 @@ fn every_documented_operation_answers_as_documented() {
         ("post", "/v1/cluster/nodes/{node}/lost", "/v1/cluster/nodes/5/lost", ""),
         ("post", "/v1/cluster/nodes/{node}/drain", "/v1/cluster/nodes/5/drain", ""),
     ];
+    let operator = operator.timed("r");
     for (method, template, path, body) in examples {
         let operation = format!("/paths/{}/{method}", template.replace('/', "~1"));
         let line = format!("{} {}", method.to_uppercase(), if path.is_empty() { template } else { path });

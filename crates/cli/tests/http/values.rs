@@ -95,7 +95,7 @@ fn a_private_name_is_hidden_at_any_depth_on_every_way_out() {
 #[test]
 fn a_field_that_takes_a_whole_number_takes_it_as_a_float_too() {
     let cluster = world::start();
-    let operator = Visitor::operator(&cluster, 1);
+    let operator = Visitor::operator(&cluster, 1).timed("market");
     let stay =
         operator.send("PUT /v1/avatars/ann/region", json!({ "region": "market" })).ok()["stay"].as_f64().unwrap();
     let version = operator.get("/v1/objects/ann")["version"].as_f64().unwrap();

@@ -114,6 +114,12 @@ impl Visitor {
         self.with("idempotency-key", key)
     }
 
+    /// With the present time of the region's shard as its `Frame-Time`.
+    pub fn timed(&self, region: &str) -> Visitor {
+        let answer = self.get(&format!("/v1/objects/{region}/key"));
+        self.with("frame-time", answer["key"].as_str().unwrap().split('-').nth(1).unwrap())
+    }
+
     fn open(&self, line: &str, body: &[u8]) -> Response<ureq::Body> {
         let (method, path) = line.split_once(' ').unwrap();
         // Time enough for a busy machine, unless the test is about the deadline.

@@ -13,6 +13,8 @@ pub struct Pending {
     pub weight: usize,
     pub deadline: Micros,
     pub first_sent: Option<Micros>,
+    /// Set for a frame that the session must stamp.
+    pub frame_made_at: Option<Micros>,
     /// Set for a read whose answer the caller sees as a view.
     pub wanted: Option<Wanted>,
 }

@@ -139,11 +139,11 @@ impl Session {
         self.touch(shard).hear(now);
         // With no answer it says only that the shard's clock has leapt, as it does when a restore begins.
         if answers.is_empty() {
-            self.lanes[shard as usize].set_clock(clock_ms, 0);
+            self.lanes[shard as usize].set_clock(now, clock_ms, 0);
         }
         for (seq, outcome) in answers {
             if let Some(sent) = self.handle_answer(now, shard, seq, outcome) {
-                self.lanes[shard as usize].set_clock(clock_ms, sent);
+                self.lanes[shard as usize].set_clock(now, clock_ms, sent);
             }
         }
     }

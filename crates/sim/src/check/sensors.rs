@@ -1,7 +1,7 @@
 //! "A sensor's reports alternate for each avatar, and with no fault it misses no one-frame visit."
 //!
-//! After each report, those inside are those of some frame, and the frames come in order. Only one that was over a second late may
-//! be out of order. `near` gives exactly one frame's avatars, and an age that is within the bound and no less than that frame's.
+//! After each report, those inside are those of some frame, and the frames come in order.
+//! `near` gives exactly one frame's avatars, and an age that is within the bound and no less than that frame's.
 
 use super::{Verdict, progress};
 use crate::cluster::{Cluster, RequestId};
@@ -42,12 +42,8 @@ fn check_trail(side: &Side, cluster: &mut Cluster, is_calm: bool) -> Verdict {
         expected.dedup();
         require!(trail == expected, "with no fault the reports give {trail:?}, and the frames {expected:?}");
     }
-    let is_late = |frame: &&SentFrame| {
-        let request = &cluster.requests[frame.request];
-        request.answered_at - request.sent_at > SECOND * 99 / 100
-    };
-    let (late, mut frames) = (Vec::from_iter(side.frames.iter().filter(is_late).map(inside)), side.frames.iter());
-    for (at, reported) in trail.iter().enumerate().skip(1).filter(|(_, reported)| !late.contains(reported)) {
+    let mut frames = side.frames.iter();
+    for (at, reported) in trail.iter().enumerate().skip(1) {
         let source = frames.find(|frame| inside(frame) == *reported);
         require!(source.is_some(), "after {at} reports {reported:?} are inside, which no later frame has");
     }

@@ -2,6 +2,7 @@
 
 use crate::context::Context;
 use crate::owner::Owner;
+use crate::owner::regions::Sending;
 use crate::request::{Caller, Job};
 use lanternfall_model::messages::roster_id;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
@@ -24,13 +25,14 @@ impl Owner {
 
     fn take_frame(&mut self, job: &Job, frame: &Frame, sent_ms: Option<u64>, cx: &mut Context) -> Outcome {
         let may_be_resent = job.may_predate_reign || cx.link.now < self.books.serving_since + HANDOVER_SPAN;
-        let age = sent_ms.map(|sent_ms| self.books.now_ms.saturating_sub(sent_ms).saturating_mul(MS));
-        if age > Some(HANDOVER_SPAN) && sent_ms < Some(self.books.clock_ms_since) {
+        let sending =
+            sent_ms.map(|at_ms| Sending { at_ms, age: self.books.now_ms.saturating_sub(at_ms).saturating_mul(MS) });
+        if sending.is_some_and(|sending| sending.age > HANDOVER_SPAN && sending.at_ms < self.books.clock_ms_since) {
             return Err(
                 Code::Conflict.because(format!("frame {} is too late for this owner of {}", frame.number, job.object))
             );
         }
-        if let Some(arrived) = self.regions.take(&job.object, frame, age, may_be_resent, &mut cx.link)? {
+        if let Some(arrived) = self.regions.take(&job.object, frame, sending, may_be_resent, &mut cx.link)? {
             self.queue_sweeps(&job.object, &arrived, cx.link.now);
         }
         Ok(Reply::Count(frame.positions.len() as u64))
