@@ -1,6 +1,6 @@
 # Bug 1701: a stream shows an emit for one avatar after its object's later public one
 
-**Partly fixed.** Found by a tester of presence.
+**Fixed.** Found by a tester of presence.
 
 One turn emits with `to` and then without. The region's stream has the second first, and no `missed`. It takes no fault.
 
@@ -37,6 +37,13 @@ A tester of this fix found that a client which took the wearer on while the emit
 
 **Cost.** A public emit behind an addressed one waits for a commit of the avatar's shard. An outage of that shard that lasts over a second now loses addressed emits that used to come late, and so does a change of the object's own owner. Both say `missed`, but a Rust client of 0.2.0 does not hear the first. An emit within its region takes one letter less. An attachment's emits that follow one for another avatar wait for two commits, or for a second while that avatar's shard is down. In the runs above the median delay grew by 2 to 5 ms, and with kills the 99th percentile from 0.04 s to 0.3 s.
 
-**Left.** An object that the stream does not show keeps its order only for each avatar. So does an attachment whose emits were made before the stream had taken its wearer on, which has a marked test, or are still on their way when the wearer leaves.
+**What no wait can order.** An object that the stream does not show keeps its order only for each avatar. So does an attachment whose emits were made before the stream had taken its wearer on, or are still on their way when the wearer leaves.
 
 To mend the first moments, the owner would keep the places until each stream has asked for its part. But it cannot know which of those emits a stream has had already, so each new stream would wait in vain for some. Sending all by the region makes each public emit a logged letter that a quota can refuse, and parts it from its object's views and its `delete`. Neither was built.
+
+**The last fix.** The promise is order or `missed`, so those emits need only be told. Each emit for an avatar, and each of an avatar or attachment, now has an *order* from its shard's revision, which needs no state and outlasts a failover. It travels in the letter, and then as a word before the emit, which a client of 0.3.0 passes over.
+The session compares orders as emits leave it (`session/orders.rs`), so the gateway's streams have the same check. It gives a passed emit behind `missed` and `synced`, since dropping those lost 2% of all in the second try.
+
+A stream remembers 4,096 to 8,192 objects by name, and for the rest the highest order of each shard. So an emit that is very late draws a `missed` that it may not need. Only if its shard has also split meanwhile can it lack one.
+
+This costs one small message for each such emit. An object that whispers to many avatars of another region draws `missed` often, and rightly.

@@ -454,7 +454,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2505](2505-commands-and-watches-miss-their-timeouts.md) | Commands gave up at once or took four timeouts, and a watch outlasted its own | Fixed |
 | [2506](2506-a-forked-child-reads-its-parents-stream.md) | A child that was forked at a reconnection read its parent's stream | Fixed |
 | [1314](1314-a-trade-with-a-spawn-ends-its-turn.md) | A turn stood though its first trade failed, if it had spawned one of the parties | Fixed |
-| [1701](1701-addressed-emit-is-passed.md) | A stream shows an emit for one avatar after its object's later public one | Partly fixed |
+| [1701](1701-addressed-emit-is-passed.md) | A stream shows an emit for one avatar after its object's later public one | Fixed |
 | [1703](1703-late-frame-is-taken-for-new.md) | A late frame is taken for a new one, and a new one for late | Fixed |
 | [2500](2500-a-slow-reader-has-its-region-listed-again.md) | A slow reader made the owner list its region again and again | Fixed |
 | [2501](2501-a-cut-off-node-is-slow-to-refuse.md) | A node that was cut off kept each request for half of its timeout | Fixed |

@@ -60,7 +60,7 @@ pub enum News {
 impl News {
     /// An emit was dropped, or a view is overdue. The round goes on, and says `Synced` again when it can.
     ///
-    /// No object has this id, so a client of 0.2.0 passes over it.
+    /// No object has this id.
     pub const GAP: News = News::Absent(Name::new_static(""));
 
     pub fn is_gap(&self) -> bool {
@@ -69,7 +69,7 @@ impl News {
 }
 
 /// An attachment's emit for another avatar than its wearer comes by the region's part, and its other emits by the wearer's. These
-/// words let a client put them in one order. Each names the attachment and the emit's number, which rises.
+/// words let a client put them in one order. Each names the emit's object and a number, which rises.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Place {
     /// On the wearer's part: the emit belongs here.
@@ -78,12 +78,14 @@ pub enum Place {
     Freed,
     /// On the region's part: it comes next.
     Filled,
+    /// On any part: the next emit has this `order`.
+    Ordered,
 }
 
 impl Place {
-    const SIGNS: [char; 3] = ['+', '-', '='];
+    const SIGNS: [char; 4] = ['+', '-', '=', '#'];
 
-    /// No object's id has a space, so a client of 0.2.0 passes over it.
+    /// No object's id has a space, so a client that does not know the sign passes over it.
     pub fn news(self, id: &str, number: u64) -> News {
         News::Absent(format_name!("{}{number} {id}", Place::SIGNS[self as usize]))
     }
@@ -91,7 +93,7 @@ impl Place {
     pub fn told_by(news: &News) -> Option<(Place, Name, u64)> {
         let News::Absent(text) = news else { return None };
         let (word, id) = text.split_once(' ')?;
-        [Place::Kept, Place::Freed, Place::Filled]
+        [Place::Kept, Place::Freed, Place::Filled, Place::Ordered]
             .into_iter()
             .find_map(|place| Some((place, id.into(), word.strip_prefix(Place::SIGNS[place as usize])?.parse().ok()?)))
     }
@@ -105,6 +107,9 @@ pub struct Emit {
     pub data: Packed,
     /// The avatar that it is meant for, if only one is.
     pub to: Option<Name>,
+    /// A number that never falls among one object's emits, for a session's own use. It is 0 in all that a session gives out.
+    #[serde(skip)]
+    pub order: u64,
 }
 
 pub fn check_region(region: &str) -> Result<(), Error> {

@@ -216,6 +216,35 @@ fn an_emit_for_an_avatar_reaches_only_the_game_server_that_has_it() {
     }
 }
 
+/// Bug 1701. The emits reach the region through their avatars' shards, so some pass others.
+#[test]
+fn a_stream_gives_all_of_a_far_objects_emits_and_says_missed_before_each_that_was_passed() {
+    let (cluster, _) = open_fair();
+    let mailer = "return { mail = function() for n = 1, 60 do world.emit('mail', n, { to = `guest{n}` }) end end }";
+    cluster.ok(1, "PUT", "/v1/scripts/mailer", mailer);
+    cluster.ok(1, "PUT", "/v1/objects/post:mailer", json!({ "script": "mailer" }));
+    for guest in (1..=60).map(|number| format!("guest{number}")) {
+        cluster.ok(1, "PUT", &format!("/v1/objects/{guest}"), "{}");
+        cluster.ok(1, "PUT", &format!("/v1/avatars/{guest}/region"), json!({ "region": "fair" }));
+    }
+    let mut stream = Visitor::operator(&cluster, 2).watch("/v1/regions/fair/watch");
+    while stream.next("synced")["region"] != "fair" {}
+    cluster.ok(1, "POST", "/v1/objects/post:mailer/events/mail", "");
+    let mut heard = Vec::new();
+    while heard.len() < 60 {
+        let number = std::cell::Cell::new(None);
+        let names = stream.names_until(|data| {
+            number.set(data["data"].as_u64());
+            number.get().is_some()
+        });
+        let is_in_order = heard.iter().all(|earlier| *earlier < number.get());
+        assert!(is_in_order || names.contains(&"missed".into()), "{number:?} came after {heard:?}");
+        heard.push(number.get());
+    }
+    heard.sort();
+    assert!(heard.into_iter().eq((1..=60).map(Some)));
+}
+
 const FAN: &str = r#"
 local fan = {}
 function fan._init(self)

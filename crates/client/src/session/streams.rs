@@ -3,6 +3,7 @@
 //! An owner only shows objects. Each part remembers what it has been shown, and works out from that which are new and
 //! which have gone. So a round after a failover gives just the differences.
 
+use super::orders::Orders;
 use super::outbox::Outbox;
 use super::places::{PATIENCE, Places};
 use super::{Event, Session};
@@ -28,7 +29,7 @@ pub enum RegionUpdate {
     Synced {
         region: Name,
     },
-    /// Emits may have been lost. The stream catches up by itself, and repeats this while no owner answers.
+    /// Emits may have been lost, or the next is out of order. The stream catches up by itself, and repeats this while no owner answers.
     Missed {
         region: Name,
     },
@@ -41,6 +42,7 @@ pub struct Stream {
     parts: BTreeMap<Name, u64>,
     /// Present while its reader is behind: the rounds whose owners have paused, and have yet to be told to go on.
     paused: Option<Vec<(NodeId, Round)>>,
+    orders: Orders,
 }
 
 #[derive(Default)]
@@ -89,6 +91,8 @@ pub struct Part {
     places: BTreeMap<Name, Places>,
     /// In a region's part, the number of its next emit, if that has a place.
     next_number: Option<u64>,
+    /// The `order` of the emit that is its next news, or 0.
+    next_order: u64,
 }
 
 /// Those in one shard, by number.
@@ -268,9 +272,8 @@ impl Session {
         if let Err(error) = check_region(&region) {
             return self.events.push_back(Event::Region { tag, update: Err(error) });
         }
-        self.streams
-            .by_tag
-            .insert(tag, Stream { region: region.clone(), acting_for, parts: BTreeMap::new(), paused: None });
+        let (parts, orders) = Default::default();
+        self.streams.by_tag.insert(tag, Stream { region: region.clone(), acting_for, parts, paused: None, orders });
         self.add_part(now, tag, region);
     }
 
@@ -328,6 +331,7 @@ impl Session {
                 synced_in: None,
                 places: BTreeMap::new(),
                 next_number: None,
+                next_order: 0,
             },
         );
     }
@@ -340,7 +344,7 @@ impl Session {
         part
     }
 
-    pub(super) fn handle_stream(&mut self, now: Micros, from: NodeId, round: Round, news: News) {
+    pub(super) fn handle_stream(&mut self, now: Micros, from: NodeId, round: Round, mut news: News) {
         let is_current =
             |part: &&mut Part| part.round == round.number && matches!(part.stage, Stage::Asked | Stage::Answered);
         let lane = self.lanes.get_mut(round.shard as usize);
@@ -349,6 +353,9 @@ impl Session {
         };
         part.stage = Stage::Answered;
         let (tag, place) = (part.tag, Place::told_by(&news));
+        if let (order, News::Emit(emit)) = (std::mem::take(&mut part.next_order), &mut news) {
+            emit.order = order;
+        }
         if let (News::Absent(id), None) = (&news, &place) {
             self.marks.note_unknown(now, id);
         }
@@ -360,6 +367,7 @@ impl Session {
                 }
                 Place::Freed => part.change_places(&id, |places| places.free(number), &mut self.events),
                 Place::Filled => part.next_number = Some(number),
+                Place::Ordered => part.next_order = number,
             },
             News::Object { life, items_since, mut view } => {
                 let mut items = part.objects.get(&view.id).map(|shown| shown.items.clone()).unwrap_or_default();
@@ -394,6 +402,27 @@ impl Session {
             news => part.hear(news, &mut self.events),
         }
         self.lanes[round.shard as usize].hear(now);
+    }
+
+    /// Puts `Missed` and `Synced` before the next event, if that is an emit that has been passed.
+    pub(super) fn check_order_of_next_event(&mut self) {
+        let Some(&mut Event::Region { tag, update: Ok(ref mut update) }) = self.events.front_mut() else { return };
+        let Some(Stream { region: own, orders, .. }) = self.streams.by_tag.get_mut(&tag) else { return };
+        match update {
+            RegionUpdate::Synced { region } if region == own => orders.is_synced = true,
+            RegionUpdate::Missed { region } if region == own => orders.is_synced = false,
+            RegionUpdate::Emit(emit) if emit.order > 0 => {
+                let order = std::mem::take(&mut emit.order);
+                if orders.is_passed(&emit.id, order, |id| self.routes.shard_of(id)) && orders.is_synced {
+                    for word in
+                        [RegionUpdate::Synced { region: own.clone() }, RegionUpdate::Missed { region: own.clone() }]
+                    {
+                        self.events.push_front(Event::Region { tag, update: Ok(word) });
+                    }
+                }
+            }
+            _ => {}
+        }
     }
 
     /// The stream's part for the attachment's wearer, and the events that it may add to.

@@ -4,7 +4,6 @@ use crate::foresight::{market, set};
 use crate::world::{World, buy, world};
 use lanternfall_client::Call;
 use lanternfall_client::session::{Event, RegionUpdate};
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::presence::Placing;
 use lanternfall_model::protocol::{ObjectView, Op, Supply, Transfer};
 use lanternfall_model::{Items, MS, Name, Offer, Principal, Role, SECOND, limits, region_of};
@@ -189,11 +188,11 @@ fn an_attachments_emit_that_is_over_a_second_late_is_passed_with_a_word_and_not_
     assert_eq!(story(&cluster, client, skipped), "missed synced e2");
     cluster.let_go();
     cluster.run_for(2 * SECOND);
-    assert_eq!(story(&cluster, client, skipped), "missed synced e2 e1");
+    assert_eq!(story(&cluster, client, skipped), "missed synced e2 missed synced e1");
 }
 
 #[test]
-fn an_attachments_emits_keep_one_order_just_after_its_wearer_has_come() {
+fn an_emit_that_is_passed_just_after_its_wearer_has_come_is_told_as_such() {
     let Party { mut cluster, client, skipped, table, avatars: [_, bo, cy] } = party();
     let hud = format!("{cy}:worn.hud");
     cluster.create(&hud, Some("table"), json!({}), &[]).unwrap();
@@ -202,9 +201,24 @@ fn an_attachments_emits_keep_one_order_just_after_its_wearer_has_come() {
     cluster.event(&hud, "count", json!([bo, cy])).unwrap();
     cluster.let_go();
     let told = story(&cluster, client, skipped).replace("synced", "");
-    let heard = Vec::from_iter(told.split_whitespace());
-    assert_eq!(heard.len(), 2, "{told}");
-    known_bug(1701, "out of order", || assert_eq!(heard, ["e1", "e2"], "out of order"));
+    assert_eq!(Vec::from_iter(told.split_whitespace()), ["e2", "missed", "e1"]);
+}
+
+#[test]
+fn an_emit_of_an_object_that_the_stream_does_not_show_is_passed_only_with_a_word() {
+    let Party { mut cluster, client, skipped, avatars: [ada, bo, _], .. } = party();
+    let mailer = cluster.id_on(4, "mailer");
+    cluster.create(&mailer, Some("table"), json!({}), &[]).unwrap();
+    cluster.intercept(|packet| match packet.peer_message() {
+        Some(PeerMessage::Letters(_)) if packet.from == Address::Node(2) => Fate::Hold,
+        _ => Fate::Pass,
+    });
+    cluster.event(&mailer, "count", json!([ada, bo])).unwrap();
+    cluster.run_for(100 * MS);
+    cluster.let_go();
+    cluster.event(&mailer, "count", json!([ada, ada])).unwrap();
+    cluster.run_for(100 * MS);
+    assert_eq!(story(&cluster, client, skipped), "e2 missed synced e1 e1 e2");
 }
 
 /// One client has the wearer, and another takes it on while the emit is being saved.

@@ -157,7 +157,7 @@ impl Owner {
     fn show_to_game_servers(&mut self, region: &Name, avatar: &Name, args: &Packed) {
         let Some(spell) = self.readers.spell_of(region) else { return };
         let FeedEntry { id, name, data, .. } = entry_of(0, args);
-        let emit = Box::new(Emit { id, name, data, to: Some(avatar.clone()) });
+        let emit = Box::new(Emit { id, name, data, to: Some(avatar.clone()), order: homes::order_in(args) });
         let served = homes::served_in(args, region);
         self.books.emit_with_turn(Outgoing::Addressed { region: region.clone(), spell, emit, served });
     }

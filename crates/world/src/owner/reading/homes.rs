@@ -27,6 +27,8 @@ const SERVED: &str = "served";
 const PLACE: &str = "place";
 /// The same, in an emit whose place its clients keep.
 const NUMBER: &str = "number";
+/// The emit's `order`. A letter that 0.3.0 posted has none.
+const ORDER: &str = "order";
 
 /// By attachment, the clients that got the last emit from here. The second map is the older.
 #[derive(Default)]
@@ -47,6 +49,14 @@ impl LastServed {
 
 fn text_in<'a>(args: &'a Packed, field: &str) -> Option<&'a str> {
     if let Value::Text(text) = Value::read(args.field(field.as_bytes())) { str::from_utf8(text).ok() } else { None }
+}
+
+pub fn order_field(order: u64) -> (&'static str, Packed) {
+    (ORDER, Packed::text(&order.to_string()))
+}
+
+pub fn order_in(args: &Packed) -> u64 {
+    text_in(args, ORDER).and_then(|order| order.parse().ok()).unwrap_or(0)
 }
 
 /// Whether the emit with these arguments is of an object whose home is the region.

@@ -314,11 +314,18 @@ impl Stream {
         is_overdue
     }
 
+    fn tell_emit(&mut self, emit: Emit, link: &mut Link) {
+        if emit.order > 0 {
+            self.tell(Place::Ordered.news(&emit.id, emit.order), link);
+        }
+        self.tell(News::Emit(Box::new(emit)), link);
+    }
+
     fn move_line(&mut self, id: &Name, books: &Books, link: &mut Link) {
         let may_emit = self.show_before_emit(id, books, link);
         while may_emit && let Some(next) = self.lines.pop(id, link.now) {
             match next {
-                Next::Emit(emit) => self.tell(News::Emit(Box::new(emit)), link),
+                Next::Emit(emit) => self.tell_emit(emit, link),
                 Next::Place(news) => self.tell(news, link),
                 Next::End if books.saved_row(id).object.is_some() && self.may_show(id) => {}
                 Next::End => self.tell(News::Absent(id.clone()), link),
@@ -510,7 +517,7 @@ impl Streams {
             }
             let may_go = way.is_none() && !stream.lines.has(&emit.id) && stream.show_before_emit(&emit.id, books, link);
             match may_go {
-                true => stream.tell(News::Emit(Box::new(emit.clone())), link),
+                true => stream.tell_emit(emit.clone(), link),
                 false => stream.lines.push_emit(emit.clone(), way.map(|way| way.letter), link.now),
             }
         });
@@ -541,11 +548,11 @@ impl Streams {
                 let Some(number) = served.place else { return };
                 stream.tell(Place::Filled.news(&emit.id, number), link);
             }
-            // Such an emit is from before an upgrade was finished, and later ones may have passed it.
+            // Such an emit's letter was stored before format 8, and later ones may have passed it.
             if stream.lines.has_kept_place && region_of(&emit.id) == region && !is_of_avatar(&emit.id) {
                 stream.tell_of_gap(link);
             } else {
-                stream.tell(News::Emit(Box::new(emit.clone())), link);
+                stream.tell_emit(emit.clone(), link);
             }
         });
     }

@@ -7,9 +7,10 @@ use crate::context::{Context, FEW_NODES};
 use crate::ledger::Trace;
 use crate::owner::Owner;
 use crate::owner::books::outputs::Outgoing;
+use crate::owner::reading::homes;
 use crate::owner::running::handlers::Handler;
 use lanternfall_model::messages::{Purpose, feed_id};
-use lanternfall_model::{Name, Packed, streams, wire};
+use lanternfall_model::{Name, Packed, is_of_avatar, streams, wire};
 use lanternfall_script::Emit;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -33,8 +34,12 @@ impl Owner {
             });
             let fields = [("id", id), ("name", name), ("data", emit.data.clone()), ("unix_ms", unix_ms)];
             let place = (purpose == Purpose::ToAvatar).then(|| {
-                let (id, name, data) = (own.clone(), emit.name.clone(), emit.data.clone());
-                self.keep_place_for(streams::Emit { id, name, data, to: emit.to.clone() })
+                // The emit's letter is the next record. Odd orders are for the public emits between records.
+                let (name, data, order) = (emit.name.clone(), emit.data.clone(), 2 * (self.books.revision + 1));
+                let mut fields =
+                    self.keep_place_for(streams::Emit { id: own.clone(), name, data, to: emit.to.clone(), order });
+                fields.push(homes::order_field(order));
+                fields
             });
             let args = Packed::map(fields.into_iter().chain(key).chain(place.into_iter().flatten()));
             let sender = (own.clone(), self.books.kinds[kind].creator.clone());
@@ -54,6 +59,8 @@ impl Owner {
         self.schedule.queues.charge(bytes * nodes.min(FEW_NODES));
         (handler.progress.had_effect, handler.progress.trace) = (true, Trace::Stands);
         let made = (nodes > 0).then_some(cx.link.now);
-        self.books.emit_with_turn(Outgoing::Emit { id: own.clone(), name, data, spell, made });
+        // Any other object's own streams get all its emits from this owner, in order.
+        let order = if is_of_avatar(own) { 2 * self.books.revision + 1 } else { 0 };
+        self.books.emit_with_turn(Outgoing::Emit { id: own.clone(), name, data, spell, made, order });
     }
 }
