@@ -528,3 +528,22 @@ A stall remained, which was reasoned here and [later shown and mended](lost-disk
 |---|---|---|
 | `rolling`: a build that skips a finish is refused; an unfinished upgrade to 0.2.0 rolls | Replaced by one story, in which a world whose last upgrade was never finished opens after a stop | [Such a folder must open](earlier-formats.md), and only rolling from 0.2.0 has ended |
 | Two stories of 0.2.0's `backup` command, one of an emit from before format 8, the unit test of nodes that list no copies, and `upgrade`'s tests of rounds and of a newer backup before the finish | Deleted | Each tested a switch of format 7, which no build writes any more |
+
+## Feeds, frames and streams in 0.4.0
+
+These have yet to be judged by a reader who wrote none of them.
+
+| Test | Change | Why |
+|---|---|---|
+| `a_cursor_from_before_a_restore_skips_no_later_sale` | Replaced by `a_cursor_that_is_past_the_backup_is_refused_and_the_named_one_skips_no_sale` | That cursor is now refused (bug 2103). The number that the error names must give every later sale. |
+| The two tests of cursors in `restores.rs` | Each requires a refusal where it required success, and keeps its other checks | The same |
+| `a_spawns_start_has_one_key_in_both_worlds`, which was marked | Replaced by `a_reader_that_has_had_a_starts_emit_is_stopped_before_its_twin` | No key can cure it. The two keys are a documented limit, and the reader is stopped. |
+| `a_connector_repeats_the_keys_of_the_one_whose_cursor_it_takes_over` | Deleted with its code. Another test expects a cursor with no blank line after it. | It served only connectors of 0.2.0 |
+| Three stories of the guess in `frame_numbers.rs` | Replaced by four that require exact outcomes with and without a time | The guess is gone (bug 1703) |
+| `a_late_copy_of_a_runs_first_frame_makes_no_visit`, which was marked | Its copy goes as a gateway passes one on, and must get `conflict` | A session would now stamp it as a new frame |
+| `frames_that_are_resent_long_after_a_failover_repeat_no_visit` | Requires `conflict` where it required success, and the same visits | A new owner refuses stamped frames that are 5 s old |
+| The simulator's `sensors` | Stricter: a frame that is over a second late may no longer be out of order | Bug 1703 |
+| The HTTP tests of frames, and the history check | Send `Frame-Time`, with the same checks | It is required |
+| `a_bad_frame_is_refused_whole_and_the_largest_is_taken` | Its event for another region has moved to `a_bad_event_is_refused_alone` | Bug 6301 |
+| `an_attachments_emits_keep_one_order_just_after_its_wearer_has_come`, which was marked | Replaced by one that requires `e2 missed e1` | The promise is order or `missed` (bug 1701) |
+| `an_attachments_emit_that_is_over_a_second_late_is_passed_with_a_word_and_not_lost` | Requires a second `missed`, just before the late emit | The same |
