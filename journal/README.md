@@ -34,6 +34,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Drafts](drafts.md): when a turn runs again, and what it may reuse
 - [Lanes](lanes.md), which replaced [lines behind a paused handler](lines.md)
 - [The check of sleeps](check-of-sleeps.md) at deploy, which replaced [the trace and second looks](second-looks.md)
+- [Stored handlers that the check refuses](barred-handlers.md) fail before they do anything
 - [Surviving a crash](handler-replay.md) by replaying inputs
 - [Failed sends, timers and watches](failed-deliveries.md), and [handlers that end half-way](half-done-handlers.md)
 - [`_init`, timers and watches](timers.md), and [timers that make up a stop](catching-up.md)

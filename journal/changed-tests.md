@@ -547,3 +547,7 @@ These have yet to be judged by a reader who wrote none of them.
 | `a_bad_frame_is_refused_whole_and_the_largest_is_taken` | Its event for another region has moved to `a_bad_event_is_refused_alone` | Bug 6301 |
 | `an_attachments_emits_keep_one_order_just_after_its_wearer_has_come`, which was marked | Replaced by one that requires `e2 missed e1` | The promise is order or `missed` (bug 1701) |
 | `an_attachments_emit_that_is_over_a_second_late_is_passed_with_a_word_and_not_lost` | Requires a second `missed`, just before the late emit | The same |
+| The marked tests of bugs 2211 and 4200 in the engine's `gaps.rs`, and 2212's oversell in `names.rs` | Their handlers moved to `barred.rs`, which requires each to fail with nothing done | [They no longer begin](barred-handlers.md) |
+| Bug 2212's marked test of an edit that only a later version makes | It asks for the old entry, and that the script is accepted | A plain write that replaced the table would give the same |
+| The engine's `guard.rs` and `stored_scripts.rs`, the first test of `random_shops.rs`, four tests of `state.rs`, and one each of `gaps.rs`, `stores.rs` and `determinism.rs` | They run before the finish, with the same scripts and assertions. A new test runs the random shops after it. | They test the guard, which still serves handlers that began before the finish |
+| Three bodies in two tests of the engine's `stores.rs` | Their sleeps say `hold = true` | The check refuses them, and no rival takes part |

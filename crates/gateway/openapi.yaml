@@ -1033,11 +1033,47 @@ paths:
     post:
       operationId: finishUpgrade
       summary: Put the world in the newest format, for good. Safe to repeat. Operators only.
-      description: It is a `conflict`, and changes nothing, while any node is old or absent.
+      description: It is a `conflict`, and changes nothing, while any node is old or absent, or while handlers of a stored script would fail afterwards.
       parameters:
         - $ref: "#/components/parameters/timeout"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                force: { type: boolean, description: Finish without checking the stored scripts. }
       responses:
         "200": { $ref: "#/components/responses/Upgrade" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/cluster/upgrade/scripts:
+    get:
+      operationId: listBarredScripts
+      summary: The stored scripts with a handler that fails once the upgrade is finished, because a deploy would refuse it. Operators only.
+      description: Each request checks one page of the world's scripts, so an answer can be empty and still have a `next`.
+      parameters:
+        - { name: after, in: query, description: The `next` of an earlier answer., schema: { type: string } }
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The scripts, and where to go on.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [scripts, next]
+                properties:
+                  scripts:
+                    type: array
+                    items:
+                      type: object
+                      required: [creator, name, problems]
+                      properties:
+                        creator: { type: string }
+                        name: { type: string }
+                        problems: { type: array, items: { type: string } }
+                  next: { type: [string, "null"] }
         default: { $ref: "#/components/responses/Error" }
   /v1/cluster/nodes/{node}/lost:
     post:

@@ -1,6 +1,6 @@
 # Bug 130: `#` of a table with gaps could differ in a replay
 
-**Partly fixed.** A handler that a release began can still be ended in this way, by several such tables that got a table or a function as a key under that release. Found while fixing bugs 38 and 50.
+**Closed.** The rest has no cure, and the changelog states it as an upgrade step. A handler that a release began can still be ended in this way, by several such tables that got a table or a function as a key under that release. Found while fixing bugs 38 and 50.
 
 **How it showed.** A table had gaps among its whole-number keys, and had also had a table, a function or a string as a key that was then removed. `#` of it could
 give another border when the handler was replayed, and the handler ended with "took another path". `table.insert`, `unpack` and the like use the same

@@ -1,6 +1,6 @@
 # Bug 2211: the check of sleeps did not take an uncaught error for a test
 
-**Partly fixed.** A deploy refuses every such shape. One is left in stored scripts.
+**Fixed.** A deploy refuses every such shape, and from the finish of format 9 a stored one [fails before it has done anything](../barred-handlers.md).
 
 A tester of the fix of [1218](1218-a-sleeper-starts-again-without-end.md) found it. `LEVELS[self.state.level].prize` raises at the last level. A paid handler that counted on that, slept and then raised the level let two rivals through.
 So did a stored one that only tested another object's answer to its level.
@@ -12,7 +12,7 @@ So `world.sleep(PHASES[step].ms)` before `step += 1` goes on while there is such
 
 **Cost.** A deploy refuses more right code, such as those phases. It must move the update before the sleep, or say `hold = false`.
 
-**What is left.** `world.call(desk, "insist_on", level)` raises at the last level, and `world.call(board, "show", score)` never does. Before a sleep and a `+= 1` they are the same code, and only a second call could tell them apart.
+**What 0.3.0 left.** `world.call(desk, "insist_on", level)` raises at the last level, and `world.call(board, "show", score)` never does. Before a sleep and a `+= 1` they are the same code, and only a second call could tell them apart.
 That would repeat its effects. To stop both would end right handlers that 0.2.0 accepted. Builtins that raise for some values, apart from `math.random` and `math.clamp`, are treated alike.
 So is a value that a stored handler has paid before its sleep, which no stop would undo, or only returns, as one that reports an old total also does.
 
@@ -20,4 +20,4 @@ So is a value that a stored handler has paid before its sleep, which no stop wou
 Those follow 0.2.0's manual, which allows an update in place of what was not tested. Each differs from its wrong twin only in names, so no rule for stored code can stop one and spare the other.
 To make the second sleeper wait for the first would suit both, but a crowd at a right one would then time out.
 
-The tests are `a_lookup_that_raises_counts_as_a_test_after_an_effect` and the three after it, of which two are marked, in `crates/script/tests/engine/gaps.rs`, and `random_shops.rs` beside it.
+The tests are `a_lookup_that_raises_counts_as_a_test_after_an_effect` in `crates/script/tests/engine/gaps.rs`, and `barred.rs` and `random_shops.rs` beside it.

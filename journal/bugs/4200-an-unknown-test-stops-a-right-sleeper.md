@@ -1,6 +1,6 @@
 # Bug 4200: a right stored sleeper is stopped if a node cannot work out its test
 
-**Open.** A tester of the fixes of [2215](2215-a-right-stored-sleeper-is-stopped.md) and [3202](3202-the-retest-excuses-too-much.md) found it on real processes. Version 0.2.0 ran these handlers to their ends.
+**Fixed,** from the finish of format 9: such a handler [fails before it has done anything](../barred-handlers.md). A tester of the fixes of [2215](2215-a-right-stored-sleeper-is-stopped.md) and [3202](3202-the-retest-excuses-too-much.md) found it on real processes. Version 0.2.0 ran these handlers to their ends.
 
 **How it shows.** A paid handler of a script that 0.2.0 stored sleeps, a rival changes its value, and its update gets `conflict`. It is then listed as half done. Of the tester's 38 right scripts that 0.2.0 accepts, seven are stopped:
 
@@ -21,4 +21,4 @@ To hold the object through such a sleep would be right for both twins, but would
 
 **What a user can do.** `lanternfall check` refuses each of these scripts and names the line, and the changelog's first step is to run it. With `hold = false` there, the handler runs as it did.
 
-**Tests.** The marked `nor_is_one_whose_test_a_node_cannot_work_out` and the next, in `crates/script/tests/engine/gaps.rs`.
+**Tests.** `so_does_a_right_one_that_the_check_cannot_clear` in `crates/script/tests/engine/barred.rs`.

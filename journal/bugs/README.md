@@ -102,7 +102,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [111](111-refused-send-of-destroyed-sender.md) | A refused send was kept nowhere if its sender had been destroyed | Fixed |
 | [112](112-split-stops-restore.md) | A split stopped a restore, and a backup replaced its link | Fixed |
 | [120](120-a-callers-place-is-lost.md) | A client's later request passed its "count, call, return" | Fixed |
-| [130](130-length-of-table-with-gaps.md) | `#` of a table with gaps could differ in a replay | **Partly fixed** |
+| [130](130-length-of-table-with-gaps.md) | `#` of a table with gaps could differ in a replay | What is left has no cure, and is in the changelog |
 | [131](131-call-stacks-were-not-counted.md) | Call stacks counted against no budget | Fixed |
 | [132](132-poison-spreads.md) | A script that crashed or hung one node took its heirs too | Partly fixed |
 | [140](140-callees-gift-escapes-its-caller.md) | An item that a callee gave its caller landed outside the caller's order | Fixed |
@@ -396,8 +396,8 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2208](2208-a-wide-state-stalls-the-core.md) | The guard of sleeps did quadratic work that no one paid for | Fixed |
 | [2209](2209-two-slips-of-the-creators-tools.md) | `sim.feed` could lack the last emit, and `check` missed a sensor's misspelt handler | Fixed |
 | [2210](2210-a-handlers-code-is-not-kept.md) | A node crashed on a handler whose code its shard had forgotten | Fixed |
-| [2211](2211-an-error-is-no-test.md) | The check of sleeps did not take an uncaught error for a test | **Partly fixed** |
-| [2212](2212-an-unchecked-sleeper-misses-an-edit.md) | A kept table hid a rival's edit where no deploy had checked that | **Partly fixed** |
+| [2211](2211-an-error-is-no-test.md) | The check of sleeps did not take an uncaught error for a test | Fixed |
+| [2212](2212-an-unchecked-sleeper-misses-an-edit.md) | A kept table hid a rival's edit where no deploy had checked that | Fixed |
 | [2213](2213-any-flag-excuses-a-later-handler.md) | Any tested flag let a sleeper oversell by a send or timer | Fixed |
 | [2214](2214-another-search-passes-for-a-repeat.md) | A loop that counted, or sought something else, passed for a repeated search | Fixed |
 | [2215](2215-a-right-stored-sleeper-is-stopped.md) | The guard ended some right sleepers that 0.2.0 stored | Fixed |
@@ -543,7 +543,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [5500](5500-a-resumed-load-gets-a-false-exists.md) | A load that was resumed through a node of 0.2.0 got a false `exists` | Fixed |
 | [4700](4700-two-restores-write-to-one-cluster.md) | Two restores wrote to one cluster | Fixed |
 | [4701](4701-a-restore-hides-an-unsaved-token.md) | A restore that could not save the new token exited with 0 | Fixed |
-| [4200](4200-an-unknown-test-stops-a-right-sleeper.md) | A right stored sleeper is stopped if a node cannot work out its test | Open |
+| [4200](4200-an-unknown-test-stops-a-right-sleeper.md) | A right stored sleeper is stopped if a node cannot work out its test | Fixed |
 | [4502](4502-a-refused-load-applies-late.md) | A late copy of a refused load made its objects | Partly fixed |
 | [4503](4503-a-late-frame-passes-its-resent-event.md) | A late frame's event passed the resend of the one before it | Fixed |
 | [4504](4504-four-slips-of-deploy-and-the-libraries.md) | Four slips of `deploy` and the libraries | Fixed |

@@ -14,7 +14,7 @@ pub use lanternfall_api::{parse_object, unexpected, without_bom};
 use lanternfall_client::{Call, Client};
 use lanternfall_model::protocol::{Admin, Extra, Key, Op, Reply};
 use lanternfall_model::tokens::{Bearer, TokenHolder, TokenId};
-use lanternfall_model::{Code, Error, Principal, Role};
+use lanternfall_model::{Code, Error, Name, Principal, Role};
 use serde::de::DeserializeOwned;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
@@ -147,6 +147,13 @@ impl Caller {
     /// Frees the body's room, for a request that goes on to be a stream.
     pub fn without_body(self) -> Caller {
         Caller { upload: OnceLock::new(), ..self }
+    }
+
+    /// For an operator who works on this creator's things.
+    pub fn as_creator(&self, creator: &Name) -> Caller {
+        let is_own = self.holder.creator() == Some(creator.as_str());
+        let holder = if is_own { self.holder.clone() } else { Principal::new(Role::Creator, creator.clone()) };
+        Caller { gateway: self.gateway.clone(), holder, key: None, upload: OnceLock::new(), ..*self }
     }
 
     pub fn in_stay(self, stay: Option<u64>) -> Caller {

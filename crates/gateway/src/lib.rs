@@ -3,6 +3,7 @@
 //! The gateway is an ordinary client of the cluster. It runs beside a node's core, connects as an operator, and tells
 //! owners whose request each one is, so the core alone decides who may do what to an object.
 
+mod barred;
 mod builds;
 mod bulk;
 mod caller;
@@ -41,6 +42,7 @@ mod uploads;
 mod views;
 mod watch;
 
+pub use barred::{BarredPage, BarredScript};
 pub use builds::Build;
 pub use diagnosis::Recordings;
 pub use failure::Refusal;

@@ -74,6 +74,7 @@ fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/cluster", get(cluster::overview))
         .route("/v1/cluster/found", post(founding::found))
         .route("/v1/cluster/upgrade", get(crate::upgrade::status).post(crate::upgrade::finish))
+        .route("/v1/cluster/upgrade/scripts", get(crate::barred::list))
         .route("/v1/cluster/nodes/{node}/drain", post(cluster::drain))
         .route("/v1/cluster/nodes/{node}/lost", post(lost::declare))
         .route("/metrics", get(metrics::scrape))

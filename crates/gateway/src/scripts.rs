@@ -11,7 +11,7 @@ use lanternfall_model::protocol::{NO_SCRIPT, Op, Reply, Revision, ScriptQuery, W
 use lanternfall_model::source::{Bundler, DELETED_SOURCE, modules, own_text, tidy};
 use lanternfall_model::{Code, Error, Name, Principal, Role, check_name, limits, script_object_id};
 use lanternfall_model::{SCRIPT_PREFIX, Slot, format_name};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 /// A listing asks every shard, so it counts as this many watches while it runs.
@@ -110,16 +110,16 @@ pub async fn source(mut caller: Caller, Path(name): Path<String>, Query(whose): 
 }
 
 #[derive(Deserialize)]
-struct Description {
+pub(crate) struct Description {
     /// With the modules that were deployed with it.
-    source: String,
+    pub source: String,
     hash: String,
     versions: Vec<String>,
     state_versions: Vec<u32>,
     fallback: Option<String>,
 }
 
-async fn describe(caller: &Caller, id: &Name) -> Result<Description, Error> {
+pub(crate) async fn describe(caller: &Caller, id: &Name) -> Result<Description, Error> {
     let Reply::Result { result, .. } = caller.read(id, Op::Source).await? else { return Err(unexpected()) };
     Description::deserialize(result.to_json()).map_err(|_| unexpected())
 }
@@ -146,10 +146,27 @@ pub struct Listing {
     after: Name,
 }
 
-/// Scripts are spread over all shards. Those of a shard that does not answer are left out, and the answer says so.
-pub async fn list(caller: Caller, Query(Listing { creator, after }): Query<Listing>) -> Answer<Json<Value>> {
+#[derive(Serialize)]
+pub struct Listed {
+    pub creator: Name,
+    pub name: Name,
+}
+
+#[derive(Serialize)]
+pub struct Page {
+    pub scripts: Vec<Listed>,
+    pub next: Option<Name>,
+    pub complete: bool,
+}
+
+pub async fn list(caller: Caller, Query(Listing { creator, after }): Query<Listing>) -> Answer<Json<Page>> {
     caller.require(Role::Creator, "work on scripts")?;
     let creator = creator.or_else(|| caller.holder.as_creator().cloned());
+    Ok(Json(page(&caller, creator, &after).await?))
+}
+
+/// Scripts are spread over all shards. Those of a shard that does not answer are left out, and the page says so.
+pub(crate) async fn page(caller: &Caller, creator: Option<Name>, after: &str) -> Result<Page, Error> {
     creator.iter().try_for_each(|creator| check_name("creator", creator))?;
     if after.len() > 2 * limits::NAME_BYTES + 1 {
         Err(Code::Invalid.because("after must be the `next` of an earlier answer"))?;
@@ -182,6 +199,6 @@ pub async fn list(caller: Caller, Query(Listing { creator, after }): Query<Listi
     let is_complete = ranges.iter().fold(0, reach) == 1 << Slot::BITS;
     let paths = Vec::from_iter(ids.iter().filter_map(|id| id.strip_prefix(SCRIPT_PREFIX)));
     let scripts = paths.iter().filter_map(|path| path.split_once('/'));
-    let scripts = Vec::from_iter(scripts.map(|(creator, name)| json!({ "creator": creator, "name": name })));
-    Ok(Json(json!({ "scripts": scripts, "next": paths.get(limits::LIST_PAGE - 1), "complete": is_complete })))
+    let scripts = Vec::from_iter(scripts.map(|(creator, name)| Listed { creator: creator.into(), name: name.into() }));
+    Ok(Page { scripts, next: paths.get(limits::LIST_PAGE - 1).map(Name::new), complete: is_complete })
 }

@@ -9,6 +9,12 @@ const PREVIOUS: Format = Format(8);
 const _: () =
     assert!(PREVIOUS.0 == Formats::OF_THIS_BUILD.oldest.0, "this file is for a format that is no longer spoken");
 
+/// Version 0.3.0 lets a stored handler begin that a deploy would refuse, and the finish is where the operator hears of those.
+#[inline]
+pub fn runs_refused_handlers(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
 /// The format of a backup of a world in this format.
 pub fn backup_format(format: Format) -> u32 {
     if format <= PREVIOUS { 7 } else { lanternfall_model::backup::file::FORMAT }

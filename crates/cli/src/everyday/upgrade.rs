@@ -2,8 +2,10 @@
 
 use super::Common;
 use super::doubt::new_key;
-use crate::terminal::{say, say_json, say_table};
-use lanternfall_gateway::{NodeBuild, Upgrade};
+use super::http::Http;
+use crate::terminal::{say, say_json, say_table, warn};
+use lanternfall_gateway::{BarredPage, BarredScript, NodeBuild, Upgrade};
+use lanternfall_model::{Code, Name};
 use serde_json::json;
 
 const PATH: &str = "/v1/cluster/upgrade";
@@ -19,14 +21,79 @@ enum Step {
     /// Print the format in use, each node's build, and what is left to do
     Status,
     /// Put the world in the newest format, once every node and switch speaks it. No machine can go back afterwards
-    Finish,
+    Finish {
+        /// Finish even if handlers of some stored scripts will then fail
+        #[arg(long)]
+        force: bool,
+    },
+    /// List the stored scripts with a handler that fails after the finish, because a deploy would refuse it
+    Scripts,
+}
+
+fn barred_scripts(http: &Http) -> anyhow::Result<Vec<BarredScript>> {
+    let (mut scripts, mut next) = (Vec::new(), Some(Name::default()));
+    while let Some(after) = next {
+        let page: BarredPage = http.get(&format!("{PATH}/scripts"), &[("after", after.into())])?;
+        scripts.extend(page.scripts);
+        next = page.next;
+    }
+    Ok(scripts)
+}
+
+fn describe(scripts: &[BarredScript]) -> String {
+    let lines = scripts.iter().flat_map(|BarredScript { creator, name, problems }| {
+        [format!("{creator}'s script {name}")]
+            .into_iter()
+            .chain(problems.iter().map(|problem| format!("    {problem}")))
+    });
+    Vec::from_iter(lines).join("\n")
+}
+
+/// For a restore, whose world has no finish at which to hear of them.
+pub fn warn_of_barred_scripts(http: &Http) {
+    match barred_scripts(http) {
+        Ok(scripts) if scripts.is_empty() => {}
+        Ok(scripts) => warn(format_args!(
+            "warning: handlers of these scripts fail until each is mended and deployed\n{}",
+            describe(&scripts)
+        )),
+        Err(cause) => {
+            warn(format_args!("warning: run `lanternfall upgrade scripts`, which has failed here: {cause:#}"))
+        }
+    }
+}
+
+fn status(http: &Http) -> anyhow::Result<Upgrade> {
+    http.get_best(PATH, &[], |upgrade: &Upgrade| http.is_half(upgrade.absent.len()))
+}
+
+/// A node would check every script in one request, which a large world outlasts. So this asks a page at a time.
+fn finish(http: &Http, force: bool) -> anyhow::Result<Upgrade> {
+    let is_checked = !force && status(http)?.is_ready_to_finish();
+    let scripts = if is_checked { barred_scripts(http)? } else { Vec::new() };
+    if !scripts.is_empty() {
+        Err(Code::Conflict.because(format!(
+            "the upgrade is not finished, because handlers of these scripts would then fail. Have each mended and \
+             deployed, or finish with --force\n{}",
+            describe(&scripts)
+        )))?;
+    }
+    http.post(PATH, &json!({ "force": force || is_checked }), &new_key())
 }
 
 pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let http = common.http()?;
     let upgrade: Upgrade = match args.step {
-        Step::Status => http.get_best(PATH, &[], |upgrade: &Upgrade| http.is_half(upgrade.absent.len()))?,
-        Step::Finish => http.post(PATH, &json!({}), &new_key())?,
+        Step::Status => status(&http)?,
+        Step::Finish { force } => finish(&http, force)?,
+        Step::Scripts => {
+            match barred_scripts(&http)? {
+                scripts if common.json => say_json(&json!({ "scripts": scripts })),
+                scripts if scripts.is_empty() => say("No stored script has a handler that a deploy would refuse."),
+                scripts => say(describe(&scripts)),
+            }
+            return Ok(());
+        }
     };
     if common.json {
         say_json(&upgrade);

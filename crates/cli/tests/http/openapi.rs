@@ -105,6 +105,7 @@ fn every_documented_operation_answers_as_documented() {
         ("get", "/v1/cluster", "", ""),
         ("post", "/v1/cluster/found", "", r#"{"world": 7}"#),
         ("get", "/v1/cluster/upgrade", "", ""),
+        ("get", "/v1/cluster/upgrade/scripts", "", ""),
         ("post", "/v1/cluster/upgrade", "", ""),
         ("get", "/metrics", "", ""),
         ("get", "/healthz", "", ""),

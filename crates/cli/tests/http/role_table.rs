@@ -95,6 +95,7 @@ ogrfcdl  | GET /v1/nodes
 o        | GET /v1/cluster
 o        | POST /v1/cluster/found | {"world": "0"}
 o        | GET /v1/cluster/upgrade
+o        | GET /v1/cluster/upgrade/scripts
 o        | POST /v1/cluster/upgrade
 o        | POST /v1/cluster/nodes/99/lost
 o        | POST /v1/cluster/nodes/99/drain | | $map | {"Admin": {"Drain": 99}}

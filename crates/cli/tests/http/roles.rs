@@ -125,6 +125,7 @@ fn operations(fresh: &str) -> Vec<Operation> {
     row("o", "GET /v1/tokens", json!({}), on(MAP_OBJECT, Op::Admin(Box::new(list))));
     row("o", "GET /v1/cluster", json!({}), None);
     row("o", "GET /v1/cluster/upgrade", json!({}), None);
+    row("o", "GET /v1/cluster/upgrade/scripts", json!({}), None);
     row("o", "POST /v1/cluster/upgrade", json!({}), None);
     row("o", "GET /metrics", json!({}), None);
     table

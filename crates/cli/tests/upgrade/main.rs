@@ -5,6 +5,7 @@
 //!
 //! `RELEASE=name TESTED_PROGRAM=its/lanternfall cargo test -p lanternfall --test upgrade -- --ignored`
 
+mod barred;
 #[path = "../cluster/mod.rs"]
 mod cluster;
 mod contested;

@@ -4,6 +4,7 @@
 //! taken straight from the event, any entry counts. Nothing sees what is done to a table, so a guarded one is frozen before the script
 //! gets it.
 
+use super::barred::Barred;
 use super::changes::{Deed, Fault, Mistake, Stage};
 use super::reasons::Reason;
 use super::retest::Facts;
@@ -124,13 +125,22 @@ pub struct Guards {
     source: Bytes,
     may_have_gaps: Option<bool>,
     by_handler: Map<(Name, Waits), Guarded>,
+    barred: Option<Box<Barred>>,
     /// Of the walks that no turn has reported yet. A rival's change is not the handler's fault, so its budget does not pay.
     pub unreported_cost: u64,
 }
 
 impl Guards {
     pub fn new(source: Bytes) -> Guards {
-        Guards { source, may_have_gaps: None, by_handler: Map::default(), unreported_cost: 0 }
+        Guards { source, may_have_gaps: None, by_handler: Map::default(), barred: None, unreported_cost: 0 }
+    }
+
+    fn barred(&mut self) -> &Barred {
+        self.barred.get_or_insert_with(|| {
+            let (barred, steps) = str::from_utf8(&self.source).map(Barred::find).unwrap_or_default();
+            self.unreported_cost += (STEP_COST * steps + BYTE_COST * self.source.len()) as u64;
+            Box::new(barred)
+        })
     }
 
     /// Whether a handler may have a gap, and go on to a step that the walk refuses.
@@ -319,6 +329,20 @@ impl Context<'_> {
         let Some(guards) = self.guards.as_deref_mut().filter(|_| is_due) else { return Ok(()) };
         let Some(finding) = &guards.of(handler_of(&self.run.event), Waits::Turns).misled else { return Ok(()) };
         let error = Code::ScriptError.because(finding.to_error(&self.run.script).message);
+        Err(self.end_with(stack, error))
+    }
+
+    /// Call it before a turn ends in a wait.
+    #[inline]
+    pub fn refuse_if_barred(&mut self, stack: Stack) -> Result<(), Error> {
+        let is_due = self.run.turn == 0
+            && self.run.notes.rules.have(Quirk::TablesLastOneTurn)
+            && self.host.as_deref().is_some_and(|host| !host.runs_refused_handlers());
+        let Some(guards) = self.guards.as_deref_mut().filter(|_| is_due) else { return Ok(()) };
+        let Some(finding) = guards.barred().reason(handler_of(&self.run.event)) else { return Ok(()) };
+        let reason = finding.to_error(&self.run.script).message;
+        let error =
+            Code::ScriptError.because(format!("{reason}. The handler has done nothing; mend the script and deploy it"));
         Err(self.end_with(stack, error))
     }
 

@@ -16,12 +16,14 @@
 //! and so are the handlers that it has run `later`. Nor may it look at an entry of a `kept` table that others edit.
 //! A handler that is too intricate to follow is refused.
 //!
-//! Scripts that were stored before the walk refused them still run. So a node walks a handler again once something that it has read
+//! A script may have been stored before the walk refused it. Once the world is in format 9, its refused handlers are `barred` from waiting.
+//! Those that began earlier go on, so a node walks a handler again once something that it has read
 //! may have changed under it. `guard` then stops its refused changes of that, and `premises` its other refused effects. But a change that
 //! rests only on tests goes through if those pass a `retest`.
 
 #![allow(clippy::mutable_key_type, reason = "formulas are ordered by their spelling, which never changes")]
 
+mod barred;
 mod calls;
 mod changes;
 mod effort;
@@ -38,6 +40,7 @@ mod shifts;
 mod values;
 mod walk;
 
+pub use barred::barred_handlers;
 pub use changes::Deed;
 pub use guard::{Change, Guards, Part, lost_update};
 pub use premises::Unfounded;
@@ -145,31 +148,49 @@ impl<'t> Walk<'t> {
     }
 }
 
-/// The changes for which a deploy refuses a bundle that compiles.
-pub fn refusals(bundle: &str) -> Vec<Finding> {
+/// Lines, each with what is wrong there.
+type Problems = Vec<(Line, String)>;
+
+/// What the check has found in a bundle.
+#[derive(Default)]
+struct Review<'t> {
+    /// What each handler could get wrong beside a rival. No name stands for the handlers that have no constant one.
+    by_handler: Vec<(Option<&'t str>, Problems)>,
+    /// The loops that change their own list. They are right in a script whose tables last one turn.
+    shifts: Problems,
+    steps: usize,
+}
+
+/// The files of a bundle, unless it plainly has nothing to check.
+fn parse_if_it_waits(bundle: &str) -> Option<Vec<File<'_>>> {
     let is_wait = |token: &Token| {
         matches!(token, Token::Word("sleep" | "lock" | "all" | "hold") | Token::Text("sleep" | "lock" | "all"))
     };
-    if !source::tokens(bundle).iter().any(|(_, token)| is_wait(token)) && !shifts::may_be_in(bundle.as_bytes()) {
-        return Vec::new();
-    }
-    let Some(files) = parse(bundle) else { return Vec::new() };
-    let (mut walk, mut findings) = (Walk::load(&files), Vec::new());
-    let (bare_gap, mut shifted) = (first_bare_gap(&files), Vec::new());
-    let (mut looks, mut edits) = (BTreeSet::new(), BTreeMap::new());
+    let may_wait = source::tokens(bundle).iter().any(|(_, token)| is_wait(token));
+    (may_wait || shifts::may_be_in(bundle.as_bytes())).then(|| parse(bundle))?
+}
+
+fn review<'t>(files: &'t [File]) -> Review<'t> {
+    let (mut walk, mut review) = (Walk::load(files), Review::default());
+    let (bare_gap, says_hold) = (first_bare_gap(files), files.iter().any(|file| file.text.contains("hold")));
+    let (mut all_looks, mut edits) = (Vec::new(), BTreeMap::new());
+    review.steps = walk.steps();
     for name in walk.handler_names() {
-        let Verdict { mut faults, reads, shifts, kept, first_gap, given_up_at, .. } = walk.handler(name, Waits::Open);
-        shifted.extend(shifts.into_iter().map(|(line, list)| {
+        let Verdict { mut faults, reads, shifts, kept, first_gap, given_up_at, steps, .. } =
+            walk.handler(name, Waits::Open);
+        review.steps += steps;
+        review.shifts.extend(shifts.into_iter().map(|(line, list)| {
             let remedy = "loop over a table.clone of it, or change it after the loop";
             (line, format!("this changes the length of {list} inside a loop over it, which would skip or repeat entries; {remedy}"))
         }));
-        // No handler passes a start, so only a plain write could be lost there, and that is left to the guard.
-        if matches!(name.text, Some("_init" | "_upgrade")) {
+        if name.text.is_some_and(is_start) {
             continue;
         }
-        looks.extend(kept.looks);
-        if bundle.contains("hold") {
-            looks.extend(walk.handler(name, Waits::Opening).kept.looks);
+        let mut looks = BTreeSet::from_iter(kept.looks);
+        if says_hold {
+            let opening = walk.handler(name, Waits::Opening);
+            review.steps += opening.steps;
+            looks.extend(opening.kept.looks);
         }
         edits.extend(kept.edits);
         // A late change is named once, at its own line.
@@ -177,23 +198,39 @@ pub fn refusals(bundle: &str) -> Vec<Finding> {
         faults.retain(|fault| fault.mistake != Mistake::StoresOldValue || !late.contains(&fault.read));
         // Only a line's first fault is shown, and any other says more than this one.
         faults.sort_by_key(|fault| fault.mistake == Mistake::UsesOldKey);
-        findings.extend(faults.iter().map(|fault| (fault.line, explain(&files, fault, &reads[fault.read]))));
+        let mut findings =
+            Vec::from_iter(faults.iter().map(|fault| (fault.line, explain(files, fault, &reads[fault.read]))));
         if let Some((lost_at, gap)) = given_up_at.zip(first_gap.map(|gap| gap.line).or(bare_gap)) {
             let message = format!(
                 "other handlers or branches run during this wait, and the code at {} is too intricate to tell whether it \
                  could overwrite their changes; pass {{ hold = false }} to allow that, or {{ hold = true }} to keep other \
                  handlers out of a sleep or lock",
-                name_of(&files, lost_at, gap)
+                name_of(files, lost_at, gap)
             );
             findings.push((gap, message));
         }
+        review.by_handler.push((name.text, findings));
+        all_looks.push(looks);
     }
-    findings.append(&mut shifted);
-    findings.extend(looks.iter().filter_map(|look| {
-        let (_, edited_at) = edits.iter().find(|(place, _)| look.may_miss(place))?;
-        Some((look.line, explain_look(&files, look, *edited_at)))
-    }));
-    locate(&files, findings)
+    for ((_, findings), looks) in review.by_handler.iter_mut().zip(all_looks) {
+        findings.extend(looks.iter().filter_map(|look| {
+            let (_, edited_at) = edits.iter().find(|(place, _)| look.may_miss(place))?;
+            Some((look.line, explain_look(files, look, *edited_at)))
+        }));
+    }
+    review
+}
+
+/// No handler passes a start, so only a plain write could be lost there, and that is left to the guard.
+fn is_start(handler: &str) -> bool {
+    matches!(handler, "_init" | "_upgrade")
+}
+
+/// The changes for which a deploy refuses a bundle that compiles.
+pub fn refusals(bundle: &str) -> Vec<Finding> {
+    let Some(files) = parse_if_it_waits(bundle) else { return Vec::new() };
+    let Review { by_handler, shifts, .. } = review(&files);
+    locate(&files, shifts.into_iter().chain(by_handler.into_iter().flat_map(|(_, findings)| findings)).collect())
 }
 
 /// The looks for which a handler is stopped if version 0.2.0 could have deployed its script.
@@ -206,7 +243,7 @@ pub fn misled_looks(bundle: &str) -> Vec<Finding> {
 }
 
 /// Keeps each line's first.
-fn locate(files: &[File], mut findings: Vec<(Line, String)>) -> Vec<Finding> {
+fn locate(files: &[File], mut findings: Problems) -> Vec<Finding> {
     findings.sort_by_key(|(line, _)| *line);
     findings.dedup_by_key(|(line, _)| *line);
     let located = |(line, message): (Line, String)| Finding {

@@ -96,7 +96,7 @@ fn history(seed: u64, crashes: bool) -> (String, Vec<u64>, usize) {
         {} return table.concat(log, ' ')",
         statements(&mut random, 0)
     );
-    let mut rig = Rig::new(&body, json!({"a": 1, "list": [], "t": {}}));
+    let mut rig = Rig::new(&body, json!({"a": 1, "list": [], "t": {}})).before_the_finish();
     rig.host.had_effect = true;
     let (mut step, mut replays) = (rig.start(), 0);
     while let Step::Waits(mut handler) = step {

@@ -112,7 +112,7 @@ fn a_node_guards_a_stored_handler_that_is_too_intricate_to_follow() {
         ));
         let compile = move || lanternfall_script::compile("s", &source).unwrap();
         let script = thread::Builder::new().stack_size(64 << 20).spawn(compile).unwrap().join().unwrap();
-        let mut rig = Rig { script, ..Rig::new("", json!({"n": 1})) };
+        let mut rig = Rig { script, ..Rig::new("", json!({"n": 1})) }.before_the_finish();
         rig.host.had_effect = true;
         let handler = rig.start().waits();
         rig.set(json!({"n": 5}));
@@ -177,25 +177,6 @@ fn a_lookup_that_raises_counts_as_a_test_after_an_effect() {
     outcome_beside_a_rival(&climb(5)).unwrap();
 }
 
-#[test]
-fn so_does_a_callee_that_may_raise() {
-    let body = "world.call('r:desk', 'insist_on', self.state.n); world.sleep(1); self.state.n += 1";
-    assert!(!lint("s", &handler(body)).is_empty());
-    let outcome = outcome_beside_a_rival(body);
-    lanternfall_known_bug::known_bug(2211, "it goes on", || assert!(outcome.is_err(), "it goes on"));
-}
-
-#[test]
-fn a_stored_sleeper_does_not_give_out_a_number_that_a_rival_has_taken() {
-    let body = "local ticket = self.state.n; world.sleep(1); self.state.n += 1; return ticket";
-    assert!(!lint("s", &handler(body)).is_empty());
-    let outcome = outcome_beside_a_rival(body);
-    lanternfall_known_bug::known_bug(2211, "it is given twice", || {
-        assert_ne!(outcome, Ok(json!(1)), "it is given twice");
-    });
-}
-
-/// They differ from the last two only in what their words mean.
 #[test]
 fn a_stored_sleeper_that_has_only_reported_a_total_adds_to_it() {
     for body in [
@@ -269,35 +250,6 @@ fn a_right_stored_sleeper_is_not_stopped() {
     ] {
         assert_eq!(outcome_beside_a_rival(body), Ok(json!(null)), "{body}");
     }
-}
-
-/// Version 0.2.0 accepted each, and ran it to its end.
-#[test]
-fn nor_is_one_whose_test_a_node_cannot_work_out() {
-    for body in [
-        "world.call('r:desk' .. self.state.n % 3, 'log'); world.sleep(1); self.state.n += 1",
-        "local cap = world.call('r:desk', 'cap') or 9
-        while self.state.n < cap do world.sleep(1); self.state.n = math.min(cap, self.state.n + 1) end",
-        "while self.state.n < 5 do world.sleep(1); self.state.n = math.min(5, self.state.n + 1); self.state.at = 1 end",
-    ] {
-        assert!(!lint("s", &handler(body)).is_empty(), "{body}");
-        let code = outcome_beside_a_rival(body).err().map(|error| error.code);
-        lanternfall_known_bug::known_bug(4200, "it is stopped", || {
-            assert_ne!(code, Some(Code::Conflict), "it is stopped");
-        });
-    }
-}
-
-#[test]
-fn nor_is_one_that_leaves_out_its_refused_change_of_the_same_table() {
-    let body =
-        "local a = self.state.t.a; world.sleep(1); self.state.t.b += 1; if event.args then self.state.t.a = a end";
-    let mut rig = Rig::new(body, json!({"t": {"a": 1, "b": 1}})).keeping_tables(false);
-    rig.host.had_effect = true;
-    let sleeper = rig.start();
-    rig.set(json!({"t": {"a": 2, "b": 1}}));
-    let code = rig.finish(sleeper).err().map(|error| error.code);
-    lanternfall_known_bug::known_bug(4200, "it is stopped", || assert_ne!(code, Some(Code::Conflict), "it is stopped"));
 }
 
 #[test]

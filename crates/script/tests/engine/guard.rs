@@ -1,5 +1,5 @@
 //! A handler reads a value, waits, and looks again after another has changed it. These scripts are not linted, so they
-//! stand for those that a release has stored.
+//! stand for those that a release has stored, with handlers that began before the upgrade to format 9 was finished.
 
 use crate::rig::*;
 use lanternfall_model::Code;
@@ -41,7 +41,7 @@ fn contested(body: &str, place: (&str, &str), had_effect: bool) -> (Step, Json) 
 }
 
 fn contested_under(keeps_tables: bool, body: &str, place: (&str, &str), had_effect: bool) -> (Step, Json) {
-    let mut rig = Rig::new(&spelled(body, place), json!({})).keeping_tables(keeps_tables);
+    let mut rig = Rig::new(&spelled(body, place), json!({})).keeping_tables(keeps_tables).before_the_finish();
     let set_all = |rig: &mut Rig, n: u8| {
         rig.set(json!({"n": n, "t": {"n": n}}));
         rig.host.store.set("n".into(), packed(json!(n)));

@@ -195,6 +195,20 @@ fn race(rig: &mut Rig, random: &mut Rng) -> (Vec<Json>, usize) {
     (numbers, stopped)
 }
 
+/// After the finish no guard is needed: a buyer is either served whole, or turned away before it has done anything.
+#[test]
+fn no_stored_shop_stops_a_buyer_half_way_once_the_upgrade_is_finished() {
+    for seed in 0..1_000 {
+        let mut random = Rng::with_seed(seed);
+        let shop = shop(&mut random);
+        let mut rig = opened(&shop).keeping_tables(false);
+        let (numbers, stopped) = race(&mut rig, &mut random);
+        let sold = if lint("s", &shop.source).is_empty() { shop.stock.min(BUYERS) } else { 0 };
+        let found = (numbers.len(), stopped, run_aside(&mut rig, "left"));
+        assert_eq!(found, (sold, 0, json!(shop.stock - sold)), "seed {seed}: {}", shop.source);
+    }
+}
+
 #[test]
 fn no_shop_oversells_and_no_right_one_is_stopped() {
     const SEEDS: u64 = 3_000;
@@ -203,7 +217,7 @@ fn no_shop_oversells_and_no_right_one_is_stopped() {
         let mut random = Rng::with_seed(seed);
         let shop = shop(&mut random);
         let is_accepted = lint("s", &shop.source).is_empty();
-        let mut rig = opened(&shop).keeping_tables(random.bool());
+        let mut rig = opened(&shop).keeping_tables(random.bool()).before_the_finish();
         let (numbers, stopped) = race(&mut rig, &mut random);
 
         let (sold, left) = (numbers.len(), run_aside(&mut rig, "left"));

@@ -50,6 +50,8 @@ pub struct Mock {
     pub wants_looks: bool,
     pub needs_last_format: bool,
     pub creator: &'static str,
+    /// Whether the upgrade from version 0.3.0 is unfinished.
+    pub runs_refused_handlers: bool,
     pub calls: Vec<Call>,
     pub waiting: Vec<(Ticket, Call)>,
     pub prefetched: Vec<Vec<Name>>,
@@ -135,6 +137,10 @@ impl Host for Mock {
 
     fn wants_looks(&self) -> bool {
         self.wants_looks
+    }
+
+    fn runs_refused_handlers(&self) -> bool {
+        self.runs_refused_handlers
     }
 
     fn prefetch(&mut self, ids: &[Name]) {
@@ -227,6 +233,12 @@ impl Rig {
     /// With false, it is a script that version 0.2.0 has deployed.
     pub fn keeping_tables(self, keeps: bool) -> Rig {
         Rig { script: self.script.keeping_tables(keeps), ..self }
+    }
+
+    /// In a world of format 8, where a handler that a deploy would refuse still begins, and is guarded.
+    pub fn before_the_finish(mut self) -> Rig {
+        self.host.runs_refused_handlers = true;
+        self
     }
 
     /// Runs a turn to its end, and applies its patch.

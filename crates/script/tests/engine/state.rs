@@ -91,7 +91,7 @@ fn constants_are_copied_into_the_state_and_self_has_the_scripts_functions() {
 
 /// Runs `body` to its first wait, lets another handler make `change`, and resumes it.
 fn with_change(body: &str, change: serde_json::Value, had_effect: bool) -> (Step, Rig) {
-    let mut rig = Rig::new(body, json!({"n": 1, "t": {"x": 1}}));
+    let mut rig = Rig::new(body, json!({"n": 1, "t": {"x": 1}})).before_the_finish();
     let handler = rig.start().waits();
     rig.set(change);
     rig.host.had_effect = had_effect;
@@ -142,7 +142,7 @@ fn a_write_that_loses_nothing_goes_through() {
 fn branches_cannot_lose_each_others_updates() {
     under_both_rules(|_| {
         let body = "local function add() self.state.n += world.call('a', 'f', 1) end; world.all({ add, add })";
-        let mut rig = Rig::new(body, json!({"n": 0}));
+        let mut rig = Rig::new(body, json!({"n": 0})).before_the_finish();
         rig.host.had_effect = true;
         assert_error(rig.run(), Code::Conflict, "self.state.n");
 

@@ -1,4 +1,4 @@
-//! New handlers of a script that version 0.2.0 deployed, whose tables last one turn.
+//! New handlers of a script that version 0.2.0 deployed, whose tables last one turn. The world is still in format 8.
 
 use crate::rig::*;
 use lanternfall_model::Code;
@@ -13,7 +13,7 @@ fn spelled(body: &str) -> String {
 fn stored(body: &str) -> Rig {
     let mut rig = Rig::new(&spelled(body), json!({"q": ["a", "b"], "t": {"n": 1, "m": 1}, "l": ["a", null]}));
     rig.host.store.set("t".into(), packed(json!({"n": 1})));
-    rig.keeping_tables(false)
+    rig.keeping_tables(false).before_the_finish()
 }
 
 fn is_noted(body: &str) -> bool {

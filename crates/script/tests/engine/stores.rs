@@ -24,8 +24,16 @@ fn an_edit_to_a_table_from_a_store_is_saved() {
             ("for _, entry in s:page() do entry.value.n = 5 end", 5, json!(["axe"])),
             ("local t = s:get('ada'); t.n = 2; assert(s:page()[1].value == t); t.n += 1", 3, json!(["axe"])),
             ("local t = s:get('ada'); t.n = 2; s:set('ada', t); t.n += 1", 3, json!(["axe"])),
-            ("local t = s:get('ada'); world.sleep(1); t.n = 2; world.sleep(1); t.n += 1", 3, json!(["axe"])),
-            ("local t = s:get('ada'); world.sleep(1); t.n = 2; s:get('ada').n += 1", 3, json!(["axe"])),
+            (
+                "local t = s:get('ada'); world.sleep(1, { hold = true }); t.n = 2; world.sleep(1, { hold = true }); t.n += 1",
+                3,
+                json!(["axe"]),
+            ),
+            (
+                "local t = s:get('ada'); world.sleep(1, { hold = true }); t.n = 2; s:get('ada').n += 1",
+                3,
+                json!(["axe"]),
+            ),
             // A table that has been replaced is no longer in the store, and one that is given to `set` is copied.
             (
                 "local t = s:get('ada'); local new = table.clone(t); s:set('ada', new); t.n = 2; new.n = 3",
@@ -51,14 +59,14 @@ fn a_table_that_is_only_read_sets_nothing() {
 fn an_edit_that_cannot_be_saved_is_an_error() {
     under_both_rules(|keeps| {
         assert_error(rig("s:get('ada').bag[3] = 'gem'").run(), Code::Invalid, "key \"ada\" of store s.bag has a gap");
-        let mut superseded = rig("local t = s:get('ada'); world.sleep(1); s:get('ada'); t.n = 2");
+        let mut superseded = rig("local t = s:get('ada'); world.sleep(1); s:get('ada'); t.n = 2").before_the_finish();
         let step = superseded.start();
         if keeps {
             superseded.host.store.set("ada".into(), packed(json!({"n": 7})));
         }
         assert_error(superseded.finish(step), Code::Conflict, "frozen");
         for had_effect in [false, true] {
-            let mut rig = rig("local t = s:get('ada'); world.sleep(1); t.n += 1");
+            let mut rig = rig("local t = s:get('ada'); world.sleep(1); t.n += 1").before_the_finish();
             rig.host.had_effect = had_effect;
             let handler = rig.start().waits();
             rig.host.store.set("ada".into(), packed(json!({"n": 7})));
@@ -73,7 +81,7 @@ fn an_edit_that_cannot_be_saved_is_an_error() {
 #[test]
 fn a_handler_that_has_edited_a_table_replays() {
     under_both_rules(|_| {
-        let mut rig = rig("local t = s:get('ada'); t.n += 1; world.sleep(1); t.n += 1");
+        let mut rig = rig("local t = s:get('ada'); t.n += 1; world.sleep(1, { hold = true }); t.n += 1");
         let mut handler = rig.start().waits();
         rig.engine.take_notes(&mut handler, &mut rig.notes);
         let handler = rig.replay(&rig.script.clone(), &rig.notes.clone()).unwrap();

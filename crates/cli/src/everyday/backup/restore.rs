@@ -47,7 +47,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     client.request(call(&CLAIMED, Backup::ClaimForRestore, TIMEOUT_MS)).await?;
     let stages = async {
         tell_every_shard(&client, |map| restore.beginning(map)).await?;
-        let tokens::Settlement { client, calls, advice } =
+        let tokens::Settlement { client, http, calls, advice } =
             tokens::settle(&restore.header, args.keep_tokens, client, common).await?;
         // The backup's own marks could lift a ban that the operator has just made in the new cluster.
         let banned = [client.suspended().await?, restore.header.suspended_creators.clone()].concat();
@@ -70,9 +70,9 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         // Once the restore has finished, a backup may replace the only other copy of these.
         let kept = aside::keep(&restore.set_aside, &args.file)?;
         tell_every_shard(&client, |map| restore.ending(map)).await?;
-        anyhow::Ok((advice, kept))
+        anyhow::Ok((advice, kept, http))
     };
-    let (advice, kept) = stages.await.context(STOPPED)?;
+    let (advice, kept, http) = stages.await.context(STOPPED)?;
     let Restore { summary, set_aside, .. } = restore;
     if let count @ 1.. = summary.suspended_handlers_left_out {
         warn(format_args!("warning: the version that wrote this backup left out {count} large suspended handlers"));
@@ -81,6 +81,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         common.answer(&summary, format!("restored {summary}"));
     }
     advice.inspect(|advice| warn(advice));
+    crate::everyday::upgrade::warn_of_barred_scripts(&http);
     let Some(kept) = kept else { return Ok(()) };
     aside::name(&set_aside);
     let (count, kept) = (set_aside.len(), kept.display());

@@ -38,6 +38,7 @@ fn shown_by(token: &str) -> anyhow::Result<u64> {
 /// How the restore goes on.
 pub struct Settlement {
     pub client: Client,
+    pub http: Http,
     /// These finish the job, in any order.
     pub calls: Vec<Call>,
     /// For the operator, at the end.
@@ -92,7 +93,7 @@ pub async fn settle(saved: &Header, keeps: bool, mut client: Client, common: &Co
     }
     let asker = TokenId::listed(number_of(shown_by(&cluster.token)?));
     let calls = if keeps { register::restore(saved, asker) } else { vec![register::revoke(RETIRED)] };
-    Ok(Settlement { client, calls, advice: advice(saved, keeps, has_old_credentials) })
+    Ok(Settlement { client, http, calls, advice: advice(saved, keeps, has_old_credentials) })
 }
 
 fn hand_over(made: &Made, common: &Common) {

@@ -1,0 +1,73 @@
+//! Stored scripts that a deploy would now refuse. Bugs 2211, 2212 and 4200.
+
+use crate::cluster::{Cluster, lanternfall, refusal, wait_for};
+use crate::{FINISHERS, releases};
+use lanternfall_model::Formats;
+use serde_json::{Value, json};
+
+const FINISH: &str = "/v1/cluster/upgrade";
+
+fn upgrade(cluster: &Cluster, words: &[&str]) -> std::process::Command {
+    let mut command = lanternfall();
+    command.arg("upgrade").args(words).arg("--cluster").arg(cluster.path());
+    command
+}
+
+/// The world of release 62b93f0, whose script `rival` edits a list that its sleepers keep.
+fn old_world() -> Cluster {
+    let cluster = Cluster::start_in(releases().nth(2).unwrap().0, &[]);
+    wait_for("every shard", || upgrade(&cluster, &["scripts"]).output().unwrap().status.success().then_some(()));
+    cluster
+}
+
+fn format_of(cluster: &Cluster) -> Value {
+    cluster.ok(1, "GET", FINISH, "")["format"].take()
+}
+
+/// Returns the event's error, and the object's state.
+fn begin_sleeper(cluster: &Cluster, id: &str) -> (Value, Value) {
+    cluster.ok(1, "PUT", &format!("/v1/objects/{id}"), json!({"script": "rival", "state": {"list": [1]}}));
+    let path = format!("/v1/objects/{id}/events/caught_lost_update?timeout_ms=400");
+    let error = cluster.request(1, "POST", &path, &[], "").1["error"].take();
+    (error, crate::get(cluster, id)["state"].take())
+}
+
+#[test]
+fn the_finish_lists_them_and_force_stops_only_their_new_handlers() {
+    let cluster = old_world();
+    let told = refusal(&mut upgrade(&cluster, &["finish"]));
+    assert!(told.contains("operator's script rival") && told.contains("rival:") && told.contains("--force"), "{told}");
+    assert!(!told.contains("keeper"), "{told}");
+    assert_eq!(cluster.request(1, "POST", FINISH, &[], "").1["error"]["code"], "conflict");
+    assert_eq!(format_of(&cluster), Formats::OF_THIS_BUILD.oldest.0);
+    assert_eq!(begin_sleeper(&cluster, "before:sleeper").1["first"], 1);
+
+    assert!(upgrade(&cluster, &["finish", "--force"]).output().unwrap().status.success());
+    assert_eq!(format_of(&cluster), Formats::OF_THIS_BUILD.newest.0);
+    let (error, state) = begin_sleeper(&cluster, "after:sleeper");
+    assert_eq!((&error["code"], state), (&json!("script_error"), json!({"list": [1]})), "{error}");
+    FINISHERS[..2].iter().for_each(|finish| finish(&cluster));
+    assert!(upgrade(&cluster, &["finish"]).output().unwrap().status.success(), "a finish may be repeated");
+}
+
+#[test]
+fn the_finish_needs_no_force_once_each_is_replaced() {
+    let cluster = old_world();
+    cluster.ok(1, "PUT", "/v1/scripts/door?creator=mal", "return {}");
+    cluster.ok(1, "PUT", "/v1/creators/mal", json!({"suspended": true}));
+    let listed = upgrade(&cluster, &["scripts", "--json"]).output().unwrap().stdout;
+    for script in serde_json::from_slice::<Value>(&listed).unwrap()["scripts"].as_array().unwrap() {
+        cluster.ok(1, "PUT", &format!("/v1/scripts/{}", script["name"].as_str().unwrap()), "return {}");
+    }
+    assert!(upgrade(&cluster, &["finish"]).output().unwrap().status.success());
+    assert_eq!(format_of(&cluster), Formats::OF_THIS_BUILD.newest.0);
+}
+
+#[test]
+fn a_restore_names_them() {
+    let (folder, _) = releases().nth(2).unwrap();
+    let cluster = Cluster::start_in(crate::folder_with_secret(), &["--nodes", "4"]);
+    let backup = folder.path().join(crate::BACKUP);
+    let output = lanternfall().arg("restore").arg(backup).arg("--cluster").arg(cluster.path()).output().unwrap();
+    assert!(output.status.success() && String::from_utf8_lossy(&output.stderr).contains("script rival"), "{output:?}");
+}
