@@ -60,6 +60,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Waiting for an absent member, and declaring a disk lost](lost-disks.md)
 - [Where the log departs from Raft](departures-from-raft.md), and what keeps each departure safe
 - [The roll, and proofs that lapse](lapses.md), for processes that wake after their node has run elsewhere
+- [Sites](sites.md), which tell a node that has moved from one that has restarted
 - [Five voters in three zones](five-voters.md)
 - [Sick machines](sick-machines.md)
 - [The log's part of a turn](cost-of-the-log.md), and what did not shrink it

@@ -551,3 +551,8 @@ These have yet to be judged by a reader who wrote none of them.
 | Bug 2212's marked test of an edit that only a later version makes | It asks for the old entry, and that the script is accepted | A plain write that replaced the table would give the same |
 | The engine's `guard.rs` and `stored_scripts.rs`, the first test of `random_shops.rs`, four tests of `state.rs`, and one each of `gaps.rs`, `stores.rs` and `determinism.rs` | They run before the finish, with the same scripts and assertions. A new test runs the random shops after it. | They test the guard, which still serves handlers that began before the finish |
 | Three bodies in two tests of the engine's `stores.rs` | Their sleeps say `hold = true` | The check refuses them, and no rival takes part |
+## Since 0.3.0: the log, hosts and tokens
+
+| Change | Why |
+|---|---|
+| `a_process_that_has_run_on_beyond_a_cut_from_its_twin_elects_no_one` is unmarked, and has moved to `sites.rs` | Its twin now has a site of its own. It also runs after an upgrade, and requires the far side to serve. The five stories in which a twin saves beside an absent member are unchanged: their twins share a site. |

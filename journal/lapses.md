@@ -51,7 +51,7 @@ Two kinds of run wait that had been promised service, and [bug 2006](bugs/2006-l
 
 ## What it does not cover
 
-Among four, a first process that keeps hearing a peer, together with a second old disk ([bug 2008](bugs/2008-two-running-processes.md)).
+Among four, a first process that keeps hearing a peer, together with a second old disk. [Sites](sites.md) cover that.
 
 Until an upgrade from 0.2.0 is finished there is no roll, since its nodes cannot read one, and no proof lapses. Peers that have met a twin still refuse the first process.
 

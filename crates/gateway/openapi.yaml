@@ -986,6 +986,10 @@ paths:
                           type: array
                           description: Those shards that could never be rebuilt if all their absent nodes were declared lost.
                           items: { type: integer }
+                        moved:
+                          type: array
+                          description: Members of those shards that have started on another machine or folder, which this node must hear of.
+                          items: { type: integer }
                         obstacle:
                           type: string
                           enum: [too_few_nodes, older_build, earlier_word]

@@ -310,7 +310,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2005](2005-revoked-token-beyond-a-cut.md) | Machines that are cut off together take a revoked token | Partly fixed |
 | [2006](2006-lapses-stop-a-bare-quorum.md) | The guard against twins can stop a shard that has three members up | Partly fixed |
 | [2007](2007-woken-process-vouches-for-its-list.md) | A woken process and an old disk revived a revoked token | Fixed |
-| [2008](2008-two-running-processes.md) | Two processes that run on as one node can lose changes | Partly fixed |
+| [2008](2008-two-running-processes.md) | Two processes that run on as one node can lose changes | Fixed |
 | [1300](1300-a-write-during-a-start-is-lost.md) | An acknowledged write during an `_init` or `_upgrade` was lost | Fixed |
 | [1301](1301-a-handover-times-out-an-answered-wait.md) | A new owner timed out a call or read that had been answered | Fixed |
 | [1302](1302-a-slow-leaf-times-out-another-call.md) | A rival's slow call used up the timeout of a call to an idle object | Fixed |

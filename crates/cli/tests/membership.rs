@@ -126,6 +126,25 @@ fn after_a_blackout_status_asks_for_the_word_that_bars_a_dead_nodes_disk() {
 }
 
 #[test]
+fn beside_a_dead_node_of_four_a_restart_serves_and_a_copied_folder_says_what_it_waits_for() {
+    let mut cluster = filled(&["--nodes", "4", "--shards-per-node", "1"]);
+    [4, 3].into_iter().for_each(|node| cluster.kill(node));
+    cluster.restart(3);
+    add_to_all(&cluster, 3);
+
+    cluster.kill(3);
+    let (dir, first) = (cluster.node(3).dir.clone(), cluster.dir().join("first"));
+    fs::rename(&dir, &first).unwrap();
+    assert!(std::process::Command::new("cp").arg("-a").arg(&first).arg(&dir).status().unwrap().success());
+    cluster.start_all(&[3]);
+    let advice = "node 3 has started on another machine or folder, or after a reboot, and node 4 must hear of that. \
+                  4 shards are not served until node 4 is back";
+    wait_for("the advice", || status(&cluster).contains(advice).then_some(()));
+    cluster.restart(4);
+    assert_all_hold(&cluster, 3, 1);
+}
+
+#[test]
 fn two_lost_members_of_the_directory_are_replaced_by_one_command() {
     let mut cluster = filled(&["--nodes", "6", "--shards-per-node", "1"]);
     add_to_all(&cluster, 1);

@@ -57,6 +57,9 @@ pub struct Awaited {
     /// Those of them that could never be rebuilt if all their absent nodes were declared lost.
     #[serde(default)]
     pub beyond_rescue: BTreeSet<ShardId>,
+    /// Members of them that have started on another machine or folder, which this node must hear of.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub moved: BTreeSet<NodeId>,
     /// What else stands in the way of declaring all absent nodes lost.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub obstacle: Option<Obstacle>,
@@ -106,6 +109,9 @@ pub fn awaited(map: &ShardMap, unserved: &[Unserved], loads: &Map<NodeId, NodeLo
     for shard in unserved.iter().filter(|shard| stakes.contains_key(&shard.shard) || shard.lacks_quorum()) {
         let is_at_stake = stakes.get(&shard.shard) == Some(&true);
         shard.absent().into_iter().for_each(|node| note(node, shard.shard, is_at_stake));
+    }
+    for (_, wait) in loads.values().flat_map(|load| &load.shards.waits) {
+        all.entry(wait.node).and_modify(|awaited| awaited.moved.extend(wait.moved));
     }
     let holdings = Vec::from_iter(loads.values().filter_map(|load| load.shards.holdings.as_ref()));
     let mut all = Vec::from_iter(all.into_values());

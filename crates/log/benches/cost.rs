@@ -74,8 +74,13 @@ impl Cluster {
         let open = |node: NodeId| {
             let members = |shard| (0..4).map(|rank| (shard + rank) % 4).collect();
             let founding = (0..SHARDS).map(|shard| Founding { shard, members: members(shard), machine: Nothing });
-            let config =
-                Config { node, boot: node.into(), formats: Formats::OF_THIS_BUILD, snapshot_after_bytes: 8 << 20 };
+            let config = Config {
+                node,
+                boot: node.into(),
+                site: Default::default(),
+                formats: Formats::OF_THIS_BUILD,
+                snapshot_after_bytes: 8 << 20,
+            };
             let mut log = Log::open(config, founding.collect(), &mut Snapshots::default(), 0).expect("an empty disk");
             log.enter_world(lanternfall_log::World::with_id(2));
             log

@@ -36,7 +36,20 @@ pub struct Args {
 }
 
 /// What `status` says of a node that shards wait for. Its command names all that are away, since the drain of one may wait for another.
-pub fn advice(Awaited { node, up, shards, at_stake, beyond_rescue, obstacle }: &Awaited, all: &[Awaited]) -> String {
+pub fn advice(awaited: &Awaited, all: &[Awaited]) -> String {
+    let moves = awaited.moved.iter().map(|moved| {
+        format!(
+            "node {moved} has started on another machine or folder, or after a reboot, and node {} must hear of that. ",
+            awaited.node
+        )
+    });
+    moves.chain([remedy(awaited, all)]).collect()
+}
+
+fn remedy(
+    Awaited { node, up, shards, at_stake, beyond_rescue, obstacle, moved: _ }: &Awaited,
+    all: &[Awaited],
+) -> String {
     if *up {
         let remedy = "Its log may say why. If its folder is from another world, start it with an empty one";
         return format!("{} shards wait for the vote of node {node}, though it runs. {remedy}", shards.len());

@@ -58,7 +58,13 @@ fn record_ledgers(record: &mut Record) {
         let unpacked = tempfile::tempdir().unwrap();
         assert!(Command::new("tar").arg("-xzf").arg(archive.path()).current_dir(&unpacked).status().unwrap().success());
         let mut folder = Folder::open(&unpacked.path().join("node-1")).unwrap();
-        let config = Config { node: 1, boot: 1, formats: Formats::OF_THIS_BUILD, snapshot_after_bytes: 1 << 20 };
+        let config = Config {
+            node: 1,
+            boot: 1,
+            site: Default::default(),
+            formats: Formats::OF_THIS_BUILD,
+            snapshot_after_bytes: 1 << 20,
+        };
         let log = Log::<Box<Ledger>>::open(config, Vec::new(), &mut folder, 0).unwrap();
         let ledgers = log.status().into_iter().map(|group| log.rebuild(group.shard, &mut folder).unwrap().unwrap());
         let mut bytes = Vec::from_iter(ledgers.flat_map(|ledger| ledger.encode()));

@@ -52,7 +52,7 @@ impl Group {
     pub fn let_proof_lapse(&mut self, cx: &mut Context) {
         self.tally.forget_all();
         // A vote that left now would say nothing of the silence.
-        self.held.retain(|(.., body)| !matches!(body, Body::Vote(_)));
+        self.held.retain(|(.., body)| !matches!(body, Body::SitedVote(_)));
         self.raft.msgs.retain(|message| message.msg_type != MessageType::MsgRequestVoteResponse);
         if !self.is_caught_up {
             self.catch_up_to = None;

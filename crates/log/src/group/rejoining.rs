@@ -88,8 +88,14 @@ impl Group {
 
     /// Lets those take part whose boots the latest answers cover.
     pub(super) fn end_doubts(&mut self, cx: &mut Context) {
+        self.settle_moved_seats(cx);
+        let moved = Vec::from_iter(self.moved_seats());
+        if moved.contains(&self.me.seat) {
+            return;
+        }
         let edition = self.owner.as_ref().map_or(0, |owner| owner.edition);
-        let is_waiting = |peer: &Peer| peer.doubted_since.is_some() && peer.noted >= edition;
+        let is_waiting =
+            |peer: &Peer| peer.doubted_since.is_some() && peer.noted >= edition && !moved.contains(&peer.replica.seat);
         let has_doubts = |owner: &Owner| !owner.is_announced || owner.peers.iter().any(is_waiting);
         let Some(owner) =
             self.owner.as_ref().filter(|it| has_doubts(it) && it.handover.is_none() && self.lapse.is_none())

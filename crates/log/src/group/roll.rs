@@ -5,32 +5,47 @@
 //!
 //! An owner calls the roll in each reign, enrols the boots that answer, and believes no other. A new boot takes part only once
 //! witnesses have noted its place (`rejoining`). Every vote carries its voter's roll. So of any three proven members, one knows if
-//! another has been replaced. Two need not, and `lapses` covers that.
+//! another has been replaced. Two need not, and `sites` and `lapses` cover that.
 //!
 //! The roll is kept in memory, as proofs are. A member that restarts is given it again before it may catch up.
 
 use super::Group;
 use crate::{
+    Site,
     context::Context,
     membership::{Replica, Seat},
-    message::{Appended, Body, Enrolment, Roll},
+    message::{Appended, Body, Enrolment, Holder, Roll, Whereabouts},
+    previous,
     timing::MEMBER_MISSED,
 };
 use lanternfall_model::Micros;
 
+/// An answer to a roll call.
+pub struct Noted {
+    pub term: u64,
+    pub edition: u64,
+    pub clock: Micros,
+    pub is_witness: bool,
+    pub site: Option<Site>,
+}
+
 impl Group {
+    pub(super) fn enrolment(&self, seat: Seat) -> Option<Enrolment> {
+        self.roll.get(&seat).map(|holder| holder.enrolment)
+    }
+
     /// Whether a proof that the boot got while its seat had that enrolment still holds.
     pub(super) fn is_on_roll(&self, seat: Seat, boot: Option<u64>, known: Option<Enrolment>) -> bool {
-        self.roll.get(&seat).is_none_or(|it| Some(it.boot) == boot && (it.is_first || Some(*it) == known))
+        self.enrolment(seat).is_none_or(|it| Some(it.boot) == boot && (it.is_first || Some(it) == known))
     }
 
     pub(super) fn merge_roll(&mut self, cx: &mut Context, theirs: &Roll) {
-        let known = self.roll.get(&self.me.seat).copied();
+        let known = self.enrolment(self.me.seat);
         for (seat, theirs) in theirs {
             let ours = self.roll.entry(*seat).or_insert(*theirs);
             *ours = (*ours).max(*theirs);
         }
-        let is_news = self.roll.get(&self.me.seat) != known.as_ref();
+        let is_news = self.enrolment(self.me.seat) != known;
         if is_news && !self.is_on_roll(self.me.seat, Some(cx.links.own_boot()), known) {
             cx.has_heard_of_twin |= self.has_had_proof();
             self.drop_proof(cx);
@@ -42,13 +57,20 @@ impl Group {
         self.roll.retain(|seat, _| *seat >= self.membership.next_seat || is_held(*seat));
     }
 
-    /// Says whether the seat was not that boot's before.
-    fn enrol(&mut self, seat: Seat, boot: u64) -> bool {
-        let earlier = self.roll.get(&seat).map(|it| it.boot);
-        let Some(owner) = self.owner.as_mut().filter(|_| earlier != Some(boot)) else { return false };
+    /// Says whether that has changed the roll.
+    fn enrol(&mut self, cx: &Context, seat: Seat, boot: u64, site: Option<Site>) -> bool {
+        let whereabouts = match site.filter(|_| !previous::lacks_sites(cx.world)) {
+            None => Whereabouts::Unknown,
+            Some(site) if self.has_moved(cx, seat, boot, Some(site)) => Whereabouts::Moved(site),
+            Some(site) => Whereabouts::Settled(site),
+        };
+        let earlier = self.roll.get(&seat).copied();
+        let own = earlier.filter(|it| it.enrolment.boot == boot);
+        let is_news = own.is_none_or(|it| it.whereabouts < whereabouts);
+        let Some(owner) = self.owner.as_mut().filter(|_| is_news) else { return false };
         owner.edition += 1;
-        let since = (self.shard, owner.term, owner.edition);
-        self.roll.insert(seat, Enrolment { since, boot, is_first: earlier.is_none() });
+        let new = Enrolment { since: (self.shard, owner.term, owner.edition), boot, is_first: earlier.is_none() };
+        self.roll.insert(seat, Holder { enrolment: own.map_or(new, |it| it.enrolment), whereabouts });
         true
     }
 
@@ -56,7 +78,7 @@ impl Group {
     pub(super) fn call_roll(&mut self, cx: &mut Context) {
         if let Some(owner) = &mut self.owner {
             owner.edition = owner.edition.max(1);
-            self.enrol(self.me.seat, cx.links.own_boot());
+            self.enrol(cx, self.me.seat, cx.links.own_boot(), Some(cx.site));
         }
         let Some(owner) = &self.owner else { return };
         for peer in &owner.peers {
@@ -64,7 +86,7 @@ impl Group {
             let is_silent = owner.edition > 0 && cx.since(peer.in_touch_at) >= MEMBER_MISSED;
             if peer.noted < owner.edition || (is_up && is_silent) {
                 let (term, edition, roll) = (owner.term, owner.edition, self.roll.clone());
-                self.send(cx, peer.replica, Body::RollCall { term, edition, roll });
+                self.send(cx, peer.replica, Body::SitedRollCall { term, edition, roll });
             }
         }
     }
@@ -85,32 +107,26 @@ impl Group {
     pub(super) fn on_roll_call(&mut self, cx: &mut Context, from: Replica, term: u64, edition: u64, roll: &Roll) {
         if term >= self.raft.term {
             self.merge_roll(cx, roll);
-            self.send(cx, from, Body::Noted { term, edition, clock: cx.now, is_witness: self.is_witness(cx) });
+            let is_witness = self.is_witness(cx);
+            self.send(cx, from, Body::SitedNoted { term, edition, clock: cx.now, is_witness, site: cx.site });
         } else {
             let later = Appended { term: self.raft.term, stamp: 0, clock: cx.now, index: 0, refusal: None };
             self.send(cx, from, Body::Appended(later));
         }
     }
 
-    pub(super) fn on_noted(
-        &mut self,
-        cx: &mut Context,
-        from: Replica,
-        term: u64,
-        edition: u64,
-        clock: Micros,
-        is_witness: bool,
-    ) {
+    pub(super) fn on_noted(&mut self, cx: &mut Context, from: Replica, noted: Noted) {
+        let Noted { term, edition, clock, is_witness, site } = noted;
         let Some(boot) = cx.links.boot_of(from.node) else { return };
         if self.owner.as_ref().is_none_or(|owner| owner.term != term || owner.peer(from).is_none()) {
             return;
         }
         self.keep_in_touch(cx, from, cx.links.echo_from(from.node), is_witness);
-        if self.enrol(from.seat, boot) {
+        if self.enrol(cx, from.seat, boot, site) {
             self.call_roll(cx);
         }
         let owner = self.owner.as_mut().expect("checked above");
-        let knows_its_place = edition == owner.edition || self.roll[&from.seat].is_first;
+        let knows_its_place = edition == owner.edition || self.roll[&from.seat].enrolment.is_first;
         let peer = owner.peer_mut(from).expect("checked above");
         if edition > peer.noted {
             (peer.noted, peer.expected_since) = (edition, cx.now);

@@ -221,6 +221,7 @@ impl Plot {
         let members = self.members(0);
         let (twin, peer, turncoat) = (members[0], members[1], members[2]);
         self.sim.cut_both_ways(twin, peer);
+        let old_disk = self.sim.node(turncoat).disk.clone();
         self.sim.run_for(20 * MS);
         let mut first = self.sim.start_twin(twin);
         for step in 0..3 {
@@ -237,6 +238,9 @@ impl Plot {
         self.sim.run_for(20 * MS);
         self.sim.cuts.clear();
         self.sim.wake(first);
+        if self.sim.setup.changes_sites && self.sim.random.chance(50) {
+            self.sim.replace_disk(turncoat, old_disk);
+        }
         self.pass(3 * SECOND);
         members.iter().for_each(|id| self.sim.start(*id));
         self.mend(0, None);
@@ -382,6 +386,10 @@ impl Plot {
 }
 
 fn run(seed: u64, episodes: u64) {
+    run_with(seed, episodes, Setup::default());
+}
+
+fn run_with(seed: u64, episodes: u64, setup: Setup) {
     let random = &mut Random::new(!seed);
     let setup = Setup {
         nodes: NODES,
@@ -391,7 +399,7 @@ fn run(seed: u64, episodes: u64) {
         snapshot_after_bytes: random.pick(&[2 << 10, 1 << 20]),
         proposal_gap: random.pick(&[20 * MS, 200 * MS]),
         entry_bytes: 10,
-        ..Setup::default()
+        ..setup
     };
     let mut plot = Plot { sim: Sim::settled(seed, setup), archive: Vec::new(), away: Vec::new() };
     plot.sim.is_founded = true;
@@ -436,6 +444,11 @@ fn nor_beside_owners_that_were_deposed_unawares() {
 #[test]
 fn nor_beside_owners_that_were_cut_off_as_they_took_office() {
     run_seeds("0..60", |seed| run(seed, 20));
+}
+
+#[test]
+fn nor_beside_an_old_disk_and_a_process_that_runs_on_if_twins_have_sites_of_their_own() {
+    run_seeds("0..300", |seed| run_with(seed, 20, Setup { changes_sites: true, ..Setup::default() }));
 }
 
 /// In these, the owner was elected by every member, some of whom witnesses let in before the last had noted the roll.

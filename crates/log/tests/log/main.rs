@@ -13,6 +13,7 @@ mod pieces;
 mod random;
 mod sick;
 mod sim;
+mod sites;
 mod twins;
 mod two_disks;
 mod worlds;

@@ -33,7 +33,7 @@ fn setup(random: &mut Random) -> Setup {
         proposal_gap: random.pick(&[5 * MS, 30 * MS, 500 * MS]),
         entry_bytes: random.pick(&[10, 700]),
         load_time: random.pick(&[MS, MS, 50 * MS, 400 * MS]),
-        doubts_disks: true,
+        ..Setup::default()
     }
 }
 
@@ -114,7 +114,10 @@ fn heal(sim: &mut Sim) {
 }
 
 fn run(seed: u64, voters: NodeId, victims: NodeId) {
-    let setup = setup(&mut Random::new(!seed));
+    run_with(seed, voters, victims, setup(&mut Random::new(!seed)));
+}
+
+fn run_with(seed: u64, voters: NodeId, victims: NodeId, setup: Setup) {
     let setup = Setup { voters, nodes: setup.nodes.max(voters), ..setup };
     let loss_percent = setup.loss_percent;
     let mut storm = Storm { sim: Sim::new(seed, setup), victims: Vec::new(), next_shard: 10 };
@@ -174,6 +177,14 @@ fn random_faults_among_five_lose_nothing_and_heal() {
 #[test]
 fn random_faults_among_five_with_two_bad_disks_lose_nothing_and_heal() {
     run_seeds("0..30", |seed| run(seed, 5, 2));
+}
+
+#[test]
+fn random_faults_lose_nothing_and_heal_if_each_reboot_is_a_move() {
+    run_seeds("0..80", |seed| {
+        let (voters, victims) = [(4, 1), (4, 2), (5, 1), (5, 2)][seed as usize % 4];
+        run_with(seed, voters, victims, Setup { changes_sites: true, ..setup(&mut Random::new(!seed)) })
+    });
 }
 
 pub fn run_seeds(usual: &str, run: fn(u64)) {

@@ -1,4 +1,6 @@
 //! Processes that wake after their node has run elsewhere, and pauses that only look like that.
+//!
+//! These twins share the site of the first process, so that the roll and the lapses must do without `sites`.
 
 use crate::outdated::{cluster, replace};
 use crate::sim::{Setup, Sim};
@@ -467,24 +469,7 @@ fn a_paused_member_and_a_restarted_one_name_the_fourth_and_go_on_once_it_is_back
 }
 
 #[test]
-fn a_process_that_has_run_on_beyond_a_cut_from_its_twin_elects_no_one() {
-    // The same seed gives the far side of the cut, where the first process goes on hearing node 3.
-    let (mut near, mut far) = (cluster(4), cluster(4));
-    let old = far.node(1).disk.clone();
-    near.part(&[3]);
-    near.start_twin(2);
-    near.run_for(3 * SECOND);
-    far.part(&[2, 3]);
-    far.run_for(3 * SECOND);
-    far.histories.get_mut(&0).unwrap().acknowledged = near.histories[&0].acknowledged;
-    far.kill(0);
-    far.replace_disk(1, old);
-    far.cuts.clear();
-    known_bug(2008, "lost an acknowledged entry", || far.run_for(5 * SECOND));
-}
-
-#[test]
-fn among_five_such_a_process_is_no_witness_beside_a_voter_that_has_restarted_and_changed_sides() {
+fn among_five_a_process_that_has_run_on_is_no_witness_beside_a_voter_that_has_restarted_and_changed_sides() {
     for (peer, restarted) in [(3, 4), (4, 3)] {
         let mut sim = cluster(5);
         sim.cut_both_ways(2, peer);
@@ -737,7 +722,7 @@ fn older_cluster(voters: NodeId) -> Sim {
 }
 
 #[track_caller]
-fn assert_commits(sim: &mut Sim) {
+pub fn assert_commits(sim: &mut Sim) {
     let before = sim.histories[&0].acknowledged;
     sim.wait(SECOND, MS, |sim| sim.histories[&0].acknowledged > before + 2);
 }

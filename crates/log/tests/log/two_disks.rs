@@ -95,7 +95,7 @@ fn waits(sim: &Sim) -> Vec<Wait> {
 fn two_old_disks_lose_nothing_however_late_the_fourth_is() {
     let mut sim = with_two_old_disks();
     sim.run_for(600 * SECOND);
-    assert_eq!((sim.owner(0), waits(&sim)), (None, vec![Wait { node: 2, has_changes_at_stake: false }]));
+    assert_eq!((sim.owner(0), waits(&sim)), (None, vec![Wait { node: 2, has_changes_at_stake: false, moved: None }]));
     sim.start(2);
     sim.settle();
     assert_eq!(waits(&sim), []);
@@ -199,7 +199,7 @@ fn has_noted(sim: &mut Sim, id: NodeId, words: &str) -> bool {
 fn three_that_can_see_a_disk_has_gone_back_say_that_changes_are_at_stake() {
     let mut sim = with_old_disks(four(1), 200 * MS);
     sim.run_for(120 * SECOND);
-    assert_eq!((sim.owner(0), waits(&sim)), (None, vec![Wait { node: 2, has_changes_at_stake: true }]));
+    assert_eq!((sim.owner(0), waits(&sim)), (None, vec![Wait { node: 2, has_changes_at_stake: true, moved: None }]));
     assert!(has_noted(&mut sim, 3, "waits for node 2"));
     sim.start(2);
     sim.settle();

@@ -54,6 +54,11 @@ impl Folder {
         (Folder { loan: Some(Arc::downgrade(&loan)), ..self.clone() }, loan)
     }
 
+    /// That of the folder which is locked, wherever its path leads by now.
+    pub fn metadata(&self) -> io::Result<fs::Metadata> {
+        self.handle.metadata()
+    }
+
     pub fn owner(&self) -> io::Result<Option<String>> {
         Ok(self.names()?.iter().find_map(|name| name.strip_prefix(OWNER_PREFIX)).map(Into::into))
     }

@@ -272,6 +272,7 @@ fn damaged_files_and_snapshots_are_read_without_a_panic() {
                 makes_bare_names: false,
                 node: 1,
                 boot: 1,
+                site: Default::default(),
                 formats: Formats::OF_THIS_BUILD,
                 founding,
                 snapshot_after_bytes: 32 << 10,

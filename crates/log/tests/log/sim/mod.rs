@@ -6,8 +6,8 @@ mod node;
 mod operator;
 
 pub use disk::MemoryDisk;
-use lanternfall_log::{Config, DiskId, Founding, GroupStatus, Lane, Log, World};
-use lanternfall_model::{Formats, MS, Micros, NodeId, SECOND, ShardId, ShardMap, wire};
+use lanternfall_log::{Config, DiskId, Founding, GroupStatus, Lane, Log, Site, World};
+use lanternfall_model::{Format, Formats, MS, Micros, NodeId, SECOND, ShardId, ShardMap, wire};
 pub use node::{Chain, SPLIT};
 use node::{History, Node, Process};
 use std::{
@@ -56,6 +56,9 @@ pub struct Setup {
     pub load_time: Micros,
     /// Whether members that have restarted wait for the fourth.
     pub doubts_disks: bool,
+    /// Whether a twin, or a node whose machine has rebooted, has a new site. If not, it looks like a restart, as on a clone with the same hardware UUID.
+    pub changes_sites: bool,
+    pub format: Format,
 }
 
 impl Default for Setup {
@@ -74,6 +77,8 @@ impl Default for Setup {
             entry_bytes: 200,
             load_time: MS,
             doubts_disks: true,
+            changes_sites: false,
+            format: Formats::OF_THIS_BUILD.newest,
         }
     }
 }
@@ -170,6 +175,7 @@ impl Sim {
         let config = Config {
             node: id,
             boot,
+            site: self.nodes[id as usize].site,
             formats: Formats::OF_THIS_BUILD,
             snapshot_after_bytes: self.setup.snapshot_after_bytes,
         };
@@ -177,7 +183,7 @@ impl Sim {
         (node.clock_offset, node.clock_rate) = (self.random.below(10 * SECOND), self.random.pick(&[990, 1000, 1010]));
         let clock = node.clock(self.now);
         let mut log = Log::open(config, founding.collect(), &mut node.disk, clock)?;
-        log.enter_world(World { is_whole: self.is_founded, ..World::with_id(2) });
+        log.enter_world(World { is_whole: self.is_founded, format: self.setup.format, ..World::with_id(2) });
         log.bar_disks(&self.barred);
         if !self.setup.doubts_disks {
             log.trust_disk();
@@ -210,6 +216,9 @@ impl Sim {
 
     pub fn cut_power(&mut self, id: NodeId) {
         self.kill(id);
+        if self.setup.changes_sites {
+            self.move_folder(id);
+        }
         self.nodes[id as usize].disk.cut_power(&mut self.random);
     }
 
@@ -217,6 +226,18 @@ impl Sim {
         self.kill(id);
         self.node(id).disk = disk;
         self.start(id);
+    }
+
+    /// The node's next start is on another machine, or on a copy of its folder.
+    pub fn move_folder(&mut self, id: NodeId) {
+        self.node(id).site = Site(self.now + 1);
+    }
+
+    pub fn finish_upgrade(&mut self) {
+        self.setup.format = Formats::OF_THIS_BUILD.newest;
+        for process in self.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
+            process.log.enter_world(World { format: self.setup.format, ..process.log.world() });
+        }
     }
 
     pub fn cut_both_ways(&mut self, one: NodeId, other: NodeId) {

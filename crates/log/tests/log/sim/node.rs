@@ -98,6 +98,7 @@ pub struct Node {
     pub notes: Vec<String>,
     pub steps: u64,
     pub has_had_twin: bool,
+    pub site: lanternfall_log::Site,
     /// Others have not confirmed its map, as after a silence.
     pub doubts_map_until: Micros,
 }

@@ -1,6 +1,7 @@
 //! What the directory, an operator and a hypervisor do to a cluster of logs.
 
 use super::{MemoryDisk, SPLIT, Setup, Sim, node::Process};
+use lanternfall_log::Site;
 use lanternfall_model::{MS, Micros, NodeId, NodeInfo, ShardId, ShardInfo, ShardMap};
 use std::sync::Arc;
 
@@ -10,6 +11,7 @@ pub struct Stalled {
     process: Process,
     disk: MemoryDisk,
     clock: (Micros, u64),
+    site: Site,
 }
 
 pub fn founding_map(setup: &Setup) -> ShardMap {
@@ -80,13 +82,16 @@ impl Sim {
     fn stall(&mut self, id: NodeId) -> Stalled {
         let node = self.node(id);
         let (process, disk) = (node.process.take().unwrap(), node.disk.clone());
-        Stalled { id, process, disk, clock: (node.clock_offset, node.clock_rate) }
+        Stalled { id, process, disk, clock: (node.clock_offset, node.clock_rate), site: node.site }
     }
 
     /// Stalls the node's process, and starts another on a copy of its folder.
     pub fn start_twin(&mut self, id: NodeId) -> Stalled {
         let stalled = self.stall(id);
         self.node(id).has_had_twin = true;
+        if self.setup.changes_sites {
+            self.move_folder(id);
+        }
         self.start(id);
         stalled
     }
@@ -116,10 +121,11 @@ impl Sim {
     }
 
     /// The twin ends, and its folder is never seen again.
-    pub fn wake(&mut self, Stalled { id, process, disk, clock }: Stalled) {
+    pub fn wake(&mut self, Stalled { id, process, disk, clock, site }: Stalled) {
         self.say(format_args!("wake {id}"));
         let node = self.node(id);
         (node.process, node.disk, (node.clock_offset, node.clock_rate)) = (Some(process), disk, clock);
+        node.site = site;
     }
 
     /// Cuts every link between these nodes and the others.

@@ -202,6 +202,7 @@ impl Cluster {
         let config = Config {
             node: id,
             boot: self.rng.u64(1..),
+            site: Default::default(),
             formats: self.host(id).formats,
             founding: self.setup.map.clone(),
             founding_wait: self.setup.founding_wait,

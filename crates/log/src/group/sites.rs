@@ -1,0 +1,61 @@
+//! A boot at another *site* than its seat's last one takes part only once three other voters know of it.
+//!
+//! A site is a machine and a folder. A lock lets one process at a time run at each, so a boot that has stayed has no twin. One that
+//! has *moved* may have left the first process running. Among four, that process and one voter that has missed the `roll` would be
+//! enough witnesses. So the moved boot saves nothing, and its vote makes no quorum beside only two proofs, until no voter is left
+//! that could be the second witness. It has then *settled*.
+//!
+//! The roll holds each boot's site, so a return to the first machine is a move too.
+
+use super::Group;
+use crate::{
+    Site,
+    context::Context,
+    membership::{Member, Seat},
+    message::Whereabouts,
+    previous,
+};
+use lanternfall_model::QUORUM;
+
+impl Group {
+    /// Whether an earlier process may still run in this seat, unknown to some voter.
+    pub(super) fn has_moved(&self, cx: &Context, seat: Seat, boot: u64, site: Option<Site>) -> bool {
+        let Some(holder) = self.roll.get(&seat).filter(|_| !previous::lacks_sites(cx.world)) else { return false };
+        match holder.whereabouts {
+            Whereabouts::Moved(_) => true,
+            _ if holder.enrolment.boot == boot => false,
+            Whereabouts::Unknown => true,
+            Whereabouts::Settled(last) => site != Some(last),
+        }
+    }
+
+    /// The seats whose enrolled boots have moved, and have not yet settled.
+    pub(super) fn moved_seats(&self) -> impl Iterator<Item = Seat> {
+        self.roll.iter().filter(|(_, it)| matches!(it.whereabouts, Whereabouts::Moved(_))).map(|(seat, _)| *seat)
+    }
+
+    /// Settles each moved boot that a quorum of others has noted, or all others that have a copy.
+    pub(super) fn settle_moved_seats(&mut self, cx: &mut Context) {
+        let Some(owner) = &self.owner else { return };
+        let has_noted = |voter: &Member| {
+            voter.replica == self.me || owner.peer(voter.replica).is_some_and(|peer| peer.noted >= owner.edition)
+        };
+        let is_known = |seat: Seat, voters: &[Member]| {
+            let others = || voters.iter().filter(move |voter| voter.replica.seat != seat);
+            others().filter(|it| has_noted(it)).count() >= QUORUM
+                || others().all(|it| has_noted(it) || self.lost_for(cx, it).is_some())
+        };
+        let known = self.moved_seats().filter(|seat| self.membership.voter_sets().all(|it| is_known(*seat, it)));
+        let known = Vec::from_iter(known);
+        if known.is_empty() {
+            return;
+        }
+        for (_, holder) in self.roll.iter_mut().filter(|(seat, _)| known.contains(seat)) {
+            if let Whereabouts::Moved(site) = holder.whereabouts {
+                holder.whereabouts = Whereabouts::Settled(site);
+            }
+        }
+        self.owner.as_mut().expect("checked above").edition += 1;
+        self.call_roll(cx);
+    }
+}
