@@ -556,3 +556,4 @@ These have yet to be judged by a reader who wrote none of them.
 | Change | Why |
 |---|---|
 | `a_process_that_has_run_on_beyond_a_cut_from_its_twin_elects_no_one` is unmarked, and has moved to `sites.rs` | Its twin now has a site of its own. It also runs after an upgrade, and requires the far side to serve. The five stories in which a twin saves beside an absent member are unchanged: their twins share a site. |
+| `a_guest_that_is_set_back_to_an_outage_of_the_same_zone_elects_no_one` is now two | One restarts the guest's node, as the server does on the hypervisor's word, and passes. `nor_does_it_with_no_generation_counter` is the old test, still marked. |

@@ -1386,6 +1386,7 @@ components:
         build: { $ref: "#/components/schemas/Build" }
         ready: { type: boolean }
         why_unready: { type: [string, "null"] }
+        has_generation_counter: { type: boolean, description: Its hypervisor says when its guest is loaded from a snapshot. }
         owned: { type: integer, description: Shards. }
         delay_ms: { type: number, description: How long work has lately waited for a core. }
         sickness: { type: [string, "null"], description: "How it is clearly slower than its partners, if it is." }

@@ -1,6 +1,6 @@
 # Bug 1016: a guest that is set back with its memory votes with an old log
 
-**Partly fixed.** A tester of disks read it beside [bug 1002](1002-woken-twin-votes.md), and the log's simulator showed it. It was not tried on a real guest.
+**Fixed where the hypervisor has a generation counter.** Elsewhere it is an assumption of the promises. A tester of disks read it beside [bug 1002](1002-woken-twin-votes.md), and the log's simulator showed it. It was not tried on a real guest.
 
 One of five voters was snapshotted with its memory. A zone of two was cut off, and writes were acknowledged. The two other holders stopped, the guest was set back, and it elected an owner with the zone.
 An owner needed no other fault: it proposed again in the places of entries that it had forgotten, and its copy then passed for the others'.
@@ -26,7 +26,22 @@ A former owner is sent its own last entries again.
 
 The last two were taken out. They trade an ordinary fault, which 0.2.0 serves, for a guest that is set back just as its links change sides, and they still miss one whose clock goes back too.
 
-## Left
+## The hypervisor's counter
+
+Two quorums of three among five can share only the guest. If its memory, disk and clock all go back, the three that are left have the very state and messages of a run in which it paused. So only the hypervisor can tell.
+The server maps Linux's VMClock page, and reads its generation counter after each turn's input (`server/src/hypervisor.rs`). If that has changed, the process starts again before it acts on the input.
+
+| Weighed | Why not |
+|---|---|
+| The log only takes a new boot id | The process would still repeat its random numbers, such as the serials of unique items |
+| The node exits, as in the first trial | `host` and `up` restart no node |
+| A read of the device in each turn | That is a system call, where the mapping costs one load |
+| Compare memory with the disk | Both go back |
+| Six voters with quorums of four | Two quorums would share two members, but an owner that is set back would also need a chain of hashes in the log |
+
+`a_node_starts_again_when_its_hypervisor_counts_another_generation` in `crates/cli/tests/node.rs` has a file as the device.
+
+## With no counter
 
 The guest A saves changes with D and E, which B and C never hear of. D and E end, and A is set back among B and C. Only A, D and E ever held a trace of those changes, so the three that are left cannot tell this from a real pause.
 Any rule must either serve both or stop both. The shard serves in the two cases where the real pause is an ordinary fault:
@@ -38,4 +53,4 @@ If the clock goes back too, the guest is in the very state of its snapshot, so i
 A guest that is set back by less than a second looks like a busy node, and so can a follower that others heard less than a second before it woke. An owner that crashes after it wakes, before it leaves office, keeps what it proposed.
 Restart the node before such a guest gets its network back.
 
-**Tests.** Six in `crates/log/tests/log/twins.rs` have `set_back` in their names. The one for an outage of the same zone is marked as expected to fail.
+**Tests.** Six in `crates/log/tests/log/twins.rs` have `set_back` in their names. `nor_does_it_with_no_generation_counter` is marked as expected to fail.

@@ -26,6 +26,8 @@ so every entry would wait, and a purchase at 40 ms would take two more round tri
 
 A reading from an owner that lies in the reader's future also shows lost time.
 
+A node also drops its trust in its replicas when its hypervisor's VMClock device reports a disruption (`server/src/hypervisor.rs`).
+
 ## What no fix can give
 
 - A pause can fall between the last check and the use. So a view's age counts back from when its request was sent or its read was asked, and not from when the script got it. For a client, that

@@ -298,7 +298,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1013](1013-status-misses-a-moving-shard.md) | A shard that stopped in mid-move was missing from `status` | Fixed |
 | [1014](1014-lone-owner-forgets-the-time.md) | A stop was not made up if the owner had run alone before it | Fixed |
 | [1015](1015-one-fast-clock-delays-timers.md) | One fast wall clock delayed timers after a stop | Fixed |
-| [1016](1016-guest-set-back-with-its-memory.md) | A guest that is set back with its memory votes with an old log | Partly fixed |
+| [1016](1016-guest-set-back-with-its-memory.md) | A guest that is set back with its memory votes with an old log | Fixed where the hypervisor has a generation counter. The rest is an assumption of the promises. |
 | [1017](1017-woken-twin-of-four.md) | A woken process is still a witness beside voters that never met its twin | Fixed |
 | [1018](1018-woken-process-is-shut-out.md) | A woken process is ignored by peers that have restarted since | Fixed |
 | [1019](1019-unsaved-bar-outlives-its-claim.md) | A bar that timed out can later take a shard's third copy | Fixed |

@@ -198,3 +198,31 @@ impl Drop for KillOnDrop {
         let _ = (self.0.kill(), self.0.wait());
     }
 }
+
+#[test]
+fn a_node_starts_again_when_its_hypervisor_counts_another_generation() {
+    use std::os::unix::fs::FileExt;
+    let mut cluster = Cluster::start(4);
+    let path = cluster.dir().join("vmclock");
+    let device = fs::File::create(&path).unwrap();
+    let write = |at: u64, word: u64| device.write_all_at(&word.to_le_bytes(), at).unwrap();
+    let (marker_at, flags_at, generation_at) = (16, 24, 104);
+    device.write_all_at(b"VCLK", 0).unwrap();
+    write(flags_at, 1 << 8);
+    write(generation_at, 7);
+    cluster.kill(2);
+    cluster.set_variable(2, "LANTERNFALL_VMCLOCK", &path);
+    cluster.restart(2);
+    let status = lanternfall().args(["status", "--cluster"]).arg(cluster.path()).output().unwrap().stdout;
+    assert!(String::from_utf8(status).unwrap().contains("1 of 4 running nodes can read a hypervisor's generation"));
+
+    let starts = || cluster.log(2).matches("started node=2").count();
+    write(marker_at, 1);
+    cluster.ok(2, "PUT", "/v1/objects/chest", json!({"state": {"gold": 7}}));
+    assert_eq!(starts(), 2);
+    write(generation_at, 8);
+    wait_for("the node to start again", || (starts() == 3).then_some(()));
+    wait_for("it to be ready", || (cluster.log(2).lines().filter(|it| *it == "ready").count() == 2).then_some(()));
+    assert_eq!(cluster.ok(2, "GET", "/v1/objects/chest", "")["state"]["gold"], 7);
+    assert!(starts() == 3 && !has_ended(cluster.node(2).pid));
+}

@@ -49,6 +49,9 @@ pub struct NodeLoad {
     replica_misses: u64,
     cpu_s: f64,
     memory_bytes: Option<u64>,
+    /// Its hypervisor says when its guest is loaded from a snapshot.
+    #[serde(default)]
+    has_generation_counter: bool,
     /// Of recent HTTP requests, if there were any.
     p50_ms: Option<f64>,
     p99_ms: Option<f64>,
@@ -80,6 +83,7 @@ impl NodeLoad {
             replica_misses: counters.replica_misses,
             cpu_s: metrics::cpu_seconds(),
             memory_bytes: metrics::resident_bytes(),
+            has_generation_counter: status.has_generation_counter,
             p50_ms: gateway.latency.recent_ms(0.5),
             p99_ms: gateway.latency.recent_ms(0.99),
             shards: lost::ShardsSeen::of(status, holdings),

@@ -51,8 +51,7 @@ impl Sentry {
             Some(strike)
         });
         let condemned = strikes.collect();
-        let (mut restart, mut words) = (Command::new(env::current_exe()?), env::args_os());
-        restart.arg0(words.next().unwrap_or_default()).args(words);
+        let restart = own_command()?;
         let dir = File::open(dir).with_context(|| format!("cannot open {}", dir.display()))?;
         let mut line = String::with_capacity(LINE_BYTES);
         line.extend((!lines.is_empty() && !lines.ends_with('\n')).then_some('\n'));
@@ -62,6 +61,13 @@ impl Sentry {
         catch_crashes()?;
         Ok(Sentry { condemned })
     }
+}
+
+/// The command that started this process. Call it at the start, before an upgrade can replace the program's file.
+pub(crate) fn own_command() -> io::Result<Command> {
+    let (mut command, mut words) = (Command::new(env::current_exe()?), env::args_os());
+    command.arg0(words.next().unwrap_or_default()).args(words);
+    Ok(command)
 }
 
 impl Drop for Sentry {

@@ -47,6 +47,7 @@ struct Node {
     takeovers: u64,
     cpu_s: f64,
     memory_bytes: Option<u64>,
+    has_generation_counter: bool,
 }
 
 #[derive(Deserialize)]
@@ -121,6 +122,9 @@ fn show_nodes(mut nodes: Vec<Node>, machines: &[MachineLoad], mut risks: Vec<Str
     if let Some(warning) = describe_crowding(&nodes) {
         say(warning);
     }
+    let counted = nodes.iter().filter(|node| node.has_generation_counter).count();
+    let rule = if counted < up { ", so load no other from a snapshot of its memory" } else { "" };
+    say(format_args!("{counted} of {up} running nodes can read a hypervisor's generation counter{rule}"));
     show_machines(machines, rows);
     risks.extend(
         nodes.iter().filter_map(|it| Some(format!("node {} is not ready: {}", it.id, it.why_unready.as_ref()?))),

@@ -156,6 +156,12 @@ impl Cluster {
         self.file.nodes.iter_mut().for_each(|node| drop(node.command.splice(..0, shell.clone())));
     }
 
+    /// From its next start on, the node has this variable.
+    pub fn set_variable(&mut self, id: NodeId, name: &str, value: &Path) {
+        let node = self.file.nodes.iter_mut().find(|node| node.id == id).unwrap();
+        node.command.splice(..0, ["env".into(), format!("{name}={}", value.display())]);
+    }
+
     /// Starts an ended node again, and waits until it is ready.
     pub fn restart(&mut self, id: NodeId) {
         self.restart_all(&[id]);

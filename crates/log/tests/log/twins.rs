@@ -212,7 +212,25 @@ fn a_guest_that_is_set_back_with_its_memory_hears_so_and_catches_up() {
 }
 
 #[test]
-fn a_guest_that_is_set_back_to_an_outage_of_the_same_zone_elects_no_one() {
+fn a_guest_that_is_set_back_to_an_outage_of_the_same_zone_elects_no_one_if_its_hypervisor_tells() {
+    let mut sim = set_back_to_an_outage_of_the_same_zone();
+    // The server does this before its next turn, if the generation counter has changed.
+    sim.kill(2);
+    sim.start(2);
+    sim.run_for(5 * SECOND);
+    assert_eq!(sim.owner(0), None);
+    sim.start_all();
+    sim.settle();
+}
+
+/// The promises assume that this does not happen.
+#[test]
+fn nor_does_it_with_no_generation_counter() {
+    let mut sim = set_back_to_an_outage_of_the_same_zone();
+    known_bug(1016, "diverged", || sim.run_for(5 * SECOND));
+}
+
+fn set_back_to_an_outage_of_the_same_zone() -> Sim {
     let in_outage = || {
         let mut sim = cluster(5);
         sim.part(&[3, 4]);
@@ -228,7 +246,7 @@ fn a_guest_that_is_set_back_to_an_outage_of_the_same_zone_elects_no_one() {
     sim.run_for(10 * MS);
     sim.cuts.clear();
     sim.wake(snapshot);
-    known_bug(1016, "diverged", || sim.run_for(5 * SECOND));
+    sim
 }
 
 #[test]

@@ -425,6 +425,29 @@ fn a_peek_keeps_its_bound_after_a_hidden_pause_that_passes_for_jitter() {
     assert_eq!(hidden, 0, "too old");
 }
 
+#[test]
+fn a_node_whose_hypervisor_reports_a_pause_trusts_no_replica_from_before_it() {
+    let cluster = &mut world(1);
+    let client = cluster.add_client(Principal::operator(), false);
+    cluster.run_for(SECOND);
+    let ways = cluster.ways_of(client);
+    let target = cluster.object_on((1..=5).find(|node| !ways.contains(node)).unwrap(), "key", &[]);
+    let shown = |cluster: &mut Cluster| {
+        let request = cluster.peek(client, Peek::new(&*target, 5_000));
+        let Ok(Reply::Object(view)) = cluster.wait(request) else { panic!("no view") };
+        view.state.to_json()["n"].clone()
+    };
+    for _ in 0..40 {
+        cluster.run_for(20 * MS);
+        shown(cluster);
+    }
+    cluster.hold(|message| matches!(message, PeerMessage::Feed(_)));
+    cluster.set_n(&target, 1);
+    assert_eq!(shown(cluster), json!(0));
+    (1..=5).for_each(|node| cluster.host_mut(node).node_mut().unwrap().note_hidden_pause());
+    assert_eq!(shown(cluster), json!(1));
+}
+
 /// Node 1 shares its machine with the object's owner, so it takes that owner's lease for good when they wake.
 #[test]
 fn a_reign_that_begins_after_a_peek_does_not_vouch_for_its_replica() {
