@@ -512,10 +512,10 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4005](4005-a-missed-split-is-no-proof.md) | Members that had missed a split had no proof in the child | Partly fixed |
 | [5000](5000-a-voter-lapses-with-no-gap.md) | A new owner missed its voter's lapse, and writes were lost | Fixed |
 | [5001](5001-a-backlog-is-thrown-away.md) | A restarted member behind a narrow line threw its backlog away | Fixed |
-| [5002](5002-a-late-newcomer-is-never-seated.md) | A newcomer that always answered a little late was never seated | Partly fixed |
+| [5002](5002-a-late-newcomer-is-never-seated.md) | A newcomer that always answered a little late was never seated | Fixed |
 | [5003](5003-a-drain-waits-for-its-leaver.md) | A drain waited for its own node to refill | Fixed |
 | [5004](5004-a-woken-owner-sends-pieces.md) | An owner that woke sent pieces before it had asked for news | Fixed |
-| [5005](5005-a-shard-that-cannot-shrink-is-stranded.md) | A shard that cannot shrink is never planned again | Open |
+| [5005](5005-a-shard-that-cannot-shrink-is-stranded.md) | A shard that cannot shrink is never planned again | Fixed |
 | [3100](3100-old-command-mislabels-a-backup.md) | A backup by the old command passed the guard of formats | Fixed |
 | [3700](3700-first-use-needs-a-scripts-home.md) | A script's first use failed while two members of its home were down | Fixed |
 | [3701](3701-a-send-with-no-one-to-hear-vanishes.md) | A failed send vanished if its sender had gone before the reply | Fixed |

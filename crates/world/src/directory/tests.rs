@@ -366,5 +366,5 @@ fn a_shard_that_cannot_shrink_onto_two_dead_members_is_given_others() {
         map = director.plan(&map, now, &mut Default::default()).unwrap_or(map);
     }
     assert!(map.shards[1..].iter().all(|shard| !shard.members.contains(&4)));
-    lanternfall_known_bug::known_bug(5005, "stranded", || assert_ne!(map.shards[0].members, [1, 3, 4, 5], "stranded"));
+    assert_ne!(map.shards[0].members, [1, 3, 4, 5], "stranded");
 }
