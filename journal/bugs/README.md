@@ -307,7 +307,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2002](2002-hung-read-goes-unnoticed.md) | A hung read of a snapshot, or write of the map, went unnoticed | Fixed |
 | [2003](2003-late-list-revives-a-token.md) | A list that had waited through a pause revived a token | Fixed |
 | [2004](2004-no-owner-under-long-stalls.md) | Shards have no owner while every link stalls for seconds | Open |
-| [2005](2005-revoked-token-beyond-a-cut.md) | Machines that are cut off together take a revoked token | Partly fixed |
+| [2005](2005-revoked-token-beyond-a-cut.md) | Machines that are cut off together take a revoked token | Fixed |
 | [2006](2006-lapses-stop-a-bare-quorum.md) | The guard against twins can stop a shard that has three members up | Partly fixed |
 | [2007](2007-woken-process-vouches-for-its-list.md) | A woken process and an old disk revived a revoked token | Fixed |
 | [2008](2008-two-running-processes.md) | Two processes that run on as one node can lose changes | Fixed |

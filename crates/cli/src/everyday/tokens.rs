@@ -1,7 +1,7 @@
 //! `lanternfall token`: makes, lists, rotates and revokes tokens, and writes the files that clients use.
 
 use super::Common;
-use super::doubt::{self, Once};
+use super::doubt::{self, Once, new_key};
 use super::http::Http;
 use crate::terminal::{is_output_lost, note_lost_file, note_only_reads, say_json, say_table, time, warn};
 use anyhow::Context;
@@ -288,7 +288,7 @@ fn rotate(token: &str, delivery: &Delivery, key: &Key, common: &Common) -> anyho
     if is_in_file {
         check_writable(&path.canonicalize()?)?;
     }
-    let http = common.http()?;
+    let (http, in_use) = (common.http()?, common.cluster_file()?);
     let made: Made = http
         .post(&format!("{route}/rotate"), &holder, key)
         .map_err(|failure| with_advice(&route, key, common, failure))?;
@@ -299,7 +299,23 @@ fn rotate(token: &str, delivery: &Delivery, key: &Key, common: &Common) -> anyho
         warn(format_args!("The old token has ended. Keep this one:\n{}", made.token));
     }
     note_unsaved([saved, delivery.write(&made, common)]);
-    Ok(())
+    wait_until_refused(
+        &route,
+        if has_route(&in_use.token, &route) { in_use.with_token(&made.token) } else { in_use },
+        common,
+    )
+}
+
+/// A rotation is answered early, so that its new token cannot be lost. To revoke the old one then ends nothing more, and is answered
+/// only once no node takes it.
+fn wait_until_refused(route: &str, cluster: ClusterFile, common: &Common) -> anyhow::Result<()> {
+    let answer = Http::new(cluster, common.timeout()).and_then(|http| http.delete::<Json>(route, &new_key()));
+    answer.map(drop).map_err(|failure| {
+        let why = format!(
+            "the new token works, so keep it. But nodes that are cut off may take the old one until they are back ({failure:#})"
+        );
+        Code::Timeout.because(why).into()
+    })
 }
 
 fn recover(folder: &Path, key: &Key, common: &Common) -> anyhow::Result<()> {

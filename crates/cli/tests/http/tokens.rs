@@ -89,6 +89,27 @@ fn a_token_that_is_not_this_clusters_ends_none_that_is() {
 
 /// Bug 4705.
 #[test]
+fn a_rotation_saves_its_token_and_then_waits_for_a_node_that_is_away() {
+    let cluster = Cluster::start(5);
+    let first = cluster.file.token.clone();
+    cluster.pause(5);
+    let write = |id| drop(cluster.ok(1, "PUT", &format!("/v1/objects/o{id}"), json!({})));
+    (0..20).for_each(write);
+    let arguments = ["token", "rotate", ROOT, "--timeout-ms", "2500", "--cluster", "cluster.json"];
+    let hasty = lanternfall().args(arguments).current_dir(cluster.dir()).output().unwrap();
+    assert!(String::from_utf8_lossy(&hasty.stderr).contains("the new token works"), "{hasty:?}");
+    let second = ClusterFile::read(cluster.path()).unwrap().token;
+    assert_eq!((hasty.status.code(), String::from_utf8(hasty.stdout).unwrap().trim()), (Some(3), &*second));
+
+    let third = run(&cluster, &["token", "rotate", id_of(&second)]);
+    cluster.resume(5);
+    wait_for("node 5", || {
+        (Visitor::holding(&cluster, 5, &third).send("GET /v1/whoami", "").status == 200).then_some(())
+    });
+    expect(&cluster, &[&third], &[&first, &second]);
+}
+
+#[test]
 fn a_rotation_into_the_clusters_own_file_changes_only_its_token() {
     let cluster = Cluster::start(4);
     let read = || serde_json::from_slice::<Value>(&std::fs::read(cluster.path()).unwrap()).unwrap();

@@ -75,3 +75,14 @@ fn a_revocation_is_answered_while_two_of_a_shard_are_dead() {
     revoke(&mut cluster).unwrap();
     assert_no_node_takes_it(&mut cluster);
 }
+
+#[test]
+fn nodes_that_have_just_been_cut_off_together_take_no_revoked_token() {
+    for delay in (0..10).map(|tenths| tenths * SECOND / 10) {
+        let (mut cluster, members) = with_a_far_shard();
+        cluster.run_for(delay);
+        cut_off(&mut cluster, &members[..2]);
+        revoke(&mut cluster).unwrap();
+        assert_no_node_takes_it(&mut cluster);
+    }
+}

@@ -13,8 +13,8 @@
 use lanternfall_model::protocol::{Outcome, Reply};
 use lanternfall_model::{Map, Micros, NodeId, QUORUM, SECOND, ShardMap};
 
-/// A node compares lists with its shards' members every second, and takes no token once it has heard no other machine for as long.
-const TIME_TO_SPREAD: Micros = 2 * SECOND;
+/// A node compares lists with its shards' members every second, and takes no token two seconds after it has lost their owners.
+const TIME_TO_SPREAD: Micros = 3 * SECOND;
 
 pub fn lists_to_read(map: &ShardMap) -> usize {
     map.nodes.len() / 2 + 1
@@ -33,7 +33,8 @@ pub struct HeldAnswer {
 }
 
 impl HeldAnswer {
-    /// A rotation has ended the old token, so its caller could not ask again after a timeout.
+    /// A rotation has ended the old token, so its caller could not ask again after a timeout. The caller saves the new token,
+    /// and then waits by revoking the old one too.
     fn has_new_token(&self) -> bool {
         matches!(&self.outcome, Ok(Reply::Tokens(reply)) if !reply.records.is_empty())
     }
