@@ -557,3 +557,6 @@ These have yet to be judged by a reader who wrote none of them.
 |---|---|
 | `a_process_that_has_run_on_beyond_a_cut_from_its_twin_elects_no_one` is unmarked, and has moved to `sites.rs` | Its twin now has a site of its own. It also runs after an upgrade, and requires the far side to serve. The five stories in which a twin saves beside an absent member are unchanged: their twins share a site. |
 | `a_guest_that_is_set_back_to_an_outage_of_the_same_zone_elects_no_one` is now two | One restarts the guest's node, as the server does on the hypervisor's word, and passes. `nor_does_it_with_no_generation_counter` is the old test, still marked. |
+| Python's `test_a_change_stays_in_doubt_until_its_key_gives_an_outcome`, and TypeScript's "a change stays in doubt when its resends get …" | A first try's `denied`, `expired` or `invalid` that is not `final` is now told as `timeout` | [Bug 5501](bugs/5501-a-balancers-copy-meets-a-refused-token.md). `tokens.test.js` requires `denied` where nothing was sent. |
+| The clients' and the command line's tests whose stand-ins count requests | The stand-in answers the read that tests the token, and does not count it | The same. What they assert is unchanged. |
+| `a_keyed_load_that_was_refused_makes_the_rest_once_the_cause_is_gone`, `a_late_copy_of_a_refused_load_makes_nothing` | The rest is made in round 2, and not by the same request. Round 17 is refused, where round 99 meant 16. | [Bug 4502](bugs/4502-a-refused-load-applies-late.md) |

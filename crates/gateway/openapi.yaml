@@ -92,8 +92,8 @@ paths:
           schema: { type: integer, minimum: 0, maximum: 4294967295, default: 0 }
         - name: round
           in: query
-          description: With a key, refused lines stay refused until this rises, or reaches 16. Without it, every request tries them afresh.
-          schema: { type: integer, minimum: 1, maximum: 4294967295 }
+          description: With a key, refused lines stay refused until this rises. A round past the 16th is `limit`.
+          schema: { type: integer, minimum: 1, maximum: 4294967295, default: 1 }
       requestBody: { required: true, content: { application/jsonl: { schema: { type: string } } } }
       responses:
         "200":

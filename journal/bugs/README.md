@@ -539,12 +539,14 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [5503](5503-a-cleared-list-is-called-unfinished.md) | A list that had been cleared was called unfinished | Fixed |
 | [5504](5504-an-item-with-no-count-is-left-out.md) | TypeScript left out an item whose count was undefined | Fixed |
 | [5505](5505-a-restored-feed-takes-anothers-cursor.md) | A restored world took the cursor of another creator's feed | Fixed |
-| [5501](5501-a-balancers-copy-meets-a-refused-token.md) | A change that applied is called `denied` if a balancer's copy meets a refused token | Open |
+| [5501](5501-a-balancers-copy-meets-a-refused-token.md) | A change that applied is called `denied` if a balancer's copy meets a refused token | Fixed |
 | [5500](5500-a-resumed-load-gets-a-false-exists.md) | A load that was resumed through a node of 0.2.0 got a false `exists` | Fixed |
 | [4700](4700-two-restores-write-to-one-cluster.md) | Two restores wrote to one cluster | Fixed |
 | [4701](4701-a-restore-hides-an-unsaved-token.md) | A restore that could not save the new token exited with 0 | Fixed |
 | [4200](4200-an-unknown-test-stops-a-right-sleeper.md) | A right stored sleeper is stopped if a node cannot work out its test | Fixed |
 | [4502](4502-a-refused-load-applies-late.md) | A late copy of a refused load made its objects | Partly fixed |
+| [4200](4200-an-unknown-test-stops-a-right-sleeper.md) | A right stored sleeper is stopped if a node cannot work out its test | Open |
+| [4502](4502-a-refused-load-applies-late.md) | A late copy of a refused load made its objects | Fixed |
 | [4503](4503-a-late-frame-passes-its-resent-event.md) | A late frame's event passed the resend of the one before it | Fixed |
 | [4504](4504-four-slips-of-deploy-and-the-libraries.md) | Four slips of `deploy` and the libraries | Fixed |
 | [4702](4702-a-timer-fires-early-on-a-busy-core.md) | A timer fired some milliseconds early on a busy core | Fixed |
@@ -581,3 +583,6 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [6100](6100-records-end-with-their-object.md) | The records of half-done handlers ended with their object | Fixed |
 | [6101](6101-own-goods-cannot-come-back.md) | A player could not take back her own goods | Fixed |
 | [6302](6302-feed-numbers-repeat-after-two-restores.md) | A feed's numbers repeated after two restores | Fixed |
+| [6500](6500-a-quoted-key-pays-twice.md) | A key in quotes was another key, and `If-Match` was ignored | Fixed |
+| [6501](6501-a-base-urls-path-is-dropped.md) | Python and the console dropped the path of a base URL, and wrote to another world | Fixed |
+| [6502](6502-undefined-names-an-avatar.md) | TypeScript turned `undefined` into an id | Fixed |

@@ -46,7 +46,7 @@ class BriefKeys:
 
     def note(self, error: LanternfallError) -> None:
         """A key that has expired may have been made by the clocks of a world that a restore has replaced."""
-        if error.code == "expired":
+        if "expired" in (error.code, getattr(error.__cause__, "code", None)):
             self._leads = {}
 
     def forget(self, region: str) -> None:

@@ -11,21 +11,22 @@ BATCH_BYTES = 1 << 20
 
 
 class Key(NamedTuple):
-    """A load's refusals hold until its round rises, so that a late copy makes nothing. A caller's own key has none."""
+    """A load's refusals hold until its round rises, so that a late copy makes nothing. Every key begins in round 1."""
 
     base: str
-    round: int | None
+    round: int
 
     @classmethod
     def of(cls, given: str | None) -> Self:
         if given is None:
             return cls(lasting_key(), 1)
-        found = re.fullmatch(r"lf2-([1-9][0-9]{0,8})-([0-9a-f]{32})", given)
-        return cls(found[2], int(found[1])) if found else cls(given, None)
+        found = re.fullmatch(r"lf2-([1-9][0-9]{0,8})-(.+)", given, re.DOTALL)
+        return cls(found[2], int(found[1])) if found else cls(given, 1)
 
-    def after(self, code: str) -> str:
-        """The key under which to go on after this error."""
-        return self.base if self.round is None else f"lf2-{self.round + (code != 'timeout')}-{self.base}"
+    def after(self, *, is_refused: bool) -> str:
+        """The key under which to go on after an error."""
+        round = self.round + is_refused
+        return self.base if self.of(self.base) == (self.base, round) else f"lf2-{round}-{self.base}"
 
 
 def batches(lines: Iterable[bytes]) -> Iterator[list[bytes]]:

@@ -14,7 +14,7 @@ def _region_of(id: str) -> str:
 
 def updates(region: str, events: Iterable[tuple[str, Any]]) -> Iterator[tuple[str, RegionUpdate]]:
     versions: dict[str, int] = {}
-    lives: dict[str, int | None] = {}
+    lives: dict[str, int] = {}
     # The objects that only an earlier connection has shown.
     unconfirmed: dict[str, int] = {}
     for kind, data in events:
@@ -32,10 +32,9 @@ def updates(region: str, events: Iterable[tuple[str, Any]]) -> Iterator[tuple[st
             if earlier is not None and shown.version < earlier:
                 raise LanternfallError("denied", f"{shown.id} has gone back in time, as after a restore; watch it anew")
             if kind == "spawn":
-                old, new = lives.get(shown.id), data.get("life")
+                old, new = lives.get(shown.id), data["life"]
                 lives[shown.id] = new
-                # A node of 0.2.0 names no life.
-                if None not in (earlier, old, new) and old != new:
+                if earlier is not None and old != new:
                     earlier = None
                     yield shown.id, Delete()
             if kind == "spawn" and earlier is None:

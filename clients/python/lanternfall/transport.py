@@ -39,6 +39,8 @@ IN_DOUBT = "no answer came in time; the request may have applied, or may yet, on
 TRANSIENT = frozenset({"overloaded", "refused", "stale", "timeout"})
 # How many keys of attempts with no answer are remembered. The oldest is forgotten first.
 DOUBTS_MAX = 100_000
+# A token that no node has taken for this long is tested before the next change.
+TOKEN_TRUST_S = 10.0
 
 
 class FinalError(LanternfallError):
@@ -46,7 +48,7 @@ class FinalError(LanternfallError):
 
 
 class UnsentError(LanternfallError):
-    """No connection was made, so this try has left no copy anywhere."""
+    """The request has not left, so this try has left no copy anywhere."""
 
 
 def error_of(answer: Mapping[str, Any], key: str | None) -> LanternfallError:
@@ -100,14 +102,15 @@ class _StreamPatience:
 
 class Transport:
     def __init__(self, nodes: Sequence[str], token: str, tls: ssl.SSLContext | None) -> None:
-        self._nodes = [urlsplit(node) for node in nodes]
-        if not self._nodes or any(node.scheme not in ("http", "https") for node in self._nodes):
+        self._nodes = [urlsplit(node.rstrip("/")) for node in nodes]
+        if not nodes or not all(re.fullmatch(r"(?i)https?://[^/?#@\s]+(/[^?#\s]*)?", node) for node in nodes):
             raise ValueError("nodes must be one or more base URLs, such as http://127.0.0.1:7400")
         self._headers = {"Authorization": f"Bearer {token}"}
         self._tls = tls
         self._preferred = random.randrange(len(self._nodes))
         self._connections = _Connections()
         self._doubts: OrderedDict[str, None] = OrderedDict()
+        self._token_trusted_until = 0.0
 
     @property
     def _own(self) -> _Connections:
@@ -139,11 +142,23 @@ class Transport:
         """
         if isinstance(error, FinalError) or error.key is None:
             return error
-        if error.code in TRANSIENT and not isinstance(error, UnsentError):
+        if not isinstance(error, UnsentError):
             self.doubt(error.key)
         if error.key not in self._doubts:
             return error
-        return LanternfallError("timeout", f"{IN_DOUBT} (the last try got {error})", error.key)
+        told = LanternfallError("timeout", f"{IN_DOUBT} (the last try got {error})", error.key)
+        told.__cause__ = error
+        return told
+
+    def check_token(self, key: str | None, timeout_s: float) -> None:
+        """A change that meets a refused token is in doubt. So a read goes first, which can get a plain `denied`."""
+        if time.monotonic() < self._token_trusted_until:
+            return
+        try:
+            self.request("GET", "/v1/whoami", {}, None, None, min(FIRST_ATTEMPT_S, timeout_s / 4), is_fleeting=True)
+        except LanternfallError as error:
+            if error.code == "denied":
+                raise self.judge(UnsentError(error.code, error.message, key)) from None
 
     def request(
         self,
@@ -161,17 +176,23 @@ class Transport:
         deadline = time.monotonic() + timeout_s
         attempt_s, pause_s = FIRST_ATTEMPT_S, PAUSE_S_MIN
         stale_reads = 0
+        if key is not None:
+            self.check_token(key, timeout_s)
         while True:
             node = self._preferred
             wait_s = max(0.001, min(attempt_s, deadline - time.monotonic(), 60))
             target = f"{path}?{urlencode({**query, 'timeout_ms': round(wait_s * 1000)})}"
             sent_at = time.monotonic()
             try:
-                return self._attempt(node, method, target, body, key, wait_s + SOCKET_GRACE_S, headers or {})
+                answer = self._attempt(node, method, target, body, key, wait_s + SOCKET_GRACE_S, headers or {})
+                self._token_trusted_until = time.monotonic() + TOKEN_TRUST_S
+                return answer
             except FinalError:
                 raise
             except LanternfallError as error:
                 failure = error
+                if error.code == "denied":
+                    self._token_trusted_until = 0.0
             except ssl.SSLCertVerificationError as error:
                 if key in self._doubts:
                     raise LanternfallError("timeout", IN_DOUBT, key) from error
@@ -203,7 +224,9 @@ class Transport:
             connection.response_class = responses_within(patience.time_left)
             problem, process = "the stream ended", os.getpid()
             try:
-                connection.request("GET" if body is None else "POST", path, body, headers)
+                connection.request(
+                    "GET" if body is None else "POST", self._nodes[node % len(self._nodes)].path + path, body, headers
+                )
                 response = connection.getresponse()
                 if response.status != 200:
                     raise _read_error(response)
@@ -260,7 +283,7 @@ class Transport:
             if not connection.sock:
                 connection.connect()
             limit_next_step(connection.sock, deadline - time.monotonic())
-            connection.request(method, target, body, headers)
+            connection.request(method, self._nodes[node].path + target, body, headers)
             response = connection.getresponse()
             error = None if response.status < 300 else _read_error(response, key)
             answer = response.read()

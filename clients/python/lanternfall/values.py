@@ -185,4 +185,4 @@ class FeedEntry(_Answer):
     name: str
     data: Any
     unix_ms: int
-    key: str | None = None
+    key: str

@@ -12,6 +12,8 @@ from unittest.mock import patch
 from lanternfall import Client, FrameEvent, LanternfallError
 from lanternfall.transport import FinalError, UnsentError
 
+from .cluster import trust_token
+
 
 def refusal(code: str) -> object:
     return {"error": {"code": code, "message": "no"}}
@@ -70,7 +72,7 @@ class Loads(unittest.TestCase):
         with patch.object(client._transport, "_attempt", side_effect=[refused, {}, refused, refused]):
             for code in "refused", "timeout", "timeout":
                 with self.assertRaisesRegex(LanternfallError, f"^{code}: "):
-                    client.load(({"id": f"r:o{at}"} for at in range(5001)), key="k")
+                    trust_token(client).load(({"id": f"r:o{at}"} for at in range(5001)), key="k")
 
 
 @contextlib.contextmanager

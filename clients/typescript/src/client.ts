@@ -2,12 +2,12 @@
 
 import type { Top, TopQuery, TraceQuery, Traces } from "./diagnosis.js";
 import { encode } from "./encode.js";
-import { type Failure, FinalError, inDoubt, LanternfallError, mayPass, type Refusal } from "./errors.js";
+import { type Failure, FinalError, inDoubt, invalid, LanternfallError, mayPass, type Refusal } from "./errors.js";
 import { byFetch, type Exchange } from "./exchange.js";
 import { type Outcome, copyOf, isEvent, settle } from "./frames.js";
 import { withWholeItems } from "./inventories.js";
 import { BriefKeys, isBrief, keyOfLoad, lastingKey } from "./keys.js";
-import { refuseUnknown } from "./options.js";
+import { checkText, refuseUnknown } from "./options.js";
 import { objectUpdates, regionUpdates } from "./streams.js";
 import { FIRST_ATTEMPT_MS, type Query, type Request, type StreamEvent, Transport } from "./transport.js";
 import type {
@@ -46,10 +46,10 @@ export interface ClientOptions {
 }
 
 /** A template tag that keeps each name inside its own part of the path. */
-function route(parts: TemplateStringsArray, ...names: (string | number)[]): string {
-  // A URL's parser would fold these away, and so reach another route.
-  const lost = names.find((name) => /^\.{0,2}$/.test(String(name)));
-  if (lost !== undefined) throw new LanternfallError({ code: "invalid", message: `"${lost}" cannot be part of a URL` });
+function route(parts: TemplateStringsArray, ...names: string[]): string {
+  // A URL's parser or a proxy would fold these into the path, and so reach another route.
+  const lost = names.find((name) => /^\.{0,2}$|\//.test(checkText("an id or name", name)));
+  if (lost !== undefined) throw invalid(`"${lost}" cannot be part of a URL`);
   return `/v1${String.raw(parts, ...names.map((name) => encodeURIComponent(name).replace("%3A", ":")))}`;
 }
 
@@ -58,7 +58,9 @@ function stayOf({ region, stay }: { region: string | null; stay: number }): Stay
 }
 
 function failedPath(id: string, number?: number): string {
-  return number === undefined ? route`/objects/${id}/failed` : route`/objects/${id}/failed/${number}`;
+  if (number === undefined) return route`/objects/${id}/failed`;
+  if (!/^\d+$/.test(String(number))) throw invalid("a failure's number must be a whole number");
+  return route`/objects/${id}/failed/${String(number)}`;
 }
 
 async function* batches(
@@ -131,7 +133,7 @@ export class Client {
     await this.change({ method: "DELETE", path: route`/objects/${id}`, key }, id);
   }
 
-  /** Makes many objects, and returns how many. After a timeout, load the same ones with the error's `key`. */
+  /** Makes many objects, and returns how many. After any error, load the same ones with the error's `key`. */
   async load(
     objects: Iterable<NewObject & { id: string }> | AsyncIterable<NewObject & { id: string }>,
     { key: given, ...unknown }: Keyed = {},
@@ -145,7 +147,7 @@ export class Client {
       } catch (error) {
         if (made === 0 || !(error instanceof LanternfallError)) throw error;
         error.message += ` (the first ${made} objects were made)`;
-        throw Object.assign(error, { key: after("timeout") });
+        throw Object.assign(error, { key: after(false) });
       }
     };
     for await (const lines of batches(objects, encodeLine)) {
@@ -163,7 +165,9 @@ export class Client {
           error = inDoubt(key, error);
         }
         error.message += ` (line 1 is object ${made + 1}, and none after object ${made + lines.length} was tried)`;
-        throw error instanceof LanternfallError ? Object.assign(error, { key: after(error.code) }) : error;
+        if (!(error instanceof LanternfallError)) throw error;
+        const next = after(error instanceof FinalError);
+        throw Object.assign(error, { key: next, message: `${error.message}; go on with the key ${next}` });
       });
       made += lines.length;
     }
@@ -178,7 +182,7 @@ export class Client {
     { key, ...rest }: { take?: Items } & Keyed = {},
   ): Promise<[number, number]> {
     const request = { method: "POST", path: route`/transfers`, body: encode({ from, to, give, ...rest }), key };
-    const answer = await this.change<{ from_version: number; to_version: number }>(request, from);
+    const answer = await this.change<{ from_version: number; to_version: number }>(request, checkText("an id", from));
     return [answer.from_version, answer.to_version];
   }
 
@@ -195,11 +199,7 @@ export class Client {
     let page: Page = await this.read(failedPath(id));
     const entries = [...page.failed, ...page.retrying];
     while (page.earlier > 0) {
-      const before = entries[0].number;
-      page = await this.read(failedPath(id), { before });
-      if (page.failed.some(({ number }) => number >= before)) {
-        throw new LanternfallError({ code: "refused", message: "this node's release lists only the latest failures" });
-      }
+      page = await this.read(failedPath(id), { before: entries[0].number });
       entries.unshift(...page.failed);
     }
     return entries;
@@ -313,7 +313,7 @@ export class Client {
 
   /** `head` is the frame's JSON without its events. */
   private async sendFrame(region: string, head: string, copies: FrameEvent[]): Promise<FrameOutcome> {
-    const deadline = performance.now() + this.timeoutMs;
+    const [path, deadline] = [route`/regions/${region}/frames`, performance.now() + this.timeoutMs];
     const [keyed, time] = await Promise.all([
       Promise.all(copies.map(async (event) => ({ ...event, key: await this.keyFor(event.key, event.object) }))),
       this.keys.timeAt(region, true),
@@ -322,13 +322,12 @@ export class Client {
     const headers = { "Frame-Time": time ?? "0" };
     const body = `${head.slice(0, -1)},"events":${encode(keyed)}}`;
     type Taken = { results: (Reply | Refusal)[]; positions_error?: Failure };
+    if (keyed.length > 0) await this.transport.checkToken(undefined, deadline - performance.now());
     const { results, positions_error } = await this.transport
-      .request<Taken>(
-        { method: "POST", path: route`/regions/${region}/frames`, body, headers, isFleeting: true },
-        deadline - performance.now(),
-      )
+      .request<Taken>({ method: "POST", path, body, headers, isFleeting: true }, deadline - performance.now())
       .catch((error: LanternfallError): Taken => {
-        if (!mayPass(error)) throw error;
+        // A balancer's copy of the frame may have run its events, whatever this try was told.
+        if (!mayPass(error) && (error instanceof FinalError || keyed.length === 0)) throw error;
         return { results: keyed.map(() => ({ error })), positions_error: error };
       });
     // The frame may only have looked late, if the shard's clock has leapt.
@@ -359,9 +358,8 @@ export class Client {
 
   /** Makes `source` the script's code, and returns its hash. With `replaces`, that hash must be the current one. */
   async deploy(name: string, source: string, { key, ...query }: { replaces?: string } & Keyed = {}): Promise<string> {
-    return (
-      await this.change<{ hash: string }>({ method: "PUT", path: route`/scripts/${name}`, query, body: source, key })
-    ).hash;
+    const request = { method: "PUT", path: route`/scripts/${name}`, query, body: checkText("a source", source), key };
+    return (await this.change<{ hash: string }>(request)).hash;
   }
 
   /** Goes back to the version `to`, or else to the one that was current before. Returns its hash. */
@@ -445,7 +443,7 @@ export class Client {
   /** With no key of its own, a change gets a brief one for the shard of `id`. */
   private async keyFor(own: string | undefined, id?: string): Promise<string> {
     // A caller gets a brief key from an error, maybe in another process.
-    if (own !== undefined && isBrief(own)) this.transport.doubt(own);
+    if (own !== undefined && isBrief(checkText("a key", own))) this.transport.doubt(own);
     return own ?? (id === undefined ? lastingKey() : this.keys.make(id));
   }
 
@@ -493,7 +491,7 @@ export class Client {
     const request = { method: "POST", path: route`/objects/${events[0].object}/keys`, body };
     return this.transport.request(request, deadline - performance.now()).then(
       () => true,
-      // The object may be gone, or the world's upgrade not finished.
+      // The object may be gone.
       (error: LanternfallError) => !mayPass(error),
     );
   }

@@ -57,3 +57,5 @@ export function inDoubt(key: string | undefined, cause: Error): LanternfallError
   const message = `no answer came in time; the request may have applied, or may yet, once (the last try got ${cause.message})`;
   return new LanternfallError({ code: "timeout", message, cause }, key);
 }
+
+export const invalid = (message: string): LanternfallError => new LanternfallError({ code: "invalid", message });

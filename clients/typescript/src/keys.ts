@@ -4,6 +4,7 @@
 // it was made, by the clock of its object's shard, so the shard can soon forget it and still refuse a late copy.
 
 import { LanternfallError } from "./errors.js";
+import { checkText } from "./options.js";
 
 /** A shard's clock stands still while it has no owner, so an estimate of it must not get old. */
 const READING_LIFE_MS = 60_000;
@@ -17,21 +18,12 @@ export function lastingKey(): string {
 }
 
 /**
- * A load's refusals hold until its round rises, so that a late copy makes nothing. A caller's own key has none.
+ * A load's refusals hold until its round rises, so that a late copy makes nothing. Every key begins in round 1.
  * `after` gives the key under which to go on after an error.
  */
-export function keyOfLoad(given = `lf2-1-${lastingKey()}`): {
-  key: string;
-  round: number | undefined;
-  after: (code: string) => string;
-} {
-  const [, round, key] = /^lf2-([1-9][0-9]{0,8})-([0-9a-f]{32})$/.exec(given) ?? [];
-  if (key === undefined) return { key: given, round: undefined, after: () => given };
-  return {
-    key,
-    round: Number(round),
-    after: (code) => (code === "timeout" ? given : `lf2-${Number(round) + 1}-${key}`),
-  };
+export function keyOfLoad(given = lastingKey()): { key: string; round: number; after: (isRefused: boolean) => string } {
+  const [, round = 1, key = given] = /^lf2-([1-9][0-9]{0,8})-(.+)$/s.exec(checkText("a key", given)) ?? [];
+  return { key, round: Number(round), after: (isRefused) => (isRefused ? `lf2-${Number(round) + 1}-${key}` : given) };
 }
 
 /** The key's UTF-8, a character for each byte. One that a header would not keep whole goes by its digest. */
@@ -63,7 +55,7 @@ export class BriefKeys {
       this.leadsMs.clear();
       this.forgetAt = performance.now() + READING_LIFE_MS;
     }
-    const [region] = id.split(":");
+    const [region] = checkText("an id", id).split(":");
     const reading = this.leadsMs.get(region) ?? this.read(id, isFleeting);
     this.leadsMs.set(region, reading);
     try {
@@ -76,8 +68,8 @@ export class BriefKeys {
   }
 
   /** A key that has expired may have been made by the clocks of a world that a restore has replaced. */
-  note({ code }: { code: string }): void {
-    if (code === "expired") this.leadsMs.clear();
+  note({ code, cause }: { code: string; cause?: unknown }): void {
+    if (code === "expired" || (cause instanceof LanternfallError && cause.code === "expired")) this.leadsMs.clear();
   }
 
   forget(region: string): void {

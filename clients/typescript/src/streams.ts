@@ -47,7 +47,7 @@ export async function* regionUpdates(region: string, events: AsyncIterable<Strea
       const { id, version } = object;
       const earlier = shown.get(id);
       if (unconfirmed?.delete(id) && version < (earlier?.version ?? 0)) throw wentBack(id);
-      // A view names no life, and neither does a node of 0.2.0.
+      // Only a spawn names its life.
       if (life !== undefined && life !== (earlier?.life ?? life)) yield* forget([id]);
       const last = shown.get(id);
       shown.set(id, { version, life: life ?? last?.life });

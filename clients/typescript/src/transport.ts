@@ -3,7 +3,7 @@
 // Every node answers for every object, and a change under a key applies once however often it is sent. So an attempt
 // with no verdict is simply made again, at the next node.
 
-import { type Failure, FinalError, inDoubt, LanternfallError, mayPass, type Refusal } from "./errors.js";
+import { type Failure, FinalError, inDoubt, invalid, LanternfallError, mayPass, type Refusal } from "./errors.js";
 import { type Exchange, type Incoming, NotSent } from "./exchange.js";
 import { keyHeader } from "./keys.js";
 
@@ -19,6 +19,8 @@ const STREAM_SILENCE_MS = 3000;
 /** A read's `stale` may never pass, so resends end when it has come back quickly this often, and from each node. */
 const STALE_READS_MAX = 3;
 const DOUBTS_MAX = 100_000;
+/** A token that no node has taken for this long is tested before the next change. */
+const TOKEN_TRUST_MS = 10_000;
 
 export type Query = Record<string, string | number | boolean | undefined>;
 
@@ -45,6 +47,8 @@ const sleep = (ms: number): Promise<void> => new Promise((resolve) => setTimeout
 
 function target(path: string, query: Query = {}): string {
   const present = Object.entries(query).filter(([, value]) => value !== undefined);
+  const [odd] = present.find(([, value]) => !["string", "number", "boolean"].includes(typeof value)) ?? [];
+  if (odd !== undefined) throw invalid(`${odd} must be a string, a number or a boolean`);
   return `${path}?${new URLSearchParams(present.map(([name, value]) => [name, String(value)]))}`;
 }
 
@@ -68,17 +72,20 @@ export class Transport {
   /** The keys of changes that may have applied, or may yet. The oldest is forgotten first. */
   private readonly doubts = new Set<string>();
   private preferred: number;
+  private tokenTrustedUntil = 0;
+  /** Changes that come together share one test of the token. It gives the refusal, if there is one. */
+  private tokenTest?: Promise<LanternfallError | undefined>;
 
   constructor(
     nodes: readonly string[],
     token: string,
     private readonly exchange: Exchange,
   ) {
-    if (nodes.length === 0 || !nodes.every((node) => /^https?:\/\/./.test(node))) {
+    if (nodes.length === 0 || !nodes.every((node) => /^https?:\/\/[^/?#@\s]+(\/[^?#\s]*)?$/.test(node))) {
       throw new TypeError("nodes must be one or more base URLs, such as http://127.0.0.1:7400");
     }
     if (!/^[!-~]+$/.test(token.trim())) throw new TypeError("that is not a token");
-    this.nodes = nodes.map((node) => node.replace(/\/$/, ""));
+    this.nodes = nodes.map((node) => node.replace(/\/+$/, ""));
     this.headers = { Authorization: `Bearer ${token.trim()}` };
     this.preferred = Math.floor(Math.random() * nodes.length);
   }
@@ -95,30 +102,55 @@ export class Transport {
     if (final) return new FinalError(failure, key);
     const error = new LanternfallError(failure, key);
     if (key === undefined) return error;
-    if (mayPass(failure) && !(failure.cause instanceof NotSent)) this.doubt(key);
+    if (!(failure.cause instanceof NotSent)) this.doubt(key);
     return this.doubts.has(key) ? inDoubt(key, error) : error;
+  }
+
+  /** A change that meets a refused token is in doubt. So a read goes first, which can get a plain `denied`. */
+  async checkToken(key: string | undefined, timeoutMs: number): Promise<void> {
+    if (performance.now() < this.tokenTrustedUntil) return;
+    const read = { method: "GET", path: "/v1/whoami", isFleeting: true };
+    const refusal = await (this.tokenTest ??= this.request(read, Math.min(FIRST_ATTEMPT_MS, timeoutMs / 4))
+      .then(
+        () => undefined,
+        (error: LanternfallError) => (error.code === "denied" ? error : undefined),
+      )
+      .finally(() => (this.tokenTest = undefined)));
+    if (!refusal) return;
+    if (key !== undefined && this.doubts.has(key)) throw inDoubt(key, refusal);
+    throw new LanternfallError(
+      { code: "denied", message: refusal.message.replace("denied: ", ""), cause: refusal.cause },
+      key,
+    );
   }
 
   async request<Answer>(request: Request, timeoutMs: number): Promise<Answer> {
     const { method, path, query, body, key } = request;
     const deadline = performance.now() + timeoutMs;
     const headers = { ...this.headers, ...request.headers };
-    if (key !== undefined) headers["Idempotency-Key"] = await keyHeader(key);
+    if (key !== undefined) {
+      headers["Idempotency-Key"] = await keyHeader(key);
+      await this.checkToken(key, timeoutMs);
+    }
     let [staleReads, attemptMs, pauseMs] = [0, FIRST_ATTEMPT_MS, PAUSE_MS_MIN];
     for (let node = this.preferred; ;) {
       const sentAt = performance.now();
       const waitMs = Math.max(1, Math.round(Math.min(attemptMs, deadline - sentAt, ATTEMPT_MS_MAX)));
+      const url = this.nodes[node] + target(path, { ...query, timeout_ms: waitMs });
       const stop = new AbortController();
       const timer = setTimeout(() => stop.abort(), waitMs + GRACE_MS);
-      const url = this.nodes[node] + target(path, { ...query, timeout_ms: waitMs });
       const verdict: Verdict<Answer> = await this.exchange(url, { method, headers, body, signal: stop.signal })
         .then(verdictOf<Answer>)
         .catch((cause) => ({ error: silenceOf(this.nodes[node], cause) }));
       clearTimeout(timer);
-      if ("answer" in verdict) return verdict.answer;
+      if ("answer" in verdict) {
+        this.tokenTrustedUntil = performance.now() + TOKEN_TRUST_MS;
+        return verdict.answer;
+      }
 
       const [{ code }, told] = [verdict.error, this.judge(verdict, key)];
       if (verdict.final) throw told;
+      if (code === "denied") this.tokenTrustedUntil = 0;
       if (code === "timeout") attemptMs *= 1.5;
       node = this.moveOnFrom(node);
       if (code === "stale" && key === undefined && performance.now() - sentAt < waitMs / 2) staleReads += 1;

@@ -3,10 +3,10 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
@@ -16,6 +16,14 @@ export const REPOSITORY = fileURLToPath(new URL("../../..", import.meta.url));
 export const PROGRAM = process.env.LANTERNFALL ?? join(REPOSITORY, "target/debug/lanternfall");
 
 export const newFolder = () => mkdtempSync(join(tmpdir(), "lanternfall-client-"));
+
+/** A cluster file that names these URLs as its nodes. */
+export function fileFor(scope, token, ...urls) {
+  const file = join(newFolder(), "cluster.json");
+  scope.after(() => rmSync(dirname(file), { recursive: true }));
+  writeFileSync(file, JSON.stringify({ token, nodes: urls.map((http) => ({ http })) }));
+  return file;
+}
 
 /** It runs until the test or file whose `after` is given ends. */
 export const startCluster = (scope, ...options) => startIn(newFolder(), scope, options);

@@ -8,7 +8,7 @@ const [file, token] = process.argv.slice(2);
 const [{ http: origin }] = JSON.parse(readFileSync(file, "utf8")).nodes;
 const [stored, fetchWholeUrl] = [new Map(), fetch];
 Object.assign(globalThis, {
-  fetch: (path, options) => fetchWholeUrl(origin + path, options),
+  fetch: (path, options) => fetchWholeUrl(new URL(path, `${origin}/`), options),
   dispatchEvent: () => true,
   sessionStorage: {
     getItem: (name) => stored.get(name) ?? null,

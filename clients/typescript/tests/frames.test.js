@@ -88,20 +88,21 @@ for (const name of ["Python", "TypeScript"]) {
     assert.equal((await world.get("vault:keypad")).state.typed, "1");
   });
 
-  test(`${name} makes nothing by a late copy of a refused load, and the rest under the error's key`, async (t) => {
-    const copies = [];
-    const meddle = (object, pass) => (copies.push(() => pass(object)), pass(object));
-    const { world, ask } = await behindProxy(t, name, meddle, { route: "loaded_before" });
-    const load = (key) => ask("load", [[{ id: "fair:stall", script: "stall", items: { coins: 50 } }]], { key });
-    const first = await load().catch((error) => error);
-    const second = await load(first.key).catch((error) => error);
-    assert.deepEqual([first.code, second.code], ["not_found", "not_found"]);
-    await world.deploy("stall", "return {}");
-    for (const copy of copies) await copy();
-    await assert.rejects(world.get("fair:stall"), { code: "not_found" });
-    for (const step of ["makes it", "counts it"]) assert.equal(await load(second.key), 1, step);
-    assert.deepEqual((await world.get("fair:stall")).items, { coins: 50 });
-  });
+  for (const own of [undefined, "cargo"])
+    test(`${name} makes nothing by a late copy of a refused load under ${own ?? "a default key"}, and the rest under the error's key`, async (t) => {
+      const copies = [];
+      const meddle = (object, pass) => (copies.push(() => pass(object)), pass(object));
+      const { world, ask } = await behindProxy(t, name, meddle, { route: "loaded_before" });
+      const load = (key) => ask("load", [[{ id: "fair:stall", script: "stall", items: { coins: 50 } }]], { key });
+      const first = await load(own).catch((error) => error);
+      const second = await load(first.key).catch((error) => error);
+      assert.deepEqual([first.code, second.code], ["not_found", "not_found"]);
+      await world.deploy("stall", "return {}");
+      for (const copy of copies) await copy();
+      await assert.rejects(world.get("fair:stall"), { code: "not_found" });
+      for (const step of ["makes it", "counts it"]) assert.equal(await load(second.key), 1, step);
+      assert.deepEqual((await world.get("fair:stall")).items, { coins: 50 });
+    });
 }
 
 test("TypeScript refuses a bad event, and sends the rest of its frame", async (t) => {

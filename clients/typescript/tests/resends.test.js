@@ -13,6 +13,11 @@ const failureOf = (call) =>
     () => assert.fail("it did not fail"),
     (error) => error,
   );
+/** A stand-in for a node, which takes every token when it is only asked about that. */
+const standIn = (scope, answer) =>
+  serve(scope, (request, response) =>
+    request.url.includes("/whoami") ? response.end("{}") : answer(request, response),
+  );
 const refuse = (response, status, error) =>
   response.writeHead(status).end(JSON.stringify({ error: { message: "no", ...error }, final: error.cause === "kept" }));
 
@@ -88,20 +93,20 @@ for (const [status, code] of [
 ]) {
   test(`a change stays in doubt when its resends get ${code}, in later calls too`, async (scope) => {
     let tries = 0;
-    const node = await serve(scope, (_, response) =>
+    const node = await standIn(scope, (_, response) =>
       tries++ ? refuse(response, status, { code }) : response.destroy(),
     );
     const client = new Client([node], "token", { timeout_ms: 1000 });
     await assert.rejects(client.delete("r:a", { key: "k" }), { code: "timeout", key: "k" });
     await assert.rejects(client.delete("r:a", { key: "k" }), { code: "timeout" });
     await assert.rejects(client.delete("r:a", { key: "lf1-1-2" }), { code: "timeout" });
-    await assert.rejects(client.delete("r:a", { key: "new" }), { code: status === 503 ? "timeout" : code });
+    await assert.rejects(client.delete("r:a", { key: "new" }), { code: "timeout" });
   });
 }
 
 test("a refusal that the key keeps is the outcome, and a proxy's is not", async (scope) => {
   let tries = 0;
-  const node = await serve(scope, (_, response) =>
+  const node = await standIn(scope, (_, response) =>
     tries++ ? refuse(response, 503, { code: "stale", cause: "kept" }) : response.writeHead(403).end('{"error": "no"}'),
   );
   await assert.rejects(new Client([node], "token").delete("r:a", { key: "k" }), { code: "stale" });
@@ -110,7 +115,7 @@ test("a refusal that the key keeps is the outcome, and a proxy's is not", async 
 
 test("another object's success under the same key settles nothing", async (scope) => {
   let tries = 0;
-  const node = await serve(scope, ({ url }, response) => {
+  const node = await standIn(scope, ({ url }, response) => {
     if (url.includes("r:other")) return response.end("{}");
     return tries++ ? refuse(response, 401, { code: "denied" }) : response.destroy();
   });
@@ -122,14 +127,14 @@ test("another object's success under the same key settles nothing", async (scope
 
 test("a call with one address outlasts a short outage", async (scope) => {
   let tries = 0;
-  const node = await serve(scope, (_, response) => (++tries > 6 ? response.end('{"node": 7}') : response.destroy()));
+  const node = await standIn(scope, (_, response) => (++tries > 6 ? response.end('{"node": 7}') : response.destroy()));
   assert.equal(await new Client([node], "token", { timeout_ms: 60_000 }).owner("r:a"), 7);
 });
 
 test("a frame's events are resent in order, and none behind its avatar's next", async (scope) => {
   const [busy, applied] = [{ error: { code: "overloaded", message: "no" } }, []];
   let [tries, isClosed] = [0, false];
-  const node = await serve(scope, ({ url, headers }, response) => {
+  const node = await standIn(scope, ({ url, headers }, response) => {
     if (url.includes("/frames")) return response.end(JSON.stringify({ results: [busy, busy, busy, busy, {}] }));
     isClosed ||= url.includes("/keys?");
     if (url.includes("/key")) return response.end("{}");
@@ -153,7 +158,7 @@ test("a frame's lines are resent side by side", async (scope) => {
   const places = [["r:a", "ann"], ["r:a", "bo"], ["r:a"], ["r:b"]];
   const events = places.map(([object, avatar], at) => ({ object, name: "go", avatar, key: `${at}` }));
   const waiting = new Map();
-  const node = await serve(scope, ({ url, headers }, response) => {
+  const node = await standIn(scope, ({ url, headers }, response) => {
     if (!url.includes("/events")) return response.destroy();
     waiting.set(headers["idempotency-key"], response);
     if (waiting.size === events.length) waiting.forEach((it) => it.writableEnded || it.end('{"result": 1}'));
@@ -167,7 +172,8 @@ test("a frame's lines are resent side by side", async (scope) => {
 
 test("a load that has made objects is not called refused", async () => {
   let tries = 0;
-  const exchange = async () => (++tries === 2 ? { status: 200, text: ["{}"] } : Promise.reject(new NotSent()));
+  const exchange = async (url) =>
+    url.includes("/whoami") || ++tries === 2 ? { status: 200, text: ["{}"] } : Promise.reject(new NotSent());
   const client = new Client([nodes[0].http], "token", { timeout_ms: 1, exchange });
   const objects = Array.from({ length: 5001 }, (_, at) => ({ id: `r:o${at}` }));
   for (const code of ["refused", "timeout", "timeout"]) {
@@ -212,7 +218,7 @@ test("an unknown option is refused, and never dropped", async () => {
 test("a region's stream outlasts a limit, and a reader that is slow over a gap", async (scope) => {
   const synced = 'event: synced\ndata: {"region": "r"}\n\n';
   let [connections, last] = [0, undefined];
-  const node = await serve(scope, (_, response) => {
+  const node = await standIn(scope, (_, response) => {
     if (++connections === 1) return response.end(synced);
     return connections === 2 ? refuse(response, 422, { code: "limit" }) : (last = response).flushHeaders();
   });
@@ -251,7 +257,7 @@ test("a slow reader misses nothing, and a signal ends a quiet stream", async () 
 
 test("a watch whose object goes back in time ends", async (scope) => {
   let version = 9;
-  const node = await serve(scope, (_, response) =>
+  const node = await standIn(scope, (_, response) =>
     response.end(`event: view\ndata: {"id": "r:a", "state": {}, "version": ${version--}}\n\n`),
   );
   const stream = new Client([node], "token").watch("r:a");

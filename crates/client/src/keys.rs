@@ -6,15 +6,13 @@ use lanternfall_model::protocol::Key;
 use lanternfall_model::{Code, Error};
 use ring::digest::{SHA256, digest};
 
-const MADE_PREFIX: &str = "lf1-";
-
 /// Any bytes but none make a key. Those that an owner or an HTTP header would not take as they are go by their digest.
 pub fn parse(bytes: &[u8]) -> Result<Key, Error> {
     if bytes.is_empty() {
         return Err(Code::Invalid.because("the idempotency key is empty"));
     }
     Ok(match str::from_utf8(bytes).ok().filter(|text| text.len() <= KEY_BYTES && fits_a_header(text)) {
-        Some(text) => parse_made(text).unwrap_or_else(|| Key::Caller(text.into())),
+        Some(text) => Key::of_text(text),
         None => Key::Caller(format!("sha256:{}", BASE64_URL_SAFE_NO_PAD.encode(digest(&SHA256, bytes)))),
     })
 }
@@ -23,18 +21,8 @@ fn fits_a_header(text: &str) -> bool {
     text.trim_matches([' ', '\t']) == text && !text.bytes().any(|byte| byte.is_ascii_control() && byte != b'\t')
 }
 
-fn parse_made(text: &str) -> Option<Key> {
-    let (born_ms, nonce) = text.strip_prefix(MADE_PREFIX)?.split_once('-')?;
-    let born_ms = u64::from_str_radix(born_ms, 16).ok().filter(|born_ms| *born_ms < u64::MAX)?;
-    let key = Key::Made { born_ms, nonce: u128::from_str_radix(nonce, 16).ok()? };
-    (format(&key) == text).then_some(key)
-}
-
 pub fn format(key: &Key) -> String {
-    match key {
-        Key::Caller(text) => text.clone(),
-        Key::Made { born_ms, nonce } => format!("{MADE_PREFIX}{born_ms:x}-{nonce:032x}"),
-    }
+    key.text()
 }
 
 #[cfg(test)]

@@ -80,7 +80,15 @@ export const isId = (id) => id.length <= 128 && /^(?!\.\.?$)[\w.-]+(:[\w.-]+)?$/
  * @param {TemplateStringsArray} parts
  * @param {(string | number)[]} values
  */
-export const url = (parts, ...values) => String.raw(parts, ...values.map(encodeURIComponent));
+export function url(parts, ...values) {
+  if (values.some((value) => typeof value !== "string" && typeof value !== "number")) {
+    throw new ApiError({ code: "invalid", message: "an id or name is missing" });
+  }
+  return String.raw(parts, ...values.map(encodeURIComponent));
+}
+
+/** A browser has `crypto.randomUUID` only on pages that come by HTTPS or from its own machine. */
+export const randomId = () => crypto.getRandomValues(new BigUint64Array(2)).join("-");
 
 /** @param {number} ms */
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
@@ -93,7 +101,8 @@ export async function request(path, options) {
   const shown = token();
   // A browser makes a request wait for an equal one that it might cache.
   const init = { signal: AbortSignal.timeout(ANSWER_MS), cache: /** @type {const} */ ("no-store"), ...options };
-  const response = await fetch(path, {
+  // The path is taken from the page's own folder, since a proxy may serve another world at its root.
+  const response = await fetch(`.${path}`, {
     ...init,
     headers: { ...options.headers, Authorization: `Bearer ${shown}` },
   }).catch((cause) => Promise.reject(new Error("The node did not answer", { cause })));
@@ -126,17 +135,15 @@ const textOf = (body) => (typeof body === "object" ? JSON.stringify(body) : body
  * @param {string} path
  * @param {string | undefined} body
  * @param {string} key
- * @param {boolean} isResend
  * @returns {Promise<{ answer: any } | { doubt: string }>} `doubt` says why the outcome is not known.
  */
-async function send(method, path, body, key, isResend) {
+async function send(method, path, body, key) {
   try {
     return { answer: await (await request(path, { method, body, headers: { "Idempotency-Key": key } })).json() };
   } catch (error) {
     if (!(error instanceof ApiError)) return { doubt: "The answer was lost" };
     // A refusal may come before the key is looked up, and then says nothing of an earlier try, or a balancer's copy.
-    const mayPass = hasCode(error, "timeout", "refused", "overloaded", "stale");
-    if (!error.isFinal && (isResend || mayPass)) return { doubt: error.reason };
+    if (!error.isFinal) return { doubt: error.reason };
     throw error;
   }
 }
@@ -144,15 +151,15 @@ async function send(method, path, body, key, isResend) {
 /**
  * Asks again for a lost answer, as long as the same holder is signed in.
  * @param {number} tries
- * @param {(isRepeat: boolean) => ReturnType<typeof send>} attempt
+ * @param {() => ReturnType<typeof send>} attempt
  */
 async function insist(tries, attempt) {
   const shown = token();
-  let outcome = await attempt(false);
+  let outcome = await attempt();
   for (let made = 1; made < tries && "doubt" in outcome; made += 1) {
     await sleep(RETRY_MS / 4);
     if (shown !== token()) break;
-    outcome = await attempt(true);
+    outcome = await attempt();
   }
   return outcome;
 }
@@ -187,11 +194,11 @@ export async function change(method, path, body, { subject, basis, insists } = {
   const wanted = JSON.stringify([method, path, textOf(body)]);
   const [slot, earlier] = [slotOf(subject ?? wanted), unsettled(subject ?? wanted)];
   const isEarlier = earlier?.wanted === wanted;
-  const key = isEarlier ? earlier.key : crypto.randomUUID();
+  const key = isEarlier ? earlier.key : randomId();
   const forget = () => sessionStorage.removeItem(slot);
-  const attempt = (/** @type {boolean} */ isRepeat) => {
+  const attempt = () => {
     sessionStorage.setItem(slot, JSON.stringify({ wanted, key, basis, until: lastResendAt() }));
-    return send(method, path, textOf(body), key, isEarlier || isRepeat);
+    return send(method, path, textOf(body), key);
   };
   const outcome = await insist(insists ? TRIES : 1, attempt).catch((error) => {
     forget();
@@ -235,8 +242,8 @@ export function receiveUnsettled() {
  * @returns {Promise<any>}
  */
 export async function act(method, path, body) {
-  const key = crypto.randomUUID();
-  const outcome = await insist(TRIES, (isRepeat) => send(method, path, body, key, isRepeat));
+  const key = randomId();
+  const outcome = await insist(TRIES, () => send(method, path, body, key));
   if ("doubt" in outcome) throw new ApiError({ code: "timeout", message: `${outcome.doubt}. It may still apply.` });
   return outcome.answer;
 }

@@ -63,7 +63,7 @@ export function keepContact(notice, signal) {
   }
 
   async function pulse() {
-    const response = await fetch("/healthz", { signal: AbortSignal.timeout(SILENCE_MS), cache: "no-store" });
+    const response = await fetch("./healthz", { signal: AbortSignal.timeout(SILENCE_MS), cache: "no-store" });
     if (!response.ok) throw new Error("the node's core is stuck");
     if (!knowsOthers) await learnOthers();
     knowsOthers = true;

@@ -3,7 +3,7 @@
 // Each tab that is showing says now and then which objects it wants. The one that holds the lock streams them all and
 // passes on what it hears. A newcomer makes it connect again, which brings everyone a fresh view.
 
-import { ApiError, holder, repeat, request } from "./api.js";
+import { ApiError, holder, randomId, repeat, request } from "./api.js";
 import { fill, h, problem } from "./dom.js";
 
 /** @import { WorldObject } from "./api.js" */
@@ -98,9 +98,10 @@ async function lead(name, signal) {
  * @returns A banner, which says when the views may be old.
  */
 export function watch(ids, signal, on) {
-  const name = `lanternfall-watch/${holder().id}`;
+  // A proxy may serve two worlds with the same tokens under two paths.
+  const name = `lanternfall-watch${location.pathname}${holder().id}`;
   const channel = new BroadcastChannel(name);
-  let tab = crypto.randomUUID();
+  let tab = randomId();
   /** @type {Map<string, number>} */
   const versions = new Map();
   const wish = () => document.hidden || channel.postMessage({ kind: "wish", data: { tab, ids } });
@@ -136,7 +137,7 @@ export function watch(ids, signal, on) {
   function standForLeader() {
     showing.abort();
     if (document.hidden) return;
-    [showing, tab] = [new AbortController(), crypto.randomUUID()];
+    [showing, tab] = [new AbortController(), randomId()];
     const term = AbortSignal.any([signal, showing.signal]);
     navigator.locks
       .request(name, { signal: term }, () => lead(name, term))

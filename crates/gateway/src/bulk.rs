@@ -4,7 +4,8 @@
 //! therefore independent: every good one is created, and the answer names the bad ones.
 //!
 //! A load that is sent again tries its refused lines afresh, and a late copy must not. So each *round* of a load gives a line
-//! another key, which is used only once the earlier rounds' keys have refusals. A load with no round frees its keys instead.
+//! another key, which is used only once the earlier rounds' keys have refusals.
+//! No key is ever freed, and a load that names no round is in the first.
 
 use crate::caller::{Caller, parse_object, without_bom};
 use crate::failure::{Answer, Refusal, status_of};
@@ -31,7 +32,7 @@ const LINES_PER_BATCH: u64 = 512;
 /// Two loads at once fit in a creator's room, so they cannot fill the queues that all callers share.
 const STREAM_WEIGHT: usize = 2_000;
 const FAILURES_LISTED: usize = 1_000;
-/// Each round keeps a key for every refused line, so the last is used again.
+/// Each round keeps a key for every refused line, so there are only so many.
 const LAST_ROUND: u32 = 16;
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(20);
 
@@ -55,7 +56,7 @@ struct Sent {
 struct Load {
     caller: Caller,
     pipeline: Pipeline,
-    round: Option<u32>,
+    round: u32,
     /// By line number.
     in_flight: Map<u64, Sent>,
     bytes_in_flight: usize,
@@ -86,7 +87,11 @@ pub async fn load(caller: Caller, Query(place): Query<Place>, body: Body) -> Ans
     if place.round.is_some() && caller.key.is_none() {
         Err(Code::Invalid.because("only a load with an Idempotency-Key has rounds"))?;
     }
-    let round = place.round.map(|round| round.get().min(LAST_ROUND));
+    let round = place.round.map_or(1, NonZeroU32::get);
+    if round > LAST_ROUND {
+        Err(Code::Limit
+            .because(format!("a load has {LAST_ROUND} rounds; send the objects that are left under a new key")))?;
+    }
     let _place = caller.gateway.streams.enter(&caller.holder, STREAM_WEIGHT)?;
     let upload = caller.gateway.uploads.reserve(&caller.holder, BYTES_IN_FLIGHT + 2 * BODY_BYTES)?;
     let mut load = Load {
@@ -178,10 +183,9 @@ impl Load {
 
     /// With its number in the key, an id that is listed twice gets `exists`, as it does without a key.
     fn keyed(&self, Sent { call, object, round, .. }: &Sent) -> Call {
-        let (mut call, Some(key)) = (call.clone(), &self.caller.key) else { return call.clone() };
+        let (call, Some(key)) = (call.clone(), &self.caller.key) else { return call.clone() };
         let later = if *round > 1 { format!("/{round}") } else { String::new() };
         let key = keys::parse(format!("{}#{object}{later}", keys::format(key)).as_bytes()).expect("it is not empty");
-        call.extra.get_or_insert_default().retries_creation = self.round.is_none() || *round == LAST_ROUND;
         call.key(key)
     }
 
@@ -212,7 +216,7 @@ impl Load {
                 Err(error) if error.code == Code::Overloaded && sent.at.elapsed() < self.caller.timeout() => {
                     again.push((line, sent));
                 }
-                Err(error) if error.is_final() && self.round.is_some_and(|last| sent.round < last) => {
+                Err(error) if error.is_final() && sent.round < self.round => {
                     self.send(line, Sent { round: sent.round + 1, ..sent });
                 }
                 Err(error) => {
@@ -250,7 +254,13 @@ impl Load {
         let is_begun = error.code.is_turned_away() && (created > 0 || self.has_doubt);
         let error = if is_begun { &Code::Timeout.because(error.to_string()) } else { error };
         let status = status_of(error);
-        let rest = if has_stopped { format!(", and nothing after line {lines} was tried") } else { String::new() };
+        let rest = if has_stopped {
+            format!(", and nothing after line {lines} was tried")
+        } else if self.caller.key.is_some() && self.round < LAST_ROUND {
+            format!("; the key keeps these refusals until round {}", self.round + 1)
+        } else {
+            String::new()
+        };
         let error =
             error.code.because(format!("line {line}: {} ({created} created, {failed} failed{rest})", error.message));
         let (code, mut body) = (error.code, json!(Refusal { error, is_final: self.first_open.is_none() }));

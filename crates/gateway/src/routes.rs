@@ -142,6 +142,7 @@ impl Api {
     /// Events are most of the traffic, and the router and its extractors cost as much as running one.
     async fn event(&self, event: [Name; 2], request: Request<Incoming>) -> Answer {
         unused::check_query(request.method(), routes::EVENT, request.uri())?;
+        unused::check_headers(request.method(), request.headers())?;
         let caller = Caller::of(request.uri(), request.headers(), &self.gateway).await?;
         let (head, body) = request.into_parts();
         objects::plain(lanternfall_api::objects::event, caller, &event, &head.uri, Body::new(body)).await

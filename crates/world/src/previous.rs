@@ -39,3 +39,8 @@ pub fn lacks_leaps_of_feeds(format: Format) -> bool {
 pub fn takes_frames_with_no_time(format: Format) -> bool {
     format <= PREVIOUS
 }
+
+/// An owner of format 8 would not find a key that was sent in quotes and stored without them.
+pub fn keeps_quotes_of_keys(format: Format) -> bool {
+    format <= PREVIOUS
+}

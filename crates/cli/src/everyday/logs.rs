@@ -36,8 +36,6 @@ struct Page {
     lines: Vec<Line>,
     cursor: String,
     unreachable: Vec<NodeId>,
-    /// Nodes of 0.2.0 do not say.
-    #[serde(default)]
     missed: bool,
 }
 

@@ -1,6 +1,5 @@
 use crate::backup::{command, succeed};
 use crate::world::{self, Visitor};
-use lanternfall_known_bug::known_bug;
 use serde_json::{Value, json};
 
 #[test]
@@ -44,7 +43,9 @@ fn a_keyed_load_that_was_refused_makes_the_rest_once_the_cause_is_gone() {
     let lines = format!("{}\n{}\n", json!({ "id": "hall:rug" }), json!({ "id": "hall:gate", "script": "gate" }));
     assert_eq!(operator.keyed("load").send("POST /v1/objects", &lines).failure(), (404, "not_found"));
     operator.send("PUT /v1/scripts/gate", "return {}").ok();
-    assert_eq!(operator.keyed("load").send("POST /v1/objects", &lines).ok(), json!({ "created": 2 }));
+    let again = operator.keyed("load").send("POST /v1/objects", &lines);
+    assert!(again.failure() == (404, "not_found") && again.message().contains("round 2"), "{again:?}");
+    assert_eq!(operator.keyed("load").send("POST /v1/objects?round=2", &lines).ok(), json!({ "created": 2 }));
 }
 
 /// Bug 4502. Each load is refused, and then comes again once its cause is gone.
@@ -63,10 +64,11 @@ fn a_late_copy_of_a_refused_load_makes_nothing() {
         load(name, query)
     };
     assert_eq!([made_by_copy("gate", "?round=1"), load("gate", "?round=2"), load("gate", "?round=3")], [1, 2, 2]);
-    assert_eq!([made_by_copy("latch", "?round=15"), load("latch", "?round=99")], [1, 2]);
+    assert_eq!([made_by_copy("latch", "?round=15"), load("latch", "?round=16")], [1, 2]);
+    assert_eq!(made_by_copy("bolt", "?round=16"), 1, "made late");
+    assert_eq!(operator.keyed("bolt").send("POST /v1/objects?round=17", "").failure(), (422, "limit"));
     assert_eq!(operator.send("POST /v1/objects?round=1", "").failure(), (400, "invalid"));
-    let with_no_round = made_by_copy("hatch", "");
-    known_bug(4502, "made late", || assert_eq!(with_no_round, 1, "made late"));
+    assert_eq!(made_by_copy("hatch", ""), 1, "made late");
 }
 
 #[test]

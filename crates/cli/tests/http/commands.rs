@@ -115,12 +115,24 @@ fn a_change_whose_answer_is_lost_is_in_doubt_or_gets_its_real_outcome() {
     assert_eq!(through(&[&node], "token rotate 0000000000000000"), in_doubt);
 }
 
+/// The next caller that does not only ask whether its token is good. Those are told that it is.
+fn accept_past_token_test(listener: &TcpListener) -> TcpStream {
+    loop {
+        let (mut caller, mut head) = (listener.accept().unwrap().0, [0; 14]);
+        if caller.peek(&mut head).is_ok() && &head != b"GET /v1/whoami" {
+            return caller;
+        }
+        _ = caller.write_all(b"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 2\r\n\r\n{}");
+        _ = std::io::copy(&mut caller, &mut std::io::sink());
+    }
+}
+
 /// Passes one request on to node 1, and its answer back between the two steps. Returns its URL.
 fn stepping_proxy(cluster: &Cluster, steps: [Box<dyn FnOnce() + Send>; 2]) -> String {
     let (listener, node) = (TcpListener::bind("127.0.0.1:0").unwrap(), cluster.node(1).http.replace("http://", ""));
     let url = format!("http://{}", listener.local_addr().unwrap());
     thread::spawn(move || {
-        let ([before, after], mut caller) = (steps, listener.accept().unwrap().0);
+        let ([before, after], mut caller) = (steps, accept_past_token_test(&listener));
         let mut upstream = TcpStream::connect(&node).unwrap();
         let (mut from, mut to) = (caller.try_clone().unwrap(), upstream.try_clone().unwrap());
         thread::spawn(move || std::io::copy(&mut from, &mut to));
@@ -176,7 +188,7 @@ fn copy_keeping_balancer() -> (String, thread::JoinHandle<Vec<u8>>) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let keep = move || {
-        let mut caller = listener.accept().unwrap().0;
+        let mut caller = accept_past_token_test(&listener);
         let copy = read_to_brace(&mut caller);
         turn_away(&mut caller);
         copy

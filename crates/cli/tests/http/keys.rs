@@ -82,3 +82,37 @@ fn only_an_event_that_changes_nothing_and_has_no_key_skips_the_log() {
     assert_eq!(first_try("late"), touch(&game.keyed("late")).ok().clone());
     assert_eq!(touch(&brief).ok()["result"], "locked");
 }
+
+/// Bug 6500.
+#[test]
+fn a_key_in_quotes_is_the_same_key_in_every_route() {
+    let cluster = world::start();
+    let operator = Visitor::operator(&cluster, 1);
+    let brief = operator.get("/v1/objects/ann/key")["key"].as_str().unwrap().to_owned();
+    for key in ["\"refund-7\"", "refund-7", &brief, &format!("\"{brief}\"")] {
+        operator.keyed(key).send("PATCH /v1/objects/ann", json!({ "mint": { "coins": 100 } })).ok();
+    }
+    assert_eq!(operator.get("/v1/objects/ann")["items"]["coins"], 1_200);
+    for key in ["\"cargo\"", "cargo"] {
+        assert_eq!(operator.keyed(key).send("POST /v1/objects", json!({ "id": "dock:crate" })).ok()["created"], 1);
+    }
+    operator.keyed("knock").send(TOUCH, json!({ "avatar": "ann" })).ok();
+    let asked = json!({ "keys": ["\"knock\""] });
+    assert_eq!(operator.send("POST /v1/objects/town:door/keys", asked).ok()["taken"], json!([true]));
+}
+
+/// Bug 6500.
+#[test]
+fn a_change_with_a_header_that_would_be_ignored_is_refused() {
+    let cluster = world::start();
+    let operator = Visitor::operator(&cluster, 1);
+    let conditions = ["if-match", "if-none-match", "if-unmodified-since", "content-range", "x-idempotency-key"];
+    let twice = operator.keyed("one").keyed("other");
+    for visitor in conditions.map(|name| operator.with(name, "\"9\"")).iter().chain([&twice]) {
+        for line in ["DELETE /v1/objects/town:door", TOUCH] {
+            assert_eq!(visitor.send(line, "").failure(), (400, "invalid"));
+        }
+        assert_eq!(visitor.get("/v1/objects/town:door")["state"], json!({ "_code": 7 }));
+    }
+    operator.keyed("one").keyed("one").send(TOUCH, json!({ "avatar": "ann" })).ok();
+}

@@ -125,7 +125,7 @@ impl Chaos {
                 let made = Key::Made { born_ms: number(rng, clock_ms), nonce: rng.u128(..4) };
                 let key = rng.choice([None, None, Some(made), Some(Key::Caller("key".into()))]).unwrap();
                 let extra = Extra {
-                    retries_creation: true,
+                    keeps_place: true,
                     key,
                     acting_for: Some(Principal::operator()),
                     bearer: None,

@@ -105,6 +105,7 @@ impl Owner {
         let Op::TakenKeys(keys) = &mut job.op else { unreachable!("`perform` has matched it") };
         // They leave the request, since each look at a key encodes that.
         let (keys, before) = (std::mem::take(keys), self.books.revision);
+        let keys = Vec::from_iter(keys.into_iter().map(|key| self.usual_spelling(&job, key, cx)));
         let end = keys.iter().rposition(|key| self.is_key_taken(&job, key)).map_or(0, |last| last + 1);
         let taken = Packed::text(&("1".repeat(end) + &"0".repeat(keys.len() - end)));
         let outcome = keys.into_iter().take(end).try_for_each(|key| self.close_key(&job, key, cx));
