@@ -550,6 +550,7 @@ These have yet to be judged by a reader who wrote none of them.
 | The marked tests of bugs 2211 and 4200 in the engine's `gaps.rs`, and 2212's oversell in `names.rs` | Their handlers moved to `barred.rs`, which requires each to fail with nothing done | [They no longer begin](barred-handlers.md) |
 | Bug 2212's marked test of an edit that only a later version makes | It asks for the old entry, and that the script is accepted | A plain write that replaced the table would give the same |
 | The engine's `guard.rs` and `stored_scripts.rs`, the first test of `random_shops.rs`, four tests of `state.rs`, and one each of `gaps.rs`, `stores.rs` and `determinism.rs` | They run before the finish, with the same scripts and assertions. A new test runs the random shops after it. | They test the guard, which still serves handlers that began before the finish |
+| The two stories of a stored sleeper that starts again, in `interrupted.rs` | Their world is in format 8 | The check refuses their script |
 | Three bodies in two tests of the engine's `stores.rs` | Their sleeps say `hold = true` | The check refuses them, and no rival takes part |
 ## Since 0.3.0: the log, hosts and tokens
 
