@@ -77,6 +77,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [One rule for sending again](resends.md)
 - [The client on the grid](client-on-the-grid.md), and [when it resends](client-resends.md)
 - [The TypeScript client](typescript-client.md), and one list of cases for all clients
+- [Clients for game engines](engine-clients.md): one C library over the Rust client
 
 ## Load and speed
 

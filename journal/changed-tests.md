@@ -561,3 +561,11 @@ These have yet to be judged by a reader who wrote none of them.
 | Python's `test_a_change_stays_in_doubt_until_its_key_gives_an_outcome`, and TypeScript's "a change stays in doubt when its resends get …" | A first try's `denied`, `expired` or `invalid` that is not `final` is now told as `timeout` | [Bug 5501](bugs/5501-a-balancers-copy-meets-a-refused-token.md). `tokens.test.js` requires `denied` where nothing was sent. |
 | The clients' and the command line's tests whose stand-ins count requests | The stand-in answers the read that tests the token, and does not count it | The same. What they assert is unchanged. |
 | `a_keyed_load_that_was_refused_makes_the_rest_once_the_cause_is_gone`, `a_late_copy_of_a_refused_load_makes_nothing` | The rest is made in round 2, and not by the same request. Round 17 is refused, where round 99 meant 16. | [Bug 4502](bugs/4502-a-refused-load-applies-late.md) |
+
+## The page for game servers in 0.4.0
+
+This has yet to be judged by a reader who did not write it.
+
+| Test | Change | Why |
+|---|---|---|
+| `the small simulator is greeted, buys, and loses its avatar`, in the TypeScript client's `manual.test.js` | Moved to `tests/engines/test_package.py`, which requires the same three lines | The page now has the operator's steps as commands, and five programs. Each is run from the unpacked package, three times in a row. |

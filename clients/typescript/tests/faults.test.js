@@ -4,6 +4,7 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { ENGINE_CLIENTS } from "./engine-performers.js";
 import { commandLine, consoleApi, PERFORMERS } from "./performers.js";
 import { startBehindProxies } from "./proxies.js";
 
@@ -178,7 +179,7 @@ async function run(t, client, call, fault, lasts) {
 describe("faults on the way", { concurrency: 16 }, () => {
   for (const [harm, fault] of Object.entries(FAULTS)) {
     for (const lasts of fault.lasts) {
-      for (const [name, client] of Object.entries(CLIENTS)) {
+      for (const [name, client] of Object.entries(ENGINE_CLIENTS ?? CLIENTS)) {
         for (const call of client.calls) {
           test(`${name}, ${call}: ${harm} (${lasts})`, { timeout: 300_000 }, (t) =>
             run(t, client, CALLS[call], fault, lasts),

@@ -19,7 +19,3 @@ function runProgramOf(page) {
 test("the client's page buys an apple", () => {
   assert.match(runProgramOf("typescript-client.md"), /^enjoy .*apple: 2/);
 });
-
-test("the small simulator is greeted, buys, and loses its avatar", () => {
-  assert.equal(runProgramOf("game-servers.md"), "Welcome, cy\nenjoy\ndenied\n");
-});

@@ -1,0 +1,216 @@
+#nullable enable
+using System;
+using System.Collections.Generic;
+using System.Runtime.InteropServices;
+using System.Text;
+using System.Threading;
+using System.Threading.Tasks;
+
+namespace Lanternfall
+{
+    /// <summary>
+    /// One connection to a cluster. Any thread may send. Call <see cref="Poll"/> once a tick, since only that completes tasks.
+    /// </summary>
+    public sealed class Client : IDisposable
+    {
+        private sealed class Pending : TaskCompletionSource<Answer>
+        {
+            public Action<string, string>? OnEvent;
+            public CancellationTokenRegistration Cancellation;
+        }
+
+        private readonly ClientHandle handle;
+        private readonly object pollLock = new object();
+        private volatile bool isDisposed;
+
+        // This lock guards the fields below it.
+        private readonly object sendLock = new object();
+        private readonly Dictionary<ulong, Pending> pending = new Dictionary<ulong, Pending>();
+        private readonly CStrings methodText = new CStrings();
+        private readonly CStrings pathText = new CStrings();
+        private readonly CStrings bodyText = new CStrings();
+        private readonly CStrings keyText = new CStrings();
+        private readonly CStrings idTexts = new CStrings();
+        private ulong lastTag;
+
+        /// <summary>Connects, and blocks until then.</summary>
+        /// <param name="cluster">A cluster file's text, or its path.</param>
+        /// <exception cref="LanternfallException">The message is "CODE: MESSAGE".</exception>
+        public Client(string cluster)
+        {
+            var error = new byte[1024];
+            handle = Native.Open(new CStrings().Of(cluster), error, (UIntPtr)error.Length);
+            if (handle.IsInvalid)
+            {
+                throw new LanternfallException(Encoding.UTF8.GetString(error, 0, Array.IndexOf(error, (byte)0)));
+            }
+        }
+
+        /// <summary>Sends a request with a path and a body of the HTTP API, and perhaps an idempotency key.</summary>
+        public Task<Answer> Request(string method, string path, string? body = null, string? key = null)
+        {
+            var request = new Pending();
+            Send(request, method, path, body, key);
+            return request.Task;
+        }
+
+        /// <summary>Sends all of a region's positions. <paramref name="xyz"/> begins with three floats for each id.</summary>
+        public Task<Answer> Frame(string region, ulong number, IReadOnlyList<string> ids, float[] xyz)
+        {
+            // The library takes a null array for an empty one only if the count is 0.
+            int count = ids?.Count ?? 1;
+            if (ids != null && xyz?.Length < 3L * count)
+            {
+                throw new ArgumentException("It needs three floats for each id.", nameof(xyz));
+            }
+            var frame = new Pending();
+            lock (sendLock)
+            {
+                idTexts.Clear();
+                var pointers = ids == null ? null : new IntPtr[count];
+                for (int at = 0; ids != null && at < count; at++) pointers![at] = (IntPtr)idTexts.Add(ids[at] ?? "");
+                var pin = GCHandle.Alloc(idTexts.Bytes, GCHandleType.Pinned);
+                try
+                {
+                    long start = (long)pin.AddrOfPinnedObject();
+                    for (int at = 0; ids != null && at < count; at++) pointers![at] = (IntPtr)(start + (long)pointers[at]);
+                    Native.Frame(handle, Register(frame), pathText.Of(region), number, pointers, xyz, (UIntPtr)count);
+                }
+                finally
+                {
+                    pin.Free();
+                }
+            }
+            return frame.Task;
+        }
+
+        /// <summary>
+        /// Watches objects or a region. <see cref="Poll"/> gives each event's name and JSON to <paramref name="onEvent"/>.
+        /// The task ends only if the watch fails or is cancelled. Only /v1/watch takes a body, which lists the ids.
+        /// </summary>
+        public Task<Answer> Watch(
+            string path, Action<string, string> onEvent, string? body = null, CancellationToken cancellation = default)
+        {
+            var watch = new Pending { OnEvent = onEvent };
+            lock (sendLock)
+            {
+                ulong tag = Send(watch, body == null ? "GET" : "POST", path, body, null);
+                watch.Cancellation = cancellation.Register(() => Cancel(tag)?.TrySetCanceled(cancellation));
+            }
+            return watch.Task;
+        }
+
+        /// <summary>Completes tasks and delivers events on this thread, and returns how many.</summary>
+        /// <param name="waitMs">How long to wait if nothing has come.</param>
+        /// <param name="most">The rest are left for the next call, so that a backlog cannot stall a tick.</param>
+        public int Poll(uint waitMs = 0, int most = 10_000)
+        {
+            bool isHeld = false;
+            try
+            {
+                handle.DangerousAddRef(ref isHeld);
+                lock (pollLock)
+                {
+                    int count = 0;
+                    for (; count < most && !isDisposed; count++)
+                    {
+                        IntPtr line = Native.Poll(handle.DangerousGetHandle(), count == 0 ? waitMs : 0);
+                        if (line == IntPtr.Zero) break;
+                        Deliver(Marshal.PtrToStringUTF8(line)!);
+                    }
+                    return count;
+                }
+            }
+            finally
+            {
+                if (isHeld) handle.DangerousRelease();
+            }
+        }
+
+        /// <summary>Waits for the requests under way. Tasks that are not complete are cancelled, though their requests may have applied.</summary>
+        public void Dispose()
+        {
+            List<Pending> left;
+            lock (sendLock)
+            {
+                isDisposed = true;
+                left = new List<Pending>(pending.Values);
+                pending.Clear();
+            }
+            handle.Dispose();
+            foreach (Pending request in left)
+            {
+                request.Cancellation.Dispose();
+                request.TrySetCanceled();
+            }
+        }
+
+        private ulong Register(Pending request)
+        {
+            if (isDisposed) throw new ObjectDisposedException(nameof(Client));
+            pending.Add(++lastTag, request);
+            return lastTag;
+        }
+
+        private ulong Send(Pending request, string method, string path, string? body, string? key)
+        {
+            lock (sendLock)
+            {
+                ulong tag = Register(request);
+                Native.Request(handle, tag, methodText.Of(method), pathText.Of(path), bodyText.Of(body), keyText.Of(key));
+                return tag;
+            }
+        }
+
+        private Pending? Cancel(ulong tag)
+        {
+            lock (sendLock)
+            {
+                if (pending.Remove(tag, out Pending? watch)) Native.Cancel(handle, tag);
+                return watch;
+            }
+        }
+
+        /// <summary>Splits a line by the fixed form that lanternfall.h gives.</summary>
+        private void Deliver(string line)
+        {
+            int at = "{\"tag\":".Length;
+            ulong tag = ReadNumber(line, ref at);
+            bool isAnswer = line[at + ",\"".Length] == 's';
+            Pending? request;
+            lock (sendLock)
+            {
+                if (!(isAnswer ? pending.Remove(tag, out request) : pending.TryGetValue(tag, out request))) return;
+            }
+            if (isAnswer)
+            {
+                at += ",\"status\":".Length;
+                int status = (int)ReadNumber(line, ref at);
+                request!.Cancellation.Dispose();
+                request.TrySetResult(new Answer(status, LastValue(line, at)));
+            }
+            else if (request!.OnEvent == null)
+            {
+                Cancel(tag)?.TrySetException(new InvalidOperationException("Call Watch, with a handler, for this path."));
+            }
+            else
+            {
+                at += ",\"event\":\"".Length;
+                request.OnEvent(line.Substring(at, line.IndexOf('"', at) - at), LastValue(line, at));
+            }
+        }
+
+        private static ulong ReadNumber(string line, ref int at)
+        {
+            ulong number = 0;
+            for (; line[at] != ','; at++) number = 10 * number + (ulong)(line[at] - '0');
+            return number;
+        }
+
+        private static string LastValue(string line, int from)
+        {
+            int start = line.IndexOf(':', from) + 1;
+            return line.Substring(start, line.Length - start - 1);
+        }
+    }
+}
