@@ -545,6 +545,7 @@ These have yet to be judged by a reader who wrote none of them.
 | The simulator's `sensors` | Stricter: a frame that is over a second late may no longer be out of order | Bug 1703 |
 | The HTTP tests of frames, and the history check | Send `Frame-Time`, with the same checks | It is required |
 | `a_bad_frame_is_refused_whole_and_the_largest_is_taken` | Its event for another region has moved to `a_bad_event_is_refused_alone` | Bug 6301 |
+| TypeScript's test of an item with no count | In a frame, `invalid` is now that event's result, and no longer thrown | Bug 6301 |
 | `an_attachments_emits_keep_one_order_just_after_its_wearer_has_come`, which was marked | Replaced by one that requires `e2 missed e1` | The promise is order or `missed` (bug 1701) |
 | `an_attachments_emit_that_is_over_a_second_late_is_passed_with_a_word_and_not_lost` | Requires a second `missed`, just before the late emit | The same |
 | The marked tests of bugs 2211 and 4200 in the engine's `gaps.rs`, and 2212's oversell in `names.rs` | Their handlers moved to `barred.rs`, which requires each to fail with nothing done | [They no longer begin](barred-handlers.md) |

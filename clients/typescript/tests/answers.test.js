@@ -57,12 +57,13 @@ test("TypeScript refuses an item with no count, and takes an undefined field in 
   const event = { object: "fair:stall", name: "buy", avatar: "ada", offer: { want: none } };
   for (const call of [
     ["send", ["fair:stall", "buy"], { avatar: "ada", offer: { give: { coins: 5 }, want: none } }],
-    ["frame", ["fair", 1, {}], { events: [event] }],
     ["transfer", ["ada", "bo", { coins: 5 }], { take: none }],
     ["write", ["ada"], { burn: none }],
     ["load", [[{ id: "cy", items: none }]]],
   ]) {
     await assert.rejects(ask(...call), { code: "invalid" }, call[0]);
   }
+  const { results } = await ask("frame", ["fair", 1, {}], { events: [event] });
+  assert.equal(results[0].code, "invalid");
   await ask("send", ["fair:stall", "look"], { args: { want: none }, offer: undefined });
 });

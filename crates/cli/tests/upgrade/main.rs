@@ -246,10 +246,17 @@ fn finish_upgrade_of(folder: tempfile::TempDir) {
     };
     assert_eq!(formats_after(&cluster, "GET"), formats.oldest.0);
     find_everything(&cluster, "early");
+    let frame_with_no_time = |cluster: &Cluster| {
+        cluster
+            .request(1, "POST", "/v1/regions/early/frames?timeout_ms=60000", &[], r#"{"number": 1, "positions": {}}"#)
+            .0
+    };
+    assert_eq!(frame_with_no_time(&cluster), 200);
     assert_eq!(formats_after(&cluster, "POST"), formats.newest.0);
     cluster.kill_all_and_restart();
     assert_eq!(formats_after(&cluster, "GET"), formats.newest.0);
     find_everything(&cluster, "late");
+    assert_eq!(frame_with_no_time(&cluster), 400);
     assert_eq!((token_status(&cluster, "kept"), token_status(&cluster, "revoked")), (200, 401));
 }
 
