@@ -8,6 +8,7 @@ export type Context = {
     n: number,
     rate: number,
     variant: string?,
+    creators: number?,
     t_ms: number,
     lane: number,
     lanes: number,

@@ -43,6 +43,7 @@ return kiln
 local regions: { string } = {}
 local node: number
 local longest_ms: number
+local creators: number
 local avatars: common.Avatars
 
 local function workshops_of(n: number): number
@@ -75,6 +76,7 @@ return {
     setup = function(ctx: common.Context)
         node = ctx.home("yard0")
         longest_ms = if ctx.variant == "slow" then 399_000 else 39_000
+        creators = ctx.creators or workshops_of(ctx.n)
         local number = 0
         while #regions * WORKSHOPS_IN_REGION < workshops_of(ctx.n) do
             number += 1
@@ -90,7 +92,8 @@ return {
             return { id = "potter-" .. workshop, state = { badge = workshop }, items = { coins = 100 } }
         end
         local state = { lit = 0, done = 0, worth = 0, looks = 0, longest_ms = longest_ms }
-        return { id = kiln_id(workshop, kiln), script = "kiln-" .. workshop, creator = "maker-" .. workshop, state = state }
+        local creator = "maker-" .. (workshop - 1) % creators + 1
+        return { id = kiln_id(workshop, kiln), script = "kiln-" .. workshop, creator = creator, state = state }
     end,
     audit = function(object: any): boolean
         local state = object.state

@@ -68,9 +68,10 @@ impl Auditor<'_> {
             sums.insert(format!("rise/{field}"), count - self.before.counts[field]);
         }
         for (stream, tally) in self.streams.iter().zip(&self.tally.streams) {
-            if let Some(field) = &stream.counted_in {
-                *sums.entry(format!("least/{field}")).or_default() += tally.applied as f64;
-                *sums.entry(format!("most/{field}")).or_default() += (tally.applied + tally.perhaps_applied) as f64;
+            for (field, each) in &stream.counted_in {
+                *sums.entry(format!("least/{field}")).or_default() += each * tally.applied as f64;
+                *sums.entry(format!("most/{field}")).or_default() +=
+                    each * (tally.applied + tally.perhaps_applied) as f64;
             }
             for (item, each) in &stream.mints {
                 *sums.entry(format!("item/{item}")).or_default() -= each * tally.applied as f64;
@@ -101,7 +102,9 @@ fn judge(sums: &Sums, first_failed: Option<String>) -> Audit {
             let (least, most) = (sums[&format!("least/{field}")], sums[&format!("most/{field}")]);
             if !(least..=most).contains(&change) {
                 audit.wrong += (least - change).max(change - most).ceil() as u64;
-                audit.problems.push(format!("`{field}` rose by {change}, but {least} to {most} requests applied"));
+                audit
+                    .problems
+                    .push(format!("`{field}` rose by {change}, but the requests that applied make {least} to {most}"));
             }
         }
     }

@@ -37,7 +37,8 @@ pub struct Census {
 
 impl Census {
     fn new(streams: &[Stream]) -> Census {
-        let counts = streams.iter().filter_map(|stream| Some((stream.counted_in.clone()?, 0.0))).collect();
+        let counts =
+            streams.iter().flat_map(|stream| stream.counted_in.keys()).map(|field| (field.clone(), 0.0)).collect();
         Census { counts, ..Census::default() }
     }
 
@@ -72,12 +73,15 @@ impl Census {
         sum
     }
 
-    /// By how much each item's total has risen. Totals can pass 2^53, so only differences become floats.
+    /// By how much each item's total has risen, if it has changed. Totals can pass 2^53, so only differences become floats.
     pub fn items_gained_since(&self, before: &Census) -> Sums {
         let total = |census: &Census, item| census.items.get(item).copied().unwrap_or(0);
         let gain = |item| (total(self, item) - total(before, item)) as f64;
         let items = self.items.keys().chain(before.items.keys());
-        items.map(|item| (String::from_utf8_lossy(item).into_owned(), gain(item))).collect()
+        items
+            .map(|item| (String::from_utf8_lossy(item).into_owned(), gain(item)))
+            .filter(|(_, gain)| *gain != 0.0)
+            .collect()
     }
 }
 
@@ -87,7 +91,8 @@ fn reads<'a>(ids: impl Iterator<Item = &'a Name>) -> impl Iterator<Item = Result
 
 /// Makes this lane's share of the objects.
 pub async fn fill(lane: &mut Lane, progress: &ProgressBar) -> Result<Census> {
-    let Lane { place, workload, client, ids } = lane;
+    let Lane { place, workload, clients, ids } = lane;
+    let client = &clients[0];
     let mut census = Census::new(&workload.outline.streams);
     let mut existing: Map<Name, Option<Name>> = Map::default();
     let creates = (place.lane as u64 + 1..=place.objects).step_by(place.lanes).map(|number| {
@@ -121,7 +126,7 @@ pub async fn fill(lane: &mut Lane, progress: &ProgressBar) -> Result<Census> {
 /// Reads this lane's objects back, fresh.
 pub async fn recount(lane: &Lane, progress: &ProgressBar) -> Result<Census> {
     let mut census = Census::new(&lane.workload.outline.streams);
-    bulk(&lane.client, reads(lane.ids.iter()), |call, outcome| {
+    bulk(&lane.clients[0], reads(lane.ids.iter()), |call, outcome| {
         match outcome {
             Ok(Reply::Object(found)) => {
                 census.count(&found.id, &found.state, &found.items, progress);

@@ -6,11 +6,13 @@ use lanternfall_client::{Client, ClusterFile};
 use lanternfall_model::Name;
 use std::{path::Path, pin::Pin};
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
 
 pub struct Lane {
     pub place: Place,
     pub workload: Workload,
-    pub client: Client,
+    /// The first also fills, follows and audits. The others join it for the load alone.
+    pub clients: Vec<Client>,
     /// The objects that this lane filled in, and will audit.
     pub ids: Vec<Name>,
 }
@@ -43,7 +45,7 @@ impl Lanes {
                             while let Some(step) = steps.recv().await {
                                 step(&mut lane).await;
                             }
-                            lane.client.close().await;
+                            JoinSet::from_iter(lane.clients.into_iter().map(Client::close)).join_all().await;
                         }
                     }
                 })
@@ -87,6 +89,6 @@ async fn gather<T>(results: Vec<oneshot::Receiver<Result<T>>>) -> Result<Vec<T>>
 impl Lane {
     async fn new(folder: &Path, cluster: &ClusterFile, place: Place) -> Result<Lane> {
         let workload = Workload::load(folder, place.clone())?;
-        Ok(Lane { place, workload, client: Client::connect(cluster).await?, ids: Vec::new() })
+        Ok(Lane { place, workload, clients: vec![Client::connect(cluster).await?], ids: Vec::new() })
     }
 }

@@ -32,7 +32,7 @@ const BRIEF: [&str; 14] = [
     "p99_ms",
 ];
 
-/// Only `tally` and `client_cpu_s` are a part's own. The rest is the same in every part of a run.
+/// Only `clients`, `tally` and `client_cpu_s` are a part's own. The rest is the same in every part of a run.
 #[derive(Serialize, Deserialize)]
 pub struct Report {
     pub(crate) run: u32,
@@ -40,6 +40,11 @@ pub struct Report {
     pub(crate) workload: String,
     pub(crate) objects: u64,
     pub(crate) reused_objects: u64,
+    pub(crate) scripts: usize,
+    pub(crate) creators: Option<u64>,
+    pub(crate) clients: usize,
+    /// The first part's, which deploys.
+    pub(crate) deploy_s: f64,
     pub(crate) fill_s: f64,
     pub(crate) began_unix_ms: u64,
     pub(crate) rate: f64,
@@ -82,6 +87,7 @@ impl Report {
         for part in parts {
             ensure!(part.run == whole.run, "the parts are from different runs");
             whole.tally.add(&part.tally);
+            whole.clients += part.clients;
             whole.client_cpu_s += part.client_cpu_s;
         }
         let count = whole.part.count;
@@ -182,6 +188,10 @@ impl Report {
             "workload": self.workload,
             "objects": self.objects,
             "reused_objects": self.reused_objects,
+            "scripts": self.scripts,
+            "creators": self.creators,
+            "clients": self.clients,
+            "deploy_s": rounded(self.deploy_s),
             "fill_s": rounded(self.fill_s),
             "began_unix_ms": self.began_unix_ms,
             "rate": self.rate,
@@ -288,6 +298,8 @@ impl fmt::Display for Report {
             ("replica age, p99", or_unknown(self.replica_age_p99_ms().map(|ms| format!("at most {ms} ms")))),
             ("peer frames per node-second", count(self.per_node_s("frames_sent"))),
             ("packets per machine-second", count(self.packets_per_machine_s())),
+            ("clients", HumanCount(self.clients as u64).to_string()),
+            ("deploy", format!("{:.1} s, for {} scripts", self.deploy_s, HumanCount(self.scripts as u64))),
             ("fill", format!("{fill_s:.1} s, with {} objects already there", HumanCount(self.reused_objects))),
         ];
         for (name, figure) in figures {

@@ -3,29 +3,36 @@
 use crate::audit::Auditor;
 use crate::bystanders::Bystanders;
 use crate::census::{self, Census};
+use crate::creators::{self, Creators};
 use crate::drive::{Schedule, drive};
-use crate::lanes::{self, Lanes};
+use crate::lanes::{self, Lane, Lanes};
 use crate::meeting::{Meeting, Sums};
 use crate::metrics::{self, Scraper};
 use crate::report::{EVENTS_HANDLED, Report};
+use crate::sessions;
 use crate::tally::Tally;
-use crate::workload::{self, Outline, Place};
+use crate::workload::{self, Outline, Place, Scripts};
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use lanternfall_client::{Client, ClusterFile};
+use lanternfall_client::{Call, Client, ClusterFile};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 const DEFAULT_WARM_UP_S: f64 = 2.0;
 /// What one lane sends with room to spare.
 const RATE_PER_LANE: f64 = 60_000.0;
+/// The same, if the lane has many clients, whose requests share few packets.
+const RATE_PER_LANE_OF_CLIENTS: f64 = 15_000.0;
+const FEW_CLIENTS: usize = 16;
 /// A busy lane sends this often, and a quiet one sends each request when it is due.
 const BUSY_BATCH_MS: f64 = 1.0;
 const BUSY_RATE: f64 = 50_000.0;
 const DEPLOYS_AT_ONCE: usize = 200;
+const DEPLOY_TIMEOUT_MS: u32 = 30_000;
 
 /// Which of several driver processes this is.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,6 +62,9 @@ pub struct Settings {
     pub variant: Option<String>,
     pub objects: Option<u64>,
     /// Of all parts together.
+    pub clients: Option<usize>,
+    pub creators: Option<u64>,
+    /// Of all parts together.
     pub rate: f64,
     pub surge: f64,
     pub seconds: f64,
@@ -69,10 +79,20 @@ pub struct Settings {
 }
 
 impl Settings {
-    fn threads(&self) -> usize {
+    /// This part's threads, and its clients, of which each thread has at least one.
+    fn threads_and_clients(&self, outline: &Outline) -> Result<(usize, usize)> {
+        let clients = self.clients.or(outline.clients).map(|all| share_of(all, self.part.index, self.part.count));
+        let per_lane =
+            if clients.is_some_and(|it| it > FEW_CLIENTS) { RATE_PER_LANE_OF_CLIENTS } else { RATE_PER_LANE };
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let needed = (self.rate * self.surge / self.part.count as f64 / RATE_PER_LANE).ceil() as usize;
-        self.threads.unwrap_or(needed.clamp(1, cores))
+        let needed = (self.rate * self.surge / self.part.count as f64 / per_lane).ceil() as usize;
+        let threads = self.threads.unwrap_or(needed.min(cores).min(clients.unwrap_or(cores)).max(1));
+        let clients = clients.unwrap_or(threads);
+        ensure!(
+            self.clients.is_none() || clients >= threads,
+            "--clients must give every thread of every part a client"
+        );
+        Ok((threads, clients.max(threads)))
     }
 
     fn schedule(&self, outline: &Outline) -> Schedule {
@@ -81,6 +101,11 @@ impl Settings {
         let end_ms = warm_ms + self.seconds * 1000.0;
         Schedule { start: Instant::now(), warm_ms, end_ms, batch_ms, timeout_ms: self.timeout_ms, surge: self.surge }
     }
+}
+
+/// What one of `takers` gets of `all`, when they are dealt out as evenly as can be.
+fn share_of(all: usize, taker: usize, takers: usize) -> usize {
+    all / takers + usize::from(taker < all % takers)
 }
 
 pub fn run(settings: &Settings) -> Result<Report> {
@@ -96,27 +121,37 @@ async fn conduct(settings: &Settings) -> Result<Report> {
         name = format!("{name} ({variant})");
     }
     let objects = settings.objects.or(outline.objects).context("this workload needs --objects")?;
+    let (threads, clients) = settings.threads_and_clients(&outline)?;
+    let scripts = Arc::new(workload::scripts(folder, objects, variant.as_deref())?);
+    let creators = Arc::new(Creators::new(settings.creators.or(outline.creators(&scripts)), &scripts));
     let client = Client::connect(cluster).await?;
     let map = client.map();
     let bystanders = settings.apart.map(|node| Bystanders::to_machine_of(node, map.clone())).transpose()?;
 
     // Each part takes every Nth lane, so parts may have different numbers of threads.
-    let threads = settings.threads();
     let places = (0..threads).map(|thread| {
         let (lane, lanes) = (part.index + part.count * thread, part.count * threads);
-        Place { objects, rate: *rate, seed: *seed, variant: variant.clone(), lane, lanes, map: map.clone() }
+        let (variant, creators, map) = (variant.clone(), creators.clone(), map.clone());
+        Place { objects, rate: *rate, seed: *seed, variant, lane, lanes, creators, map }
     });
     let lanes = Lanes::start(folder, cluster, places).await?;
     lanes.each(async |lane| lane.workload.setup()).await?;
-    if part.index == 0 {
-        deploy(&client, folder, objects).await?;
-    }
+    let (script_count, began) = (scripts.len(), Instant::now());
+    lanes.each(async move |lane| if lane.place.lane == 0 { deploy(lane, &scripts).await } else { Ok(()) }).await?;
+    let deploy_s = began.elapsed().as_secs_f64();
     let scraper = Scraper::new(cluster, &map, *part)?;
     let meeting = Meeting::join(&client, &name, *part).await?;
 
     let (share, began) = (objects.div_ceil(part.count as u64), Instant::now());
     let progress = progress_bar("filling", share, "objects");
     let before = Census::sum(lanes.each(async move |lane| census::fill(lane, &progress).await).await?);
+    let (file, parts) = (cluster.clone(), part.count);
+    let connecting = lanes.each(async move |lane| {
+        let more = share_of(clients, lane.place.lane / parts, threads) - lane.clients.len();
+        lane.clients.extend(sessions::connect(&file, more).await?);
+        Ok(())
+    });
+    connecting.await?;
     // The handshakes must not fall in the timed part.
     scraper.read(Instant::now(), Duration::ZERO).await;
     let filled = [("reused".into(), before.reused as f64), ("objects".into(), objects as f64)];
@@ -147,6 +182,10 @@ async fn conduct(settings: &Settings) -> Result<Report> {
         workload: name,
         objects,
         reused_objects: filled["reused"] as u64,
+        scripts: script_count,
+        creators: creators.count(),
+        clients,
+        deploy_s,
         fill_s,
         began_unix_ms,
         rate: *rate,
@@ -161,13 +200,15 @@ async fn conduct(settings: &Settings) -> Result<Report> {
     })
 }
 
-async fn deploy(client: &Client, folder: &Path, objects: u64) -> Result<()> {
-    let client = client.with_timeout(Duration::from_secs(30));
-    let scripts = Vec::from_iter(workload::scripts(folder, objects)?);
-    for scripts in scripts.chunks(DEPLOYS_AT_ONCE) {
-        let deploys = Vec::from_iter(scripts.iter().map(|(name, source)| (name, client.deploy(name, source))));
-        for (name, deployed) in deploys {
+async fn deploy(lane: &Lane, scripts: &Scripts) -> Result<()> {
+    let client = &lane.clients[0];
+    let progress = progress_bar("deploying", scripts.len() as u64, "scripts");
+    for calls in creators::deploys(&lane.workload, &lane.place, scripts)?.chunks(DEPLOYS_AT_ONCE) {
+        let send = |call: &Call| client.request(call.clone().timeout_ms(DEPLOY_TIMEOUT_MS));
+        for (call, deployed) in calls.iter().zip(Vec::from_iter(calls.iter().map(send))) {
+            let name = call.object.rsplit('/').next().unwrap_or_default();
             deployed.await.with_context(|| format!("cannot deploy {name}.luau"))?;
+            progress.inc(1);
         }
     }
     Ok(())

@@ -1,15 +1,16 @@
 //! A workload folder, loaded into one Luau state.
 
 use crate::convert::{items, name, optional_name, pack, unpack};
+use crate::creators::Creators;
 use anyhow::{Context, Result, bail, ensure};
 use lanternfall_model::protocol::{Create, ObjectView, Op, Outcome, Reply, Write};
 use lanternfall_model::source::{Bundler, module_file, modules};
-use lanternfall_model::{Name, Offer, Packed, ShardMap};
-use mlua::{Function, Lua, LuaString, Table, Value};
+use lanternfall_model::{Name, Offer, Packed, Set, ShardMap};
+use mlua::{Either, Function, Lua, LuaString, Table, Value};
 use rand::{SeedableRng, rngs::SmallRng};
 use rand_distr::{Distribution, Zipf};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, path::Path, sync::Arc};
+use std::{collections::BTreeMap, num::NonZeroU64, path::Path, sync::Arc};
 
 const MAIN_FILE: &str = "workload.luau";
 
@@ -29,8 +30,8 @@ pub struct Stream {
     pub pace: Pace,
     /// Left out of the totals and the limits, except for its wrong answers.
     pub background: bool,
-    /// A field whose sum over all objects rises by one for each request that is applied.
-    pub counted_in: Option<String>,
+    /// Fields whose sums over all objects rise for each request that is applied, and by how much.
+    pub counted_in: BTreeMap<String, f64>,
     /// How many of each kind of item such a request mints. A burn counts below zero.
     pub mints: BTreeMap<String, f64>,
 }
@@ -40,6 +41,8 @@ pub struct Stream {
 pub struct Outline {
     pub streams: Vec<Stream>,
     pub objects: Option<u64>,
+    pub clients: Option<usize>,
+    pub scripts_per_creator: Option<NonZeroU64>,
     pub warm_up_s: Option<f64>,
     pub variants: Vec<String>,
     has_audit: bool,
@@ -55,14 +58,19 @@ pub struct Place {
     /// From 0.
     pub lane: usize,
     pub lanes: usize,
+    pub creators: Arc<Creators>,
     pub map: Arc<ShardMap>,
 }
+
+/// Sources by name.
+pub type Scripts = BTreeMap<String, String>;
 
 /// Says what was wrong, if anything was.
 pub type Verdict = Option<String>;
 
 pub struct Workload {
     pub outline: Outline,
+    creators: Arc<Creators>,
     bridge: Table,
     object: Function,
     request: Function,
@@ -79,10 +87,10 @@ fn read_source(path: &Path) -> Result<String> {
 }
 
 /// The names and sources of the creator scripts in a workload's folder, and of those that it generates.
-pub fn scripts(folder: &Path, objects: u64) -> Result<BTreeMap<String, String>> {
+pub fn scripts(folder: &Path, objects: u64, variant: Option<&str>) -> Result<Scripts> {
     let (_lua, workload) = evaluate(folder, 0)?;
     let mut scripts = match workload.get::<Option<Function>>("scripts")? {
-        Some(generate) => generate.call(objects).context("the workload's `scripts` failed")?,
+        Some(generate) => generate.call((objects, variant)).context("the workload's `scripts` failed")?,
         None => BTreeMap::new(),
     };
     for entry in std::fs::read_dir(folder)? {
@@ -92,7 +100,7 @@ pub fn scripts(folder: &Path, objects: u64) -> Result<BTreeMap<String, String>> 
             scripts.insert(name.to_owned(), with_modules(folder, name, &read_source(&path)?)?);
         }
     }
-    let required = Vec::from_iter(scripts.values().flat_map(|bundle| modules(bundle)).map(|(name, _)| name.to_owned()));
+    let required = Set::from_iter(scripts.values().flat_map(|bundle| modules(bundle)).map(|(name, _)| name.to_owned()));
     scripts.retain(|name, _| !required.contains(name));
     Ok(scripts)
 }
@@ -140,11 +148,21 @@ impl Stream {
             _ => bail!("stream {name:?} needs `request` and one of `share` and `hz`, or else `follow` and `due_ms`"),
         };
         let mints = table.get::<Option<_>>("mints")?.unwrap_or_default();
-        Ok(Stream { name, pace, background: table.get("background")?, counted_in: table.get("counted_in")?, mints })
+        let counted_in = match table.get::<Option<Either<String, _>>>("counted_in")? {
+            Some(Either::Left(field)) => [(field, 1.0)].into(),
+            Some(Either::Right(fields)) => fields,
+            None => BTreeMap::new(),
+        };
+        Ok(Stream { name, pace, background: table.get("background")?, counted_in, mints })
     }
 }
 
 impl Outline {
+    /// How many creators a world of these scripts has, unless `--creators` says otherwise.
+    pub fn creators(&self, scripts: &Scripts) -> Option<u64> {
+        self.scripts_per_creator.map(|each| (scripts.len() as u64).div_ceil(each.get()))
+    }
+
     pub fn read(folder: &Path) -> Result<Outline> {
         let (_lua, workload) = evaluate(folder, 0)?;
         Outline::of(&workload)
@@ -163,6 +181,8 @@ impl Outline {
             streams,
             variants,
             objects: workload.get("objects")?,
+            clients: workload.get("clients")?,
+            scripts_per_creator: workload.get::<Option<u64>>("scripts_per_creator")?.and_then(NonZeroU64::new),
             warm_up_s: workload.get("warm_up_s")?,
             has_audit,
         })
@@ -174,6 +194,7 @@ fn context(lua: &Lua, place: Place, seed: u64) -> mlua::Result<Table> {
     ctx.set("n", place.objects)?;
     ctx.set("rate", place.rate)?;
     ctx.set("variant", place.variant)?;
+    ctx.set("creators", place.creators.count())?;
     ctx.set("t_ms", 0)?;
     ctx.set("lane", place.lane + 1)?;
     ctx.set("lanes", place.lanes)?;
@@ -197,6 +218,7 @@ impl Workload {
     pub fn load(folder: &Path, place: Place) -> Result<Workload> {
         let seed = place.seed.wrapping_mul(1_000_003).wrapping_add(place.lane as u64);
         let (lua, workload) = evaluate(folder, seed)?;
+        let creators = place.creators.clone();
         let ctx = context(&lua, place, seed)?;
         let bridge: Table = lua.load(include_str!("bridge.luau")).set_name("=bench").call((&workload, ctx))?;
         Ok(Workload {
@@ -207,6 +229,7 @@ impl Workload {
             failed: bridge.get("failed")?,
             emitted: bridge.get("emitted")?,
             audit: bridge.get("audit")?,
+            creators,
             bridge,
             lua,
         })
@@ -220,7 +243,9 @@ impl Workload {
     pub fn object(&self, number: u64) -> mlua::Result<(Name, Create)> {
         let (id, script, creator, state, held): (LuaString, _, _, Value, Value) = self.object.call(number)?;
         let (script, creator) = (optional_name(script)?, optional_name(creator)?);
-        Ok((name(&id)?, Create { script, creator, state: pack(&state)?, items: items(&held)? }))
+        let (id, mut create) = (name(&id)?, Create { script, creator, state: pack(&state)?, items: items(&held)? });
+        self.creators.deal(number, &id, &mut create);
+        Ok((id, create))
     }
 
     /// Makes a request, which `check` finds again by its slot.

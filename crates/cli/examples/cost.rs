@@ -4,12 +4,14 @@
 //! Usage: `cost FOLDER RATE OBJECTS WARM_UP_MS MEASURED_MS`
 
 use anyhow::{Result, bail, ensure};
-use lanternfall_bench::workload::{self, Pace, Place, Workload};
+use lanternfall_bench::creators::{self, Creators};
+use lanternfall_bench::workload::{self, Outline, Pace, Place, Workload};
 use lanternfall_client::Call;
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{MS, Principal};
 use lanternfall_sim::cluster::{Cluster, Setup};
 use std::path::Path;
+use std::sync::Arc;
 
 #[path = "../src/memory/recent_first.rs"]
 mod recent_first;
@@ -76,15 +78,22 @@ fn main() -> Result<()> {
     let (folder, rate, objects) = (Path::new(folder), rate.parse()?, objects.parse()?);
     let setup = Setup { snapshot_after_bytes: 64 << 20, checks_contract: false, ..Setup::on_machines(8, 4, 4) };
     let mut load = Load { cluster: Cluster::ready(setup), lanes: Vec::new(), rate, now_ms: 0 };
-    for (name, source) in workload::scripts(folder, objects)? {
-        load.cluster.deploy(&name, &source)?;
-    }
+    let scripts = workload::scripts(folder, objects, None)?;
+    let creators = Arc::new(Creators::new(Outline::read(folder)?.creators(&scripts), &scripts));
     for lane in 0..LANES {
-        let map = load.cluster.map().clone();
-        let place = Place { objects, rate: rate * SHARE_ONLINE, seed: 1, variant: None, lane, lanes: LANES, map };
-        let workload = Workload::load(folder, place)?;
+        let (map, creators) = (load.cluster.map().clone(), creators.clone());
+        let place =
+            Place { objects, rate: rate * SHARE_ONLINE, seed: 1, variant: None, lane, lanes: LANES, creators, map };
+        let workload = Workload::load(folder, place.clone())?;
         workload.setup()?;
-        load.lanes.push((workload, load.cluster.add_client(Principal::operator(), false)));
+        let client = load.cluster.add_client(Principal::operator(), false);
+        if lane == 0 {
+            for deploy in creators::deploys(&workload, &place, &scripts)? {
+                let request = load.cluster.submit(client, deploy);
+                load.cluster.wait(request)?;
+            }
+        }
+        load.lanes.push((workload, client));
     }
     load.fill(objects)?;
     load.drive(warm_up_ms.parse()?)?;

@@ -24,6 +24,12 @@ pub struct Args {
     /// How many objects the world has [default: the workload's own]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..1 << 32))]
     objects: Option<u64>,
+    /// Spread the load over this many sessions, from all parts together [default: the workload's own, or one a thread]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    clients: Option<u16>,
+    /// Deal the objects and scripts out to this many creators [default: the workload's own]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..1 << 32))]
+    creators: Option<u64>,
     /// Requests a second, from all parts together
     #[arg(long, value_name = "R", default_value_t = 10_000.0, value_parser = between(0.0, 1e9))]
     rate: f64,
@@ -42,7 +48,7 @@ pub struct Args {
     /// Be one of N drivers, which start together. `bench merge` joins their --json lines
     #[arg(long, value_name = "I/N", default_value = "1/1")]
     part: Part,
-    /// Driver threads [default: one for each 60,000 requests a second]
+    /// Driver threads [default: one for each 60,000 requests a second, or 15,000 with many clients]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
     /// How long requests wait to share frames. It counts as latency [default: 0 at light load, up to 1]
@@ -85,6 +91,8 @@ fn between(least: f64, most: f64) -> impl Fn(&str) -> Result<f64, String> + Clon
 }
 
 pub fn run(args: Args) -> Result<()> {
+    // Each client has two connections.
+    lanternfall_server::raise_open_files()?;
     let report = match args.merge {
         Some(Merge::Merge { files }) => merge(&files)?,
         None => lanternfall_bench::run(&Settings {
@@ -92,6 +100,8 @@ pub fn run(args: Args) -> Result<()> {
             cluster: ClusterFile::read(args.cluster)?,
             variant: args.variant,
             objects: args.objects,
+            clients: args.clients.map(usize::from),
+            creators: args.creators,
             rate: args.rate,
             surge: args.surge,
             seconds: args.seconds,

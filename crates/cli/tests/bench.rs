@@ -54,9 +54,7 @@ fn assert_right(report: &Value) {
 
 const SMALL: &str = "--rate 300 --seconds 1 --warm-up 0.2";
 
-#[test]
-fn every_workload_is_answered_rightly_on_one_cluster_and_again() {
-    let cluster = Cluster::start(5);
+fn run_every_workload(cluster: &Cluster, options: &str) {
     for name in [
         "world",
         "town",
@@ -74,16 +72,108 @@ fn every_workload_is_answered_rightly_on_one_cluster_and_again() {
         "plain-loop",
         "many-scripts",
         "concert",
+        "city",
     ] {
-        let objects = if matches!(name, "concert" | "many-scripts") { 100 } else { 2_000 };
-        let report = run(&cluster, &shipped(name), &format!("{SMALL} --objects {objects}"));
+        let objects = match name {
+            "concert" | "many-scripts" => 100,
+            "city" => 2_100,
+            _ => 2_000,
+        };
+        let report = run(cluster, &shipped(name), &format!("{SMALL} --objects {objects} {options}"));
         assert_right(&report);
         assert_eq!(report["reused_objects"], 0, "{name}");
     }
-    for (name, objects) in [("world", 2_000), ("concert", 100)] {
+}
+
+#[test]
+fn every_workload_is_answered_rightly_from_many_clients_and_for_many_creators() {
+    run_every_workload(&Cluster::start(5), "--clients 12 --creators 30");
+}
+
+#[test]
+fn every_workload_is_answered_rightly_on_one_cluster_and_again() {
+    let cluster = Cluster::start(5);
+    run_every_workload(&cluster, "");
+    for (name, objects) in [("world", 2_000), ("concert", 100), ("city", 2_100)] {
         let again = run(&cluster, &shipped(name), &format!("{SMALL} --objects {objects} --threads 2"));
         assert_right(&again);
         assert_eq!(again["reused_objects"], objects);
+    }
+}
+
+#[test]
+fn a_script_is_deployed_by_the_one_creator_whose_objects_run_it() {
+    let cluster = Cluster::start(4);
+    let folder = cluster.dir().join("shops");
+    fs::create_dir(&folder).unwrap();
+    let workload = "return {
+        objects = 8,
+        scripts = function() return { shop0 = 'return {}', shop1 = 'return {}', shop2 = 'return {}', shop3 = 'return {}' } end,
+        object = function(i) return { id = `street{i}:shop`, script = `shop{i % 4}` } end,
+        streams = {},
+    }";
+    fs::write(folder.join("workload.luau"), workload).unwrap();
+    assert_eq!(run(&cluster, &folder, "--seconds 0.1 --warm-up 0 --creators 2")["creators"], 2);
+
+    let status = |path: &str| cluster.request(1, "GET", path, &[], "").0;
+    for (street, script, creator, other) in [(4, 0, 1, 2), (1, 1, 1, 2), (6, 2, 2, 1), (7, 3, 2, 1)] {
+        let shop = cluster.ok(1, "GET", &format!("/v1/objects/street{street}:shop"), "");
+        assert_eq!(shop["creator"], format!("creator-{creator}"));
+        let paths = [format!("?creator=creator-{creator}"), format!("?creator=creator-{other}"), String::new()];
+        assert_eq!(paths.map(|whose| status(&format!("/v1/scripts/shop{script}{whose}"))), [200, 404, 404]);
+    }
+}
+
+#[test]
+fn each_client_is_a_session_that_the_cluster_sees() {
+    let cluster = Cluster::start(4);
+    let connections = || -> f64 {
+        let pages = (1..=4).map(|node| cluster.ok(node, "GET", "/metrics", ""));
+        let count = |page: Value| {
+            page.as_str()?
+                .lines()
+                .find_map(|line| line.strip_prefix("lanternfall_switch_clients ")?.parse::<f64>().ok())
+        };
+        pages.filter_map(count).sum()
+    };
+    let before = connections();
+    let options = "--objects 220 --rate 100 --seconds 5 --warm-up 0 --clients 25 --threads 2";
+    let running = bench(&cluster, &shipped("market"), options).spawn().unwrap();
+    // A client links to two machines.
+    cluster::wait_for("the clients", || (connections() >= before + 50.0).then_some(()));
+    let report = report(running);
+    assert_right(&report);
+    assert_eq!(report["clients"], 25);
+
+    let message = refusal(&mut bench(&cluster, &shipped("market"), "--clients 2 --threads 3"));
+    assert!(message.contains("--clients must give every thread"), "{message}");
+}
+
+/// Runs a copy of the small city with one line of one file changed.
+fn run_broken_city(file: &str, line: &str, broken: &str) -> Value {
+    let cluster = Cluster::start(4);
+    let workloads = cluster.dir().join("workloads");
+    assert!(Command::new("cp").arg("-r").arg(shipped("")).arg(&workloads).status().unwrap().success());
+    let (city, source) = (workloads.join("city"), fs::read_to_string(shipped("city").join(file)).unwrap());
+    assert!(source.contains(line), "{line}");
+    fs::write(city.join(file), source.replace(line, broken)).unwrap();
+    run(&cluster, &city, "--objects 2100 --rate 600 --seconds 1 --warm-up 0 --clients 4")
+}
+
+#[test]
+fn the_city_notices_watches_and_listens_that_do_not_follow() {
+    let report = run_broken_city("plan/families.luau", "(self.state.source, ", "(self.id, ");
+    let problems = report["problems"].to_string();
+    for field in ["pulls_seen", "issues_seen", "moves_seen"] {
+        assert!(problems.contains(&format!("`{field}` rose by 0")), "{problems}");
+    }
+}
+
+#[test]
+fn the_city_notices_objects_that_run_another_script_of_their_family() {
+    let report = run_broken_city("plan/districts.luau", "authors.write(seed, ", "authors.write(seed + 64, ");
+    for stream in ["read", "party", "cold-read", "door", "own-state", "call", "two-deep"] {
+        assert_ne!(report["streams"][stream]["wrong"], 0, "{stream}");
     }
 }
 

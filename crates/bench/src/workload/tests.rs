@@ -2,9 +2,15 @@
 
 use super::*;
 use lanternfall_model::{Map, NodeId, NodeInfo, Set, region_of};
+use std::path::PathBuf;
+
+mod city;
 
 fn load(name: &str, objects: u64, rate: f64) -> (Workload, Arc<ShardMap>) {
-    load_at(name, Place { objects, rate, seed: 1, variant: None, lane: 0, lanes: 1, map: map_of(5) })
+    load_at(
+        name,
+        Place { objects, rate, seed: 1, variant: None, lane: 0, lanes: 1, creators: Arc::default(), map: map_of(5) },
+    )
 }
 
 fn map_of(nodes: NodeId) -> Arc<ShardMap> {
@@ -19,10 +25,13 @@ fn map_of(nodes: NodeId) -> Arc<ShardMap> {
     Arc::new(ShardMap::founding((1..=nodes).map(node).collect(), 3))
 }
 
+fn folder_of(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads").join(name)
+}
+
 fn load_at(name: &str, place: Place) -> (Workload, Arc<ShardMap>) {
     let map = place.map.clone();
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads").join(name);
-    let workload = Workload::load(&folder, place).unwrap();
+    let workload = Workload::load(&folder_of(name), place).unwrap();
     workload.setup().unwrap();
     (workload, map)
 }
@@ -67,7 +76,7 @@ fn every_request_goes_to_an_object_that_the_workload_made() {
 
 #[test]
 fn avatars_are_never_on_their_objects_node() {
-    for name in ["world", "market", "hot-stall", "smith", "limited-stall", "cold", "key-check", "hostile"] {
+    for name in ["world", "market", "hot-stall", "smith", "limited-stall", "cold", "key-check", "hostile", "city"] {
         let (workload, map) = load(name, 5_000, 1_000.0);
         for _ in 0..2_000 {
             let (to, avatar) = draw(&workload, 0.0);
@@ -98,7 +107,16 @@ fn the_world_has_the_standard_shares_and_crowds() {
 #[test]
 fn a_near_lane_sends_its_events_to_its_own_nodes() {
     let nodes_reached = |variant| {
-        let place = Place { objects: 50_000, rate: 1_000.0, seed: 1, variant, lane: 0, lanes: 2, map: map_of(8) };
+        let place = Place {
+            objects: 50_000,
+            rate: 1_000.0,
+            seed: 1,
+            variant,
+            lane: 0,
+            lanes: 2,
+            creators: Arc::default(),
+            map: map_of(8),
+        };
         let (workload, map) = load_at("world", place);
         (0..5_000).map(|_| map.shard_of(&draw(&workload, 0.0).0).members[0]).collect::<Set<_>>().len()
     };
@@ -118,6 +136,21 @@ fn avatars_move_on_every_twenty_seconds() {
     };
     assert!((0.4..0.6).contains(&moved_share(places(10_000.0))));
     assert!(moved_share(places(20_000.0)) > 0.95);
+}
+
+#[test]
+fn with_few_scripts_the_objects_are_dealt_to_every_creator_unless_they_need_the_operator() {
+    let creators = Arc::new(Creators::new(Some(100), &scripts(&folder_of("world"), 20_000, None).unwrap()));
+    let place =
+        Place { objects: 20_000, rate: 1e3, seed: 1, variant: None, lane: 0, lanes: 1, creators, map: map_of(5) };
+    let (workload, _) = load_at("world", place);
+    let mut counts = Map::<Name, u32>::default();
+    for (id, create) in (1..=20_000).map(|number| workload.object(number).unwrap()) {
+        assert_eq!(create.creator.is_none(), id.starts_with("walker-") || id.contains(":bell-"), "{id}");
+        create.creator.into_iter().for_each(|creator| *counts.entry(creator).or_default() += 1);
+    }
+    assert_eq!(counts.len(), 100);
+    assert!(counts.values().all(|count| (125..=140).contains(count)), "{counts:?}");
 }
 
 #[test]
