@@ -570,3 +570,14 @@ This has yet to be judged by a reader who did not write it.
 | Test | Change | Why |
 |---|---|---|
 | `the small simulator is greeted, buys, and loses its avatar`, in the TypeScript client's `manual.test.js` | Moved to `tests/engines/test_package.py`, which requires the same three lines | The page now has the operator's steps as commands, and five programs. Each is run from the unpacked package, three times in a row. |
+## Waits for room in 0.4.0
+
+These stories of `crates/sim/tests/stories/room.rs` asked for a refusal where a handler now waits and finishes. See bugs [2400](bugs/2400-refused-call-is-passed.md), [4400](bugs/4400-branch-without-room.md) and [6102](bugs/6102-anothers-full-share-ends-a-paid-handler.md).
+
+| Story | It asked for | It asks for |
+|---|---|---|
+| `a_refused_write_is_made_again_but_never_after_a_rivals…` | A half-way end of a write with 100 ms | Its success, with the rival's write last |
+| `a_handler_whose_calls_side_by_side_all_lack_room…` | `limit`, with nothing done | Its success once there is room |
+| `a_starts_callee_waits_for_room…`, with two branches | That neither call is made | That both are, once |
+| The failed trade of `an_event_whose_other_actions_change_nothing…` | `limit`, with nothing done | Its success, in `a_call_beside_a_trade_waits…` |
+| The strangers of `a_refusal_by_the_target_is_not_waited_out…`, and `a_strangers_lack_of_room_is_not_waited_out…` | A half-way end | A whole one, in `a_paid_handler_waits_for_room_in_another_creators_share`, and a bound on the wait |

@@ -371,7 +371,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [2407](2407-one-object-fills-a-channel.md) | One object that answered no write stopped its creator's letters to its whole shard | Fixed |
 | [2408](2408-restored-calls-fill-the-keys.md) | Restored calls used up their creator's room for keys | Fixed |
 | [2409](2409-bounds-too-large-for-a-small-node.md) | Two bounds on what a creator can pin did not shrink with the node | Fixed |
-| [2400](2400-refused-call-is-passed.md) | A refused call is given up if a later letter lands first | Partly fixed |
+| [2400](2400-refused-call-is-passed.md) | A refused call is given up if a later letter lands first | Fixed |
 | [2410](2410-paid-handlers-that-cannot-wait.md) | Some paid handlers cannot wait for room | Fixed |
 | [2411](2411-restored-transfer-names-too-low-a-version.md) | A restored transfer's answer can name too low a version | Fixed |
 | [2412](2412-a-line-puts-off-other-calls-timeouts.md) | One object's line puts off the timeouts of calls to its neighbours | Fixed |
@@ -550,7 +550,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4503](4503-a-late-frame-passes-its-resent-event.md) | A late frame's event passed the resend of the one before it | Fixed |
 | [4504](4504-four-slips-of-deploy-and-the-libraries.md) | Four slips of `deploy` and the libraries | Fixed |
 | [4702](4702-a-timer-fires-early-on-a-busy-core.md) | A timer fired some milliseconds early on a busy core | Fixed |
-| [4400](4400-branch-without-room.md) | A branch of `world.all` with no room ended its handler half-way | Partly fixed |
+| [4400](4400-branch-without-room.md) | A branch of `world.all` with no room ended its handler half-way | Fixed |
 | [4401](4401-listed-failure-ends-a-paid-handler.md) | One listed failure ended a paid handler in a full shard | Fixed |
 | [4402](4402-start-without-room-elsewhere.md) | A paid call failed if its callee's start had found no room elsewhere | Fixed |
 | [4201](4201-a-restore-mixes-the-ages-of-history.md) | After a restore, new transfers pushed out recent rows of history before old ones | Fixed |
@@ -586,3 +586,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [6500](6500-a-quoted-key-pays-twice.md) | A key in quotes was another key, and `If-Match` was ignored | Fixed |
 | [6501](6501-a-base-urls-path-is-dropped.md) | Python and the console dropped the path of a base URL, and wrote to another world | Fixed |
 | [6502](6502-undefined-names-an-avatar.md) | TypeScript turned `undefined` into an id | Fixed |
+| [6102](6102-anothers-full-share-ends-a-paid-handler.md) | Another creator's full share ended a paid handler | Fixed |

@@ -2,6 +2,7 @@
 //!
 //! No other code compares formats to decide what to write. The release that raises the format again replaces these with its own.
 
+use crate::{Patience, Sender};
 use lanternfall_model::{Format, Formats};
 
 /// The format of version 0.3.0.
@@ -42,5 +43,16 @@ pub fn takes_frames_with_no_time(format: Format) -> bool {
 
 /// An owner of format 8 would not find a key that was sent in quotes and stored without them.
 pub fn keeps_quotes_of_keys(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
+/// Format 8 has only a sender's short form. A letter that would need the long one is refused for room, and made again.
+#[inline]
+pub fn storable_sender(sender: Sender, format: Format) -> Sender {
+    if format > PREVIOUS || sender.has_short_form() { sender } else { Sender { patience: Patience::Never, ..sender } }
+}
+
+/// Format 8 has no `Detail::PatientIfDrawn`.
+pub fn forgets_patience_if_drawn(format: Format) -> bool {
     format <= PREVIOUS
 }

@@ -209,7 +209,7 @@ impl Export<'_> {
 
     fn letter(&mut self, number: &u64, letter: &Arc<Letter>) {
         let Letter { session, sender, to, op, key, waiter } = Letter::clone(letter);
-        // With no `..`, a new field cannot be forgotten here. A restore has the last two from the handler that waits.
+        // With no `..`, a new field cannot be forgotten here. A restore has the last three from the handler that waits.
         let Sender {
             object: from,
             creator: from_creator,
@@ -218,7 +218,7 @@ impl Export<'_> {
             serial,
             is_exempt: _,
             may_retry: _,
-            is_patient: _,
+            patience: _,
         } = sender;
         let body = match op {
             Op::Event { name, args, avatar, offer } => {

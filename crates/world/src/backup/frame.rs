@@ -1,5 +1,6 @@
 //! A suspended handler as a backup has it, in this format and in the earlier ones.
 
+use crate::Patience;
 use crate::ledger::{Awaited, KeyClaim, Ledger, Progress, SPENT, SavedHandler, Start};
 use crate::tickets::{NO_TICKET, RUN_AGAIN, START_AGAIN};
 use bytes::Bytes;
@@ -15,6 +16,15 @@ const ORPHANED: u8 = 2;
 
 /// Marks the number of a dormant handler's letter as the one in the backup, until the letter is posted again.
 pub const UNLINKED: u64 = 1 << 63;
+/// Beside `UNLINKED`, one of these says the letter's patience, if the backup has that.
+const PATIENCE_MARKS: [(Patience, u64); 3] =
+    [(Patience::Never, 1 << 60), (Patience::IfDrawn, 1 << 61), (Patience::Always, 1 << 62)];
+
+/// Takes the mark of its patience off the number of a dormant handler's letter.
+pub fn split_patience(number: u64) -> (u64, Option<Patience>) {
+    let found = PATIENCE_MARKS.into_iter().find(|(_, mark)| number & mark != 0);
+    found.map_or((number, None), |(patience, mark)| (number & !mark, Some(patience)))
+}
 
 /// A suspended handler with nothing in it that names a shard, a session or a place in a log.
 #[derive(Serialize, Deserialize)]
@@ -73,10 +83,11 @@ impl HandlerFrame {
         };
         let is_awaited = origin.is_some();
         let (key, notes) = (origin.and_then(|origin| origin.key), notes.concat().into());
-        let serial = progress.serial.is_none().then(|| Serial::of(&event.object, Source::Handler(id)));
+        let serial = progress.serial.unwrap_or_else(|| Serial::of(&event.object, Source::Handler(id)));
+        let letters = progress.waits.iter().map(|wait| ledger.outbox.get(&wait.letter?));
+        let patiences = Vec::from_iter(letters.map(|letter| letter.map(|it| it.sender.patience)));
         let frame = HandlerFrame { event, depth, is_init, key, notes, progress };
-        wire::put(&mut bytes, &(frame, is_awaited, code.code_digest(), rank));
-        serial.iter().for_each(|serial| wire::put(&mut bytes, serial));
+        wire::put(&mut bytes, &(frame, is_awaited, code.code_digest(), rank, serial, patiences));
         bytes
     }
 
@@ -97,9 +108,13 @@ impl HandlerFrame {
         require(frame.event.object == *object, "the handler is another object's")?;
         require(frame.key.as_ref().is_none_or(|key| key.life_ms <= limits::COUNT_END), "a key lives too long")?;
         let mut tickets = Set::from_iter([START_AGAIN, RUN_AGAIN, NO_TICKET]);
+        // Those of its waits' letters. Versions up to 0.3.0 neither write nor read them.
+        let mut patiences = take_if_any::<Vec<Option<Patience>>>(bytes)?.into_iter().flatten();
         for wait in &mut frame.progress.waits {
+            let patience = patiences.next().flatten();
+            let mark = PATIENCE_MARKS.iter().find(|(it, _)| Some(*it) == patience).map_or(0, |(_, mark)| *mark);
             require(tickets.insert(wait.ticket), "a handler's waits are damaged")?;
-            wait.letter = wait.letter.map(|number| if number == SPENT { SPENT } else { number | UNLINKED });
+            wait.letter = wait.letter.map(|number| if number == SPENT { SPENT } else { number | UNLINKED | mark });
             if let Awaited::Trade { legs, .. } = &wait.on {
                 legs.check_saved()?;
             }

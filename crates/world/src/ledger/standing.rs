@@ -39,6 +39,8 @@ pub enum Detail {
     Serial(Serial),
     /// A patient call has begun it.
     Patient,
+    /// A call has begun it that is kept if it draws.
+    PatientIfDrawn,
 }
 
 impl Progress {

@@ -6,13 +6,13 @@
 //! It may be in the way of the letter that would make room. So once it has kept others waiting for ten minutes it is refused
 //! after all, and `running::refusals` takes over.
 
+use crate::Patience;
 use crate::context::Context;
 use crate::ledger::Origin;
 use crate::owner::Owner;
 use crate::owner::memory::shortage::PATIENCE_MS;
 use crate::owner::schedule::lanes::Source;
 use crate::request::{Caller, Job};
-use crate::{Patience, Sender};
 use lanternfall_model::{Cause, Error, MS, Micros, Name, SECOND, wire};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -23,8 +23,7 @@ const LONGEST_PAUSE: Micros = 5 * SECOND;
 pub struct Asked<'a> {
     pub origin: &'a Origin,
     pub object: &'a Name,
-    /// With its creator.
-    pub from: (&'a Name, &'a Name),
+    pub from: &'a Name,
     pub arrived: Micros,
     pub patience: Patience,
     pub has_drawn: bool,
@@ -33,13 +32,13 @@ pub struct Asked<'a> {
 impl Owner {
     /// Whether a letter sits this error out.
     pub(in crate::owner) fn is_waited_out(&self, letter: Asked, error: &Error, now: Micros) -> bool {
-        let Asked { origin, object, from: (sender, creator), arrived, patience, has_drawn } = letter;
+        let Asked { origin, object, from: sender, arrived, patience, has_drawn } = letter;
         if patience == Patience::Never || (patience == Patience::IfDrawn && !has_drawn) {
             return false;
         }
         let session = self.callers.sessions.by_id.get(&origin.session);
         let lane = self.schedule.lanes.id(object, Source::Object(sender));
-        matches!(error.cause(), Cause::NoRoom(short) if short == creator)
+        matches!(error.cause(), Cause::NoRoom(_))
             && !error.had_effect
             && session.is_some_and(|it| it.unheard.position(origin.seq).is_ok())
             && self.books.objects.get(object).is_some()
@@ -49,13 +48,12 @@ impl Owner {
     /// Gives the request back, unless it is to wait.
     pub(in crate::owner) fn unless_kept(&mut self, job: Job, error: &Error, cx: &Context) -> Option<Job> {
         if let Caller::Script { sender, .. } = &job.caller
-            && let Sender { object, creator, .. } = &**sender
             && let letter = (Asked {
                 origin: &job.origin,
                 object: &job.object,
-                from: (object, creator),
+                from: &sender.object,
                 arrived: job.arrived,
-                patience: sender.patience(),
+                patience: sender.patience,
                 has_drawn: job.has_drawn,
             })
             && self.is_waited_out(letter, error, cx.link.now)

@@ -43,8 +43,7 @@ enum Place {
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Who {
-    /// With whether its creator is its target's.
-    Letter(Asked, bool),
+    Letter(Asked),
     Request(Asked),
     Handler(u64),
 }
@@ -157,23 +156,16 @@ impl Owner {
 
     /// Only a write or a call has a depth.
     fn who(&self, in_line: &InLine) -> Who {
-        let (origin, kind, caller) = match in_line {
-            InLine::Request(job) if let Caller::Script { sender, .. } = &job.caller => {
-                let kind = self.books.objects.get(&job.object).map(|it| it.kind);
-                (&job.origin, kind, Some(&sender.creator).filter(|_| sender.depth > 0))
-            }
-            InLine::Request(job) => (&job.origin, None, None),
-            // Its object may be gone.
+        let (origin, depth) = match in_line {
+            InLine::Request(job) if let Caller::Script { sender, .. } = &job.caller => (&job.origin, sender.depth),
+            InLine::Request(job) => (&job.origin, 0),
             InLine::Handler(Handler { id, start, .. }) => {
                 let Some(origin) = &start.origin else { return Who::Handler(*id) };
-                (origin, Some(start.kind), start.event.from.as_ref().filter(|_| start.depth > 0).map(|it| &it.1))
+                (origin, start.depth)
             }
         };
         let asked = (origin.session, origin.seq, origin.key.as_ref().map(|key| key.hash));
-        match caller.zip(kind) {
-            Some((caller, kind)) => Who::Letter(asked, self.books.kinds[kind as usize].creator == *caller),
-            None => Who::Request(asked),
-        }
+        if depth > 0 { Who::Letter(asked) } else { Who::Request(asked) }
     }
 
     fn waiter(&self, place: Place, in_line: InLine) -> (Waiter, Option<u64>) {
@@ -226,14 +218,11 @@ impl Owner {
                 .deferred
                 .iter()
                 .flat_map(|it| it.calls())
-                .map(|seq| (Who::Letter((*id, seq, None), false), Queued::default()))
+                .map(|seq| (Who::Letter((*id, seq, None)), Queued::default()))
         });
         let mut by_channel = BTreeMap::<u64, BTreeMap<u64, Queued>>::new();
         for (who, word) in words.into_iter().chain(deferred) {
-            // Whoever fills its own share must not keep a stranger waiting by that.
-            if let Who::Letter((session, seq, key), is_own) = who
-                && (is_own || !word.lacks_room)
-            {
+            if let Who::Letter((session, seq, key)) = who {
                 let repeats = key.into_iter().flat_map(|key| self.callers.keys.repeats_of(key));
                 for (session, seq) in repeats.map(|it| (it.session, it.seq)).chain([(session, seq)]) {
                     let channel = sessions.channels_of_old.get(&(session, seq)).copied().unwrap_or(session);

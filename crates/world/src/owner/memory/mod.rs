@@ -2,7 +2,7 @@
 //!
 //! `quotas` bound one creator, and the `budget` shares the shard out among all. The ledger counts what is saved. The rooms
 //! above charge the rest to this room's pools: `waiting` for handlers and letters, and `bulk` for large requests. A refusal
-//! names the creator whose share is full (`shortage`), so that a handler can tell whether to wait for room.
+//! names the creator whose share is full (`shortage`), which tells a handler that it is worth waiting for room.
 
 pub mod budget;
 pub mod bulk;

@@ -20,6 +20,10 @@ pub fn short_creator(error: &Error) -> Option<&Name> {
     }
 }
 
+pub fn is_shortage(error: &Error) -> bool {
+    short_creator(error).is_some()
+}
+
 impl Owner {
     /// For one of a creator's quotas. Any of its objects can make room there, so a handler that must finish waits for that.
     #[inline]
@@ -35,8 +39,8 @@ impl Owner {
         }
     }
 
-    /// The runtime has refused work at this object. If that was for load, the error names the object's creator, whose own
-    /// handlers then make their write or call again.
+    /// The runtime has refused work at this object. If that was for load, the error names the object's creator, so that a
+    /// handler that must finish waits.
     pub(in crate::owner) fn as_shortage_at(&self, id: &Name, error: Error) -> Error {
         match self.books.objects.get(id) {
             Some(object) if error.code == Code::Overloaded && *error.cause() == Cause::Other => {

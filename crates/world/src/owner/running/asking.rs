@@ -2,6 +2,7 @@
 
 use crate::ledger::{Awaited, Start};
 use crate::owner::Owner;
+use crate::owner::memory::shortage::is_shortage;
 use crate::owner::reading::reads::Basis;
 use crate::owner::running::recall::Asked;
 use crate::owner::running::scenes::Input;
@@ -158,7 +159,7 @@ impl TurnHost<'_> {
             }
             Some(Asked { on, failure: Some(error), is_lacking, .. }) => {
                 self.actions.lacked.extend(is_lacking.then(|| legs.needs()));
-                self.actions.was_short_of_room |= self.owner.is_own_shortage(self.start.kind, &error);
+                self.actions.was_short_of_room |= is_shortage(&error);
                 self.recall.note(timeout_ms.into(), on, Some(&error), is_lacking);
                 Some(Err(error))
             }

@@ -12,6 +12,7 @@ use crate::context::{Context, Link};
 use crate::ledger::{Awaited, inventory_bytes};
 use crate::owner::Owner;
 use crate::owner::books::Books;
+use crate::owner::memory::shortage::is_shortage;
 use crate::owner::running::Running;
 use crate::owner::running::turn::{Actions, TurnHost, Waiting};
 use lanternfall_model::items::{Serials, kind_of};
@@ -81,7 +82,7 @@ impl TurnHost<'_> {
             return Ok(Answered::Value(Packed::NIL));
         }
         if let Err(error) = self.check_supply(&minted, &burned) {
-            self.actions.was_short_of_room |= self.owner.is_own_shortage(self.start.kind, &error);
+            self.actions.was_short_of_room |= is_shortage(&error);
             return Err(error);
         }
         self.actions.calls.retain(|(_, call)| !matches!(call, Call::Supply { .. }));

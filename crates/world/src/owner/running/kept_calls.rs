@@ -35,7 +35,7 @@ impl Owner {
         let letter = Asked {
             origin,
             object: &event.object,
-            from: (&from.0, &from.1),
+            from: &from.0,
             arrived: handler.timeline.arrived,
             patience: handler.patience,
             has_drawn: handler.has_drawn,
@@ -51,8 +51,8 @@ impl Owner {
         let ((object, creator), &Handler { is_exempt, patience, .. }) = (*from.expect("it is a call"), handler);
         let (depth, callers) = (handler.start.depth, handler.progress.callers.clone());
         let serial = handler.progress.serial;
-        let sender = Sender { depth, callers, is_exempt, serial, ..Sender::of_send(object, creator) };
-        let sender = Box::new(sender.with_patience(patience));
+        let sender = Sender { depth, callers, is_exempt, patience, serial, ..Sender::of_send(object, creator) };
+        let sender = Box::new(sender);
         let op = Op::Event { name, args, avatar: is_bare(&to).then(|| to.clone()), offer };
         let mut job = new_job(origin, to, op, Caller::Script { sender, is_send: false });
         (job.arrived, job.was_served) = (handler.timeline.arrived, true);

@@ -196,12 +196,8 @@ impl Owner {
         handler.open_knock().is_some_and(|knock| knock.number == number).then_some(handler)
     }
 
-    pub fn handle_knock_queued(&mut self, knock @ (id, _): (u64, u32), creator: &Name, queued: Queued) {
+    pub fn handle_knock_queued(&mut self, knock @ (id, _): (u64, u32), queued: Queued) {
         let Some(handler) = self.knocker(knock) else { return };
-        // Whoever fills its own share must not keep a stranger waiting by that.
-        if queued.lacks_room && self.books.kinds[handler.start.kind as usize].creator != *creator {
-            return;
-        }
         let mut word = handler.word_on_knock().unwrap_or_default();
         let is_news = word.hear(queued, self.books.now_ms);
         if !self.is_in_the_way(handler, word) {
@@ -209,6 +205,7 @@ impl Owner {
         }
         if is_news {
             self.letters.words.note_news();
+            self.memory.waiting.has_urgent_word |= queued.has_come_far();
         }
         self.running.handlers.get_mut(id).knocking_mut().expect("just seen").word = Some(word);
     }
