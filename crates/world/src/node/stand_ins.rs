@@ -7,6 +7,8 @@ use lanternfall_model::{MS, Micros, NodeId};
 
 /// An asker that still waits has asked again by then.
 const KEPT: Micros = 150 * MS;
+/// A member's patience with its owner can lapse with no event, so kept questions are looked at this often.
+const LOOKING_INTERVAL: Micros = 5 * MS;
 const KEPT_QUESTIONS: usize = 256;
 
 pub struct Asked {
@@ -21,6 +23,10 @@ impl Node {
         if self.questions.len() < KEPT_QUESTIONS {
             self.questions.push(Asked { from, question, at: self.cx.link.now });
         }
+    }
+
+    pub(super) fn next_stand_in(&self) -> Micros {
+        if self.questions.is_empty() { Micros::MAX } else { self.cx.link.now + LOOKING_INTERVAL }
     }
 
     pub(super) fn stand_in(&mut self) {
