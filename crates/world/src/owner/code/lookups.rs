@@ -9,13 +9,16 @@ use crate::owner::schedule::queue::Work;
 use crate::replica::Need;
 use crate::versions::{is_deleted, is_live};
 use crate::{CopyQuestion, CopySource, PeerMessage, ScriptCopy};
-use lanternfall_model::{Code, Error, MS, Map, Micros, Name, NodeId, QUORUM, SECOND};
+use lanternfall_model::{Allowance, Code, Error, MS, Map, Micros, Name, NodeId, QUORUM, SECOND};
 
 #[derive(Default)]
 pub struct Lookups {
     /// By creator and script.
     all: Map<(Name, Name), Lookup>,
     next_check: Micros,
+    rests_until: Micros,
+    /// The lookups that may ask a home's followers again. Each answer may carry the code, and a late home is still sending them.
+    repeats: Option<Allowance>,
 }
 
 impl Lookups {
@@ -24,13 +27,22 @@ impl Lookups {
     }
 
     pub fn deadline(&self) -> Option<Micros> {
-        (!self.is_empty()).then_some(self.next_check)
+        (!self.is_empty()).then_some(self.next_check.max(self.rests_until))
     }
 
     /// Each must be passed to `advance_lookup`.
     pub fn take_all(&mut self, now: Micros) -> Map<(Name, Name), Lookup> {
         self.next_check = now + CHECK_INTERVAL;
+        self.rests_until = now + self.all.len().saturating_sub(FEW_LOOKUPS) as u64 * REST_PER_LOOKUP;
         std::mem::take(&mut self.all)
+    }
+
+    /// Puts off a lookup's next question, if it has asked before and too many others are asking again.
+    fn ration(&mut self, lookup: &mut Lookup, now: Micros) {
+        let repeats = self.repeats.get_or_insert_with(|| Allowance::new(REPEATS_PER_SECOND, SECOND, now));
+        if (1..=now).contains(&lookup.next_asking) && !repeats.take(1, now) {
+            lookup.next_asking = now + ASKING_INTERVAL;
+        }
     }
 }
 
@@ -46,6 +58,12 @@ const CHECK_INTERVAL: Micros = 50 * MS;
 
 /// How often a lookup asks a home's followers.
 const ASKING_INTERVAL: Micros = 250 * MS;
+
+const REPEATS_PER_SECOND: f64 = 100.0;
+
+/// Each answer has all lookups checked, so with more than a few, each puts off the next check by this long.
+const FEW_LOOKUPS: usize = 16;
+const REST_PER_LOOKUP: Micros = 10;
 
 const LOOKUP_TIME: Micros = 2 * SECOND;
 
@@ -169,6 +187,7 @@ impl Owner {
         mut lookup: Lookup,
         cx: &mut Context,
     ) -> Vec<Served> {
+        self.code.lookups.ration(&mut lookup, cx.link.now);
         let failure = match self.look_up(creator, script, &mut lookup, cx) {
             Some(Found::Nothing) => Some(no_such_script(script)),
             Some(found) => {
