@@ -18,6 +18,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Frames and sensors](frames.md), and why the index is no crate
 - [Settlements](settlements.md): one number for each pair of shards settles their verdicts.
 - [A replica's age](replica-ages.md), [seeing one's own changes](own-changes.md), and [which clock leases read](clocks.md)
+- [Many watches](many-watches.md): freshness is judged for each source, and what else asks again item by item
 - [Confirming beside the work](confirming-beside.md), so that cold reads take two round trips, and why one cannot keep the guard
 - [One live copy](one-live-copy.md), which replaced [two whole ledgers](running-ahead.md)
 - [Followers tell the next party](forwarding.md): measured, and not landed

@@ -581,3 +581,8 @@ These stories of `crates/sim/tests/stories/room.rs` asked for a refusal where a 
 | `a_starts_callee_waits_for_room…`, with two branches | That neither call is made | That both are, once |
 | The failed trade of `an_event_whose_other_actions_change_nothing…` | `limit`, with nothing done | Its success, in `a_call_beside_a_trade_waits…` |
 | The strangers of `a_refusal_by_the_target_is_not_waited_out…`, and `a_strangers_lack_of_room_is_not_waited_out…` | A half-way end | A whole one, in `a_paid_handler_waits_for_room_in_another_creators_share`, and a bound on the wait |
+## Since 0.3.0: watches
+
+| Change | Why |
+|---|---|
+| `a_creator_cannot_watch_new_targets_or_fetch_them_without_end` required 1 to 9,999 fetches in 2 s. It now requires none, and under 10,000 messages of any kind. | A watch [fetches nothing](many-watches.md). |

@@ -587,3 +587,5 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [6501](6501-a-base-urls-path-is-dropped.md) | Python and the console dropped the path of a base URL, and wrote to another world | Fixed |
 | [6502](6502-undefined-names-an-avatar.md) | TypeScript turned `undefined` into an id | Fixed |
 | [6102](6102-anothers-full-share-ends-a-paid-handler.md) | Another creator's full share ended a paid handler | Fixed |
+| [6400](6400-one-pause-stops-a-world-of-watches.md) | One pause stopped a world of many watches | Fixed |
+| [6401](6401-a-stand-in-answers-late.md) | A member that stood in answered only when it was next asked | Fixed |

@@ -171,6 +171,11 @@ impl Scenario {
         30 * MS + 6 * self.delay + 4 * way + 8 * self.disk_delay + 12 * self.step_delay
     }
 
+    /// Whether the run ends with many watches of different objects, which small queues would refuse.
+    pub fn has_gallery(&self) -> bool {
+        self.seed % 13 == 4 && self.capacities == Capacities::default()
+    }
+
     pub fn has_small_outboxes(&self) -> bool {
         let outboxes = |it: Capacities| (it.queued_messages, it.queued_message_bytes);
         outboxes(self.capacities) != outboxes(Capacities::default())

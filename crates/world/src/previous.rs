@@ -2,8 +2,9 @@
 //!
 //! No other code compares formats to decide what to write. The release that raises the format again replaces these with its own.
 
+use crate::listening::{Asking, Listening};
 use crate::{Patience, Sender};
-use lanternfall_model::{Format, Formats};
+use lanternfall_model::{Format, Formats, Micros, Name, ShardId};
 
 /// The format of version 0.3.0.
 const PREVIOUS: Format = Format(8);
@@ -14,6 +15,24 @@ const _: () =
 #[inline]
 pub fn runs_refused_handlers(format: Format) -> bool {
     format <= PREVIOUS
+}
+
+/// An emitter of 0.3.0 forgets each topic that has not been asked for lately.
+pub fn renews_every_topic(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
+pub fn question_for_topics(
+    to: ShardId,
+    asking: Asking,
+    topics: Vec<Name>,
+    oldest: Micros,
+    format: Format,
+) -> Listening {
+    match renews_every_topic(format) {
+        true => Listening::Ask { to, asking, topics },
+        false => Listening::Renew { to, asking, topics, oldest },
+    }
 }
 
 /// The format of a backup of a world in this format.

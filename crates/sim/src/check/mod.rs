@@ -21,6 +21,7 @@ pub mod deals;
 mod emits;
 mod errors;
 mod follows;
+pub mod gallery;
 pub mod goods;
 mod handlers;
 mod init;

@@ -18,7 +18,7 @@ pub(super) struct Tag {
     stamped_at: Micros,
     /// A delivery does not say.
     pub class: Class,
-    is_beacon: bool,
+    pub is_beacon: bool,
 }
 
 impl Tag {

@@ -42,13 +42,23 @@ pub struct Network {
     /// How long after a frame is lost between two ends its sender is told.
     pub reset_delay: Micros,
     pub weather: Weather,
+    /// Every beacon is lost, with no reset, as behind a paused hop.
+    pub loses_beacons: bool,
     conditions: Map<(Address, Address), Condition>,
 }
 
 impl Default for Network {
     fn default() -> Network {
         let (weather, conditions) = Default::default();
-        Network { delay: 200, client_delay: 200, jitter: 100, reset_delay: 100 * MS, weather, conditions }
+        Network {
+            delay: 200,
+            client_delay: 200,
+            jitter: 100,
+            reset_delay: 100 * MS,
+            weather,
+            loses_beacons: false,
+            conditions,
+        }
     }
 }
 
@@ -82,6 +92,7 @@ impl Network {
 
     pub fn heal(&mut self) {
         self.weather = Weather::default();
+        self.loses_beacons = false;
         self.conditions.clear();
     }
 

@@ -59,10 +59,15 @@ fn a_creator_cannot_watch_new_targets_or_fetch_them_without_end() {
     assert_eq!((codes[0], codes[159]), (None, Some(Code::Limit)));
 
     plaza.cluster.run_for(2 * SECOND);
-    let fetches = |plaza: &Plaza| plaza.cluster.host(1).status().unwrap().counters.fetches;
-    let before = fetches(&plaza);
+    // Their bound of 0 can never be kept.
+    let asked = |plaza: &Plaza| {
+        let counters = plaza.cluster.host(1).status().unwrap().counters;
+        (counters.fetches, counters.messages_sent)
+    };
+    let (fetches, messages) = asked(&plaza);
     plaza.cluster.run_for(2 * SECOND);
-    assert!((1..10_000).contains(&(fetches(&plaza) - before)), "{}", fetches(&plaza) - before);
+    assert_eq!(asked(&plaza).0, fetches);
+    assert!((1..10_000).contains(&(asked(&plaza).1 - messages)), "{}", asked(&plaza).1 - messages);
 }
 
 #[test]

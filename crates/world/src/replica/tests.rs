@@ -84,7 +84,7 @@ fn a_stream_may_name_a_shard_that_is_not_yet_in_this_nodes_map() {
     let (mut replicas, mut link, id) = (super::Replicas::default(), owners_link(), Name::from("stage"));
     let owner = link.routes.route(link.routes.shard_of(&id)).node;
     (link.me, link.now) = (owner % 4 + 1, MS);
-    replicas.pin(&id, Pace::UNBOUNDED, &mut link);
+    replicas.pin(&id, Pace::UNBOUNDED, &link);
     replicas.flush(&mut link);
     let [PeerMessage::Subscribe(Subscribe { epoch, .. })] = sent_to(owner, &mut link)[..] else { panic!("it asks") };
     let view = Saved(1).saved_view(9, &id);

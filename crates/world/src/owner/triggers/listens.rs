@@ -4,25 +4,21 @@
 //! nothing: it has one run at a time, for the next emit or gap in its topic's backlog. What it has heard is not logged, so
 //! a new owner begins with a gap.
 
-use crate::PeerMessage;
 use crate::context::Context;
 use crate::ledger::{Start, Watch};
 use crate::listening::backlog::{Backlog, Cursor, Heard};
-use crate::listening::{Asking, Listening, Position, RENEWAL_INTERVAL, Standing};
+use crate::listening::rounds::Rounds;
+use crate::listening::{Asking, Position, Standing};
 use crate::owner::Owner;
 use crate::owner::schedule::queue::Queues;
 use crate::owner::triggers::payers::Payers;
 use indexmap::IndexMap;
 use lanternfall_model::backup::split_avatar_mark;
 use lanternfall_model::messages::{listen_run, split_topic, topic_of_run};
-use lanternfall_model::{MS, Map, Micros, Name, Packed, Seeded, Set, ShardId, handler_of};
+use lanternfall_model::{Map, Micros, Name, NodeId, Packed, Seeded, ShardId, handler_of};
 use lanternfall_script::{Invocation, Script};
-use std::collections::BTreeMap;
 
 pub const MISSED: &str = "_missed";
-/// How long a question may go unanswered before it is asked again.
-const PATIENCE: Micros = 250 * MS;
-const TOPICS_PER_MESSAGE: usize = 1_000;
 
 struct Listener {
     /// The name of its handler's events.
@@ -47,13 +43,8 @@ struct Topic {
 pub struct Listens {
     topics: Map<Name, Topic>,
     backlog_bytes: usize,
-    /// The topics that have yet to be asked for, and those that have had no answer since they last were.
-    unasked: Vec<Name>,
-    unanswered: Set<Name>,
-    /// The shards that have been asked since the last renewal.
-    asked_shards: Set<ShardId>,
-    next_retry: Micros,
-    next_renewal: Micros,
+    listeners: usize,
+    rounds: Rounds,
 }
 
 /// The topic, if a listen started this handler.
@@ -83,7 +74,7 @@ impl Listener {
 
 impl Listens {
     pub fn len(&self) -> usize {
-        self.topics.values().map(|topic| topic.listeners.len()).sum()
+        self.listeners
     }
 
     pub fn is_paid_by(&self, topic: &Name, queue: usize) -> bool {
@@ -92,11 +83,7 @@ impl Listens {
 
     #[inline]
     pub fn deadline(&self) -> Option<Micros> {
-        if self.topics.is_empty() {
-            return None;
-        }
-        let next_retry = if self.unanswered.is_empty() { Micros::MAX } else { self.next_retry };
-        Some(if self.unasked.is_empty() { next_retry.min(self.next_renewal) } else { 0 })
+        self.rounds.deadline()
     }
 
     pub fn has_listener(&self, id: &Name, topic: &Name) -> bool {
@@ -115,6 +102,7 @@ impl Owner {
             self.triggers.listens.topics.get_mut(name).expect("just seen or made");
         if !listeners.contains_key(id) {
             payers.add(queue, &mut self.schedule.queues);
+            self.triggers.listens.listeners += 1;
         }
         let run = listen_run(split_avatar_mark(&watch.handler).0, name);
         let new = || Listener {
@@ -132,10 +120,12 @@ impl Owner {
     fn add_topic(&mut self, name: &Name, cx: &mut Context) {
         let (now, mut backlog) = (cx.link.now, Backlog::new(cx.link.now));
         if self.books.has_object_slot(halves(name).0) {
-            let standing = self.readers.audiences.join(cx.link.me, halves(name), self.books.since, &mut cx.link);
+            let asker = (cx.link.me, Asking { shard: self.books.shard, reign: self.books.reign, at: now });
+            let (standing, _) = self.readers.audiences.join(asker, halves(name), self.books.since, &mut cx.link);
             backlog.handle_standing(standing, now, now);
+            self.triggers.listens.rounds.add_own(name, self.books.shard, now);
         } else {
-            self.triggers.listens.unasked.push(name.clone());
+            self.triggers.listens.rounds.add(name, &cx.link);
         }
         let topic = Topic { backlog, listeners: IndexMap::default(), payers: Payers::default(), has_failure: false };
         self.triggers.listens.topics.insert(name.clone(), topic);
@@ -143,57 +133,49 @@ impl Owner {
 
     /// Says whether there was such a listener.
     pub(in crate::owner) fn remove_listener(&mut self, id: &Name, name: &Name) -> bool {
-        let Listens { topics, backlog_bytes, unanswered, .. } = &mut self.triggers.listens;
+        let Listens { topics, backlog_bytes, listeners, rounds } = &mut self.triggers.listens;
         let Some(topic) = topics.get_mut(name) else { return false };
         let Some(listener) = topic.listeners.swap_remove(id) else { return false };
+        *listeners -= 1;
         let before = topic.backlog.bytes();
         topic.backlog.remove_cursor(listener.cursor);
         *backlog_bytes -= before - topic.backlog.bytes();
         topic.payers.remove(listener.queue, &mut self.schedule.queues);
         if topic.listeners.is_empty() {
             topics.remove(name);
-            unanswered.remove(name);
+            rounds.remove(name);
         }
         true
     }
 
     /// The shard's new owner knows of no listeners.
     pub fn handle_new_reign(&mut self, shard: ShardId) {
-        if self.triggers.listens.asked_shards.contains(&shard) {
-            self.triggers.listens.next_renewal = 0;
-        }
+        self.triggers.listens.rounds.begin_again(shard);
+    }
+
+    pub fn handle_topics_lacking(&mut self, shard: ShardId) {
+        self.triggers.listens.rounds.doubt(shard);
+    }
+
+    /// After a reset of the streams from this node, or from all.
+    pub fn handle_emits_lost(&mut self, node: Option<NodeId>, cx: &Context) {
+        self.triggers.listens.rounds.note_reset(node, &cx.link);
     }
 
     pub(in crate::owner) fn ask_for_topics(&mut self, cx: &mut Context) {
-        let (listens, now) = (&mut self.triggers.listens, cx.link.now);
-        let shard_of = |topic: &Name, cx: &Context| cx.link.routes.shard_of(halves(topic).0);
-        let mut due = Set::from_iter(listens.unasked.drain(..).filter(|topic| listens.topics.contains_key(topic)));
-        if now >= listens.next_retry || listens.unanswered.is_empty() {
-            listens.next_retry = now + PATIENCE;
-            listens.unanswered.iter().for_each(|topic| cx.link.probe(shard_of(topic, cx)));
-            due.extend(listens.unanswered.iter().cloned());
-        }
-        if now >= listens.next_renewal {
-            listens.next_renewal = now + RENEWAL_INTERVAL;
-            listens.asked_shards.clear();
-            due.extend(listens.topics.keys().cloned());
-        }
-        let mut by_shard = BTreeMap::<ShardId, Vec<Name>>::new();
-        due.iter().for_each(|topic| by_shard.entry(shard_of(topic, cx)).or_default().push(topic.clone()));
-        listens.unanswered.extend(due);
-        listens.asked_shards.extend(by_shard.keys());
-        let asking = Asking { shard: self.books.shard, reign: self.books.reign, at: now };
-        for (to, topics) in by_shard {
-            for topics in topics.chunks(TOPICS_PER_MESSAGE) {
-                let ask = Listening::Ask { to, asking, topics: topics.to_vec() };
-                cx.link.send_to_shard(to, PeerMessage::Listening(Box::new(ask)));
-            }
-        }
+        self.triggers.listens.rounds.ask((self.books.shard, self.books.reign), &mut cx.link);
     }
 
-    pub fn handle_standings(&mut self, asked: Micros, standings: Vec<(Name, Standing)>, now: Micros) {
+    pub(in crate::owner) fn ask_for_topics_again(&mut self, cx: &mut Context) {
+        self.triggers.listens.rounds.resend(&mut cx.link);
+    }
+
+    pub fn handle_standings(&mut self, shard: ShardId, asked: Micros, standings: Vec<(Name, Standing)>, now: Micros) {
+        if !self.triggers.listens.rounds.take_answer(shard, asked) {
+            return;
+        }
         for (topic, standing) in standings {
-            self.triggers.listens.unanswered.remove(&topic);
+            self.triggers.listens.rounds.note_answered(&topic, asked);
             self.add_to_backlog(&topic, |backlog| backlog.handle_standing(standing, asked, now));
         }
     }
@@ -250,6 +232,7 @@ impl Owner {
         listener.cursor.has_missed = true;
         if handler_of(&event.name) == MISSED {
             (topic.has_failure, listener.has_failed) = (true, true);
+            self.triggers.listens.rounds.doubt_topic(name);
         } else {
             listener.queue_if_due((&event.object, name), &topic.backlog, &mut self.schedule.queues);
         }

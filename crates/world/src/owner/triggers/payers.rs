@@ -17,11 +17,6 @@ impl Payers {
         self.0[0].0
     }
 
-    /// How many objects and topics the most modest of them watches.
-    pub fn least_watched(&self, queues: &Queues) -> usize {
-        self.0.iter().map(|(payer, _)| queues.all[*payer].watched).min().unwrap_or(0)
-    }
-
     pub fn add(&mut self, queue: usize, queues: &mut Queues) {
         match self.0.iter_mut().find(|(payer, _)| *payer == queue) {
             Some((_, watchers)) => *watchers += 1,

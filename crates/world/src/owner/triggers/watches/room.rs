@@ -1,16 +1,38 @@
-//! The memory of the replicas that a shard's watches pin. Their targets may grow at any time, so they are weighed again
-//! and again. Creators get equal parts of what there is. A watch that its creator has no room for is lost until it has.
+//! The memory of the replicas that a shard's watches pin. Their targets may grow at any time, so each change updates a
+//! running total. Creators get equal parts of what there is. A watch that its creator has no room for is lost until it has.
 
-use crate::context::Context;
-use crate::owner::Owner;
-use crate::owner::triggers::watches::Group;
-use crate::{Pace, View};
-use lanternfall_model::{MS, Map, Micros, Name, OPERATOR};
+use super::freshness::Watched;
+use lanternfall_model::{MS, Map, Micros};
+use std::collections::BTreeSet;
 
-const WEIGHING_INTERVAL: Micros = 100 * MS;
+const SHARING_INTERVAL: Micros = 100 * MS;
 
-fn weight_of(group: &Group, target: &Name, cx: &Context) -> usize {
-    group.crowded_out.unwrap_or_else(|| cx.replicas.newest(target).map_or(0, View::bytes))
+/// What a target takes, or took when it was crowded out, and from which creator's queue. The operator pays nothing.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Charge {
+    pub payer: Option<usize>,
+    pub bytes: usize,
+    pub is_crowded_out: bool,
+}
+
+/// One creator's targets, in order of size.
+#[derive(Default)]
+struct Account {
+    followed: BTreeSet<(usize, Watched)>,
+    crowded_out: BTreeSet<(usize, Watched)>,
+    followed_bytes: usize,
+    wanted_bytes: usize,
+}
+
+#[derive(Default)]
+pub struct Room {
+    accounts: Map<usize, Account>,
+    followed_bytes: usize,
+    crowded_out: usize,
+    /// The size of the room, and `followed_bytes`, when the room was last shared out. `None` if a charge has changed since.
+    shared_size: Option<usize>,
+    shared_bytes: usize,
+    next_sharing: Micros,
 }
 
 /// The most that any one may have, if they want these amounts of `size`. What one does not need goes to the others.
@@ -26,47 +48,80 @@ fn fair_part(wants: impl Iterator<Item = usize>, mut size: usize) -> usize {
     usize::MAX
 }
 
-impl Owner {
-    pub(in crate::owner) fn weigh_watches(&mut self, cx: &mut Context) {
-        let has_swollen =
-            cx.replicas.pinned_growth - self.triggers.watches.weighed_growth > self.books.capacities.shard_bytes / 4;
-        if cx.link.now < self.triggers.watches.next_weighing && !has_swollen {
-            return;
+impl Room {
+    pub fn add(&mut self, watched: &Watched, Charge { payer, bytes, is_crowded_out }: Charge) {
+        let Some(account) = payer.map(|payer| self.accounts.entry(payer).or_default()) else { return };
+        account.wanted_bytes += bytes;
+        if is_crowded_out {
+            account.crowded_out.insert((bytes, watched.clone()));
+            self.crowded_out += 1;
+        } else {
+            account.followed.insert((bytes, watched.clone()));
+            account.followed_bytes += bytes;
+            self.followed_bytes += bytes;
         }
-        self.triggers.watches.next_weighing = cx.link.now + WEIGHING_INTERVAL;
-        self.triggers.watches.weighed_growth = cx.replicas.pinned_growth;
-        let operators = self.schedule.queues.position_of(&OPERATOR.into());
-        let (mut wants, mut has_crowded_out) = (Map::<usize, usize>::default(), false);
-        for (target, groups) in &self.triggers.watches.by_target {
-            for group in groups.iter().filter(|group| Some(group.payers.first()) != operators) {
-                *wants.entry(group.payers.first()).or_default() += weight_of(group, target, cx);
-                has_crowded_out |= group.crowded_out.is_some();
-            }
+        self.shared_size = None;
+    }
+
+    pub fn remove(&mut self, watched: &Watched, Charge { payer, bytes, is_crowded_out }: Charge) {
+        let Some(payer) = payer else { return };
+        let account = self.accounts.get_mut(&payer).expect("the charge was added");
+        account.wanted_bytes -= bytes;
+        if is_crowded_out {
+            account.crowded_out.remove(&(bytes, watched.clone()));
+            self.crowded_out -= 1;
+        } else {
+            account.followed.remove(&(bytes, watched.clone()));
+            account.followed_bytes -= bytes;
+            self.followed_bytes -= bytes;
         }
-        let part = fair_part(wants.into_values(), self.books.capacities.shard_bytes / 4);
-        if part == usize::MAX && !has_crowded_out {
-            return;
+        if account.followed.is_empty() && account.crowded_out.is_empty() {
+            self.accounts.remove(&payer);
         }
-        let mut used = Map::<usize, usize>::default();
-        // Those that are followed keep their places.
-        for is_followed in [true, false] {
-            for (target, groups) in &mut self.triggers.watches.by_target {
-                let is_next =
-                    |it: &&mut Group| it.crowded_out.is_none() == is_followed && Some(it.payers.first()) != operators;
-                for group in groups.iter_mut().filter(is_next) {
-                    let (weight, used) = (weight_of(group, target, cx), used.entry(group.payers.first()).or_default());
-                    let fits = *used + weight <= part;
-                    *used += if fits { weight } else { 0 };
-                    if is_followed && !fits {
-                        cx.replicas.evict(target);
-                        (group.crowded_out, group.is_lost) = (Some(weight), true);
-                        group.queue_all(target, &mut self.schedule.queues);
-                    } else if !is_followed && fits {
-                        cx.replicas.pin(target, Pace::for_bound(group.max_age_ms, true), &mut cx.link);
-                        (group.crowded_out, group.is_behind, group.next_check) = (None, true, 0);
-                    }
+        self.shared_size = None;
+    }
+
+    #[inline]
+    pub fn change(&mut self, watched: &Watched, charge: &mut Charge, next: Charge) {
+        if *charge != next {
+            self.remove(watched, std::mem::replace(charge, next));
+            self.add(watched, next);
+        }
+    }
+
+    /// When to call `share_out`. That is never while all fit, nor while nothing changes.
+    #[inline]
+    pub fn deadline(&self, size: usize) -> Option<Micros> {
+        let is_short = self.followed_bytes > size || self.crowded_out > 0;
+        let has_swollen = self.followed_bytes > self.shared_bytes + size;
+        (is_short && self.shared_size != Some(size)).then_some(if has_swollen { 0 } else { self.next_sharing })
+    }
+
+    /// Returns the targets that must be crowded out, and those that may come back. A creator's largest go first, and one
+    /// that is followed never gives way to one that is not.
+    pub fn share_out(&mut self, size: usize, now: Micros) -> Vec<Watched> {
+        let part = fair_part(self.accounts.values().map(|account| account.wanted_bytes), size);
+        let mut moved = Vec::new();
+        self.shared_bytes = 0;
+        for account in self.accounts.values() {
+            let mut used = account.followed_bytes;
+            for (bytes, watched) in account.followed.iter().rev() {
+                if used <= part {
+                    break;
                 }
+                used -= bytes;
+                moved.push(watched.clone());
             }
+            for (bytes, watched) in &account.crowded_out {
+                if used + bytes > part {
+                    break;
+                }
+                used += bytes;
+                moved.push(watched.clone());
+            }
+            self.shared_bytes += used;
         }
+        (self.shared_size, self.next_sharing) = (Some(size), now + SHARING_INTERVAL);
+        moved
     }
 }
