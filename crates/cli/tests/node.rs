@@ -191,6 +191,57 @@ fn a_host_on_a_new_disk_leaves_its_drained_founder_out() {
     assert!(is_ready(&mut start(4)), "the host gave up its healthy node");
 }
 
+#[test]
+fn a_slip_in_a_zone_founds_no_world_and_labels_that_renumber_the_nodes_are_refused() {
+    let mut cluster = Cluster::start(4);
+    cluster.ids().into_iter().for_each(|id| cluster.kill(id));
+    let port: u16 = cluster.node(1).http.rsplit_once(':').unwrap().1.parse().unwrap();
+    let dir = cluster.dir().join("fleet");
+    fs::create_dir(&dir).unwrap();
+    let write_hosts = |net: u8, zones: [&str; 4]| {
+        let lines = (1..).zip(zones).map(|(host, zone)| format!("127.0.{net}.{host} http={port} zone={zone}\n"));
+        fs::write(dir.join("hosts"), String::from_iter(lines)).unwrap();
+    };
+    let common = "--hosts hosts --credentials keys --plaintext";
+    let host = |net: u8, host: u8| in_dir(&dir, &format!("host 127.0.{net}.{host} --dir data-{host} {common}"));
+    let start_all = || [1, 2, 3, 4].map(|number| KillOnDrop(host(0, number).stdout(Stdio::null()).spawn().unwrap()));
+    let stop_all = |hosts: [KillOnDrop; 4]| {
+        hosts.iter().for_each(|host| signal(host.0.id(), Signal::TERM));
+        hosts.into_iter().for_each(|mut host| drop(host.0.wait()));
+    };
+    let printed = |words: &str| {
+        let output = in_dir(&dir, words).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+
+    write_hosts(0, ["east", "East", "west", "west"]);
+    assert!(refusal(&mut in_dir(&dir, "credentials keys --hosts hosts")).contains("line 2"));
+    printed("credentials keys");
+    printed(&format!("cluster-file {common} --out cluster.json"));
+    let hosts = start_all();
+    assert!(refusal(&mut in_dir(&dir, "found --cluster cluster.json")).contains("has the zone `East`"));
+    stop_all(hosts);
+
+    write_hosts(0, ["east", "east", "west", "west"]);
+    printed(&format!("cluster-file {common} --out cluster.json"));
+    let hosts = start_all();
+    for command in ["found", "status"] {
+        let zones = "zone east: 127.0.0.1, 127.0.0.2\nzone west: 127.0.0.3, 127.0.0.4\n";
+        assert!(printed(&format!("{command} --cluster cluster.json")).contains(zones), "{command}");
+    }
+    wait_for("the map to be saved", || dir.join("data-2/node-3/map").exists().then_some(()));
+    stop_all(hosts);
+
+    // The second host is node 3, and would become node 2.
+    write_hosts(0, ["east", "north", "west", "south"]);
+    let complaint = "is node 3 of this world, but the hosts file now makes it node 2";
+    assert!(refusal(&mut host(0, 2)).contains(complaint));
+    assert!(refusal(&mut in_dir(&dir, &format!("node --id 3 --dir data-2/node-3 {common}"))).contains(complaint));
+    write_hosts(1, ["east", "north", "west", "south"]);
+    assert!(refusal(&mut host(1, 2)).contains("holds node 3"));
+}
+
 struct KillOnDrop(std::process::Child);
 
 impl Drop for KillOnDrop {

@@ -9,7 +9,7 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use lanternfall_model::Code;
 use lanternfall_model::tokens::TokenRole;
-use lanternfall_world::{DRAWN_WORLD_IDS, Founding};
+use lanternfall_world::{DRAWN_WORLD_IDS, Founding, slip_among_founders};
 use serde::Deserialize;
 use tokio::time::timeout;
 
@@ -31,5 +31,11 @@ pub async fn found(State(gateway): Shared, headers: HeaderMap, body: Body) -> An
     let id = proposal.map(|it| it.world).filter(|id| DRAWN_WORLD_IDS.contains(id)).ok_or_else(|| {
         Code::Invalid.because(format!("the body must be {{\"world\": N}}, with a random N in {DRAWN_WORLD_IDS:?}"))
     })?;
-    Ok(Json(gateway.ask_core(move |core| core.found(id)).await?))
+    let step = gateway.ask_core(move |core| match slip_among_founders(&core.map().nodes) {
+        Some(slip) if core.world().is_blank() => {
+            Err(Code::Invalid.because(format!("{slip}. Mend the hosts file, and start the nodes again")))
+        }
+        _ => Ok(core.found(id)),
+    });
+    Ok(Json(step.await??))
 }

@@ -13,8 +13,8 @@
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use lanternfall_model::{NodeId, NodeInfo, ShardMap, VOTERS};
-use lanternfall_world::deal_rows;
-use std::collections::BTreeMap;
+use lanternfall_world::{deal_rows, slip_among_founders};
+use std::collections::{BTreeMap, BTreeSet};
 use std::{fmt, fs, path::Path, str::FromStr};
 
 pub const DEFAULT_HTTP_PORT: u16 = 7400;
@@ -49,7 +49,9 @@ impl FromStr for Place {
     type Err = anyhow::Error;
 
     fn from_str(line: &str) -> Result<Place> {
-        let [place] = parse_line(line)?.try_into().ok().context("expected one node")?;
+        // The `host` of 0.3.0 ends the line so for a joiner with no zone.
+        let [place] =
+            parse_line(line.strip_suffix(" zone=").unwrap_or(line))?.try_into().ok().context("expected one node")?;
         Ok(place)
     }
 }
@@ -57,13 +59,18 @@ impl FromStr for Place {
 impl fmt::Display for Place {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Place { host, port, http_port, machine, zone } = self;
-        write!(f, "{host} http={http_port} port={port} machine={machine} zone={zone}")
+        write!(f, "{host} http={http_port} port={port} machine={machine}")?;
+        if zone.is_empty() { Ok(()) } else { write!(f, " zone={zone}") }
     }
 }
 
 /// The nodes of a hosts file. As founders, the first has id 1.
 #[derive(Clone, Debug)]
-pub struct Hosts(Vec<Place>);
+pub struct Hosts {
+    places: Vec<Place>,
+    /// The first label that is probably a slip, with its line.
+    slip: Option<String>,
+}
 
 impl Hosts {
     pub fn read(path: &Path) -> Result<Hosts> {
@@ -72,35 +79,42 @@ impl Hosts {
     }
 
     pub fn parse(text: &str) -> Result<Hosts> {
-        let (mut places, mut taken) = (Vec::new(), BTreeMap::new());
+        let (mut places, mut taken, mut by_line) = (Vec::new(), BTreeMap::new(), Vec::new());
         for (index, line) in lanternfall_model::source::tidy(text).lines().enumerate() {
             let line_number = index + 1;
             for place in parse_line(line).with_context(|| format!("line {line_number}"))? {
                 let site = (place.machine.clone(), place.zone.clone());
                 for (port, switch) in [(place.http_port, None), (place.port, Some(site))] {
-                    let earlier = taken.insert((place.host.clone(), port), switch.clone());
+                    let earlier = taken.insert((place.host.to_lowercase(), port), switch.clone());
                     let is_free = earlier.is_none_or(|earlier| switch.is_some() && earlier == switch);
                     ensure!(is_free, "line {line_number}: port {port} of {} is used twice", place.host);
                 }
+                by_line.push(place.describe(line_number as NodeId, false));
                 places.push(place);
             }
         }
         ensure!(!places.is_empty(), "it lists no host");
-        Ok(Hosts(interleave(places)))
+        let slip = slip_among_founders(&by_line).map(|slip| format!("line {}: {slip}", slip.node.id));
+        Ok(Hosts { places: interleave(places), slip })
+    }
+
+    /// Refuses labels with which no world may be founded. One that already has them goes on.
+    pub fn check_labels(&self) -> Result<()> {
+        self.slip.as_ref().map_or(Ok(()), |slip| bail!("the hosts file, {slip}"))
     }
 
     pub fn places(&self) -> impl Iterator<Item = (NodeId, &Place)> {
-        (1..).zip(&self.0)
+        (1..).zip(&self.places)
     }
 
     pub fn place(&self, node: NodeId) -> Result<&Place> {
-        let place = self.0.get((node as usize).wrapping_sub(1));
-        place.with_context(|| format!("there is no node {node}: the hosts file has nodes 1 to {}", self.0.len()))
+        let place = self.places.get((node as usize).wrapping_sub(1));
+        place.with_context(|| format!("there is no node {node}: the hosts file has nodes 1 to {}", self.places.len()))
     }
 
     /// Whether no other node uses this one's switch.
     pub fn is_alone(&self, place: &Place) -> bool {
-        self.0.iter().all(|other| other == place || (&other.host, other.port) != (&place.host, place.port))
+        self.places.iter().all(|other| other == place || (&other.host, other.port) != (&place.host, place.port))
     }
 
     /// The nodes, with at most `cell_size` machines in a row.
@@ -111,7 +125,7 @@ impl Hosts {
     }
 
     pub fn founding(&self, shards_per_node: u16, cell_size: Option<u16>, tls: bool) -> Result<ShardMap> {
-        let count = self.0.len();
+        let count = self.places.len();
         ensure!(count >= VOTERS, "a cluster needs at least {VOTERS} nodes, and the hosts file lists {count}");
         Ok(ShardMap::founding(self.nodes(cell_size, tls), shards_per_node.into()))
     }
@@ -123,14 +137,19 @@ fn parse_line(line: &str) -> Result<Vec<Place>> {
     let is_name = host.chars().all(|letter| letter.is_ascii_alphanumeric() || matches!(letter, '.' | '-' | '_'));
     let is_ipv6 = format!("{host}:0").parse::<std::net::SocketAddrV6>().is_ok();
     ensure!(is_name || is_ipv6, "{host:?} must be a host name, an IPv4 address or an [IPv6] address, with no port");
+    let is_numeric = host.contains('.') && host.chars().all(|letter| letter.is_ascii_digit() || letter == '.');
+    ensure!(!is_numeric || host.parse::<std::net::Ipv4Addr>().is_ok(), "{host:?} is no IPv4 address");
 
     let (mut nodes, mut http, mut port, mut machine, mut zone) = (1, DEFAULT_HTTP_PORT, None, host, "");
+    let mut given = BTreeSet::new();
     for word in words {
         let number = |text: &str| {
             let number = text.parse::<u16>().ok().filter(|number| *number > 0);
             number.ok_or_else(|| anyhow!("{word:?} needs a number from 1 to 65535"))
         };
         match word.split_once('=') {
+            Some((name, _)) if !given.insert(name) => bail!("{name}= is given twice"),
+            Some(("machine" | "zone", "")) => bail!("{word} needs a name, with no space before it"),
             Some(("nodes", value)) => nodes = number(value)?,
             Some(("http", value)) => http = number(value)?,
             Some(("port", value)) => port = Some(number(value)?),
@@ -199,7 +218,6 @@ fn spread<T>(groups: Vec<Vec<T>>) -> Vec<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::collections::BTreeSet;
 
     fn fleet(hosts: usize, nodes: usize, zones: usize) -> Hosts {
         let lines = (0..hosts).map(|host| format!("h{host} nodes={nodes} zone=z{}\n", host * zones / hosts));
@@ -284,7 +302,8 @@ mod tests {
 
     #[test]
     fn a_line_for_each_node_gives_the_same_ids() {
-        let ids = |text| Vec::from_iter(Hosts::parse(text).unwrap().0.into_iter().map(|it| (it.host, it.http_port)));
+        let ids =
+            |text| Vec::from_iter(Hosts::parse(text).unwrap().places.into_iter().map(|it| (it.host, it.http_port)));
         let apart = "a port=7402\na http=7401 port=7403\nb port=7402\nb http=7401 port=7403\n";
         assert_eq!(ids("a nodes=2\nb nodes=2\n"), ids(apart));
     }
@@ -293,9 +312,37 @@ mod tests {
     fn line_endings_marks_and_comments_change_nothing() {
         let clean = Hosts::parse("a nodes=2\n[::1] nodes=2 http=80 port=90 zone=z\n").unwrap();
         let untidy = "\u{feff}a nodes=2 # old\r\n\r\n# note\r\n  [::1]\tnodes=2 http=80 port=90 zone=z\r\n";
-        assert_eq!(clean.0, Hosts::parse(untidy).unwrap().0);
+        assert_eq!(clean.places, Hosts::parse(untidy).unwrap().places);
         let addresses: Vec<_> = clean.nodes(None, true).into_iter().map(|node| node.address).collect();
         assert_eq!(addresses, ["a:7402", "[::1]:90", "a:7402", "[::1]:90"]);
+    }
+
+    #[test]
+    fn labels_that_are_probably_slips_are_named_by_line() {
+        let check =
+            |last: &str| Hosts::parse(&format!("a nodes=2 zone=us-east\n\nb zone=west\n{last}\n"))?.check_labels();
+        for slip in [
+            "c zone=West",
+            "c zone=\"west\"",
+            "c zone=west,",
+            "c zone=US_East",
+            "c",
+            "c machine=B zone=west",
+            "c machine=a zone=west",
+        ] {
+            assert!(check(slip).unwrap_err().to_string().contains("line 4: c:7401 "), "{slip}");
+        }
+        for sound in ["c zone=west", "c zone=west-2", "c machine=b zone=west", "10.0.1.11 zone=n\n10.0.11.1 zone=n"] {
+            check(sound).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_place_is_read_back_as_it_was_written() {
+        for line in ["a", "a zone=east machine=rack", "a machine=a zone="] {
+            let place: Place = line.parse().unwrap();
+            assert_eq!(place.to_string().parse::<Place>().unwrap(), place);
+        }
     }
 
     #[test]
@@ -308,6 +355,11 @@ mod tests {
             ("a\nb\na\n", "line 3: port 7400 of a is used twice"),
             ("a port=90\na http=80 port=90 zone=z\n", "line 2: port 90 of a is used twice"),
             ("a nodes=9 http=65530\n", "past 65535"),
+            ("a\nA\n", "line 2: port 7400 of A is used twice"),
+            ("a\n10.0.0.300\n", "line 2: \"10.0.0.300\" is no IPv4 address"),
+            ("a zone=east zone=west\n", "line 1: zone= is given twice"),
+            ("a zone=\n", "line 1: zone= needs a name"),
+            ("a machine= rack\n", "line 1: machine= needs a name"),
         ] {
             let error =
                 format!("{:#}", Hosts::parse(text).and_then(|hosts| hosts.founding(1, None, false)).unwrap_err());

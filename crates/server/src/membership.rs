@@ -8,15 +8,15 @@
 use crate::disk::Folder;
 use crate::mailbox::{Mail, Mailer};
 use crate::spawn_essential;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use lanternfall_client::{Call, Client, ClusterFile, Options};
 use lanternfall_log::Disk;
 use lanternfall_model::directory::{Bulletin, Directory};
 use lanternfall_model::protocol::{Admin, Op, Reply};
 use lanternfall_model::{Code, Error, Formats, MAP_OBJECT, Map, NodeId, NodeInfo, ShardMap, wire};
-use lanternfall_world::known_at;
+use lanternfall_world::{http_address, known_at};
 use std::sync::{Arc, mpsc};
-use std::{io, thread, time::Duration};
+use std::{fs, io, path::Path, thread, time::Duration};
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAP_FILE: &str = "map";
@@ -24,6 +24,7 @@ const MAP_DRAFT: &str = "map.draft";
 /// Of the map's encoding. It is apart from the wire's, so that joiners need no seed after an upgrade.
 const MAP_VERSION: u16 = 1;
 const OWN_LINES: &str = "a node with a port of its own needs a line of its own, with http= and port=";
+pub const KEEP_THE_DEAL: &str = "Ids follow the order of the lines, and their nodes=, zone= and machine=, so put those back as they were at the founding";
 const JOIN_RETRY: Duration = Duration::from_millis(500);
 const SAVE_RETRY: Duration = Duration::from_secs(1);
 const MAP_POLL: Duration = Duration::from_millis(50);
@@ -61,6 +62,12 @@ impl Membership {
         let directory =
             read_map(folder).unwrap_or_else(|| Directory { map: first_map.clone(), ..Directory::default() });
         Formats::OF_THIS_BUILD.admit(directory.map.format)?;
+        check_ids(&first_map.nodes, &directory.map)?;
+        if let Some((given, known)) = first_map.node(node).zip(directory.map.node(node))
+            && given.zone != known.zone
+        {
+            tracing::warn!(node, zone = known.zone, "a node keeps its first zone, whatever the hosts file now says");
+        }
         check_addresses(&first_map, &directory.map)?;
         Ok(Membership { node, first_map, directory, layout })
     }
@@ -87,6 +94,26 @@ impl Membership {
         write_map(folder, &directory)?;
         Ok(Membership { node, first_map: directory.map.clone(), directory, layout: None })
     }
+}
+
+/// Ids are dealt by the order of the lines and by their labels, so an edit can give a machine the id of another that is running.
+/// A node that keeps its `machine=` has only changed its address.
+pub fn check_ids(founders: &[NodeInfo], saved: &ShardMap) -> Result<()> {
+    let by_address = Map::from_iter(saved.nodes.iter().map(|known| (http_address(known), known.id)));
+    for node in founders.iter().filter(|node| saved.node(node.id).is_some_and(|known| known.machine != node.machine)) {
+        let (address, id) = (http_address(node), node.id);
+        if let Some(known) = by_address.get(address).filter(|known| **known != id) {
+            bail!(
+                "{address} is node {known} of this world, but the hosts file now makes it node {id}. {KEEP_THE_DEAL}"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// The map in a node's folder, which may be in use.
+pub fn saved_map(dir: &Path) -> Option<Arc<ShardMap>> {
+    Some(decode_map(&fs::read(dir.join(MAP_FILE)).ok()?)?.map)
 }
 
 /// Joiners have no hosts file, so they would go on dialling a founder's old address.
@@ -163,6 +190,10 @@ pub fn forget_map(folder: &mut Folder) -> io::Result<()> {
 /// A damaged map, or one in another version's encoding, is as good as none: the cluster has it too.
 fn read_map(folder: &mut Folder) -> Option<Directory> {
     let bytes = has_map(folder).ok()?.then(|| folder.read(MAP_FILE).ok())??;
+    decode_map(&bytes)
+}
+
+fn decode_map(bytes: &[u8]) -> Option<Directory> {
     let (body, checksum) = bytes.split_last_chunk()?;
     let encoded = body.strip_prefix(&MAP_VERSION.to_le_bytes())?;
     (xxh3_64(body) == u64::from_le_bytes(*checksum)).then(|| Directory::from_stored(encoded).ok())?
@@ -209,6 +240,24 @@ pub fn start_map_keeper(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::hosts::Hosts;
+
+    #[test]
+    fn a_hosts_file_may_change_addresses_but_deal_no_machine_anothers_id() {
+        let map = |lines: &str| Hosts::parse(&lines.replace(',', "\n")).unwrap().founding(1, None, false).unwrap();
+        let check = |edited| check_ids(&map(edited).nodes, &map("a,b,c,d,e,f"));
+        for edited in ["b,a,c,d,e,f", "a zone=x,b zone=x,c zone=x,d zone=y,e zone=y,f zone=y", "a,b machine=a,c,d,e,f"]
+        {
+            assert!(
+                check(edited).unwrap_err().to_string().contains("of this world, but the hosts file now"),
+                "{edited}"
+            );
+        }
+        for edited in ["a,b,c,d,e,f", "a,b,x,d,e,f http=80", "b machine=a,a machine=b,c,d,e,f", "a machine=x,b,c,d,e,f"]
+        {
+            check(edited).unwrap();
+        }
+    }
 
     #[test]
     fn a_saved_map_comes_back_unless_it_is_damaged() {

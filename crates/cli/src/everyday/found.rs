@@ -50,7 +50,11 @@ pub async fn run(Args { patience_s }: Args, common: &Common) -> anyhow::Result<(
         tokio::time::sleep(pause).await;
     };
     let text = match outcome {
-        Outcome::Founded => format!("founded world {world:08x}, and its {nodes} nodes are ready"),
+        Outcome::Founded => {
+            let overview = common.http()?.get("/v1/cluster", &[]).unwrap_or_default();
+            let founded = format!("founded world {world:08x}, and its {nodes} nodes are ready");
+            [vec![founded], super::zones::describe(&overview, RUNS_SHOWN)].concat().join("\n")
+        }
         Outcome::Named => {
             format!("the world exists, and had no id. It is now {world:08x}, and nothing else has changed")
         }

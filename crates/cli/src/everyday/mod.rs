@@ -29,6 +29,7 @@ mod top;
 mod trace;
 mod upgrade;
 mod window;
+mod zones;
 
 use crate::terminal::{self, escaped, say, say_json, warn};
 use anyhow::Context;

@@ -87,6 +87,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         );
         let risks = risks.chain(describe_bare_names(&bare_names, rows)).collect();
         show_nodes(nodes, &Vec::deserialize(&status["machines"])?, risks, rows);
+        super::zones::describe(&status, rows).iter().for_each(say);
         say("");
     }
     show_scripts(Vec::deserialize(&status["scripts"])?, rows);

@@ -26,7 +26,11 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let mut names = BTreeSet::from_iter(args.name);
     if let Some(hosts) = &args.hosts {
-        names.extend(Hosts::read(hosts)?.places().map(|(_, place)| place.host.clone()));
+        let hosts = Hosts::read(hosts)?;
+        if !args.renew {
+            hosts.check_labels()?;
+        }
+        names.extend(hosts.places().map(|(_, place)| place.host.clone()));
     }
     let names = Vec::from_iter(names);
     if args.renew {

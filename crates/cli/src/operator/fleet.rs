@@ -1,15 +1,17 @@
 //! `lanternfall host` and `lanternfall cluster-file`: a cluster on many machines, from one hosts file.
 
 use super::children::{Children, Switches};
-use super::settings::{Founding, HOSTS_HELP, Tuning};
+use super::settings::{Founding, HOSTS_HELP, Tuning, node_dir};
 use crate::everyday::tokens::{is_live, is_operators};
 use crate::terminal::{say, warn};
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use lanternfall_client::ClusterFile;
 use lanternfall_server::{
+    Folder, KEEP_THE_DEAL, check_ids,
     credentials::Credentials,
     files::write_private,
     hosts::{Hosts, Place},
+    saved_map,
 };
 use std::{collections::BTreeSet, net::IpAddr, path::Path, path::PathBuf, time::Duration};
 
@@ -64,6 +66,7 @@ pub fn run_host(args: HostArgs) -> Result<()> {
         own.nodes.retain(|node| credentials.check_not_drained(node.id).inspect_err(|why| warn(why)).is_ok());
         own.machines.retain(|machine| own.nodes.iter().any(|node| node.machine == machine.id));
         ensure!(!own.nodes.is_empty(), "every node of {} has been drained", args.host);
+        check_folders(&hosts, &own, &args.dir)?;
     }
     let of_machines = own.machines.iter_mut().map(|machine| &mut machine.command);
     for command in own.nodes.iter_mut().map(|node| &mut node.command).chain(of_machines) {
@@ -76,6 +79,37 @@ pub fn run_host(args: HostArgs) -> Result<()> {
     }
     children.retire();
     Ok(())
+}
+
+/// Refuses a hosts file that would start a founder on a new folder beside the one that this host has had.
+fn check_folders(hosts: &Hosts, own: &ClusterFile, dir: &Path) -> Result<()> {
+    let founders = hosts.nodes(None, false);
+    let others = founders.iter().filter(|founder| own.nodes.iter().all(|node| node.id != founder.id));
+    for (other, folder) in others.map(|other| (other, node_dir(dir, other.id))) {
+        match saved_map(&folder) {
+            Some(saved) if saved.node(other.id).is_some() => check_ids(&founders, &saved)?,
+            None if has_snapshot(&folder) => {}
+            // It has been drained, or has never been in a world.
+            _ => continue,
+        }
+        if let Some(new) = own.nodes.iter().find(|node| !node.dir.exists() && !Folder::is_in_use(&folder)) {
+            bail!(
+                "{} holds node {}, but the hosts file puts that at {}, and node {} here. {KEEP_THE_DEAL}. If the file is right, make the \
+                 empty folder {}",
+                folder.display(),
+                other.id,
+                other.address,
+                new.id,
+                new.dir.display()
+            );
+        }
+    }
+    Ok(())
+}
+
+fn has_snapshot(folder: &Path) -> bool {
+    let mut files = folder.read_dir().into_iter().flatten().flatten();
+    files.any(|file| file.path().extension().is_some_and(|it| it == "snapshot"))
 }
 
 #[derive(clap::Args)]

@@ -11,12 +11,13 @@ use std::sync::Arc;
 /// How far round the ring a shard looks for a backup on another machine or in another zone.
 const REACH: usize = 64;
 
+/// Without its scheme, which changes when TLS is turned on.
+pub fn http_address(node: &NodeInfo) -> &str {
+    node.http.split_once("://").map_or(&node.http, |(_, address)| address)
+}
+
 /// The node that has joined at this place, if any has.
 pub fn known_at(map: &ShardMap, place: &NodeInfo) -> Result<Option<NodeId>, Error> {
-    // The scheme changes when TLS is turned on.
-    fn http_address(node: &NodeInfo) -> &str {
-        node.http.split_once("://").map_or(&node.http, |(_, address)| address)
-    }
     match map.nodes.iter().find(|known| http_address(known) == http_address(place)) {
         Some(NodeInfo { id, http, address, .. }) if *address != place.address => {
             Err(Code::Conflict.because(format!("{http} is node {id}, whose binary address must stay {address}")))
@@ -39,6 +40,7 @@ pub fn join(map: &mut ShardMap, mut node: NodeInfo) -> Result<NodeId, Error> {
     {
         return Err(Code::Conflict.because(format!("the nodes at {address} have machine={machine} zone={zone}")));
     }
+    super::labels::check_joiners_labels(&map.nodes, &node)?;
     let (at, row) = (place_in_ring(map, &node, sibling), sibling.map(|sibling| sibling.cell));
     map.plan.last_node += 1;
     (node.id, node.cell) = (map.plan.last_node, row.unwrap_or_default());

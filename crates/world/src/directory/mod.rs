@@ -5,6 +5,7 @@
 //! reports what is. No event and no failover waits for any of this, so with the directory down only changes stall.
 
 mod bans;
+mod labels;
 mod layout;
 mod planner;
 mod register;
@@ -17,8 +18,10 @@ mod tests;
 mod upgrade;
 
 pub use bans::{BANS_ID, BanChange, Bans};
+pub use labels::slip_among_founders;
 pub use layout::{
-    drain, drain_all, is_doubled_without, is_zone_awaited, join, known_at, relocate, shards_bound_for, stand_ins,
+    drain, drain_all, http_address, is_doubled_without, is_zone_awaited, join, known_at, relocate, shards_bound_for,
+    stand_ins,
 };
 pub use register::{NOT_KNOWN_LIVE, Register, TOKENS_ID};
 pub use rows::deal as deal_rows;
