@@ -55,7 +55,8 @@ impl Scraper {
         let mut tls =
             ureq::tls::TlsConfig::builder().unversioned_rustls_crypto_provider(lanternfall_client::transport::crypto());
         if let Some(ca) = &cluster.ca {
-            tls = tls.root_certs([ureq::tls::Certificate::from_pem(ca.as_bytes())?].into());
+            let roots = lanternfall_client::transport::authorities(ca);
+            tls = tls.root_certs(roots.map(|der| ureq::tls::Certificate::from_der(&der).to_owned()).into());
         }
         let config = ureq::Agent::config_builder().proxy(None).timeout_global(Some(TIMEOUT)).tls_config(tls.build());
         let config = config.max_idle_connections(map.nodes.len()).max_idle_age(Duration::MAX);

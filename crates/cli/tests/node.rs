@@ -242,6 +242,40 @@ fn a_slip_in_a_zone_founds_no_world_and_labels_that_renumber_the_nodes_are_refus
     assert!(refusal(&mut host(1, 2)).contains("holds node 3"));
 }
 
+#[test]
+fn a_renewal_keeps_the_certificates_names_and_rolls_while_the_world_takes_writes() {
+    let mut cluster = Cluster::start_with(&["--nodes", "4", "--shards-per-node", "1", "--tls"]);
+    let keys = cluster.dir().join("credentials");
+    let renew =
+        |words: &str| assert!(in_dir(&keys, &format!("credentials . --renew {words}")).status().unwrap().success());
+    cluster.ok(1, "PUT", "/v1/objects/till", json!({"state": {"n": 0}}));
+    let mut count = 0;
+    for words in ["--step 1 --name *.example.net --name old.example.org", "--step 2", "--step 3"] {
+        renew(words);
+        cluster.file.ca = Some(fs::read_to_string(keys.join("ca.pem")).unwrap());
+        fs::write(cluster.path(), serde_json::to_string(&cluster.file).unwrap()).unwrap();
+        for node in cluster.ids() {
+            cluster.end(node, Signal::TERM);
+            cluster.restart(node);
+            for asked in cluster.ids() {
+                cluster.ok(asked, "PATCH", "/v1/objects/till", json!({"add": {"n": 1}}));
+                count += 1;
+            }
+        }
+        for command in ["token list", "get till"] {
+            assert!(
+                in_dir(cluster.dir(), &format!("{command} --cluster cluster.json")).output().unwrap().status.success()
+            );
+        }
+    }
+    assert_eq!(cluster.ok(1, "GET", "/v1/objects/till", "")["state"]["n"], count);
+    assert_eq!(cluster.file.ca.as_ref().unwrap().matches("BEGIN").count(), 1);
+
+    renew("--name 10.0.0.9 --drop-name old.example.org");
+    let names = lanternfall_server::credentials::Credentials::read(&keys).unwrap().certified_names().unwrap();
+    assert_eq!(Vec::from_iter(names), ["*.example.net", "10.0.0.9"]);
+}
+
 struct KillOnDrop(std::process::Child);
 
 impl Drop for KillOnDrop {

@@ -103,11 +103,16 @@ pub fn server_name() -> ServerName<'static> {
 /// The authorities in a PEM text.
 pub fn trust_roots(ca_pem: &str) -> Result<rustls::RootCertStore, Error> {
     let mut roots = rustls::RootCertStore::empty();
-    roots.add_parsable_certificates(CertificateDer::pem_slice_iter(ca_pem.as_bytes()).flatten());
+    roots.add_parsable_certificates(authorities(ca_pem));
     if roots.is_empty() {
         return Err(Code::Invalid.because("the cluster's `ca` holds no PEM certificate"));
     }
     Ok(roots)
+}
+
+/// A cluster's `ca` holds two during a renewal of its certificates.
+pub fn authorities(ca_pem: &str) -> impl Iterator<Item = CertificateDer<'static>> {
+    CertificateDer::pem_slice_iter(ca_pem.as_bytes()).flatten()
 }
 
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}

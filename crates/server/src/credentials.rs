@@ -5,11 +5,9 @@
 
 use crate::files::write_private;
 use anyhow::{Context, Result, ensure};
-use lanternfall_client::transport::{SERVER_NAME, crypto, trust_roots};
+use lanternfall_client::transport::{crypto, trust_roots};
 use lanternfall_gateway::Tokens;
 use lanternfall_model::NodeId;
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa};
-use rcgen::{KeyPair, KeyUsagePurpose};
 use ring::digest::{SHA256, digest};
 use ring::{hkdf, hmac};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
@@ -22,8 +20,8 @@ use std::sync::Arc;
 const SECRET_FILE: &str = "cluster.secret";
 pub const TOKEN_FILE: &str = "operator.token";
 pub const CA_FILE: &str = "ca.pem";
-const CERTIFICATE_FILE: &str = "node.pem";
-const KEY_FILE: &str = "node.key";
+pub const CERTIFICATE_FILE: &str = "node.pem";
+pub(crate) const KEY_FILE: &str = "node.key";
 const SECRET_BYTES: usize = 32;
 
 pub struct Credentials {
@@ -68,32 +66,19 @@ impl Credentials {
         Ok(credentials)
     }
 
-    /// Writes a new authority and node certificate. The authority's key is not kept: it has nothing more to sign.
-    pub fn write_certificates(&self, hosts: &[String]) -> Result<()> {
-        let mut authority = CertificateParams::default();
-        authority.distinguished_name.push(DnType::CommonName, format!("Lanternfall cluster {}", self.cluster_id()));
-        authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate()?)?;
-
-        let names = [SERVER_NAME, "localhost", "127.0.0.1", "::1"].into_iter().chain(hosts.iter().map(String::as_str));
-        let names: Vec<_> = names.map(|name| name.trim_matches(['[', ']']).to_owned()).collect();
-        let mut node = CertificateParams::new(names).context("a host name cannot go into a certificate")?;
-        node.distinguished_name.push(DnType::CommonName, SERVER_NAME);
-        node.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        node.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        node.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
-        write_private(&self.dir.join(CERTIFICATE_FILE), &node.signed_by(&key, &authority)?.pem())?;
-        write_private(&self.dir.join(KEY_FILE), &key.serialize_pem())?;
-        write_private(&self.dir.join(CA_FILE), &authority.pem())
-    }
-
     pub fn read(dir: &Path) -> Result<Credentials> {
         let text = read_text(dir, SECRET_FILE)?;
         let secret = hex::decode(text.trim()).ok().filter(|secret| secret.len() == SECRET_BYTES);
         let complaint = || format!("{} must hold {SECRET_BYTES} bytes in hex", dir.join(SECRET_FILE).display());
         Ok(Credentials { dir: dir.into(), secret: secret.with_context(complaint)? })
+    }
+
+    pub(crate) fn path(&self, file: &str) -> PathBuf {
+        self.dir.join(file)
+    }
+
+    pub(crate) fn read_text(&self, file: &str) -> Result<String> {
+        read_text(&self.dir, file)
     }
 
     pub fn tokens(&self) -> Tokens {
@@ -105,7 +90,7 @@ impl Credentials {
         if !self.dir.join(TOKEN_FILE).exists() {
             return Ok(self.tokens().root());
         }
-        Ok(read_text(&self.dir, TOKEN_FILE)?.trim().into())
+        Ok(self.read_text(TOKEN_FILE)?.trim().into())
     }
 
     pub fn write_operator_token(&self, token: &str) -> Result<()> {
@@ -142,17 +127,17 @@ impl Credentials {
         hex::encode(&digest(&SHA256, &self.secret).as_ref()[..6])
     }
 
-    /// The authority's certificate, in PEM.
+    /// The authority's certificate, in PEM. There are two during a rolling renewal.
     pub fn authority(&self) -> Result<String> {
-        read_text(&self.dir, CA_FILE)
+        self.read_text(CA_FILE)
     }
 
     pub fn tls(&self) -> Result<Tls> {
         let configure = || -> Result<Tls> {
             let roots = Arc::new(trust_roots(&self.authority()?)?);
-            let chain = read_text(&self.dir, CERTIFICATE_FILE)?;
+            let chain = self.read_text(CERTIFICATE_FILE)?;
             let chain = CertificateDer::pem_slice_iter(chain.as_bytes()).collect::<Result<Vec<_>, _>>()?;
-            let key = PrivateKeyDer::from_pem_slice(read_text(&self.dir, KEY_FILE)?.as_bytes())?;
+            let key = PrivateKeyDer::from_pem_slice(self.read_text(KEY_FILE)?.as_bytes())?;
             let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), crypto());
             let verifier = verifier.allow_unauthenticated().build()?;
             let server =

@@ -1,10 +1,14 @@
-//! `lanternfall credentials`: makes the secret and certificates of a new cluster.
+//! `lanternfall credentials`: makes the secret and certificates of a new cluster, and renews the certificates.
 
 use crate::terminal::say;
-use anyhow::Result;
-use lanternfall_server::credentials::{CA_FILE, Credentials, TOKEN_FILE};
+use anyhow::{Result, ensure};
+use clap::value_parser;
+use lanternfall_server::certificates::Step;
+use lanternfall_server::credentials::{CA_FILE, CERTIFICATE_FILE, Credentials, TOKEN_FILE};
 use lanternfall_server::hosts::Hosts;
 use std::{collections::BTreeSet, path::PathBuf};
+
+const STEPS: [Step; 3] = [Step::TrustBoth, Step::ShowNew, Step::TrustOnlyNew];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -16,32 +20,58 @@ pub struct Args {
     /// Another name or address for the certificate, such as a load balancer's or *.example.net. May be repeated
     #[arg(long)]
     name: Vec<String>,
-    // Changes the certificates and keeps every token valid. Off because all nodes must then restart together. Turn it
-    // on when a key has leaked or the hosts' names have changed. Not measured, and no journal entry.
-    /// Replace the authority and certificate of existing credentials, and keep the secret and tokens
+    // Changes the certificates and keeps every token valid. Off because every node must then restart. Turn it on when a
+    // key has leaked or the hosts' names have changed. See journal/bugs/6002-a-renewal-drops-names.md.
+    /// Replace the authority and certificate of existing credentials, and keep the secret, tokens and names
     #[arg(long)]
     renew: bool,
+    /// Renew with no outage, in steps 1, 2 and 3. Restart the machines one at a time after each
+    #[arg(long, value_name = "N", requires = "renew", value_parser = value_parser!(u8).range(1..=3))]
+    step: Option<u8>,
+    /// A name that the renewed certificate is to lose. May be repeated
+    #[arg(long, value_name = "NAME", requires = "renew")]
+    drop_name: Vec<String>,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let mut names = BTreeSet::from_iter(args.name);
-    if let Some(hosts) = &args.hosts {
-        let hosts = Hosts::read(hosts)?;
-        if !args.renew {
-            hosts.check_labels()?;
-        }
-        names.extend(hosts.places().map(|(_, place)| place.host.clone()));
-    }
-    let names = Vec::from_iter(names);
+    let hosts = args.hosts.as_deref().map(Hosts::read).transpose()?;
+    let listed = hosts.iter().flat_map(Hosts::places).map(|(_, place)| &place.host);
+    let names = BTreeSet::from_iter(args.name.iter().chain(listed).cloned());
     if args.renew {
-        Credentials::read(&args.dir)?.write_certificates(&names)?;
-    } else {
-        Credentials::check_vacant(&args.dir)?;
-        Credentials::create(&args.dir, &names)?;
+        return renew(&args, names);
     }
+    hosts.as_ref().map_or(Ok(()), Hosts::check_labels)?;
+    Credentials::check_vacant(&args.dir)?;
+    Credentials::create(&args.dir, &Vec::from_iter(names))?;
     say(format_args!("Copy {} to every host, and keep it private.", args.dir.display()));
     say(format_args!(
         "Operators need only {TOKEN_FILE} and {CA_FILE}. Give others `lanternfall token ROLE NAME --client-file FILE`."
     ));
+    Ok(())
+}
+
+fn renew(args: &Args, mut names: BTreeSet<String>) -> Result<()> {
+    let (credentials, dir) = (Credentials::read(&args.dir)?, args.dir.display());
+    if args.dir.join(CERTIFICATE_FILE).exists() {
+        names.extend(credentials.certified_names()?);
+    }
+    let step = args.step.map(|number| STEPS[usize::from(number) - 1]);
+    for name in args.drop_name.iter().filter(|_| matches!(step, None | Some(Step::TrustBoth))) {
+        ensure!(names.remove(name), "the certificate has no name {name:?} to drop");
+    }
+    let names = Vec::from_iter(names);
+    match step {
+        Some(step) => credentials.take_renewal_step(step, &names)?,
+        None => credentials.write_certificates(&names)?,
+    }
+    let clients =
+        format!("Give every client the new {CA_FILE}: each cluster file and client file holds a copy as `ca`.");
+    let roll = format!("Copy {dir} to every host, and restart the machines one at a time.");
+    say(match step {
+        None => format!("Copy {dir} to every host, and restart all nodes together. {clients}"),
+        Some(Step::TrustBoth) => format!("{roll} {clients} Then take --step 2."),
+        Some(Step::ShowNew) => format!("{roll} Then take --step 3."),
+        Some(Step::TrustOnlyNew) => format!("{roll} {clients} Until then they trust the old certificate too."),
+    });
     Ok(())
 }

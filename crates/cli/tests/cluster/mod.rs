@@ -259,7 +259,8 @@ impl Cluster {
             request = request.header("authorization", format!("Bearer {}", self.file.token));
         }
         let request = headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
-        let authority = self.file.ca.iter().map(|pem| Certificate::from_pem(pem.as_bytes()).unwrap());
+        let authority = self.file.ca.iter().flat_map(|pem| lanternfall_client::transport::authorities(pem));
+        let authority = authority.map(|der| Certificate::from_der(&der).to_owned());
         let tls =
             TlsConfig::builder().unversioned_rustls_crypto_provider(crypto()).root_certs(authority.into()).build();
         let config = ureq::Agent::config_builder().http_status_as_error(false).timeout_global(Some(PATIENCE));
