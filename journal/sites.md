@@ -35,6 +35,8 @@ The trial ran `aimed.rs` 3,000 times for each row, with an old disk beside the p
 | No | No | 774 |
 | Yes | No | 0 |
 
+Seeds 7300000 to 7300999 of each of the ten seeded tests in `aimed.rs` and `random.rs` lost nothing, among them the two in which twins and reboots change sites. Two runs with no moves [stalled](bugs/6003-an-old-seat-has-the-longest-log.md), as they do without sites.
+
 The stories in `twins.rs` give a twin the site of its first process, so they still test the roll and the lapses alone. Those are all that guard a world in format 8, or clones that share a UUID.
 
 ## What it does not cover
