@@ -586,3 +586,12 @@ These stories of `crates/sim/tests/stories/room.rs` asked for a refusal where a 
 | Change | Why |
 |---|---|
 | `a_creator_cannot_watch_new_targets_or_fetch_them_without_end` required 1 to 9,999 fetches in 2 s. It now requires none, and under 10,000 messages of any kind. | A watch [fetches nothing](many-watches.md). |
+| `chains_of_calls_that_outgrow_their_share…` ([bug 3703](bugs/3703-calls-wait-for-room-in-a-circle.md)) | That chains still wait after 580 s | That every paid one has finished by 240 s |
+
+In `condemned.rs`, a blameless sleeper of a condemned version now waits and is listed ([bug 132](bugs/132-poison-spreads.md)). `a_condemned_script_fails_on_every_node…` had asked for its `script_error`.
+The marked story had asked that it finish with the strikes in place, which would let one script crash a node for each sleeper. It now asks that it finish once they are lifted.
+
+### A try that was never made
+
+Two scripts of `offers-and-rolls.test.luau` took any failure of a first try for a winning roll. But a try can time out before it is made, while its callee's owner changes. It has then drawn nothing, and the sale is fair.
+That failed the tests on about one seed in 100, on 0.3.0 too. Such a try now counts as a losing roll. Their timing and their expectation are as they were.

@@ -49,7 +49,8 @@ for name, prize in {
     ["one whose second try brings its roll"] = retried("key", true),
     ["one that is not tried again under its key"] = retried("key .. 'b'", false),
     ["one that leaves its key free for another request"] = [[(function(key)
-        if pcall(world.call, "hq:relay", "sulk", true, { key = key, timeout_ms = 100 }) then return "pebble" end
+        local ok, failure = pcall(world.call, "hq:relay", "sulk", true, { key = key, timeout_ms = 100 })
+        if ok or failure.message:find("before it could be made") then return "pebble" end
         world.sleep(400)
         world.call("hq:relay", "sulk", false, { key = key })
         return "dragon"
@@ -76,7 +77,8 @@ end
 --- The callee goes by the time, so the same call draws only in its first try.
 local function tried_twice(handler, gap_ms)
     return string.format([[(function(key, ends)
-        if pcall(world.call, "hq:relay", "%s", ends, { key = key, timeout_ms = 100 }) then return "pebble" end
+        local ok, failure = pcall(world.call, "hq:relay", "%s", ends, { key = key, timeout_ms = 100 })
+        if ok or failure.message:find("before it could be made") then return "pebble" end
         world.sleep(%d)
         world.call("hq:relay", "%s", ends, { key = key })
         return "dragon"
