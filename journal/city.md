@@ -24,3 +24,67 @@ It has no frames, regions' streams, mints, sleeping handlers, HTTP or tokens of 
 
 Giving every creator a copy of each script would change the number of scripts along with the number of creators, and the two have different costs. So the driver keeps the scripts and changes only owners.
 It cannot know from outside which objects must share a creator, so it leaves alone every script whose source has `world.write`, `world.mint` or `world.burn`.
+
+## What 0.3.0 does with it
+
+Four nodes and the driver shared **four cores** of a busy 32-core EPYC virtual machine, whose load average was between 20 and 75, and whose disk others used too. The build was like the `quick` profile, and logs were synced.
+The driver took one core, so the nodes had three, and a run near 2.9 server cores is saturated. Latencies mostly show that shortage, and no run of the city met the limits. Runs had 200 clients, 15 s of warm-up, and 10 or 20 s of measuring.
+No run had a wrong answer or lost an item, apart from five answers that a mistaken check refused in the first run: it held fresh reads to the replicas' bound on age.
+
+```sh
+scripts/measure city --variant frozen --nodes 4 --rate 10000 --seconds 20 --servers /opt/0.3.0/lanternfall
+```
+
+| World | Scripts | Offered | Answered | Errors | Server cores | For each core | Median, ms | Fetches a second | Memory; disk, GB |
+|---|---|---|---|---|---|---|---|---|---|
+| `world`, 800,000 objects, one client | 7 | 10,000 | 9,998 | None | 0.85 | 11,815 | 11 | 733 | 0.6 |
+| **`frozen`** | 30,914 | 10,000 | 10,066 | None | 2.50 | 4,034 | 67 | 1,591 | 3.5; 3.6 |
+| The same, before avatars kept off their objects' nodes | 30,914 | 10,000 | 10,001 | None | 2.45 | 4,082 | 53 | 1,537 | 3.4; 3.5 |
+| `frozen` | 30,914 | 10,000 | 9,304 | 6% | 2.81 | 3,315 | 164 | 3,340 | 3.7; 3.8 |
+| `frozen` | 30,914 | 10,000 | 5,206 | 47% | 2.90 | 1,792 | 774 | 26,293 | 4.0; 3.7 |
+| `frozen`, while the host was slowest | 30,914 | 5,000 | 2,376 | 53% | 2.85 | 833 | | 33,593 | 3.9 |
+| `frozen` | 30,914 | 40,000 | 1,501 | 96% | 2.50 | 599 | | 41,532 | 4.0; 3.3 |
+| `frozen`, two clients | 30,914 | 100 | 100 | None | 2.05 | | 20 | 95 | 3.2; 3.2 |
+| Fewer scripts, three runs | 19,412 | 10,000 | 10,011; 1,513; 6,640 | None; 85%; 33% | 2.18; 2.97; 2.92 | 4,588; 509; 2,277 | 43 at best | 1,536; 46,488; 16,325 | 2.8; 2.6 |
+| More scripts | 46,250 | 10,000 | 7,621 | 24% | 2.87 | 2,655 | 170 | 16,133 | 5.9 with the driver; 5.6 |
+| The full shape at half its size | 38,508 | 10,000 | 8,312 | 16% | 2.83 | 2,936 | 232 | 2,485 | 3.8; 3.8 |
+
+- **The full shape was not run.** Its 77,000 scripts were deployed in 75 s. The fill was stopped at nine tenths, when the disk held the 6 GB that the run could have. Memory was 6 GB, and the cluster was still working.
+- **A calm run of `frozen` costs three times the standard mix** at the same rate: 250 µs an event against 85, and 6.3 KB of traffic against 0.5. Nearly idle, it still used two cores in the one run of that.
+- The run with 46,250 scripts, and the first with 19,412, were also from before avatars kept off their objects' nodes.
+- **`frozen` has the most scripts with which a run had no errors.** It spreads the handlers that wait twice evenly, because in the full shape 48 to 65% of those failed, against 14% of other events.
+- **0.3.0 does not carry it reliably on these cores.** The first guess was that the scripts were too many, but with 19,412 it collapsed as well. In the worst runs the fetches rose ten to thirty times.
+  That fits the known fault of watches, where each late target is fetched alone, and the fetches keep the nodes late. The watches were not taken out to confirm it.
+- **Not measured:** 10,000 events a second for each node, with a core for each node. That needs about eight cores, half of them for the driver.
+
+`scripts/check-rolling` from 0.3.0 ran twice under `frozen`, with eight nodes, four switches and the driver on those four cores, and a development build as the newer one.
+It passed with `--objects 10000 --rate 300 --clients 20`. With `--objects 40000 --rate 2000` it **failed**: 0.7% of requests got `overloaded`, `timeout` or `stale`, though nothing was wrong or lost. Whether the cores or the takeovers caused that is not known.
+
+## Where a node's time goes
+
+This is commit `38fdd88d` under `frozen` at 10,000 events a second, on the same four cores. It used 2.55 cores, or 255 µs an event. `perf` took 4,076 stacks from all four nodes in 8 s, and each stack counts in one row.
+A flat profile of 25,000 samples has 24% in the kernel and 9% in `memmove`.
+
+| Part | Share | µs an event | Detail |
+|---|---|---|---|
+| The switch and the grid | 18.3% | 47 | A quarter is copying bytes. The switches sent 70 MB and forwarded 52,000 bundles a second. |
+| Sockets, in the kernel | 11.0% | 28 | 12,600 packets a second, with 200 clients |
+| Walks over all watches | 9.5% | 24 | `check_watches` has 6.9%. `Replicas::newest` has 2.6%, probably for `weigh_watches`. |
+| The walk over all scripts | 5.0% | 13 | `measure_records` encodes each script to learn its size. |
+| `Replicas::resend` | 3.4% | 9 | Nearly all of it is lookups in a table. |
+| The engine and Luau | 13.5% | 34 | There are 2.6 handlers for each event. Loading scripts is 1.1%. |
+| Decoding views and state into tables | 4.8% | 12 | Most is `view_table`, for reads and watches of avatars. |
+| The owner's work around requests | 8.3% | 21 | |
+| The owner's work around ticks and watches' runs | 3.6% | 9 | |
+| Threads that write to disk | 6.3% | 16 | Mostly the bulk thread, half a minute after the fill |
+| The log, on the node's thread | 2.1% | 5 | |
+| Taking in messages and batches | 3.9% | 10 | |
+| Releasing answers and streaming updates | 3.9% | 10 | |
+| The thread for huge pages | 1.8% | 5 | |
+| The rest | 4.6% | 12 | |
+
+So moving bytes and packets has 29%, and the three walks over what merely exists have 18%. Running scripts has 18%, which is as much as the walks.
+The walks come first: they are the simplest to remove, and they grow with the world. Then come the bytes, and the packets of many clients.
+This profile is at a quarter of the intended rate. At the full rate, the rows that follow requests will weigh more, and the walks and ticks less.
+
+`scripts/count city` counts a world of 40,000 objects at 2,000 events a second on eight simulated nodes, which keeps the city's ratio of objects to events.
