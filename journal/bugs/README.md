@@ -593,3 +593,6 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [6102](6102-anothers-full-share-ends-a-paid-handler.md) | Another creator's full share ended a paid handler | Fixed |
 | [6400](6400-one-pause-stops-a-world-of-watches.md) | One pause stopped a world of many watches | Fixed |
 | [6401](6401-a-stand-in-answers-late.md) | A member that stood in answered only when it was next asked | Fixed |
+| [6200](6200-a-spawn-stays-on-a-deleted-script.md) | A spawn stayed on its creator's deleted script | Fixed |
+| [6201](6201-a-restored-handlers-spawn-skips-an-upgrade.md) | A restored handler's spawn skipped its `_upgrade` | Fixed |
+| [6202](6202-a-new-avatar-inherits-attachments.md) | A new avatar got a deleted namesake's attachments | Fixed |

@@ -4,15 +4,16 @@ use crate::backup::DORMANT_UNTIL_MS;
 use crate::backup::frame::HandlerFrame;
 use crate::directory::{self, BANS_ID, Bans, MAP_ID, Register, TOKENS_ID};
 use crate::ledger::{
-    Hold, INIT_TIMER, KeyClaim, Ledger, Object, SavedHandler, SavedKey, Timer, TimerSet, Verdict, Watch, is_start_timer,
+    EarlySpawn, Hold, INIT_TIMER, KeyClaim, Kind, Ledger, Object, SavedHandler, SavedKey, Timer, TimerSet, Verdict,
+    Watch, is_start_timer,
 };
 use crate::table::{Key, PARTS, Table};
-use crate::versions::{dropped_in, sources_for_backup, versions_in};
+use crate::versions::{LATER, dropped_in, sources_for_backup, versions_in};
 use crate::{Letter, Sender};
 use lanternfall_model::backup::{Answer, Body, LetterId, Lists, PAGE_BYTES, Page, Row};
 use lanternfall_model::messages::creator_of_feed;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
-use lanternfall_model::{Code, Error, Name, Packed, backup, format_name, slot_of, wire};
+use lanternfall_model::{Code, Error, Name, OPERATOR, Packed, backup, format_name, slot_of, wire};
 use std::cell::LazyCell;
 use std::sync::Arc;
 
@@ -86,6 +87,14 @@ struct Export<'a> {
 fn add<T: serde::Serialize>(records: &mut Vec<T>, record: T, page_bytes: &mut usize) {
     *page_bytes += wire::size(&record);
     records.push(record);
+}
+
+/// A later kind passes over its creator's script only if that is deleted, which is just what an early spawn has yet to find out.
+fn script_for_backup(kind: &Kind, init: Option<&Timer>) -> Option<Name> {
+    if kind.creator != OPERATOR && init.and_then(EarlySpawn::of) == Some(EarlySpawn::OfAnotherScript) {
+        return kind.script_name().map(|name| format_name!("{name}{LATER}"));
+    }
+    if kind.is_creators() { kind.script_name() } else { kind.script.clone() }
 }
 
 impl Export<'_> {
@@ -165,7 +174,7 @@ impl Export<'_> {
             id: id.clone(),
             object: backup::Object {
                 creator: kind.creator.clone(),
-                script: if kind.is_creators() { kind.script_name() } else { kind.script.clone() },
+                script: script_for_backup(kind, ledger.plans.get(id).and_then(|plans| plans.timers.get(&INIT_TIMER))),
                 state: object.state.clone(),
                 items: object.items.clone(),
                 version: object.version,

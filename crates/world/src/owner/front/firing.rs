@@ -107,7 +107,7 @@ impl Owner {
         }
         let serial = (!is_start).then(|| timer.serial_at(&id));
         let (name, args) =
-            if is_start { self.begin_start(&id, &timer.name, &cast.script, cx)? } else { (timer.name, timer.args) };
+            if is_start { self.begin_start(&id, &timer, &cast.script, cx)? } else { (timer.name, timer.args) };
         let setbacks = self.triggers.timers.take_setbacks(&id, &name);
         let mut handler =
             self.triggered(Invocation { object: id, name, args, ..Invocation::default() }, cast, is_start);

@@ -46,6 +46,11 @@ impl Owner {
         if self.regions.newest(name, u32::MAX, now).is_ok() || self.books.objects.get(&roster_id(name)).is_some() {
             return Err(Code::Exists.because(format!("{name} is the name of a region")));
         }
+        if self.books.attachments.count(name) > 0 {
+            return Err(
+                Code::Exists.because(format!("{name} already has attachments, which may be an earlier avatar's"))
+            );
+        }
         Ok(())
     }
 

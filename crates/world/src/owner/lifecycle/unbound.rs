@@ -1,7 +1,7 @@
 //! Work for an object whose code the shard does not have. It waits for a lookup, and fails if that does.
 
 use crate::context::Context;
-use crate::ledger::{Effect, Kind, is_start_timer};
+use crate::ledger::{Kind, is_start_timer};
 use crate::owner::Owner;
 use crate::owner::code::lookups::Served;
 use crate::owner::schedule::lines::Line;
@@ -15,33 +15,14 @@ impl Owner {
     pub(in crate::owner) fn check_scripts(&mut self, cx: &mut Context) {
         for ((creator, script), lookup) in self.code.lookups.take_all(cx.link.now) {
             for Served { line, life, failure } in self.advance_lookup(&creator, &script, lookup, cx) {
-                let is_answered = failure.as_ref().is_none_or(|error| error.code == Code::NotFound);
-                let spawned = line
-                    .closed_object()
-                    .filter(|_| is_answered)
-                    .and_then(|id| self.code.scripts.unbound_spawns.take(id));
                 // Deleting an object lets its work go on, and what is parked now is a later object's.
                 if life == line.closed_object().and_then(|id| self.books.life_of(id)) {
                     let is_awaited =
                         self.script_awaited_in(&line).is_some_and(|it| plain_name(it) == plain_name(&script));
-                    if let Some(id) = spawned.filter(|_| is_awaited) {
-                        self.pass_deleted_script(id, cx);
-                    }
                     let failure = failure.filter(|_| is_awaited);
                     self.end_lookup(line, &creator, failure.as_ref(), cx);
                 }
             }
-        }
-    }
-
-    /// For a spawned object that has yet to start, once the shard has found its script.
-    fn pass_deleted_script(&mut self, id: Name, cx: &mut Context) {
-        let Some(object) = self.books.objects.get(&id) else { return };
-        let Kind { creator, script, .. } = self.books.kind_of(object).clone();
-        let name = self.kind_name(&creator, &script);
-        if name != script {
-            let kind = self.kind(&creator, &name, cx);
-            self.record(Effect::Rescript { id, kind }, cx);
         }
     }
 

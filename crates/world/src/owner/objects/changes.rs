@@ -6,7 +6,7 @@ use crate::owner::Owner;
 use crate::request::no_such_object;
 use crate::versions::is_deleted;
 use lanternfall_model::protocol::Create;
-use lanternfall_model::{Code, Error, Items, Name, Packed, Set, limits};
+use lanternfall_model::{ATTACHMENT_MARK, Code, Error, Items, Name, Packed, Set, limits};
 
 /// Handling a value this small is part of any work's usual cost.
 const SMALL_BYTES: usize = 256;
@@ -62,6 +62,11 @@ impl Owner {
         let left = trade.map(|number| self.trades.leaves(number, &items)).unwrap_or(items);
         if !burned.covers(&left) {
             return Err(Error::conflict_at(id, "still holds items; transfer or burn them first"));
+        }
+        if self.books.attachments.count(id) > 0 {
+            let problem =
+                format!("still has attachments, whose ids begin with {id}{ATTACHMENT_MARK}; delete them first");
+            return Err(Error::conflict_at(id, &problem));
         }
         if !self.books.holds_on(id).is_empty() || self.trades.count_on(id) > usize::from(trade.is_some()) {
             return Err(Error::conflict_at(id, "is part of a trade that is under way"));

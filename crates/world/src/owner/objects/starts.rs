@@ -5,7 +5,7 @@
 
 use crate::backoff::Backoff;
 use crate::context::Context;
-use crate::ledger::{Effect, INIT_TIMER, Start, Timer, UPGRADE_TIMER};
+use crate::ledger::{EarlySpawn, Effect, INIT_TIMER, Start, Timer, UPGRADE_TIMER};
 use crate::owner::Owner;
 use crate::owner::schedule::queue::Work;
 use crate::versions::UPGRADE;
@@ -55,6 +55,11 @@ impl Owner {
 
     pub(in crate::owner) fn plan_init(&mut self, id: &Name, cx: &Context) {
         self.plan_start(id, INIT_TIMER, cx);
+    }
+
+    /// For an object whose `_init` has just been planned.
+    pub(in crate::owner) fn note_early_spawn(&mut self, id: &Name, spawn: EarlySpawn, cx: &Context) {
+        self.record(Effect::Timer { id: id.clone(), timer: Timer::new(INIT_TIMER, 0, None, spawn.to_args()) }, cx);
     }
 
     pub(in crate::owner) fn put_off_start(&mut self, id: &Name, name: Name, ms: u64, cx: &Context) {

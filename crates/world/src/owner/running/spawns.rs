@@ -4,7 +4,7 @@
 //! for it. The spawn and the verdict then go into one log entry.
 
 use crate::context::Context;
-use crate::ledger::Awaited;
+use crate::ledger::{Awaited, EarlySpawn};
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::{Actions, TurnHost, Waiting, spawn_id};
@@ -56,16 +56,21 @@ impl Owner {
         let creator = self.books.kinds[handler.start.kind as usize].creator.clone();
         let kind_name = self.kind_of_spawn(handler.start.kind, &script);
         let (kind, child) = (self.kind(&creator, &kind_name, cx), spawn_id(&handler.start.event.object, name));
-        if self.bound_kind(&creator, &kind_name, cx).is_none() {
-            self.code.scripts.unbound_spawns.insert(child.clone());
-        }
         self.create(&child, kind, &Create { script, state, ..Create::default() }, cx);
+        let (is_own, has_init) = (kind == handler.start.kind, handler.script.has_handler(&INIT));
         // The state has the shape that this handler's code knows, whatever has been deployed since.
-        if kind == handler.start.kind {
+        if is_own {
             self.set_state_version(&child, handler.script.state_version(), cx);
-            if self.code.scripts.is_deleted(kind) && !handler.script.has_handler(&INIT) {
-                self.open_object(&child, cx);
-            }
+        }
+        if self.bound_kind(&creator, &kind_name, cx).is_none() {
+            let spawn = match (is_own, has_init) {
+                (false, _) => EarlySpawn::OfAnotherScript,
+                (true, false) => EarlySpawn::OfOwnScript,
+                (true, true) => EarlySpawn::OfOwnScriptWithInit,
+            };
+            self.note_early_spawn(&child, spawn, cx);
+        } else if is_own && !has_init && self.code.scripts.is_deleted(kind) {
+            self.open_object(&child, cx);
         }
     }
 
