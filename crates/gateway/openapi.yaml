@@ -36,7 +36,13 @@ paths:
     put:
       operationId: deployScript
       summary: Deploy a script. Objects keep their state, and suspended handlers finish on the old code.
-      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/replaces"]
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/replaces"
+        - name: modules
+          in: query
+          description: Whether to keep a live module that has not come from the creator's script of its name, or to replace it with that script. Without this, such a deploy is a `conflict`.
+          schema: { enum: [keep, replace] }
       requestBody: { required: true, content: { text/plain: { schema: { type: string } } } }
       responses:
         "200": { $ref: "#/components/responses/Deployed" }

@@ -596,3 +596,6 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [6200](6200-a-spawn-stays-on-a-deleted-script.md) | A spawn stayed on its creator's deleted script | Fixed |
 | [6201](6201-a-restored-handlers-spawn-skips-an-upgrade.md) | A restored handler's spawn skipped its `_upgrade` | Fixed |
 | [6202](6202-a-new-avatar-inherits-attachments.md) | A new avatar got a deleted namesake's attachments | Fixed |
+| [6203](6203-a-deploy-brings-back-an-old-module.md) | A deploy over HTTP brought back an old module | Fixed |
+| [6204](6204-an-ambiguous-module-is-guessed.md) | A `require` with two meanings took the first | Fixed |
+| [6205](6205-an-init-file-is-taken-for-a-plain-one.md) | A script's `init` file was taken for a plain file | Fixed |

@@ -108,7 +108,7 @@ pub fn scripts(folder: &Path, objects: u64, variant: Option<&str>) -> Result<Scr
 fn with_modules(folder: &Path, name: &str, source: &str) -> Result<String> {
     let mut bundler = Bundler::new(name, source)?;
     while let Some(module) = bundler.wanted() {
-        bundler.add(Ok(&read_source(&module_file(folder, &module))?))?;
+        bundler.add(Ok(&read_source(&module_file(folder, &module)?)?))?;
     }
     Ok(bundler.finish())
 }

@@ -269,3 +269,67 @@ fn a_test_lists_and_retries_failed_sends() {
     }";
     assert_eq!(errors_of(tests, script), [Value::Null]);
 }
+
+/// Each file returns its own path, unless it has a text.
+fn tree(files: &[(&str, &str)]) -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    for (name, text) in files {
+        let file = folder.path().join(name);
+        fs::create_dir_all(file.parent().unwrap()).unwrap();
+        fs::write(file, if text.is_empty() { format!("return '{name}'") } else { (*text).into() }).unwrap();
+    }
+    folder
+}
+
+fn asker(paths: &[&str]) -> String {
+    let found = String::from_iter(paths.iter().map(|path| format!("require('{path}'),")));
+    format!("local found = {{ {found} }}\nreturn {{ ask = function() return found end }}")
+}
+
+/// Bugs 6204 and 6205.
+#[test]
+fn a_path_that_luau_refuses_is_refused_with_its_remedy() {
+    for (script, paths, others, words) in [
+        ("shop.luau", &["./p"][..], &["p.luau", "p/init.luau"][..], "p.luau or p/init.luau"),
+        ("shop.luau", &["./p"], &["p.luau", "p.lua"], "p.luau or p.lua"),
+        ("shop.luau", &["./p"], &["p/init.luau", "p/init.lua"], "p/init.luau or p/init.lua"),
+        ("shop.luau", &["./p"], &["p.luau", "p/q.luau"], "p.luau or p/,"),
+        ("shop.luau", &["./p/q"], &["p.luau", "p/q.luau"], "p.luau or p/,"),
+        ("shop.luau", &["./init"], &["init.luau"], "require the folder"),
+        ("game/shop.luau", &["./.."], &["init.luau"], "end the path with the name"),
+        ("shop.luau", &["@self/p"], &["p.luau"], "write ./p"),
+        ("door/init.luau", &["./p", "@self/p"], &["p.luau", "door/p.luau"], "write ./door/p"),
+    ] {
+        let source = asker(paths);
+        let folder = tree(&Vec::from_iter(others.iter().map(|file| (*file, "")).chain([(script, source.as_str())])));
+        let output = lanternfall().current_dir(&folder).args(["check", script]).output().unwrap();
+        let told = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(!output.status.success() && told.contains(words), "{paths:?} among {others:?}: {told}");
+    }
+}
+
+/// Bug 6205.
+#[test]
+fn an_init_file_is_its_folders_script_and_finds_the_modules_that_luau_would() {
+    let cluster = Cluster::start(4);
+    for (number, (paths, expected)) in [
+        (&["./p", "./door/p"][..], json!(["p.luau", "door/p.luau"])),
+        (&["@self/p", "@self/../p"], json!(["door/p.luau", "p.luau"])),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let test =
+            "test('ask', function() sim.spawn('r:door', { script = 'door' }); print(sim.send('r:door', 'ask')) end)";
+        let source = asker(paths);
+        let folder = tree(&[("p.luau", ""), ("door/p.luau", ""), ("door/init.luau", &source), ("a.test.luau", test)]);
+        assert!(run(folder.path(), "test a.test.luau").1);
+        for (inside, file) in [("", "door/init.luau"), ("door", "init.luau")] {
+            let line = format!("deploy {file} --cluster {}", cluster.path().display());
+            assert_eq!(run(&folder.path().join(inside), &line).0[0]["name"], "door");
+            let id = format!("/v1/objects/r:at{number}{inside}");
+            cluster.ok(1, "PUT", &id, json!({ "script": "door" }));
+            assert_eq!(cluster.ok(1, "POST", &format!("{id}/events/ask"), "")["result"], expected);
+        }
+    }
+}

@@ -182,7 +182,9 @@ export function editor(signal, name, creator, isInUse, onChange) {
     if (isBorrowed() && !confirm(`This hides the operator's ${name} from ${creator}'s objects for good. Deploy it?`))
       return null;
     const source = text.value;
-    const hash = await revise("PUT", path + query, (found) => found?.source === source, source);
+    // Unchanged code is deployed only to get new modules.
+    const target = path + query + url`&modules=${source === deployed ? "replace" : "keep"}`;
+    const hash = await revise("PUT", target, (found) => found?.source === source, source);
     [deployed, current] = [source, hash];
     // The user may have left the page, and gone on editing in another.
     const newest = signal.aborted ? stored.read() : draft;

@@ -8,7 +8,7 @@ use axum::extract::{Path, Query};
 use futures_util::future::join_all;
 use lanternfall_model::backup::shard_addresses;
 use lanternfall_model::protocol::{NO_SCRIPT, Op, Reply, Revision, ScriptQuery, Wanted};
-use lanternfall_model::source::{Bundler, DELETED_SOURCE, modules, own_text, tidy};
+use lanternfall_model::source::{Bundler, DELETED_SOURCE, digest, modules, own_text, tidy};
 use lanternfall_model::{Code, Error, Name, Principal, Role, check_name, limits, script_object_id};
 use lanternfall_model::{SCRIPT_PREFIX, Slot, format_name};
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,19 @@ pub struct Versions {
     replaces: Option<Name>,
     /// Only for a rollback.
     to: Option<Name>,
+}
+
+/// Which text a deploy takes for a live module that has not come from the creator's script of its name.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Choice {
+    Keep,
+    Replace,
+}
+
+#[derive(Deserialize)]
+pub struct Modules {
+    modules: Option<Choice>,
 }
 
 /// Also makes an operator act as the creator that the request names.
@@ -52,6 +65,7 @@ pub async fn deploy(
     Path(name): Path<String>,
     Query(whose): Query<Whose>,
     Query(Versions { replaces, .. }): Query<Versions>,
+    Query(Modules { modules: choice }): Query<Modules>,
     body: Body,
 ) -> Answer {
     let id = script_id(&mut caller, &name, whose)?;
@@ -59,36 +73,54 @@ pub async fn deploy(
     let source = str::from_utf8(&body)
         .map(tidy)
         .map_err(|cause| Code::Invalid.because(format!("the script must be saved as UTF-8: {cause}")))?;
-    let modules = match gather(&caller, &id, Bundler::new(&name, &source)?).await {
+    let modules = match gather(&caller, &id, Bundler::new(&name, &source)?, choice).await {
         Ok(bundle) => Ok(bundle[source.len()..].to_owned()),
         // Its owner answers that too, since this may be the resend of a deploy that applied.
-        Err(error) if matches!(error.code, Code::Invalid | Code::Limit) => Err(error),
+        Err(error) if matches!(error.code, Code::Invalid | Code::Limit | Code::Conflict) => Err(error),
         Err(error) => Err(error)?,
     };
     let revision = Revision { to: Wanted::Gathered { text: source, modules }, replaces };
     caller.change(&id, revision.into_op(), |reply| show(&name, reply)).await
 }
 
-/// A module is the creator's script of its name. Failing that, it is the one that the script was last deployed with.
-async fn gather(caller: &Caller, script: &Name, mut bundler: Bundler) -> Result<String, Error> {
+/// A module is the creator's script of its name, or the one that the script was last deployed with.
+async fn gather(caller: &Caller, script: &Name, mut bundler: Bundler, choice: Option<Choice>) -> Result<String, Error> {
+    if bundler.wanted().is_none() {
+        return Ok(bundler.finish());
+    }
+    let live = match describe(caller, script).await {
+        Err(error) if error.code == Code::NotFound => String::new(),
+        found => found?.source,
+    };
     while let Some(module) = bundler.wanted() {
         let id = script_object_id(caller.holder.creator().unwrap_or_default(), &module);
-        let deployed = match module.contains('/') {
+        let namesake = match module.contains('/') {
             true => Err(Code::NotFound.because("it lies in another folder, so deploy once with the command line")),
             false => describe(caller, &id).await,
         };
-        let text = match deployed {
-            Err(absent) if absent.code == Code::NotFound => match describe(caller, script).await {
-                Ok(own) => {
-                    modules(&own.source).find(|(name, _)| *name == module).map(|(_, text)| text.into()).ok_or(absent)
-                }
-                Err(error) => Err(if error.code == Code::NotFound { absent } else { error }),
-            },
-            found => found.map(|found| own_text(&found.source).to_owned()),
-        };
-        bundler.add(text.as_deref().map_err(Error::clone))?;
+        let kept = modules(&live).find(|(name, _)| *name == module).map(|(_, text)| text);
+        bundler.add(match (&namesake, kept) {
+            (Ok(namesake), Some(kept)) => choose(kept, namesake, choice),
+            (Ok(namesake), None) => Ok(own_text(&namesake.source)),
+            (Err(absent), Some(kept)) if absent.code == Code::NotFound => Ok(kept),
+            (Err(error), _) => Err(error.clone()),
+        })?;
     }
     Ok(bundler.finish())
+}
+
+/// A module follows the script that it has come from. Any other script of its name may be an old copy, or unrelated.
+fn choose<'a>(kept: &'a str, namesake: &'a Description, choice: Option<Choice>) -> Result<&'a str, Error> {
+    let offered = own_text(&namesake.source);
+    match choice {
+        _ if kept == offered || namesake.digests.contains(&digest(kept)) => Ok(offered),
+        Some(Choice::Replace) => Ok(offered),
+        Some(Choice::Keep) => Ok(kept),
+        None => Err(Code::Conflict.because(
+            "the live module is none of the versions of your script of that name; add ?modules=keep to keep the \
+             module, or ?modules=replace to take that script",
+        )),
+    }
 }
 
 pub async fn rollback(
@@ -104,7 +136,7 @@ pub async fn rollback(
 
 pub async fn source(mut caller: Caller, Path(name): Path<String>, Query(whose): Query<Whose>) -> Answer<Json<Value>> {
     let id = script_id(&mut caller, &name, whose)?;
-    let Description { source, hash, versions, state_versions, fallback } = describe(&caller, &id).await?;
+    let Description { source, hash, versions, state_versions, fallback, .. } = describe(&caller, &id).await?;
     Ok(Json(json!({ "name": name, "source": own_text(&source), "hash": hash, "versions": versions,
         "state_versions": state_versions, "fallback": fallback })))
 }
@@ -117,6 +149,9 @@ pub(crate) struct Description {
     versions: Vec<String>,
     state_versions: Vec<u32>,
     fallback: Option<String>,
+    /// Of each version's own text. An owner of version 0.3.0 gives none.
+    #[serde(default)]
+    digests: Vec<String>,
 }
 
 pub(crate) async fn describe(caller: &Caller, id: &Name) -> Result<Description, Error> {

@@ -24,12 +24,14 @@ pub struct Problem<'a> {
 }
 
 impl Program {
-    /// Its modules' paths start from the folder of `source.path`.
+    /// Its modules are found from `source.path`, as Luau finds them.
     pub fn new(name: &str, source: Source) -> Program {
         let mut files = vec![(name.to_owned(), source)];
         let bundle = Bundler::new(name, &files[0].1.text).and_then(|mut bundler| {
+            let refusal = |(line, problem)| Code::Invalid.because(format!("{name}:{line}: {problem}"));
+            let folder = files[0].1.folder_of_modules().map_err(refusal)?;
             while let Some(module) = bundler.wanted() {
-                match files[0].1.read_module(&module) {
+                match Source::read_module(&folder, &module) {
                     Ok(file) => bundler.add(Ok(&files.push_mut((module.into(), file)).1.text))?,
                     Err(cause) => bundler.add(Err(Code::NotFound.because(format!("{cause:#}"))))?,
                 }

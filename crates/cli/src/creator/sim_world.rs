@@ -291,10 +291,10 @@ impl SimWorld {
 
     fn deploy(&mut self, name: Name, source: Option<String>) -> Result<(), Error> {
         check_name("script", &name)?;
-        let path = lanternfall_model::source::module_file(&self.folder, &name);
         let source = match source {
-            Some(text) => Source { path, text },
-            None => Source::read(&path).map_err(|cause| Code::NotFound.because(format!("{cause:#}")))?,
+            Some(text) => Source { path: self.folder.join("script.luau"), text },
+            None => Source::read_module(&self.folder, &name)
+                .map_err(|cause| Code::NotFound.because(format!("{cause:#}")))?,
         };
         self.cluster.deploy(&name, Program::new(&name, source).checked()?)?;
         self.deployed.insert(name);

@@ -3,7 +3,7 @@
 use crate::terminal::escaped;
 use anyhow::Context;
 use console::style;
-use lanternfall_model::source::{module_file, tidy};
+use lanternfall_model::source::{folder_of_init, module_file, required_paths, tidy, tokens};
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
 
@@ -20,7 +20,11 @@ pub fn is_test_file(path: &Path) -> bool {
     path.to_string_lossy().ends_with(".test.luau")
 }
 
+/// An `init` file is its folder's script.
 pub fn script_name(path: &Path) -> String {
+    if let Some(name) = folder_of_init(path).as_deref().and_then(Path::file_name) {
+        return name.to_string_lossy().into();
+    }
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     name.strip_suffix(".luau").or(name.strip_suffix(".lua")).unwrap_or(&name).to_owned()
 }
@@ -47,8 +51,28 @@ impl Source {
         Ok(Source { path: path.to_owned(), text: tidy(&text) })
     }
 
-    pub fn read_module(&self, module: &str) -> anyhow::Result<Source> {
-        Source::read(&module_file(&self.path.with_file_name(""), module))
+    pub fn read_module(folder: &Path, module: &str) -> anyhow::Result<Source> {
+        Source::read(&module_file(folder, module).map_err(|error| anyhow::anyhow!("{}", error.message))?)
+    }
+
+    /// The folder from which the names of this script's modules start, or else a line and what is wrong there.
+    ///
+    /// In a bundle, a script's `./name` and `@self/name` are one module. In Luau the first lies beside an `init` file's folder,
+    /// and the second inside it. So a script may use only one of the two.
+    pub fn folder_of_modules(&self) -> Result<PathBuf, (u32, String)> {
+        let paths = required_paths(&tokens(&self.text));
+        let inner = paths.iter().find_map(|(line, path)| Some((*line, path.strip_prefix("@self/")?)));
+        let has_outer = paths.iter().any(|(_, path)| path.starts_with('.'));
+        match (folder_of_init(&self.path), inner) {
+            (None, None) => Ok(self.path.with_file_name("")),
+            (None, Some((line, name))) => Err((line, format!("@self/ is only for an init file; write ./{name}"))),
+            (Some(own), None) => Ok(own.with_file_name("")),
+            (Some(own), Some(_)) if !has_outer => Ok(own),
+            (Some(_), Some((line, name))) => {
+                let folder = script_name(&self.path);
+                Err((line, format!("a script cannot use @self/ beside other paths; write ./{folder}/{name}")))
+            }
+        }
     }
 
     /// Splits Luau's `chunk:line: text` into the line and the text.

@@ -152,9 +152,10 @@ impl Loaded {
         let resolve = lua.create_function(|_, (asker, path): (Option<String>, String)| {
             Ok(lanternfall_model::source::resolve(asker.as_deref(), &path))
         })?;
-        let test = source.clone();
+        let beside = source.path.with_file_name("");
         let load = lua.create_function(move |lua, (name, globals): (String, Table)| {
-            let module = test.read_module(&name).map_err(|cause| mlua::Error::runtime(format!("{cause:#}")))?;
+            let module =
+                Source::read_module(&beside, &name).map_err(|cause| mlua::Error::runtime(format!("{cause:#}")))?;
             lua.load(module.text).set_name(format!("={name}")).set_environment(globals).into_function()
         })?;
         let (tests, run): (Table, Function) =

@@ -119,3 +119,35 @@ fn a_required_file_is_a_mere_module_only_if_it_cannot_stand_alone() {
     assert!(!passes("return { go = function() world.after(100, 'clos') end }"));
     assert!(!passes("return { state_version = '2', _upgrade = function() end, go = function() end }"));
 }
+
+/// Bug 6203.
+#[test]
+fn a_deploy_replaces_a_live_module_only_with_the_script_that_it_came_from() {
+    let (cluster, folder) = (world::start(), tempfile::tempdir().unwrap());
+    let operator = Visitor::operator(&cluster, 1);
+    let put = |query: &str| operator.send(&format!("PUT /v1/scripts/quest{query}"), format!("-- {query}\n{QUEST}"));
+    let levels = |top: u32| format!("return {{ top = {top} }}");
+    let top = || {
+        let id = format!("/v1/objects/r:quest{}", fastrand::u64(..));
+        cluster.ok(1, "PUT", &id, json!({ "script": "quest" }));
+        cluster.ok(1, "POST", &format!("{id}/events/ask"), "")["result"].take()
+    };
+    operator.send("PUT /v1/scripts/levels", levels(1)).ok();
+    std::fs::write(folder.path().join("levels.luau"), levels(12)).unwrap();
+    std::fs::write(folder.path().join("quest.luau"), QUEST).unwrap();
+    let deploy = ["deploy", "quest.luau", "--cluster"];
+    assert!(lanternfall().current_dir(&folder).args(deploy).arg(cluster.path()).status().unwrap().success());
+
+    let refused = put("");
+    assert!(refused.failure() == (409, "conflict") && refused.message().contains("./levels"), "{}", refused.message());
+    assert_eq!(put("?modules=newest").failure(), (400, "invalid"));
+    put("?modules=keep").ok();
+    assert_eq!(top(), 12);
+    put("?modules=replace").ok();
+    assert_eq!(top(), 1);
+    for (query, new) in [("", 2), ("?modules=keep", 3)] {
+        operator.send("PUT /v1/scripts/levels", levels(new)).ok();
+        put(query).ok();
+        assert_eq!(top(), new);
+    }
+}

@@ -7,7 +7,7 @@
 mod paths;
 mod tokens;
 
-pub use paths::{PATH_BYTES, check_module_name, module_file, resolve};
+pub use paths::{PATH_BYTES, check_module_name, folder_of_init, module_file, resolve};
 pub use tokens::{Token, tokens};
 
 use crate::{Code, Error, Name, limits, whole};
@@ -56,8 +56,18 @@ pub fn modules(bundle: &str) -> impl Iterator<Item = (&str, &str)> {
     bundle.split(MODULE_MARK).skip(1).map(|module| module.split_once('\n').unwrap_or((module, "")))
 }
 
+/// Tells one text of a module from another.
+pub fn digest(text: &str) -> String {
+    format!("{:032x}", xxhash_rust::xxh3::xxh3_128(text.as_bytes()))
+}
+
 /// The modules that the module `asker`, or else the script, names in calls like `require("./name")`, each with its line.
 pub fn requires(asker: Option<&str>, tokens: &[(u32, Token)]) -> Vec<(u32, String)> {
+    required_paths(tokens).into_iter().filter_map(|(line, path)| Some((line, resolve(asker, path)?))).collect()
+}
+
+/// The paths in those calls, as they are written.
+pub fn required_paths<'a>(tokens: &[(u32, Token<'a>)]) -> Vec<(u32, &'a str)> {
     let required = |at: usize| match &tokens[at..] {
         _ if at > 0 && matches!(tokens[at - 1].1, Token::Sign(b'.' | b':')) => None,
         [
@@ -67,7 +77,7 @@ pub fn requires(asker: Option<&str>, tokens: &[(u32, Token)]) -> Vec<(u32, Strin
             (_, Token::Sign(b')')),
             ..,
         ]
-        | [(line, Token::Word("require")), (_, Token::Text(path)), ..] => Some((*line, resolve(asker, path)?)),
+        | [(line, Token::Word("require")), (_, Token::Text(path)), ..] => Some((*line, *path)),
         _ => None,
     };
     (0..tokens.len()).filter_map(required).collect()
