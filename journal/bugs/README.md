@@ -599,3 +599,5 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [6203](6203-a-deploy-brings-back-an-old-module.md) | A deploy over HTTP brought back an old module | Fixed |
 | [6204](6204-an-ambiguous-module-is-guessed.md) | A `require` with two meanings took the first | Fixed |
 | [6205](6205-an-init-file-is-taken-for-a-plain-one.md) | A script's `init` file was taken for a plain file | Fixed |
+| [6206](6206-a-computed-sleep-never-ends.md) | A sleep whose length came from the state never ended | Fixed |
+| [6207](6207-a-read-of-a-spawn-keeps-a-failed-turn.md) | A read of a spawn kept the changes of a turn that then failed | Fixed, for spawns with no `_init` |

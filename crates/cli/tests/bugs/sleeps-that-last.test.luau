@@ -83,3 +83,31 @@ test("a handler that starts again sleeps again", function()
     sim.wait(timing)
     assert(sim.get("hall:it").state.ms > 490, "the sleep took no time")
 end)
+
+for _, wait in
+    {
+        "world.sleep(2000 + 10 * self.state.trip.aboard)",
+        "for _ = 1, 4 do world.sleep(500 + self.state.trip.aboard) end",
+        "world.sleep(1000); world.sleep(1000 + 10 * self.state.trip.aboard)",
+    }
+do
+    test(`a sleep whose length rivals keep changing ends: {wait}`, function()
+        local leaving = start(
+            string.format(
+                [[rival = function() world.every(300, "_board") end,
+                _board = function(self) self.state.trip.aboard += 1 end,
+                go = function(self)
+                    %s
+                    self.state.trip.has_left = true
+                end]],
+                wait
+            ),
+            { trip = { aboard = 0 } }
+        )
+        sim.advance(1500)
+        expect(sim.get("hall:it").state.trip.has_left, nil)
+        sim.advance(3500)
+        expect(sim.get("hall:it").state.trip.has_left, true)
+        sim.wait(leaving)
+    end)
+end

@@ -198,3 +198,31 @@ for _, crash_ms in { 1, 12, 22, 25, 45, 70, 1000 } do
         end
     end)
 end
+
+for look, expected in
+    {
+        ["world.read(chick).state.weight"] = 1,
+        ["world.read(chick, { fresh = true }).creator == self.creator"] = true,
+        ["#world.read_all({ chick, twin })"] = 2,
+        ['(world.count(chick, "seed"))'] = 0,
+        ["next((world.items(twin))) == nil"] = true,
+    } :: { [string]: any }
+do
+    test(`an error after {look} undoes the turn and its spawns`, function()
+        sim.deploy("hen", "return {}")
+        sim.deploy("nest", string.format([[return { hatch = function(self, event)
+            self.state.eggs -= 1
+            local chick = world.spawn({ name = "chick", state = { weight = 1 } })
+            local twin = world.spawn({ name = "twin", script = "hen" })
+            local found = %s
+            assert(event.args, "too light")
+            return found
+        end }]], look))
+        sim.spawn("farm:nest", { script = "nest", state = { eggs = 5 } })
+        expect_error("script_error", sim.send, "farm:nest", "hatch")
+        expect({ sim.get("farm:nest").state.eggs, #sim.failed("farm:nest") }, { 5, 0 })
+        expect_error("not_found", sim.get, "farm:chick")
+        expect(sim.send("farm:nest", "hatch", { args = true }), expected)
+        expect(sim.get("farm:nest").state.eggs, 4)
+    end)
+end

@@ -271,7 +271,7 @@ impl Context<'_> {
     /// Another handler has changed a part from the first value to the second, since this one saw it in that turn.
     #[cold]
     pub fn judge_change(&mut self, stack: Stack, part: Part, values: [&[u8]; 2], seen_in: u32) -> Change {
-        let has_learnt = self.run.has_learnt();
+        let would_sleep_anew = self.run.has_learnt() || self.host.as_deref().is_some_and(|host| host.has_slept_anew());
         let Run { event, avatar, opened_in, last_gap_in, lost, notes, prefetch, unfounded, state, .. } = &mut *self.run;
         if let Some(lost) = lost {
             lost.entries.note_change(part, values);
@@ -308,8 +308,8 @@ impl Context<'_> {
             || guarded.overwrites.are_upset_by(&facts, &texts)
             || (is_rivals && guarded.updates.are_upset_by(&facts, &texts));
         // A handler that would have to sleep anew does so only for an entry that it has spent.
-        let is_doubtful =
-            follows_gap && ((guarded.may_pass_sleeps && !has_learnt) || guarded.doubts.are_upset_by(&facts, &texts));
+        let is_doubtful = follows_gap
+            && ((guarded.may_pass_sleeps && !would_sleep_anew) || guarded.doubts.are_upset_by(&facts, &texts));
         guards.unreported_cost += facts.cost();
         if is_guarded && waits == Waits::All {
             let is_watched = self.watch_entries(part, values);

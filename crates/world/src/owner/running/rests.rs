@@ -7,8 +7,8 @@ use crate::owner::running::turn::{TurnHost, Waiting};
 use lanternfall_model::{Code, Name};
 use lanternfall_script::{Call, Engine};
 
-/// A handler that sleeps anew can be outdated anew, by every tick of a timer.
-const SLOW_RESTARTS_MAX: u8 = 32;
+/// A handler that has started again is outdated anew only if it waits anew. That can happen by every tick of a timer.
+const RESTARTS_MAX: u8 = 32;
 
 /// The sleeps and locks that a handler has had before it started again. Its new first turn runs straight through them, so
 /// it is a draft like any other. If that turn ends in a wait, the rest of the handler sleeps and locks as usual.
@@ -53,7 +53,11 @@ impl TurnHost<'_> {
             from.iter().position(|other| other == one).map(|at| from.swap_remove(at)).is_some()
         }
         let was_had = match (self.actions.rests.as_deref_mut(), call) {
-            (Some(rests), Call::Sleep { ms, .. }) => remove(&mut rests.sleeps_ms, ms),
+            (Some(rests), Call::Sleep { ms, .. }) => {
+                let was_had = remove(&mut rests.sleeps_ms, ms);
+                self.recall.has_slept_anew |= !was_had && !rests.sleeps_ms.is_empty();
+                was_had
+            }
             (Some(rests), Call::Lock { name, .. }) => remove(&mut rests.locks, name),
             _ => false,
         };
@@ -71,11 +75,11 @@ impl Owner {
         engine: &mut Engine,
         cx: &mut Context,
     ) {
-        handler.recall.slow_restarts = handler.recall.slow_restarts.saturating_add(sleeps_ms.is_empty().into());
-        if handler.recall.slow_restarts > SLOW_RESTARTS_MAX {
+        handler.recall.restarts = handler.recall.restarts.saturating_add(1);
+        if handler.recall.restarts > RESTARTS_MAX {
             let advice = "use only what you read after the wait, or give the sleep or lock { hold = true }";
             let error = Code::Conflict.because(format!("others kept changing what this handler had read; {advice}"));
-            handler.recall.slow_restarts = 0;
+            handler.recall.restarts = 0;
             return self.fail(handler, error, None, cx);
         }
         let locks = std::mem::take(&mut handler.progress.locks);

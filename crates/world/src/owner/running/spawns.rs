@@ -10,11 +10,12 @@ use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::{Actions, TurnHost, Waiting, spawn_id};
 use crate::versions::INIT;
 use lanternfall_model::protocol::Create;
-use lanternfall_model::{Name, Packed, Set};
-use lanternfall_script::Call;
+use lanternfall_model::{Items, Name, Packed, Set};
+use lanternfall_script::budget::ANSWER_BYTES;
+use lanternfall_script::{Answered, Call, Host, Query, View};
 
 impl TurnHost<'_> {
-    /// Whether the turn must end before this call, since that is about one of its spawns. Otherwise marks a trade's legs.
+    /// Whether this call needs one of the turn's spawns to exist. Otherwise marks a trade's legs.
     pub(super) fn needs_spawn(&mut self, call: &mut Call) -> bool {
         if !matches!(call, Call::Read { .. } | Call::Trade { .. }) {
             return false;
@@ -36,6 +37,43 @@ impl TurnHost<'_> {
             _ => call.targets().any(|id| spawned.contains(id)),
         }
     }
+
+    /// Answers a read of nothing but this turn's spawns from what the turn has given them, so that the turn need not end.
+    pub(super) fn look_at_spawns(&mut self, call: &Call) -> Option<Answered> {
+        let (Waiting::Pauses, Call::Read { query, .. }) = (self.actions.waiting, call) else { return None };
+        // It is later than any version of an earlier object with that name.
+        let version = self.actions.version_of_spawns.unwrap_or(self.owner.books.revision);
+        let view = |id: &Name| {
+            let state = Packed::EMPTY_MAP.patched(self.settled_state_of_spawn(id)?);
+            Some(View { id: id.clone(), creator: self.creator().into(), state, version, age_ms: 0 })
+        };
+        let mut views: Vec<View> = query.ids().iter().map(view).collect::<Option<_>>()?;
+        let bytes: usize = views.iter().map(|view| view.state.bytes().len()).sum();
+        self.actions.cost += (bytes / 8 + 50 * views.len() * self.actions.calls.len()) as u64;
+        if bytes > ANSWER_BYTES {
+            return None;
+        }
+        self.actions.version_of_spawns = Some(version);
+        Some(match query {
+            Query::State(_) => Answered::View(views.remove(0)),
+            Query::States(_) => Answered::Views(views),
+            Query::Count(..) | Query::Items(_) | Query::Item(..) => query.answer_from(&Items::NONE, version, 0),
+        })
+    }
+
+    /// None if the turn has not spawned this object, or if its script is known to have an `_init`, whose work a view should show.
+    fn settled_state_of_spawn(&self, id: &Name) -> Option<&Packed> {
+        let (script, state) = self.actions.calls.iter().find_map(|(_, call)| match call {
+            Call::Spawn { name, script, state } if spawn_id(&self.start.event.object, name) == *id => {
+                Some((script, state))
+            }
+            _ => None,
+        })?;
+        let name = self.owner.kind_of_spawn(self.start.kind, script);
+        let kind = name.and_then(|name| self.owner.known_earlier_kind(self.start.kind, name));
+        let code = kind.and_then(|kind| self.owner.code.scripts.kinds[kind as usize].script.as_ref());
+        code.is_none_or(|code| !code.has_handler(&INIT)).then_some(state)
+    }
 }
 
 impl Owner {
@@ -45,6 +83,7 @@ impl Owner {
         if *script == own.script_name() { own.script.clone() } else { self.kind_name(&own.creator, script) }
     }
 
+    /// Returns the object's id and version.
     pub(super) fn spawn(
         &mut self,
         handler: &Handler,
@@ -52,11 +91,11 @@ impl Owner {
         script: Option<Name>,
         state: Packed,
         cx: &mut Context,
-    ) {
+    ) -> (Name, u64) {
         let creator = self.books.kinds[handler.start.kind as usize].creator.clone();
         let kind_name = self.kind_of_spawn(handler.start.kind, &script);
         let (kind, child) = (self.kind(&creator, &kind_name, cx), spawn_id(&handler.start.event.object, name));
-        self.create(&child, kind, &Create { script, state, ..Create::default() }, cx);
+        let version = self.create(&child, kind, &Create { script, state, ..Create::default() }, cx);
         let (is_own, has_init) = (kind == handler.start.kind, handler.script.has_handler(&INIT));
         // The state has the shape that this handler's code knows, whatever has been deployed since.
         if is_own {
@@ -72,6 +111,7 @@ impl Owner {
         } else if is_own && !has_init && self.code.scripts.is_deleted(kind) {
             self.open_object(&child, cx);
         }
+        (child, version)
     }
 
     /// Another branch has ended the turn while these trades were open. Their spawns now exist, and must vote for themselves.
