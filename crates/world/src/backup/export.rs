@@ -91,7 +91,7 @@ fn add<T: serde::Serialize>(records: &mut Vec<T>, record: T, page_bytes: &mut us
 
 /// A later kind passes over its creator's script only if that is deleted, which is just what an early spawn has yet to find out.
 fn script_for_backup(kind: &Kind, init: Option<&Timer>) -> Option<Name> {
-    if kind.creator != OPERATOR && init.and_then(EarlySpawn::of) == Some(EarlySpawn::OfAnotherScript) {
+    if kind.creator != OPERATOR && init.and_then(EarlySpawn::of) == Some(EarlySpawn::ByName) {
         return kind.script_name().map(|name| format_name!("{name}{LATER}"));
     }
     if kind.is_creators() { kind.script_name() } else { kind.script.clone() }

@@ -8,10 +8,10 @@ use lanternfall_model::{Packed, Value};
 #[derive(Clone, Copy, PartialEq)]
 pub enum EarlySpawn {
     /// It runs what its script's name finds, which is the operator's script if its creator's has been deleted.
-    OfAnotherScript,
+    ByName,
     /// Its state has the shape that its spawner's code knows, which had no `_init`.
-    OfOwnScript,
-    OfOwnScriptWithInit,
+    Own,
+    OwnWithInit,
 }
 
 impl EarlySpawn {
@@ -21,15 +21,15 @@ impl EarlySpawn {
 
     pub fn of(timer: &Timer) -> Option<EarlySpawn> {
         let Value::Text(word) = timer.args.value() else { return None };
-        let all = [EarlySpawn::OfAnotherScript, EarlySpawn::OfOwnScript, EarlySpawn::OfOwnScriptWithInit];
+        let all = [EarlySpawn::ByName, EarlySpawn::Own, EarlySpawn::OwnWithInit];
         all.into_iter().find(|it| it.word().as_bytes() == word)
     }
 
     fn word(self) -> &'static str {
         match self {
-            EarlySpawn::OfAnotherScript => "another",
-            EarlySpawn::OfOwnScript => "own",
-            EarlySpawn::OfOwnScriptWithInit => "own with init",
+            EarlySpawn::ByName => "another",
+            EarlySpawn::Own => "own",
+            EarlySpawn::OwnWithInit => "own with init",
         }
     }
 }

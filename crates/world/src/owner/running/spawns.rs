@@ -103,9 +103,9 @@ impl Owner {
         }
         if self.bound_kind(&creator, &kind_name, cx).is_none() {
             let spawn = match (is_own, has_init) {
-                (false, _) => EarlySpawn::OfAnotherScript,
-                (true, false) => EarlySpawn::OfOwnScript,
-                (true, true) => EarlySpawn::OfOwnScriptWithInit,
+                (false, _) => EarlySpawn::ByName,
+                (true, false) => EarlySpawn::Own,
+                (true, true) => EarlySpawn::OwnWithInit,
             };
             self.note_early_spawn(&child, spawn, cx);
         } else if is_own && !has_init && self.code.scripts.is_deleted(kind) {
