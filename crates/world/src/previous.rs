@@ -71,6 +71,11 @@ pub fn storable_sender(sender: Sender, format: Format) -> Sender {
     if format > PREVIOUS || sender.has_short_form() { sender } else { Sender { patience: Patience::Never, ..sender } }
 }
 
+/// Format 8 has no `PeerMessage::RightOfWay`.
+pub fn lends_only_within_a_shard(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
 /// Format 8 has no `Detail::PatientIfDrawn`.
 pub fn forgets_patience_if_drawn(format: Format) -> bool {
     format <= PREVIOUS

@@ -10,6 +10,7 @@
 
 use crate::context::Context;
 use crate::owner::Owner;
+use crate::owner::front::lending::WaitingCall;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::gate::InLine;
 use crate::owner::running::handlers::Handler;
@@ -43,7 +44,8 @@ enum Place {
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Who {
-    Letter(Asked),
+    /// With its depth.
+    Letter(Asked, u8),
     Request(Asked),
     Handler(u64),
 }
@@ -111,6 +113,12 @@ impl Owner {
         for ((object, _), word) in moved.iter().filter(|((_, place), _)| *place == Place::Gate) {
             self.report_to_knocks(object, *word, cx);
         }
+        let calls = waiters.keys().filter_map(|Waiter { line: (object, place), who }| {
+            let Who::Letter((session, seq, _), depth) = *who else { return None };
+            let lane = if let Place::Parked(Line::Lane(lane)) = place { Some(*lane) } else { None };
+            Some(WaitingCall { object, letter: (session, seq), depth, lane })
+        });
+        self.lend_right_of_way(calls, cx);
         self.front.reports.last_waiters = waiters;
         if !words.is_empty() {
             self.send_words(words, cx);
@@ -165,7 +173,7 @@ impl Owner {
             }
         };
         let asked = (origin.session, origin.seq, origin.key.as_ref().map(|key| key.hash));
-        if depth > 0 { Who::Letter(asked) } else { Who::Request(asked) }
+        if depth > 0 { Who::Letter(asked, depth) } else { Who::Request(asked) }
     }
 
     fn waiter(&self, place: Place, in_line: InLine) -> (Waiter, Option<u64>) {
@@ -218,11 +226,11 @@ impl Owner {
                 .deferred
                 .iter()
                 .flat_map(|it| it.calls())
-                .map(|seq| (Who::Letter((*id, seq, None)), Queued::default()))
+                .map(|seq| (Who::Letter((*id, seq, None), 1), Queued::default()))
         });
         let mut by_channel = BTreeMap::<u64, BTreeMap<u64, Queued>>::new();
         for (who, word) in words.into_iter().chain(deferred) {
-            if let Who::Letter((session, seq, key)) = who {
+            if let Who::Letter((session, seq, key), _) = who {
                 let repeats = key.into_iter().flat_map(|key| self.callers.keys.repeats_of(key));
                 for (session, seq) in repeats.map(|it| (it.session, it.seq)).chain([(session, seq)]) {
                     let channel = sessions.channels_of_old.get(&(session, seq)).copied().unwrap_or(session);

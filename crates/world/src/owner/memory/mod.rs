@@ -7,6 +7,7 @@
 pub mod budget;
 pub mod bulk;
 pub mod quotas;
+pub mod right_of_way;
 pub mod shortage;
 pub mod waiting;
 
@@ -15,5 +16,6 @@ pub struct Memory {
     pub budget: budget::Budget,
     pub waiting: waiting::Waiting,
     pub letters: waiting::LetterBytes,
+    pub right_of_way: right_of_way::RightOfWay,
     pub bulk: crate::pool::Pool,
 }
