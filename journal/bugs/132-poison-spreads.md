@@ -1,6 +1,6 @@
 # Bug 132: a script that crashed or hung one node took its heirs too
 
-**Partly fixed.** Found while fixing bugs 49 and 50.
+**Fixed.** Found while fixing bugs 49 and 50.
 
 **How it showed.** In bugs 49 and 50, the handler was in the log. Each new owner ran it again, so a shard lost its quorum, and a restart did
 not help. Mending those holes would not stop the next one.
@@ -34,13 +34,13 @@ as a failed allocation, condemns the script that was running. A script can strik
 
 **The other handlers.** The first fix refused the whole version, so paid handlers ended half-way, and two creators could take all of a shared script from the rest.
 A strike now names its handler, and after a first turn its run, by a hash of the event. Only that run and new runs of that handler are refused.
-After three different strikes the whole version is, since ten thousand sleepers could otherwise each crash a node. Keeping those waiting would hold their locks and their objects' upgrades for good.
-So that part is open, and the last story in `condemned.rs` is marked. It takes a flaw in the runtime, and none is known. These ways were weighed, and none was built:
+After three different strikes the whole version is, since ten thousand sleepers could otherwise each crash a node.
+That still ended blameless runs half-way. Now those that have had an effect are *withheld* (`running/withheld.rs`): they wait and are listed, until the operator lifts the strikes or deletes their objects.
+They keep their locks and hold up their objects' upgrades meanwhile, and their callers time out. A turn that is preempted just as the last strike comes still fails. It all takes a flaw in the runtime, and none is known.
 
-| Way | Why not |
+| Other ways | Why not |
 |---|---|
 | Never refuse a whole version, or try one more run each minute | Only running a handler shows whether it strikes. One creator could then restart a node for each sleeper, and stall everyone's shards |
-| Keep the others waiting until the operator lifts the strikes | Only a mended runtime would let them finish. Until then their objects stay held, and no list shows them |
 | Refuse all runs of one handler before the whole version | Its blameless runs still end, and a script could strike seven times in place of three |
 
 **Independent review of the clock.** An abort and an endless loop were planted in `print` again, behind timers on three objects of five real nodes. All 24 doors answered within 1 s and 5 s,

@@ -104,7 +104,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [120](120-a-callers-place-is-lost.md) | A client's later request passed its "count, call, return" | Fixed |
 | [130](130-length-of-table-with-gaps.md) | `#` of a table with gaps could differ in a replay | What is left has no cure, and is in the changelog |
 | [131](131-call-stacks-were-not-counted.md) | Call stacks counted against no budget | Fixed |
-| [132](132-poison-spreads.md) | A script that crashed or hung one node took its heirs too | Partly fixed |
+| [132](132-poison-spreads.md) | A script that crashed or hung one node took its heirs too | Fixed |
 | [140](140-callees-gift-escapes-its-caller.md) | An item that a callee gave its caller landed outside the caller's order | Fixed |
 | [141](141-slow-creator-blocks-a-channel.md) | Sends that another creator was slow to take held up their creator's writes and calls | Fixed |
 | [150](150-data-in-transit-has-no-budget.md) | Data in transit was in no memory budget | Fixed |

@@ -2,11 +2,13 @@
 
 use crate::half_done::half_done;
 use crate::strangers::{Plaza, event, made_by};
-use crate::world::World;
+use crate::world::{World, world};
+use lanternfall_model::deliveries::FailedOp;
 use lanternfall_model::protocol::{Op, Reply};
 use lanternfall_model::{Code, OPERATOR, Packed, SECOND};
 use lanternfall_script::{Culprit, Invocation, Strike, Task};
 use lanternfall_sim::Cluster;
+use lanternfall_world::PeerMessage;
 use serde_json::json;
 
 const POISON: &str = "return { ask = function() return 1 end, linger = function(self)
@@ -87,13 +89,14 @@ fn a_condemned_script_fails_on_every_node_until_it_is_changed_or_lifted() {
     let cluster = &mut plaza.cluster;
     let Ok(Reply::Deployed { hash }) = cluster.deploy("poison", POISON) else { panic!("it is sound") };
     cluster.create(&vat, Some("poison"), json!({}), &[]).unwrap();
-    let lingering = cluster.begin(&vat, event("linger", json!(null)));
+    cluster.begin(&vat, event("linger", json!(null)));
     cluster.run_for(SECOND / 10);
     condemn(cluster, &hash, &[OPERATOR]);
 
     let refusal = cluster.event(&vat, "ask", json!(null)).unwrap_err();
     assert!(refusal.code == Code::ScriptError && refusal.message.contains("crashed or hung"), "{refusal}");
-    assert_eq!(cluster.wait(lingering).unwrap_err().code, Code::ScriptError);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(withheld(cluster, &vat), 1);
     assert_eq!(cluster.get(&vat).unwrap().state.to_json(), json!({ "began": true }));
     assert_eq!(cluster.event(&neighbour, "absent", json!(null)).unwrap_err().code, Code::NotFound);
     cluster.run_for(70 * SECOND);
@@ -111,16 +114,55 @@ fn a_condemned_script_fails_on_every_node_until_it_is_changed_or_lifted() {
     assert_eq!(cluster.event(&vat, "ask", json!(null)), Ok(json!(1)));
 }
 
+fn withheld(cluster: &mut Cluster, id: &str) -> usize {
+    let Ok(Reply::Failed(list)) = cluster.call(id, Op::Failed(FailedOp::List)) else { panic!("{id} has no list") };
+    list.retrying.iter().filter(|it| it.had_effect && it.handler == "linger").count()
+}
+
 #[test]
 fn a_handler_that_has_had_an_effect_ends_whole_though_three_others_of_its_script_strike() {
-    lanternfall_known_bug::known_bug(132, "it ended half-way", || {
-        let mut plaza = Plaza::new();
-        let (vat, cluster) = (plaza.id("vat"), &mut plaza.cluster);
-        let Ok(Reply::Deployed { hash }) = cluster.deploy("poison", POISON) else { panic!("it is sound") };
-        cluster.create(&vat, Some("poison"), json!({}), &[]).unwrap();
-        let blameless = cluster.begin(&vat, event("linger", json!(0)));
+    let trade = "world.trade({ with = event.args, give = { coins = 1 } })";
+    let waits = ["world.sleep(2000)", "world.call(event.args, 'ask')", "world.read(event.args)", trade];
+    for (wait, fails_over) in waits.into_iter().flat_map(|wait| [(wait, false), (wait, true)]) {
+        let mut cluster = world();
+        let [vat, far, other] = [(1, "vat"), (2, "far"), (1, "other")].map(|(node, name)| cluster.id_on(node, name));
+        let source =
+            POISON.replace("(self)", "(self, event)").replace("world.sleep(2000)", &format!("world.sleep(1) {wait}"));
+        let Ok(Reply::Deployed { hash }) = cluster.deploy("poison", &source) else { panic!("it is sound") };
+        cluster.deploy("sound", "return { ask = function() end }").unwrap();
+        cluster.create(&vat, Some("poison"), json!({}), &[("coins", 1)]).unwrap();
+        cluster.create(&far, Some("sound"), json!({}), &[]).unwrap();
+        use PeerMessage::{Fetched, Letters, Vote};
+        cluster.hold(|message| matches!(message, Letters(_) | Vote { .. } | Fetched { .. }));
+        cluster.begin(&vat, event("linger", json!(far)));
         cluster.run_for(SECOND / 10);
-        strike(cluster, &hash, [1, 2, 3].map(|number| (OPERATOR, lingering(&vat, number))));
-        assert!(cluster.wait(blameless).is_ok(), "it ended half-way");
-    });
+        strike(&mut cluster, &hash, [1, 2, 3].map(|number| (OPERATOR, lingering(&other, number))));
+        cluster.let_go();
+        if fails_over {
+            cluster.fail_over(&vat);
+        }
+        cluster.run_for(20 * SECOND);
+        assert_eq!((withheld(&mut cluster, &vat), cluster.field(&vat, "ended")), (1, json!(null)), "{wait}");
+
+        condemn(&mut cluster, &hash, &[]);
+        cluster.run_for(65 * SECOND);
+        assert_eq!((withheld(&mut cluster, &vat), cluster.field(&vat, "ended")), (0, json!(true)), "{wait}");
+        assert_eq!(cluster.count(&far, "coins"), u64::from(wait == trade));
+    }
+}
+
+#[test]
+fn a_withheld_handler_ends_with_its_object_and_one_that_has_struck_is_not_withheld() {
+    let mut plaza = Plaza::new();
+    let (vat, cluster) = (plaza.id("vat"), &mut plaza.cluster);
+    let Ok(Reply::Deployed { hash }) = cluster.deploy("poison", POISON) else { panic!("it is sound") };
+    cluster.create(&vat, Some("poison"), json!({}), &[]).unwrap();
+    [0, 1].into_iter().for_each(|number| _ = cluster.begin(&vat, event("linger", json!(number))));
+    cluster.run_for(SECOND / 10);
+    strike(cluster, &hash, [1, 2, 3].map(|number| (OPERATOR, lingering(&vat, number))));
+    cluster.run_for(5 * SECOND);
+    assert_eq!((withheld(cluster, &vat), half_done(cluster, &vat).len()), (1, 1));
+    cluster.call(&vat, Op::Delete).unwrap();
+    cluster.run_for(3 * SECOND);
+    assert_eq!((withheld(cluster, &vat), half_done(cluster, &vat).len()), (0, 2));
 }

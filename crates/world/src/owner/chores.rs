@@ -125,6 +125,7 @@ impl Owner {
         self.advance_upgrades(cx);
         self.tidy_lanes();
         self.tidy_refused();
+        self.wake_withheld();
         self.forget_old_orphans();
         self.check_backups(cx);
         if self.books.now_ms >= self.books.clock_ms + IDLE_CLOCK_INTERVAL_MS {
