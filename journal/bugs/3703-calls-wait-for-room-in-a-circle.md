@@ -1,6 +1,6 @@
 # Bug 3703: calls that waited for room held each other up
 
-**Partly fixed.** Found by the simulator, in about one seed of 3,000: 96000908 and 96002543 at 5715b57b. The fix of [bug 2400](2400-refused-call-is-passed.md) made it.
+**Fixed.** Found by the simulator, in about one seed of 3,000: 96000908 and 96002543 at 5715b57b. The fix of [bug 2400](2400-refused-call-is-passed.md) made it.
 
 **How it showed.** The world had not come to rest two minutes after healing. Two shards kept telling each other that a call lacked room, which put off both timeouts. If no one else wanted those objects, that never ended.
 
@@ -22,11 +22,22 @@
 | Lift the limit for every callee | A tester found that sends to one slow object then closed their creator's other ways, and took the reserve from other creators |
 | Ask only whether a creator's share is nearly full | That holds for every creator in a shard that others have filled. Calls back jammed there, and a lone caller timed out. It must now hold a quarter of the budget itself. |
 
-**What is left.** Chains that together need more than their creator's share still wait for each other, which used to last for good. Now a caller times out after ten minutes if that share is nearly full of handlers and letters.
-That does not look for a circle, so it can end one that would have finished. No fix can finish them all, since what a chain will need is not known before its first effect. The story needs chains of seven handlers.
+**The last circle.** Chains that together needed more than their creator's share still waited for each other, and some timed out after ten minutes. No one can reserve room for a chain, since its needs are not known before it runs.
+But the chains can go one after another. While a share is nearly full, the deepest call in each shard has the *right of way* (`memory/right_of_way.rs`), and may use the part of the reserve that shares leave free.
+If it waits in an object's line, the holders there borrow that right, and lend it to their own calls by a message (`front/lending.rs`). The timeout for a full share is gone.
 
-Word of a wait used to age by up to 500 ms at each call, so a caller five calls up timed out early. Past three calls it now goes on within 40 ms, and ages by 20 more (`a_paid_call_waits_for_room_or_its_turn…`).
+| Tried or weighed | Why not |
+|---|---|
+| The right of way with no lending | The deepest call waited for a holder whose own call lacked room. The story of lending fails so. |
+| Find the deepest by a scan of all handlers | Each turn in a full shard would pay for that, and a deep sleeper would keep the right for weeks. An index has only callees that are awake, and handlers that have lacked room. |
+| Let it overdraw with no bound | Sixteen heaps of 32 MiB would end a node of 1 GiB |
+| Pass the right on when its owner stands still | The whole crowd would then go on to the same line, and overdraw |
 
-**Tests.** In `stories/room.rs`: three from `a_call_back_does_not_wait_behind…` on, `a_holder_does_not_wait…` and `callees_that_send_to_a_slow_object…`. `chains_of_calls_that_outgrow…` has the marked assertion.
+So one chain must itself fit in what is left of the reserve, as any one handler must. Loans to other shards begin with `upgrade finish`.
+
+Word of a wait used to age by up to 500 ms at each call, so a caller five calls up timed out early. Once it is 250 ms old it now goes on within 40 ms, and ages by 20 more (`a_paid_call_waits_for_room_or_its_turn…`).
+
+**Tests.** In `stories/room.rs`: three from `a_call_back_does_not_wait_behind…` on, `a_holder_does_not_wait…` and `callees_that_send_to_a_slow_object…`. `chains_of_calls_that_outgrow…` and the next one test the right of way.
 
 **Cost.** A paid handler's letter now waits at its target, and not before it is written. A callee that has had no effect can hold its object while its letter waits behind a kept one.
+A callee that waits has a row in the index. Other handlers pay one comparison in a turn after an effect.

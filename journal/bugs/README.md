@@ -530,7 +530,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [3503](3503-an-ended-watch-counts-as-retried.md) | `failed --retry` counted the run of a watch that had ended | Fixed |
 | [3504](3504-a-kept-emit-takes-a-nil-addressee.md) | A kept emit takes a `to` that is nil | A limit |
 | [3505](3505-a-quiet-stream-outlasts-a-cut.md) | A cut-off node's quiet stream ended a second late | Fixed |
-| [3703](3703-calls-wait-for-room-in-a-circle.md) | Calls that waited for room held each other up | Partly fixed |
+| [3703](3703-calls-wait-for-room-in-a-circle.md) | Calls that waited for room held each other up | Fixed |
 | [4300](4300-later-kinds-are-overlooked.md) | Objects that were made after a script's delete were overlooked | Fixed |
 | [3506](3506-a-frames-event-passes-an-asker.md) | In an HTTP frame, an event passes one that asks about its callee | Fixed |
 | [4500](4500-commands-give-up-after-one-round.md) | Commands gave up after one round of refusals | Fixed |

@@ -153,9 +153,10 @@ fn a_handler_that_has_had_an_effect_ends_whole_though_three_others_of_its_script
 
 #[test]
 fn a_withheld_handler_ends_with_its_object_and_one_that_has_struck_is_not_withheld() {
+    let source = POISON.replace("(self)", "(self, event)").replace("began = true", "began = event.args");
     let mut plaza = Plaza::new();
     let (vat, cluster) = (plaza.id("vat"), &mut plaza.cluster);
-    let Ok(Reply::Deployed { hash }) = cluster.deploy("poison", POISON) else { panic!("it is sound") };
+    let Ok(Reply::Deployed { hash }) = cluster.deploy("poison", &source) else { panic!("it is sound") };
     cluster.create(&vat, Some("poison"), json!({}), &[]).unwrap();
     [0, 1].into_iter().for_each(|number| _ = cluster.begin(&vat, event("linger", json!(number))));
     cluster.run_for(SECOND / 10);
