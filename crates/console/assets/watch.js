@@ -99,7 +99,8 @@ async function lead(name, signal) {
  */
 export function watch(ids, signal, on) {
   // A proxy may serve two worlds with the same tokens under two paths.
-  const name = `lanternfall-watch${location.pathname}${holder().id}`;
+  // A page that has come by plain HTTP has no locks, and so has a stream to itself.
+  const name = `lanternfall-watch${location.pathname}${holder().id}${navigator.locks ? "" : randomId()}`;
   const channel = new BroadcastChannel(name);
   let tab = randomId();
   /** @type {Map<string, number>} */
@@ -139,9 +140,8 @@ export function watch(ids, signal, on) {
     if (document.hidden) return;
     [showing, tab] = [new AbortController(), randomId()];
     const term = AbortSignal.any([signal, showing.signal]);
-    navigator.locks
-      .request(name, { signal: term }, () => lead(name, term))
-      .catch((error) => term.aborted || on.error(error));
+    const leading = navigator.locks?.request(name, { signal: term }, () => lead(name, term)) ?? lead(name, term);
+    leading.catch((error) => term.aborted || on.error(error));
   }
   document.addEventListener("visibilitychange", standForLeader, { signal });
   standForLeader();

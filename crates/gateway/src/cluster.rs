@@ -181,7 +181,9 @@ fn vital_zones(map: &ShardMap) -> BTreeMap<&str, usize> {
 /// Where else to ask. Any client of the binary protocol learns as much from the map.
 pub async fn nodes(caller: Caller) -> Answer<Json<Value>> {
     let map = caller.gateway.map().await?;
-    let nodes = Vec::from_iter(map.nodes.iter().map(|node| json!({ "id": node.id, "http": node.http })));
+    let nodes = Vec::from_iter(
+        map.nodes.iter().map(|node| json!({ "id": node.id, "http": node.http, "address": node.address })),
+    );
     Ok(Json(json!({ "node": caller.gateway.config.node, "nodes": nodes })))
 }
 

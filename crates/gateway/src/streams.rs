@@ -27,6 +27,8 @@ const LARGE_VIEW_BYTES: usize = 512;
 const RENDERED_BYTES: usize = 16 << 20;
 /// Lets both ends notice soon that the other has gone.
 const KEEP_ALIVE: Duration = Duration::from_secs(1);
+/// Without this header, nginx holds an answer back until it has filled a buffer.
+pub const UNBUFFERED: [(&str, &str); 1] = [("x-accel-buffering", "no")];
 
 #[derive(Clone, Default)]
 pub struct Streams(Arc<Mutex<Room>>);
@@ -141,7 +143,7 @@ pub fn respond(caller: &Caller, place: Place, events: impl Stream<Item = Bytes> 
     let body =
         caller.gateway.reach.guard(events).take_while(move |_| std::future::ready(is_sound())).map(Ok::<_, Infallible>);
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache")];
-    (headers, Body::from_stream(body)).into_response()
+    (headers, UNBUFFERED, Body::from_stream(body)).into_response()
 }
 
 #[cfg(test)]

@@ -138,7 +138,9 @@ async fn drain(nodes: Vec<NodeId>, lost: bool, no_wait: bool, once: Once, common
         }
         nodes
     };
-    for node in leaving {
+    // These may be the last nodes that the file names.
+    note_nodes(&client, &[], common);
+    for &node in &leaving {
         if no_wait {
             common.answer(json!({ "node": node, "left": false }), format_args!("node {node} is being drained"));
         } else {
@@ -146,7 +148,17 @@ async fn drain(nodes: Vec<NodeId>, lost: bool, no_wait: bool, once: Once, common
             common.answer(json!({ "node": node, "left": true }), format_args!("node {node} has left the cluster"));
         }
     }
+    if !no_wait {
+        note_nodes(&client, &leaving, common);
+    }
     Ok(())
+}
+
+fn note_nodes(client: &Client, left: &[NodeId], common: &Common) {
+    if let Err(failure) = common.cluster_path().and_then(|path| super::node_lists::refresh(&path, &client.map(), left))
+    {
+        warn(format_args!("the cluster's file still lists the nodes as they were: {failure:#}"));
+    }
 }
 
 /// Gives the nodes that are leaving. Their disks are barred already, so one that cannot be spared fails nothing.

@@ -20,6 +20,8 @@ mod handlers;
 pub mod http;
 pub mod load;
 mod logs;
+mod node_lists;
+mod node_name;
 pub mod objects;
 mod scripts;
 mod secret;

@@ -5,7 +5,7 @@ use super::doubt::{self, Once, new_key};
 use super::http::Http;
 use crate::terminal::{is_output_lost, note_lost_file, note_only_reads, say_json, say_table, time, warn};
 use anyhow::Context;
-use lanternfall_client::{ClusterFile, ClusterNode};
+use lanternfall_client::ClusterFile;
 use lanternfall_gateway::{FOREIGN_TOKEN, claims_of};
 use lanternfall_model::presence::Regions;
 use lanternfall_model::protocol::Key;
@@ -198,10 +198,13 @@ impl Delivery {
         if is_operators(path).unwrap_or(false) {
             return rewrite(path, &made.token);
         }
-        let ClusterFile { nodes, ca, .. } = common.cluster_file()?;
-        let address = |ClusterNode { id, http, address, .. }| json!({ "id": id, "http": http, "address": address });
-        let mut file = json!({ "token": made.token, "nodes": Vec::from_iter(nodes.into_iter().map(address)) });
-        if let Some(ca) = ca {
+        // The operator's token may be the one that has just ended, and a metrics token cannot list the nodes.
+        let own = common.cluster_file()?;
+        let is_for_metrics = claims_of(&made.token).is_some_and(|(holder, _)| holder.role == TokenRole::Metrics);
+        let asker = if is_for_metrics { own.clone() } else { own.with_token(&made.token) };
+        let nodes = super::node_lists::for_client(&own, &Http::new(asker, common.timeout())?);
+        let mut file = json!({ "token": made.token, "nodes": nodes });
+        if let Some(ca) = own.ca {
             file["ca"] = ca.into();
         }
         write_private(path, &format!("{file:#}\n"))
