@@ -85,6 +85,21 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Deployed" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/batch:
+    post:
+      operationId: batch
+      summary: Make up to 1,000 calls, which start in order and each succeed or fail alone.
+      description: >-
+        Each line is `{method, path, body?, key?, timeout_ms?}`, for a route that asks one object's owner once.
+        Each line of the answer is `{line, status, body, key?}`, and is sent as soon as its call ends.
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      requestBody: { required: true, content: { application/jsonl: { schema: { type: string } } } }
+      responses:
+        "200":
+          description: Every call has started. `line` counts from 1, and `status` and `body` are as its own route gives them.
+          content: { application/jsonl: { schema: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/objects:
     post:
       operationId: loadObjects
@@ -920,7 +935,7 @@ paths:
                   node: { type: integer }
                   nodes:
                     type: array
-                    items: { type: object, required: [id, http], properties: { id: { type: integer }, http: { type: string } } }
+                    items: { type: object, required: [id, http], properties: { id: { type: integer }, http: { type: string }, address: { type: string } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/cluster:
     get:

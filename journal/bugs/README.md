@@ -601,3 +601,6 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [6205](6205-an-init-file-is-taken-for-a-plain-one.md) | A script's `init` file was taken for a plain file | Fixed |
 | [6206](6206-a-computed-sleep-never-ends.md) | A sleep whose length came from the state never ended | Fixed |
 | [6207](6207-a-read-of-a-spawn-keeps-a-failed-turn.md) | A read of a spawn kept the changes of a turn that then failed | Fixed, for spawns with no `_init` |
+| [6503](6503-proxies-and-browsers-defaults.md) | nginx held every stream back, and a browser could not send a frame | Fixed |
+| [6504](6504-clients-know-only-the-founders.md) | Clients lost the world once its founders were drained | Fixed |
+| [6505](6505-one-node-stops-a-client.md) | One node's certificate stopped the Python client | Fixed |

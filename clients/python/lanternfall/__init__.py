@@ -1,5 +1,6 @@
 """A client for Lanternfall's HTTP API, with safe resends."""
 
+from .async_client import AsyncClient
 from .client import Client
 from .diagnosis import TimedWait, Top, TopRow, Trace, Traces
 from .values import (
@@ -24,6 +25,7 @@ from .values import (
 )
 
 __all__ = [
+    "AsyncClient",
     "Client",
     "Delete",
     "Delivery",

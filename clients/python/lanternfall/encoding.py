@@ -16,7 +16,11 @@ def _refuse_twins(fields: list[tuple[str, Any]]) -> None:
         raise ValueError('two keys of a mapping are the same in JSON, as 1 and "1" are')
 
 
+_WRITER = json.JSONEncoder(allow_nan=False, default=_plain)
+_CHECKER = json.JSONDecoder(object_pairs_hook=_refuse_twins)
+
+
 def encode(body: Mapping[str, Any]) -> bytes:
-    text = json.dumps(body, allow_nan=False, default=_plain)
-    json.loads(text, object_pairs_hook=_refuse_twins)
+    text = _WRITER.encode(body)
+    _CHECKER.raw_decode(text)
     return text.encode()

@@ -1,12 +1,12 @@
 """Makes whole views out of those that carry only the items that changed."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import AsyncIterable, AsyncIterator
 from typing import Any
 
 
-def with_whole_items(events: Iterable[tuple[str, Any]]) -> Iterator[tuple[str, Any]]:
+async def with_whole_items(events: AsyncIterable[tuple[str, Any]]) -> AsyncIterator[tuple[str, Any]]:
     known: dict[str, tuple[dict[str, int], dict[str, Any]]] = {}
-    for kind, data in events:
+    async for kind, data in events:
         if kind in ("spawn", "view") and "state" in data:
             items, properties = known[data["id"]] if "changed_items" in data else (data["items"], {})
             properties.update(data.get("properties", {}))

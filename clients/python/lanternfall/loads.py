@@ -7,7 +7,8 @@ from typing import NamedTuple, Self
 from .keys import lasting_key
 
 BATCH_LINES = 5_000
-BATCH_BYTES = 1 << 20
+# Well under the 1 MiB that nginx takes by default.
+BATCH_BYTES = 1 << 19
 
 
 class Key(NamedTuple):
@@ -33,9 +34,12 @@ def batches(lines: Iterable[bytes]) -> Iterator[list[bytes]]:
     batch: list[bytes] = []
     size = 0
     for line in lines:
+        if batch and size + len(line) > BATCH_BYTES:
+            yield batch
+            batch, size = [], 0
         batch.append(line)
         size += len(line)
-        if len(batch) == BATCH_LINES or size >= BATCH_BYTES:
+        if len(batch) == BATCH_LINES:
             yield batch
             batch, size = [], 0
     if batch:

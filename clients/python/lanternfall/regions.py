@@ -1,27 +1,24 @@
 """Makes one stream of a region out of those of several connections, each of which begins with all of its objects."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import AsyncIterable, AsyncIterator
 from typing import Any
 
+from .keys import region_of
 from .values import Delete, Emit, LanternfallError, Missed, Object, Spawn, Synced, View
 
 RegionUpdate = Spawn | View | Delete | Emit | Synced | Missed
 
 
-def _region_of(id: str) -> str:
-    return id.partition(":")[0]
-
-
-def updates(region: str, events: Iterable[tuple[str, Any]]) -> Iterator[tuple[str, RegionUpdate]]:
+async def updates(region: str, events: AsyncIterable[tuple[str, Any]]) -> AsyncIterator[tuple[str, RegionUpdate]]:
     versions: dict[str, int] = {}
     lives: dict[str, int] = {}
     # The objects that only an earlier connection has shown.
     unconfirmed: dict[str, int] = {}
-    for kind, data in events:
+    async for kind, data in events:
         if kind == "reconnected":
             yield region, Missed()
             for id, version in versions.items():
-                if _region_of(id) == region:
+                if region_of(id) == region:
                     unconfirmed[id] = version
                 else:
                     yield id, Delete()
@@ -48,7 +45,8 @@ def updates(region: str, events: Iterable[tuple[str, Any]]) -> Iterator[tuple[st
             yield data["id"], Emit.from_json(data)
         elif kind == "synced":
             if data["region"] == region:
-                yield from ((id, Delete()) for id in unconfirmed)
+                for id in unconfirmed:
+                    yield id, Delete()
                 unconfirmed = {}
             yield data["region"], Synced()
         elif kind == "missed":

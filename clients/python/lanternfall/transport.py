@@ -1,319 +1,243 @@
 """Sends one request until some node answers it.
 
-Every node answers for every object, and a change that carries an `Idempotency-Key` applies once however often it is
-sent. So any attempt without a verdict can simply be made again, on the next node.
+Every node answers for every object, and a change that carries a key applies once however often it is sent. So any
+attempt without a verdict can simply be made again, on the next node. All of this runs on an event loop.
 """
 
-import base64
-import hashlib
-import itertools
-import json
-import os
+import asyncio
 import random
 import re
 import ssl
-import threading
 import time
 from collections import OrderedDict
-from collections.abc import Iterator, Mapping, Sequence
-from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from contextlib import suppress
 from typing import Any
-from urllib.parse import urlencode, urlsplit
 
-from .deadlines import limit_next_step, responses_within
+from .connections import NotSentError, Pool, Trust
+from .errors import TRANSIENT, FinalError, UnknownTokenError, UnsentError, error_in
+from .keys import Clocks, lasting_key, region_of
+from .links import BREAKS, Answer, Link, Request
+from .nodes import Nodes
+from .paths import path_of
+from .preparations import Preparations
 from .values import LanternfallError
 
 # A node that is silent for this long has probably stopped. Later attempts wait longer, for slow handlers.
 FIRST_ATTEMPT_S = 2.0
+ATTEMPT_S_MAX = 60.0
 PAUSE_S_MIN = 0.02
 PAUSE_S_MAX = 0.5
-# How much longer than the node's own deadline the socket waits, so that the node's error arrives.
-SOCKET_GRACE_S = 0.25
-# Nodes send a comment each second on a quiet stream.
-STREAM_SILENCE_S = 3.0
 # A read's `stale` may never pass, so resends end once it has come back quickly this often, and once for each node.
 STALE_READS_MAX = 3
-# A node takes a longer key by its digest, in the same form.
-KEY_BYTES = 256
+# When so many nodes do not know the token, the fault is the token's.
+STRANGERS_MAX = 3
 IN_DOUBT = "no answer came in time; the request may have applied, or may yet, once"
-TRANSIENT = frozenset({"overloaded", "refused", "stale", "timeout"})
 # How many keys of attempts with no answer are remembered. The oldest is forgotten first.
 DOUBTS_MAX = 100_000
 # A token that no node has taken for this long is tested before the next change.
 TOKEN_TRUST_S = 10.0
 
 
-class FinalError(LanternfallError):
-    """The node has called it the outcome of every try of its request. Any other error speaks only for its own."""
-
-
-class UnsentError(LanternfallError):
-    """The request has not left, so this try has left no copy anywhere."""
-
-
-def error_of(answer: Mapping[str, Any], key: str | None) -> LanternfallError:
-    error, kind = answer["error"], FinalError if answer.get("final") else LanternfallError
-    return kind(error["code"], error["message"], key, "had_effect" in error)
-
-
-def _read_error(response: HTTPResponse, key: str | None = None) -> LanternfallError:
-    body = response.read()
-    try:
-        return error_of(json.loads(body), key)
-    except (ValueError, KeyError, TypeError, AttributeError):
-        # A proxy's answer says nothing about what the node did.
-        return LanternfallError("timeout", f"HTTP {response.status} from something that is not a node", key)
-
-
-def _key_header(key: str) -> str:
-    """The key's UTF-8, as `http.client` wants it. One that a header would not keep whole goes by its digest."""
-    raw = key.encode(errors="surrogatepass")
-    if len(raw) > KEY_BYTES or re.search(rb"[\x00-\x08\x0a-\x1f\x7f]|^[ \t]|[ \t]$", raw):
-        raw = b"sha256:" + base64.urlsafe_b64encode(hashlib.sha256(raw).digest()).rstrip(b"=")
-    return raw.decode("latin-1")
-
-
-class _Connections:
-    """One process's idle connections. A forked child that used its parent's would read answers meant for others."""
+class _OnLoop:
+    """What belongs to one event loop. A forked child has another, and must leave its parent's connections alone."""
 
     def __init__(self) -> None:
-        self.process = os.getpid()
-        self.lock = threading.Lock()
-        self.idle: dict[int, list[HTTPConnection]] = {}
+        self.loop = asyncio.get_running_loop()
+        self.links: dict[str, Link] = {}
+        self.token_tests = Preparations[LanternfallError | None]()
+        self.readings = Preparations[None]()
+        self.learning: asyncio.Task[None] | None = None
 
     def close(self) -> None:
-        for connection in itertools.chain.from_iterable(self.idle.values()):
-            connection.close()
-        self.idle = {}
-
-
-class _StreamPatience:
-    """How long one of a stream's connections may be silent. The client gives up at `deadline` unless it serves."""
-
-    def __init__(self, deadline: float, has_others: bool) -> None:
-        left_s = deadline - time.monotonic()
-        # A silent node must leave time for the next.
-        self._opens_by = time.monotonic() + min(FIRST_ATTEMPT_S, left_s / 2 if has_others else left_s)
-        self.is_open = self.has_served = False
-
-    def time_left(self) -> float:
-        return STREAM_SILENCE_S if self.is_open else self._opens_by - time.monotonic()
+        if self.learning:
+            self.learning.cancel()
+        for link in self.links.values():
+            link.pool.close()
 
 
 class Transport:
-    def __init__(self, nodes: Sequence[str], token: str, tls: ssl.SSLContext | None) -> None:
-        self._nodes = [urlsplit(node.rstrip("/")) for node in nodes]
-        if not nodes or not all(re.fullmatch(r"(?i)https?://[^/?#@\s]+(/[^?#\s]*)?", node) for node in nodes):
-            raise ValueError("nodes must be one or more base URLs, such as http://127.0.0.1:7400")
-        self._headers = {"Authorization": f"Bearer {token}"}
-        self._tls = tls
-        self._preferred = random.randrange(len(self._nodes))
-        self._connections = _Connections()
+    def __init__(self, nodes: Nodes, token: str, trust: Trust) -> None:
+        if re.search(r"[\x00-\x1f\x7f]", token.strip()):
+            raise ValueError("that is not a token")
+        self.nodes, self.trust, self.clocks = nodes, trust, Clocks()
+        self._headers = {"Authorization": f"Bearer {token.strip()}"}
+        self._on_loop: _OnLoop | None = None
         self._doubts: OrderedDict[str, None] = OrderedDict()
         self._token_trusted_until = 0.0
+        # Clients that fail together come back apart. One client's calls come back together, and so in their order.
+        self._pause_share = random.uniform(0.5, 1)
 
-    @property
-    def _own(self) -> _Connections:
-        if self._connections.process != os.getpid():
-            inherited, self._connections = self._connections, _Connections()
-            inherited.close()
-        return self._connections
+    def follow_cluster(self) -> None:
+        """For a client that is made from a cluster file, whose addresses and authority are the cluster's own."""
+        self.nodes.start_learning()
+        self.trust = Trust(self.trust.context, is_clusters_own=self.trust.context is not None)
 
-    def close(self) -> None:
-        own = self._own
-        with own.lock:
-            own.close()
+    def _own(self) -> _OnLoop:
+        if self._on_loop is None or self._on_loop.loop is not asyncio.get_running_loop():
+            self._on_loop = _OnLoop()
+        return self._on_loop
+
+    def link(self, url: str) -> Link:
+        links = self._own().links
+        if url not in links:
+            links[url] = Link(Pool(url, self.trust, self._headers))
+        return links[url]
+
+    def close_soon(self) -> None:
+        """Closes the idle connections. Any thread may call it."""
+        if self._on_loop:
+            # The loop may have been closed.
+            with suppress(RuntimeError):
+                self._on_loop.loop.call_soon_threadsafe(self._on_loop.close)
+
+    async def close(self) -> None:
+        self._own().close()
+        # A socket is closed in the loop's next turn.
+        await asyncio.sleep(0)
 
     def doubt(self, key: str) -> None:
         """Notes that a change under this key may have applied, or may yet.
 
         No answer ends that, since the key may also be that of a change to another object.
         """
-        with self._own.lock:
-            self._doubts[key] = None
-            self._doubts.move_to_end(key)
-            if len(self._doubts) > DOUBTS_MAX:
-                self._doubts.popitem(last=False)
+        self._doubts[key] = None
+        self._doubts.move_to_end(key)
+        if len(self._doubts) > DOUBTS_MAX:
+            self._doubts.popitem(last=False)
 
     def judge(self, error: LanternfallError) -> LanternfallError:
         """What to tell the caller of one attempt's error.
 
         A refusal promises that nothing was done, which an earlier attempt or a balancer's copy may make untrue.
         """
+        if error.code == "expired":
+            # The key may have been made by the clocks of a world that a restore has replaced.
+            self.clocks.forget_all()
         if isinstance(error, FinalError) or error.key is None:
             return error
         if not isinstance(error, UnsentError):
             self.doubt(error.key)
         if error.key not in self._doubts:
             return error
-        told = LanternfallError("timeout", f"{IN_DOUBT} (the last try got {error})", error.key)
-        told.__cause__ = error
-        return told
+        return LanternfallError("timeout", f"{IN_DOUBT} (the last try got {error})", error.key)
 
-    def check_token(self, key: str | None, timeout_s: float) -> None:
-        """A change that meets a refused token is in doubt. So a read goes first, which can get a plain `denied`."""
-        if time.monotonic() < self._token_trusted_until:
-            return
-        try:
-            self.request("GET", "/v1/whoami", {}, None, None, min(FIRST_ATTEMPT_S, timeout_s / 4), is_fleeting=True)
-        except LanternfallError as error:
-            if error.code == "denied":
-                raise self.judge(UnsentError(error.code, error.message, key)) from None
+    async def put_in_doubt(self, key: str, error: LanternfallError) -> LanternfallError:
+        """For a call of several requests, of which an earlier one has applied."""
+        self.doubt(key)
+        return self.judge(error)
 
-    def request(
-        self,
-        method: str,
-        path: str,
-        query: Mapping[str, Any],
-        body: bytes | None,
-        key: str | None,
-        timeout_s: float,
-        *,
-        is_fleeting: bool = False,
-        headers: Mapping[str, str] | None = None,
-    ) -> Any:
-        """One that `is_fleeting` would be out of date by a second attempt, and gets none."""
+    def key_for(self, given: str | None, id: str | None) -> str:
+        """With no key of its own, a change gets a brief one for the shard of `id`, if its clock has been read."""
+        if given is None:
+            return lasting_key() if id is None else self.clocks.key_for(region_of(id))
+        if not isinstance(given, str):
+            raise TypeError(f"a key must be a string, not {given!r}")
+        # A caller gets a brief key from an error, maybe in another process.
+        if given.startswith("lf1-"):
+            self.doubt(given)
+        return given
+
+    async def change(self, request: Request, id: str | None, timeout_s: float) -> Any:
+        """`request.key` is the caller's own key, if it has one."""
         deadline = time.monotonic() + timeout_s
-        attempt_s, pause_s = FIRST_ATTEMPT_S, PAUSE_S_MIN
-        stale_reads = 0
-        if key is not None:
-            self.check_token(key, timeout_s)
-        while True:
-            node = self._preferred
-            wait_s = max(0.001, min(attempt_s, deadline - time.monotonic(), 60))
-            target = f"{path}?{urlencode({**query, 'timeout_ms': round(wait_s * 1000)})}"
-            sent_at = time.monotonic()
+        refusal = await self.test_token(timeout_s, is_needed=True)
+        if id is not None and refusal is None:
+            await self.read_clock(id, timeout_s, is_needed=request.key is None)
+        request.key = self.key_for(request.key, id)
+        if refusal:
+            raise self.judge(UnsentError(refusal.code, refusal.message, request.key))
+        return await self.request(request, deadline - time.monotonic())
+
+    async def read(self, request: Request, timeout_s: float) -> Any:
+        deadline = time.monotonic() + timeout_s
+        if request.object is not None:
+            # It stays behind the changes that wait for these.
+            await self.test_token(timeout_s, is_needed=False)
+            await self.read_clock(request.object, timeout_s, is_needed=False)
+        return await self.request(request, deadline - time.monotonic())
+
+    async def test_token(self, timeout_s: float, *, is_needed: bool) -> LanternfallError | None:
+        """A change that meets a refused token is in doubt. So a read goes first, which can get a plain `denied`."""
+        tests = self._own().token_tests
+        if "" not in tests and (not is_needed or time.monotonic() < self._token_trusted_until):
+            return None
+
+        async def test() -> LanternfallError | None:
             try:
-                answer = self._attempt(node, method, target, body, key, wait_s + SOCKET_GRACE_S, headers or {})
-                self._token_trusted_until = time.monotonic() + TOKEN_TRUST_S
-                return answer
-            except FinalError:
-                raise
-            except LanternfallError as error:
-                failure = error
-                if error.code == "denied":
-                    self._token_trusted_until = 0.0
+                await self.request(Request("GET", "/v1/whoami"), min(FIRST_ATTEMPT_S, timeout_s / 4))
+            except (LanternfallError, ssl.SSLError) as error:
+                return error if isinstance(error, LanternfallError) and error.code == "denied" else None
+            return None
+
+        return await tests.join("", test)
+
+    async def read_clock(self, id: str, timeout_s: float, *, is_needed: bool, is_fleeting: bool = False) -> None:
+        readings, region = self._own().readings, region_of(id)
+        if region not in readings and (not is_needed or self.clocks.time_at(region)):
+            return
+
+        async def read() -> None:
+            request = Request("GET", path_of("/v1/objects/{}/key", id), is_fleeting=is_fleeting, object=id)
+            # The request itself will meet the same trouble, or outlast it.
+            with suppress(LanternfallError, *BREAKS):
+                self.clocks.read(region, (await self.request(request, min(FIRST_ATTEMPT_S, timeout_s / 4)))["key"])
+
+        await readings.join(region, read)
+
+    async def request(self, request: Request, timeout_s: float) -> Any:
+        deadline, key, url = time.monotonic() + timeout_s, request.key, self.nodes.preferred
+        attempt_s, pause_s = FIRST_ATTEMPT_S, PAUSE_S_MIN
+        stale_reads = strangers = 0
+        untrusted: set[str] = set()
+        while True:
+            sent_at = time.monotonic()
+            wait_s = max(0.001, min(attempt_s, deadline - sent_at, ATTEMPT_S_MAX))
+            try:
+                answer = await self._attempt(url, request, wait_s)
             except ssl.SSLCertVerificationError as error:
-                if key in self._doubts:
-                    raise LanternfallError("timeout", IN_DOUBT, key) from error
-                raise
-            except ConnectionRefusedError:
-                failure = UnsentError("refused", f"nothing listens at {self._nodes[node].geturl()}", key)
-            except (OSError, HTTPException, json.JSONDecodeError) as error:
-                failure = LanternfallError("timeout", f"no answer from {self._nodes[node].geturl()}: {error}", key)
+                untrusted.add(url)
+                if untrusted.issuperset(self.nodes.urls) and key not in self._doubts:
+                    raise
+                failure: LanternfallError = UnsentError("refused", f"cannot trust {url}: {error}", key)
+            except NotSentError as error:
+                failure = UnsentError("refused", f"nothing listens at {url}: {error}", key)
+            except BREAKS as error:
+                failure = LanternfallError("timeout", f"no answer from {url}: {str(error) or 'timed out'}", key)
+            else:
+                if answer.status < 300 and answer.body is not None:
+                    self.note_served()
+                    return answer.body
+                failure = error_in(answer, key)
+            told = self.judge(failure)
+            if isinstance(failure, FinalError):
+                raise told
             if failure.code == "timeout":
                 attempt_s *= 1.5
-            told = self.judge(failure)
+            elif failure.code == "denied":
+                self._token_trusted_until = 0.0
             stale_reads += failure.code == "stale" and key is None and time.monotonic() - sent_at < wait_s / 2
-            self._preferred = (node + 1) % len(self._nodes)
-            is_hopeless = failure.code not in TRANSIENT or stale_reads == max(STALE_READS_MAX, len(self._nodes))
-            if time.monotonic() + pause_s >= deadline or is_hopeless or is_fleeting:
+            strangers += isinstance(failure, UnknownTokenError)
+            url, count = self.nodes.move_on_from(url), len(self.nodes.urls)
+            if isinstance(failure, UnknownTokenError):
+                is_hopeless = strangers >= min(STRANGERS_MAX, count)
+            else:
+                is_hopeless = failure.code not in TRANSIENT or stale_reads == max(STALE_READS_MAX, count)
+            if time.monotonic() + pause_s >= deadline or is_hopeless or request.is_fleeting:
                 raise told
-            time.sleep(pause_s * random.uniform(0.5, 1))
+            await self._pause(pause_s * self._pause_share)
             pause_s = min(pause_s * 2, PAUSE_S_MAX)
 
-    def events(self, path: str, body: bytes | None, timeout_s: float) -> Iterator[tuple[str, Any]]:
-        """Server-sent events without end, from whichever node has them. Gives up after `timeout_s` with no node.
+    def note_served(self) -> None:
+        self._token_trusted_until = time.monotonic() + TOKEN_TRUST_S
+        if self.nodes.is_time_to_learn():
+            self._own().learning = asyncio.create_task(self._learn_nodes())
 
-        Each connection after the first begins with an event named `reconnected`.
-        """
-        deadline, headers = time.monotonic() + timeout_s, self._headers
-        for node in itertools.count(self._preferred):
-            patience = _StreamPatience(deadline, len(self._nodes) > 1)
-            connection = self._connect(node % len(self._nodes), max(0.001, patience.time_left()))
-            connection.response_class = responses_within(patience.time_left)
-            problem, process = "the stream ended", os.getpid()
-            try:
-                connection.request(
-                    "GET" if body is None else "POST", self._nodes[node % len(self._nodes)].path + path, body, headers
-                )
-                response = connection.getresponse()
-                if response.status != 200:
-                    raise _read_error(response)
-                patience.is_open = True
-                if headers is not self._headers:
-                    yield "reconnected", None
-                # A child that was forked meanwhile must leave this connection to its parent.
-                for event in _parse_events(response) if os.getpid() == process else ():
-                    # With this, the next node says what may have been missed.
-                    patience.has_served, headers = True, {**self._headers, "Last-Event-ID": "1"}
-                    yield event
-                    if os.getpid() != process:
-                        break
-            except ssl.SSLCertVerificationError:
-                raise
-            except (LanternfallError, OSError, HTTPException) as error:
-                # A dead node's streams count towards the limit for a while, the one that is being resumed among them.
-                passing = TRANSIENT if headers is self._headers else TRANSIENT | {"limit"}
-                if isinstance(error, LanternfallError) and error.code not in passing:
-                    raise
-                problem = str(error)
-            finally:
-                connection.close()
-            if patience.has_served:
-                deadline = time.monotonic() + timeout_s
-            elif time.monotonic() + PAUSE_S_MIN * 5 >= deadline:
-                raise LanternfallError("timeout", f"no node serves the stream: {problem}")
-            time.sleep(PAUSE_S_MIN * 5)
+    async def _learn_nodes(self) -> None:
+        with suppress(LanternfallError, *BREAKS):
+            self.nodes.learn(await self.request(Request("GET", "/v1/nodes", is_fleeting=True), FIRST_ATTEMPT_S))
 
-    def _connect(self, node: int, timeout_s: float) -> HTTPConnection:
-        url = self._nodes[node]
-        if url.scheme == "https":
-            return HTTPSConnection(url.netloc, timeout=timeout_s, context=self._tls)
-        return HTTPConnection(url.netloc, timeout=timeout_s)
+    async def _attempt(self, url: str, request: Request, wait_s: float) -> Answer:
+        return await self.link(url).attempt(request, wait_s)
 
-    def _attempt(
-        self,
-        node: int,
-        method: str,
-        target: str,
-        body: bytes | None,
-        key: str | None,
-        timeout_s: float,
-        headers: Mapping[str, str],
-    ) -> Any:
-        headers = {**self._headers, **headers} | ({} if key is None else {"Idempotency-Key": _key_header(key)})
-        own, deadline = self._own, time.monotonic() + timeout_s
-        with own.lock:
-            idle = own.idle.get(node)
-            connection = idle.pop() if idle else self._connect(node, timeout_s)
-        try:
-            connection.timeout = timeout_s
-            connection.response_class = responses_within(lambda: deadline - time.monotonic())
-            if not connection.sock:
-                connection.connect()
-            limit_next_step(connection.sock, deadline - time.monotonic())
-            connection.request(method, self._nodes[node].path + target, body, headers)
-            response = connection.getresponse()
-            error = None if response.status < 300 else _read_error(response, key)
-            answer = response.read()
-        except BaseException:
-            connection.close()
-            # Its others are as likely to be dead, and each would cost an attempt.
-            with own.lock:
-                others = own.idle.pop(node, [])
-            for other in others:
-                other.close()
-            raise
-        if error and response.status == 401:
-            # The node hangs up on a body that it has not read, which would put the next change in doubt.
-            connection.close()
-            raise error
-        with own.lock:
-            own.idle.setdefault(node, []).append(connection)
-        if error:
-            raise error
-        return json.loads(answer)
-
-
-def _parse_events(response: HTTPResponse) -> Iterator[tuple[str, Any]]:
-    kind, data = "", b""
-    for line in response:
-        name, _, value = line.rstrip(b"\r\n").partition(b":")
-        if name == b"event":
-            kind = value.decode().strip()
-        elif name == b"data":
-            data += value
-        elif data and not line.strip():
-            yield kind, json.loads(data)
-            kind, data = "", b""
+    async def _pause(self, seconds: float) -> None:
+        await asyncio.sleep(seconds)

@@ -1,7 +1,7 @@
 """What the client takes, returns and raises."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass, field, fields
+from dataclasses import dataclass, field
 from typing import Any, Self
 
 Items = Mapping[str, int]
@@ -29,7 +29,7 @@ class _Answer:
     @classmethod
     def from_json(cls, answer: Mapping[str, Any]) -> Self:
         """Ignores the fields that a newer server adds."""
-        return cls(**{known.name: answer.get(known.name) for known in fields(cls)})
+        return cls(*map(answer.get, cls.__dataclass_fields__))
 
 
 @dataclass(frozen=True)

@@ -15,8 +15,6 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
-from lanternfall import Client
-
 REPOSITORY = Path(__file__).resolve().parents[3]
 PROGRAM = os.environ.get("LANTERNFALL", str(REPOSITORY / "target/debug/lanternfall"))
 
@@ -70,9 +68,3 @@ def answer_losing_proxy(node_url: str) -> Iterator[tuple[str, list[bytes]]]:
     with socket.create_server(("127.0.0.1", 0)) as listener:
         threading.Thread(target=serve, args=(listener,), daemon=True).start()
         yield f"http://127.0.0.1:{listener.getsockname()[1]}", lost
-
-
-def trust_token(client: Client) -> Client:
-    """Spares the read that tests the token, for a test that decides how each attempt ends."""
-    client._transport._token_trusted_until = float("inf")
-    return client

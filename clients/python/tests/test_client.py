@@ -14,8 +14,10 @@ from multiprocessing.process import BaseProcess
 from typing import ClassVar
 
 from lanternfall import Client, Delete, Emit, FrameEvent, LanternfallError, Missed, Offer, Spawn, Synced, View
+from lanternfall.blocking import finish
 
 from .cluster import PROGRAM, REPOSITORY, Cluster, answer_losing_proxy, running_cluster
+from .insides import prefer
 
 PRICE = Offer(give={"coins": 10}, want={"apple": 1})
 
@@ -115,9 +117,9 @@ class HealthyCluster(unittest.TestCase):
         node = self.cluster.nodes[0]["http"]
         with answer_losing_proxy(node) as (url, _), Client([url, node], self.cluster.token, timeout_s=30) as client:
             # The first frame reads the region's clock.
-            client._transport._preferred = 1
+            prefer(client, 1)
             client.frame("dock", 0, {})
-            client._transport._preferred = 0
+            prefer(client, 0)
             sent = client.frame("dock", 1, {}, [FrameEvent(stall, "buy", avatar=buyer, offer=PRICE, key="dock")])
         self.assertEqual(sent.positions_error and sent.positions_error.code, "timeout")
         self.assertEqual([getattr(one, "result", one) for one in sent.results], ["enjoy"])
@@ -127,7 +129,7 @@ class HealthyCluster(unittest.TestCase):
         crates = [{"id": f"quay:crate{n}"} for n in range(5_002)]
         file = "\r\n\r\n".join(map(json.dumps, crates)).encode()
         self.client.load(crates[:5_001], key="cargo")
-        self.assertEqual(self.client._change("POST", "/v1/objects", file, "cargo"), {"created": 5_002})
+        self.assertEqual(finish(self.client._calls._change("POST", "/v1/objects", file, "cargo")), {"created": 5_002})
         self.assertEqual(self.client.load(crates, key="cargo"), 5_002)
 
     def test_forked_workers_get_their_own_answers(self) -> None:
@@ -139,9 +141,12 @@ class HealthyCluster(unittest.TestCase):
                 assert self.client.send("cave:echo", "echo", said).result == said
 
         work()
-        # As if another thread were in a call at the fork.
-        with self.client._transport._own.lock:
+        # Other threads are in calls at each fork.
+        with ThreadPoolExecutor(4) as pool:
+            others = [pool.submit(work) for _ in range(4)]
             workers = [forked(work) for _ in range(4)]
+            for other in others:
+                other.result()
         work()
         self.assertEqual([exit_code(worker) for worker in workers], [0] * 4)
 
@@ -376,11 +381,11 @@ class HealthyCluster(unittest.TestCase):
 
     def test_the_manuals_example_runs(self) -> None:
         manual = (REPOSITORY / "docs/python-client.md").read_text()
-        code = re.findall(r"```python\n(.*?)```", manual, re.DOTALL)[0]
+        code = "\n".join(re.findall(r"```python\n(.*?)```", manual, re.DOTALL))
         code = code.replace("from_cluster_file()", f"from_cluster_file({str(self.cluster.file)!r})")
         code = code.replace('"examples/', f'"{REPOSITORY}/examples/')
         run = subprocess.run([sys.executable, "-c", code], cwd=REPOSITORY / "clients/python", capture_output=True)
-        self.assertEqual(run.stdout.decode(), "enjoy\n{'apple': 1, 'coins': 40}\n", run.stderr.decode())
+        self.assertEqual(run.stdout.decode(), "enjoy\n{'apple': 1, 'coins': 40}\n1000\n", run.stderr.decode())
 
 
 class SecureCluster(unittest.TestCase):
@@ -395,7 +400,7 @@ class FailingCluster(unittest.TestCase):
         with running_cluster() as cluster, Client.from_cluster_file(cluster.file, timeout_s=60) as client:
             client.create("lamp")
             paused = next(node for node in cluster.nodes if node["id"] != client.owner("lamp"))
-            client._transport._preferred = cluster.nodes.index(paused)
+            prefer(client, cluster.nodes.index(paused))
             updates = client.watch("lamp")
             next(updates)
             cluster.kill(paused["id"], signal.SIGSTOP)
@@ -449,7 +454,7 @@ class FailingCluster(unittest.TestCase):
             stall, buyer = open_market(client, "market")
             owner = client.owner(stall)
             # Start on the node that will die, so that the client too has to move.
-            client._transport._preferred = [node["id"] for node in cluster.nodes].index(owner)
+            prefer(client, [node["id"] for node in cluster.nodes].index(owner))
             updates = client.watch(stall)
             next(updates)
 

@@ -1,5 +1,6 @@
 """Calls keep to their time, and frames to their order."""
 
+import asyncio
 import contextlib
 import json
 import socket
@@ -10,66 +11,64 @@ from collections.abc import Iterator
 from unittest.mock import patch
 
 from lanternfall import Client, FrameEvent, LanternfallError
-from lanternfall.transport import FinalError, UnsentError
+from lanternfall.connections import NotSentError
+from lanternfall.errors import UnsentError
+from lanternfall.links import Answer, Request
 
-from .cluster import trust_token
-
-
-def refusal(code: str) -> object:
-    return {"error": {"code": code, "message": "no"}}
+from .insides import ok, refusal, transport_of, trust_token
 
 
 class Frames(unittest.TestCase):
     def test_the_events_share_one_deadline(self) -> None:
         client = Client(["http://127.0.0.1:1"], "token", timeout_s=0.3)
         events = [FrameEvent("r:pad", f"key{at}", key=f"k{at}") for at in range(5)]
-        with patch.object(client._transport, "_attempt", side_effect=TimeoutError) as attempt:
+        with patch.object(transport_of(client), "_attempt", side_effect=TimeoutError) as attempt:
             results = client.frame("r", 1, {}, events).results
         self.assertEqual(
             [(it.code, it.key) for it in results if isinstance(it, LanternfallError)],
             [("timeout", it.key) for it in events],
         )
-        self.assertFalse([call for call in attempt.call_args_list if "key1" in call.args[2]])
+        self.assertFalse([call for call in attempt.call_args_list if "key1" in call.args[1].path])
 
     def test_an_event_that_was_turned_away_is_not_resent_behind_its_avatars_next(self) -> None:
         client, done = Client(["http://127.0.0.1:1"], "token"), {"result": None, "version": 1}
         events = [FrameEvent("r:pad", "press", avatar=who, key=f"k{at}") for at, who in enumerate(["ann", "bo", "ann"])]
         asked: list[str] = []
 
-        def answer(_node: int, _method: str, target: str, body: bytes, key: str | None, *_: object) -> object:
-            if "/keys?" in target:
-                asked.extend(json.loads(body)["keys"])
-            if key in asked:
-                raise FinalError("refused", "a later one has passed it", key)
-            return {"results": [refusal("overloaded"), refusal("overloaded"), done], "key": "lf1-1-1", **done}
+        async def answer(_url: str, request: Request, _wait_s: float) -> Answer:
+            if request.path.endswith("/keys"):
+                asked.extend(json.loads(request.body or b"")["keys"])
+            if request.key in asked:
+                return refusal("refused", final=True)
+            return ok({"results": [refusal("overloaded").body] * 2 + [done], "key": "lf1-1-1", **done})
 
-        with patch.object(client._transport, "_attempt", answer):
+        with patch.object(transport_of(client), "_attempt", answer):
             results = client.frame("r", 1, {}, events).results
         self.assertEqual([getattr(it, "code", None) for it in results], ["refused", None, None])
         self.assertEqual(asked, ["k0", "k2"])
 
     def test_lines_are_resent_side_by_side_and_an_open_event_stops_only_its_own(self) -> None:
-        client, together = Client(["http://127.0.0.1:1"], "token", timeout_s=60), threading.Barrier(4, timeout=30)
+        client, together = Client(["http://127.0.0.1:1"], "token", timeout_s=60), asyncio.Barrier(4)
         places = [("r:a", "ann"), ("r:a", "bo"), ("r:a", None), ("r:b", None), ("r:b", "ann"), ("r:b", "bo")]
         events = [FrameEvent(id, "go", avatar=who, key=str(at)) for at, (id, who) in enumerate(places)]
 
-        def answer(*request: object, **_: object) -> object:
-            key = request[4]
+        async def answer(request: Request, _timeout_s: float) -> object:
+            key = request.key
             if key in ("0", "1", "2", "3"):
-                together.wait()
+                await asyncio.wait_for(together.wait(), 30)
             if key in (None, "0"):
                 raise UnsentError("refused", "no")
             return {"result": None, "version": 1}
 
-        with patch.object(client._transport, "request", answer):
+        with patch.object(transport_of(client), "request", answer):
             results = client.frame("r", 1, {}, events).results
         self.assertEqual([getattr(it, "code", None) for it in results], ["refused", None, None, None, "refused", None])
 
 
 class Loads(unittest.TestCase):
     def test_a_load_that_has_made_objects_is_not_called_refused(self) -> None:
-        client, refused = Client(["http://127.0.0.1:1"], "token", timeout_s=0.001), UnsentError("refused", "", "k")
-        with patch.object(client._transport, "_attempt", side_effect=[refused, {}, refused, refused]):
+        client, refused = Client(["http://127.0.0.1:1"], "token", timeout_s=0.001), NotSentError()
+        with patch.object(transport_of(client), "_attempt", side_effect=[refused, ok({}), refused, refused]):
             for code in "refused", "timeout", "timeout":
                 with self.assertRaisesRegex(LanternfallError, f"^{code}: "):
                     trust_token(client).load(({"id": f"r:o{at}"} for at in range(5001)), key="k")
@@ -102,6 +101,6 @@ class Lines(unittest.TestCase):
 
     def test_a_stream_that_resumes_outlasts_a_limit(self) -> None:
         synced = ['HTTP/1.0 200 OK\r\n\r\nevent: synced\ndata: {"region": "r"}\n\n']
-        with node(synced, ["HTTP/1.0 422 No\r\n\r\n" + json.dumps(refusal("limit"))], synced) as url:
+        with node(synced, ["HTTP/1.0 422 No\r\n\r\n" + json.dumps(refusal("limit").body)], synced) as url:
             stream = Client([url], "token", timeout_s=60).watch_region("r")
             self.assertEqual([type(next(stream)[1]).__name__ for _ in range(3)], ["Synced", "Missed", "Synced"])

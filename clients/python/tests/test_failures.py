@@ -6,6 +6,7 @@ import unittest
 from lanternfall import Client
 
 from .cluster import running_cluster
+from .insides import read
 
 JAMMED = """return {
     post = function(self) for _ = 1, 300 do world.send(self.id, "_sort") end end,
@@ -22,7 +23,7 @@ class LongList(unittest.TestCase):
         total, deadline = 10_200, time.monotonic() + 120
         for _ in range(total // 300):
             client.send("depot:chute", "post")
-        while len((page := client._read("/v1/objects/depot:chute/failed"))["failed"]) + page["earlier"] < total:
+        while len((page := read(client, "/v1/objects/depot:chute/failed"))["failed"]) + page["earlier"] < total:
             self.assertLess(time.monotonic(), deadline, "the sends have not all failed")
             time.sleep(0.1)
         shown = len(client.failed("depot:chute"))

@@ -7,8 +7,10 @@ from collections.abc import Iterator
 from unittest.mock import patch
 
 from lanternfall import Client, Delete, LanternfallError, Missed, Spawn, Synced
+from lanternfall.blocking import iterate
 
 from .cluster import running_cluster
+from .insides import prefer
 
 
 def kinds_until_synced(stream: Iterator[tuple[str, object]]) -> list[type]:
@@ -28,7 +30,7 @@ class DyingNode(unittest.TestCase):
 
     def client_of_doomed_node(self, token: str, timeout_s: float) -> Client:
         client = self.enterContext(Client.from_cluster_file(self.cluster.file, token=token, timeout_s=timeout_s))
-        client._transport._preferred = self.doomed
+        prefer(client, self.doomed)
         return client
 
     def test_an_object_that_is_made_again_meanwhile_is_deleted_and_spawned(self) -> None:
@@ -42,7 +44,7 @@ class DyingNode(unittest.TestCase):
 
     def test_a_child_that_is_forked_at_a_reconnection_reads_nothing_of_its_parents_connection(self) -> None:
         client = self.client_of_doomed_node(self.cluster.token, 30)
-        events = client._transport.events("/v1/regions/hall/watch", None, 30)
+        events = iterate(client._calls._events("/v1/regions/hall/watch", None))
         next(events)
         self.cluster.kill(self.cluster.nodes[self.doomed]["id"])
         self.assertIn(("reconnected", None), events)

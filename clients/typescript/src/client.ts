@@ -3,13 +3,16 @@
 import type { Top, TopQuery, TraceQuery, Traces } from "./diagnosis.js";
 import { encode } from "./encode.js";
 import { type Failure, FinalError, inDoubt, invalid, LanternfallError, mayPass, type Refusal } from "./errors.js";
-import { byFetch, type Exchange } from "./exchange.js";
+import { byFetch, type Exchange, NotSent } from "./exchange.js";
 import { type Outcome, copyOf, isEvent, settle } from "./frames.js";
 import { withWholeItems } from "./inventories.js";
-import { BriefKeys, isBrief, keyOfLoad, lastingKey } from "./keys.js";
+import { keyOfLoad, lastingKey } from "./keys.js";
+import type { Query, Request } from "./link.js";
+import { Nodes } from "./nodes.js";
 import { checkText, refuseUnknown } from "./options.js";
+import { route } from "./routes.js";
 import { objectUpdates, regionUpdates } from "./streams.js";
-import { FIRST_ATTEMPT_MS, type Query, type Request, type StreamEvent, Transport } from "./transport.js";
+import { type StreamEvent, Transport } from "./transport.js";
 import type {
   Abortable,
   Delivery,
@@ -36,21 +39,18 @@ import type {
 
 const IDS_PER_REQUEST = 1000;
 const LOAD_LINES = 5000;
-const LOAD_CHARACTERS = 1 << 20;
+/** In UTF-8 these are under the 1 MiB that nginx takes by default. */
+const LOAD_CHARACTERS = 1 << 18;
 
 export interface ClientOptions {
   /** How long a call goes on trying. The default is 10,000. */
   timeout_ms?: number;
   /** How a request is made. The default is `fetch`. */
   exchange?: Exchange;
-}
-
-/** A template tag that keeps each name inside its own part of the path. */
-function route(parts: TemplateStringsArray, ...names: string[]): string {
-  // A URL's parser or a proxy would fold these into the path, and so reach another route.
-  const lost = names.find((name) => /^\.{0,2}$|\//.test(checkText("an id or name", name)));
-  if (lost !== undefined) throw invalid(`"${lost}" cannot be part of a URL`);
-  return `/v1${String.raw(parts, ...names.map((name) => encodeURIComponent(name).replace("%3A", ":")))}`;
+  // Lets the client outlive every node that it was given. Off because given URLs may be the only ones that it should use.
+  // `fromClusterFile` turns it on. See journal/bugs/6504-clients-know-only-the-founders.md.
+  /** Whether to ask the cluster for its other nodes now and then. */
+  learns_nodes?: boolean;
 }
 
 function stayOf({ region, stay }: { region: string | null; stay: number }): Stay | null {
@@ -70,9 +70,12 @@ async function* batches(
   let [lines, characters]: [string[], number] = [[], 0];
   for await (const object of objects) {
     const line = encodeLine(object);
-    lines.push(line);
+    if (lines.length > 0 && characters + line.length > LOAD_CHARACTERS) {
+      yield lines;
+      [lines, characters] = [[], 0];
+    }
     characters += line.length;
-    if (lines.length < LOAD_LINES && characters < LOAD_CHARACTERS) continue;
+    if (lines.push(line) < LOAD_LINES) continue;
     yield lines;
     [lines, characters] = [[], 0];
   }
@@ -81,23 +84,19 @@ async function* batches(
 
 /**
  * Talks to a cluster through any of `nodes`, which are base URLs. A change is sent again under one key until it is
- * answered or its time is up, so it applies at most once. Calls that overlap may apply in any order.
+ * answered or its time is up, so it applies at most once. Calls that overlap share requests.
  */
 export class Client {
   private readonly transport: Transport;
   private readonly timeoutMs: number;
-  private readonly keys = new BriefKeys(async (id, isFleeting) => {
-    const request = { method: "GET", path: route`/objects/${id}/key`, isFleeting };
-    return (await this.transport.request<{ key: string }>(request, Math.min(FIRST_ATTEMPT_MS, this.timeoutMs / 4))).key;
-  });
 
   constructor(
     nodes: readonly string[],
     token: string,
-    { timeout_ms = 10_000, exchange = byFetch, ...unknown }: ClientOptions = {},
+    { timeout_ms = 10_000, exchange = byFetch, learns_nodes = false, ...unknown }: ClientOptions = {},
   ) {
     refuseUnknown(unknown);
-    this.transport = new Transport(nodes, token, exchange);
+    this.transport = new Transport(new Nodes(nodes, learns_nodes), token, exchange, timeout_ms);
     this.timeoutMs = timeout_ms;
   }
 
@@ -107,7 +106,8 @@ export class Client {
     name: string,
     { key, ...event }: WorldEvent & Keyed = {},
   ): Promise<Reply<Result>> {
-    return this.change({ method: "POST", path: route`/objects/${id}/events/${name}`, body: encode(event), key }, id);
+    const path = route`/objects/${id}/events/${name}`;
+    return this.change({ method: "POST", path, body: encode(event), key, object: id });
   }
 
   /** Reads the object afresh, or from a replica if given `max_age_ms` and the last version seen, or 0. */
@@ -115,22 +115,22 @@ export class Client {
     id: string,
     bounds: { max_age_ms?: number; min_version?: number } = {},
   ): Promise<WorldObject<State>> {
-    return this.read(route`/objects/${id}`, bounds);
+    return this.read(route`/objects/${id}`, bounds, id);
   }
 
   /** Makes an object, and returns its version. */
   async create(id: string, { key, ...object }: NewObject & Keyed = {}): Promise<number> {
-    return this.versionAfter({ method: "PUT", path: route`/objects/${id}`, body: encode(object), key }, id);
+    return this.versionAfter({ method: "PUT", path: route`/objects/${id}`, body: encode(object), key, object: id });
   }
 
   /** Changes fields, and returns the new version. */
   async write(id: string, { key, ...write }: Write & Keyed): Promise<number> {
-    return this.versionAfter({ method: "PATCH", path: route`/objects/${id}`, body: encode(write), key }, id);
+    return this.versionAfter({ method: "PATCH", path: route`/objects/${id}`, body: encode(write), key, object: id });
   }
 
   async delete(id: string, { key, ...unknown }: Keyed = {}): Promise<void> {
     refuseUnknown(unknown);
-    await this.change({ method: "DELETE", path: route`/objects/${id}`, key }, id);
+    await this.change({ method: "DELETE", path: route`/objects/${id}`, key, object: id });
   }
 
   /** Makes many objects, and returns how many. After any error, load the same ones with the error's `key`. */
@@ -182,7 +182,10 @@ export class Client {
     { key, ...rest }: { take?: Items } & Keyed = {},
   ): Promise<[number, number]> {
     const request = { method: "POST", path: route`/transfers`, body: encode({ from, to, give, ...rest }), key };
-    const answer = await this.change<{ from_version: number; to_version: number }>(request, checkText("an id", from));
+    const answer = await this.change<{ from_version: number; to_version: number }>({
+      ...request,
+      object: checkText("an id", from),
+    });
     return [answer.from_version, answer.to_version];
   }
 
@@ -314,25 +317,28 @@ export class Client {
   /** `head` is the frame's JSON without its events. */
   private async sendFrame(region: string, head: string, copies: FrameEvent[]): Promise<FrameOutcome> {
     const [path, deadline] = [route`/regions/${region}/frames`, performance.now() + this.timeoutMs];
-    const [keyed, time] = await Promise.all([
-      Promise.all(copies.map(async (event) => ({ ...event, key: await this.keyFor(event.key, event.object) }))),
-      this.keys.timeAt(region, true),
-    ]);
+    const refusal = copies.length > 0 && (await this.transport.testToken(true));
+    if (refusal) throw refusal;
+    await this.transport.readClock(
+      region,
+      true,
+      copies.every(({ key }) => key !== undefined),
+    );
+    const keyed = copies.map((event) => ({ ...event, key: this.transport.keyFor(event.key, region) }));
     // With no reading of the clock, the earliest time keeps these positions from replacing newer ones.
-    const headers = { "Frame-Time": time ?? "0" };
+    const headers = { "Frame-Time": this.transport.clocks.timeAt(region) ?? "0" };
     const body = `${head.slice(0, -1)},"events":${encode(keyed)}}`;
     type Taken = { results: (Reply | Refusal)[]; positions_error?: Failure };
-    if (keyed.length > 0) await this.transport.checkToken(undefined, deadline - performance.now());
     const { results, positions_error } = await this.transport
       .request<Taken>({ method: "POST", path, body, headers, isFleeting: true }, deadline - performance.now())
       .catch((error: LanternfallError): Taken => {
         // A balancer's copy of the frame may have run its events, whatever this try was told.
-        if (!mayPass(error) && (error instanceof FinalError || keyed.length === 0)) throw error;
+        if (!mayPass(error) && (error instanceof FinalError || error.cause instanceof NotSent || keyed.length === 0))
+          throw error;
         return { results: keyed.map(() => ({ error })), positions_error: error };
       });
     // The frame may only have looked late, if the shard's clock has leapt.
-    if (positions_error?.code === "conflict") this.keys.forget(region);
-    for (const it of results) if ("error" in it) this.keys.note(it.error);
+    if (positions_error?.code === "conflict") this.transport.clocks.forget(region);
     const firsts = results.map((it, at) => ("error" in it ? this.transport.judge(it, keyed[at].key) : it));
     return {
       results: await settle(
@@ -430,32 +436,18 @@ export class Client {
     }
   }
 
-  private async read<Answer>(path: string, query?: Query): Promise<Answer> {
+  private async read<Answer>(path: string, query?: Query, object?: string): Promise<Answer> {
     // A node would never see it, and so could not refuse it as it does any other.
     if (query?.timeout_ms !== undefined) refuseUnknown({ timeout_ms: query.timeout_ms });
-    return this.transport.request({ method: "GET", path, query }, this.timeoutMs);
+    return this.transport.call("read", { method: "GET", path, query, object });
   }
 
   private stream(request: Request, signal?: AbortSignal): AsyncIterable<StreamEvent> {
-    return withWholeItems(this.transport.events({ ...request, query: { items: "changed" } }, this.timeoutMs, signal));
+    return withWholeItems(this.transport.events({ ...request, query: { items: "changed" } }, signal));
   }
 
-  /** With no key of its own, a change gets a brief one for the shard of `id`. */
-  private async keyFor(own: string | undefined, id?: string): Promise<string> {
-    // A caller gets a brief key from an error, maybe in another process.
-    if (own !== undefined && isBrief(checkText("a key", own))) this.transport.doubt(own);
-    return own ?? (id === undefined ? lastingKey() : this.keys.make(id));
-  }
-
-  private async change<Answer>(request: Request, id?: string): Promise<Answer> {
-    const deadline = performance.now() + this.timeoutMs;
-    const key = await this.keyFor(request.key, id);
-    try {
-      return await this.transport.request({ ...request, key }, deadline - performance.now());
-    } catch (error) {
-      if (error instanceof LanternfallError) this.keys.note(error);
-      throw error;
-    }
+  private change<Answer>(request: Request, id?: string): Promise<Answer> {
+    return this.transport.call("change", request, id);
   }
 
   /** One request does only so many. The first one's key keeps the last number, and later ones go under `KEY#N`. */
@@ -496,7 +488,7 @@ export class Client {
     );
   }
 
-  private async versionAfter(request: Request, id: string): Promise<number> {
+  private async versionAfter(request: Request, id?: string): Promise<number> {
     return (await this.change<{ version: number }>(request, id)).version;
   }
 }

@@ -43,6 +43,11 @@ export class LanternfallError extends Error {
     this.code = code;
     this.had_effect = had_effect;
   }
+
+  /** @internal The same error, as that of the change with this key. */
+  under(key: string): LanternfallError {
+    return Object.assign(new LanternfallError(this, key), { message: this.message });
+  }
 }
 
 /** The node has called it the outcome of every try of its request. */

@@ -18,7 +18,8 @@ export type Exchange = (url: string, request: Outgoing) => Promise<Incoming>;
 export class NotSent extends Error {}
 
 export const byFetch: Exchange = async (url, request) => {
-  const { status, body } = await fetch(url, { ...request, redirect: "error" });
+  // A browser makes a request wait for an equal one that it might cache, and a stream never ends.
+  const { status, body } = await fetch(url, { ...request, redirect: "error", cache: "no-store" });
   return { status, text: textOf(body) };
 };
 

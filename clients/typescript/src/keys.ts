@@ -3,18 +3,29 @@
 // A cluster remembers an ordinary key for 24 hours, which no steady stream of changes can afford. A brief key says when
 // it was made, by the clock of its object's shard, so the shard can soon forget it and still refuse a late copy.
 
-import { LanternfallError } from "./errors.js";
+import { invalid } from "./errors.js";
 import { checkText } from "./options.js";
 
 /** A shard's clock stands still while it has no owner, so an estimate of it must not get old. */
 const READING_LIFE_MS = 60_000;
+const READING_GRACE_MS = 1000;
 const KEY_BYTES = 256;
 
 export const isBrief = (key: string): boolean => key.startsWith("lf1-");
 
+/** Drawing random bytes costs a fifth of a call, so keys share 116 random bits and count through the other twelve. */
+let [prefix, keysMade] = ["", 0];
+
 export function lastingKey(): string {
-  const words = Array.from(crypto.getRandomValues(new Uint32Array(4)));
-  return words.map((word) => word.toString(16).padStart(8, "0")).join("");
+  const count = keysMade++ % 4096;
+  if (count === 0) {
+    const words = Array.from(crypto.getRandomValues(new Uint32Array(4)));
+    prefix = words
+      .map((word) => word.toString(16).padStart(8, "0"))
+      .join("")
+      .slice(3);
+  }
+  return prefix + count.toString(16).padStart(3, "0");
 }
 
 /**
@@ -26,57 +37,61 @@ export function keyOfLoad(given = lastingKey()): { key: string; round: number; a
   return { key, round: Number(round), after: (isRefused) => (isRefused ? `lf2-${Number(round) + 1}-${key}` : given) };
 }
 
+const fitsAHeader = (key: string): boolean =>
+  !/[^\t -~\x80-\uffff]|^[ \t]|[ \t]$/.test(key) && new TextEncoder().encode(key).length <= KEY_BYTES;
+
+export function checkKey(key: unknown): string {
+  const text = checkText("a key", key);
+  // UTF-8 has one stand-in for all of these, so two keys would become one.
+  if (/\p{Surrogate}/u.test(text)) throw invalid("a key has a lone surrogate");
+  // A browser keeps its digests from a page that has come by plain HTTP.
+  if (!crypto.subtle && !fitsAHeader(text)) throw invalid("a key that no header can carry needs a page with HTTPS");
+  return text;
+}
+
 /** The key's UTF-8, a character for each byte. One that a header would not keep whole goes by its digest. */
 export async function keyHeader(key: string): Promise<string> {
-  // UTF-8 has one stand-in for all of these, so two keys would become one.
-  if (/\p{Surrogate}/u.test(key))
-    throw new LanternfallError({ code: "invalid", message: "a key has a lone surrogate" });
   const bytes = new TextEncoder().encode(key);
-  if (bytes.length <= KEY_BYTES && !/[^\t -~\x80-\uffff]|^[ \t]|[ \t]$/.test(key)) return String.fromCharCode(...bytes);
+  if (fitsAHeader(key)) return String.fromCharCode(...bytes);
   const digest = String.fromCharCode(...new Uint8Array(await crypto.subtle.digest("SHA-256", bytes)));
   return `sha256:${btoa(digest).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "")}`;
 }
 
-export class BriefKeys {
-  /** By region, how far its clock is ahead of ours. Calls that come together share one reading. */
-  private readonly leadsMs = new Map<string, Promise<number>>();
+/** Estimates of the shards' clocks, by region. */
+export class Clocks {
+  /** How far each is ahead of ours. */
+  private readonly leadsMs = new Map<string, number>();
   private forgetAt = 0;
 
-  constructor(private readonly fetchKey: (id: string, isFleeting: boolean) => Promise<string>) {}
+  knows(region: string): boolean {
+    return this.leadsMs.has(region) && performance.now() < this.forgetAt;
+  }
 
-  async make(id: string): Promise<string> {
-    const time = await this.timeAt(id, false);
+  /** In hex. A reading that has just passed its age still serves the call that has waited for it. */
+  timeAt(region: string): string | undefined {
+    const leadMs = this.leadsMs.get(region);
+    if (leadMs === undefined || performance.now() >= this.forgetAt + READING_GRACE_MS) return undefined;
+    return Math.round(leadMs + performance.now()).toString(16);
+  }
+
+  keyFor(id: string): string {
+    const time = this.timeAt(id.split(":", 1)[0]);
     return time === undefined ? lastingKey() : `lf1-${time}-${lastingKey()}`;
   }
 
-  /** The time on the clock of the object's shard, in hex, unless that cannot be read. */
-  async timeAt(id: string, isFleeting: boolean): Promise<string | undefined> {
+  read(region: string, briefKey: string): void {
     if (performance.now() >= this.forgetAt) {
-      this.leadsMs.clear();
+      this.forgetAll();
       this.forgetAt = performance.now() + READING_LIFE_MS;
     }
-    const [region] = checkText("an id", id).split(":");
-    const reading = this.leadsMs.get(region) ?? this.read(id, isFleeting);
-    this.leadsMs.set(region, reading);
-    try {
-      return Math.round((await reading) + performance.now()).toString(16);
-    } catch {
-      // The request itself will meet the same trouble, or outlast it.
-      this.forget(region);
-      return undefined;
-    }
-  }
-
-  /** A key that has expired may have been made by the clocks of a world that a restore has replaced. */
-  note({ code, cause }: { code: string; cause?: unknown }): void {
-    if (code === "expired" || (cause instanceof LanternfallError && cause.code === "expired")) this.leadsMs.clear();
+    this.leadsMs.set(region, parseInt(briefKey.split("-")[1], 16) - performance.now());
   }
 
   forget(region: string): void {
     this.leadsMs.delete(region);
   }
 
-  private async read(id: string, isFleeting: boolean): Promise<number> {
-    return parseInt((await this.fetchKey(id, isFleeting)).split("-")[1], 16) - performance.now();
+  forgetAll(): void {
+    this.leadsMs.clear();
   }
 }

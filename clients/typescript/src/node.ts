@@ -3,9 +3,13 @@
 import { readFile } from "node:fs/promises";
 import * as http from "node:http";
 import * as https from "node:https";
+import { checkServerIdentity, type PeerCertificate } from "node:tls";
 import { Client } from "./client.js";
 import { type Exchange, NotSent } from "./exchange.js";
 import { refuseUnknown } from "./options.js";
+
+/** Every node's certificate has this name, whatever the node's address. */
+const NODE_NAME = "node.lanternfall";
 
 interface ClusterFile {
   nodes: { http: string }[];
@@ -13,7 +17,7 @@ interface ClusterFile {
   ca?: string | null;
 }
 
-/** Uses the file's nodes and authority, and its token unless given another. */
+/** Uses the file's authority, and its token unless given another. It learns of nodes that the file lacks. */
 export async function fromClusterFile(
   path: string | URL = ".lanternfall/cluster.json",
   { token, timeout_ms, ...unknown }: { token?: string; timeout_ms?: number } = {},
@@ -21,12 +25,20 @@ export async function fromClusterFile(
   refuseUnknown(unknown);
   const cluster: ClusterFile = JSON.parse(new TextDecoder().decode(await readFile(path)));
   const nodes = cluster.nodes.map((node) => node.http);
-  return new Client(nodes, token ?? cluster.token, { timeout_ms, exchange: byNode(cluster.ca ?? undefined) });
+  return new Client(nodes, token ?? cluster.token, {
+    timeout_ms,
+    exchange: byNode(cluster.ca ?? undefined),
+    learns_nodes: true,
+  });
 }
+
+/** The cluster's own authority vouches for a node at any address. */
+const checkNode = (host: string, certificate: PeerCertificate): Error | undefined =>
+  checkServerIdentity(NODE_NAME, certificate) && checkServerIdentity(host, certificate);
 
 function byNode(ca: string | undefined): Exchange {
   const plain = new http.Agent({ keepAlive: true });
-  const secure = new https.Agent({ keepAlive: true, ca });
+  const secure = new https.Agent({ keepAlive: true, ...(ca && { ca, checkServerIdentity: checkNode }) });
   return (url, { body, ...options }) =>
     new Promise((resolve, reject) => {
       const isSecure = url.startsWith("https:");

@@ -3,37 +3,27 @@
 // Every node answers for every object, and a change under a key applies once however often it is sent. So an attempt
 // with no verdict is simply made again, at the next node.
 
-import { type Failure, FinalError, inDoubt, invalid, LanternfallError, mayPass, type Refusal } from "./errors.js";
-import { type Exchange, type Incoming, NotSent } from "./exchange.js";
-import { keyHeader } from "./keys.js";
+import { FinalError, inDoubt, LanternfallError, mayPass, type Refusal } from "./errors.js";
+import { type Exchange, NotSent } from "./exchange.js";
+import { checkKey, Clocks, isBrief, lastingKey } from "./keys.js";
+import { answerOf, type Attempt, checkQuery, Link, type Request, target } from "./link.js";
+import type { Nodes } from "./nodes.js";
+import { route } from "./routes.js";
 
 /** A node that is silent for this long has probably stopped. Later attempts wait longer, for slow handlers. */
-export const FIRST_ATTEMPT_MS = 2000;
+const FIRST_ATTEMPT_MS = 2000;
 const ATTEMPT_MS_MAX = 60_000;
-/** How much longer than the node's own deadline an attempt waits, so that the node's error arrives. */
-const GRACE_MS = 250;
 const PAUSE_MS_MIN = 20;
 const PAUSE_MS_MAX = 500;
 /** Nodes send a comment each second on a quiet stream. */
 const STREAM_SILENCE_MS = 3000;
 /** A read's `stale` may never pass, so resends end when it has come back quickly this often, and from each node. */
 const STALE_READS_MAX = 3;
+/** When so many nodes do not know the token, the fault is the token's. */
+const STRANGERS_MAX = 3;
 const DOUBTS_MAX = 100_000;
 /** A token that no node has taken for this long is tested before the next change. */
 const TOKEN_TRUST_MS = 10_000;
-
-export type Query = Record<string, string | number | boolean | undefined>;
-
-export interface Request {
-  method: string;
-  path: string;
-  query?: Query;
-  body?: string;
-  key?: string;
-  /** It is worthless when late, so it gets one attempt. */
-  isFleeting?: boolean;
-  headers?: Record<string, string>;
-}
 
 /** `opened` is not the node's: it marks each new connection. */
 export interface StreamEvent {
@@ -41,53 +31,48 @@ export interface StreamEvent {
   data?: unknown;
 }
 
-type Verdict<Answer> = { answer: Answer } | Refusal;
-
 const sleep = (ms: number): Promise<void> => new Promise((resolve) => setTimeout(resolve, ms));
 
-function target(path: string, query: Query = {}): string {
-  const present = Object.entries(query).filter(([, value]) => value !== undefined);
-  const [odd] = present.find(([, value]) => !["string", "number", "boolean"].includes(typeof value)) ?? [];
-  if (odd !== undefined) throw invalid(`${odd} must be a string, a number or a boolean`);
-  return `${path}?${new URLSearchParams(present.map(([name, value]) => [name, String(value)]))}`;
+function refusalIn(node: string, attempt: Attempt): Refusal {
+  if ("silence" in attempt) {
+    const [cause, message] = [attempt.silence, `no answer from ${node}: ${attempt.silence}`];
+    return { error: { code: cause instanceof NotSent ? "refused" : "timeout", message, cause } };
+  }
+  const { error, final } = (attempt.body ?? {}) as Partial<Refusal>;
+  if (typeof error?.code === "string") return { error, final };
+  if (attempt.status === 413) {
+    return { error: { code: "limit", message: "a proxy has refused the request as too large", cause: new NotSent() } };
+  }
+  // A proxy's other answers say nothing of what the node did.
+  return { error: { code: "timeout", message: `HTTP ${attempt.status} from something that is not a node` } };
 }
 
-async function verdictOf<Answer>({ status, text }: Incoming): Promise<Verdict<Answer>> {
-  let whole = "";
-  for await (const chunk of text) whole += chunk;
-  const answer = JSON.parse(whole);
-  if (status < 300) return { answer };
-  // A proxy's answer says nothing of what the node did.
-  if (typeof answer?.error?.code !== "string") throw new Error(`HTTP ${status} from something that is not a node`);
-  return { error: answer.error, final: answer.final };
-}
+/** The node does not know the token. It may be of another world, and have taken over a node's address. */
+const isFromStranger = ({ error, final }: Refusal): boolean => error.code === "denied" && !error.cause && !final;
 
-function silenceOf(node: string, cause: unknown): Failure {
-  return { code: cause instanceof NotSent ? "refused" : "timeout", message: `no answer from ${node}: ${cause}`, cause };
-}
+class FromStranger extends LanternfallError {}
 
 export class Transport {
-  private readonly nodes: string[];
+  readonly clocks = new Clocks();
   private readonly headers: Record<string, string>;
+  private readonly links = new Map<string, Link>();
   /** The keys of changes that may have applied, or may yet. The oldest is forgotten first. */
   private readonly doubts = new Set<string>();
-  private preferred: number;
+  /** Clients that fail together come back apart. One client's calls come back together, and so in their order. */
+  private readonly pauseShare = (1 + Math.random()) / 2;
   private tokenTrustedUntil = 0;
-  /** Changes that come together share one test of the token. It gives the refusal, if there is one. */
+  /** Calls that come together share these. Each waits for those under way, so that it passes no earlier call. */
   private tokenTest?: Promise<LanternfallError | undefined>;
+  private readonly readings = new Map<string, Promise<void>>();
 
   constructor(
-    nodes: readonly string[],
+    private readonly nodes: Nodes,
     token: string,
     private readonly exchange: Exchange,
+    private readonly timeoutMs: number,
   ) {
-    if (nodes.length === 0 || !nodes.every((node) => /^https?:\/\/[^/?#@\s]+(\/[^?#\s]*)?$/.test(node))) {
-      throw new TypeError("nodes must be one or more base URLs, such as http://127.0.0.1:7400");
-    }
     if (!/^[!-~]+$/.test(token.trim())) throw new TypeError("that is not a token");
-    this.nodes = nodes.map((node) => node.replace(/\/+$/, ""));
     this.headers = { Authorization: `Bearer ${token.trim()}` };
-    this.preferred = Math.floor(Math.random() * nodes.length);
   }
 
   /** No answer ends a doubt, since its key may also be that of a change to another object. */
@@ -99,6 +84,8 @@ export class Transport {
 
   /** What to tell the caller of one attempt's error. An earlier attempt, or a balancer's copy, may do what it did not. */
   judge({ error: failure, final }: Refusal, key?: string): LanternfallError {
+    // The key may have been made by the clocks of a world that a restore has replaced.
+    if (failure.code === "expired") this.clocks.forgetAll();
     if (final) return new FinalError(failure, key);
     const error = new LanternfallError(failure, key);
     if (key === undefined) return error;
@@ -106,76 +93,100 @@ export class Transport {
     return this.doubts.has(key) ? inDoubt(key, error) : error;
   }
 
+  /** With no key of its own, a change gets a brief one for the shard of `id`, if its clock has been read. */
+  keyFor(own: string | undefined, id?: string): string {
+    if (own === undefined) return id === undefined ? lastingKey() : this.clocks.keyFor(id);
+    // A caller gets a brief key from an error, maybe in another process.
+    if (isBrief(checkKey(own))) this.doubt(own);
+    return own;
+  }
+
   /** A change that meets a refused token is in doubt. So a read goes first, which can get a plain `denied`. */
-  async checkToken(key: string | undefined, timeoutMs: number): Promise<void> {
-    if (performance.now() < this.tokenTrustedUntil) return;
-    const read = { method: "GET", path: "/v1/whoami", isFleeting: true };
-    const refusal = await (this.tokenTest ??= this.request(read, Math.min(FIRST_ATTEMPT_MS, timeoutMs / 4))
-      .then(
-        () => undefined,
-        (error: LanternfallError) => (error.code === "denied" ? error : undefined),
-      )
-      .finally(() => (this.tokenTest = undefined)));
-    if (!refusal) return;
-    if (key !== undefined && this.doubts.has(key)) throw inDoubt(key, refusal);
-    throw new LanternfallError(
-      { code: "denied", message: refusal.message.replace("denied: ", ""), cause: refusal.cause },
-      key,
+  testToken(isNeeded: boolean): Promise<LanternfallError | undefined> | undefined {
+    if (this.tokenTest || !isNeeded || performance.now() < this.tokenTrustedUntil) return this.tokenTest;
+    this.tokenTest = this.prepare({ method: "GET", path: "/v1/whoami" }).then(
+      () => undefined,
+      (error: LanternfallError) => (error.code === "denied" ? error : undefined),
     );
+    void this.tokenTest.then(() => (this.tokenTest = undefined));
+    return this.tokenTest;
+  }
+
+  readClock(id: string, isNeeded: boolean, isFleeting = false): Promise<void> | undefined {
+    const [region] = id.split(":", 1);
+    if (this.readings.has(region) || !isNeeded || this.clocks.knows(region)) return this.readings.get(region);
+    const reading = this.prepare<{ key: string }>({
+      method: "GET",
+      path: route`/objects/${id}/key`,
+      isFleeting,
+      object: id,
+    })
+      .then(({ key }) => this.clocks.read(region, key))
+      // The request itself will meet the same trouble, or outlast it.
+      .catch(() => {});
+    void reading.then(() => this.readings.delete(region));
+    this.readings.set(region, reading);
+    return reading;
+  }
+
+  /** A change's `key` is its caller's own, if it has one. Otherwise one is made, by the clock of `id`. */
+  async call<Answer>(kind: "change" | "read", request: Request, id = request.object): Promise<Answer> {
+    const [isChange, deadline] = [kind === "change", performance.now() + this.timeoutMs];
+    if (request.query) checkQuery(request.query);
+    if (!isChange && id === undefined) return this.request(request, this.timeoutMs);
+    const refusal = await this.testToken(isChange);
+    if (id !== undefined) await this.readClock(id, isChange && !refusal && request.key === undefined);
+    const key = isChange ? this.keyFor(request.key, id) : undefined;
+    if (key !== undefined && refusal) throw this.doubts.has(key) ? inDoubt(key, refusal) : refusal.under(key);
+    return this.request({ ...request, key }, deadline - performance.now());
   }
 
   async request<Answer>(request: Request, timeoutMs: number): Promise<Answer> {
-    const { method, path, query, body, key } = request;
-    const deadline = performance.now() + timeoutMs;
-    const headers = { ...this.headers, ...request.headers };
-    if (key !== undefined) {
-      headers["Idempotency-Key"] = await keyHeader(key);
-      await this.checkToken(key, timeoutMs);
-    }
-    let [staleReads, attemptMs, pauseMs] = [0, FIRST_ATTEMPT_MS, PAUSE_MS_MIN];
-    for (let node = this.preferred; ;) {
+    const [{ key }, { nodes }, deadline] = [request, this, performance.now() + timeoutMs];
+    let [staleReads, strangers, attemptMs, pauseMs] = [0, 0, FIRST_ATTEMPT_MS, PAUSE_MS_MIN];
+    for (let node = nodes.preferred; ;) {
       const sentAt = performance.now();
       const waitMs = Math.max(1, Math.round(Math.min(attemptMs, deadline - sentAt, ATTEMPT_MS_MAX)));
-      const url = this.nodes[node] + target(path, { ...query, timeout_ms: waitMs });
-      const stop = new AbortController();
-      const timer = setTimeout(() => stop.abort(), waitMs + GRACE_MS);
-      const verdict: Verdict<Answer> = await this.exchange(url, { method, headers, body, signal: stop.signal })
-        .then(verdictOf<Answer>)
-        .catch((cause) => ({ error: silenceOf(this.nodes[node], cause) }));
-      clearTimeout(timer);
-      if ("answer" in verdict) {
-        this.tokenTrustedUntil = performance.now() + TOKEN_TRUST_MS;
-        return verdict.answer;
+      const attempt = await this.linkTo(node).attempt(request, waitMs);
+      if ("status" in attempt && attempt.status < 300 && attempt.body !== undefined) {
+        this.noteServed();
+        return attempt.body as Answer;
       }
 
-      const [{ code }, told] = [verdict.error, this.judge(verdict, key)];
-      if (verdict.final) throw told;
+      const refusal = refusalIn(node, attempt);
+      const [{ code }, told] = [refusal.error, this.judge(refusal, key)];
+      if (refusal.final) throw told;
       if (code === "denied") this.tokenTrustedUntil = 0;
       if (code === "timeout") attemptMs *= 1.5;
-      node = this.moveOnFrom(node);
+      node = nodes.moveOnFrom(node);
       if (code === "stale" && key === undefined && performance.now() - sentAt < waitMs / 2) staleReads += 1;
-      const isHopeless = !mayPass(verdict.error) || staleReads === Math.max(STALE_READS_MAX, this.nodes.length);
+      const isHopeless = isFromStranger(refusal)
+        ? (strangers += 1) >= Math.min(STRANGERS_MAX, nodes.urls.length)
+        : !mayPass(refusal.error) || staleReads === Math.max(STALE_READS_MAX, nodes.urls.length);
       if (isHopeless || request.isFleeting || performance.now() + pauseMs >= deadline) throw told;
-      await sleep((pauseMs * (1 + Math.random())) / 2);
+      await sleep(Math.ceil(pauseMs * this.pauseShare));
       pauseMs = Math.min(pauseMs * 2, PAUSE_MS_MAX);
     }
   }
 
-  /** Server-sent events from whichever node has them, until `signal` aborts or no node has served for `timeoutMs`. */
-  async *events(request: Request, timeoutMs: number, signal?: AbortSignal): AsyncGenerator<StreamEvent> {
-    let [headers, deadline] = [this.headers, performance.now() + timeoutMs];
-    for (let node = this.preferred; !signal?.aborted; node = (node + 1) % this.nodes.length) {
+  /** Server-sent events from whichever node has them, until `signal` aborts or no node has served for a timeout. */
+  async *events(request: Request, signal?: AbortSignal): AsyncGenerator<StreamEvent> {
+    const { nodes, timeoutMs } = this;
+    let [headers, deadline, strangers] = [this.headers, performance.now() + timeoutMs, 0];
+    for (let node = nodes.preferred; !signal?.aborted; node = nodes.moveOnFrom(node)) {
       let [problem, hasServed]: [unknown, boolean] = ["the stream ended", false];
       try {
-        for await (const event of this.eventsFrom(this.nodes[node], request, headers, deadline, signal)) {
+        for await (const event of this.eventsFrom(node, request, headers, deadline, signal)) {
           if (signal?.aborted) return;
           yield event;
           if (event.kind === "opened") continue;
           // With this header, the next node says what may have been missed.
-          [headers, hasServed] = [{ ...this.headers, "Last-Event-ID": "1" }, true];
+          [headers, hasServed, strangers] = [{ ...this.headers, "Last-Event-ID": "1" }, true, 0];
         }
       } catch (error) {
-        if (error instanceof LanternfallError && !mayPass(error)) {
+        if (error instanceof FromStranger) {
+          if ((strangers += 1) >= Math.min(STRANGERS_MAX, nodes.urls.length)) throw error;
+        } else if (error instanceof LanternfallError && !mayPass(error)) {
           // A dead node's streams count towards the limit for a while, the one that is being resumed among them.
           if (error.code !== "limit" || headers === this.headers) throw error;
         }
@@ -202,13 +213,13 @@ export class Transport {
     const abort = (): void => stop.abort();
     signal?.addEventListener("abort", abort);
     // A silent node must leave time for the next.
-    const shareMs = (opensBy - performance.now()) / Math.min(2, this.nodes.length);
+    const shareMs = (opensBy - performance.now()) / Math.min(2, this.nodes.urls.length);
     let silence = setTimeout(abort, Math.min(STREAM_SILENCE_MS, shareMs));
     try {
       const response = await this.exchange(node + target(path, query), { method, headers, body, signal: stop.signal });
       if (response.status !== 200) {
-        const verdict = await verdictOf(response);
-        throw "error" in verdict ? new LanternfallError(verdict.error) : new Error(`HTTP ${response.status}`);
+        const refusal = refusalIn(node, await answerOf(response));
+        throw new (isFromStranger(refusal) ? FromStranger : LanternfallError)(refusal.error);
       }
       // The time that the reader takes is not the node's silence.
       clearTimeout(silence);
@@ -217,6 +228,7 @@ export class Transport {
       let [rest, kind] = ["", ""];
       for await (const chunk of response.text) {
         clearTimeout(silence);
+        this.noteServed();
         const lines = chunk.split("\n");
         lines[0] = rest + lines[0];
         rest = lines.pop() ?? "";
@@ -237,10 +249,23 @@ export class Transport {
     }
   }
 
-  /** Many calls can fail at one node together, and must not skip the next. */
-  private moveOnFrom(node: number): number {
-    const next = (node + 1) % this.nodes.length;
-    if (this.preferred === node) this.preferred = next;
-    return next;
+  /** For a read that comes before a call, and must leave that most of its time. */
+  private prepare<Answer>(request: Request): Promise<Answer> {
+    return this.request(request, Math.min(FIRST_ATTEMPT_MS, this.timeoutMs / 4));
+  }
+
+  private linkTo(node: string): Link {
+    const link = this.links.get(node) ?? new Link(node, this.headers, this.exchange);
+    this.links.set(node, link);
+    return link;
+  }
+
+  private noteServed(): void {
+    const now = performance.now();
+    this.tokenTrustedUntil = now + TOKEN_TRUST_MS;
+    if (!this.nodes.isTimeToLearn(now)) return;
+    this.prepare<{ nodes: { http: string }[] }>({ method: "GET", path: "/v1/nodes", isFleeting: true })
+      .then((answer) => this.nodes.learn(answer))
+      .catch(() => {});
   }
 }

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
+import { randomInt } from "node:crypto";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
@@ -16,6 +17,9 @@ export const REPOSITORY = fileURLToPath(new URL("../../..", import.meta.url));
 export const PROGRAM = process.env.LANTERNFALL ?? join(REPOSITORY, "target/debug/lanternfall");
 
 export const newFolder = () => mkdtempSync(join(tmpdir(), "lanternfall-client-"));
+
+/** A loopback address on which no one else listens, so that any port is free. */
+export const ownAddress = () => `127.${randomInt(1, 255)}.${randomInt(256)}.${randomInt(1, 255)}`;
 
 /** A cluster file that names these URLs as its nodes. */
 export function fileFor(scope, token, ...urls) {

@@ -17,19 +17,31 @@ const EARLY_MS_MAX = 550;
 
 const CLIENTS = {
   Python: { start: PERFORMERS.Python, calls: ["write", "get", "watch"] },
-  TypeScript: { start: PERFORMERS.TypeScript, calls: ["write", "get", "watch"] },
+  "Python with asyncio": { start: PERFORMERS["Python with asyncio"], calls: ["batch", "watch"] },
+  TypeScript: { start: PERFORMERS.TypeScript, calls: ["write", "batch", "get", "watch"] },
   Rust: { start: PERFORMERS.Rust, calls: ["write", "get"], makesNoKeys: true },
   // It speaks both protocols.
   "The command line": { start: commandLine, calls: ["write", "get", "make_token"] },
   "The console": { start: consoleApi, calls: ["write", "get"], fixedMs: 7000, leavesResendsToUser: true },
 };
 
-/** `mark` is in the call's request, and `applied` counts its effects. */
+const addTo = (id, field, key) => ["write", [id], { add: { [field]: 1 }, key }];
+
+/**
+ * `mark` is in the call's request, and `applied` counts its effects. A call with `parts` begins those changes together, and
+ * each is judged, and settled, by itself.
+ */
 const CALLS = {
   write: {
     mark: () => "tally",
     make: (ask, id, key) => ask("write", [id], { add: { tally: 1 }, key }),
     applied: async (world, id) => (await world.get(id)).state.tally,
+  },
+  batch: {
+    mark: () => "tally",
+    parts: ["tally", "tally2", "tally3"],
+    make: (ask, id, key, part) => ask(...addTo(id, part, key)),
+    applied: async (world, id, part) => (await world.get(id)).state[part] ?? 0,
   },
   make_token: {
     mark: (id) => `${id}-made`,
@@ -100,6 +112,7 @@ class Harm {
     this.firstHeardAt ??= performance.now();
     const isRequest = passage.chunk.includes(this.mark);
     this.hasAsked ||= isRequest;
+    this.hasSeenBatch ||= passage.chunk.includes("/v1/batch");
     return this.apply(this.fault.all ?? (isRequest && this.fault.request), passage);
   }
 
@@ -153,7 +166,14 @@ async function run(t, client, call, fault, lasts) {
   const harm = new Harm(fault, lasts, call.mark(id));
   harms.set(token, harm);
   const [beganAt, stalledBefore] = [performance.now(), stalledMs];
-  const error = await failureOf(call.make(ask, id));
+  const errors = call.parts
+    ? (
+        await ask(
+          "together",
+          call.parts.map((part) => addTo(id, part)),
+        )
+      ).map(({ error }) => error)
+    : [await failureOf(call.make(ask, id))];
   const endedAt = performance.now();
   await harm.mend();
   harms.delete(token);
@@ -161,19 +181,26 @@ async function run(t, client, call, fault, lasts) {
 
   // A command's time to start is not its call's.
   const lateMs = endedAt - harm.firstHeardAt - timeoutMs - (stalledMs - stalledBefore);
-  assert.ok(harm.work.length > 0 || error, "the fault never struck");
-  assert.ok(lateMs < LATE_MS_MAX, `it outlasted its timeout by ${Math.round(lateMs)} ms`);
-  if (lasts === "ever") assert.ok(error, "it succeeded with no answer");
-  if (error) assert.match(error.code, /^(timeout|refused)$/, error.message);
-  if (error && !client.leavesResendsToUser) {
-    const tookMs = Math.round(endedAt - beganAt);
-    assert.ok(lasts === "ever" && tookMs > timeoutMs - EARLY_MS_MAX, `it gave up after ${tookMs} ms: ${error.message}`);
+  assert.ok(harm.hasSeenBatch || !call.parts, "the changes shared no request");
+  for (const [at, error] of errors.entries()) {
+    const part = call.parts?.[at];
+    assert.ok(harm.work.length > 0 || error, "the fault never struck");
+    assert.ok(lateMs < LATE_MS_MAX, `it outlasted its timeout by ${Math.round(lateMs)} ms`);
+    if (lasts === "ever") assert.ok(error, "it succeeded with no answer");
+    if (error) assert.match(error.code, /^(timeout|refused)$/, error.message);
+    if (error && !client.leavesResendsToUser) {
+      const tookMs = Math.round(endedAt - beganAt);
+      assert.ok(
+        lasts === "ever" && tookMs > timeoutMs - EARLY_MS_MAX,
+        `it gave up after ${tookMs} ms: ${error.message}`,
+      );
+    }
+    if (!call.applied) continue;
+    if (error?.code === "refused") assert.equal(await call.applied(world, id, part), 0, "a refused change has applied");
+    if (error?.code === "timeout" && client.makesNoKeys) return assert.ok((await call.applied(world, id)) <= 1);
+    if (error) await insist(() => call.make(ask, id, error.key, part));
+    assert.equal(await call.applied(world, id, part), 1);
   }
-  if (!call.applied) return;
-  if (error?.code === "refused") assert.equal(await call.applied(world, id), 0, "a refused change has applied");
-  if (error?.code === "timeout" && client.makesNoKeys) return assert.ok((await call.applied(world, id)) <= 1);
-  if (error) await insist(() => call.make(ask, id, error.key));
-  assert.equal(await call.applied(world, id), 1);
 }
 
 describe("faults on the way", { concurrency: 16 }, () => {

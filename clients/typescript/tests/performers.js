@@ -1,4 +1,5 @@
 // Gives the clients one face: `ask(call, args, options)`. A call that makes a stream is followed by `ask("next")`.
+// `ask("together", calls)` begins an HTTP client's calls at once, and gives `{ answer }` or `{ error }` for each.
 
 import { execFile, spawn } from "node:child_process";
 import { dirname, join } from "node:path";
@@ -6,17 +7,12 @@ import { createInterface } from "node:readline";
 import { promisify } from "node:util";
 import { fromClusterFile } from "lanternfall/node";
 import { PROGRAM, REPOSITORY } from "./cluster.js";
+import { faceOf } from "./face.js";
 
 async function typescript(scope, file, token, timeout_ms) {
-  const client = await fromClusterFile(file, { token, timeout_ms });
-  let stream;
-  scope.after(() => stream?.return());
-  return async (call, args = [], options = {}) => {
-    if (call === "next") return (await stream.next()).value;
-    const answer = await client[call.replace(/_(.)/g, (_, letter) => letter.toUpperCase())](...args, options);
-    if (answer?.[Symbol.asyncIterator]) stream = answer;
-    return answer;
-  };
+  const { ask, close } = faceOf(await fromClusterFile(file, { token, timeout_ms }));
+  scope.after(close);
+  return ask;
 }
 
 const inProcess =
@@ -36,11 +32,16 @@ const inProcess =
     };
   };
 
-export const PERFORMERS = {
+/** Their calls begin in a known order. */
+export const OVERLAPPING_PERFORMERS = {
   TypeScript: typescript,
-  Python: inProcess("python3", "-m", "tests.performer"),
-  Rust: inProcess(join(dirname(PROGRAM), "examples/performer")),
+  "Python with asyncio": inProcess("python3", "-m", "tests.performer", "asyncio"),
 };
+export const HTTP_PERFORMERS = {
+  ...OVERLAPPING_PERFORMERS,
+  Python: inProcess("python3", "-m", "tests.performer", "threads"),
+};
+export const PERFORMERS = { ...HTTP_PERFORMERS, Rust: inProcess(join(dirname(PROGRAM), "examples/performer")) };
 
 /** These two make only the calls of the table of faults. */
 export const consoleApi = inProcess(

@@ -1,14 +1,13 @@
 // A cluster whose every address, HTTP and binary, is a proxy's. Each token has a line of its own, which can be harmed.
 
 import { execFileSync, spawn } from "node:child_process";
-import { randomInt } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import { connect, createServer } from "node:net";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client } from "lanternfall";
-import { newFolder, PROGRAM } from "./cluster.js";
+import { newFolder, ownAddress, PROGRAM } from "./cluster.js";
 
 const NODES = [1, 2, 3, 4];
 
@@ -55,7 +54,7 @@ function relay(connection, harms) {
 /** `harms` says what to do to each token's traffic. `world` is a client that goes past the proxies. */
 export async function startBehindProxies(scope) {
   // The nodes take the proxies' port numbers on a loopback address of their own, where no one else can have them.
-  const host = `127.${randomInt(1, 255)}.${randomInt(256)}.${randomInt(1, 255)}`;
+  const host = ownAddress();
   const [folder, harms, servers, processes] = [newFolder(), new Map(), [], []];
   scope.after(async () => {
     await Promise.all(processes.filter((it) => it.kill("SIGKILL")).map((it) => once(it, "exit")));

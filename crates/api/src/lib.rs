@@ -14,7 +14,10 @@ pub mod unused;
 pub mod watch;
 
 pub use axum::http::{Method, StatusCode, Uri};
-pub use parts::{Parts, checked_region, page_size, parse_body, parse_object, parse_query, timeout_ms_of, without_bom};
+pub use parts::{
+    Parts, check_timeout_ms, checked_region, page_size, parse_body, parse_object, parse_query, timeout_ms_of,
+    without_bom,
+};
 pub use refusal::{Refusal, require, status_of, unexpected};
 
 use lanternfall_model::protocol::{Op, Reply};

@@ -71,7 +71,11 @@ pub fn timeout_ms_of(uri: &Uri) -> Result<Option<u32>, Error> {
     struct Terms {
         timeout_ms: Option<u64>,
     }
-    match parse_query::<Terms>(uri)?.timeout_ms {
+    check_timeout_ms(parse_query::<Terms>(uri)?.timeout_ms)
+}
+
+pub fn check_timeout_ms(timeout_ms: Option<u64>) -> Result<Option<u32>, Error> {
+    match timeout_ms {
         Some(0) => Err(Code::Invalid.because("timeout_ms must be at least 1")),
         Some(ms) if ms > limits::TIMEOUT_MS.into() => {
             Err(Code::Limit.because(format!("timeout_ms can be at most {}", limits::TIMEOUT_MS)))

@@ -32,6 +32,8 @@ pub struct Caller {
     pub bearer: Option<Bearer>,
     pub asker: Option<TokenId>,
     pub key: Option<Key>,
+    /// Whether its event keeps its place among its avatar's, as in a frame.
+    pub keeps_place: bool,
     stay: Option<u64>,
     timeout_ms: Option<u32>,
     upload: OnceLock<Box<Upload>>,
@@ -100,6 +102,7 @@ impl Caller {
             holder: grant.holder,
             token_id: grant.id,
             key,
+            keeps_place: false,
             stay: None,
             timeout_ms,
             upload: OnceLock::new(),
@@ -156,6 +159,13 @@ impl Caller {
         Caller { gateway: self.gateway.clone(), holder, key: None, upload: OnceLock::new(), ..*self }
     }
 
+    /// The caller of one line of this batch, which has so many bytes.
+    pub fn for_line(&self, key: Option<Key>, timeout_ms: Option<u32>, bytes: usize) -> Result<Caller, Error> {
+        let upload = self.gateway.uploads.keep(&self.holder, bytes)?.map(OnceLock::from).unwrap_or_default();
+        let (gateway, holder, timeout_ms) = (self.gateway.clone(), self.holder.clone(), timeout_ms.or(self.timeout_ms));
+        Ok(Caller { gateway, holder, key, timeout_ms, upload, ..*self })
+    }
+
     pub fn in_stay(self, stay: Option<u64>) -> Caller {
         Caller { stay, ..self }
     }
@@ -166,7 +176,14 @@ impl Caller {
         let is_checked = matches!(&op, Op::Admin(admin) if matches!(&**admin, Admin::Tokens(it) if it.has_asker()));
         let bearer = self.bearer.filter(|_| !is_checked);
         let acting_for = Some(self.holder.clone());
-        let extra = Extra { acting_for, bearer, timeout_ms, stay: self.stay, ..Extra::default() };
+        let extra = Extra {
+            acting_for,
+            bearer,
+            timeout_ms,
+            stay: self.stay,
+            keeps_place: self.keeps_place,
+            ..Extra::default()
+        };
         Call { object: object.into(), op, extra: Some(Box::new(extra)), timeout_ms: self.timeout_ms() }
     }
 
@@ -196,12 +213,25 @@ impl Caller {
         op: Op,
         show: impl FnOnce(Reply) -> Option<T>,
     ) -> Answer {
-        self.count_body(object)?;
+        let (outcome, made_key) = self.apply(object, op, show).await;
+        let header = made_key.map(|key| [(keys::HEADER, keys::format(&key))]);
+        Ok((header, outcome.map(Json).map_err(Failure::from)).into_response())
+    }
+
+    /// Gives a change's outcome, and the key that was made for it if that key keeps the outcome.
+    pub async fn apply<T>(
+        &self,
+        object: &str,
+        op: Op,
+        show: impl FnOnce(Reply) -> Option<T>,
+    ) -> (Result<T, Error>, Option<Key>) {
+        if let Err(error) = self.count_body(object) {
+            return (Err(error), None);
+        }
         let call = self.key.iter().cloned().fold(self.call(object, op), Call::key);
         let (outcome, made_key) = self.gateway.sessions.ask(self.holder.role, call, self.key.is_none()).await;
         let is_kept = self.key.is_none() && !matches!(outcome, Ok(Reply::Unchanged { .. }));
-        let header = is_kept.then(|| [(keys::HEADER, keys::format(&made_key.unwrap_or_else(keys::unused)))]);
-        let answer = outcome.and_then(|reply| show(reply).ok_or_else(unexpected)).map(Json).map_err(Failure::from);
-        Ok((header, answer).into_response())
+        let made_key = is_kept.then(|| made_key.unwrap_or_else(keys::unused));
+        (outcome.and_then(|reply| show(reply).ok_or_else(unexpected)), made_key)
     }
 }

@@ -4,6 +4,7 @@
 //! owners whose request each one is, so the core alone decides who may do what to an object.
 
 mod barred;
+mod batch;
 mod builds;
 mod bulk;
 mod caller;
@@ -108,6 +109,8 @@ struct Gateway {
     errors: metrics::HttpErrors,
     reach: reach::Reach,
     streams: streams::Streams,
+    /// Counts the open calls of creators' batches, as `streams` counts what they watch.
+    batches: streams::Streams,
     uploads: uploads::Uploads,
 }
 
@@ -151,6 +154,7 @@ pub async fn serve(listener: std::net::TcpListener, config: Config, inquiries: R
         errors: Default::default(),
         reach: Default::default(),
         streams: Default::default(),
+        batches: Default::default(),
         uploads: Default::default(),
         config,
         sessions,

@@ -44,23 +44,30 @@ pub async fn read_fresh(caller: &Caller, id: &str) -> Result<ObjectView, Error> 
 }
 
 pub async fn get(caller: Caller, Path(id): Path<Id>, Query(bound): Query<Bound>) -> Answer<Json<ObjectView>> {
-    let id = id.checked()?;
+    Ok(Json(view(&caller, id.checked()?, bound).await?))
+}
+
+pub async fn view(caller: &Caller, id: &str, bound: Bound) -> Result<ObjectView, Error> {
     let view = match bound.peek(&caller.holder, id, caller.timeout_ms()) {
         Some(peek) => caller.client().peek(peek).await?,
-        None => read_fresh(&caller, id).await?,
+        None => read_fresh(caller, id).await?,
     };
-    Ok(Json(bound.show(&caller.holder, view)?))
+    bound.show(&caller.holder, view)
+}
+
+pub async fn key(caller: Caller, Path(id): Path<Id>) -> Answer<Json<Value>> {
+    Ok(Json(brief_key(&caller, id.checked()?).await?))
 }
 
 /// A key for a later change. The read is only the way to learn the time on the object's shard.
-pub async fn key(caller: Caller, Path(id): Path<Id>) -> Answer<Json<Value>> {
-    let read = caller.call(id.checked()?, Op::Get { items: false });
+pub async fn brief_key(caller: &Caller, id: &str) -> Result<Value, Error> {
+    let read = caller.call(id, Op::Get { items: false });
     // A key bears the time of its session's last answer from that shard, so one must have just come.
     let began = std::time::Instant::now();
     caller.ask(read.clone()).await.err().filter(|error| !is_owners_answer(error)).map_or(Ok(()), Err)?;
     match caller.gateway.sessions.ask(caller.holder.role, read.timeout_ms(caller.left_ms(began)), true).await {
-        (Err(error), _) if !is_owners_answer(&error) => Err(error.into()),
-        (_, key) => Ok(Json(json!({ "key": keys::format(&key.ok_or_else(unexpected)?) }))),
+        (Err(error), _) if !is_owners_answer(&error) => Err(error),
+        (_, key) => Ok(json!({ "key": keys::format(&key.ok_or_else(unexpected)?) })),
     }
 }
 

@@ -26,7 +26,11 @@ const FOR_PAGES: [(HeaderName, HeaderValue); 2] =
     [(header::ACCESS_CONTROL_ALLOW_ORIGIN, ANY), (header::ACCESS_CONTROL_EXPOSE_HEADERS, ANY)];
 const PREFLIGHT: [(HeaderName, &str); 3] = [
     (header::ACCESS_CONTROL_ALLOW_METHODS, "GET, PUT, POST, PATCH, DELETE"),
-    (header::ACCESS_CONTROL_ALLOW_HEADERS, "Authorization, Content-Type, Idempotency-Key, Last-Event-ID"),
+    // The star stands for every header but the token's, such as those of a page's own tracing.
+    (
+        header::ACCESS_CONTROL_ALLOW_HEADERS,
+        "Authorization, Content-Type, Frame-Time, Idempotency-Key, Last-Event-ID, *",
+    ),
     (header::ACCESS_CONTROL_MAX_AGE, "7200"),
 ];
 
@@ -44,6 +48,7 @@ fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/scripts", get(scripts::list))
         .route("/v1/scripts/{name}", get(scripts::source).put(scripts::deploy).delete(scripts::delete))
         .route("/v1/scripts/{name}/rollback", post(scripts::rollback))
+        .route("/v1/batch", post(crate::batch::take))
         .route("/v1/objects", post(bulk::load))
         .route(routes::OBJECT, get(objects::get))
         .route("/v1/objects/{id}/failed", get(failed::list).delete(failed::clear))
@@ -78,9 +83,10 @@ fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/cluster/nodes/{node}/drain", post(cluster::drain))
         .route("/v1/cluster/nodes/{node}/lost", post(lost::declare))
         .route("/metrics", get(metrics::scrape))
-        .route("/healthz", get(cluster::health))
-        .route("/servingz", get(cluster::service))
-        .route("/readyz", get(cluster::readiness))
+        // HAProxy's checks use `OPTIONS` by default.
+        .route("/healthz", get(cluster::health).options(cluster::health))
+        .route("/servingz", get(cluster::service).options(cluster::service))
+        .route("/readyz", get(cluster::readiness).options(cluster::readiness))
         .route("/openapi.yaml", get(async || ([(header::CONTENT_TYPE, "application/yaml")], OPENAPI)))
         .route_layer(axum::middleware::from_fn(unused::refuse))
         .with_state(gateway)

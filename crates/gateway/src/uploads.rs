@@ -137,6 +137,11 @@ impl Uploads {
         })
     }
 
+    /// The reservation for a body that has arrived, unless it is small.
+    pub fn keep(&self, holder: &Principal, bytes: usize) -> Result<Option<Box<Upload>>, Error> {
+        (bytes > SMALL_BYTES).then(|| Ok(Box::new(self.reserve(holder, bytes)?.finish()))).transpose()
+    }
+
     /// Reads a whole body. The reservation is for as long as the request is under way.
     pub async fn read(&self, holder: &Principal, body: Body) -> Result<(Vec<u8>, Option<Box<Upload>>), Error> {
         let declared = body.size_hint().exact().map(|bytes| bytes as usize);

@@ -5,6 +5,7 @@ mod cluster;
 
 mod avatars;
 mod backup;
+mod batches;
 mod builds;
 mod bulk;
 mod commands;

@@ -95,6 +95,7 @@ fn every_documented_operation_answers_as_documented() {
         ("put", "/v1/creators/{name}", "/v1/creators/rook", r#"{"suspended": true}"#),
         ("get", "/v1/creators", "", ""),
         ("get", "/v1/creators/{name}/objects", "/v1/creators/operator/objects", ""),
+        ("post", "/v1/batch", "", r#"{"method": "GET", "path": "/v1/objects/ann"}"#),
         ("get", "/v1/whoami", "", ""),
         ("get", "/v1/scripts", "", ""),
         ("put", "/v1/objects/{id}/script", "/v1/objects/r:b/script", r#"{"script": "stall"}"#),

@@ -55,6 +55,7 @@ ogr      | DELETE /v1/objects/r:door/offers/ann | | r:door | {"Withdraw": {"avat
 og       | DELETE /v1/objects/r:door/offers/bo | | r:door | {"Withdraw": {"avatar": "bo"}}
 oc       | PUT /v1/objects/r:door/script | {"script": "door"} | r:door | {"SetScript": {"script": "door", "init": false}}
 ogrfcdl  | GET /v1/objects/r:door/key
+ogrfcdl  | POST /v1/batch
 ogrfcdl  | GET /v1/objects/r:door/owner
 oc       | GET /v1/objects/r:door/transfers | | r:door | {"Transfers": {"limit": 1, "supply": false}}
 oc       | GET /v1/objects/r:door/failed | | r:door | {"Failed": "List"}

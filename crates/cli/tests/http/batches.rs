@@ -1,0 +1,116 @@
+//! `POST /v1/batch`: each call has its own key, place and outcome.
+
+use crate::cluster::Cluster;
+use crate::world::{self, Visitor, token};
+use serde_json::{Value, json};
+
+/// The answer's lines, in the order in which they came.
+fn batch(visitor: &Visitor, calls: &[Value]) -> Vec<Value> {
+    let body = String::from_iter(calls.iter().map(|call| format!("{call}\r\n")));
+    match visitor.send("POST /v1/batch", body).ok() {
+        Value::String(lines) => lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect(),
+        only => vec![only],
+    }
+}
+
+fn in_order(visitor: &Visitor, calls: &[Value]) -> Vec<Value> {
+    let mut told = batch(visitor, calls);
+    told.sort_by_key(|it| it["line"].as_u64());
+    assert!(told.iter().map(|it| it["line"].as_u64().unwrap()).eq(1..=calls.len() as u64), "{told:?}");
+    told
+}
+
+fn event(id: &str, name: &str, body: Value) -> Value {
+    json!({ "method": "POST", "path": format!("/v1/objects/{id}/events/{name}"), "body": body })
+}
+
+fn statuses(told: &[Value]) -> Vec<u64> {
+    told.iter().map(|it| it["status"].as_u64().unwrap()).collect()
+}
+
+#[test]
+fn each_call_is_answered_as_its_own_route_would_and_applies_once_under_its_key() {
+    let cluster = world::start();
+    let add = |key| json!({ "method": "PATCH", "path": "/v1/objects/ann", "key": key, "body": { "add": { "n": 1 } } });
+    let calls = [
+        add("one"),
+        event("town:door", "say", json!({ "args": "a\nb" })),
+        event("town:door", "say", json!({ "misspelt": 1 })),
+        event("town:nothing", "say", json!({})),
+        json!({ "method": "GET", "path": "/v1/objects/ann?min_version=1&max_age_ms=0" }),
+        json!({ "method": "GET", "path": "/v1/objects/ann?misspelt=1" }),
+        json!({ "method": "GET", "path": "/v1/objects/ann/watch" }),
+        json!({ "method": "DELETE", "path": "/v1/objects/town:door", "body": { "if_version": 1 } }),
+        json!({ "method": "GET", "path": "/v1/objects/ann/key" }),
+        add("two"),
+    ];
+    for node in [1, 2] {
+        let told = in_order(&Visitor::operator(&cluster, node), &calls);
+        assert_eq!(statuses(&told), [200, 200, 400, 404, 200, 400, 400, 400, 200, 200], "{told:?}");
+        assert_eq!((&told[1]["body"]["result"], &told[3]["body"]["final"]), (&json!("a\nb"), &json!(true)));
+        assert_eq!(told[4]["body"]["state"]["n"], node, "it reads between the two writes, and later after both");
+    }
+    let operator = Visitor::operator(&cluster, 3);
+    operator.keyed("two").send("PATCH /v1/objects/ann", json!({ "add": { "n": 1 } })).ok();
+    let made = &batch(&operator, &[add("three"), event("market:stall", "buy", world::PURCHASE.parse().unwrap())]);
+    let key = made.iter().find_map(|it| it["key"].as_str()).expect("a change with no key is given one");
+    assert_eq!(operator.keyed(key).send("POST /v1/objects/market:stall/events/buy", world::PURCHASE).ok()["result"], 1);
+    assert_eq!(operator.get("/v1/objects/ann")["state"]["n"], 3);
+}
+
+#[test]
+fn a_call_has_no_more_rights_in_a_batch() {
+    let cluster = world::start();
+    let game = Visitor::holding(&cluster, 1, &token(&cluster, "game", "north"));
+    let calls = [
+        json!({ "method": "PATCH", "path": "/v1/objects/ann", "body": { "mint": { "coins": 1 } } }),
+        json!({ "method": "GET", "path": "/v1/objects/town:door" }),
+        json!({ "method": "GET", "path": "/v1/objects/$map" }),
+        json!({ "method": "POST", "path": "/v1/tokens", "body": { "role": "operator", "name": "me" } }),
+    ];
+    let told = in_order(&game, &calls);
+    assert_eq!((statuses(&told), &told[1]["body"]["state"]), (vec![403, 200, 400, 400], &json!({})));
+}
+
+#[test]
+fn a_batch_that_is_malformed_makes_no_call() {
+    let cluster = world::start();
+    let operator = Visitor::operator(&cluster, 1);
+    let add = format!("{}\n", json!({ "method": "PATCH", "path": "/v1/objects/ann", "body": { "add": { "n": 1 } } }));
+    assert_eq!(operator.send("POST /v1/batch", format!("{add}{{")).failure(), (400, "invalid"));
+    assert_eq!(operator.send("POST /v1/batch", add.repeat(1_001)).failure(), (422, "limit"));
+    assert_eq!(operator.keyed("all").send("POST /v1/batch", &add).failure(), (400, "invalid"));
+    assert_eq!(operator.get("/v1/objects/ann")["state"], json!({}));
+}
+
+fn with_script(source: &str, id: &str, state: Value) -> (Cluster, Visitor) {
+    let cluster = world::start();
+    cluster.ok(1, "PUT", "/v1/scripts/own", source);
+    cluster.ok(1, "PUT", &format!("/v1/objects/{id}"), json!({ "script": "own", "state": state }));
+    let operator = Visitor::operator(&cluster, 1);
+    (cluster, operator)
+}
+
+#[test]
+fn calls_start_in_order_and_an_avatars_event_sees_the_purchase_before_it() {
+    let source = "return {
+        count = function(self) self.state.n += 1 return self.state.n end,
+        buy = function(self, event) world.trade({ with = event.avatar, take = { coins = 1 } }); self.state.paid = true end,
+        enter = function(self) return self.state.paid end,
+    }";
+    let (_cluster, operator) = with_script(source, "fair:gate", json!({ "n": 0 }));
+    let told = in_order(&operator, &vec![event("fair:gate", "count", json!({})); 1_000]);
+    assert!(told.iter().all(|it| it["body"]["result"] == it["line"]));
+    let buy = event("fair:gate", "buy", json!({ "avatar": "ann", "offer": { "give": { "coins": 1 } } }));
+    let told = in_order(&operator, &[buy, event("fair:gate", "enter", json!({ "avatar": "ann" }))]);
+    assert_eq!(told[1]["body"]["result"], true, "{told:?}");
+}
+
+#[test]
+fn a_slow_call_delays_no_other_and_has_its_own_deadline() {
+    let cluster = world::start();
+    let mut nap = event("town:door", "nap", json!({ "args": 60_000 }));
+    nap["timeout_ms"] = 5_000.into();
+    let told = batch(&Visitor::operator(&cluster, 1), &[nap, event("town:door", "say", json!({ "args": 1 }))]);
+    assert_eq!((&told[0]["line"], statuses(&told)), (&json!(2), vec![200, 504]));
+}

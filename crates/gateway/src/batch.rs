@@ -1,0 +1,213 @@
+//! `POST /v1/batch`: many calls in one request, each with its own key, deadline and outcome.
+//!
+//! The calls start in the order of their lines, and all have started when the answer's head leaves. Each outcome is
+//! sent as it comes, so a slow handler or a failed shard delays only its own calls.
+
+use crate::caller::{Caller, unexpected};
+use crate::failure::{Answer, Refusal};
+use crate::{keys, objects};
+use axum::body::{Body, Bytes};
+use axum::http::header;
+use axum::response::IntoResponse;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt, stream};
+use lanternfall_api::objects::Bound;
+use lanternfall_api::{Method, Order, Parts, Repetition, Uri, check_timeout_ms, parse_object, routes};
+use lanternfall_api::{status_of, unused, without_bom};
+use lanternfall_model::protocol::{Key, Op};
+use lanternfall_model::{Code, Error, Map, Name, Role};
+use serde::{Deserialize, Serialize};
+use serde_json::value::{RawValue, to_raw_value};
+use std::convert::Infallible;
+use std::time::Instant;
+
+const LINES: usize = 1_000;
+/// A chunk of the answer ends with the line that passes this size.
+const CHUNK_BYTES: usize = 64 << 10;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Line {
+    method: Name,
+    path: String,
+    key: Option<String>,
+    timeout_ms: Option<u64>,
+    body: Option<Box<RawValue>>,
+}
+
+enum Work {
+    Order(Order),
+    Get(Name, Bound),
+    Key(Name),
+}
+
+struct Call {
+    caller: Caller,
+    work: Work,
+}
+
+/// With the key that the node has made, if the call needed one and that key keeps its outcome.
+type Ending = (Result<Box<RawValue>, Error>, Option<Key>);
+
+#[derive(Serialize)]
+struct Told<T> {
+    line: usize,
+    status: u16,
+    body: T,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    key: Option<String>,
+}
+
+/// What stands for each `{…}` of the route, if the path is that route's.
+fn names_in(route: &str, path: &str) -> Option<Vec<Name>> {
+    let (mut parts, mut names) = (path.split('/'), Vec::new());
+    for expected in route.split('/') {
+        match parts.next()? {
+            part if expected.starts_with('{') => names.push(part.into()),
+            part if part != expected => return None,
+            _ => {}
+        }
+    }
+    parts.next().is_none().then_some(names)
+}
+
+impl Work {
+    fn of(method: &Method, uri: &Uri, body: &[u8]) -> Result<Work, Error> {
+        let plain = routes::PLAIN.into_iter().map(|(method, route, parse)| (method, route, Some(parse)));
+        let reads = [routes::OBJECT, routes::KEY].map(|route| (Method::GET, route, None));
+        let mut candidates = plain.chain(reads).filter(|(taken, ..)| taken == method && !uri.path().contains('%'));
+        let (route, parse, names) = candidates
+            .find_map(|(_, route, parse)| Some((route, parse, names_in(route, uri.path())?)))
+            .ok_or_else(|| Code::Invalid.because(format!("a batch cannot carry {method} {}", uri.path())))?;
+        unused::check_query(method, route, uri)?;
+        if uri.query().is_some() && lanternfall_api::timeout_ms_of(uri)?.is_some() {
+            return Err(Code::Invalid.because("in a batch, timeout_ms is a field of the line"));
+        }
+        if route != routes::EVENT && unused::takes_no_body(method, route) {
+            unused::check_empty(body)?;
+        }
+        let parts = Parts { names: &names, uri, body };
+        Ok(match parse {
+            Some(parse) => Work::Order(parse(parts)?),
+            None if route == routes::KEY => Work::Key(parts.id()?.into()),
+            None => Work::Get(parts.id()?.into(), parts.query()?),
+        })
+    }
+}
+
+impl Call {
+    fn of(batch: &Caller, Line { method, path, key, timeout_ms, body }: Line) -> Result<Call, Error> {
+        let invalid = |cause: &dyn std::fmt::Display| Code::Invalid.because(format!("the call is not valid: {cause}"));
+        let body = body.as_ref().map_or(&b""[..], |body| body.get().as_bytes());
+        let method = Method::from_bytes(method.as_bytes()).map_err(|cause| invalid(&cause))?;
+        let uri = Uri::try_from(path).map_err(|cause| invalid(&cause))?;
+        let work = Work::of(&method, &uri, body)?;
+        let key = key.map(|key| keys::parse(key.as_bytes())).transpose()?;
+        Ok(Call { caller: batch.for_line(key, check_timeout_ms(timeout_ms)?, body.len())?, work })
+    }
+
+    /// The object and the avatar, if it is an avatar's event.
+    fn place(&self) -> Option<(&Name, &Name)> {
+        let Work::Order(Order { object, op: Op::Event { avatar: Some(avatar), .. }, .. }) = &self.work else {
+            return None;
+        };
+        Some((object, avatar))
+    }
+
+    /// It goes to the gateway's session when it is first polled.
+    async fn run(self) -> Ending {
+        let Call { caller, work } = self;
+        let read = match work {
+            Work::Order(Order { object, op, stay, repetition: Repetition::Keyed, show }) => {
+                return caller.in_stay(stay).apply(&object, op, show).await;
+            }
+            Work::Order(Order { object, op, stay, show, .. }) => {
+                let reply = Box::pin(async move { caller.in_stay(stay).read(&object, op).await }).await;
+                reply.and_then(|reply| show(reply).ok_or_else(unexpected))
+            }
+            Work::Get(id, bound) => Box::pin(objects::view(&caller, &id, bound)).await.map(|view| json_of(&view)),
+            Work::Key(id) => Box::pin(objects::brief_key(&caller, &id)).await.map(|key| json_of(&key)),
+        };
+        (read, None)
+    }
+}
+
+fn json_of(answer: &impl Serialize) -> Box<RawValue> {
+    to_raw_value(answer).expect("an answer has a JSON form")
+}
+
+/// An avatar's events at one object keep their order as in a frame, so that each sees the one before. An event that is
+/// alone in its batch gets no mark, since it would then wait for its avatar's calls in other requests too.
+fn keep_places(calls: &mut [Result<Call, Error>]) {
+    let (mut last_at, mut followed) = (Map::default(), Vec::new());
+    for (at, call) in calls.iter().enumerate() {
+        if let Some(earlier) = call.as_ref().ok().and_then(Call::place).and_then(|place| last_at.insert(place, at)) {
+            followed.extend([earlier, at]);
+        }
+    }
+    for at in followed {
+        calls[at].iter_mut().for_each(|call| call.caller.keeps_place = true);
+    }
+}
+
+fn write_line(caller: &Caller, began: Instant, (line, (outcome, key)): (usize, Ending), into: &mut Vec<u8>) {
+    let key = key.as_ref().map(keys::format);
+    caller.gateway.latency.record(began.elapsed());
+    match outcome {
+        Ok(body) => serde_json::to_writer(&mut *into, &Told { line, status: 200, body, key }),
+        Err(error) => {
+            caller.gateway.errors.note(error.code);
+            let status = status_of(&error).as_u16();
+            serde_json::to_writer(&mut *into, &Told { line, status, body: Refusal::from(error), key })
+        }
+    }
+    .expect("an answer has a JSON form");
+    into.push(b'\n');
+}
+
+pub async fn take(caller: Caller, body: Body) -> Answer {
+    if caller.key.is_some() {
+        Err(Code::Invalid.because("a batch takes no Idempotency-Key; give each line its own `key`"))?;
+    }
+    let (text, began) = (caller.body(body).await?, Instant::now());
+    let numbered = (1..).zip(without_bom(&text).split(|byte| *byte == b'\n'));
+    let lines = Vec::from_iter(numbered.filter(|(_, line)| !line.trim_ascii().is_empty()).take(LINES + 1));
+    if lines.len() > LINES {
+        Err(Code::Limit.because(format!("a batch may have {LINES} calls")))?;
+    }
+    // A short line can draw a large answer, which waits here for its reader.
+    let place =
+        (caller.holder.role == Role::Creator).then(|| caller.gateway.batches.enter(&caller.holder, lines.len()));
+    let place = place.transpose().map_err(|full| full.reworded("too many calls are open on this node"))?;
+    let caller = caller.without_body();
+    let read = |&(number, text): &(usize, &[u8])| match parse_object(text) {
+        Ok(line) => Ok(Call::of(&caller, line)),
+        Err(cause) => Err(Code::Invalid.because(format!("line {number} is no call, and none was made: {cause}"))),
+    };
+    let mut calls: Vec<_> = lines.iter().map(read).collect::<Result<_, _>>()?;
+    keep_places(&mut calls);
+
+    let (mut ended, open) = (Vec::new(), FuturesUnordered::new());
+    for (&(line, _), call) in lines.iter().zip(calls) {
+        match call.map(|call| Box::pin(call.run().map(move |ending| (line, ending)))) {
+            Ok(mut running) => match running.as_mut().now_or_never() {
+                Some(ending) => ended.push(ending),
+                None => open.push(running),
+            },
+            Err(error) => ended.push((line, (Err(error), None))),
+        }
+    }
+    let chunks = stream::unfold((stream::iter(ended).chain(open), caller, place), move |mut state| async move {
+        let (endings, caller, _) = &mut state;
+        let mut chunk = Vec::new();
+        write_line(caller, began, endings.next().await?, &mut chunk);
+        while chunk.len() < CHUNK_BYTES
+            && let Some(Some(ending)) = tokio::task::unconstrained(endings.next()).now_or_never()
+        {
+            write_line(caller, began, ending, &mut chunk);
+        }
+        Some((Ok::<_, Infallible>(Bytes::from(chunk)), state))
+    });
+    Ok(([(header::CONTENT_TYPE, "application/jsonl")], crate::streams::UNBUFFERED, Body::from_stream(chunks))
+        .into_response())
+}
