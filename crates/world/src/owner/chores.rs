@@ -49,6 +49,7 @@ const CHORES: &[Chore] = &[
     punctual(|it| at_once(!it.code.scripts.reshaped.is_empty()), |it, cx| it.note_deployed_successors(cx)),
     punctual(|it| at_once(it.has_starts_to_hurry()), |it, cx| it.continue_hurrying(cx)),
     punctual(|it| at_once(it.front.listing.has_work()), |it, cx| it.continue_listings(cx)),
+    punctual(|it| at_once(it.triggers.watches.has_inherited()), |it, cx| it.follow_inherited_targets(cx)),
     punctual(|it| it.next_sharing_of_watches(), |it, cx| it.share_out_watches(cx)),
     punctual(|it| it.on_shard_clock(it.triggers.watches.next_ms()), |it, _| it.release_paced_watchers()),
     punctual(|it| it.triggers.watches.deadline(), |it, cx| it.check_watches(cx)),

@@ -7,8 +7,9 @@
 use super::{Replica, Replicas};
 use crate::Pace;
 use crate::context::Link;
-use indexmap::IndexSet;
-use lanternfall_model::{Map, Micros, Name, SECOND, Seeded, ShardId};
+use crate::resends::Sent;
+use indexmap::{IndexMap, IndexSet};
+use lanternfall_model::{Micros, Name, SECOND, Seeded, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// How often each shard's stream is checked for having fallen silent.
@@ -17,7 +18,8 @@ const SILENCE_CHECK_INTERVAL: Micros = SECOND;
 /// releases no more abandoned pins.
 const PINS_PER_STEP: usize = 1_000;
 
-struct Pin {
+#[derive(Clone, Copy)]
+pub struct Pin {
     /// How many watches and scripts hold it.
     count: u32,
     pace: Pace,
@@ -25,18 +27,19 @@ struct Pin {
     shard: ShardId,
 }
 
-/// Each pin is in one of these sets.
+/// Each pin is in one of these.
 #[derive(Default)]
 struct ShardPins {
     /// The newest goes first, so a new watch does not wait for the backlog of a failover.
     waiting: IndexSet<Name, Seeded>,
-    asked: IndexSet<Name, Seeded>,
+    /// Each with the shard that was asked.
+    asked: IndexMap<Name, (ShardId, Sent), Seeded>,
     covered: IndexSet<Name, Seeded>,
 }
 
 #[derive(Default)]
 pub struct Pins {
-    all: Map<Name, Pin>,
+    count: usize,
     by_shard: BTreeMap<ShardId, ShardPins>,
     /// The shards that may have pins waiting or asked for.
     busy: BTreeSet<ShardId>,
@@ -49,13 +52,13 @@ pub struct Pins {
 
 impl ShardPins {
     fn remove(&mut self, id: &Name) {
-        _ = self.covered.swap_remove(id) || self.asked.swap_remove(id) || self.waiting.swap_remove(id);
+        _ = self.covered.swap_remove(id) || self.asked.swap_remove(id).is_some() || self.waiting.swap_remove(id);
     }
 }
 
 impl Pins {
     pub fn len(&self) -> usize {
-        self.all.len()
+        self.count
     }
 
     fn of_shard(&mut self, shard: ShardId) -> &mut ShardPins {
@@ -70,20 +73,22 @@ impl Pins {
     }
 
     /// The replica has had a first view from this shard. A pin that waits may want a faster pace, so it keeps its turn.
-    pub fn note_covered(&mut self, id: &Name, shard: ShardId) {
-        let Some(pin) = self.all.get_mut(id) else { return };
-        let before = self.by_shard.get_mut(&pin.shard).expect("a pin is in its shard's sets");
-        if !before.waiting.contains(id) {
-            before.remove(id);
-            (pin.shard, self.may_ask) = (shard, true);
-            self.of_shard(shard).covered.insert(id.clone());
+    pub fn note_covered(&mut self, id: &Name, pin: &mut Pin, shard: ShardId) {
+        let before = self.of_shard(pin.shard);
+        if before.asked.swap_remove(id).is_some() || before.covered.swap_remove(id) {
+            self.cover(id.clone(), pin, shard);
         }
     }
 
-    pub fn note_uncovered(&mut self, id: &Name) {
-        let Some(shard) = self.all.get(id).map(|pin| pin.shard) else { return };
-        if self.of_shard(shard).covered.swap_remove(id) {
-            self.of_busy_shard(shard).waiting.insert(id.clone());
+    fn cover(&mut self, id: Name, pin: &mut Pin, shard: ShardId) {
+        pin.shard = shard;
+        self.of_shard(shard).covered.insert(id);
+        self.may_ask = true;
+    }
+
+    pub fn note_uncovered(&mut self, id: &Name, pin: Pin) {
+        if self.of_shard(pin.shard).covered.swap_remove(id) {
+            self.of_busy_shard(pin.shard).waiting.insert(id.clone());
         }
     }
 
@@ -103,33 +108,36 @@ impl Pins {
 impl Replicas {
     /// Keeps the object subscribed, and reports its changes, until `unpin`.
     pub fn pin(&mut self, id: &Name, pace: Pace, link: &Link) {
-        let new = || Pin { count: 0, pace, shard: link.routes.shard_of(id) };
-        let pin = self.pins.all.entry(id.clone()).or_insert_with(new);
-        let (must_ask, shard) = (pin.count == 0 || pin.pace.with(pace) != pin.pace, pin.shard);
+        let replica = self.table.get_or_insert_with(id, || Replica::new(link.now));
+        let pin = replica.pin.get_or_insert_with(|| Pin { count: 0, pace, shard: link.routes.shard_of(id) });
+        let (is_new, is_faster) = (pin.count == 0, pin.pace.with(pace) != pin.pace);
         pin.count += 1;
         pin.pace = pin.pace.with(pace);
-        if must_ask {
-            let pins = self.pins.of_busy_shard(shard);
-            pins.remove(id);
-            pins.waiting.insert(id.clone());
+        self.pins.count += usize::from(is_new);
+        if is_faster {
+            self.pins.of_shard(pin.shard).remove(id);
         }
-        self.table.get_or_insert_with(id, || Replica::new(link.now)).is_pinned = true;
+        if is_new || is_faster {
+            self.pins.of_busy_shard(pin.shard).waiting.insert(id.clone());
+        }
     }
 
-    pub fn unpin(&mut self, id: &Name) {
-        let pin = self.pins.all.get_mut(id).expect("every unpin follows a pin");
+    /// The replica then lapses like one that was read just now, so a shard that soon comes back finds it subscribed.
+    pub fn unpin(&mut self, id: &Name, now: Micros) {
+        let replica = self.table.get_mut(id).expect("a pinned replica never lapses");
+        let pin = replica.pin.as_mut().expect("every unpin follows a pin");
         pin.count -= 1;
-        if let Pin { count: 0, shard, .. } = *pin {
-            self.pins.all.remove(id);
-            self.pins.of_busy_shard(shard).remove(id);
-            self.table.get_mut(id).expect("a pinned replica never lapses").is_pinned = false;
+        if let Some(pin) = replica.pin.take_if(|pin| pin.count == 0) {
+            replica.last_read = now;
+            self.pins.count -= 1;
+            self.pins.of_busy_shard(pin.shard).remove(id);
         }
     }
 
-    /// The same, and drops the replica if no one else has it pinned.
+    /// Unpins the replica, and drops it if no one else has it pinned.
     pub fn evict(&mut self, id: &Name) {
-        self.unpin(id);
-        if !self.pins.all.contains_key(id)
+        self.unpin(id, 0);
+        if self.table.get(id).is_some_and(|replica| replica.pin.is_none())
             && let Some(replica) = self.table.remove(id)
         {
             self.upstream.unsubscribe(id, replica.source);
@@ -142,11 +150,14 @@ impl Replicas {
         self.pins.abandoned.push(Box::new(ids));
     }
 
-    pub(super) fn release_abandoned(&mut self) {
-        let Some(mut ids) = self.pins.abandoned.pop() else { return };
-        if ids.by_ref().take(PINS_PER_STEP).map(|id| self.unpin(&id)).count() == PINS_PER_STEP {
-            self.pins.abandoned.push(ids);
+    pub(super) fn release_abandoned(&mut self, now: Micros) {
+        let Some(abandoned) = self.pins.abandoned.last_mut() else { return };
+        let ids = Vec::from_iter(abandoned.take(PINS_PER_STEP));
+        if ids.len() < PINS_PER_STEP {
+            self.pins.abandoned.pop();
         }
+        self.warm_rows(ids.iter());
+        ids.iter().for_each(|id| self.unpin(id, now));
     }
 
     /// Subscribes to as many waiting pins as the windows have room for.
@@ -164,21 +175,25 @@ impl Replicas {
         let share_of = |total: usize| total.div_ceil(busy.len().max(1));
         let (window, step_share) = (share_of(link.capacities.due_per_step), share_of(PINS_PER_STEP));
         for shard in Vec::from_iter(busy.iter().copied()) {
-            for _ in 0..step_share {
-                let pins = self.pins.of_shard(shard);
-                let Some(id) = (pins.asked.len() < window).then(|| pins.waiting.pop()).flatten() else { break };
-                self.subscribe_pin(id, shard, link);
-                self.pins.may_ask = true;
-            }
+            let ShardPins { waiting, asked, .. } = self.pins.of_shard(shard);
+            let count = step_share.min(window.saturating_sub(asked.len()));
+            let ids = Vec::from_iter(std::iter::from_fn(|| waiting.pop()).take(count));
+            self.pins.may_ask |= !ids.is_empty();
+            self.warm_rows(ids.iter());
+            ids.into_iter().for_each(|id| self.subscribe_pin(id, link));
         }
     }
 
-    fn subscribe_pin(&mut self, id: Name, shard: ShardId, link: &mut Link) {
+    /// For a pin that has been taken out of its set.
+    fn subscribe_pin(&mut self, id: Name, link: &mut Link) {
         let replica = self.table.get_mut(&id).expect("a pinned replica never lapses");
-        replica.subscribe(&id, self.pins.all[&id].pace, &mut self.upstream, link);
-        match replica.source.filter(|_| replica.asked.is_none()) {
-            Some(source) => self.pins.note_covered(&id, source.shard),
-            None => _ = self.pins.of_shard(shard).asked.insert(id),
+        replica.subscribe(&id, replica.pin.expect("it is pinned").pace, &mut self.upstream, link);
+        let pin = replica.pin.as_mut().expect("it is pinned");
+        if let Some(sent) = replica.asked {
+            let to = link.routes.shard_of(&id);
+            self.pins.of_shard(pin.shard).asked.insert(id, (to, sent));
+        } else {
+            self.pins.cover(id, pin, replica.source.expect("a subscription that stands has a source").shard);
         }
     }
 
@@ -195,9 +210,11 @@ impl Replicas {
 
     /// Repeats those subscriptions within the windows that were lost.
     pub(super) fn resend_pins(&mut self, link: &mut Link) {
-        for id in self.pins.busy.iter().flat_map(|shard| &self.pins.by_shard[shard].asked) {
-            let replica = self.table.get_mut(id).expect("a pinned replica never lapses");
-            replica.subscribe(id, self.pins.all[id].pace, &mut self.upstream, link);
+        let mut lost = Vec::new();
+        for shard in &self.pins.busy {
+            let asked = &mut self.pins.by_shard.get_mut(shard).expect("a busy shard has had pins").asked;
+            lost.extend(asked.extract_if(.., |_, (to, sent)| link.is_lost(*to, *sent)).map(|(id, _)| id));
         }
+        lost.into_iter().for_each(|id| self.subscribe_pin(id, link));
     }
 }

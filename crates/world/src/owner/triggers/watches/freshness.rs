@@ -23,7 +23,7 @@ const FIRST_GRACE: Micros = 1_000 * MS;
 const ASKING: Backoff = Backoff { first_ms: 20, longest_ms: 1_000, tries_per_doubling: 4 };
 /// A step's checks end once they have come to this many cohorts and watchers.
 const ROWS_PER_STEP: usize = 1_000;
-/// While the node's allowance for second looks is used up, a shard's cohorts share one look in this time.
+/// While the node's allowance for second looks is used up, a shard's cohorts share one look in this time, and its doubts get another.
 const TIME_PER_SECOND_LOOK: Micros = 200;
 
 /// A target, and the bound of some of its watchers.
@@ -70,6 +70,7 @@ pub struct Freshness {
     cohorts: Map<CohortId, Cohort>,
     checks: Alarms<CohortId>,
     doubts: Alarms<Watched>,
+    doubts_rest_until: Micros,
 }
 
 /// Until when something that was vouched for then is within the bound. Nothing from before the reign counts.
@@ -79,6 +80,12 @@ fn young_until(vouched: Option<Micros>, max_age_ms: u32, reign_began: Micros) ->
 
 fn next_check_after(time: Micros) -> Micros {
     (time + 1).next_multiple_of(CHECK_INTERVAL)
+}
+
+/// Pays for so many second looks. Under a bound that can hardly be kept, watchers would otherwise lose and regain their
+/// views without a pause.
+fn rest_after(watchers: usize, cx: &mut Context) -> Micros {
+    if cx.replicas.second_looks.take(watchers as u32, cx.link.now) { 0 } else { watchers as u64 * TIME_PER_SECOND_LOOK }
 }
 
 impl Cohort {
@@ -102,7 +109,7 @@ impl Cohort {
 
 impl Freshness {
     pub fn deadline(&self) -> Option<Micros> {
-        self.checks.next().into_iter().chain(self.doubts.next()).min()
+        self.checks.next().into_iter().chain(self.doubts.next().map(|due| due.max(self.doubts_rest_until))).min()
     }
 
     /// Takes up a target whose replica has just been pinned.
@@ -118,12 +125,17 @@ impl Freshness {
         self.drop_cohort_if_empty(watched, judgment);
     }
 
-    /// The replica has a newer view or another source. Its watchers are about to look.
+    /// The replica has a newer view or another source. Says whether the watch is thereby lost or regained.
     #[inline]
-    pub fn note_changed(&mut self, watched: &Watched, judgment: &mut Judgment, reign_began: Micros, cx: &mut Context) {
-        if *judgment != (Judgment { source: cx.replicas.vouching(&watched.0).0, standing: Standing::Trusted }) {
-            self.change(watched, judgment, Freshness::judge(watched, *judgment, GRACE, reign_began, cx), cx);
-        }
+    pub fn note_changed(
+        &mut self,
+        watched: &Watched,
+        judgment: &mut Judgment,
+        reign_began: Micros,
+        cx: &mut Context,
+    ) -> bool {
+        *judgment != (Judgment { source: cx.replicas.vouching(&watched.0).0, standing: Standing::Trusted })
+            && self.change(watched, judgment, Freshness::judge(watched, *judgment, GRACE, reign_began, cx), cx)
     }
 
     /// A watcher has found no view that it may be shown.
@@ -147,10 +159,7 @@ impl Freshness {
         reign_began: Micros,
         cx: &mut Context,
     ) -> bool {
-        let next = Freshness::judge(watched, *judgment, 0, reign_began, cx);
-        let has_news = next != *judgment && !matches!(next.standing, Standing::Doubted { .. });
-        self.change(watched, judgment, next, cx);
-        has_news
+        self.change(watched, judgment, Freshness::judge(watched, *judgment, 0, reign_began, cx), cx)
     }
 
     /// `grace` is what a target that was trusted gets, if nothing vouches for it now.
@@ -168,13 +177,15 @@ impl Freshness {
         Judgment { source, standing }
     }
 
-    fn change(&mut self, watched: &Watched, judgment: &mut Judgment, next: Judgment, cx: &mut Context) {
+    /// Says whether the target has become trusted or lost, which its watchers must hear of.
+    fn change(&mut self, watched: &Watched, judgment: &mut Judgment, next: Judgment, cx: &mut Context) -> bool {
         let before = std::mem::replace(judgment, next);
         if before != next {
             self.leave(watched, before);
             self.enter(watched, next, cx);
             self.drop_cohort_if_empty(watched, before);
         }
+        before.standing != next.standing && !matches!(next.standing, Standing::Doubted { .. })
     }
 
     fn enter(&mut self, watched: &Watched, Judgment { source, standing }: Judgment, cx: &mut Context) {
@@ -230,9 +241,13 @@ impl Freshness {
             self.check(id, &mut due, reign_began, cx);
             due.rows_left = due.rows_left.saturating_sub(1);
         }
-        due.rows_left = most;
+        due.rows_left = if now < self.doubts_rest_until { 0 } else { most };
+        let mut watchers = 0;
         while let Some((_, watched)) = (due.rows_left > 0).then(|| self.doubts.pop_due(now)).flatten() {
-            due.add(watched);
+            watchers += due.add(watched);
+        }
+        if watchers > 0 {
+            self.doubts_rest_until = now + rest_after(watchers, cx);
         }
         due.targets
     }
@@ -263,10 +278,7 @@ impl Freshness {
             if !has_more {
                 cohort.retried_with = watermark;
             }
-            // A bound that can hardly be kept would have its watchers lose and regain their views without a pause.
-            if !cx.replicas.second_looks.take(watchers as u32, now) {
-                cohort.rests_until = now + watchers as u64 * count * TIME_PER_SECOND_LOOK;
-            }
+            cohort.rests_until = now + count * rest_after(watchers, cx);
         }
         let wanted = if cohort.waiting.is_empty() { late_at.saturating_sub(CHECK_INTERVAL) } else { 0 };
         let earliest = now + (count * TIME_PER_COHORT).saturating_sub(CHECK_INTERVAL);

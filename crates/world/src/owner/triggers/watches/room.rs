@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 const SHARING_INTERVAL: Micros = 100 * MS;
 
 /// What a target takes, or took when it was crowded out, and from which creator's queue. The operator pays nothing.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub struct Charge {
     pub payer: Option<usize>,
     pub bytes: usize,
@@ -49,7 +49,7 @@ fn fair_part(wants: impl Iterator<Item = usize>, mut size: usize) -> usize {
 }
 
 impl Room {
-    pub fn add(&mut self, watched: &Watched, Charge { payer, bytes, is_crowded_out }: Charge) {
+    fn add(&mut self, watched: &Watched, Charge { payer, bytes, is_crowded_out }: Charge) {
         let Some(account) = payer.map(|payer| self.accounts.entry(payer).or_default()) else { return };
         account.wanted_bytes += bytes;
         if is_crowded_out {
