@@ -544,8 +544,6 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4700](4700-two-restores-write-to-one-cluster.md) | Two restores wrote to one cluster | Fixed |
 | [4701](4701-a-restore-hides-an-unsaved-token.md) | A restore that could not save the new token exited with 0 | Fixed |
 | [4200](4200-an-unknown-test-stops-a-right-sleeper.md) | A right stored sleeper is stopped if a node cannot work out its test | Fixed |
-| [4502](4502-a-refused-load-applies-late.md) | A late copy of a refused load made its objects | Partly fixed |
-| [4200](4200-an-unknown-test-stops-a-right-sleeper.md) | A right stored sleeper is stopped if a node cannot work out its test | Open |
 | [4502](4502-a-refused-load-applies-late.md) | A late copy of a refused load made its objects | Fixed |
 | [4503](4503-a-late-frame-passes-its-resent-event.md) | A late frame's event passed the resend of the one before it | Fixed |
 | [4504](4504-four-slips-of-deploy-and-the-libraries.md) | Four slips of `deploy` and the libraries | Fixed |
@@ -569,7 +567,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [5200](5200-an-old-command-hangs-on-a-restored-world.md) | 0.2.0's `backup` waited a minute on a restored world, and blamed a shard | Fixed |
 | [5201](5201-large-tokens-stop-a-restore.md) | Tokens with many regions stopped `restore --keep-tokens` | Fixed |
 | [5402](5402-a-destroyed-objects-last-call.md) | The last call of a handler that destroyed its object did not wait | Fixed |
-| [5403](5403-starts-did-not-wait.md) | A start and its callees waited neither for room nor for their turn | Fixed |
+| [5403](5403-starts-did-not-wait.md) | A start and its callees waited neither for room nor for their turn | Partly fixed |
 | [5202](5202-a-restore-revokes-its-own-token.md) | `restore --keep-tokens` revoked the token that it ran with | Fixed |
 | [4706](4706-timers-slip-after-a-hidden-pause.md) | A timer can be early, or off its beat, after a hidden pause | Fixed |
 | [4707](4707-bystanders-are-refused-beside-a-dead-shard.md) | Healthy requests are refused while a shard stays down | Fixed |

@@ -2,7 +2,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-/// Runs the test of an open bug, which has this number in the README's known issues.
+/// Runs the test of an open bug, which has this number in docs/known-issues.md.
 ///
 /// # Panics
 ///
