@@ -8,6 +8,7 @@ namespace Lanternfall
     internal sealed class CStrings
     {
         private const byte NotUtf8 = 0xff;
+        private const int MostBytesForAChar = 3;
         private static readonly UTF8Encoding Strict = new UTF8Encoding(false, throwOnInvalidBytes: true);
 
         private byte[] bytes = new byte[256];
@@ -33,15 +34,30 @@ namespace Lanternfall
         public int Add(string text)
         {
             int start = length;
-            int needed = checked(start + Strict.GetMaxByteCount(text.Length) + 1);
+            int needed = checked(start + MostBytesForAChar * text.Length + 1);
             if (needed > bytes.Length) Array.Resize(ref bytes, Math.Max(needed, 2 * bytes.Length));
-            if (text.Contains('\0') || !TryEncode(text)) bytes[length++] = NotUtf8;
+            if (!TryCopyAscii(text) && !TryEncode(text)) bytes[length++] = NotUtf8;
             bytes[length++] = 0;
             return start;
         }
 
+        /// <summary>Under Mono, this is several times as quick as the encoder for short strings.</summary>
+        private bool TryCopyAscii(string text)
+        {
+            byte[] into = bytes;
+            int end = length;
+            foreach (char letter in text)
+            {
+                if ((uint)(letter - 1) >= 127) return false;
+                into[end++] = (byte)letter;
+            }
+            length = end;
+            return true;
+        }
+
         private bool TryEncode(string text)
         {
+            if (text.Contains('\0')) return false;
             try
             {
                 length += Strict.GetBytes(text, 0, text.Length, bytes, length);

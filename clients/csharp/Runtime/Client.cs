@@ -31,6 +31,7 @@ namespace Lanternfall
         private readonly CStrings bodyText = new CStrings();
         private readonly CStrings keyText = new CStrings();
         private readonly CStrings idTexts = new CStrings();
+        private IntPtr[] idPointers = Array.Empty<IntPtr>();
         private ulong lastTag;
 
         /// <summary>Connects, and blocks until then.</summary>
@@ -67,7 +68,8 @@ namespace Lanternfall
             lock (sendLock)
             {
                 idTexts.Clear();
-                var pointers = ids == null ? null : new IntPtr[count];
+                if (idPointers.Length < count) idPointers = new IntPtr[2 * count];
+                IntPtr[]? pointers = ids == null ? null : idPointers;
                 for (int at = 0; ids != null && at < count; at++) pointers![at] = (IntPtr)idTexts.Add(ids[at] ?? "");
                 var pin = GCHandle.Alloc(idTexts.Bytes, GCHandleType.Pinned);
                 try

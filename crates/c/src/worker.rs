@@ -10,10 +10,13 @@ use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 use std::sync::mpsc::sync_channel;
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 use tokio::{runtime, sync::mpsc::UnboundedReceiver, task::JoinSet};
 
 /// Between two such batches, the links are read and written.
 const BATCH: usize = 1_000;
+/// While the thread waits for a command, each call must wake it with a system call. So amid a burst it lets some gather.
+const LINGER: Duration = Duration::from_millis(1);
 
 pub enum Job {
     Request(Request),
@@ -68,6 +71,7 @@ pub fn start(cluster: ClusterFile, inbox: UnboundedReceiver<Command>) -> Result<
 async fn serve(client: Client, router: Router, mut inbox: UnboundedReceiver<Command>) {
     let (mut commands, mut answers) = (Vec::new(), JoinSet::new());
     while inbox.recv_many(&mut commands, BATCH).await > 0 {
+        let is_burst = commands.len() > 1 && commands.len() < BATCH;
         for command in commands.drain(..) {
             let (job, responder) = match command {
                 Command::Start(job, responder) => (job, responder),
@@ -88,7 +92,7 @@ async fn serve(client: Client, router: Router, mut inbox: UnboundedReceiver<Comm
             }
         }
         while answers.try_join_next().is_some() {}
-        tokio::task::yield_now().await;
+        if is_burst { tokio::time::sleep(LINGER).await } else { tokio::task::yield_now().await }
     }
     while answers.join_next().await.is_some() {}
     client.close().await;
