@@ -1,15 +1,15 @@
 //! What an `lf_client` is: the ends of the two queues that a game's threads hold.
 
+use crate::inbox::{Arguments, Command, Inbox, Job};
 use crate::outbox::{self, Outbox, Reader};
-use crate::worker::{self, Command, Job};
+use crate::{lock, worker};
 use lanternfall_client::ClusterFile;
 use lanternfall_model::{Code, Error};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, Mutex};
 use std::{ffi::c_char, thread::JoinHandle, time::Duration};
-use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 pub struct Connection {
-    commands: UnboundedSender<Command>,
+    inbox: Arc<Inbox>,
     outbox: Outbox,
     reader: Mutex<Reader>,
     worker: JoinHandle<()>,
@@ -27,10 +27,10 @@ fn read_cluster(text_or_path: &str) -> Result<ClusterFile, Error> {
 
 impl Connection {
     pub fn open(cluster: &str) -> Result<Connection, Error> {
-        let (commands, inbox) = unbounded_channel();
+        let inbox = Arc::<Inbox>::default();
         let (outbox, reader) = outbox::open();
-        let worker = worker::start(read_cluster(cluster)?, inbox)?;
-        Ok(Connection { commands, outbox, reader: Mutex::new(reader), worker, process: std::process::id() })
+        let worker = worker::start(read_cluster(cluster)?, inbox.clone(), outbox.clone())?;
+        Ok(Connection { inbox, outbox, reader: Mutex::new(reader), worker, process: std::process::id() })
     }
 
     /// A forked child has its parent's memory, but not the thread that does the work.
@@ -39,25 +39,24 @@ impl Connection {
     }
 
     /// `copy` takes the caller's arguments, unless too many answers are unpolled.
-    pub fn send(&self, tag: u64, copy: impl FnOnce() -> Result<Job, Error>) {
-        let Some(responder) = self.outbox.admit(tag) else { return };
+    pub fn send(&self, tag: u64, copy: impl FnOnce(&mut Arguments) -> Result<Job, Error>) {
+        if !self.outbox.admit(tag) {
+            return;
+        }
         if self.is_inherited() {
-            return responder
-                .fail(Code::Invalid.because("this client is from before a fork: open one in each process"));
+            let error = Code::Invalid.because("this client is from before a fork: open one in each process");
+            return self.outbox.responder(tag).fail(error);
         }
-        match copy() {
-            Ok(job) => _ = self.commands.send(Command::Start(job, responder)),
-            Err(error) => responder.fail(error),
-        }
+        self.inbox.post(|arguments| Command::Start(tag, copy(arguments)));
     }
 
     pub fn cancel(&self, tag: u64) {
-        _ = self.commands.send(Command::EndCancel(self.outbox.cancel(tag)));
+        self.inbox.post(|_| Command::EndCancel(self.outbox.cancel(tag)));
     }
 
     /// The line is good until the next poll.
     pub fn poll(&self, wait: Duration) -> Option<*const c_char> {
-        self.reader.lock().unwrap_or_else(PoisonError::into_inner).poll(wait).map(|line| line.as_ptr())
+        lock(&self.reader).poll(wait).map(|line| line.as_ptr().cast())
     }
 
     /// Waits for the requests that are under way.
@@ -66,7 +65,8 @@ impl Connection {
             return std::mem::forget(self);
         }
         // The reader's streams hold the client open.
-        drop((self.reader, self.commands));
+        drop(self.reader);
+        self.inbox.post(|_| Command::Close);
         _ = self.worker.join();
     }
 }

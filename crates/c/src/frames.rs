@@ -8,19 +8,7 @@ use lanternfall_client::{Answer, Client};
 use lanternfall_model::presence::check_bare;
 use lanternfall_model::protocol::Reply;
 use lanternfall_model::space::{Frame, Point, Positions, is_in_range};
-use lanternfall_model::{Code, Error, Name, Set, limits};
-
-/// Room for a usual id, so that the copy seldom grows.
-const ID_BYTES_GUESS: usize = 16;
-
-/// The arguments of `lf_frame`, copied and not yet checked.
-pub struct RawFrame {
-    region: Name,
-    number: u64,
-    /// Each ends with a zero.
-    ids: Vec<u8>,
-    points: Vec<Point>,
-}
+use lanternfall_model::{Code, Error, Set, limits};
 
 pub fn check_count(count: usize) -> Result<(), Error> {
     if count > limits::FRAME_POSITIONS {
@@ -39,30 +27,14 @@ fn check_region(client: &Client, region: &str) -> Result<(), Error> {
     check_bare("region", region).and(client.holder().check_region(region))
 }
 
-impl RawFrame {
-    pub fn copy<'a>(
-        region: &str,
-        number: u64,
-        given_ids: impl Iterator<Item = Result<&'a [u8], Error>>,
-        points: &[Point],
-    ) -> Result<RawFrame, Error> {
-        let mut ids = Vec::with_capacity(ID_BYTES_GUESS * points.len());
-        for id in given_ids {
-            ids.extend_from_slice(id?);
-            ids.push(0);
-        }
-        Ok(RawFrame { region: region.into(), number, ids, points: points.into() })
-    }
-
-    pub fn start(self, client: &Client) -> Result<Started, Error> {
-        check_region(client, &self.region)?;
-        let ids = str::from_utf8(&self.ids).map_err(|_| Code::Invalid.because("an id is not valid text in UTF-8"))?;
-        // On the wire a space ends an id, so an owner could not tell that one had been given.
-        let checked = |(id, point)| check_bare("avatar", id).map(|()| (id, point));
-        let positions = ids.split_terminator('\0').zip(self.points).map(checked).collect::<Result<_, _>>()?;
-        check_points(&positions)?;
-        Ok(answer(client.frame(&self.region, Frame { number: self.number, positions }), Vec::new(), Vec::new()))
-    }
+/// Each id ends with a zero.
+pub fn of_arrays(client: &Client, region: &str, number: u64, ids: &str, points: &[Point]) -> Result<Started, Error> {
+    check_region(client, region)?;
+    // On the wire a space ends an id, so an owner could not tell that one had been given.
+    let checked = |(id, point): (_, &Point)| check_bare("avatar", id).map(|()| (id, *point));
+    let positions = ids.split_terminator('\0').zip(points).map(checked).collect::<Result<_, _>>()?;
+    check_points(&positions)?;
+    Ok(answer(client.frame(region, Frame { number, positions }), Vec::new(), Vec::new()))
 }
 
 /// The events leave straight after the positions, and so keep their place among the client's requests. Whatever would

@@ -8,6 +8,7 @@
 
 mod connection;
 mod frames;
+mod inbox;
 mod lines;
 mod outbox;
 mod requests;
@@ -15,14 +16,24 @@ mod watches;
 mod worker;
 
 use connection::Connection;
-use frames::RawFrame;
+use inbox::{Arguments, Job};
 use lanternfall_model::space::Point;
 use lanternfall_model::{Code, Error};
-use requests::Request;
 use std::ffi::{CStr, c_char};
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::{ptr, slice, time::Duration};
-use worker::Job;
+
+/// A queue's buffer is used again, unless a burst has made it larger than this.
+const KEPT_BYTES: usize = 4 << 20;
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn text<'a>(what: &str, bytes: &'a [u8]) -> Result<&'a str, Error> {
+    str::from_utf8(bytes).map_err(|_| Code::Invalid.because(format!("{what} is not valid text in UTF-8")))
+}
 
 /// No panic may unwind into C.
 fn guarded<T>(work: impl FnOnce() -> T) -> Option<T> {
@@ -33,13 +44,8 @@ unsafe fn bytes<'a>(pointer: *const c_char) -> Option<&'a [u8]> {
     (!pointer.is_null()).then(|| unsafe { CStr::from_ptr(pointer) }.to_bytes())
 }
 
-unsafe fn optional_text<'a>(what: &str, pointer: *const c_char) -> Result<Option<&'a str>, Error> {
-    let text = unsafe { bytes(pointer) }.map(str::from_utf8).transpose();
-    text.map_err(|_| Code::Invalid.because(format!("{what} is not valid text in UTF-8")))
-}
-
-unsafe fn text<'a>(what: &str, pointer: *const c_char) -> Result<&'a str, Error> {
-    unsafe { optional_text(what, pointer) }?.ok_or_else(|| null(what))
+unsafe fn required<'a>(what: &str, pointer: *const c_char) -> Result<&'a [u8], Error> {
+    unsafe { bytes(pointer) }.ok_or_else(|| null(what))
 }
 
 fn null(what: &str) -> Error {
@@ -59,7 +65,8 @@ unsafe fn write_message(message: &str, buffer: *mut c_char, size: usize) {
 
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lf_open(cluster_json: *const c_char, error: *mut c_char, size: usize) -> *mut Connection {
-    let opened = guarded(|| Connection::open(unsafe { text("cluster_json", cluster_json) }?));
+    let opened =
+        guarded(|| Connection::open(text("cluster_json", unsafe { required("cluster_json", cluster_json) }?)?));
     let (connection, message) = match opened.unwrap_or_else(|| Err(Code::Refused.because("the library failed"))) {
         Ok(connection) => (Box::into_raw(Box::new(connection)), String::new()),
         Err(failure) => (ptr::null_mut(), failure.to_string()),
@@ -77,10 +84,11 @@ pub unsafe extern "C" fn lf_request(
     body: *const c_char,
     key: *const c_char,
 ) {
-    let copy = || unsafe {
-        let (method, path) = (text("the method", method)?, text("the path", path)?);
-        let (body, key) = (optional_text("the body", body)?, optional_text("the key", key)?);
-        Request::copy(method, path, body.unwrap_or_default(), key).map(Job::Request)
+    let copy = |into: &mut Arguments| unsafe {
+        let (method, path) = (required("the method", method)?, required("the path", path)?);
+        let body = requests::bounded(bytes(body).unwrap_or_default())?;
+        let [method, path, body] = [method, path, body].map(|text| into.add_text(text));
+        Ok(Job::Request { method, path, body, key: bytes(key).map(|key| into.add_text(key)) })
     };
     guarded(|| unsafe { connection.as_ref() }.map(|connection| connection.send(tag, copy)));
 }
@@ -103,12 +111,12 @@ pub unsafe extern "C" fn lf_frame(
     xyz: *const Point,
     count: usize,
 ) {
-    let copy = || unsafe {
-        let region = text("the region", region)?;
+    let copy = |into: &mut Arguments| unsafe {
+        let region = into.add_text(required("the region", region)?);
         frames::check_count(count)?;
         let (ids, points) = (array("ids", ids, count)?, array("xyz", xyz, count)?);
-        let ids = ids.iter().map(|id| bytes(*id).ok_or_else(|| null("an id")));
-        RawFrame::copy(region, number, ids, points).map(Job::Frame)
+        let ids = into.add_ids(ids.iter().map(|id| required("an id", *id)))?;
+        Ok(Job::Frame { region, number, ids, points: into.add_points(points) })
     };
     guarded(|| unsafe { connection.as_ref() }.map(|connection| connection.send(tag, copy)));
 }

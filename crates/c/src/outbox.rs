@@ -1,18 +1,20 @@
 //! The way from the library's thread to `lf_poll`.
 //!
-//! Answers wait here as finished lines. A watch is instead handed over whole, and the polling thread draws each event
+//! Answers wait here as finished lines in one buffer, which the polling thread swaps for an empty one.
+//! A watch is instead handed over whole, and the polling thread draws each event
 //! from the Rust client's stream. So the client's own bounds for a slow reader hold, with no second queue.
 
-use crate::lines;
+use crate::inbox::append;
+use crate::{KEPT_BYTES, lines, lock};
 use futures_util::stream::{AbortHandle, Abortable, BoxStream, SelectAll, StreamExt};
 use lanternfall_model::{Code, Error, Map};
 use serde::Serialize;
-use std::ffi::{CStr, CString};
+use std::ffi::CString;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
-use std::task::{Context, Poll, Wake, Waker, ready};
+use std::sync::{Arc, Condvar, Mutex, PoisonError};
+use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use std::{collections::VecDeque, ops::Range};
 
 /// Requests whose answers have not been polled, whether or not those have come.
 const UNPOLLED: usize = 100_000;
@@ -21,10 +23,18 @@ const UNPOLLED: usize = 100_000;
 pub type Lines = BoxStream<'static, Result<CString, Error>>;
 
 enum Letter {
-    Answer(CString),
+    /// Its place in the text of its mail.
+    Answer(Range<usize>),
     Watch(BoxStream<'static, CString>),
     /// Only the tag is kept, since nothing bounds how many of these there are.
     Overloaded(u64),
+}
+
+#[derive(Default)]
+struct Mail {
+    letters: VecDeque<Letter>,
+    /// Each line ends with a zero.
+    text: Vec<u8>,
 }
 
 #[derive(Default)]
@@ -34,8 +44,10 @@ struct Watches {
     cancels: Map<u64, usize>,
 }
 
+#[derive(Default)]
 struct Shared {
-    letters: UnboundedSender<Letter>,
+    mail: Mutex<Mail>,
+    bell: Arc<Bell>,
     unpolled: AtomicUsize,
     watches: Mutex<Watches>,
 }
@@ -43,30 +55,38 @@ struct Shared {
 #[derive(Clone)]
 pub struct Outbox(Arc<Shared>);
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
 pub fn open() -> (Outbox, Reader) {
-    let (sender, letters) = unbounded_channel();
-    let outbox = Outbox(Arc::new(Shared { letters: sender, unpolled: 0.into(), watches: Mutex::default() }));
-    let bell = Arc::<Bell>::default();
-    let (waker, line, watches) = (bell.clone().into(), CString::default(), SelectAll::new());
-    (outbox.clone(), Reader { outbox, letters, watches, is_watches_turn: false, bell, waker, line })
+    let outbox = Outbox(Arc::default());
+    let (waker, mail, watches) = (outbox.0.bell.clone().into(), Mail::default(), SelectAll::new());
+    (outbox.clone(), Reader { outbox, mail, watches, is_watches_turn: false, waker, own_line: CString::default() })
 }
 
 impl Outbox {
-    fn post(&self, letter: Letter) {
-        _ = self.0.letters.send(letter);
+    /// `write` may add to the mail's text.
+    fn post(&self, write: impl FnOnce(&mut Vec<u8>) -> Letter) {
+        let mut mail = lock(&self.0.mail);
+        let letter = write(&mut mail.text);
+        mail.letters.push_back(letter);
+        if mail.letters.len() == 1 {
+            drop(mail);
+            self.0.bell.wake_by_ref();
+        }
     }
 
-    /// Makes room for a request's answer, or answers `overloaded`.
-    pub fn admit(&self, tag: u64) -> Option<Responder> {
-        if self.0.unpolled.fetch_update(Relaxed, Relaxed, |count| (count < UNPOLLED).then_some(count + 1)).is_err() {
-            self.post(Letter::Overloaded(tag));
-            return None;
-        }
-        Some(Responder { tag, outbox: Some(self.clone()) })
+    /// Makes room for a request's answer, or answers `overloaded` and returns false.
+    pub fn admit(&self, tag: u64) -> bool {
+        let room = self.0.unpolled.fetch_update(Relaxed, Relaxed, |count| (count < UNPOLLED).then_some(count + 1));
+        room.inspect_err(|_| self.post(|_| Letter::Overloaded(tag))).is_ok()
+    }
+
+    /// For a request that has been admitted.
+    pub fn responder(&self, tag: u64) -> Responder {
+        Responder { tag, outbox: Some(self.clone()) }
+    }
+
+    /// A watch that has not been handed over holds the client open.
+    pub fn drop_unpolled(&self) {
+        *lock(&self.0.mail) = Mail::default();
     }
 
     /// Ends the tag's watch, and any that is opened under it until the result is dropped.
@@ -108,12 +128,9 @@ pub struct Responder {
 }
 
 impl Responder {
-    pub fn tag(&self) -> u64 {
-        self.tag
-    }
-
     fn post(&mut self, line: CString) {
-        self.outbox.take().inspect(|outbox| outbox.post(Letter::Answer(line)));
+        let write = |text: &mut Vec<u8>| Letter::Answer(append(text, line.as_bytes_with_nul()));
+        self.outbox.take().inspect(|outbox| outbox.post(write));
     }
 
     pub fn answer(mut self, body: Result<impl Serialize, Error>) {
@@ -144,7 +161,7 @@ impl Responder {
             lines::failure(tag, error)
         };
         let lines = Abortable::new(events, registration).map(move |line| line.unwrap_or_else(&last_line));
-        outbox.post(Letter::Watch(lines.boxed()));
+        outbox.post(|_| Letter::Watch(lines.boxed()));
     }
 }
 
@@ -165,6 +182,10 @@ struct Bell {
 
 impl Wake for Bell {
     fn wake(self: Arc<Bell>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Bell>) {
         *lock(&self.has_rung) = true;
         self.rung.notify_one();
     }
@@ -180,56 +201,69 @@ impl Bell {
 
 pub struct Reader {
     outbox: Outbox,
-    letters: UnboundedReceiver<Letter>,
+    mail: Mail,
     watches: SelectAll<BoxStream<'static, CString>>,
     /// Answers and events take turns, so that a flood of one cannot hold back the other.
     is_watches_turn: bool,
-    bell: Arc<Bell>,
     waker: Waker,
-    /// What the last poll returned.
-    line: CString,
+    /// The last line that was not from the mail.
+    own_line: CString,
+}
+
+enum Line {
+    InMail(Range<usize>),
+    Own(CString),
 }
 
 impl Reader {
-    pub fn poll(&mut self, wait: Duration) -> Option<&CStr> {
+    /// The line ends with a zero.
+    pub fn poll(&mut self, wait: Duration) -> Option<&[u8]> {
         let mut deadline = None;
         loop {
-            if let Poll::Ready(line) = self.next_line() {
-                self.line = line;
-                return Some(&self.line);
+            match self.next_line() {
+                Some(Line::InMail(place)) => return Some(&self.mail.text[place]),
+                Some(Line::Own(line)) => {
+                    self.own_line = line;
+                    return Some(self.own_line.as_bytes_with_nul());
+                }
+                None => {}
             }
             let now = Instant::now();
-            if !self.bell.wait(deadline.get_or_insert(now + wait).saturating_duration_since(now)) {
+            if !self.outbox.0.bell.wait(deadline.get_or_insert(now + wait).saturating_duration_since(now)) {
                 return None;
             }
         }
     }
 
-    fn next_line(&mut self) -> Poll<CString> {
+    fn next_line(&mut self) -> Option<Line> {
         self.is_watches_turn = !self.is_watches_turn;
-        if self.is_watches_turn
-            && let Poll::Ready(event) = self.next_event()
-        {
-            return Poll::Ready(event);
-        }
-        match self.next_answer() {
-            Poll::Pending => self.next_event(),
-            answer => answer,
+        let event = if self.is_watches_turn { self.next_event() } else { None };
+        event.or_else(|| self.next_answer()).or_else(|| self.next_event())
+    }
+
+    fn next_event(&mut self) -> Option<Line> {
+        match self.watches.poll_next_unpin(&mut Context::from_waker(&self.waker)) {
+            Poll::Ready(event) => event.map(Line::Own),
+            Poll::Pending => None,
         }
     }
 
-    fn next_event(&mut self) -> Poll<CString> {
-        ready!(self.watches.poll_next_unpin(&mut Context::from_waker(&self.waker))).map_or(Poll::Pending, Poll::Ready)
+    fn next_letter(&mut self) -> Option<Letter> {
+        if self.mail.letters.is_empty() {
+            self.mail.text.clear();
+            self.mail.text.shrink_to(KEPT_BYTES);
+            std::mem::swap(&mut self.mail, &mut lock(&self.outbox.0.mail));
+        }
+        self.mail.letters.pop_front()
     }
 
     /// Also takes over the new watches that it meets.
-    fn next_answer(&mut self) -> Poll<CString> {
+    fn next_answer(&mut self) -> Option<Line> {
         loop {
-            let letter = ready!(self.letters.poll_recv(&mut Context::from_waker(&self.waker)));
-            match letter.expect("the reader holds a sender") {
-                Letter::Answer(line) => {
+            match self.next_letter()? {
+                Letter::Answer(place) => {
                     self.outbox.0.unpolled.fetch_sub(1, Relaxed);
-                    return Poll::Ready(line);
+                    return Some(Line::InMail(place));
                 }
                 Letter::Watch(lines) => {
                     self.outbox.0.unpolled.fetch_sub(1, Relaxed);
@@ -237,7 +271,7 @@ impl Reader {
                 }
                 Letter::Overloaded(tag) => {
                     let error = Code::Overloaded.because(format!("{UNPOLLED} answers have yet to be polled"));
-                    return Poll::Ready(lines::failure(tag, error));
+                    return Some(Line::Own(lines::failure(tag, error)));
                 }
             }
         }

@@ -14,28 +14,11 @@ use percent_encoding::percent_decode_str;
 use serde_json::json;
 use std::{future::ready, time::Duration};
 
-/// The arguments of `lf_request`, in one allocation.
-pub struct Request {
-    text: String,
-    /// Where the path and the body begin, and the key if there is one.
-    starts: (usize, usize, Option<usize>),
-}
-
-impl Request {
-    pub fn copy(method: &str, path: &str, body: &str, key: Option<&str>) -> Result<Request, Error> {
-        if body.len() > BODY_BYTES {
-            return Err(Code::Limit.because(format!("the request's body is larger than {BODY_BYTES} bytes")));
-        }
-        let body_start = method.len() + path.len();
-        let starts = (method.len(), body_start, key.map(|_| body_start + body.len()));
-        Ok(Request { text: [method, path, body, key.unwrap_or_default()].concat(), starts })
+pub fn bounded(body: &[u8]) -> Result<&[u8], Error> {
+    if body.len() > BODY_BYTES {
+        return Err(Code::Limit.because(format!("the request's body is larger than {BODY_BYTES} bytes")));
     }
-
-    /// The method, the path, the body and the key.
-    fn split(&self) -> (&str, &str, &str, Option<&str>) {
-        let (text, (path, body, key)) = (&self.text, self.starts);
-        (&text[..path], &text[path..body], &text[body..key.unwrap_or(text.len())], key.map(|key| &text[key..]))
-    }
+    Ok(body)
 }
 
 /// A request that has found its route.
@@ -116,8 +99,15 @@ impl Router {
         Ok((route, found.params.iter().map(decode).collect::<Result<_, _>>()?))
     }
 
-    pub fn start(&self, client: &Client, tag: u64, request: &Request) -> Result<Started, Error> {
-        let (method, path, body, key) = request.split();
+    pub fn start(
+        &self,
+        client: &Client,
+        tag: u64,
+        method: &str,
+        path: &str,
+        body: &str,
+        key: Option<&str>,
+    ) -> Result<Started, Error> {
         let uri = parse_path(path)?;
         let (route, names) = self.find(method, uri.path())?;
         unused::check_query(&route.method, route.path, &uri)?;

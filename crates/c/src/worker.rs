@@ -1,33 +1,23 @@
 //! The library's thread, which runs the Rust client and starts each job in the order of the calls.
 
-use crate::frames::RawFrame;
-use crate::outbox::{Cancel, Lines, Responder};
-use crate::requests::{Request, Router};
+use crate::inbox::{Arguments, Batch, Command, Inbox, Job, Span};
+use crate::outbox::{Lines, Outbox};
+use crate::requests::Router;
+use crate::{frames, text};
 use futures_util::future::BoxFuture;
 use lanternfall_client::{Client, ClusterFile};
 use lanternfall_model::{Code, Error};
 use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
-use std::sync::mpsc::sync_channel;
+use std::sync::{Arc, mpsc::sync_channel};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
-use tokio::{runtime, sync::mpsc::UnboundedReceiver, task::JoinSet};
+use tokio::{runtime, task::JoinSet};
 
-/// Between two such batches, the links are read and written.
-const BATCH: usize = 1_000;
+/// After this many commands in a row, the links are read and written.
+const TURN: usize = 1_000;
 /// While the thread waits for a command, each call must wake it with a system call. So amid a burst it lets some gather.
 const LINGER: Duration = Duration::from_millis(1);
-
-pub enum Job {
-    Request(Request),
-    Frame(RawFrame),
-}
-
-pub enum Command {
-    Start(Job, Responder),
-    /// Every watch that was asked for before this cancel has been seen.
-    EndCancel(Cancel),
-}
 
 /// A job whose requests are in the session's order.
 pub enum Started {
@@ -42,7 +32,7 @@ impl Started {
 }
 
 /// Returns once the thread has connected.
-pub fn start(cluster: ClusterFile, inbox: UnboundedReceiver<Command>) -> Result<JoinHandle<()>, Error> {
+pub fn start(cluster: ClusterFile, inbox: Arc<Inbox>, outbox: Outbox) -> Result<JoinHandle<()>, Error> {
     let no_thread = |cause| Code::Refused.because(format!("cannot start the library's thread: {cause}"));
     let runtime = runtime::Builder::new_current_thread().enable_all().build().map_err(no_thread)?;
     let (report, connected) = sync_channel(1);
@@ -52,7 +42,7 @@ pub fn start(cluster: ClusterFile, inbox: UnboundedReceiver<Command>) -> Result<
         match runtime.block_on(Client::connect(&cluster)) {
             Ok(client) => {
                 _ = report.send(Ok(()));
-                runtime.block_on(serve(client, router, inbox));
+                runtime.block_on(serve(client, router, &inbox, &outbox));
             }
             Err(error) => _ = report.send(Err(error)),
         }
@@ -68,32 +58,50 @@ pub fn start(cluster: ClusterFile, inbox: UnboundedReceiver<Command>) -> Result<
     }
 }
 
-async fn serve(client: Client, router: Router, mut inbox: UnboundedReceiver<Command>) {
-    let (mut commands, mut answers) = (Vec::new(), JoinSet::new());
-    while inbox.recv_many(&mut commands, BATCH).await > 0 {
-        let is_burst = commands.len() > 1 && commands.len() < BATCH;
-        for command in commands.drain(..) {
-            let (job, responder) = match command {
-                Command::Start(job, responder) => (job, responder),
-                Command::EndCancel(cancel) => {
-                    drop(cancel);
-                    continue;
+fn start_job(client: &Client, router: &Router, tag: u64, job: Job, arguments: &Arguments) -> Result<Started, Error> {
+    let text = |what, span: Span| text(what, &arguments.bytes[span]);
+    match job {
+        Job::Request { method, path, body, key } => {
+            let (method, path, body) = (text("the method", method)?, text("the path", path)?, text("the body", body)?);
+            router.start(client, tag, method, path, body, key.map(|key| text("the key", key)).transpose()?)
+        }
+        Job::Frame { region, number, ids, points } => frames::of_arrays(
+            client,
+            text("the region", region)?,
+            number,
+            text("an id", ids)?,
+            &arguments.points[points],
+        ),
+    }
+}
+
+async fn serve(client: Client, router: Router, inbox: &Inbox, outbox: &Outbox) {
+    let (mut batch, mut answers) = (Batch::default(), JoinSet::new());
+    'open: loop {
+        batch = inbox.exchange(batch).await;
+        let is_burst = batch.commands.len() > 1;
+        for (count, command) in (1..).zip(batch.commands.drain(..)) {
+            match command {
+                Command::Start(tag, job) => {
+                    let responder = outbox.responder(tag);
+                    match crate::guarded(|| start_job(&client, &router, tag, job?, &batch.arguments)) {
+                        Some(Ok(Started::Answer(body))) => _ = answers.spawn(async { responder.answer(body.await) }),
+                        Some(Ok(Started::Watch(lines))) => responder.watch(lines),
+                        Some(Err(error)) => responder.fail(error),
+                        None => drop(responder),
+                    }
                 }
-            };
-            let started = crate::guarded(|| match job {
-                Job::Request(request) => router.start(&client, responder.tag(), &request),
-                Job::Frame(frame) => frame.start(&client),
-            });
-            match started {
-                Some(Ok(Started::Answer(body))) => _ = answers.spawn(async { responder.answer(body.await) }),
-                Some(Ok(Started::Watch(lines))) => responder.watch(lines),
-                Some(Err(error)) => responder.fail(error),
-                None => drop(responder),
+                Command::EndCancel(cancel) => drop(cancel),
+                Command::Close => break 'open,
+            }
+            if count % TURN == 0 {
+                tokio::task::yield_now().await;
             }
         }
         while answers.try_join_next().is_some() {}
         if is_burst { tokio::time::sleep(LINGER).await } else { tokio::task::yield_now().await }
     }
+    outbox.drop_unpolled();
     while answers.join_next().await.is_some() {}
     client.close().await;
 }
