@@ -267,6 +267,15 @@ class TheLibrary(unittest.TestCase):
         )
         self.assertEqual(library.ask("GET", "/objects/cy")[0], 200)
 
+    def test_a_flood_of_large_bodies_is_refused_before_it_fills_memory(self) -> None:
+        # Copying such a body is far quicker than parsing it. Only its last byte is wrong, so none is sent on.
+        library, body = self.game(), b'{"args": [' + b"1," * 500_000 + b"]"
+        for tag in range(400):
+            LF.lf_request(library.handle, tag, b"POST", b"/v1/objects/north-1:stall/events/buy", body, None)
+        self.assertEqual({library.poll()["status"] for _ in range(400)}, {400, 429})
+        self.assertEqual(library.ask("POST", "/objects/north-1:stall/events/buy", " " * (1 << 20) + "{}")[0], 422)
+        self.assertEqual(library.ask("GET", "/objects/cy")[0], 200)
+
     def test_a_forked_child_gets_invalid_and_leaves_its_parent_alone(self) -> None:
         library = self.game()
         if not (child := os.fork()):

@@ -16,6 +16,8 @@ namespace Lanternfall
 
         public byte[] Bytes => bytes;
 
+        public int Length => length;
+
         public void Clear() => length = 0;
 
         /// <summary>Replaces the contents with one string.</summary>

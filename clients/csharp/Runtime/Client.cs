@@ -5,6 +5,7 @@ using System.Runtime.InteropServices;
 using System.Text;
 using System.Threading;
 using System.Threading.Tasks;
+using Pending = System.Threading.Tasks.TaskCompletionSource<Lanternfall.Answer>;
 
 namespace Lanternfall
 {
@@ -13,10 +14,12 @@ namespace Lanternfall
     /// </summary>
     public sealed class Client : IDisposable
     {
-        private sealed class Pending : TaskCompletionSource<Answer>
+        private sealed class PendingWatch : Pending
         {
-            public Action<string, string>? OnEvent;
+            public readonly Action<string, string> OnEvent;
             public CancellationTokenRegistration Cancellation;
+
+            public PendingWatch(Action<string, string> onEvent) => OnEvent = onEvent;
         }
 
         private readonly ClientHandle handle;
@@ -30,8 +33,7 @@ namespace Lanternfall
         private readonly CStrings pathText = new CStrings();
         private readonly CStrings bodyText = new CStrings();
         private readonly CStrings keyText = new CStrings();
-        private readonly CStrings idTexts = new CStrings();
-        private IntPtr[] idPointers = Array.Empty<IntPtr>();
+        private readonly IdTable idTable = new IdTable();
         private ulong lastTag;
 
         /// <summary>Connects, and blocks until then.</summary>
@@ -45,6 +47,10 @@ namespace Lanternfall
             {
                 throw new LanternfallException(Encoding.UTF8.GetString(error, 0, Array.IndexOf(error, (byte)0)));
             }
+            // Compiling a tick's code takes several milliseconds, so do it now. The library refuses these two by itself.
+            _ = Request("", "");
+            _ = Frame("", 0, new[] { string.Empty }, new float[3]);
+            while (pending.Count > 0) Poll(waitMs: 100);
         }
 
         /// <summary>Sends a request with a path and a body of the HTTP API, and perhaps an idempotency key.</summary>
@@ -67,15 +73,11 @@ namespace Lanternfall
             var frame = new Pending();
             lock (sendLock)
             {
-                idTexts.Clear();
-                if (idPointers.Length < count) idPointers = new IntPtr[2 * count];
-                IntPtr[]? pointers = ids == null ? null : idPointers;
-                for (int at = 0; ids != null && at < count; at++) pointers![at] = (IntPtr)idTexts.Add(ids[at] ?? "");
-                var pin = GCHandle.Alloc(idTexts.Bytes, GCHandleType.Pinned);
+                if (ids != null) idTable.Set(ids, count);
+                var pin = GCHandle.Alloc(idTable.Bytes, GCHandleType.Pinned);
                 try
                 {
-                    long start = (long)pin.AddrOfPinnedObject();
-                    for (int at = 0; ids != null && at < count; at++) pointers![at] = (IntPtr)(start + (long)pointers[at]);
+                    IntPtr[]? pointers = ids == null ? null : idTable.PointersFrom(pin.AddrOfPinnedObject(), count);
                     Native.Frame(handle, Register(frame), pathText.Of(region), number, pointers, xyz, (UIntPtr)count);
                 }
                 finally
@@ -93,7 +95,7 @@ namespace Lanternfall
         public Task<Answer> Watch(
             string path, Action<string, string> onEvent, string? body = null, CancellationToken cancellation = default)
         {
-            var watch = new Pending { OnEvent = onEvent };
+            var watch = new PendingWatch(onEvent);
             lock (sendLock)
             {
                 ulong tag = Send(watch, body == null ? "GET" : "POST", path, body, null);
@@ -118,7 +120,7 @@ namespace Lanternfall
                     {
                         IntPtr line = Native.Poll(handle.DangerousGetHandle(), count == 0 ? waitMs : 0);
                         if (line == IntPtr.Zero) break;
-                        Deliver(Marshal.PtrToStringUTF8(line)!);
+                        Deliver(new Line(line));
                     }
                     return count;
                 }
@@ -142,7 +144,7 @@ namespace Lanternfall
             handle.Dispose();
             foreach (Pending request in left)
             {
-                request.Cancellation.Dispose();
+                (request as PendingWatch)?.Cancellation.Dispose();
                 request.TrySetCanceled();
             }
         }
@@ -173,46 +175,26 @@ namespace Lanternfall
             }
         }
 
-        /// <summary>Splits a line by the fixed form that lanternfall.h gives.</summary>
-        private void Deliver(string line)
+        private void Deliver(in Line line)
         {
-            int at = "{\"tag\":".Length;
-            ulong tag = ReadNumber(line, ref at);
-            bool isAnswer = line[at + ",\"".Length] == 's';
             Pending? request;
             lock (sendLock)
             {
-                if (!(isAnswer ? pending.Remove(tag, out request) : pending.TryGetValue(tag, out request))) return;
+                _ = line.Event == null ? pending.Remove(line.Tag, out request) : pending.TryGetValue(line.Tag, out request);
             }
-            if (isAnswer)
+            if (line.Event == null)
             {
-                at += ",\"status\":".Length;
-                int status = (int)ReadNumber(line, ref at);
-                request!.Cancellation.Dispose();
-                request.TrySetResult(new Answer(status, LastValue(line, at)));
+                (request as PendingWatch)?.Cancellation.Dispose();
+                request?.TrySetResult(new Answer(line.Status, line.Json));
             }
-            else if (request!.OnEvent == null)
+            else if (request is PendingWatch watch)
             {
-                Cancel(tag)?.TrySetException(new InvalidOperationException("Call Watch, with a handler, for this path."));
+                watch.OnEvent(line.Event, line.Json);
             }
             else
             {
-                at += ",\"event\":\"".Length;
-                request.OnEvent(line.Substring(at, line.IndexOf('"', at) - at), LastValue(line, at));
+                Cancel(line.Tag)?.TrySetException(new InvalidOperationException("Call Watch, with a handler, for this path."));
             }
-        }
-
-        private static ulong ReadNumber(string line, ref int at)
-        {
-            ulong number = 0;
-            for (; line[at] != ','; at++) number = 10 * number + (ulong)(line[at] - '0');
-            return number;
-        }
-
-        private static string LastValue(string line, int from)
-        {
-            int start = line.IndexOf(':', from) + 1;
-            return line.Substring(start, line.Length - start - 1);
         }
     }
 }

@@ -30,7 +30,7 @@ namespace Lanternfall.Tests
             var random = new Random(1);
             var unanswered = new Queue<Task<Answer>>();
             var times = new List<(double Frame, double Events, double Poll)>();
-            int sent = 0, failures = 0;
+            int sent = 0, failures = 0, slow = 0, slowByCollector = 0;
 
             void Judge()
             {
@@ -49,6 +49,7 @@ namespace Lanternfall.Tests
                 // Three players a second come and go.
                 if (tick % 10 == 0) ids[random.Next(Avatars)] = $"newcomer-{tick}";
 
+                int collections = GC.CollectionCount(0);
                 double began = Now();
                 unanswered.Enqueue(client.Frame("north-1", (ulong)tick, ids, xyz));
                 double framed = Now();
@@ -59,7 +60,13 @@ namespace Lanternfall.Tests
                 }
                 double asked = Now();
                 client.Poll();
-                if (tick > WarmUpTicks) times.Add((framed - began, asked - framed, Now() - asked));
+                double ended = Now();
+                if (tick > WarmUpTicks)
+                {
+                    times.Add((framed - began, asked - framed, ended - asked));
+                    if (ended - began >= 2) slow++;
+                    if (ended - began >= 2 && GC.CollectionCount(0) > collections) slowByCollector++;
+                }
 
                 Judge();
                 Thread.Sleep(TimeSpan.FromMilliseconds(Math.Max(0, tick * 1000.0 / Hz - Now())));
@@ -72,7 +79,7 @@ namespace Lanternfall.Tests
                 times.Select(part).OrderBy(ms => ms).ElementAt((int)(share * (times.Count - 1)));
             double Whole(double share) => At(share, it => it.Frame + it.Events + it.Poll);
             Console.WriteLine(FormattableString.Invariant(
-                $"{sent} events, {rate:F0} a second, {failures} failures; ms a tick: median {Whole(0.5):F2} (frame {At(0.5, it => it.Frame):F2}, events {At(0.5, it => it.Events):F2}, poll {At(0.5, it => it.Poll):F2}), p99 {Whole(0.99):F2}, most {Whole(1):F2}; {GC.CollectionCount(0)} collections"));
+                $"{sent} events, {rate:F0} a second, {failures} failures; ms a tick: median {Whole(0.5):F2} (frame {At(0.5, it => it.Frame):F2}, events {At(0.5, it => it.Events):F2}, poll {At(0.5, it => it.Poll):F2}), p99 {Whole(0.99):F2}, most {Whole(1):F2}; {slow} of {times.Count} ticks took 2 ms, {slowByCollector} with a garbage collection"));
         }
     }
 }

@@ -89,6 +89,13 @@ namespace Lanternfall.Tests
             Send();
             ids.RemoveAt(ids.Count - 1);
             Send();
+            // The client keeps the texts of earlier ids, and drops them all once they are many.
+            for (int round = 0; round < 12; round++)
+            {
+                ids.RemoveRange(1, ids.Count - 1);
+                ids.AddRange(Enumerable.Range(0, 999).Select(at => $"{round}-{at}".PadRight(120, 'x')));
+                Send();
+            }
         }
 
         private static void WatchesEnd(Client client)

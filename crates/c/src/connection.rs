@@ -2,7 +2,7 @@
 
 use crate::inbox::{Arguments, Command, Inbox, Job};
 use crate::outbox::{self, Outbox, Reader};
-use crate::{lock, worker};
+use crate::{lock, process, worker};
 use lanternfall_client::ClusterFile;
 use lanternfall_model::{Code, Error};
 use std::sync::{Arc, Mutex};
@@ -13,7 +13,7 @@ pub struct Connection {
     outbox: Outbox,
     reader: Mutex<Reader>,
     worker: JoinHandle<()>,
-    process: u32,
+    forks: u32,
 }
 
 /// Takes a cluster file's text, or its path.
@@ -27,15 +27,16 @@ fn read_cluster(text_or_path: &str) -> Result<ClusterFile, Error> {
 
 impl Connection {
     pub fn open(cluster: &str) -> Result<Connection, Error> {
+        process::count_forks();
         let inbox = Arc::<Inbox>::default();
         let (outbox, reader) = outbox::open();
         let worker = worker::start(read_cluster(cluster)?, inbox.clone(), outbox.clone())?;
-        Ok(Connection { inbox, outbox, reader: Mutex::new(reader), worker, process: std::process::id() })
+        Ok(Connection { inbox, outbox, reader: Mutex::new(reader), worker, forks: process::forks() })
     }
 
     /// A forked child has its parent's memory, but not the thread that does the work.
     fn is_inherited(&self) -> bool {
-        std::process::id() != self.process
+        process::forks() != self.forks
     }
 
     /// `copy` takes the caller's arguments, unless too many answers are unpolled.
@@ -47,7 +48,7 @@ impl Connection {
             let error = Code::Invalid.because("this client is from before a fork: open one in each process");
             return self.outbox.responder(tag).fail(error);
         }
-        self.inbox.post(|arguments| Command::Start(tag, copy(arguments)));
+        self.inbox.post(|arguments| Command::Start(tag, arguments.check_room().and_then(|()| copy(arguments))));
     }
 
     pub fn cancel(&self, tag: u64) {

@@ -5,9 +5,12 @@
 
 use crate::outbox::Cancel;
 use crate::{KEPT_BYTES, lock};
-use lanternfall_model::{Error, space::Point};
+use lanternfall_model::{Code, Error, space::Point};
 use std::{ops::Range, sync::Mutex};
 use tokio::sync::Notify;
+
+/// A loop that sends large bodies could otherwise fill memory.
+const BATCH_BYTES: usize = 128 << 20;
 
 /// A place in one of its batch's two lists.
 pub type Span = Range<usize>;
@@ -50,6 +53,13 @@ pub fn append<T: Copy>(list: &mut Vec<T>, items: &[T]) -> Span {
 }
 
 impl Arguments {
+    pub fn check_room(&self) -> Result<(), Error> {
+        if self.bytes.len() + size_of_val(&*self.points) > BATCH_BYTES {
+            return Err(Code::Overloaded.because("this client is given requests faster than it can read them"));
+        }
+        Ok(())
+    }
+
     pub fn add_text(&mut self, text: &[u8]) -> Span {
         append(&mut self.bytes, text)
     }

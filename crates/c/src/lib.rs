@@ -11,6 +11,7 @@ mod frames;
 mod inbox;
 mod lines;
 mod outbox;
+mod process;
 mod requests;
 mod watches;
 mod worker;
@@ -136,16 +137,5 @@ pub unsafe extern "C" fn lf_poll(connection: *const Connection, wait_ms: u32) ->
 pub unsafe extern "C" fn lf_close(connection: *mut Connection) {
     if !connection.is_null() {
         guarded(|| unsafe { Box::from_raw(connection) }.close());
-    }
-}
-
-/// A C program need not ignore SIGPIPE, as Rust's do, so a write to a broken link could end it.
-fn block_sigpipe_in_this_thread() {
-    #[cfg(unix)]
-    unsafe {
-        let mut signals = std::mem::zeroed();
-        libc::sigemptyset(&mut signals);
-        libc::sigaddset(&mut signals, libc::SIGPIPE);
-        libc::pthread_sigmask(libc::SIG_BLOCK, &signals, ptr::null_mut());
     }
 }

@@ -37,7 +37,7 @@ pub fn start(cluster: ClusterFile, inbox: Arc<Inbox>, outbox: Outbox) -> Result<
     let runtime = runtime::Builder::new_current_thread().enable_all().build().map_err(no_thread)?;
     let (report, connected) = sync_channel(1);
     let work = move || {
-        crate::block_sigpipe_in_this_thread();
+        crate::process::block_sigpipe_in_this_thread();
         let router = Router::new();
         match runtime.block_on(Client::connect(&cluster)) {
             Ok(client) => {
