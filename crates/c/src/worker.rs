@@ -11,13 +11,10 @@ use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 use std::sync::{Arc, mpsc::sync_channel};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
 use tokio::{runtime, task::JoinSet};
 
 /// After this many commands in a row, the links are read and written.
 const TURN: usize = 1_000;
-/// While the thread waits for a command, each call must wake it with a system call. So amid a burst it lets some gather.
-const LINGER: Duration = Duration::from_millis(1);
 
 /// A job whose requests are in the session's order.
 pub enum Started {
@@ -79,7 +76,6 @@ async fn serve(client: Client, router: Router, inbox: &Inbox, outbox: &Outbox) {
     let (mut batch, mut answers) = (Batch::default(), JoinSet::new());
     'open: loop {
         batch = inbox.exchange(batch).await;
-        let is_burst = batch.commands.len() > 1;
         for (count, command) in (1..).zip(batch.commands.drain(..)) {
             match command {
                 Command::Start(tag, job) => {
@@ -99,7 +95,7 @@ async fn serve(client: Client, router: Router, inbox: &Inbox, outbox: &Outbox) {
             }
         }
         while answers.try_join_next().is_some() {}
-        if is_burst { tokio::time::sleep(LINGER).await } else { tokio::task::yield_now().await }
+        tokio::task::yield_now().await;
     }
     outbox.drop_unpolled();
     while answers.join_next().await.is_some() {}
