@@ -31,12 +31,3 @@ pub fn block_sigpipe_in_this_thread() {
         libc::pthread_sigmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut());
     }
 }
-
-/// A thread that wakes usually takes the core from the one that woke it, if no other core is idle. The game's tick would
-/// then wait for this thread's work.
-pub fn never_preempt_with_this_thread() {
-    #[cfg(target_os = "linux")]
-    unsafe {
-        libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed());
-    }
-}

@@ -35,7 +35,6 @@ pub fn start(cluster: ClusterFile, inbox: Arc<Inbox>, outbox: Outbox) -> Result<
     let (report, connected) = sync_channel(1);
     let work = move || {
         crate::process::block_sigpipe_in_this_thread();
-        crate::process::never_preempt_with_this_thread();
         let router = Router::new();
         match runtime.block_on(Client::connect(&cluster)) {
             Ok(client) => {
