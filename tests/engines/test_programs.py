@@ -40,7 +40,7 @@ class Programs(unittest.TestCase):
                 self.fail_over(language, command)
 
     def fail_over(self, language: str, command: list[str]) -> None:
-        with running_world("--nodes", "6") as world:
+        with running_world("--nodes", "6", "--tls") as world:
             offer = {"give": {"coins": 1}, "want": {"apple": 1}}
             purchase = json.dumps({"avatar": "cy", "offer": offer, "stay": world.stay})
             command = [*command, str(world.file_for("game", ["north-*"])), purchase]

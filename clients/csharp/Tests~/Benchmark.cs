@@ -10,7 +10,7 @@ namespace Lanternfall.Tests
 {
     /// <summary>
     /// Sends a frame of 5,000 positions at 30 Hz and 20,000 events a second, and prints how long each tick spends in
-    /// the client. tests/engines/measure runs it. The third argument is the number of seconds.
+    /// the client. tests/engines/measure.py runs it. The third argument is the number of seconds.
     /// </summary>
     internal static class Benchmark
     {
@@ -30,7 +30,7 @@ namespace Lanternfall.Tests
             var random = new Random(1);
             var unanswered = new Queue<Task<Answer>>();
             var times = new List<(double Frame, double Events, double Poll)>();
-            int sent = 0, failures = 0, slow = 0, slowByCollector = 0;
+            int sent = 0, failures = 0, slow = 0, slowByCollector = 0, slowControls = 0;
 
             void Judge()
             {
@@ -66,6 +66,9 @@ namespace Lanternfall.Tests
                     times.Add((framed - began, asked - framed, ended - asked));
                     if (ended - began >= 2) slow++;
                     if (ended - began >= 2 && GC.CollectionCount(0) > collections) slowByCollector++;
+                    // This control only reads the clock for a millisecond, so it shows how often the machine itself stalls.
+                    while (Now() < ended + 1) { }
+                    if (Now() - ended >= 2) slowControls++;
                 }
 
                 Judge();
@@ -78,8 +81,13 @@ namespace Lanternfall.Tests
             double At(double share, Func<(double Frame, double Events, double Poll), double> part) =>
                 times.Select(part).OrderBy(ms => ms).ElementAt((int)(share * (times.Count - 1)));
             double Whole(double share) => At(share, it => it.Frame + it.Events + it.Poll);
-            Console.WriteLine(FormattableString.Invariant(
-                $"{sent} events, {rate:F0} a second, {failures} failures; ms a tick: median {Whole(0.5):F2} (frame {At(0.5, it => it.Frame):F2}, events {At(0.5, it => it.Events):F2}, poll {At(0.5, it => it.Poll):F2}), p99 {Whole(0.99):F2}, most {Whole(1):F2}; {slow} of {times.Count} ticks took 2 ms, {slowByCollector} with a garbage collection"));
+            Console.WriteLine(string.Join(
+                "; ",
+                $"{sent} events, {rate:F0} a second, {failures} failures",
+                $"ms a tick: median {Whole(0.5):F2}, p90 {Whole(0.9):F2}, p99 {Whole(0.99):F2}, most {Whole(1):F2}",
+                $"frame {At(0.5, it => it.Frame):F2}, events {At(0.5, it => it.Events):F2}, poll {At(0.5, it => it.Poll):F2}",
+                $"{slow} of {times.Count} ticks took 2 ms, {slowByCollector} of them with a garbage collection",
+                $"so did {slowControls} controls"));
         }
     }
 }
