@@ -45,15 +45,15 @@ namespace Lanternfall.Tests
             client.PollUntil(() => noted.IsCompleted);
             Check(thread == Environment.CurrentManagedThreadId);
 
-            // Each of these is answered at once, so an unbounded poll would never return.
-            async Task Insist()
+            // A poll leaves a backlog to the next.
+            Task<Answer>[] backlog = Enumerable.Range(0, 50).Select(_ => client.Request(null!, Box)).ToArray();
+            Thread.Sleep(200);
+            for (int done = 0; done < backlog.Length;)
             {
-                while (thread != 0) await client.Request(null!, Box);
+                int count = client.Poll(PatienceMs, most: 7);
+                done += count;
+                Check(count > 0 && count <= 7 && backlog.Count(task => task.IsCompleted) == done);
             }
-            Task insisted = Insist();
-            Check(client.Poll(most: 7) == 7);
-            thread = 0;
-            client.PollUntil(() => insisted.IsCompleted);
         }
 
         private static void ManyThreadsSend(Client client)
