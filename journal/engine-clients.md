@@ -16,7 +16,7 @@ Unity, Unreal and Godot all load C libraries, so there is one C library over the
 
 ## The two queues
 
-A game's thread only copies its arguments. The library's thread parses, sends, and writes each answer as a line.
+A game's thread only copies its arguments into a batch. The library's thread parses, sends, and writes each answer as a line.
 
 A watch has no queue in the library. Its stream is handed to the polling thread, which draws one event at a time from the Rust client.
 A queue of lines would have needed its own rules for newest views and missed emits. The cost is that an event's JSON is written within `lf_poll`.
@@ -29,6 +29,29 @@ A queue of lines would have needed its own rules for newest views and missed emi
 | `cluster_json` | The file's text, or else its path | An engine often has the text in an asset, and a plain server has a file. |
 | 100,000 unpolled answers | Requests under way count too | Otherwise nothing would bound the answers to come. |
 | A frame's events wait for its positions' answer, over HTTP | They leave at once, and the library first makes the owner's checks of the positions | A later request would otherwise pass them. |
+
+## The cost of a tick
+
+The goal is under 2 ms in the client for a tick of 5,000 positions and 667 events. The figures are medians in ms, from two runs of 10 s each.
+The host was overloaded throughout, and runs of one build differed by up to a third. [The manual](../docs/performance.md#a-c-game-server) has the final runs.
+
+| Step | .NET | Mono | What showed it |
+|---|---|---|---|
+| Tokio's channels, with an allocation for each call and each line (89e25d5e) | 1.10 / 1.00 | 2.32 / 2.31 | |
+| C# copies ASCII by hand | 1.07 / 1.06 | 1.95 / 2.20 | Under Mono a frame fell from 0.60 to 0.38. |
+| The library's thread pauses for 1 ms amid a burst (8d323167) | 1.03 / 1.02 | 1.67 / 2.23 | A guess that waking it was the cost. It was wrong. |
+| Calls and lines pass in batches that are swapped (1d15855f) | 1.04 / 1.02 | 2.02 / 1.93 | `malloc_consolidate` was a quarter of the .NET thread's samples, since each block was freed by the other thread. A poll fell from 0.28 to 0.14, but a frame rose as much, for a cause that was not found. |
+| C# keeps unchanged ids, and makes one string of a line | 0.82 / 0.82 | 1.47 / 1.76 | The caches are cold after a tick's sleep, so reading 5,000 strings was the largest cost. |
+| Forks are counted, in place of a `getpid` for each request (343c0df4) | 0.68 / 0.68 | 1.31 / 1.32 | The events' share fell from 0.47 to 0.32. |
+| Without the pause (17b313d0) | 0.69 / 0.68 | 1.39 / 1.41 | With it, straight afterwards: 0.69 / 0.65 and 1.54 / 1.33. So it went. |
+| The thread has `SCHED_BATCH`, so that it never takes a tick's core (c2fdd4cb) | 0.66 / 0.69 | 1.50 / 1.40 | Slow ticks on .NET fell from 16 / 23 to 8 / 5 in 300. A second pair gave 7 / 16 and 6 / 22, and one core gave 43 and 42. So it went. |
+
+The profile is now flat. Under Mono the largest part is copying the paths and bodies.
+
+Not every tick is under 2 ms. A spin of 1 ms took that long about half as often as a tick did, so the host explains much of it. Garbage collections explain up to a third.
+Each request makes a task and a string, which the design asks for. A server that cannot bear those can call the C functions itself.
+
+The first call under .NET took 6 to 8 ms, in both runs of the failover test. The constructor now sends two requests that the library refuses, so that their code is compiled. The next run had no such call.
 
 ## Testing the 5 ms
 
