@@ -4,8 +4,8 @@ use crate::backup::DORMANT_UNTIL_MS;
 use crate::backup::frame::HandlerFrame;
 use crate::directory::{self, BANS_ID, Bans, MAP_ID, Register, TOKENS_ID};
 use crate::ledger::{
-    EarlySpawn, Hold, INIT_TIMER, KeyClaim, Kind, Ledger, Object, SavedHandler, SavedKey, Timer, TimerSet, Verdict,
-    Watch, is_start_timer,
+    EarlySpawn, Exported, Hold, INIT_TIMER, KeyClaim, Kind, Ledger, Object, SavedHandler, SavedKey, Timer, TimerSet,
+    Verdict, Watch, is_start_timer,
 };
 use crate::table::{Key, PARTS, Table};
 use crate::versions::{LATER, dropped_in, sources_for_backup, versions_in};
@@ -25,7 +25,7 @@ pub fn blank_page(&Ledger { unix_ms, clock_ms, revision, .. }: &Ledger) -> Page 
 
 /// `at` is a part of one of the tables, and a position in it. Also returns that of the next page.
 pub fn page(ledger: &Ledger, take: u64, at: u64) -> Result<(Page, Option<u64>), Error> {
-    let Ledger { objects, keys, verdicts, outbox, handlers, .. } = ledger;
+    let Exported { objects, keys, verdicts, outbox, handlers } = ledger.exported();
     let mut export = Export { ledger, take, page: blank_page(ledger), next: None };
     let oldest_first = LazyCell::new(|| ledger.handlers_oldest_first());
     let rank_of = |id: &u64| oldest_first.partition_point(|older| older < id) as u32;

@@ -43,21 +43,35 @@ impl Ledger {
     }
 
     fn keep_own(&mut self, part: usize) {
-        let slots = self.first_slot..=self.last_slot;
+        // With no `..`, a new field cannot be forgotten here.
+        #[rustfmt::skip]
+        let Ledger {
+            first_slot, last_slot, objects, state_versions, stores, undelivered, stays, sensors, told, plans, holds,
+            handlers, outbox, verdicts, keys,
+            // `split_off` has set these.
+            shard: _, splits: _, cuts: _, is_untrimmed: _,
+            // Both halves keep these whole.
+            map_version: _, revision: _, clock_ms: _, unix_ms: _, calendar: _, kinds: _, scripts: _, sessions: _,
+            also_heard: _, committed: _, history: _, departed: _, baseline: _, is_restoring: _, restored_ms: _,
+            // `count_own` works these out again.
+            key_use: _, bare_names: _, attachments: _, sizes: _, store_sizes: _, undelivered_sizes: _, failed_sizes: _,
+            refused_senders: _, totals: _,
+        } = self;
+        let slots = *first_slot..=*last_slot;
         let is_own = |id: &str| slots.contains(&slot_of(id));
-        self.objects.retain_part(part, |id, _| is_own(id));
-        self.state_versions.retain_part(part, |id, _| is_own(id));
-        self.stores.retain_part(part, |id, _| is_own(id));
-        self.undelivered.retain_part(part, |id, _| is_own(id));
-        self.stays.retain_part(part, |id, _| is_own(id));
-        self.sensors.retain_part(part, |id, _| is_own(id));
-        self.told.retain_part(part, |id, _| is_own(id));
-        self.plans.retain_part(part, |id, _| is_own(id));
-        self.holds.retain_part(part, |id, _| is_own(id));
-        self.handlers.retain_part(part, |_, handler| is_own(&handler.start.event.object));
-        self.outbox.retain_part(part, |_, letter| is_own(&letter.sender.object));
-        self.verdicts.retain_part(part, |_, verdict| is_own(&verdict.coordinator));
-        self.keys.retain_part(part, |_, key| slots.contains(&key.slot));
+        objects.retain_part(part, |id, _| is_own(id));
+        state_versions.retain_part(part, |id, _| is_own(id));
+        stores.retain_part(part, |id, _| is_own(id));
+        undelivered.retain_part(part, |id, _| is_own(id));
+        stays.retain_part(part, |id, _| is_own(id));
+        sensors.retain_part(part, |id, _| is_own(id));
+        told.retain_part(part, |id, _| is_own(id));
+        plans.retain_part(part, |id, _| is_own(id));
+        holds.retain_part(part, |id, _| is_own(id));
+        handlers.retain_part(part, |_, handler| is_own(&handler.start.event.object));
+        outbox.retain_part(part, |_, letter| is_own(&letter.sender.object));
+        verdicts.retain_part(part, |_, verdict| is_own(&verdict.coordinator));
+        keys.retain_part(part, |_, key| slots.contains(&key.slot));
     }
 
     fn count_own(&mut self, part: usize) -> Option<()> {

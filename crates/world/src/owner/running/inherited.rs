@@ -9,7 +9,7 @@ use crate::request::no_such_object;
 use crate::tickets::NO_TICKET;
 use lanternfall_model::Code;
 use lanternfall_model::protocol::{Outcome, Reply};
-use lanternfall_script::{self as script, Answer, Call, Query, Ticket, View};
+use lanternfall_script::{self as script, Answer, Call, Query, Ticket, View, WithoutObject};
 
 /// Whether a release without budgets began the handler. It and its letters have only the quotas that they began under.
 pub fn is_exempt(saved: &SavedHandler) -> bool {
@@ -57,12 +57,9 @@ impl TurnHost<'_> {
 
 /// For a handler that has removed its object. There is none if the call needs no object.
 pub fn answer_for_orphan(call: &Call, id: &str) -> Option<Answer> {
-    match call {
-        Call::Read { .. } | Call::Write { .. } | Call::Call { offer: None, .. } => None,
-        Call::Send { .. } | Call::Spawn { .. } | Call::Near { .. } => None,
-        // These would have ended with the object.
-        Call::Emit { .. } | Call::Timer { .. } | Call::Cancel { .. } => Some(NOTHING),
-        Call::Watch { .. } | Call::Unwatch { .. } | Call::Sense { .. } => Some(NOTHING),
-        _ => Some(Err(no_such_object(id))),
+    match call.traits().without_object {
+        WithoutObject::Works => None,
+        WithoutObject::IsIgnored => Some(NOTHING),
+        WithoutObject::Fails => Some(Err(no_such_object(id))),
     }
 }

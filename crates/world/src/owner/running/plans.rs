@@ -144,7 +144,10 @@ impl Owner {
             }
             Call::Sense { name, sphere } => self.sense(own, name, sphere, cx),
             Call::Unwatch { id } => self.unwatch(own, &id, cx),
-            _ => {}
+            // The turn's end has seen to these, or they are never among its actions.
+            Call::Write { .. } | Call::Call { .. } | Call::Send { .. } | Call::Trade { .. } | Call::Emit(_) => {}
+            Call::Spawn { .. } | Call::Destroy | Call::Set { .. } | Call::Mint { .. } | Call::Supply { .. } => {}
+            Call::Read { .. } | Call::Near { .. } | Call::Lock { .. } | Call::Sleep { .. } => {}
         }
     }
 

@@ -11,7 +11,7 @@ use lanternfall_model::{Items, Legs, Name, Packed, handler_of, is_unnamed_timer_
 use lanternfall_script::{self as script, Access, Call, Looks, Reach};
 
 pub fn is_awaited(call: &Call) -> bool {
-    matches!(call, Call::Write { .. } | Call::Call { .. } | Call::Trade { .. })
+    call.traits().is_effect()
 }
 
 /// One cancel ends all of a handler's unnamed timers, so they are one part.
@@ -106,7 +106,10 @@ fn add_action(used: &mut Footprint, call: &Call, own: &Name) {
         Call::Send { .. } => Part::Sends,
         Call::Spawn { .. } => Part::Spawns,
         Call::Emit { .. } => Part::Emits,
-        _ => return,
+        // These change only their target.
+        Call::Write { .. } | Call::Call { offer: None, .. } => return,
+        // These are never among a turn's actions. A mint is there as part of its turn's `Supply`.
+        Call::Read { .. } | Call::Near { .. } | Call::Lock { .. } | Call::Sleep { .. } | Call::Mint { .. } => return,
     };
     used.add(part, Mode::Changes);
 }
