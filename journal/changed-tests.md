@@ -527,7 +527,7 @@ A stall remained, which was reasoned here and [later shown and mended](lost-disk
 | Test | Change | Why |
 |---|---|---|
 | `rolling`: a build that skips a finish is refused; an unfinished upgrade to 0.2.0 rolls | Replaced by one story, in which a world whose last upgrade was never finished opens after a stop | [Such a folder must open](earlier-formats.md), and only rolling from 0.2.0 has ended |
-| Two stories of 0.2.0's `backup` command, one of an emit from before format 8, the unit test of nodes that list no copies, and `upgrade`'s tests of rounds and of a newer backup before the finish | Deleted | Each tested a switch of format 7, which no build writes any more |
+| Two stories of 0.2.0's `backup` command, one of an emit from before format 8, the unit test of nodes that list no copies, and `upgrade`'s test of rounds before the finish | Deleted | Each tested a switch of format 7, which no build writes any more |
 
 ## Feeds, frames and streams in 0.4.0
 

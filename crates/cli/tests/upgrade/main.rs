@@ -261,6 +261,15 @@ fn finish_upgrade_of(folder: tempfile::TempDir) {
 }
 
 #[test]
+fn a_cluster_whose_upgrade_is_unfinished_refuses_a_newer_backup() {
+    let (newer, older) = (Cluster::start(4), Cluster::start_in(releases().last().unwrap().0, &[]));
+    let file = newer.dir().join(BACKUP);
+    run_on(&newer, "backup", &file);
+    let told = cluster::refusal(lanternfall().arg("restore").arg(file).arg("--cluster").arg(older.path()));
+    assert!(told.contains("upgrade finish"), "{told}");
+}
+
+#[test]
 fn every_released_versions_backup_restores_with_everything_in_it() {
     let folders: Vec<_> = releases().filter(|(folder, _)| folder.path().join(BACKUP).exists()).collect();
     assert!(!folders.is_empty());

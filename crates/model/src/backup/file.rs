@@ -13,7 +13,7 @@ use std::fmt;
 use std::io::{self, Write};
 use xxhash_rust::xxh3::Xxh3;
 
-pub const FORMAT: u32 = 7;
+pub const FORMAT: u32 = 8;
 /// 0.1.0 wrote it.
 pub(super) const OLDEST_FORMAT: u32 = 2;
 
