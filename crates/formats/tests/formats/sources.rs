@@ -12,7 +12,7 @@ use quote::ToTokens;
 use std::{fs, path::Path};
 use syn::{Attribute, Block, Fields, Ident, ImplItem, Item};
 
-const CRATES: [&str; 8] = ["model", "grid", "log", "script", "world", "client", "gateway", "server"];
+const CRATES: [&str; 9] = ["model", "grid", "log", "script", "world", "client", "api", "gateway", "server"];
 /// They go only from a core to the gateway in its own process.
 const UNSHARED_TYPES: [&str; 3] = ["world Counters", "world Gauges", "world Status"];
 const FILES_OF_CONSTANTS: [&str; 2] = ["model/src/limits.rs", "script/src/budget.rs"];
@@ -113,7 +113,8 @@ impl Reader<'_> {
         let derives = attributes(attrs, "derive");
         let (is_written, is_read) = (derives.contains("Serialize"), derives.contains("Deserialize"));
         // What a gateway only reads or only writes is the HTTP API, which has its own tests.
-        let is_encoded = if self.crate_name == "gateway" { is_written && is_read } else { is_written || is_read };
+        let is_http = ["api", "gateway"].contains(&self.crate_name);
+        let is_encoded = if is_http { is_written && is_read } else { is_written || is_read };
         if is_encoded && !UNSHARED_TYPES.contains(&format!("{} {name}", self.crate_name).as_str()) {
             variants.into_iter().for_each(|variant| self.add("type", &text(name), variant));
         }
