@@ -20,6 +20,8 @@ pub struct Timeline {
     /// When its request was admitted, or else when its handler began.
     pub arrived: Micros,
     pub script_units: u64,
+    /// When its request began to wait for a vote as a sale, until `add_sale` has made a wait of that.
+    pub sale_began: Option<Micros>,
     detail: Option<Box<Detail>>,
 }
 
@@ -110,7 +112,7 @@ impl Timeline {
     /// For a handler that an earlier owner began.
     pub fn inherited(now: Micros) -> Timeline {
         let detail = Detail { first_turn: now, is_inherited: true, ..Detail::default() };
-        Timeline { arrived: now, script_units: 0, detail: Some(Box::new(detail)) }
+        Timeline { arrived: now, detail: Some(Box::new(detail)), ..Timeline::default() }
     }
 
     /// It is first wanted in the step of the handler's first turn.
@@ -160,6 +162,22 @@ impl Timeline {
     /// False if it has been traced since it last waited, as a failure is before its handler ends.
     pub fn begin_trace(&mut self, now: Micros) -> bool {
         !std::mem::replace(&mut self.detail(now).is_traced, true)
+    }
+
+    /// Shows the time that the request has spent as a sale as a wait for its trade with `buyer`, and not as one in a queue.
+    pub fn add_sale(&mut self, buyer: Option<&Name>, now: Micros) {
+        let Some(began) = self.sale_began.take() else { return };
+        let Detail { first_turn, open, ended, omitted, .. } = self.detail(now);
+        let woken = std::mem::replace(first_turn, began);
+        let is_same = |span: &&mut Span| (span.kind, span.ticket, span.began) == (WaitKind::Trade, 0, woken);
+        match ended.iter_mut().chain(open).find(is_same) {
+            // The handler has gone on waiting for that vote.
+            Some(span) => {
+                span.began = began;
+                span.took += woken - began;
+            }
+            None => *omitted += Span::new(Awaiting::new(0, WaitKind::Trade, buyer), began).end(woken, ended),
+        }
     }
 
     pub fn summary(&mut self, now: Micros) -> Summary {

@@ -83,6 +83,7 @@ impl Owner {
         let Some(skipped) = cx.trace_rates.admit(self.rate_key(handler, error.is_some()), now) else {
             return;
         };
+        handler.timeline.add_sale(event.avatar.as_ref(), now);
         let Summary { took_ms, waits, waits_omitted, stack: stack_of_wait, inherited } = handler.timeline.summary(now);
         let trace = Trace {
             node: cx.link.me,
