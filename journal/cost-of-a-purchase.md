@@ -43,12 +43,23 @@ These are instructions for a request, by `scripts/count`, without link-time opti
 | Sales | +880 −47 | −6,746 | +76 | Yes |
 | Count usual reservations, and do not weigh small inventories | +99 −33 | −1,088 | −14 | Yes |
 
+The arrays by number at first kept their size after a crowd, so each later walk would have passed all their places. They now shrink.
+
 The flag for holds gains little by itself. It stays because it deleted a map, and because the next change finds an object and its holds with one search only through it.
 
 `wire/pen.rs` uses `unsafe`. It stays because it has the largest gain for `world`, and all its bounds are in 130 lines. A property test compares its bytes with postcard's, for each of serde's shapes
 and every amount of spare room, and passes under valgrind's memcheck. Its gain was not counted by itself with link-time optimisation.
 
-@AFTER@
+What was kept, with the charges for sales, gave these counts in the `quick` build. The older build is 478e32f0, and the newer one also has nine unrelated commits.
+
+| Workload | Before | After | Change |
+|---|---|---|---|
+| `market` | 71,869 | 52,501 | −26.9% |
+| `world` | 27,917 | 26,930 | −3.5% |
+| `town` | 43,228 | 41,947 | −3.0% |
+| `city` | 216,695 | 211,152 | −2.6% |
+
+A purchase now makes 7.0 allocations, where it made 14.5.
 
 On real nodes, the whole series with the four small changes was timed against b9587499, with fat link-time optimisation, a million objects and four nodes. Side by side, two clusters share the same six cores and their noise.
 
@@ -65,7 +76,7 @@ So purchases gain a fifth, and the mixes gain 0 to 8%. In `world` no function of
 
 ## What failed
 
-Four changes were built and dropped. Together they saved 0.6% of a purchase.@LOST@
+Four changes were built and dropped. Together they saved 0.6% of a purchase.
 
 | Change | Why it went |
 |---|---|
