@@ -116,7 +116,7 @@ impl Owner {
         let settled = transfers.iter().filter(|(slot, hash)| own.contains(slot) && !open.contains(hash));
         let answer = PeerMessage::TransfersSettled(settled.map(|(_, hash)| *hash).collect());
         // An owner that has been replaced would not know its successor's verdicts.
-        self.books.emit_read(cx.link.now, self.books.revision, Outgoing::to_node(from, answer));
+        self.books.emit_read(cx.link.now, self.books.revision, Outgoing::ToNode(from, answer));
     }
 
     /// Forgets those of these versions that this shard has.
