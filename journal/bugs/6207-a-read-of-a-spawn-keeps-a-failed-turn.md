@@ -10,6 +10,6 @@
 
 **What is left.** A view shows what the spawn's `_init` has done, if the shard has its script. That is another handler, which no error could undo, so this read still ends the turn. So does a `read_all` that mixes spawns with other objects, and any read after a trade.
 
-**Cost.** In a later turn, that version no longer matches as `if_version`.
+**Cost.** That version is not the one that the object gets, which caused [bug 7300](7300-a-spawns-view-fails-a-later-write.md).
 
 **Tests.** The last in `crates/cli/tests/bugs/uses-of-a-fresh-spawn.test.luau`.

@@ -602,3 +602,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [6503](6503-proxies-and-browsers-defaults.md) | nginx held every stream back, and a browser could not send a frame | Fixed |
 | [6504](6504-clients-know-only-the-founders.md) | Clients lost the world once its founders were drained | Fixed |
 | [6505](6505-one-node-stops-a-client.md) | One node's certificate stopped the Python client | Fixed |
+| [7300](7300-a-spawns-view-fails-a-later-write.md) | A write with the version of a spawn's view got `conflict` with no rival | Fixed |

@@ -80,3 +80,8 @@ pub fn lends_only_within_a_shard(format: Format) -> bool {
 pub fn forgets_patience_if_drawn(format: Format) -> bool {
     format <= PREVIOUS
 }
+
+/// Format 8 has no `Detail::ViewedSpawn`, so a read of a spawn ends its turn, as in version 0.3.0.
+pub fn lacks_viewed_spawns(format: Format) -> bool {
+    format <= PREVIOUS
+}

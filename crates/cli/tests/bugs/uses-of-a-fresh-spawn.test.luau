@@ -226,3 +226,43 @@ do
         expect(sim.get("farm:nest").state.eggs, 4)
     end)
 end
+
+for name, between in
+    {
+        ["a write to its twin"] = "world.write(twin.id, { add = { weight = 1 }, if_version = twin.version })",
+        ["a trade with it"] = "world.trade({ with = chick.id, give = { seed = 1 } }) chick = world.read(chick.id)",
+        ["a trade with its twin"] = "world.trade({ with = twin.id, give = { seed = 1 } })",
+        ["a sleep and a crash"] = "world.sleep(3000)",
+        ["a rival's write"] = "world.write(chick.id, { add = { weight = 5 } })",
+    }
+do
+    test(`the version in a spawn's first view still guards a write after {name}`, function()
+        sim.deploy("nest", string.format([[return { hatch = function(self)
+            local chick = world.read(world.spawn({ name = "chick", state = { weight = 1 } }))
+            local twin = world.read(world.spawn({ name = "twin", state = { weight = 1 } }))
+            %s
+            pcall(world.write, chick.id, { set = { weight = chick.state.weight + 1 }, if_version = chick.version })
+        end }]], between))
+        sim.spawn("farm:nest", { script = "nest", items = { seed = 1 } })
+        local hatching = sim.start("farm:nest", "hatch")
+        sim.advance(500)
+        sim.crash("farm:nest")
+        sim.advance(10000)
+        pcall(sim.wait, hatching)
+        expect(sim.get("farm:chick").state.weight, if name == "a rival's write" then 6 else 2)
+    end)
+end
+
+for _, batch in { 1, 3, 60 } do
+    test(`a loop that reads after every {batch} spawns can make more than one turn may`, function()
+        sim.deploy("nest", [[return { hatch = function(self, event)
+            for number = 1, 180 do
+                local chick = world.spawn({ name = "chick" .. number, state = { weight = 1 } })
+                if number % event.args == 0 then self.state.weight += world.read(chick).state.weight end
+            end
+            return self.state.weight
+        end }]])
+        sim.spawn("farm:nest", { script = "nest", state = { weight = 0 } })
+        expect(sim.send("farm:nest", "hatch", { args = batch }), 180 / batch)
+    end)
+end

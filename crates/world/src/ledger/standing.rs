@@ -30,7 +30,11 @@ pub struct Standing {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Detail {
     /// A write or call that `to` had no room for. Its `place` in line is its first letter's number, until a later letter lands.
-    Refused { ticket: Ticket, to: Name, place: Option<u64> },
+    Refused {
+        ticket: Ticket,
+        to: Name,
+        place: Option<u64>,
+    },
     /// In memory, this is `Progress::successor`.
     Successor(Name),
     /// Its request has not named its `stay`, so its first sleep lets go of that.
@@ -41,6 +45,17 @@ pub enum Detail {
     Patient,
     /// A call has begun it that is kept if it draws.
     PatientIfDrawn,
+    ViewedSpawn(ViewedSpawn),
+}
+
+/// An object that a turn could read before it existed.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ViewedSpawn {
+    pub id: Name,
+    /// The version of that view.
+    pub shown: u64,
+    /// The version that the object was then made with.
+    pub version: u64,
 }
 
 impl Progress {

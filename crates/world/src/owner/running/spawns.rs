@@ -4,11 +4,12 @@
 //! for it. The spawn and the verdict then go into one log entry.
 
 use crate::context::Context;
-use crate::ledger::{Awaited, EarlySpawn};
+use crate::ledger::{Awaited, EarlySpawn, ViewedSpawn};
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::{Actions, TurnHost, Waiting, spawn_id};
 use crate::versions::INIT;
+use lanternfall_model::limits::SPAWNS_PER_TURN;
 use lanternfall_model::protocol::Create;
 use lanternfall_model::{Items, Name, Packed, Set};
 use lanternfall_script::budget::ANSWER_BYTES;
@@ -41,6 +42,10 @@ impl TurnHost<'_> {
     /// Answers a read of nothing but this turn's spawns from what the turn has given them, so that the turn need not end.
     pub(super) fn look_at_spawns(&mut self, call: &Call) -> Option<Answered> {
         let (Waiting::Pauses, Call::Read { query, .. }) = (self.actions.waiting, call) else { return None };
+        // A loop that spawns and reads needs a new turn before it meets the limit on spawns.
+        if self.actions.spawns > SPAWNS_PER_TURN / 2 || crate::previous::lacks_viewed_spawns(self.cx.link.format) {
+            return None;
+        }
         // It is later than any version of an earlier object with that name.
         let version = self.actions.version_of_spawns.unwrap_or(self.owner.books.revision);
         let view = |id: &Name| {
@@ -76,6 +81,14 @@ impl TurnHost<'_> {
     }
 }
 
+impl Handler {
+    /// What an `if_version` of this handler's stands for. It may come from a view of a spawn that had no version yet.
+    pub(super) fn real_version(&self, id: &Name, version: u64) -> u64 {
+        let viewed = self.recall.viewed_spawns.iter().find(|it| it.shown == version && it.id == *id);
+        viewed.map_or(version, |it| it.version)
+    }
+}
+
 impl Owner {
     /// Its name. A handler that spawns its own script means the one that it runs, even if that has been deleted.
     pub(super) fn kind_of_spawn(&self, parent: u32, script: &Option<Name>) -> Option<Name> {
@@ -83,15 +96,14 @@ impl Owner {
         if *script == own.script_name() { own.script.clone() } else { self.kind_name(&own.creator, script) }
     }
 
-    /// Returns the object's id and version.
+    /// `shown` is the version that the turn's views of its spawns had, if it took any.
     pub(super) fn spawn(
         &mut self,
-        handler: &Handler,
-        name: &str,
-        script: Option<Name>,
-        state: Packed,
+        handler: &mut Handler,
+        (name, script, state): (&str, Option<Name>, Packed),
+        shown: Option<u64>,
         cx: &mut Context,
-    ) -> (Name, u64) {
+    ) {
         let creator = self.books.kinds[handler.start.kind as usize].creator.clone();
         let kind_name = self.kind_of_spawn(handler.start.kind, &script);
         let (kind, child) = (self.kind(&creator, &kind_name, cx), spawn_id(&handler.start.event.object, name));
@@ -111,7 +123,14 @@ impl Owner {
         } else if is_own && !has_init && self.code.scripts.is_deleted(kind) {
             self.open_object(&child, cx);
         }
-        (child, version)
+        if let Some(shown) = shown {
+            let viewed = &mut handler.recall.viewed_spawns;
+            // Each later turn logs these, so only the latest are kept.
+            if viewed.len() == SPAWNS_PER_TURN {
+                viewed.remove(0);
+            }
+            viewed.push(ViewedSpawn { id: child, shown, version });
+        }
     }
 
     /// Another branch has ended the turn while these trades were open. Their spawns now exist, and must vote for themselves.
@@ -132,13 +151,13 @@ impl Owner {
 
     /// A turn stands, and its trade is about to commit.
     #[inline]
-    pub(super) fn spawn_parties(&mut self, handler: &Handler, actions: &mut Actions, cx: &mut Context) {
+    pub(super) fn spawn_parties(&mut self, handler: &mut Handler, actions: &mut Actions, cx: &mut Context) {
         if actions.spawns == 0 || handler.recall.trade.is_none_or(|number| self.trades.legs(number).spawned == 0) {
             return;
         }
         for (_, call) in actions.calls.extract_if(.., |(_, call)| matches!(call, Call::Spawn { .. })) {
             let Call::Spawn { name, script, state } = call else { unreachable!("just matched") };
-            self.spawn(handler, &name, script, state, cx);
+            self.spawn(handler, (&name, script, state), actions.version_of_spawns, cx);
         }
     }
 }
