@@ -522,6 +522,29 @@ Two of those had each entry that the old seat helped to commit, so a loss takes 
 
 A stall remained, which was reasoned here and [later shown and mended](lost-disks.md#a-second-loss-in-mid-change). If a second of four disks is lost at that moment, the outgoing voters need a rescue. The newcomer never gives up its old seat, so it cannot win, and it refuses shorter logs.
 
+## A second reader's verdicts on 0.4.0
+
+The reader wrote none of these changes, and went through every removed or altered line of a test or checker from b9587499 to 79be7556. They were judged by reading, and no fault was planted.
+The sections after this one list the changes as their authors did. None hides a loss or a wrong answer.
+
+| Change | Verdict |
+|---|---|
+| The test that an unfinished upgrade refuses a newer backup was deleted | Weaker, since format 9 stores records that 0.3.0 cannot restore. It is back, and such backups have a number of their own. Real nodes of 0.3.0 refuse one whole. |
+| The other deleted tests of format 7, and of 0.2.0's commands | Right. Each tested code that is gone. |
+| A build that skips a finish is no longer refused | Right. A unit test in the client's `transport.rs` still requires that builds with no format in common refuse each other. |
+| Feeds' cursors (2103, 5505), frames (1703), emits out of order (1701), loads (4502), changes in doubt (5501) | Each asks for the new outcome exactly. `sensors` has lost an allowance. |
+| Barred handlers (2211, 2212, 4200) | As strict. `barred.rs` has a handler of each deleted kind, and requires that nothing was done. The guard's tests still run, before the finish. |
+| Twins (2008) and guests (1016) | Stricter. The case with no generation counter is still marked. |
+| Waits for room (2400, 3703, 4400, 6102) | Stricter: each half-way end has become a whole one. Two refusals with nothing done have become waits, which is the cure's price. |
+| Withheld handlers (132) | Right. The story now has four kinds of wait, each through a failover too. |
+| The quota on watches; the small simulator; Python's tests on asyncio | As strict. "At most one pause" still fails a client that tries each dead connection. |
+| A try that was never made counts as a losing roll | Stands. It trusts the error's words, so it would miss a runtime that said so of a try that had drawn. |
+| Not listed below: `bench` counts a `partial` error as perhaps applied | Stands. It holds only for streams that are counted in several fields, which are new. Each field's rise is still bounded, and the request still counts as an error. |
+| Not listed below: the history check sends `Frame-Time`; `bench` runs every workload from many clients too; the fault tests judge each change of a batch | As strict, or stricter |
+
+The same reader read the lines that the promises and the limits have gained. Three of them stated a remaining fault only as a rule for users, so each now has a row among the [known issues](../docs/known-issues.md):
+two nodes that move at once (2008), a refused handler that begins before the finish (2211), and a shop that waits for a stranger's full share (6102).
+
 ## For 0.4.0
 
 | Test | Change | Why |
@@ -530,8 +553,6 @@ A stall remained, which was reasoned here and [later shown and mended](lost-disk
 | Two stories of 0.2.0's `backup` command, one of an emit from before format 8, the unit test of nodes that list no copies, and `upgrade`'s test of rounds before the finish | Deleted | Each tested a switch of format 7, which no build writes any more |
 
 ## Feeds, frames and streams in 0.4.0
-
-These have yet to be judged by a reader who wrote none of them.
 
 | Test | Change | Why |
 |---|---|---|
@@ -553,6 +574,7 @@ These have yet to be judged by a reader who wrote none of them.
 | The engine's `guard.rs` and `stored_scripts.rs`, the first test of `random_shops.rs`, four tests of `state.rs`, and one each of `gaps.rs`, `stores.rs` and `determinism.rs` | They run before the finish, with the same scripts and assertions. A new test runs the random shops after it. | They test the guard, which still serves handlers that began before the finish |
 | The two stories of a stored sleeper that starts again, in `interrupted.rs` | Their world is in format 8 | The check refuses their script |
 | Three bodies in two tests of the engine's `stores.rs` | Their sleeps say `hold = true` | The check refuses them, and no rival takes part |
+
 ## Since 0.3.0: the log, hosts and tokens
 
 | Change | Why |
@@ -565,11 +587,10 @@ These have yet to be judged by a reader who wrote none of them.
 
 ## The page for game servers in 0.4.0
 
-This has yet to be judged by a reader who did not write it.
-
 | Test | Change | Why |
 |---|---|---|
 | `the small simulator is greeted, buys, and loses its avatar`, in the TypeScript client's `manual.test.js` | Moved to `tests/engines/test_package.py`, which requires the same three lines | The page now has the operator's steps as commands, and five programs. Each is run from the unpacked package, three times in a row. |
+
 ## Waits for room in 0.4.0
 
 These stories of `crates/sim/tests/stories/room.rs` asked for a refusal where a handler now waits and finishes. See bugs [2400](bugs/2400-refused-call-is-passed.md), [4400](bugs/4400-branch-without-room.md) and [6102](bugs/6102-anothers-full-share-ends-a-paid-handler.md).
@@ -581,12 +602,15 @@ These stories of `crates/sim/tests/stories/room.rs` asked for a refusal where a 
 | `a_starts_callee_waits_for_room…`, with two branches | That neither call is made | That both are, once |
 | The failed trade of `an_event_whose_other_actions_change_nothing…` | `limit`, with nothing done | Its success, in `a_call_beside_a_trade_waits…` |
 | The strangers of `a_refusal_by_the_target_is_not_waited_out…`, and `a_strangers_lack_of_room_is_not_waited_out…` | A half-way end | A whole one, in `a_paid_handler_waits_for_room_in_another_creators_share`, and a bound on the wait |
+| `chains_of_calls_that_outgrow_their_share…` ([bug 3703](bugs/3703-calls-wait-for-room-in-a-circle.md)) | That chains still wait after 580 s | That every paid one has finished by 240 s |
+
 ## Since 0.3.0: watches
 
 | Change | Why |
 |---|---|
 | `a_creator_cannot_watch_new_targets_or_fetch_them_without_end` required 1 to 9,999 fetches in 2 s. It now requires none, and under 10,000 messages of any kind. | A watch [fetches nothing](many-watches.md). |
-| `chains_of_calls_that_outgrow_their_share…` ([bug 3703](bugs/3703-calls-wait-for-room-in-a-circle.md)) | That chains still wait after 580 s | That every paid one has finished by 240 s |
+
+## Condemned scripts in 0.4.0
 
 In `condemned.rs`, a blameless sleeper of a condemned version now waits and is listed ([bug 132](bugs/132-poison-spreads.md)). `a_condemned_script_fails_on_every_node…` had asked for its `script_error`.
 The marked story had asked that it finish with the strikes in place, which would let one script crash a node for each sleeper. It now asks that it finish once they are lifted.
@@ -595,6 +619,11 @@ The marked story had asked that it finish with the strikes in place, which would
 
 Two scripts of `offers-and-rolls.test.luau` took any failure of a first try for a winning roll. But a try can time out before it is made, while its callee's owner changes. It has then drawn nothing, and the sale is fair.
 That failed the tests on about one seed in 100, on 0.3.0 too. Such a try now counts as a losing roll. Their timing and their expectation are as they were.
+
+## The Python client in 0.4.0
+
+| Test | Change | Why |
+|---|---|---|
 | Python's tests that patch the transport, in `test_outcomes.py`, `test_deadlines.py` and `test_regions.py` | They patch the same steps of the asyncio transport, through `tests/insides.py`, and give answers in place of exceptions | [The client's logic is now written for asyncio](batches.md). What they assert is unchanged. |
 | `test_one_dead_connection_does_not_leave_the_others_to_be_tried` | At most one pause, where it wanted exactly one | The client now sees that an idle connection has closed, and may need no resend |
 | `test_forked_workers_get_their_own_answers` | It forks while other threads make real calls, where it held the transport's lock | That lock is gone |
