@@ -35,7 +35,7 @@ class _Resolver(ThreadPoolExecutor):
 
 
 class _Errand:
-    """Work for which a thread waits. `run_coroutine_threadsafe` does the same, at the cost of a whole call."""
+    """Work for which a thread waits. `run_coroutine_threadsafe` does the same, and makes a call a third dearer."""
 
     def __init__(self, work: Coroutine[Any, Any, Any]) -> None:
         self.work, self.unfinished = work, threading.Lock()

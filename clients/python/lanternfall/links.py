@@ -8,7 +8,6 @@ import asyncio
 import json
 from collections.abc import Callable, Coroutine, Mapping
 from dataclasses import dataclass, field
-from math import ceil
 from typing import Any, NamedTuple
 from urllib.parse import urlencode
 
@@ -19,7 +18,6 @@ from .keys import portable
 GRACE_S = 0.25
 # While a request is open, the next leaves no sooner than this after the last, so that it carries more calls.
 GAP_S = 0.005
-TICK_S = 0.02
 BATCH_CALLS = 1_000
 # Well under the 1 MiB that a node takes, and nginx by default.
 BATCH_BYTES = 1 << 19
@@ -92,7 +90,6 @@ class Link:
         self._open: set[asyncio.Task[None]] = set()
         # The objects of the requests that the node may not have started yet.
         self._unstarted: set[str | None] = set()
-        self._due: dict[int, dict[asyncio.Future[Answer], None]] = {}
         self._unbatched_places = asyncio.Semaphore(UNBATCHED_AT_ONCE)
 
     async def attempt(self, request: Request, wait_s: float) -> Answer:
@@ -105,33 +102,19 @@ class Link:
             call = _Call(request, timeout_ms, self._loop.create_future())
             self._queue.append(call)
             self._plan_flush()
-            peers = self._answers_due_at(due)
-            peers[call.answer] = None
+            timer = self._loop.call_at(due, _expire, call)
             try:
                 return await call.answer
             except _NoBatchesError:
                 is_copied = True
             finally:
-                del peers[call.answer]
+                timer.cancel()
         try:
             async with asyncio.timeout_at(due), self._unbatched_places:
                 return await self._ask_alone(request, timeout_ms)
         except NotSentError as error:
             # A balancer may have given the refused batch to another node too.
             raise ConnectionError(str(error)) if is_copied else error from None
-
-    def _answers_due_at(self, due: float) -> dict[asyncio.Future[Answer], None]:
-        """Calls whose deadlines fall in one tick share a timer, since one each would cost an eighth of a call."""
-        tick = ceil(due / TICK_S)
-        if tick not in self._due:
-            self._due[tick] = {}
-            self._loop.call_at(tick * TICK_S, self._expire, tick)
-        return self._due[tick]
-
-    def _expire(self, tick: int) -> None:
-        for answer in self._due.pop(tick):
-            if not answer.done():
-                answer.set_exception(TimeoutError())
 
     async def _ask_alone(self, request: Request, timeout_ms: int) -> Answer:
         target = f"{request.path}?{urlencode({**request.query, 'timeout_ms': timeout_ms})}"
@@ -224,3 +207,7 @@ class Link:
 
 class _NoBatchesError(Exception):
     pass
+
+
+def _expire(call: _Call) -> None:
+    call.end(TimeoutError("timed out"))
