@@ -627,3 +627,4 @@ That failed the tests on about one seed in 100, on 0.3.0 too. Such a try now cou
 | Python's tests that patch the transport, in `test_outcomes.py`, `test_deadlines.py` and `test_regions.py` | They patch the same steps of the asyncio transport, through `tests/insides.py`, and give answers in place of exceptions | [The client's logic is now written for asyncio](batches.md). What they assert is unchanged. |
 | `test_one_dead_connection_does_not_leave_the_others_to_be_tried` | At most one pause, where it wanted exactly one | The client now sees that an idle connection has closed, and may need no resend |
 | `test_forked_workers_get_their_own_answers` | It forks while other threads make real calls, where it held the transport's lock | That lock is gone |
+| The console's "an object whose stream is cut is called old" | It finds the stream's request by the end of its path | [The console now asks relative to its page](bugs/6501-a-base-urls-path-is-dropped.md), so the cut never struck |

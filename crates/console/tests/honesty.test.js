@@ -140,7 +140,7 @@ inBrowser("an object whose stream is cut is called old, and gets a gap when it i
     const plain = fetch;
     window.fetch = (path, options) => {
       const link = new AbortController();
-      if (path === "/v1/watch") addEventListener("cut", () => link.abort());
+      if (String(path).endsWith("/v1/watch")) addEventListener("cut", () => link.abort());
       return plain(path, { ...options, signal: AbortSignal.any([link.signal, options?.signal ?? link.signal]) });
     };
   });
