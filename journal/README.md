@@ -85,6 +85,7 @@ One page for each design decision: the problem, the options with their numbers, 
 ## Load and speed
 
 - [What an event costs, and its floor](cost-and-floor.md)
+- [Half the engine's instructions](first-slices.md): an arena, jottings and short ways, and their review
 - [The core](core-speed.md), [the engine](engine-speed.md) with [its nursery and stubs](nursery-and-stubs.md), [the event loop](event-loop.md), [HTTP](http-speed.md) and [loading memory ahead](loading-ahead.md)
 - [A request's path through its owner](frame-to-answer.md), and [its instructions](counting-a-request.md)
 - [What a purchase costs its owners](cost-of-a-purchase.md): it waits as one row

@@ -628,3 +628,13 @@ That failed the tests on about one seed in 100, on 0.3.0 too. Such a try now cou
 | `test_one_dead_connection_does_not_leave_the_others_to_be_tried` | At most one pause, where it wanted exactly one | The client now sees that an idle connection has closed, and may need no resend |
 | `test_forked_workers_get_their_own_answers` | It forks while other threads make real calls, where it held the transport's lock | That lock is gone |
 | The console's "an object whose stream is cut is called old" | It finds the stream's request by the end of its path | [The console now asks relative to its page](bugs/6501-a-base-urls-path-is-dropped.md), so the cut never struck |
+
+## Since 0.3.0: colliding strings
+
+The VM now finds strings by [a hash with a secret seed](first-slices.md), so strings that collide in Luau's hash are slow only as a table's keys. These are in `crates/script/tests/engine/collisions.rs`.
+
+| Test | It asked for | It asks for |
+|---|---|---|
+| `a_value_that_is_full_of_them_spends_its_budget_and_no_more` | `limit` for lists, maps and `string.split` | The same for maps, in `a_map_that_is_full_of_them…`. For lists and `split`, the right answer at under twice the cost of ordinary strings, in `a_list_that_is_full_of_them…`. |
+| `so_does_an_answer` | `limit` for a list | `limit` for a map |
+| `a_script_that_is_full_of_them_is_refused` | That a deploy refuses such constants | That it accepts them, in `a_script_may_be_full_of_them` |
