@@ -25,7 +25,10 @@ const counts = (id, length) => Array.from({ length }, () => ["send", [id, "count
 const resultsOf = (outcomes) => outcomes.map(({ answer, error }) => error?.code ?? answer.result);
 const upTo = (length) => Array.from({ length }, (_, at) => at + 1);
 
-/** `meddle` gets each batch, and a function that passes it on. What it returns is the answer's status and text. */
+/**
+ * `meddle` gets each batch, and a function that passes it on. What it returns is the answer's status and text.
+ * Without it, the head of an answer is passed on at once, as the manual asks of a proxy.
+ */
 async function behindProxy(t, start, meddle) {
   const paths = [];
   const proxy = await serve(t, async (request, response) => {
@@ -33,18 +36,20 @@ async function behindProxy(t, start, meddle) {
     const body = method === "GET" ? undefined : await text(request);
     const pass = async () => {
       const answer = await fetch(nodes[0].http + url, { method, headers, body });
+      if (!meddle) response.writeHead(answer.status).flushHeaders();
       return [answer.status, await answer.text()];
     };
     paths.push(url.split("?")[0]);
-    const [status, answer] = await (url.startsWith("/v1/batch") ? meddle(pass) : pass());
-    response.writeHead(status).end(answer);
+    const [status, answer] = await (meddle && url.startsWith("/v1/batch") ? meddle(pass) : pass());
+    if (meddle) response.writeHead(status);
+    response.end(answer);
   });
   return { paths, ask: await start(t, fileFor(t, token, proxy), token, 60_000) };
 }
 
 for (const [name, start] of Object.entries(OVERLAPPING_PERFORMERS)) {
   test(`${name} sends overlapping calls in few requests, in order, and a lone one by its own route`, async (t) => {
-    const [id, { ask, paths }] = [await newTill(), await behindProxy(t, start, (pass) => pass())];
+    const [id, { ask, paths }] = [await newTill(), await behindProxy(t, start)];
     assert.deepEqual(resultsOf(await ask("together", counts(id, 2500))), upTo(2500));
     assert.ok(paths.length < 25, `${paths.length} requests`);
     await ask("send", [id, "count"]);
