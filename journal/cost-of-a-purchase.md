@@ -76,7 +76,7 @@ So purchases gain a fifth, and the mixes gain 0 to 8%. In `world` no function of
 
 ## What failed
 
-Four changes were built and dropped. Together they saved 0.6% of a purchase.
+Four changes were built and dropped. Together they saved 0.6% of a purchase. Commit 9b24820b has them, moved onto the code that was kept, where they were not run again.
 
 | Change | Why it went |
 |---|---|
