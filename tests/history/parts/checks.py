@@ -76,6 +76,30 @@ def single_order(h):
         yield fits, f"{view['id']} at {view['version']} showed {view['n']}, {view['last']}, not {n}, {last['op']}"
 
 
+def batched(calls):
+    """For each batch and cell, the calls that it answered, in the order of their lines."""
+    return grouped(
+        (it for it in calls if "batch" in it and not it["code"]), lambda it: (it["batch"], it["id"])
+    ).values()
+
+
+def swap_batched_answers(record):
+    one, two, *_ = next(calls for calls in batched(record["calls"]) if len(calls) > 1)
+    one["body"], two["body"] = two["body"], one["body"]
+
+
+@check(swap_batched_answers)
+def batches_keep_order(h):
+    """The checks of all changes judge that each call applies once, with one outcome, and that bystanders do not wait."""
+    for calls in batched(h.calls):
+        for one, two in itertools.pairwise(calls):
+            places = [it["body"]["result"]["n"] for it in (one, two)]
+            yield (
+                places[0] < places[1],
+                f"{one['op']} and {two['op']} of one batch, through node {one['node']}, were changes {places} of {one['id']}",
+            )
+
+
 def forget_own_write(record):
     key = latest(record, "push", lambda it: "version" in it["body"]["result"]["read"])["key"]
     for it in record["calls"]:

@@ -88,15 +88,48 @@ class Node(Process):
         except (OSError, EOFError):
             return "lost", None, None
 
+    async def batch(self, token, calls, patience):
+        """Returns (error code or None, body, time) for each call, with the codes of `http`."""
+        answers, missing = {}, "lost"
+
+        def note(line, status, body):
+            answers[line] = (None if status == 200 else body["error"]["code"]), body, now()
+
+        async def exchange():
+            data = "\n".join(map(json.dumps, calls)).encode()
+            reader, writer, status, headers = await self.open("POST", "/v1/batch", token, data)
+            with contextlib.closing(writer):
+                if status != 200:
+                    refusal = json.loads(await reader.readexactly(int(headers["content-length"])))
+                    for line in range(1, len(calls) + 1):
+                        note(line, status, refusal)
+                async for it in pieces(reader, status, b"\n"):
+                    note(**json.loads(it))
+
+        try:
+            await asyncio.wait_for(exchange(), patience)
+        except TimeoutError:
+            missing = "silent"
+        except (OSError, EOFError):
+            pass
+        return [answers.get(line, (missing, None, now())) for line in range(1, len(calls) + 1)]
+
+
+async def pieces(reader, status, separator):
+    """Those of a streamed answer that `Node.open` began."""
+    text = b""
+    while status == 200 and (size := int(await reader.readline() or b"0", 16)):
+        *whole, text = (text + (await reader.readexactly(size + 2))[:-2]).split(separator)
+        for piece in whole:
+            yield piece
+
 
 async def server_events(reader, status):
     """The name and data of each event in a stream that `Node.open` began."""
-    text = b""
-    while status == 200 and (size := int(await reader.readline() or b"0", 16)):
-        *events, text = (text + (await reader.readexactly(size + 2))[:-2]).split(b"\n\n")
-        for fields in (dict(line.partition(": ")[::2] for line in it.decode().split("\n")) for it in events):
-            if "event" in fields:
-                yield fields["event"], json.loads(fields["data"])
+    async for event in pieces(reader, status, b"\n\n"):
+        fields = dict(line.partition(": ")[::2] for line in event.decode().split("\n"))
+        if "event" in fields:
+            yield fields["event"], json.loads(fields["data"])
 
 
 class Machine:

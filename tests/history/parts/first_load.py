@@ -9,7 +9,7 @@ import os
 import time
 
 from .cluster import now, server_events
-from .history import STOCK, is_outcome
+from .history import HANG_SLACK, STOCK, is_outcome
 from .recorder import Recorder
 from .scripts import AGENT, CELL, LEDGER, LIBRARY, OFFICE, RELAYS, RULES, STALL
 
@@ -28,9 +28,10 @@ class FirstLoad(Recorder):
             await must("PUT", f"/v1/scripts/{name}", source % 0, self.tokens[creator])
         per_node = 2 if len(self.cluster.nodes) < 6 else 1
         regions, avatars = [await self.cluster.names_by_node(prefix, per_node) for prefix in ("r", "av")]
-        self.cells, self.agents, self.tallies = (
-            [f"{it}:{name}" for it in regions] for name in ("cell", "agent", "tally")
+        self.cells, self.batch_cells, self.agents, self.tallies = (
+            [f"{it}:{name}" for it in regions] for name in ("cell", "batch-cell", "agent", "tally")
         )
+        all_cells = self.cells + self.batch_cells
         self.shops = [(f"{it}:stall", avatars[(7 * at + 1) % len(avatars)]) for at, it in enumerate(regions)]
         assert len({avatar for _, avatar in self.shops}) == len(self.shops), "each stall needs a buyer of its own"
         self.gifts = [(f"{it}:giver", f"{regions[at - 2]}:taker") for at, it in enumerate(regions)]
@@ -42,7 +43,7 @@ class FirstLoad(Recorder):
         )
         self.ledgers = [f"{it}:ledger" for it in regions]
         blank = {"sent": {}, "got": {}, "misordered": 0, "begun": 0, "ended": 0}
-        world = {id: {"creator": "alice", "script": "cell", "state": {"n": 0, "last": ""}} for id in self.cells}
+        world = {id: {"creator": "alice", "script": "cell", "state": {"n": 0, "last": ""}} for id in all_cells}
         world |= {id: {"creator": "alice", "script": "agent", "state": blank} for id in self.agents}
         world |= {id: {"creator": "alice"} for id in self.tallies}
         world |= {id: {"creator": "bob", "items": {"coins": 5, "gems": 5}} for id in self.banks}
@@ -69,7 +70,7 @@ class FirstLoad(Recorder):
         )
         self.record.update(
             world=world,
-            cells=self.cells,
+            cells=all_cells,
             agents=self.agents,
             ledgers=self.ledgers,
             offices=self.offices,
@@ -112,6 +113,34 @@ class FirstLoad(Recorder):
         call = await self.call(*request, timeout_ms=self.random.choice([2, 30, 200]), id=id, op=op)
         if call["code"] == "timeout" and call["made_key"] and self.random.random() < 0.5:
             await self.change(*request, key=call["made_key"], id=id, op=op)
+
+    async def batch(self, size):
+        """Events for two cells in one request. Once that has ended, those in doubt and a few others go again alone."""
+        node, role, cells = self.random.choice(self.cluster.nodes), "game", self.random.sample(self.batch_cells, 2)
+        shared = {"kind": "inc", "role": role, "node": node.id, "timeout_ms": 2000, "batch": next(self.numbers)}
+        ops = {f"o{next(self.numbers):x}": self.random.choices(cells, [3, 1])[0] for _ in range(size)}
+        lines = [
+            {
+                "method": "POST",
+                "path": f"/v1/objects/{id}/events/inc",
+                "key": op,
+                "timeout_ms": 2000,
+                "body": {"args": op},
+            }
+            for op, id in ops.items()
+        ]
+        shared |= {"t0": now(), "epoch": time.time() - now()}
+        answers = await node.batch(self.tokens[role], lines, 2 + 2 * HANG_SLACK)
+        for (op, id), line, (code, body, t1) in zip(ops.items(), lines, answers):
+            facts = {"id": id, "op": op, "needs": [id]}
+            self.record["calls"].append(call := shared | facts | {"key": op, "code": code, "body": body, "t1": t1})
+            if not is_outcome(call) or self.random.random() < 0.05:
+                self.spawn(self.change("inc", role, "POST", line["path"], line["body"], op, **facts))
+
+    async def batches(self, size, pause):
+        while True:
+            self.spawn(self.batch(size))
+            await asyncio.sleep(pause)
 
     async def rush(self, office, avatar, cell):
         """Rivals for two seats, while the cell that they read changes.
@@ -413,6 +442,7 @@ class FirstLoad(Recorder):
         work = [
             self.load(self.plan.draws),
             self.library(),
+            self.batches(6, 0.1),
             self.watch_machine(),
             self.follower(nodes[0]),
             self.follower(nodes[-2]),
@@ -421,7 +451,7 @@ class FirstLoad(Recorder):
 
     def stormy_work(self):
         """What would itself delay bystanders, and so begins after the lone faults."""
-        return [self.redeploys(), self.upgrades(), self.backups()]
+        return [self.redeploys(), self.upgrades(), self.backups(), self.batches(250, 2)]
 
     def stop_work(self):
         self.record["library"] = self.read_library_log()
