@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use std::convert::Infallible;
 use std::time::Instant;
+use tokio::task::unconstrained;
 
 const LINES: usize = 1_000;
 /// A chunk of the answer ends with the line that passes this size.
@@ -189,7 +190,8 @@ pub async fn take(caller: Caller, body: Body) -> Answer {
 
     let (mut ended, open) = (Vec::new(), FuturesUnordered::new());
     for (&(line, _), call) in lines.iter().zip(calls) {
-        match call.map(|call| Box::pin(call.run().map(move |ending| (line, ending)))) {
+        // Second tries leave as the calls are woken. Tokio's budget would put some off, and wake those in reverse.
+        match call.map(|call| Box::pin(unconstrained(call.run()).map(move |ending| (line, ending)))) {
             Ok(mut running) => match running.as_mut().now_or_never() {
                 Some(ending) => ended.push(ending),
                 None => open.push(running),
@@ -202,7 +204,7 @@ pub async fn take(caller: Caller, body: Body) -> Answer {
         let mut chunk = Vec::new();
         write_line(caller, began, endings.next().await?, &mut chunk);
         while chunk.len() < CHUNK_BYTES
-            && let Some(Some(ending)) = tokio::task::unconstrained(endings.next()).now_or_never()
+            && let Some(Some(ending)) = endings.next().now_or_never()
         {
             write_line(caller, began, ending, &mut chunk);
         }

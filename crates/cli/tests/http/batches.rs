@@ -106,6 +106,26 @@ fn calls_start_in_order_and_an_avatars_event_sees_the_purchase_before_it() {
     assert_eq!(told[1]["body"]["result"], true, "{told:?}");
 }
 
+/// The node tries each call again after a second, in another session (bug 7400).
+#[test]
+fn calls_keep_their_order_while_their_shard_has_no_owner() {
+    let source = "return { count = function(self) self.state.n += 1 return self.state.n end }";
+    let (mut cluster, operator) = with_script(source, "fair:gate", json!({ "n": 0 }));
+    let members = operator.get("/v1/objects/fair:gate/owner");
+    let [owner, second, third] = [&members["node"], &members["followers"][0], &members["followers"][1]]
+        .map(|id| serde_json::from_value(id.clone()).unwrap());
+    let mut count = event("fair:gate", "count", json!({ "avatar": "ann" }));
+    count["timeout_ms"] = 60_000.into();
+    let operator = Visitor::operator(&cluster, third);
+    cluster.kill(second);
+    cluster.kill(owner);
+    let sending = std::thread::spawn(move || in_order(&operator, &vec![count; 500]));
+    std::thread::sleep(std::time::Duration::from_millis(1_500));
+    cluster.restart_all(&[owner, second]);
+    let counts = Vec::from_iter(sending.join().unwrap().iter().map(|it| it["body"]["result"].as_u64()));
+    assert_eq!(counts, Vec::from_iter((1..=500).map(Some)));
+}
+
 #[test]
 fn a_slow_call_delays_no_other_and_has_its_own_deadline() {
     let cluster = world::start();
