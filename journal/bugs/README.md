@@ -603,3 +603,5 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [6504](6504-clients-know-only-the-founders.md) | Clients lost the world once its founders were drained | Fixed |
 | [6505](6505-one-node-stops-a-client.md) | One node's certificate stopped the Python client | Fixed |
 | [7300](7300-a-spawns-view-fails-a-later-write.md) | A write with the version of a spawn's view got `conflict` with no rival | Fixed |
+| [7400](7400-a-batch-turns-round-in-an-outage.md) | A batch's calls ran in reverse after a second with no owner | Fixed |
+| [7401](7401-anothers-resend-reorders-overlapping-calls.md) | The resend of one call can reorder a client's other calls | Open |
