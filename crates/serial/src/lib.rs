@@ -13,12 +13,25 @@
 //! runs, an offer that pays twice and a send out of turn all leave no order that fits.
 //!
 //! [`check_waits`] judges the other half of the rule: who may be kept waiting by whom.
+//!
+//! A market's model has only the shop's own state. A [`Guild`] judges what handlers do to other objects, through their callees too.
+
+/// Fails the check with a message.
+macro_rules! require {
+    ($holds:expr, $($message:tt)+) => {
+        if !$holds {
+            return Err(format!($($message)+));
+        }
+    };
+}
 
 mod check;
 mod generate;
+mod guild;
 mod lines;
 mod market;
 mod render;
 
 pub use check::{Remains, Sent, Try, check, check_waits};
+pub use guild::Guild;
 pub use market::{Market, Route, Shop, TIGHT_BOUND_MS, Visit, is_raised_by_script};

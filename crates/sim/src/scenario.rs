@@ -176,6 +176,11 @@ impl Scenario {
         self.seed % 13 == 4 && self.capacities == Capacities::default()
     }
 
+    /// Whether rivals also visit a guild, whose handlers use other objects.
+    pub fn has_guild(&self) -> bool {
+        !self.has_market && self.trouble != Trouble::OneVictim
+    }
+
     pub fn has_small_outboxes(&self) -> bool {
         let outboxes = |it: Capacities| (it.queued_messages, it.queued_message_bytes);
         outboxes(self.capacities) != outboxes(Capacities::default())

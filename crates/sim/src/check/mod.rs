@@ -41,7 +41,7 @@ mod rollbacks;
 pub mod saved;
 mod sends;
 pub mod sensors;
-mod serial;
+pub mod serial;
 mod service;
 pub mod stays;
 pub mod stops;

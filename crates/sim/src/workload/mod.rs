@@ -9,6 +9,7 @@ mod duel;
 pub mod fair;
 mod flood;
 mod generate;
+pub mod guild;
 pub mod market;
 mod passes;
 pub mod racket;
