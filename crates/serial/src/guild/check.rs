@@ -3,9 +3,9 @@
 //! The rule leaves three things open, and [`Use::must_follow`] allows just those.
 
 use super::steps::{Cause, Kind, Step};
-use super::{Act, Guild, HALL, Object, PEARLS, Part};
+use super::{Act, Guild, HALL, Object, PEARLS, Part, Visit};
 use lanternfall_model::protocol::ObjectView;
-use lanternfall_model::{Code, Error};
+use lanternfall_model::{Code, Error, limits};
 use std::collections::{BTreeMap, BTreeSet};
 
 type Place = (Object, Part);
@@ -157,6 +157,24 @@ impl Guild {
             text += &self.describe(run, &answers[run]);
         }
         Err(text)
+    }
+
+    /// If nothing fails and no queue is short, a visit may wait too long, or be refused because it would. It gets `conflict` only
+    /// if a callee can outlast its call and then call the hall, which may be calling that callee's object for another visit.
+    pub fn check_calm(&self, answers: &[Result<String, Error>]) -> Result<(), String> {
+        let calls_back_late = |visit: &Visit| {
+            let is_caught = |step: &Step| matches!(self.handlers[visit.handler][step.stage].act, Act::Try(..));
+            let is_hasty = visit.patience_ms < limits::DEFAULT_TIMEOUT_MS;
+            is_hasty && self.steps(visit).iter().any(|step| step.place.0 == HALL && is_caught(step))
+        };
+        for (run, answer) in answers.iter().enumerate() {
+            let is_explained = match answer.as_ref().map_err(|error| error.code) {
+                Ok(_) | Err(Code::Timeout | Code::Overloaded) => true,
+                Err(code) => code == Code::Conflict && self.visits.iter().any(calls_back_late),
+            };
+            require!(is_explained, "nothing has failed, and yet:{}", self.describe(run, answer));
+        }
+        Ok(())
     }
 
     fn describe(&self, run: usize, answer: &Result<String, Error>) -> String {

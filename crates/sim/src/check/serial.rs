@@ -7,7 +7,7 @@ use crate::history::{Attempt, History};
 use crate::workload::guild::Rivals;
 use crate::workload::{Action, Tag};
 use lanternfall_model::protocol::Reply;
-use lanternfall_model::{Code, Error, Set};
+use lanternfall_model::{Error, Set};
 use lanternfall_script::Call;
 use lanternfall_serial::{Sent, Try};
 
@@ -15,7 +15,6 @@ pub fn check(history: &History) -> Verdict {
     lanternfall_serial::check(&history.plan.market, &visits(history), &history.ending.market).map(drop)
 }
 
-/// If nothing has failed and no queue is short, a visit may wait too long or be refused for that, but gets no other error.
 pub fn check_guild(Rivals { guild, sent }: &Rivals, cluster: &mut Cluster, is_calm: bool) -> Verdict {
     let answer = |run| match cluster.outcome(sent.borrow()[&run]).expect("every request has been answered") {
         Ok(Reply::Result { result, .. }) => Ok(result.to_json().as_str().unwrap_or_default().to_owned()),
@@ -23,11 +22,9 @@ pub fn check_guild(Rivals { guild, sent }: &Rivals, cluster: &mut Cluster, is_ca
         Err(error) => Err(error.clone()),
     };
     let answers = Vec::from_iter((0..guild.visits.len()).map(answer));
-    let needless = answers
-        .iter()
-        .filter_map(|it| it.as_ref().err())
-        .find(|it| is_calm && !matches!(it.code, Code::Timeout | Code::Overloaded));
-    require!(needless.is_none(), "a visit to the guild got {needless:?}");
+    if is_calm {
+        guild.check_calm(&answers)?;
+    }
     let objects: Result<Vec<_>, Error> = guild.ids.iter().map(|id| cluster.get(id)).collect();
     guild.check(&answers, &objects.map_err(|error| error.to_string())?).map(drop)
 }

@@ -3,7 +3,7 @@
 use crate::world::{seeds, world_of};
 use fastrand::Rng;
 use lanternfall_client::Call;
-use lanternfall_model::{Code, MS, Principal, SECOND, format_name};
+use lanternfall_model::{MS, Principal, SECOND, format_name};
 use lanternfall_serial::Guild;
 use lanternfall_sim::Setup;
 use lanternfall_sim::cluster::Crash;
@@ -46,12 +46,9 @@ fn visit(seed: u64, edit_hall: fn(&str) -> String) -> Result<usize, String> {
     }
     let answer = |request| cluster.wait_for_result(request).map(|seen| seen.as_str().unwrap().to_owned());
     let answers = Vec::from_iter(requests.into_iter().map(answer));
-    // The hall refuses a visit that its queue would not reach in time.
-    let needless = answers
-        .iter()
-        .filter_map(|it| it.as_ref().err())
-        .find(|it| !matches!(it.code, Code::Timeout | Code::Overloaded));
-    assert!(has_crashes || needless.is_none(), "seed {seed}: {needless:?}");
+    if !has_crashes {
+        guild.check_calm(&answers)?;
+    }
     // Letters that have timed out may still be on their way.
     cluster.run_for(10 * SECOND);
     guild.check(&answers, &Vec::from_iter(guild.ids.iter().map(|id| cluster.get(id).unwrap())))
