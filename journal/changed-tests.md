@@ -524,7 +524,7 @@ A stall remained, which was reasoned here and [later shown and mended](lost-disk
 
 ## A second reader's verdicts on 0.4.0
 
-The reader wrote none of these changes, and went through every removed or altered line of a test or checker from b9587499 to 79be7556. They were judged by reading, and no fault was planted.
+The reader wrote none of these changes, and went through every removed or altered line of a test or checker from b9587499 to 2a186df5. They were judged by reading, and no fault was planted.
 The sections after this one list the changes as their authors did. None hides a loss or a wrong answer.
 
 | Change | Verdict |
@@ -539,6 +539,9 @@ The sections after this one list the changes as their authors did. None hides a 
 | Withheld handlers (132) | Right. The story now has four kinds of wait, each through a failover too. |
 | The quota on watches; the small simulator; Python's tests on asyncio | As strict. "At most one pause" still fails a client that tries each dead connection. |
 | A try that was never made counts as a losing roll | Stands. It trusts the error's words, so it would miss a runtime that said so of a try that had drawn. |
+| Colliding strings | Right. Lists are now bounded by their cost, and maps still spend their budget. The test of a script that is full of them only compiles it. |
+| The console's cut stream | As strict |
+| Not listed below: the proxy in TypeScript's `batches.test.js` passes an answer's head on at once | An easier set-up, with the same assertions. It stands, since the manual asks that of a proxy. The clients' page now says that a call which is slow to arrive can be passed, so overlapping calls have no promised order. |
 | Not listed below: `bench` counts a `partial` error as perhaps applied | Stands. It holds only for streams that are counted in several fields, which are new. Each field's rise is still bounded, and the request still counts as an error. |
 | Not listed below: the history check sends `Frame-Time`; `bench` runs every workload from many clients too; the fault tests judge each change of a batch | As strict, or stricter |
 
