@@ -76,7 +76,12 @@ fn main() -> Result<()> {
         bail!("usage: cost FOLDER RATE OBJECTS WARM_UP_MS MEASURED_MS")
     };
     let (folder, rate, objects) = (Path::new(folder), rate.parse()?, objects.parse()?);
-    let setup = Setup { snapshot_after_bytes: 64 << 20, checks_contract: false, ..Setup::on_machines(8, 4, 4) };
+    let setup = Setup {
+        snapshot_after_bytes: 64 << 20,
+        checks_contract: false,
+        checks_invariants: false,
+        ..Setup::on_machines(8, 4, 4)
+    };
     let mut load = Load { cluster: Cluster::ready(setup), lanes: Vec::new(), rate, now_ms: 0 };
     let scripts = workload::scripts(folder, objects, None)?;
     let creators = Arc::new(Creators::new(Outline::read(folder)?.creators(&scripts), &scripts));

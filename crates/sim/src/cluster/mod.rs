@@ -83,6 +83,8 @@ pub struct Setup {
     pub socket_bytes: usize,
     /// The check remembers every pair of ends, which is too much for a very large cluster.
     pub checks_contract: bool,
+    /// Whether each step is followed by a check of the owners' invariants, which would disturb a count of cache misses.
+    pub checks_invariants: bool,
     // Gives the checkers their evidence. Off because the record grows with the run, by an amount that was not measured.
     // Turn it on wherever those checkers run, as seeds do. See journal/lines.md.
     /// Fills `Cluster::witnessed`, `witnessed_moves`, `witnessed_ends` and `clock_checks`.
@@ -144,6 +146,7 @@ impl Setup {
             cores: Cores::default(),
             socket_bytes: 256 << 10,
             checks_contract: true,
+            checks_invariants: true,
             witnesses_calls: false,
             trace: false,
         }

@@ -2,4 +2,5 @@
 //! `reservations` has those of its own. Neither is logged.
 
 pub mod hold_sums;
+mod invariants;
 pub mod reservations;

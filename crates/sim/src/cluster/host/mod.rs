@@ -9,7 +9,7 @@ use lanternfall_grid::{Beat, Commands};
 use lanternfall_model::directory::{Bulletin, MapNews, Tally};
 use lanternfall_model::{Error, Formats, MS, Micros, NodeId, SECOND, Set, ShardMap};
 use lanternfall_script::Script;
-use lanternfall_world::{Config, DiskDone, DiskJob, Node, Output, Status};
+use lanternfall_world::{Config, DiskDone, DiskJob, Inspector, Node, Output, Status};
 use std::collections::VecDeque;
 use std::fmt;
 use std::io::ErrorKind;
@@ -74,6 +74,7 @@ pub struct Host {
 
 struct Process {
     node: Node,
+    inspector: Inspector,
     inbox: Vec<Input>,
     unread_bytes: usize,
     /// Its output that the socket to the switch has no room for, and how much that socket holds.
@@ -233,6 +234,7 @@ impl Cluster {
         node.handle_revocations_saved(node.directory().revoked.tally());
         host.process = Some(Process {
             node,
+            inspector: Inspector::default(),
             inbox: Vec::new(),
             unread_bytes: 0,
             commands: Commands::default(),

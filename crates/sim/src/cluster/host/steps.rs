@@ -193,6 +193,11 @@ impl Cluster {
         let mut outputs: Vec<Output> = std::iter::from_fn(|| process.node.poll_output()).collect();
         outputs.iter().for_each(|output| audit(&mut process.node, output, disk));
         assert_eq!(process.node.shard_past_ceiling(), None, "a shard has outgrown its budget and its reserves");
+        if self.setup.checks_invariants {
+            let breaches = process.node.check_invariants(&mut process.inspector);
+            let breaches = Vec::from_iter(breaches.iter().map(ToString::to_string));
+            assert!(breaches.is_empty(), "on node {id} at {} ms, {}", now / MS, breaches.join(", and "));
+        }
         let next_step = clock.when(in_node(|| process.node.deadline()));
         let sent_before = self.host(id).frames.bytes_sent;
         outputs.iter_mut().for_each(|output| self.tag(id, output));

@@ -39,6 +39,12 @@ impl Unsettled {
         Some((since, waiting.0))
     }
 
+    /// All requests that wait.
+    pub fn jobs(&self) -> impl Iterator<Item = &Job> {
+        let waiters = self.by_object.values().flat_map(BTreeMap::values).flatten();
+        waiters.filter_map(|(.., waiter)| if let Settling::Request(it) = waiter { Some(&it.0) } else { None })
+    }
+
     pub fn awaited_goods(&self, id: &Name) -> Vec<Goods> {
         self.by_object.get(id).into_iter().flat_map(|by_goods| by_goods.keys().copied()).collect()
     }

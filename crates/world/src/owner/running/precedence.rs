@@ -22,14 +22,14 @@ const LONG_LANE: usize = 8;
 #[derive(Default)]
 pub struct Precedence {
     /// The lane among whose drafts it stands.
-    lane: Option<LaneId>,
-    bars_lane: bool,
+    pub(super) lane: Option<LaneId>,
+    pub(super) bars_lane: bool,
     /// As for its request.
     pub is_of_frame: bool,
     /// It has been undone for ending early.
     has_waited: bool,
     has_lost_vote: bool,
-    bars_client: Option<Bar>,
+    pub(super) bars_client: Option<Bar>,
     /// Its first turn has stood. If it starts again after a sleep, it has long since had its place.
     pub is_over: bool,
     /// It is ending only to go behind a retry.
@@ -46,7 +46,7 @@ impl Handler {
         self.start.depth == 0 && self.start.event.from.is_some()
     }
 
-    fn bar(&self) -> Bar {
+    pub(super) fn bar(&self) -> Bar {
         match &self.start.event.offer {
             Some(offer) if offer.lasts_ms.is_some() => Bar::Offer,
             _ if self.is_send() => Bar::Send,

@@ -62,13 +62,13 @@ pub enum Bar {
 pub struct Lanes {
     hasher: Seeded,
     pub drafts: Map<LaneId, Drafts>,
-    barred: Map<LaneId, Barred>,
+    pub(super) barred: Map<LaneId, Barred>,
     /// The lanes whose parked letters wait for sends in the ledger, each with its object and that one's creator.
-    behind_logged_sends: Map<LaneId, (Name, Name)>,
+    pub(super) behind_logged_sends: Map<LaneId, (Name, Name)>,
     /// When those behind a client's burn or delete will have waited long enough, with its session and object.
     pub impatient: Alarms<(u64, Name)>,
     /// When each `Bar::Room` is lifted, with its lane's object.
-    without_room: Alarms<(LaneId, Name)>,
+    pub(super) without_room: Alarms<(LaneId, Name)>,
     /// Those that had more than one letter when that last happened. The second set is the older.
     crowds: [Set<LaneId>; 2],
 }
@@ -89,11 +89,11 @@ pub struct Followers {
 }
 
 #[derive(Default)]
-struct Barred {
+pub(super) struct Barred {
     /// Of its object.
     creator: Name,
     /// How many there are of each `Bar`. There is none between one's end and the next one's start.
-    bars: [usize; 6],
+    pub(super) bars: [usize; 6],
     since_ms: u64,
     /// How many have gone on since its last bar was lifted. All but the one that set the next took no time.
     passed: usize,
@@ -113,7 +113,7 @@ impl Barred {
         self.bars[bar as usize] > 0
     }
 
-    fn is_clear(&self) -> bool {
+    pub(super) fn is_clear(&self) -> bool {
         self.bars == [0; 6]
     }
 }

@@ -11,7 +11,7 @@ const SPARE_QUEUES: usize = 8;
 /// has a sorted queue of numbers.
 #[derive(Default)]
 pub struct Index {
-    users: Map<Use, VecDeque<u64>>,
+    pub(super) users: Map<Use, VecDeque<u64>>,
     /// Empty queues, which keep their allocations.
     spare: Vec<VecDeque<u64>>,
 }

@@ -46,9 +46,9 @@ pub struct Waiter {
     pub who: Who,
     pub need: Need,
     pub alarm_ms: Option<u64>,
-    shelf: Option<Shelf>,
-    bars: bool,
-    is_stranded: bool,
+    pub(super) shelf: Option<Shelf>,
+    pub(super) bars: bool,
+    pub(super) is_stranded: bool,
     /// The client whose later requests it bars.
     client: Option<Client>,
 }
@@ -57,27 +57,27 @@ pub struct Waiter {
 pub struct Line {
     /// By place.
     waiters: BTreeMap<u64, Waiter>,
-    shelves: BTreeSet<(Shelf, u64)>,
+    pub(super) shelves: BTreeSet<(Shelf, u64)>,
     /// The place of the handler that has been woken. No other is until it has run.
     pub woken: Option<u64>,
     /// The place of one for whom a holder has let go. It is tested first, and no one bars it.
     pub favoured: Option<u64>,
     /// Of those who bar: what they have used or would keep, what they would keep, and who needs the gate, or needs it to call.
-    used: Index,
-    kept: Index,
-    takers: BTreeSet<u64>,
-    callers: BTreeSet<u64>,
+    pub(super) used: Index,
+    pub(super) kept: Index,
+    pub(super) takers: BTreeSet<u64>,
+    pub(super) callers: BTreeSet<u64>,
     /// By session and place: those who keep their client's order, and those of them whom other avatars may not pass either.
-    clients: BTreeSet<(u64, u64)>,
-    firm_clients: BTreeSet<(u64, u64)>,
+    pub(super) clients: BTreeSet<(u64, u64)>,
+    pub(super) firm_clients: BTreeSet<(u64, u64)>,
     /// When the line last served a waiter.
     pub served: Micros,
     pub pace: Pace,
     pub writes: usize,
     /// How many wait for other owners' answers, and so side by side.
-    askers: usize,
+    pub(super) askers: usize,
     /// How many other handlers wait for a letter to a shard that is down. A newcomer would pass them.
-    stranded: usize,
+    pub(super) stranded: usize,
 }
 
 impl Line {

@@ -22,6 +22,7 @@
 mod callers;
 mod holders;
 mod index;
+mod invariants;
 mod knocks;
 mod leaves;
 mod line;

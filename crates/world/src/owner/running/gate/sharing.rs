@@ -20,10 +20,10 @@ const OVERDUE_TRIPS: u64 = 3;
 /// A declared letter's place among its object's others.
 pub type Rank = u64;
 
-struct Declared {
-    rank: Rank,
-    handler: u64,
-    claim: Arc<Claim>,
+pub(super) struct Declared {
+    pub(super) rank: Rank,
+    pub(super) handler: u64,
+    pub(super) claim: Arc<Claim>,
     since_ms: u64,
     /// The later sharers that have their answers, and wait for this one to end.
     followers: Vec<u64>,
@@ -32,17 +32,17 @@ struct Declared {
 #[derive(Default)]
 pub struct Sharing {
     /// By rank.
-    letters: VecDeque<Declared>,
+    pub(super) letters: VecDeque<Declared>,
     pub next_rank: Rank,
     /// By `way_to`.
-    ways: Index,
-    footprints: Index,
-    counts: Index,
+    pub(super) ways: Index,
+    pub(super) footprints: Index,
+    pub(super) counts: Index,
     pub usual_trip_ms: u64,
 }
 
 /// Stands for the sharers' letters to a target, or for the other declared letters.
-fn way_to(target: &Name, is_sharer: bool) -> Use {
+pub(super) fn way_to(target: &Name, is_sharer: bool) -> Use {
     Use::of(Part::Target(target.as_bytes()), if is_sharer { Mode::Changes } else { Mode::Reads })
 }
 
