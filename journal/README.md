@@ -112,6 +112,8 @@ One page for each design decision: the problem, the options with their numbers, 
 - [The simulator](simulator.md), [its blind spots](simulator-blind-spots.md), and [its check of handlers](serial-check.md), [as rewritten for the gate](judging-the-gate.md)
 - [A model of the handlers' rule](model-of-the-rule.md), and [the rule of reaches](reaches.md), which is modelled and not built
 - [Judging other objects' state](guilds.md)
+- [An owner's invariants](invariants.md), checked after each simulated step, and the mistakes that were planted for them
+- [A model of the handlers' rule](model-of-the-rule.md)
 - [The fault harness](fault-harness.md), [the load driver](load-driver.md) and [its three mixes](three-mixes.md)
 - [The city](city.md): a workload with a real world's shape, what 0.3.0 does with it, and where the time goes
 - [What the fixes since 0.2.0 cost](cost-of-the-fixes.md)
