@@ -185,7 +185,7 @@ To give the waiting callee a `conflict` would end a handler half-way, which the 
 |---|---|
 | Planted mistakes | 59, each with a case that the rule passes and the mistake fails |
 | Shapes that must overlap | 13, among them two writes, a common bank, loops, `world.all`, a quote and a sale, a sale and a write, and counts two and three deep |
-| Drawn scenarios | Seeds 0 to 30,000 gave 37 million states and no counter-example. 925 of them had over 30,000 states, and were not finished. |
+| Drawn scenarios | Seeds 0 to 55,000 gave 68 million states and no counter-example. 1,705 of them had over 30,000 states, and were not finished. |
 
 A scenario has two or three events on four objects, and at most one timeout, failover and deploy. The judge puts two handlers of one object in order whenever their uses clash, at any object, and requires that to make no cycle.
 That is stricter than comparing results, since every use counts as seen. Uses under a letter that has timed out are left out.
