@@ -34,6 +34,8 @@ pub enum Outcome {
 }
 
 pub async fn run(Args { patience_s }: Args, common: &Common) -> anyhow::Result<()> {
+    // `up` renames the cluster file as soon as the world is founded, so it is not read again afterwards.
+    let for_overview = common.http()?;
     let (mut attempt, mut reported_at) = (Attempt::new(common.http()?)?, Instant::now());
     let (outcome, Founding { world, nodes, .. }) = loop {
         let (waits_for, pause) = match attempt.step()? {
@@ -51,7 +53,7 @@ pub async fn run(Args { patience_s }: Args, common: &Common) -> anyhow::Result<(
     };
     let text = match outcome {
         Outcome::Founded => {
-            let overview = common.http()?.get("/v1/cluster", &[]).unwrap_or_default();
+            let overview = for_overview.get("/v1/cluster", &[]).unwrap_or_default();
             let founded = format!("founded world {world:08x}, and its {nodes} nodes are ready");
             [vec![founded], super::zones::describe(&overview, RUNS_SHOWN)].concat().join("\n")
         }
