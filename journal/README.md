@@ -9,6 +9,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Exactly once](exactly-once.md), and [which refusals a key keeps](kept-refusals.md)
 - [Errors' causes](causes-of-errors.md)
 - [Folders in a format that is no longer written](earlier-formats.md)
+- [A quicker first run, and quicker tests](quick-loop.md)
 - [The owner's rooms](rooms.md): why calls pointed up, and why it is still large
 - [Trades](trade-protocol.md): two-phase commit with reserved quantities
 - [Trades of several legs, and standing offers](legs-and-standing-offers.md)
