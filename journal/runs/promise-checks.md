@@ -588,3 +588,37 @@ Its product code is the last of these fixes. All runs shared one machine of 32 c
 | `scripts/check-install`, without link-time optimisation | Passed |
 
 The simulator ran 1,200 new seeds on 4f958282, and some hundreds on each of two later builds. None failed.
+
+## Version 0.4.0, before its last changes
+
+A reviewer who wrote none of the changes ran these on debug builds. A part needs seven cores of its own. Here two or three parts shared four, on a host with a load of 40 to 340, so no delay can be judged.
+Seed 7401 ran on main shortly before 7a6b0e01, and seed 7402 on that commit with the fix of bug 7400. No change was lost or doubled.
+
+| Part | Seed | Result |
+|---|---|---|
+| `near`, `fair-near`, `fair-cuts`, `scenes` | 7401 | All held |
+| `zones` | 7401 | `batches-keep-order` found [7400](../bugs/7400-a-batch-turns-round-in-an-outage.md). Bystanders also waited or were turned away behind a reader that held their cell, as in bug 3302. |
+| `zones` | 7402 | Batches kept their order. Two bystanders had to try again behind such a reader, and ten requests were slow. |
+| `rivals-near` | 7401 | Slow bystanders, and eight timeouts while every owner and the disk stalled |
+| `rivals-near` | 7402 | One complaint, in which [the check was wrong](../changed-tests.md#since-030-the-history-check). The same record passes the mended check. |
+| `cuts` | Both | Delays, timeouts and `overloaded`. A fresh read took 60 to 230 ms with no fault. They were not traced one by one. |
+| `far` | 7402 | 37 errors and 44 delays among 9,266 bystanders, three retries after the healing, and a slow send. Those that were shown look like bug 3302's, and were not traced. |
+| `grid` | 7402 | 14 slow bystanders. The 119 hangs were requests that were open when the load stopped, which the recorder timed wrongly. |
+| `rivals-cuts` | 7402 | Delays and timeouts. Two hubs gave up after 150 tries of at most 300 ms, though their calls back had run. A calm peek took 283 ms. Two checks missed their doctored records. |
+| `down` | 7402 | The first run ended before its backup did. In the second the recorder stalled for most of the time, and gave up on 12 pushes after 90 s. That broke three checks of exactness. Each cell's surplus is exactly its number of such pushes. |
+
+`rivals-far`, `rivals-lone` and the long parts were not run.
+
+### Aimed scripts
+
+| Aim | Result |
+|---|---|
+| A batch of 300 events behind a holder, and through a pause or kill of one or two members | Each applied once, and a resend got its outcome. The order broke: bug 7400. |
+| A batch whose body or answer is cut, four copies at once, bad lines, and 7,000 overlapping calls of a creator | Right |
+| 3,500 overlapping Python calls, beside calls that fail or are slow | [Bug 7401](../bugs/7401-anothers-resend-reorders-overlapping-calls.md) |
+| A key with and without quotes, on ten routes | One outcome |
+| 400 watches and listens through a rolling upgrade from 0.3.0, its finish, a pause of 12 s and a kill | Every watch ended on the newest version, apart from those with a bound of 0, which were told that they were lost, on 0.3.0 too. No gap went untold. |
+| 3,000 watches and listens through a join with splits, a pause and a kill | Right |
+| One, two, three and all four nodes started on copies of their folders, together and in a hasty roll | The cluster came up each time, with every write |
+
+The generation counter, the tokens beyond a cut and the C library were only read. Hosts files, renewals and feeds' cursors were neither read nor tried.

@@ -607,6 +607,7 @@ def bystanders_are_not_delayed(h):
     usual = {
         kind: max(it["t1"] - it["t0"] - h.stalled(it["t0"], it["t1"]) for it in calls) for kind, calls in calm.items()
     }
+    usual = collections.defaultdict(float, usual)  # A rare kind may have had no calm request, and gets only the slack.
     for fault, it in bystanders(h):
         took = it["t1"] - it["t0"]
         yield (

@@ -26,6 +26,12 @@ def is_own(error):
     return "botched" in error["message"] or "fumbled" in error["message"]
 
 
+def is_whole_or_nothing(call, error):
+    """The manual lists no handler that lets go of its object for its only effect, and times out."""
+    is_one_letter = call["kind"] in ("send_and_call", "send_and_write") and not call["args"]["parcels"]
+    return is_one_letter and error["code"] == "timeout"
+
+
 def deny_an_effect(record):
     next(it for it in record["calls"] if it["kind"] == "botch" and it["code"] == "partial")["body"]["error"].update(
         had_effect=False
@@ -63,7 +69,8 @@ def half_done_handlers_are_listed(h):
         if "args" in call:
             id, name = (call["args"]["to"], "botch") if call["kind"] == "delegate" else (call["id"], call["kind"])
             times = listed[id, name, op]
-            yield times == bool(error.get("had_effect")), f"{said(call)} got {error}, and is listed {times} times"
+            fits = times == bool(error.get("had_effect")) or times == 0 and is_whole_or_nothing(call, error)
+            yield fits, f"{said(call)} got {error}, and is listed {times} times"
     for (id, name, op), times in listed.items():
         it = h.ops.get(op)
         if it and (it["id"], it["kind"]) == (id, name):

@@ -389,7 +389,7 @@ class FirstLoad(Recorder):
             await self.cluster.run("bench", folder, "--rate", 600, "--seconds", 36000, "--threads", 1, stderr=log)
 
     def read_library_log(self):
-        calls = {}
+        calls, stopped = {}, now()
         with open(self.cluster.folder + "/library.log") as log:
             for word, op, at, *rest in (
                 line[:-1].split("\t") for line in log if line[:4] in ("ASK\t", "GOT\t") and line[-1] == "\n"
@@ -401,7 +401,7 @@ class FirstLoad(Recorder):
                         "kind": "library " + rest[0],
                         "needs": rest[1:],
                         "code": "open",
-                        "t1": now(),
+                        "t1": stopped,
                         "node": None,
                         "body": None,
                         "timeout_ms": 2000,

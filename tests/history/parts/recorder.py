@@ -185,6 +185,9 @@ class Recorder(Faults):
                 await self.inflict(kind)
         while now() + 8 < self.bench_ends:  # The background load must end by itself, to be audited.
             await self.inflict("kills")
+        async with asyncio.timeout(60):  # The faults may have taken less time than the backup that is to be restored.
+            while not self.record["backups"]:
+                await asyncio.sleep(0.1)
         await self.end(stormy)
         self.is_stormy = False
         self.record["healed"] = [now() + HEALING_S, now() + HEALING_S + 1]
