@@ -605,3 +605,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [7300](7300-a-spawns-view-fails-a-later-write.md) | A write with the version of a spawn's view got `conflict` with no rival | Fixed |
 | [7400](7400-a-batch-turns-round-in-an-outage.md) | A batch's calls ran in reverse after a second with no owner | Fixed |
 | [7401](7401-anothers-resend-reorders-overlapping-calls.md) | The resend of one call can reorder a client's other calls | Open |
+| [7500](7500-transfers-put-off-stale.md) | Transfers put off the `stale` of a read whose bound could not be met | Fixed |
