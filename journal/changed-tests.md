@@ -650,3 +650,7 @@ The VM now finds strings by [a hash with a secret seed](first-slices.md), so str
 | Every load | That a backup ends within the crowded faults, however short those are | That the first ends within a minute after them. `down` had left its backup about five seconds. |
 | `timeouts-not-hangs` | That a request which was open when the load stopped be in time when its line of the log was read | That it be in time when the load stopped. Reading the log took up to 14 s. |
 | `bystanders-are-not-delayed` | It crashed on a kind of request that the calm seconds had not drawn | Such a request gets the slack alone |
+A second reader accepts all three. Every key that the engine adds from a value goes through `Table::insert`, which pays for a long chain. A script's own keys are paid for by the clock, which these tests lack.
+So 13 handlers ran with a real clock on lists of 1,000 and 3,500 colliding strings, which they made into keys and then searched, listed, cloned, saved or returned. The most that went uncharged was 10 ms beside 50 ms, and 7 ms with ordinary strings.
+The longest slice took 6 ms. A table of 3,300 such constants took 16 ms in a handler, which was charged 14 ms in slices of about 1 ms. At the top level it loads in one slice of 15 ms, which a deploy's clock counts against its limit of 3 ms.
+A client's list of them now costs an honest script up to 17 ms if that makes them keys, where it used to get `limit` after 6 ms.

@@ -277,5 +277,5 @@ Two of 600 seeds that could draw a ban failed, both by `phase`. Its timer is not
 Seed 82008949 fails `isolation` on c8bd443f, alone among about 9,000. A handler that reads a healthy avatar's items three times took 505 ms, soon after a switch had paused.
 Meanwhile an object on the node that had just taken a shard over kept trading with that avatar. So the reads may have waited for those verdicts, but that was not traced to the end.
 
-Seed 7100143 fails `isolation` in the same way on 5e604b55, and with [the engine's short ways](../first-slices.md). A handler took 1,037 ms over two reads of a busy, healthy avatar's items, and its node fetched that avatar 39 times meanwhile.
-The first read had a bound of 16 ms, just under a round trip, so the turn may have run again and again. That was not traced to the end.
+Seed 7100143 failed `isolation` on 5e604b55, 555e1dc4 and e5706467, with a handler that took 1,037 ms over two reads of a busy avatar's items. That was [bug 7500](../bugs/7500-transfers-put-off-stale.md), and the seed passes with its fix.
+The first guess, that the turn ran again and again, was wrong. Seed 82008949 was not replayed with the fix.
