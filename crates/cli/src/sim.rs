@@ -80,6 +80,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         say(format_args!("{report}To see every frame: lanternfall sim --seed {seed}{nodes} --trace"));
     }
     say(format_args!("{finished} seeds in {:.1} s, digest {digest:016x}: {tally}", started.elapsed().as_secs_f64()));
+    say(format_args!("Fast paths taken: {}", tally.fast_paths));
     ensure!(failures.is_empty(), "{} of {finished} seeds broke a promise", failures.len());
     say("Every promise held.");
     Ok(())

@@ -2,6 +2,9 @@
 
 use std::process::Command;
 
+/// The fixed seeds together must take each fast path this often.
+const LEAST_TIMES_TAKEN: u64 = 20;
+
 fn sim(args: &[&str]) -> String {
     let output = Command::new(env!("CARGO_BIN_EXE_lanternfall")).arg("sim").args(args).output().unwrap();
     let text = String::from_utf8(output.stdout).unwrap();
@@ -14,6 +17,11 @@ fn a_fixed_set_of_seeds_keeps_every_promise() {
     let text = sim(&["--seed", "1", "--seeds", "200"]);
     for rare_case in ["frames lost", "late", "gaps in the grid", "bystanders"] {
         assert!(text.contains(rare_case) && !text.contains(&format!(" 0 {rare_case}")), "{text}");
+    }
+    let paths = text.lines().find_map(|line| line.strip_prefix("Fast paths taken: ")).unwrap();
+    for path in paths.split(", ") {
+        let count: u64 = path.split_once(' ').unwrap().0.parse().unwrap();
+        assert!(count >= LEAST_TIMES_TAKEN, "the seeds have only {path}");
     }
 }
 

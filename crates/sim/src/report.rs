@@ -5,6 +5,7 @@ use crate::history::{History, Party};
 use crate::scenario::Scenario;
 use crate::workload::Action;
 use lanternfall_model::{Code, MS, Micros, Name, ShardInfo};
+use lanternfall_world::FastPaths;
 use std::fmt;
 
 #[derive(Clone, Debug)]
@@ -39,6 +40,7 @@ pub struct Tally {
     pub backups: u64,
     pub mishaps: Mishaps,
     pub rare_faults: RareFaults,
+    pub fast_paths: FastPaths,
     /// Runs whose one victim was a machine that served others as a hop or a way in, and owned none of their actors.
     pub bystanders: u64,
     pub simulated: Micros,
@@ -72,6 +74,7 @@ impl Tally {
             backups: history.ending.backups.len() as u64,
             mishaps: history.cluster.mishaps,
             rare_faults: history.cluster.rare_faults,
+            fast_paths: history.cluster.fast_paths,
             bystanders: history.victim.iter().filter(|victim| victim.is_bystander).count() as u64,
             simulated: history.cluster.now(),
         }
@@ -93,6 +96,7 @@ impl Tally {
         self.rare_faults.wrong_wall_clocks += other.rare_faults.wrong_wall_clocks;
         self.rare_faults.old_disks_with_a_loss += other.rare_faults.old_disks_with_a_loss;
         self.rare_faults.blank_founders += other.rare_faults.blank_founders;
+        self.fast_paths.add(&other.fast_paths);
         self.bystanders += other.bystanders;
         self.simulated += other.simulated;
     }

@@ -1,6 +1,7 @@
 //! The calls that scripts make, the undoing of their turns and their ends, for a simulator. Nothing else tells of a run
 //! that was undone, or a handler that was dropped.
 
+use crate::fast_paths::{FastPath, FastPaths};
 use crate::ledger::Start;
 use lanternfall_model::{Name, Packed, Reign, ShardId};
 use lanternfall_script::{Call, Invocation, Ticket};
@@ -52,6 +53,7 @@ pub struct Witnessed {
     pub calls: Vec<WitnessedCall>,
     pub moves: Vec<WitnessedMove>,
     pub ends: Vec<WitnessedEnd>,
+    pub paths: FastPaths,
 }
 
 /// Keeps nothing until it is first asked.
@@ -103,6 +105,19 @@ impl Witness {
     pub fn note_end(&mut self, event: &Invocation, unix_ms: u64) {
         let Some(Witnessed { ends, .. }) = &mut self.0 else { return };
         ends.push(WitnessedEnd { object: event.object.clone(), args: event.args.clone(), unix_ms });
+    }
+
+    #[inline]
+    pub fn note_path(&mut self, path: FastPath) {
+        self.note_path_if(path, || true);
+    }
+
+    /// A real node does not work out `is_taken`.
+    #[inline]
+    pub fn note_path_if(&mut self, path: FastPath, is_taken: impl FnOnce() -> bool) {
+        if let Some(witnessed) = self.0.as_mut().filter(|_| is_taken()) {
+            witnessed.paths.count(path);
+        }
     }
 
     pub fn take(&mut self) -> Witnessed {

@@ -10,6 +10,7 @@
 
 use crate::Shortcut;
 use crate::context::Link;
+use crate::fast_paths::FastPath;
 use lanternfall_model::protocol::{Outcome, Reply, ToClient};
 use lanternfall_model::{MS, Map, Micros, Packed, Value};
 
@@ -41,6 +42,7 @@ impl Shortcuts {
                 }
                 _ => continue,
             };
+            link.witness.note_path(FastPath::EarlyAnswer);
             link.counters.shortcuts_sent += 1;
             link.send_to_client(client, &ToClient::Shortcut { shard, seq, within_ms, result, version });
         }

@@ -12,6 +12,7 @@ use super::callers::may_include;
 use super::want::{Asker, CallId, Keeps, Need, PassesStart, Want};
 use super::{Key, writes};
 use crate::context::Context;
+use crate::fast_paths::FastPath;
 use crate::ledger::Footprint;
 use crate::owner::Owner;
 use crate::owner::letters::words::Word;
@@ -110,6 +111,7 @@ impl Owner {
         cx: &mut Context,
     ) -> Want {
         let since_unix_ms = handler.knocking().map_or(cx.link.unix_ms, |earlier| earlier.since_unix_ms);
+        cx.link.witness.note_path(FastPath::Knock);
         let stage = Stage::Asked(send(&knock, cx));
         let waits_its_turn = !is_caught && call.as_ref().is_some_and(|(_, ms)| handler.waits_its_turn((*ms).into()));
         let knocking = Knocking { knock, stage, since_unix_ms, made: cx.link.now, waits_its_turn, word: None };

@@ -85,6 +85,13 @@ impl Owner {
             && !(matches!(job.op, Op::Delete) && self.has_runaway(&job.object))
     }
 
+    /// Of a request that need not wait: whether it is a write to an object that others hold.
+    pub(in crate::owner) fn passes_holders(&self, job: &Job) -> bool {
+        matches!(job.op, Op::Write(_))
+            && job.callers().is_none()
+            && self.gate_at(&job.object).is_some_and(|(_, gate)| !gate.holders.is_empty())
+    }
+
     fn has_runaway(&self, id: &Name) -> bool {
         let refused_ms = self.gate_at(id).and_then(|(_, gate)| gate.holders.iter().next()?.refused_delete_ms);
         refused_ms.is_some_and(|ms| ms + SPARED_MS <= self.books.now_ms)

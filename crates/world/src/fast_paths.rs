@@ -1,0 +1,62 @@
+//! The shortcuts that an owner takes when it can, which a simulator counts. A path that no seed takes has not been tested.
+
+use std::fmt;
+
+#[derive(Clone, Copy, Debug)]
+pub enum FastPath {
+    Sale,
+    PlainSale,
+    WidenedSale,
+    LapsedSale,
+    Foresight,
+    PassingTurn,
+    PassingWrite,
+    DeclaredLetter,
+    Sharing,
+    Knock,
+    EarlyAnswer,
+    OutdatedDraft,
+    Rehearsal,
+    ReplicaHit,
+    Prefetch,
+}
+
+/// In the order of the variants.
+const NAMES: [&str; FastPath::Prefetch as usize + 1] = [
+    "sales",
+    "sales committed as one row",
+    "sales widened",
+    "sales lapsed",
+    "other foreseen trades",
+    "turns that passed",
+    "writes that passed",
+    "declared letters",
+    "sharers",
+    "knocks",
+    "early answers",
+    "drafts run again",
+    "rehearsals",
+    "replica hits",
+    "prefetches",
+];
+
+/// How often each path was taken.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FastPaths([u64; NAMES.len()]);
+
+impl FastPaths {
+    #[inline]
+    pub(crate) fn count(&mut self, path: FastPath) {
+        self.0[path as usize] += 1;
+    }
+
+    pub fn add(&mut self, other: &FastPaths) {
+        self.0.iter_mut().zip(other.0).for_each(|(own, other)| *own += other);
+    }
+}
+
+impl fmt::Display for FastPaths {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&Vec::from_iter(self.0.iter().zip(NAMES).map(|(count, name)| format!("{count} {name}"))).join(", "))
+    }
+}
