@@ -8,6 +8,11 @@ pub fn spread(rng: &mut Rng, low: u64, high: u64) -> u64 {
     rng.u64(floor..=high.min(2 * floor))
 }
 
+/// A position below `count`. With a `skew` of 1 all are alike, and with 4 the first of 16 is drawn half of the time.
+pub fn skewed(rng: &mut Rng, count: usize, skew: i32) -> usize {
+    (rng.f64().powi(skew) * count as f64) as usize
+}
+
 /// Weighted choices, with weights that differ from seed to seed.
 pub struct Mix<T>(Vec<T>);
 

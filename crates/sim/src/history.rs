@@ -6,8 +6,8 @@ use crate::cluster::{ClientIndex, Cluster, RequestId, true_time_of};
 use crate::faults::Victim;
 use crate::scenario::Scenario;
 use crate::workload::{
-    Action, Bound, CLIENT_TIMEOUT_MS, Handler, LANE_SUPPLY, Part, Plan, SECRET, Tag, fair, guild, racket, registry,
-    smithy,
+    Action, Bound, CLIENT_TIMEOUT_MS, Handler, LANE_SUPPLY, Part, Plan, SECRET, Tag, bazaar, fair, guild, racket,
+    registry, smithy,
 };
 use lanternfall_client::session;
 use lanternfall_model::backup::{Object, Row};
@@ -164,7 +164,7 @@ impl Plan {
     /// The rows of the objects on which steps leave traces.
     pub fn traced_rows<'a>(&'a self, backup: &'a Taken) -> impl Iterator<Item = &'a Row> {
         let has_own_checker = |id: &Name| {
-            [registry::ID_END, fair::ID_END, smithy::ID_END, racket::ID_END, guild::ID_END]
+            [registry::ID_END, fair::ID_END, smithy::ID_END, racket::ID_END, guild::ID_END, bazaar::ID_END]
                 .iter()
                 .any(|end| id.ends_with(end))
         };

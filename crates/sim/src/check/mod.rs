@@ -35,6 +35,7 @@ mod once;
 mod order;
 pub mod phase;
 pub mod progress;
+pub mod purchases;
 mod readers;
 mod refusals;
 mod rollbacks;
