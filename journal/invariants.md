@@ -19,7 +19,7 @@ A node may have 400 rows checked for each step, on average. A larger world is ch
 | Seeds | CPU time without | With | Digest |
 |---|---|---|---|
 | 1 to 100 | 151 s | 200 s | The same |
-| 1 to 200, with bazaars | 369 s | 422 s | The same |
+| 1 to 200, with [bazaars](fast-paths-in-seeds.md) | 369 s | 422 s | The same |
 
 Each is one run of the debug build on a busy machine, so the cost is known only to lie around a quarter.
 
