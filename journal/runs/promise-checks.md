@@ -605,6 +605,8 @@ Seed 7401 ran on main shortly before 7a6b0e01, and seed 7402 on that commit with
 | `far` | 7402 | 37 errors and 44 delays among 9,266 bystanders, three retries after the healing, and a slow send. Those that were shown look like bug 3302's, and were not traced. |
 | `grid` | 7402 | 14 slow bystanders. The 119 hangs were requests that were open when the load stopped, which the recorder timed wrongly. |
 | `rivals-cuts` | 7402 | Delays and timeouts. Two hubs gave up after 150 tries of at most 300 ms, though their calls back had run. A calm peek took 283 ms. Two checks missed their doctored records. |
+| `rivals-cuts` | 7403 | On a calmer host, with the same build. It met the wrong check again, and its record passes the mended one. |
+| `near` | 7403 | With the same build. Of 10,453 bystanders, 275 were slow and two had to try again. They were not traced. |
 | `down` | 7402 | The first run ended before its backup did. In the second the recorder stalled for most of the time, and gave up on 12 pushes after 90 s. That broke three checks of exactness. Each cell's surplus is exactly its number of such pushes. |
 
 `rivals-far`, `rivals-lone` and the long parts were not run.
