@@ -654,3 +654,7 @@ A second reader accepts all three. Every key that the engine adds from a value g
 So 13 handlers ran with a real clock on lists of 1,000 and 3,500 colliding strings, which they made into keys and then searched, listed, cloned, saved or returned. The most that went uncharged was 10 ms beside 50 ms, and 7 ms with ordinary strings.
 The longest slice took 6 ms. A table of 3,300 such constants took 16 ms in a handler, which was charged 14 ms in slices of about 1 ms. At the top level it loads in one slice of 15 ms, which a deploy's clock counts against its limit of 3 ms.
 A client's list of them now costs an honest script up to 17 ms if that makes them keys, where it used to get `limit` after 6 ms.
+
+A second reader accepts these four. The first is an allowance, but only for what the manual of 0.3.0 says. The others mend the recorder, and judge the same requests by the same limits.
+
+The C library's test of an unpolled watch now waits a second before it polls. Once, the last emit came after polling had begun, and counted against the 4 MiB that are kept. The bound is unchanged.

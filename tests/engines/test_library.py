@@ -231,6 +231,8 @@ class TheLibrary(unittest.TestCase):
                 list(library.drain())
                 for _ in range(400):
                     self.assertEqual(sender.ask("POST", f"{hall}/events/shout", '{"args": 50000}')[0], 200)
+                # The last emit may come after its answer, and must come while nothing polls.
+                time.sleep(1)
                 lines = list(library.drain(2000))
                 kept = sum(len(line["data"]["data"]) for line in lines if line["event"] == "emit")
                 self.assertTrue(3 << 20 < kept <= most, kept)
