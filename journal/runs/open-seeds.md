@@ -279,3 +279,11 @@ Meanwhile an object on the node that had just taken a shard over kept trading wi
 
 Seed 7100143 failed `isolation` on 5e604b55, 555e1dc4 and e5706467, with a handler that took 1,037 ms over two reads of a busy avatar's items. That was [bug 7500](../bugs/7500-transfers-put-off-stale.md), and the seed passes with its fix.
 The first guess, that the turn ran again and again, was wrong. Seed 82008949 was not replayed with the fix.
+
+## With the rebuilt watches and both series of speed patches
+
+| Build | Seeds | Failed |
+|---|---|---|
+| 74ca2673 | From 7600000, stopped uncounted after 65 minutes of CPU | 0 |
+| e5706467 | 1,600, from 7610000 | 0 |
+| 71c487d1 with the fix of bug 7500 | 2,200, from 7620000 | 1: seed 7621111, `gallery`, which is open as [bug 7501](../bugs/7501-a-cut-off-node-repeats-its-window.md) |

@@ -1,0 +1,11 @@
+# Bug 7501: a node that is cut off repeats its window of subscriptions at every reset
+
+**Open.** It costs frames and CPU, and gives no wrong answer.
+
+**How it showed.** Seed 7621111 fails `gallery` on e5706467, and with the same digest after bug 7500's fix. A node with 1,440 watches was cut off for 1.5 s, and asked 12,108 questions where 11,815 are allowed.
+
+**Cause.** This seed reports a reset 55 ms after each lost frame. A reset makes every unanswered subscription count as lost, and `resend_pins` then sends the whole window again. That is lost too, which brings the next reset.
+The trace shows a round about every 60 ms, until the node steps down after 480 ms. Seven such rounds and the subscriptions after healing fit the count, but the trace does not list what a lost frame held.
+A round is no larger than the window, `due_per_step`, and nothing but `RESET_INTERVAL` paces the rounds.
+
+**A likely fix, not tried.** After a loss, ask for one pin, and open the shard's window again when its first view has come.
