@@ -80,7 +80,6 @@ One page for each design decision: the problem, the options with their numbers, 
 - [The client on the grid](client-on-the-grid.md), and [when it resends](client-resends.md)
 - [The TypeScript client](typescript-client.md), and one list of cases for all clients
 - [Clients for game engines](engine-clients.md): one C library over the Rust client
-- [The TypeScript client](typescript-client.md), and one list of cases for all clients
 - [Batches over HTTP](batches.md), and one Python client for threads and asyncio
 
 ## Load and speed
