@@ -624,3 +624,14 @@ Seed 7401 ran on main shortly before 7a6b0e01, and seed 7402 on that commit with
 | One, two, three and all four nodes started on copies of their folders, together and in a hasty roll | The cluster came up each time, with every write |
 
 The generation counter, the tokens beyond a cut and the C library were only read. Hosts files, renewals and feeds' cursors were neither read nor tried.
+
+## 62df2895, on a quiet machine
+
+This has the cures for 0.4.0, the rebuilt watches and both series of speed patches, in the `quick` build. Each part of the history check had eight cores and the new seed 81127.
+
+| Check | Result |
+|---|---|
+| The history check | 12 of its 13 parts held. In `far`, 5 of 11,232 bystanders had to try again, and 7 were slow, the slowest shown by 0.8 s. They were not traced. b9587499 fails the same two checks of that part. |
+| The simulator | 500 seeds from 8112700 held. |
+| A pause with 50,000 watches a node | No write failed, and nodes were back at 0.03 of a core 30 s later. |
+| 200,000 idle watches a node | 0.03 of a core, also after a pause |
