@@ -658,3 +658,6 @@ A client's list of them now costs an honest script up to 17 ms if that makes the
 A second reader accepts these four. The first is an allowance, but only for what the manual of 0.3.0 says. The others mend the recorder, and judge the same requests by the same limits.
 
 The C library's test of an unpolled watch now waits a second before it polls. Once, the last emit came after polling had begun, and counted against the 4 MiB that are kept. The bound is unchanged.
+
+The command line's test of a lost answer required a rotation's second try to meet a 401. Once, the command succeeded instead. The likely cause is that the try came before the node had ended the old token, and got the rotation's real outcome, which is right too.
+Its proxy now hangs up only once the node refuses that token. The test asks for the same outcome. No second reader has judged this.

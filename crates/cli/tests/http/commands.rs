@@ -56,26 +56,38 @@ fn a_command_that_cannot_print_does_all_its_work_and_says_so() {
     Visitor::holding(&cluster, 1, &saved).get("/v1/whoami");
 }
 
-/// Passes each request on to node 1, waits for its answer, and hangs up. Returns its URL.
-fn answer_losing_proxy(cluster: &Cluster) -> String {
+/// Passes each request on to node 1, waits for its answer, and hangs up. After a `POST` it first calls `settle`. Returns its URL.
+fn answer_losing_proxy(cluster: &Cluster, settle: impl Fn() + Send + 'static) -> String {
     let (listener, node) = (TcpListener::bind("127.0.0.1:0").unwrap(), cluster.node(1).http.replace("http://", ""));
     let url = format!("http://{}", listener.local_addr().unwrap());
     thread::spawn(move || {
         for caller in listener.incoming().map(Result::unwrap) {
-            let mut upstream = TcpStream::connect(&node).unwrap();
+            let (mut upstream, mut method) = (TcpStream::connect(&node).unwrap(), [0; 4]);
+            let is_post = caller.peek(&mut method).is_ok() && &method == b"POST";
             let (mut from, mut to) = (caller.try_clone().unwrap(), upstream.try_clone().unwrap());
             thread::spawn(move || std::io::copy(&mut from, &mut to));
             upstream.read_exact(&mut [0]).unwrap();
+            if is_post {
+                settle();
+            }
             caller.shutdown(Shutdown::Both).unwrap();
         }
     });
     url
 }
 
+/// Waits until the node at this URL refuses the token.
+fn await_refusal(node: &str, token: &str) {
+    crate::cluster::wait_for("the token to end", || {
+        let answer = ureq::get(format!("{node}/v1/whoami")).header("authorization", format!("Bearer {token}"));
+        matches!(answer.config().proxy(None).build().call(), Err(ureq::Error::StatusCode(401))).then_some(())
+    });
+}
+
 #[test]
 fn a_change_whose_answer_is_lost_is_in_doubt_or_gets_its_real_outcome() {
     let cluster = world::start();
-    let (proxy, node) = (answer_losing_proxy(&cluster), cluster.node(1).http.clone());
+    let (proxy, node) = (answer_losing_proxy(&cluster, || ()), cluster.node(1).http.clone());
     let through = |urls: &[&str], line: &str| {
         let nodes = Vec::from_iter(urls.iter().map(|http| json!({ "id": 1, "http": http, "address": "" })));
         let file = json!({ "token": cluster.file.token, "nodes": nodes });
@@ -108,7 +120,10 @@ fn a_change_whose_answer_is_lost_is_in_doubt_or_gets_its_real_outcome() {
     assert_eq!(through(&[&proxy], "token list"), (1, "refused".into()));
     let kept = world::token(&cluster, "game", "south");
     assert_eq!((through(&[&proxy], &format!("token revoke {kept}")), is_live(&kept)), ((1, "refused".into()), true));
-    // The second try gets 401, because the first has applied.
+    // The second try gets 401, because the first has applied. A rotation is answered before the old token has ended
+    // everywhere, so this proxy hangs up only then.
+    let (url, token) = (node.clone(), cluster.file.token.clone());
+    let proxy = answer_losing_proxy(&cluster, move || await_refusal(&url, &token));
     assert_eq!(through(&[&proxy, &node], "token rotate 0000000000000000"), in_doubt);
     assert!(!is_live(&cluster.file.token));
     // As if a balancer had repeated it.
