@@ -25,6 +25,7 @@ impl Ledger {
         let mut recount = Ledger {
             objects: self.objects.clone(),
             kinds: self.kinds.clone(),
+            scripts: self.scripts.clone(),
             plans: self.plans.clone(),
             sensors: self.sensors.clone(),
             stores: self.stores.clone(),
@@ -45,8 +46,8 @@ impl Ledger {
             let subject = |(creator, size): &(&Name, &usize)| format!("{size} bytes for the {what} of {creator}");
             findings.compare("a creator's sizes equal a recount", rows(kept), rows(counted), subject);
         }
-        let [kept, counted] =
-            [self.totals, recount.totals].map(|it| [it.bytes, it.timers, it.waiting_deliveries, it.failed_deliveries]);
+        let [kept, counted] = [self.totals, recount.totals]
+            .map(|it| [it.bytes, it.code_bytes, it.timers, it.waiting_deliveries, it.failed_deliveries]);
         invariant!(findings, "the totals equal a recount", kept == counted, "{kept:?}, in place of {counted:?}");
         let (kept, counted) = (&self.refused_senders, &recount.refused_senders);
         findings.compare("refused sends equal a recount", kept, counted, |row| format!("{row:?}"));
@@ -62,6 +63,8 @@ impl Ledger {
             used.keys += 1;
             used.bytes += outcome_bytes(&key.outcome);
         }
+        let (kept, counted) = (self.key_use.sums(), self.key_use.recount());
+        invariant!(findings, "the keys' sums equal a recount", kept == counted, "{kept:?}, in place of {counted:?}");
         let row = |(holder, used): (&u64, &KeyUse)| (*holder, used.keys, used.bytes);
         let (kept, counted) = (self.key_use.iter().map(row), recount.iter().map(row));
         findings.compare("a holder's keys equal a recount", kept, counted, |(holder, keys, bytes)| {

@@ -32,7 +32,7 @@ impl Ledger {
         let rows = self.objects.len() + self.handlers.len() + self.outbox.len() + self.keys.len();
         if slice == 0 {
             self.forget_sizes();
-            self.key_use.clear();
+            self.key_use = Default::default();
         }
         match slice.checked_sub(PARTS) {
             None => self.keep_own(slice),
@@ -76,8 +76,7 @@ impl Ledger {
 
     fn count_own(&mut self, part: usize) -> Option<()> {
         for (_, key) in self.keys.iter_part(part) {
-            let used = self.key_use.entry(key.holder).or_default();
-            (used.keys, used.bytes) = (used.keys + 1, used.bytes + outcome_bytes(&key.outcome));
+            self.key_use.add(key.holder, outcome_bytes(&key.outcome));
         }
         self.count_sizes_in(part)
     }

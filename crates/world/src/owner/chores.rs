@@ -124,6 +124,7 @@ impl Owner {
         self.sweep_lines(cx);
         self.sweep_offers(cx);
         self.advance_upgrades(cx);
+        self.let_queues_sleep();
         self.tidy_lanes();
         self.tidy_refused();
         self.wake_withheld();

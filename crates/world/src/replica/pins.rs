@@ -2,7 +2,9 @@
 //!
 //! A start, a failover or a reset can leave all of a node's pins with no subscription at once. So each shard's pins wait in
 //! a set, and only a window of them is asked for at a time. The shards share the node's window equally, so a silent one
-//! holds up no other. A pin that has had its first view costs nothing until its shard's cover ends.
+//! holds up no other. After a loss a shard's window is one pin wide, until a view comes from it.
+//!
+//! A pin that has had its first view costs nothing until its shard's cover ends.
 
 use super::{Replica, Replicas};
 use crate::Pace;
@@ -32,9 +34,10 @@ pub struct Pin {
 struct ShardPins {
     /// The newest goes first, so a new watch does not wait for the backlog of a failover.
     waiting: IndexSet<Name, Seeded>,
-    /// Each with the shard that was asked.
-    asked: IndexMap<Name, (ShardId, Sent), Seeded>,
+    asked: IndexMap<Name, Sent, Seeded>,
     covered: IndexSet<Name, Seeded>,
+    /// What it asked for last was lost, and a whole window might be lost again.
+    is_narrowed: bool,
 }
 
 #[derive(Default)]
@@ -74,7 +77,9 @@ impl Pins {
 
     /// The replica has had a first view from this shard. A pin that waits may want a faster pace, so it keeps its turn.
     pub fn note_covered(&mut self, id: &Name, pin: &mut Pin, shard: ShardId) {
+        self.may_ask = true;
         let before = self.of_shard(pin.shard);
+        before.is_narrowed = false;
         if before.asked.swap_remove(id).is_some() || before.covered.swap_remove(id) {
             self.cover(id.clone(), pin, shard);
         }
@@ -175,7 +180,8 @@ impl Replicas {
         let share_of = |total: usize| total.div_ceil(busy.len().max(1));
         let (window, step_share) = (share_of(link.capacities.due_per_step), share_of(PINS_PER_STEP));
         for shard in Vec::from_iter(busy.iter().copied()) {
-            let ShardPins { waiting, asked, .. } = self.pins.of_shard(shard);
+            let ShardPins { waiting, asked, is_narrowed, .. } = self.pins.of_shard(shard);
+            let window = if *is_narrowed { 1 } else { window };
             let count = step_share.min(window.saturating_sub(asked.len()));
             let ids = Vec::from_iter(std::iter::from_fn(|| waiting.pop()).take(count));
             self.pins.may_ask |= !ids.is_empty();
@@ -187,11 +193,17 @@ impl Replicas {
     /// For a pin that has been taken out of its set.
     fn subscribe_pin(&mut self, id: Name, link: &mut Link) {
         let replica = self.table.get_mut(&id).expect("a pinned replica never lapses");
-        replica.subscribe(&id, replica.pin.expect("it is pinned").pace, &mut self.upstream, link);
+        let (pin, to) = (replica.pin.as_mut().expect("it is pinned"), link.routes.shard_of(&id));
+        // A silent half of a split must not fill the other half's window.
+        if std::mem::replace(&mut pin.shard, to) != to {
+            self.pins.of_busy_shard(to).waiting.insert(id);
+            return;
+        }
+        let pace = pin.pace;
+        replica.subscribe(&id, pace, &mut self.upstream, link);
         let pin = replica.pin.as_mut().expect("it is pinned");
         if let Some(sent) = replica.asked {
-            let to = link.routes.shard_of(&id);
-            self.pins.of_shard(pin.shard).asked.insert(id, (to, sent));
+            self.pins.of_shard(to).asked.insert(id, sent);
         } else {
             self.pins.cover(id, pin, replica.source.expect("a subscription that stands has a source").shard);
         }
@@ -208,13 +220,16 @@ impl Replicas {
         }
     }
 
-    /// Repeats those subscriptions within the windows that were lost.
+    /// Has those subscriptions within the windows that were lost wait again.
     pub(super) fn resend_pins(&mut self, link: &mut Link) {
-        let mut lost = Vec::new();
         for shard in &self.pins.busy {
-            let asked = &mut self.pins.by_shard.get_mut(shard).expect("a busy shard has had pins").asked;
-            lost.extend(asked.extract_if(.., |_, (to, sent)| link.is_lost(*to, *sent)).map(|(id, _)| id));
+            let pins = self.pins.by_shard.get_mut(shard).expect("a busy shard has had pins");
+            let before = pins.waiting.len();
+            pins.waiting.extend(pins.asked.extract_if(.., |_, sent| link.is_lost(*shard, *sent)).map(|(id, _)| id));
+            if pins.waiting.len() > before {
+                pins.is_narrowed = true;
+                self.pins.may_ask = true;
+            }
         }
-        lost.into_iter().for_each(|id| self.subscribe_pin(id, link));
     }
 }

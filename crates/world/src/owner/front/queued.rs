@@ -90,7 +90,7 @@ impl Owner {
     pub(in crate::owner) fn report_queued_letters(&mut self, cx: &mut Context) {
         (self.front.reports.last, self.memory.waiting.has_urgent_word) = (cx.link.now, false);
         let late = cx.link.now.saturating_sub(INTERVAL);
-        let queued = self.schedule.queues.all.iter().flat_map(|queue| queue.requests_if_late(late));
+        let queued = self.schedule.queues.awake().flat_map(|queue| queue.requests_if_late(late));
         let mut words = Vec::from_iter(queued.map(|job| (self.who(&InLine::Request(job)), Queued::default())));
         let waiters = self.waiters();
         let mut moved = self.pass_words_on(&waiters, &mut words);

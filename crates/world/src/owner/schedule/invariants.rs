@@ -3,7 +3,7 @@
 use crate::invariants::{Findings, invariant};
 use crate::owner::schedule::lanes::{Bar, LaneId, Lanes};
 use crate::owner::schedule::lines::Line;
-use crate::owner::schedule::queue::{Queues, Work};
+use crate::owner::schedule::queue::{Queues, Wakefulness, Work};
 use crate::request::Job;
 use lanternfall_model::Name;
 use lanternfall_script::Ticket;
@@ -24,6 +24,8 @@ impl Queues {
         for queue in &self.all {
             let (has_turn, creator) = (queue.is_listed || queue.next(false).is_none(), &queue.creator);
             invariant!(findings, "a queue with work has a turn coming", has_turn, "the queue of {creator}");
+            let is_seen = queue.wakefulness != Wakefulness::Asleep || queue.is_idle();
+            invariant!(findings, "a queue that sleeps is idle", is_seen, "the queue of {creator}");
             let charges = self.lines.values().filter_map(|parked| Some(&parked.bytes.as_ref()?.1));
             let is_right = queue.parked_bytes.consists_of(charges);
             invariant!(findings, "parked bytes are those of the lines", is_right, "the queue of {creator}");
