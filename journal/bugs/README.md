@@ -606,4 +606,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [7400](7400-a-batch-turns-round-in-an-outage.md) | A batch's calls ran in reverse after a second with no owner | Fixed |
 | [7401](7401-anothers-resend-reorders-overlapping-calls.md) | The resend of one call can reorder a client's other calls | Open |
 | [7500](7500-transfers-put-off-stale.md) | Transfers put off the `stale` of a read whose bound could not be met | Fixed |
-| [7501](7501-a-cut-off-node-repeats-its-window.md) | A node that is cut off repeats its window of subscriptions at every reset | Open |
+| [7501](7501-a-cut-off-node-repeats-its-window.md) | A node that is cut off repeats its window of subscriptions at every reset | Fixed |

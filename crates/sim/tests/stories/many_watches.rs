@@ -79,6 +79,32 @@ fn a_new_owners_subscriptions_go_a_window_at_a_time() {
 }
 
 #[test]
+fn subscriptions_that_are_lost_again_and_again_go_one_at_a_time() {
+    let mut cluster = world();
+    let fans = fans(&mut cluster, 20, 60_000);
+    let asked = Rc::new(Cell::new(0));
+    let counted = asked.clone();
+    cluster.steer(move |message| match message {
+        PeerMessage::Subscribe(subscribe) => {
+            counted.set(counted.get() + subscribe.changes.len());
+            Fate::Drop
+        }
+        _ => Fate::Pass,
+    });
+    cluster.crash(1, Crash::Kill);
+    cluster.run_for(3 * SECOND);
+    assert!((1_200..2_400).contains(&asked.get()), "{} questions for 1,200 watches", asked.get());
+    cluster.stop_intercepting();
+    cluster.run_for(2 * SECOND);
+    let seen = counts(&mut cluster, &fans[0])[0];
+    let stage = cluster.id_on(3, "stage");
+    cluster.call(&format!("{stage}:0-0"), lanternfall_model::protocol::Op::Delete).unwrap();
+    cluster.create(&format!("{stage}:0-0"), None, json!({}), &[]).unwrap();
+    cluster.run_for(SECOND);
+    assert_eq!(counts(&mut cluster, &fans[0])[0], seen + 1);
+}
+
+#[test]
 fn a_watch_is_told_of_a_loss_whenever_its_bound_runs_out() {
     let mut cluster = world();
     cluster.deploy("fan", FAN).unwrap();
