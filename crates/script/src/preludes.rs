@@ -42,8 +42,8 @@ impl Preludes {
     }
 
     #[inline]
-    pub fn of(&self, handler: &Name) -> Option<&Prelude> {
+    pub fn of(&mut self, handler: &Name) -> Option<&mut Prelude> {
         let at = self.handlers.binary_search_by_key(&handler, |(name, _)| name).ok()?;
-        Some(&self.found[self.handlers[at].1])
+        Some(&mut self.found[self.handlers[at].1])
     }
 }

@@ -105,3 +105,51 @@ fn every_comparison_takes_the_branch_that_a_run_takes() {
     }
     assert!(foreseen > 1_000, "{foreseen}");
 }
+
+#[test]
+fn what_is_remembered_of_one_event_misleads_no_other() {
+    let bodies = [
+        SALE,
+        "if event.avatar == nil or not self.state.open then return end
+         world.trade({ with = event.avatar, take = { coins = self.state.prices[event.args] }, give = { [event.args] = 1 } })",
+        "world.trade({ with = event.avatar, take = event.offer.give, give = event.offer.want })",
+        "world.trade({ with = event.avatar, take = { coins = if event.offer then 1 else 2 } })",
+        "world.trade({ with = event.avatar, take = { coins = self.state.prices[event.avatar] or 9 } })",
+        "local who = event.avatar
+         world.trade({ with = who, take = { coins = if who == 'ada' then 1 else 2 } })",
+        "world.trade({ with = event.avatar, take = { coins = if self.id == 'r:a' then 1 else 2 } })",
+        "world.trade({ with = event.avatar or 'bank', give = { [event.args] = 1 } }, { timeout_ms = self.state.price })",
+        "world.trade({ with = 'ada', give = { coins = 1 } })",
+    ];
+    let mut random = fastrand::Rng::with_seed(1);
+    for body in bodies {
+        let (mut rig, mut fresh, mut foreseen) = (stall(body), stall(body), 0);
+        for _ in 0..300 {
+            let (one, pick) = (random.u64(1..3), random.usize(..2));
+            match random.u8(..8) {
+                0 => rig.event.avatar = [Some("ada".into()), Some("bo".into()), None][random.usize(..3)].clone(),
+                1 => rig.event.args = packed(json!(["pear", "ada"][pick])),
+                2 => {
+                    rig.event.offer =
+                        Some(Offer::new(Items::of([("coins", one)]), Items::of([("pear", 2 - pick as u64)])))
+                }
+                3 => rig.event.offer = None,
+                4 => rig.event.object = ["r:a", "r:b"][pick].into(),
+                5 => {
+                    let prices = json!({ "pear": 4, "ada": random.u8(1..3) });
+                    rig.host.state = packed(json!({ "price": one, "open": pick == 0, "prices": prices }));
+                }
+                _ => {}
+            }
+            let (event, state) = (&rig.event, &rig.host.state);
+            let (remembering, _) = rig.engine.first_trade(&rig.script, &"".into(), event, state, &mut |it| it.into());
+            let (first_time, _) =
+                fresh.engine.first_trade(&fresh.script, &"".into(), event, state, &mut |it| it.into());
+            assert_eq!(format!("{remembering:?}"), format!("{first_time:?}"), "{body}");
+            if first_time.is_some() {
+                (fresh, foreseen) = (stall(body), foreseen + 1);
+            }
+        }
+        assert!(foreseen > 20, "{foreseen}: {body}");
+    }
+}
