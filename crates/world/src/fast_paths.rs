@@ -6,6 +6,8 @@ use std::fmt;
 pub enum FastPath {
     Sale,
     PlainSale,
+    ActingSale,
+    MixedSale,
     WidenedSale,
     LapsedSale,
     Foresight,
@@ -25,6 +27,8 @@ pub enum FastPath {
 const NAMES: [&str; FastPath::Prefetch as usize + 1] = [
     "sales",
     "sales committed as one row",
+    "calls that kept a sale",
+    "sales of several kinds or none",
     "sales widened",
     "sales lapsed",
     "other foreseen trades",

@@ -2,12 +2,12 @@
 //!
 //! A purchase that was answered is booked once, within its offer, and one that was refused is not booked. One client's
 //! purchases for one buyer are booked in order. Each count has all its answered events, and no two answers show one value.
-//! The parts of a large state that no request changes stay as they were.
+//! The parts of a large state that no request changes stay as they were. A purchase's bag and its send go with its fruit.
 
 use super::Verdict;
 use crate::backups::Taken;
 use crate::cluster::Cluster;
-use crate::workload::bazaar::{Asked, Bazaar, Errand, OFFERED_PENCE, Stall};
+use crate::workload::bazaar::{Asked, BAGS, Bazaar, Errand, OFFERED_PENCE, Stall};
 use lanternfall_model::protocol::{Outcome, Reply};
 use lanternfall_model::{Code, Items, Micros, Name};
 use serde_json::Value as Json;
@@ -90,7 +90,25 @@ impl Census {
             let left = self.0[&buyer.id].1.count(b"pence");
             require!(left + spent == buyer.pence, "{} has spent {spent} of {}, and has {left}", buyer.id, buyer.pence);
         }
+        self.check_extras(bazaar, by == Micros::MAX)?;
         self.check_warden(bazaar, &requests)
+    }
+
+    /// A send may still be on its way, unless the world `is_at_rest`.
+    fn check_extras(&self, bazaar: &Bazaar, is_at_rest: bool) -> Verdict {
+        let field = |id: &Name, name: &str| self.0[id].0[name].as_u64().unwrap_or(0);
+        let (mut given, mut sent) = (0, 0);
+        for Stall { id, .. } in &bazaar.stalls {
+            let (bags, left) = (field(id, "bags"), self.0[id].1.count(b"bag"));
+            require!(bags + left == BAGS, "{id} has given {bags} bags, and has {left}");
+            given += bags;
+            sent += field(id, "notes");
+        }
+        let got: u64 = bazaar.buyers.iter().map(|buyer| self.0[&buyer.id].1.count(b"bag")).sum();
+        require!(got == given, "the buyers have {got} of {given} bags");
+        let heard = field(&bazaar.warden, "notes");
+        require!(heard == sent || (heard < sent && !is_at_rest), "the warden has {heard} of {sent} notes");
+        Ok(())
     }
 
     /// Adds what each buyer has paid to `spent`.

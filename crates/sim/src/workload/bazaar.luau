@@ -6,10 +6,21 @@ local stall = {}
 
 function stall.buy(self: Self, event: AvatarEvent): string
     local state, how = self.state, event.args.how
-    world.trade({ with = event.avatar, take = { pence = state.price }, give = { [FRUIT] = 1 } })
+    if how == "bag" then
+        world.trade({ with = event.avatar, take = { pence = state.price }, give = { [FRUIT] = 1, bag = 1 } })
+    else
+        world.trade({ with = event.avatar, take = { pence = state.price }, give = { [FRUIT] = 1 } })
+    end
     state.book ..= `{event.args.number}:{state.price} `
-    if how == "emit" then
+    if how == "bag" then
+        state.bags += 1
+    elseif how == "emit" then
         world.emit("sold", {})
+    elseif how == "note" or how == "note and fail" then
+        world.send(state.warden, "note")
+        world.after(1, "_tidy")
+        assert(how == "note", "no bag")
+        state.notes += 1
     elseif how == "sleep" then
         world.sleep(20)
     elseif how == "fail" then
@@ -17,6 +28,8 @@ function stall.buy(self: Self, event: AvatarEvent): string
     end
     return FRUIT
 end
+
+function stall._tidy() end
 
 -- Ends in one turn, so it may pass a holder.
 function stall.visit(self: Self): number

@@ -17,7 +17,9 @@ use std::{cell::RefCell, rc::Rc};
 pub const ID_END: &str = "-bazaar";
 /// What each purchase offers. Some prices are higher.
 pub const OFFERED_PENCE: u64 = 8;
-const WAYS: [&str; 12] = ["", "", "", "", "", "", "", "", "", "emit", "sleep", "fail"];
+const WAYS: [&str; 12] = ["", "", "", "", "", "bag", "bag", "note", "note and fail", "emit", "sleep", "fail"];
+/// What each stall begins with.
+pub const BAGS: u64 = 1_000;
 /// About what one shelf adds to a state.
 const SHELF_BYTES: u64 = 100;
 
@@ -83,16 +85,20 @@ impl Bazaar {
             return Ok(None);
         }
         let bazaar = Bazaar::draw(&mut Rng::with_seed(scenario.seed.rotate_left(29)));
-        let warden = "return { visit = function(self) self.state.visit += 1; return self.state.visit end }";
-        let mut objects = vec![(&bazaar.warden, create_op(Some("warden"), json!({ "visit": 0, "rung": 0 }), &[]))];
+        let warden = "return {
+            visit = function(self) self.state.visit += 1; return self.state.visit end,
+            note = function(self) self.state.notes += 1 end,
+        }";
+        let counts = json!({ "visit": 0, "rung": 0, "notes": 0 });
+        let mut objects = vec![(&bazaar.warden, create_op(Some("warden"), counts, &[]))];
         let mut scripts = vec![("warden", warden.to_owned())];
         for stall @ Stall { id, fruit, stock, .. } in &bazaar.stalls {
             let state = json!({
-                "price": 5, "book": "", "visit": 0, "ring": 0, "audit": 0,
+                "price": 5, "book": "", "visit": 0, "ring": 0, "audit": 0, "bags": 0, "notes": 0,
                 "warden": bazaar.warden, "shelves": stall.shelves(0),
             });
             scripts.push((fruit, include_str!("bazaar.luau").replace("$fruit", fruit)));
-            objects.push((id, create_op(Some(fruit), state, &[(fruit, *stock)])));
+            objects.push((id, create_op(Some(fruit), state, &[(fruit, *stock), ("bag", BAGS)])));
         }
         objects.extend(bazaar.buyers.iter().map(|it| (&it.id, create_op(None, json!({}), &[("pence", it.pence)]))));
         // What the last request left to be saved may fill a small log.

@@ -16,6 +16,10 @@ impl Trades {
         self.reserved.check_invariants(&Vec::from_iter(of_trades.chain(of_sales)), ledger, findings);
         self.sums.check_invariants(ledger, findings);
         self.sales.check_invariants(resumes, findings);
+        let kept = self.by_pair.iter().flat_map(|(pair, numbers)| numbers.iter().map(|number| (*number, pair.clone())));
+        let derived = self.live.iter().flat_map(|(number, trade)| trade.pairs().map(move |pair| (number, pair)));
+        let subject = |(number, (id, party)): &(u64, (Name, Name))| format!("trade {number} of {id} with {party}");
+        findings.compare("handlers' trades are listed by their parties", kept, derived, subject);
         if self.live.len() > 0 {
             self.check_live(findings);
         }
