@@ -89,6 +89,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [The core](core-speed.md), [the engine](engine-speed.md) with [its nursery and stubs](nursery-and-stubs.md), [the event loop](event-loop.md), [HTTP](http-speed.md) and [loading memory ahead](loading-ahead.md)
 - [A request's path through its owner](frame-to-answer.md), and [its instructions](counting-a-request.md)
 - [What a purchase costs its owners](cost-of-a-purchase.md): it waits as one row
+- [Sales for every usual purchase](wider-sales.md): calls after the trade, several kinds, and a prelude that remembers
 - [Budgets of instructions](budgets.md), which keep what has been gained
 - [All that grows in a node](bounds.md), and [what can end a handler](refusals.md)
 - [Flat rows](flat-rows.md), and [the allocator](allocator.md)

@@ -21,7 +21,7 @@ and its trade takes the vote and commits in that turn.
 A sale knows only that case. A refusal, 200 ms without a vote, changed terms, a later call such as `emit`, or a request that must follow it *widens* the sale into an ordinary live trade.
 So there is no second protocol to prove, and the buyer's shard sees no difference. No message or record has changed.
 
-Sales cover one stack for one stack, under the event's own offer. A delivery takes nothing, so it is never a sale. All of `town`'s sales are widened, and gain nothing.
+Sales first covered one stack for one stack, and all of `town`'s were widened. [They now serve every usual purchase.](wider-sales.md) A delivery takes nothing, so it is never a sale.
 
 The first version did not charge for sales, and only made none near a limit. Handlers that came later could then take the same room again, and `status` did not show the sales.
 Now a sale takes the place and the memory of a waiting handler. A trace showed the wait for the vote as time in a queue, and now shows it as a wait for the trade.
