@@ -21,10 +21,11 @@ pub enum FastPath {
     Rehearsal,
     ReplicaHit,
     Prefetch,
+    PlainTurn,
 }
 
 /// In the order of the variants.
-const NAMES: [&str; FastPath::Prefetch as usize + 1] = [
+const NAMES: [&str; FastPath::PlainTurn as usize + 1] = [
     "sales",
     "sales committed as one row",
     "calls that kept a sale",
@@ -42,6 +43,7 @@ const NAMES: [&str; FastPath::Prefetch as usize + 1] = [
     "rehearsals",
     "replica hits",
     "prefetches",
+    "plain turns",
 ];
 
 /// How often each path was taken.

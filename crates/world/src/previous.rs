@@ -77,8 +77,9 @@ pub fn lends_only_within_a_shard(format: Format) -> bool {
 }
 
 /// Format 8 has no `Detail::PatientIfDrawn`.
-pub fn forgets_patience_if_drawn(format: Format) -> bool {
-    format <= PREVIOUS
+#[inline]
+pub fn storable_patience(patience: Patience, format: Format) -> Patience {
+    if format <= PREVIOUS && patience == Patience::IfDrawn { Patience::Never } else { patience }
 }
 
 /// Format 8 has no `Detail::ViewedSpawn`, so a read of a spawn ends its turn, as in version 0.3.0.

@@ -74,7 +74,7 @@ impl HandlerFrame {
             wait.due_ms = wait.due_ms.max(limits::DEFAULT_TIMEOUT_MS.into());
         }
         // The clock stands still during a restore, so this keeps the handler until the world is whole.
-        if let Some(left_ms) = progress.deadline_ms() {
+        if let Some(left_ms) = &mut progress.terms.due_ms {
             *left_ms = 1.max(*left_ms);
         }
         let mut bytes = match ledger.objects.get(&event.object) {

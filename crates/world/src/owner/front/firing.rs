@@ -3,9 +3,9 @@
 //! `triggers` says whether the work still applies, and gives its event. In between, `cast` finds the code that is to run it.
 
 use crate::context::Context;
-use crate::ledger::{Lane, Object, Start, is_start_timer};
+use crate::ledger::{Lane, Object, Progress, Start, is_start_timer};
 use crate::owner::Owner;
-use crate::owner::running::handlers::Handler;
+use crate::owner::running::turn::Turn;
 use crate::owner::schedule::queue::Work;
 use crate::request::{Caller, Job};
 use lanternfall_model::Name;
@@ -21,7 +21,7 @@ struct Cast {
 }
 
 impl Owner {
-    pub(super) fn fire(&mut self, work: Work, cx: &mut Context) -> Option<Handler> {
+    pub(super) fn fire(&mut self, work: Work, cx: &mut Context) -> Option<Turn> {
         match work {
             Work::Request(_) => unreachable!("a request is no trigger"),
             Work::Timer { object, .. } | Work::Watch { object, .. } if self.books.is_closing(&object) => None,
@@ -86,14 +86,14 @@ impl Owner {
         None
     }
 
-    fn triggered(&mut self, event: Invocation, Cast { life, kind, script }: Cast, is_init: bool) -> Handler {
+    fn triggered(&mut self, event: Invocation, Cast { life, kind, script }: Cast, is_init: bool) -> Turn {
         let start = Start { event, life, kind, script: script.hash, origin: None, depth: 0, is_init };
         self.timer_began(&start);
-        Handler::new(start, script, true)
+        Turn { is_detached: true, ..Turn::new(start, script, Progress::default()) }
     }
 
     /// It may have been replaced or cancelled since it was queued.
-    fn fire_timer(&mut self, id: Name, name: Name, due_ms: u64, cx: &mut Context) -> Option<Handler> {
+    fn fire_timer(&mut self, id: Name, name: Name, due_ms: u64, cx: &mut Context) -> Option<Turn> {
         let timer = self.books.timer(&id, &name).filter(|timer| timer.due_ms == due_ms)?.clone();
         let is_start = is_start_timer(&name);
         if !is_start && (self.triggers.order.is_held(&id) || self.retry_ahead_of_timer(&id, &name).is_some()) {
@@ -115,7 +115,7 @@ impl Owner {
         Some(handler)
     }
 
-    fn fire_watch(&mut self, id: Name, target: Name, cx: &mut Context) -> Option<Handler> {
+    fn fire_watch(&mut self, id: Name, target: Name, cx: &mut Context) -> Option<Turn> {
         let found = self.find_watcher(&id, &target)?;
         let cast = self.cast(&id, false, || Work::Watch { object: id.clone(), target: target.clone() }, cx)?;
         let event = self.take_watch((id, target), found, (cast.life, cast.kind), &cast.script, cx)?;
@@ -125,7 +125,7 @@ impl Owner {
         Some(handler)
     }
 
-    fn fire_sensor(&mut self, region: Name, cx: &mut Context) -> Option<Handler> {
+    fn fire_sensor(&mut self, region: Name, cx: &mut Context) -> Option<Turn> {
         let change = self.sweep_sensors(region, cx)?;
         let id = &change.sensor.0;
         let &Object { life, kind, .. } = self.books.objects.get(id).expect("sensors go with their object");
@@ -135,7 +135,7 @@ impl Owner {
         Some(self.triggered(event, Cast { life, kind, script: script.expect("it has code") }, false))
     }
 
-    fn fire_retry(&mut self, id: Name, lane: Lane, cx: &mut Context) -> Option<Handler> {
+    fn fire_retry(&mut self, id: Name, lane: Lane, cx: &mut Context) -> Option<Turn> {
         let delivery = self.due_retry(&id, &lane)?;
         let cast = self.cast(&id, false, || Work::Retry { object: id.clone(), lane }, cx)?;
         let serial = delivery.serial.unwrap_or_else(|| Serial::of(&id, Source::Delivery(delivery.number)));

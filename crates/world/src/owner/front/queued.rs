@@ -14,6 +14,7 @@ use crate::owner::front::lending::WaitingCall;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::gate::InLine;
 use crate::owner::running::handlers::Handler;
+use crate::owner::running::turn::Turn;
 use crate::owner::schedule::lanes::Bar;
 use crate::owner::schedule::lines::Line;
 use crate::owner::schedule::queue::Work;
@@ -167,7 +168,7 @@ impl Owner {
         let (origin, depth) = match in_line {
             InLine::Request(job) if let Caller::Script { sender, .. } = &job.caller => (&job.origin, sender.depth),
             InLine::Request(job) => (&job.origin, 0),
-            InLine::Handler(Handler { id, start, .. }) => {
+            InLine::Handler(Handler { turn: Turn { id, start, .. }, .. }) => {
                 let Some(origin) = &start.origin else { return Who::Handler(*id) };
                 (origin, start.depth)
             }

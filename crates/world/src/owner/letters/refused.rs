@@ -7,7 +7,7 @@
 //! Each call's place, and the loss of it, is logged with its handler. So a new owner has the same lines.
 
 use crate::context::Context;
-use crate::ledger::{Detail, Progress};
+use crate::ledger::RefusedCall;
 use crate::owner::Owner;
 use lanternfall_model::{Map, Name, Set};
 use lanternfall_script::Ticket;
@@ -50,9 +50,9 @@ impl Refused {
     }
 
     /// What the log must have of a handler's calls.
-    pub fn details_of(&self, handler: u64) -> impl Iterator<Item = Detail> {
+    pub fn calls_of(&self, handler: u64) -> impl Iterator<Item = RefusedCall> {
         let calls = self.waiters.range((handler, 0)..=(handler, Ticket::MAX));
-        calls.map(|(&(_, ticket), (to, place))| Detail::Refused { ticket, to: to.clone(), place: *place })
+        calls.map(|(&(_, ticket), (to, place))| RefusedCall { ticket, to: to.clone(), place: *place })
     }
 
     /// Forgets the calls that have been passed, unless they are still open.
@@ -118,14 +118,9 @@ impl Owner {
     /// One of a handler's calls has got its place, or has lost it.
     #[cold]
     pub(in crate::owner) fn log_places(&mut self, handler: u64, cx: &Context) {
-        let places = Vec::from_iter(self.letters.refused.details_of(handler));
-        if self.books.handlers.get(&handler).is_some_and(|saved| saved.progress.standing.is_some()) {
-            let change = |progress: &mut Progress| {
-                let details = &mut progress.standing.as_mut().expect("just seen").details;
-                details.retain(|detail| !matches!(detail, Detail::Refused { .. }));
-                details.extend(places);
-            };
-            self.amend_progress(handler, change, cx);
+        let places = Vec::from_iter(self.letters.refused.calls_of(handler));
+        if self.books.handlers.get(&handler).is_some() {
+            self.amend_progress(handler, |progress| progress.ties.get_or_insert_default().refused = places, cx);
         }
     }
 }

@@ -21,8 +21,6 @@ const BACKOFF: Backoff = Backoff { first_ms: 80, longest_ms: 10_000, tries_per_d
 pub struct Tries {
     since_ms: u64,
     failures: u32,
-    /// It is not while the handler is having its next try.
-    is_pausing: bool,
 }
 
 /// Whether a fault that may heal could have caused it. A callee that has had an effect cannot be called again.
@@ -30,22 +28,12 @@ pub fn is_outage(error: &Error) -> bool {
     error.code.is_transient() && !error.had_effect
 }
 
-impl Handler {
-    pub fn is_backing_off(&self) -> bool {
-        self.tries.as_ref().is_some_and(|tries| tries.is_pausing)
-    }
-
-    /// Ends the pause if its alarm has rung, and says whether it has.
-    pub fn end_pause_if_due(&mut self) -> bool {
-        self.patience_ends_ms.is_none() && self.tries.as_mut().is_some_and(|it| std::mem::take(&mut it.is_pausing))
-    }
-}
-
 impl Owner {
+    /// Sets the alarm for the next try. The caller says what blocks the handler until then.
     pub(super) fn back_off(&mut self, handler: &mut Handler, cx: &mut Context) {
-        let first = || Box::new(Tries { since_ms: self.books.now_ms, failures: 0, is_pausing: false });
+        let first = || Box::new(Tries { since_ms: self.books.now_ms, failures: 0 });
         let tries = handler.tries.get_or_insert_with(first);
-        (tries.failures, tries.is_pausing) = (tries.failures + 1, true);
+        tries.failures += 1;
         handler.patience_ends_ms = Some(self.books.due_in(BACKOFF.jittered_ms(tries.failures, &mut cx.link.random)));
     }
 

@@ -8,7 +8,7 @@ use crate::ledger::Trace;
 use crate::owner::Owner;
 use crate::owner::books::outputs::Outgoing;
 use crate::owner::reading::homes;
-use crate::owner::running::handlers::Handler;
+use crate::owner::running::turn::Turn;
 use lanternfall_model::messages::{Purpose, feed_id};
 use lanternfall_model::{Name, Packed, is_of_avatar, streams, wire};
 use lanternfall_script::Emit;
@@ -21,7 +21,7 @@ pub fn letters_of(emit: &Emit, creator: &str) -> impl Iterator<Item = (Name, Pur
 }
 
 impl Owner {
-    pub(super) fn emit(&mut self, handler: &mut Handler, emit: Emit, cx: &mut Context) {
+    pub(super) fn emit(&mut self, handler: &mut Turn, emit: Emit, cx: &mut Context) {
         let serial = emit.keep.then(|| self.serial_of(handler, cx));
         let (own, kind) = (&handler.start.event.object, handler.start.kind as usize);
         for (to, purpose) in letters_of(&emit, &self.books.kinds[kind].creator) {

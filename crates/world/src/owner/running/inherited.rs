@@ -2,18 +2,21 @@
 //!
 //! Nothing that this release begins meets any of these. `script`'s notes say which release began a handler.
 
-use crate::ledger::SavedHandler;
+use crate::ledger::{Progress, SavedHandler};
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::{NOTHING, TurnHost, Waiting};
 use crate::request::no_such_object;
 use crate::tickets::NO_TICKET;
 use lanternfall_model::Code;
 use lanternfall_model::protocol::{Outcome, Reply};
+use lanternfall_model::serial::{Serial, Source};
 use lanternfall_script::{self as script, Answer, Call, Query, Ticket, View, WithoutObject};
 
-/// Whether a release without budgets began the handler. It and its letters have only the quotas that they began under.
-pub fn is_exempt(saved: &SavedHandler) -> bool {
-    saved.notes.first().is_some_and(|notes| script::predate_budgets(notes))
+/// Gives a logged handler what its release did not record.
+pub fn complete_record(id: u64, saved: &SavedHandler, progress: &mut Progress) {
+    // A handler from before the budgets, and its letters, have only the quotas that they began under.
+    progress.terms.is_exempt |= saved.notes.first().is_some_and(|notes| script::predate_budgets(notes));
+    progress.serial.get_or_insert_with(|| Serial::of(&saved.start.event.object, Source::Handler(id)));
 }
 
 /// Releases logged questions and tracers as calls, whose receipts mean nothing to a handler.

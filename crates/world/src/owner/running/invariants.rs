@@ -5,7 +5,9 @@ use crate::invariants::{Findings, invariant};
 use crate::ledger::{Awaited, Ledger, SPENT, Wait};
 use crate::owner::Owner;
 use crate::owner::running::alarms::OVERDUE_CHECK_MS;
+use crate::owner::running::blocked::Blocked;
 use crate::owner::running::drafts::Obstacle;
+use crate::owner::running::durable::Logged;
 use crate::owner::running::handlers::{Frame, Handler, Handlers};
 use crate::owner::running::locks::LockKey;
 use crate::owner::running::suspensions::HANDLER_BYTES;
@@ -24,6 +26,22 @@ impl fmt::Display for Handler {
 }
 
 impl Handler {
+    /// Whether its frame, its draft and its waits are those that go with its state.
+    fn fits_its_state(&self) -> bool {
+        let (has_frame, has_draft) = (matches!(self.frame, Frame::Suspended(_)), self.draft.is_some());
+        let has_waits = !self.progress.waits.is_empty();
+        match self.blocked {
+            Blocked::Answer => has_waits,
+            Blocked::Paused(_) => has_frame && has_draft && has_waits,
+            Blocked::Foreseen(_) => !has_frame && has_draft && has_waits && self.notes.is_empty(),
+            Blocked::Slice(_) => has_frame,
+            Blocked::Undone(_) => !has_frame && has_draft,
+            Blocked::Stalled => self.may_stall() && self.is_durable() && self.tries.is_some(),
+            Blocked::Shelved => !has_frame && !has_draft && !has_waits,
+            Blocked::Ended => false,
+        }
+    }
+
     pub(super) fn is_woken(&self, resumes: &Resumes) -> bool {
         resumes.tickets_of(self.id).any(|ticket| ticket != SALE)
     }
@@ -36,8 +54,9 @@ impl Handlers {
 
     fn check_scenes(&self, findings: &mut Findings) {
         for (id, handler) in self.by_id.iter() {
-            let is_kept = handler.id == id && id <= self.last_id && handler.is_in_scene && !handler.has_ended;
+            let is_kept = handler.id == id && id <= self.last_id && handler.is_in_scene;
             invariant!(findings, "a handler waits under its id until it ends", is_kept, "{handler}");
+            invariant!(findings, "a handler has what its state needs", handler.fits_its_state(), "{handler}");
         }
         let kept = self.scenes.0.keys().flat_map(|life| self.scenes.handlers(*life, 0).map(|id| (id, *life)));
         let derived = self.by_id.values().map(|handler| (handler.id, handler.start.life));
@@ -85,11 +104,11 @@ impl Handlers {
     }
 
     fn check_log(&self, ledger: &Ledger, findings: &mut Findings) {
-        let logged = self.by_id.values().filter(|handler| handler.logged.is_there).map(|handler| handler.id);
+        let logged = self.by_id.values().filter(|handler| handler.is_durable()).map(|handler| handler.id);
         let kept = ledger.handlers.iter().map(|(id, _)| *id);
         findings.compare("the ledger has the logged handlers", kept, logged, |id| self.name_of(*id));
         for handler in self.by_id.values() {
-            let is_durable = handler.logged.is_there || !handler.progress.had_effect;
+            let is_durable = handler.is_durable() || !handler.progress.had_effect;
             invariant!(findings, "a handler that has had an effect is logged", is_durable, "{handler}");
             // A restore brings handlers back before their letters.
             let mut letters = handler.progress.waits.iter().filter_map(|wait| wait.letter).filter(|it| *it != SPENT);
@@ -97,7 +116,7 @@ impl Handlers {
             invariant!(findings, "an awaited letter is in the outbox", are_there, "{handler}");
             let Some(saved) = ledger.handlers.get(&handler.id) else { continue };
             let bytes: usize = saved.notes.iter().map(|notes| notes.len()).sum();
-            let has_notes = matches!(handler.frame, Frame::Saved(_)) || handler.logged.bytes == bytes;
+            let has_notes = matches!(handler.frame, Frame::Saved(_)) || handler.logged == Logged::UpTo(bytes);
             invariant!(findings, "the ledger has a handler's logged notes", has_notes, "{handler}");
             let [kept, logged] = [&handler.progress, &saved.progress]
                 .map(|progress| progress.claim.as_deref().filter(|claim| claim.has_gate() || claim.is_sharer()));
@@ -206,10 +225,10 @@ impl Owner {
     fn check_wakers(&self, idle: &Set<u64>, resumes: &Resumes, findings: &mut Findings) {
         let handlers = &self.running.handlers;
         let kept = self.schedule.queues.all.iter().enumerate().filter_map(|(at, queue)| Some((queue.preempted?, at)));
-        let preempted = handlers.by_id.values().filter(|handler| handler.preempted.is_some());
+        let preempted = handlers.by_id.values().filter(|handler| matches!(handler.blocked, Blocked::Slice(_)));
         let derived = preempted.map(|handler| (handler.id, self.queue_of_handler(handler)));
         findings.compare("a preempted turn heads its queue", kept, derived, |row| handlers.name_of(row.0));
-        for handler in handlers.by_id.values().filter(|it| !idle.contains(&it.id) && it.preempted.is_none()) {
+        for handler in handlers.by_id.values().filter(|it| !idle.contains(&it.id)) {
             let will_wake = handler.is_woken(resumes) || self.has_waker(handler);
             invariant!(findings, "something will wake a waiting handler", will_wake, "{handler}");
         }
@@ -220,15 +239,20 @@ impl Owner {
         let (object, has_deadline) = (&handler.start.event.object, handler.patience_ends_ms.is_some());
         // A trade that has had its votes outlasts its deadline, and its review ends the wait.
         let will_end = |wait: &Wait| wait.is_timed || matches!(wait.on, Awaited::Trade { .. });
-        match handler.obstacle() {
-            // The gate's invariants cover its line, and an upgrade wakes all whom it holds back.
-            Some(Obstacle::Gate | Obstacle::Upgrade) => true,
+        match handler.blocked {
+            // The gate's invariants cover its line, an upgrade wakes all whom it holds back, and a slice heads its queue.
+            Blocked::Undone(Obstacle::Gate | Obstacle::Upgrade) | Blocked::Slice(_) => true,
             // A retry that has ended stirs the order of timers, which wakes their drafts in the next step.
-            Some(Obstacle::Lane) => self.is_behind(handler) || self.triggers.order.is_stirred(),
-            Some(Obstacle::Room) => has_deadline,
-            None if has_deadline || handler.progress.waits.iter().any(will_end) => true,
-            None if handler.is_shelved() => self.schedule.queues.is_parked(object),
-            None => self.is_out_of_turn(handler) || (handler.start.is_init && self.books.start_timer(object).is_some()),
+            Blocked::Undone(Obstacle::Lane) => self.is_behind(handler) || self.triggers.order.is_stirred(),
+            Blocked::Undone(Obstacle::Room) | Blocked::Stalled => has_deadline,
+            Blocked::Shelved => self.schedule.queues.is_parked(object),
+            Blocked::Answer | Blocked::Paused(_) | Blocked::Foreseen(_) => {
+                has_deadline
+                    || handler.progress.waits.iter().any(will_end)
+                    || self.is_out_of_turn(handler)
+                    || (handler.start.is_init && self.books.start_timer(object).is_some())
+            }
+            Blocked::Ended => false,
         }
     }
 }

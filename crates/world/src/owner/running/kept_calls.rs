@@ -2,7 +2,7 @@
 
 use crate::Sender;
 use crate::context::Context;
-use crate::ledger::Origin;
+use crate::ledger::{Origin, Terms};
 use crate::owner::Owner;
 use crate::owner::callers::patience::Asked;
 use crate::owner::running::handlers::Handler;
@@ -37,7 +37,7 @@ impl Owner {
             object: &event.object,
             from: &from.0,
             arrived: handler.timeline.arrived,
-            patience: handler.patience,
+            patience: handler.progress.terms.patience,
             has_drawn: handler.has_drawn,
         };
         let gives_way = handler.precedence.gives_way && handler.start.depth > 0;
@@ -48,7 +48,8 @@ impl Owner {
     #[cold]
     pub(super) fn keep_call(&mut self, handler: &Handler, origin: Origin, cx: &Context) {
         let Invocation { object: to, name, args, offer, from, .. } = handler.start.event.clone();
-        let ((object, creator), &Handler { is_exempt, patience, .. }) = (*from.expect("it is a call"), handler);
+        let ((object, creator), Terms { is_exempt, patience, .. }) =
+            (*from.expect("it is a call"), handler.progress.terms);
         let (depth, callers) = (handler.start.depth, handler.progress.callers.clone());
         let serial = handler.progress.serial;
         let sender = Sender { depth, callers, is_exempt, patience, serial, ..Sender::of_send(object, creator) };

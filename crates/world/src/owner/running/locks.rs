@@ -2,6 +2,7 @@
 
 use crate::ledger::{Awaited, Progress, Start};
 use crate::owner::Owner;
+use crate::owner::running::blocked::Blocked;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::{NOTHING, TurnHost, Waiting};
 use lanternfall_model::{Code, Name, limits};
@@ -89,11 +90,11 @@ impl Owner {
         let waits =
             handler.progress.waits.iter().filter(|wait| matches!(&wait.on, Awaited::Lock(wanted) if wanted == name));
         let tickets: Vec<Ticket> = waits.map(|wait| wait.ticket).collect();
-        match (tickets.iter().min(), &mut handler.preempted) {
+        match (tickets.iter().min(), &mut handler.blocked) {
             (None, _) => {}
             // An earlier turn asked for it, so it stays if this one is undone.
-            (Some(first), Some(actions)) if *first < actions.first_ticket => {
-                handler.progress.locks.insert(actions.locks_before, name.clone());
+            (Some(first), Blocked::Slice(actions)) if *first < actions.first_ticket => {
+                handler.turn.progress.locks.insert(actions.locks_before, name.clone());
                 actions.locks_before += 1;
             }
             _ => handler.progress.locks.push(name.clone()),

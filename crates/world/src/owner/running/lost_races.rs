@@ -7,8 +7,11 @@ use crate::context::Context;
 use crate::ledger::{Awaited, Delta, Effect, Wait};
 use crate::owner::Owner;
 use crate::owner::reading::reads::{ReadAttempt, Reader};
+use crate::owner::running::blocked::Blocked;
+use crate::owner::running::durable::Logged;
 use crate::owner::running::handlers::{Frame, Handler};
 use crate::owner::running::stalls::Renewal;
+use crate::owner::running::turn::Turn;
 use lanternfall_model::{Code, Error, Name, Packed, limits};
 use lanternfall_script::{Amendment, Answer, Answered, Query, Ticket};
 
@@ -18,12 +21,12 @@ impl Owner {
         let (
             [Wait { ticket, on: Awaited::Turn(Err(Error { code: Code::Conflict, .. })), letter: None, .. }],
             Frame::Suspended(frame),
-        ) = (&handler.progress.waits[..], &mut handler.frame)
+        ) = (&handler.turn.progress.waits[..], &mut handler.frame)
         else {
             return false;
         };
         let ticket = *ticket;
-        let Some(target) = frame.target_to_read_anew(ticket).filter(|_| handler.start.is_init).cloned() else {
+        let Some(target) = frame.target_to_read_anew(ticket).filter(|_| handler.turn.start.is_init).cloned() else {
             return false;
         };
         let mut attempt = match handler.renewal.take().map(|renewal| *renewal) {
@@ -31,7 +34,10 @@ impl Owner {
             Some(Renewal::Reading(attempt)) => attempt.again(),
             Some(Renewal::Revising(_)) => {
                 match frame.take_revised().filter(|(_, amendments)| self.amend(handler, amendments, cx)) {
-                    Some((notes, _)) => (handler.notes, handler.logged.bytes) = (notes, 0),
+                    Some((notes, _)) => {
+                        handler.notes = notes;
+                        handler.logged = Logged::UpTo(0);
+                    }
                     None => self.replay_as(handler, Renewal::Declined, cx),
                 }
                 return handler.renewal.is_some();
@@ -41,10 +47,13 @@ impl Owner {
         let answer = self.read_target(handler, (ticket, target), &mut attempt, cx);
         if answer.is_none() && !self.has_tried_for(handler, limits::DEFAULT_TIMEOUT_MS.into()) {
             handler.renewal = Some(Box::new(Renewal::Reading(attempt)));
+            handler.blocked = Blocked::Stalled;
             self.back_off(handler, cx);
             return true;
         }
-        (handler.tries, handler.patience_ends_ms) = (None, None);
+        handler.blocked = Blocked::Answer;
+        handler.tries = None;
+        handler.patience_ends_ms = None;
         let (Some(Ok(Answered::View(view))), Frame::Suspended(frame)) = (answer, &handler.frame) else { return false };
         let Some(revision) = frame.revision(&handler.notes, ticket, &view) else { return false };
         self.replay_as(handler, Renewal::Revising(revision), cx);
@@ -53,7 +62,7 @@ impl Owner {
 
     fn read_target(
         &mut self,
-        handler: &mut Handler,
+        handler: &mut Turn,
         (ticket, target): (Ticket, Name),
         attempt: &mut ReadAttempt,
         cx: &mut Context,

@@ -194,7 +194,7 @@ impl Owner {
             self.end_draft(run, Ok(Reply::Version(0)), cx);
             return Some(setbacks);
         }
-        if !was_replaced && handler.logged.is_there {
+        if !was_replaced && handler.is_durable() {
             self.amend_progress(run, |progress| progress.is_replaced = true, cx);
         }
         None

@@ -7,6 +7,7 @@ use crate::context::Context;
 use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::Handler;
+use crate::owner::running::turn::Turn;
 use crate::owner::schedule::lanes::{Bar, Drafts, Followers, LaneId, Source};
 use crate::owner::triggers::listens::listen_of;
 use crate::owner::triggers::timers::is_timer;
@@ -24,8 +25,7 @@ pub struct Precedence {
     /// The lane among whose drafts it stands.
     pub(super) lane: Option<LaneId>,
     pub(super) bars_lane: bool,
-    /// As for its request.
-    pub is_of_frame: bool,
+
     /// It has been undone for ending early.
     has_waited: bool,
     has_lost_vote: bool,
@@ -40,12 +40,14 @@ pub struct Precedence {
     pub(super) latest: Option<(LaneId, u64)>,
 }
 
-impl Handler {
+impl Turn {
     /// With or without a reply.
     pub(super) fn is_send(&self) -> bool {
         self.start.depth == 0 && self.start.event.from.is_some()
     }
+}
 
+impl Handler {
     pub(super) fn bar(&self) -> Bar {
         match &self.start.event.offer {
             Some(offer) if offer.lasts_ms.is_some() => Bar::Offer,
@@ -64,7 +66,7 @@ impl Handler {
             (None, Some(from)) => {
                 (self.is_send() || self.mark() == Some(Mark::Leaf)).then_some(Source::Object(&from.0))
             }
-            (None, None) if self.precedence.is_of_frame => {
+            (None, None) if self.is_of_frame => {
                 Some(Source::Avatar(self.start.origin.as_ref()?.session, event.avatar.as_ref()?))
             }
             (None, None) if listen_of(&self.start).is_some() => Some(Source::Listens),
@@ -177,7 +179,7 @@ impl Owner {
     pub(super) fn bar_client(&mut self, handler: &mut Handler, bar: Option<Bar>) {
         let bar = bar.filter(|_| !handler.precedence.is_over);
         let Some(session) = handler.session.filter(|_| bar != handler.precedence.bars_client) else { return };
-        let object = &handler.start.event.object;
+        let object = &handler.turn.start.event.object;
         let lane = self.schedule.lanes.id(object, Source::Client(session));
         if let Some(bar) = bar {
             self.set_bar(lane, bar, handler.start.kind);
@@ -225,7 +227,8 @@ impl Owner {
     /// Refuses a turn that has less than `margin` times the time that the lane would take to serve it.
     fn check_pace_of_lane(&mut self, handler: &Handler, margin: u64) -> Result<(), Error> {
         let now_ms = self.books.now_ms;
-        let (Some(due_ms), Some(followers)) = (handler.due_ms, self.followers(self.lane_of(handler))) else {
+        let (Some(due_ms), Some(followers)) = (handler.progress.terms.due_ms, self.followers(self.lane_of(handler)))
+        else {
             return Ok(());
         };
         let ahead = followers.handlers.partition_point(|id| *id < handler.id);

@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::Handler;
-use crate::owner::running::turn::Actions;
+use crate::owner::running::turn::{Actions, Turn};
 use lanternfall_model::{Error, Name, Set};
 use lanternfall_script::TurnEnd;
 
@@ -36,7 +36,7 @@ impl Owner {
     }
 
     /// A turn that has called `world.destroy` stands.
-    pub(in crate::owner) fn destroy(&mut self, handler: &mut Handler, cx: &mut Context) {
+    pub(in crate::owner) fn destroy(&mut self, handler: &mut Turn, cx: &mut Context) {
         let id = handler.start.event.object.clone();
         let Some(first) = self.running.handlers.gates.first_holder(&handler.start) else { return self.delete(&id, cx) };
         if self.books.is_closing(&id) {

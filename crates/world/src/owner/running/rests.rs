@@ -1,8 +1,9 @@
 //! Starts a handler again that has slept or waited for a lock, and whose reads a rival has outdated meanwhile.
 
 use crate::context::Context;
+use crate::ledger::Progress;
 use crate::owner::Owner;
-use crate::owner::running::handlers::{Frame, Handler};
+use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::{TurnHost, Waiting};
 use lanternfall_model::{Code, Name};
 use lanternfall_script::{Call, Engine};
@@ -12,7 +13,6 @@ const RESTARTS_MAX: u8 = 32;
 
 /// The sleeps and locks that a handler has had before it started again. Its new first turn runs straight through them, so
 /// it is a draft like any other. If that turn ends in a wait, the rest of the handler sleeps and locks as usual.
-#[derive(Clone)]
 pub struct Rests {
     /// Only a sleep of the same length is the same sleep.
     sleeps_ms: Vec<u64>,
@@ -20,28 +20,12 @@ pub struct Rests {
     locks: Vec<Name>,
 }
 
-impl Handler {
-    /// For a run of its first turn. A new owner finds them in the log.
+impl Rests {
+    /// For a run of a handler's first turn.
     #[inline]
-    pub(super) fn rests(&mut self) -> Option<Box<Rests>> {
-        if let Frame::Saved(_) = self.frame {
-            let (sleeps_ms, locks) = (self.slept_ms(), self.progress.locks.clone());
-            let has_any = !sleeps_ms.is_empty() || !locks.is_empty();
-            self.recall.rests = has_any.then(|| Box::new(Rests { sleeps_ms, locks }));
-        }
-        self.recall.rests.clone()
-    }
-
-    pub(super) fn locks_had(&self) -> Vec<Name> {
-        self.recall.rests.as_ref().map(|rests| rests.locks.clone()).unwrap_or_default()
-    }
-
-    pub(super) fn slept_ms(&self) -> Vec<u64> {
-        let sleeps_ms = match &self.frame {
-            Frame::Saved(saved) => saved.progress.standing.as_ref().map(|standing| &standing.slept_ms),
-            _ => self.recall.rests.as_ref().map(|rests| &rests.sleeps_ms),
-        };
-        sleeps_ms.cloned().unwrap_or_default()
+    pub(super) fn of(Progress { slept_ms, locks, .. }: &Progress) -> Option<Box<Rests>> {
+        let has_any = !slept_ms.is_empty() || !locks.is_empty();
+        has_any.then(|| Box::new(Rests { sleeps_ms: slept_ms.clone(), locks: locks.clone() }))
     }
 }
 
@@ -84,8 +68,8 @@ impl Owner {
         }
         let locks = std::mem::take(&mut handler.progress.locks);
         self.wind_back(handler, cx);
-        handler.progress.locks = locks.clone();
-        handler.recall.rests = Some(Box::new(Rests { sleeps_ms, locks }));
+        handler.progress.locks = locks;
+        handler.progress.slept_ms = sleeps_ms;
         self.run_again(handler, engine, cx)
     }
 

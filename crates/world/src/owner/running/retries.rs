@@ -9,6 +9,7 @@ use crate::ledger::Trace;
 use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::Handler;
+use crate::owner::running::turn::Turn;
 use crate::owner::schedule::lanes::{LaneId, Source};
 use crate::owner::triggers::listens::listen_of;
 use crate::owner::triggers::redelivery::{Retry, lane_of_handler, lane_to_follow};
@@ -20,7 +21,9 @@ impl Handler {
     pub(super) fn is_owed_draft(&self) -> bool {
         !self.precedence.is_over && self.retry.as_deref().is_some_and(Retry::is_owed)
     }
+}
 
+impl Turn {
     /// Whether a call's failure may have the handler make that call again. Its key must then not keep the failure.
     pub(in crate::owner) fn may_be_tried_again(&self) -> bool {
         self.may_stall() || (lane_of_handler(&self.start).is_some() && self.progress.trace == Trace::Nothing)
@@ -33,7 +36,7 @@ impl Handler {
 
 impl Owner {
     /// The lane whose order a send or a timer must keep, on any try.
-    fn ordered_lane(&self, handler: &Handler) -> Option<LaneId> {
+    fn ordered_lane(&self, handler: &Turn) -> Option<LaneId> {
         let start = &handler.start;
         let source = match &start.event.from {
             Some(from) => handler.is_send().then_some(Source::Object(&from.0)),
@@ -45,11 +48,21 @@ impl Owner {
     /// A handler's first turn is over, so it has passed any earlier one of its lane that still waits.
     #[inline]
     pub(super) fn note_latest(&mut self, handler: &mut Handler) {
-        if handler.has_ended && self.running.handlers.latest.is_empty() {
+        if handler.has_ended() && self.running.handlers.latest.is_empty() {
             return;
         }
         handler.precedence.latest = self.ordered_lane(handler).map(|lane| (lane, handler.id));
         self.running.handlers.latest.extend(handler.precedence.latest);
+    }
+
+    /// A handler has ended in its first turn, so it has passed any earlier one of its lane that still waits.
+    #[inline]
+    pub(super) fn forget_latest(&mut self, turn: &Turn) {
+        if !self.running.handlers.latest.is_empty()
+            && let Some(lane) = self.ordered_lane(turn)
+        {
+            self.running.handlers.latest.remove(&lane);
+        }
     }
 
     /// A handler has ended. Says whether it is known that no later one of its lane has passed it.

@@ -6,8 +6,7 @@
 use crate::context::Context;
 use crate::ledger::{Awaited, EarlySpawn, ViewedSpawn};
 use crate::owner::Owner;
-use crate::owner::running::handlers::Handler;
-use crate::owner::running::turn::{Actions, TurnHost, Waiting, spawn_id};
+use crate::owner::running::turn::{Actions, Turn, TurnHost, Waiting, spawn_id};
 use crate::versions::INIT;
 use lanternfall_model::limits::SPAWNS_PER_TURN;
 use lanternfall_model::protocol::Create;
@@ -81,10 +80,10 @@ impl TurnHost<'_> {
     }
 }
 
-impl Handler {
+impl Turn {
     /// What an `if_version` of this handler's stands for. It may come from a view of a spawn that had no version yet.
     pub(super) fn real_version(&self, id: &Name, version: u64) -> u64 {
-        let viewed = self.recall.viewed_spawns.iter().find(|it| it.shown == version && it.id == *id);
+        let viewed = self.progress.viewed_spawns.iter().find(|it| it.shown == version && it.id == *id);
         viewed.map_or(version, |it| it.version)
     }
 }
@@ -99,7 +98,7 @@ impl Owner {
     /// `shown` is the version that the turn's views of its spawns had, if it took any.
     pub(super) fn spawn(
         &mut self,
-        handler: &mut Handler,
+        handler: &mut Turn,
         (name, script, state): (&str, Option<Name>, Packed),
         shown: Option<u64>,
         cx: &mut Context,
@@ -124,7 +123,7 @@ impl Owner {
             self.open_object(&child, cx);
         }
         if let Some(shown) = shown {
-            let viewed = &mut handler.recall.viewed_spawns;
+            let viewed = &mut handler.progress.viewed_spawns;
             // Each later turn logs these, so only the latest are kept.
             if viewed.len() == SPAWNS_PER_TURN {
                 viewed.remove(0);
@@ -135,7 +134,7 @@ impl Owner {
 
     /// Another branch has ended the turn while these trades were open. Their spawns now exist, and must vote for themselves.
     #[cold]
-    pub(super) fn ask_spawned_parties(&mut self, handler: &mut Handler, cx: &mut Context) {
+    pub(super) fn ask_spawned_parties(&mut self, handler: &mut Turn, cx: &mut Context) {
         for mut wait in std::mem::take(&mut handler.progress.waits) {
             let was_marked = match wait.lacking.as_deref_mut().unwrap_or(&mut wait.on) {
                 Awaited::Trade { legs, .. } => std::mem::take(&mut legs.spawned) != 0,
@@ -151,7 +150,7 @@ impl Owner {
 
     /// A turn stands, and its trade is about to commit.
     #[inline]
-    pub(super) fn spawn_parties(&mut self, handler: &mut Handler, actions: &mut Actions, cx: &mut Context) {
+    pub(super) fn spawn_parties(&mut self, handler: &mut Turn, actions: &mut Actions, cx: &mut Context) {
         if actions.spawns == 0 || handler.recall.trade.is_none_or(|number| self.trades.legs(number).spawned == 0) {
             return;
         }

@@ -12,17 +12,18 @@ use crate::context::Context;
 use crate::ledger::Offerer;
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
+use crate::owner::running::turn::Turn;
 use lanternfall_model::{Error, Micros, Name, is_bare, is_of_avatar, region_of};
 
 /// Several renewals, over the slowest links.
 const RECENT_MS: u64 = 750;
 
-impl Handler {
+impl Turn {
     /// The avatar that its client spoke for, with the stay that this rests on.
     fn speaker(&self) -> Option<(&Name, u64)> {
         let event = &self.start.event;
         let of_offer = event.offer.as_ref().and_then(|offer| offer.warrant.as_ref()).map(|warrant| warrant.stay);
-        let stay = of_offer.or(self.stay.filter(|_| !is_of_avatar(&event.object)).map(u64::from))?;
+        let stay = of_offer.or(self.progress.terms.stay.filter(|_| !is_of_avatar(&event.object)).map(u64::from))?;
         Some((event.avatar.as_ref()?, stay))
     }
 
@@ -35,9 +36,9 @@ impl Handler {
 impl Owner {
     /// For a turn that is about to be recorded.
     #[inline]
-    pub(super) fn check_stays_last(&self, handler: &Handler) -> Result<(), Error> {
+    pub(super) fn check_stays_last(&self, handler: &Turn) -> Result<(), Error> {
         let id = &handler.start.event.object;
-        if let Some(stay) = handler.stay.filter(|_| !handler.progress.had_effect && is_of_avatar(id)) {
+        if let Some(stay) = handler.progress.terms.stay.filter(|_| !handler.progress.had_effect && is_of_avatar(id)) {
             self.check_stay_lasts(&region_of(id).into(), stay.get())?;
         }
         let speaker = handler.speaker().filter(|_| handler.rests_on_speaker());
@@ -46,7 +47,7 @@ impl Owner {
 
     /// Whether that check would rest on old news, or on none.
     #[inline]
-    pub(super) fn is_unsure_of_speaker(&self, handler: &Handler) -> bool {
+    pub(super) fn is_unsure_of_speaker(&self, handler: &Turn) -> bool {
         handler.speaker().is_some_and(|(avatar, _)| {
             handler.rests_on_speaker()
                 && !self.books.has_object_slot(avatar)
@@ -73,7 +74,7 @@ impl Owner {
 
     /// A turn has ended in a wait, and is about to be recorded.
     #[inline]
-    pub(super) fn bind_offer(&mut self, handler: &mut Handler, cx: &Context) {
+    pub(super) fn bind_offer(&mut self, handler: &mut Turn, cx: &Context) {
         let (event, progress) = (&handler.start.event, &mut handler.progress);
         let (Some(offer), Some(avatar)) = (&event.offer, &event.avatar) else { return };
         let is_bound_otherwise = offer.warrant.is_some() || offer.lasts_ms.is_some();
@@ -100,7 +101,7 @@ impl Owner {
                 continue;
             };
             self.running.handlers.get_mut(id).progress.offerer = offerer;
-            if self.running.handlers.by_id[&id].logged.is_there {
+            if self.running.handlers.by_id[&id].is_durable() {
                 self.amend_progress(id, |progress| progress.offerer = offerer, cx);
             }
         }

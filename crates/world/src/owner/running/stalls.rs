@@ -26,8 +26,10 @@ use crate::owner::Owner;
 use crate::owner::objects::starts::timer_for;
 use crate::owner::reading::reads::ReadAttempt;
 use crate::owner::running::backoff::is_outage;
+use crate::owner::running::blocked::Blocked;
+use crate::owner::running::durable::Logged;
 use crate::owner::running::handlers::{Frame, Handler};
-use crate::owner::running::turn::{Actions, Waiting};
+use crate::owner::running::turn::{Actions, Turn, Waiting};
 use crate::owner::running::waits::timeout_of;
 use crate::versions::UPGRADE;
 use lanternfall_model::{Cause, Code, Error, Name, limits};
@@ -70,12 +72,14 @@ impl Wait {
     }
 }
 
-impl Handler {
+impl Turn {
     #[inline]
     pub fn may_stall(&self) -> bool {
         self.start.is_init || self.is_for_start()
     }
+}
 
+impl Handler {
     /// Whether a try from its first line could repeat something. A write or call that was refused has done nothing.
     pub(super) fn has_saved_work(&self) -> bool {
         self.leaves_effect() || self.is_retried
@@ -151,6 +155,7 @@ impl Owner {
     fn note_stall(&mut self, handler: &mut Handler, error: &Error, cx: &mut Context) {
         if !handler.start.is_init {
             self.log_turns(handler, handler.progress.clone(), cx);
+            handler.blocked = Blocked::Stalled;
             return self.back_off(handler, cx);
         }
         // After a `set-script`, earlier handlers must finish however long this lasts, so it lets them in as a sleep does.
@@ -223,7 +228,7 @@ impl Owner {
         let is_stalled = if handler.start.is_init {
             self.books.start_timer(&handler.start.event.object).is_some()
         } else {
-            handler.is_backing_off()
+            handler.is_stalled()
         };
         let is_caught = matches!(&handler.frame, Frame::Suspended(frame) if engine.catches(frame, ticket));
         let may_wait = is_stalled || (!is_caught && self.would_stall(handler, true));
@@ -244,7 +249,7 @@ impl Owner {
         let renewal = handler.renewal.take_if(|renewal| matches!(**renewal, Renewal::Wanted | Renewal::Tried(_)));
         let (Some(renewal), Frame::Suspended(frame)) = (renewal, &handler.frame) else { return false };
         if let Renewal::Tried(_) = *renewal {
-            handler.logged.bytes = 0;
+            handler.logged = Logged::UpTo(0);
             return false;
         }
         let state = &self.object_of(handler).expect("it must go on").state;
@@ -295,10 +300,11 @@ impl Owner {
     fn make_failed_calls_again(&mut self, handler: &mut Handler, cx: &mut Context) {
         if handler.start.script != handler.script.hash {
             self.keep_script(&handler.script, cx);
-            (handler.start.script, handler.logged.bytes) = (handler.script.hash, 0);
+            handler.start.script = handler.script.hash;
+            handler.logged = Logged::UpTo(0);
         }
-        let Frame::Suspended(frame) = &mut handler.frame else { unreachable!("it has been replayed") };
         let mut actions = Actions::new(Waiting::AlwaysEnds, handler.progress.locks.len());
+        let Frame::Suspended(frame) = &mut handler.frame else { unreachable!("it has been replayed") };
         for (ticket, mut call) in frame.take_replayed_calls() {
             if handler.wait(ticket).is_some_and(|wait| wait.may_yet_apply()) {
                 self.await_same_letter(handler, ticket, cx);
@@ -326,7 +332,7 @@ impl Owner {
         self.work_on(handler, |owner, handler| {
             handler.drop_frame(cx);
             owner.wind_back(handler, cx);
-            handler.has_ended = true;
+            handler.blocked = Blocked::Ended;
         });
     }
 }

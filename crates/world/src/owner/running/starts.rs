@@ -7,6 +7,7 @@ use crate::ledger::{INIT_TIMER, Start};
 use crate::owner::Owner;
 use crate::owner::memory::shortage::short_creator;
 use crate::owner::objects::starts::timer_for;
+use crate::owner::running::blocked::Blocked;
 use crate::owner::running::handlers::{Frame, Handler, in_order_of_arrival};
 use crate::owner::triggers::timers::is_timer;
 use crate::tickets::START_AGAIN;
@@ -22,14 +23,6 @@ pub struct BrokenSleep {
 }
 
 impl Handler {
-    pub fn has_begun(&self) -> bool {
-        !self.progress.waits.is_empty() || self.draft.is_some() || matches!(self.frame, Frame::Suspended(_))
-    }
-
-    pub(super) fn is_shelved(&self) -> bool {
-        !self.has_begun() && !self.start.is_init
-    }
-
     /// For a start that is tried again. It gives its object the version of the code that it ends on, and `_upgrade` must know which.
     pub(super) fn switch_code(&mut self, script: Arc<Script>) {
         if self.start.is_init && self.start.event.name == UPGRADE {
@@ -52,8 +45,8 @@ impl Handler {
     #[inline]
     pub(super) fn resume_broken_sleep(&mut self) {
         if let Some(broken) = self.recall.broken_sleep.take()
-            && let [wait] = &mut self.progress.waits[..]
             && broken.notes == self.notes
+            && let [wait] = &mut self.progress.waits[..]
         {
             wait.due_ms = broken.due_ms;
         }
@@ -135,7 +128,8 @@ impl Owner {
         if handler.precedence.is_over && handler.retry.is_none() && is_timer(&handler.start) {
             handler.retry = self.reserve_retry(&handler.start);
         }
-        self.log_start(handler, cx);
+        handler.blocked = Blocked::Shelved;
+        self.log_start(handler, 0, cx);
         // One that has slept takes its place again as a new one would.
         handler.precedence.is_over = false;
     }

@@ -6,6 +6,7 @@ use crate::ledger::{Awaited, Ledger, Wait};
 use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::{Frame, Handler};
+use crate::owner::running::turn::Turn;
 use crate::tickets::RUN_AGAIN;
 use crate::timeline::{Awaiting, RateKey, Summary};
 use lanternfall_model::diagnosis::{Trace, WaitKind};
@@ -42,15 +43,15 @@ impl Handler {
             Some(Obstacle::Lane) => Some(WaitKind::Order),
             Some(Obstacle::Upgrade) => Some(WaitKind::Upgrade),
             Some(Obstacle::Room) => Some(WaitKind::Memory),
-            None => self.is_backing_off().then_some(WaitKind::Retry),
+            None => self.is_stalled().then_some(WaitKind::Retry),
         };
-        let calls = self.progress.waits.iter().filter_map(|wait| awaiting(wait, ledger));
-        self.timeline.set_waits(calls.chain(hindrance.map(|kind| Awaiting::new(RUN_AGAIN, kind, None))), now);
+        let calls = self.turn.progress.waits.iter().filter_map(|wait| awaiting(wait, ledger));
+        self.turn.timeline.set_waits(calls.chain(hindrance.map(|kind| Awaiting::new(RUN_AGAIN, kind, None))), now);
     }
 }
 
 impl Owner {
-    fn rate_key(&self, Handler { start, .. }: &Handler, has_failed: bool) -> RateKey {
+    fn rate_key(&self, Turn { start, .. }: &Turn, has_failed: bool) -> RateKey {
         (self.code.scripts.kinds[start.kind as usize].usage, handler_of(&start.event.name).into(), has_failed)
     }
 
@@ -62,19 +63,13 @@ impl Owner {
             && !frame.is_replaying()
             && cx.trace_rates.has_room(&self.rate_key(handler, false), cx.link.now)
         {
-            handler.timeline.set_stack(waited, engine.stack_of(frame, ticket), cx.link.now);
+            handler.turn.timeline.set_stack(waited, engine.stack_of(frame, ticket), cx.link.now);
         }
     }
 
     /// With no `stack` of a failure, the trace has that of a long wait.
     #[cold]
-    pub(super) fn put_out_trace(
-        &self,
-        handler: &mut Handler,
-        error: Option<&Error>,
-        stack: &[String],
-        cx: &mut Context,
-    ) {
+    pub(super) fn put_out_trace(&self, handler: &mut Turn, error: Option<&Error>, stack: &[String], cx: &mut Context) {
         let (now, kind, event) = (cx.link.now, handler.start.kind as usize, &handler.start.event);
         let is_new = handler.timeline.begin_trace(now);
         if !is_new {

@@ -8,6 +8,7 @@ use crate::context::Context;
 use crate::ledger::{Awaited, Footprint, Progress, Role};
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
+use crate::owner::running::turn::Turn;
 use crate::owner::schedule::queue::Work;
 use crate::request::marks::Mark;
 use lanternfall_model::backup::Callers;
@@ -36,7 +37,7 @@ pub fn may_include(callers: &Callers, object: &Name) -> bool {
     callers.claims.iter().any(|(token, _)| *token < limits::COUNT_END && token & OBJECT_BITS == hash)
 }
 
-impl Handler {
+impl Turn {
     /// The causes of one of its writes or calls.
     pub fn callers_of(&self, call: u32, is_event: bool) -> Option<Arc<Callers>> {
         let Progress { claim, callers, .. } = &self.progress;
@@ -137,7 +138,7 @@ impl Owner {
     }
 
     /// A handler tries a call again under its key. Calls back that came since it gave up on the last try may go in.
-    pub(in crate::owner) fn await_again(&mut self, caller: &Handler) {
+    pub(in crate::owner) fn await_again(&mut self, caller: &Turn) {
         if caller.start.is_init {
             let (queue, queues) = (self.queue_of_handler(caller), &mut self.schedule.queues);
             let parked =

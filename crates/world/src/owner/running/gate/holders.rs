@@ -6,6 +6,7 @@ use crate::context::Context;
 use crate::ledger::{Awaited, Claim, Footprint, Role};
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
+use crate::owner::running::turn::Turn;
 use lanternfall_model::Name;
 use std::sync::Arc;
 
@@ -147,7 +148,7 @@ impl Owner {
 
     /// At a takeover. Releases let a call back wait for a lock, whose holder could not go on if it waited for their gate.
     pub(in crate::owner) fn invite_lock_holders(&mut self, waiter: u64, cx: &mut Context) {
-        let Handler { start, progress, .. } = &*self.running.handlers.by_id[&waiter];
+        let Turn { start, progress, .. } = &self.running.handlers.by_id[&waiter].turn;
         if progress.callers.is_none() || !self.gates().of(start).is_some_and(|gate| gate.holders.are_inherited()) {
             return;
         }
@@ -205,7 +206,7 @@ impl Owner {
     /// Adds to a waiting holder's footprint what has been done inside its call, and logs that. If the holder is a call
     /// back itself, that was also done inside its caller's call, and must stay held when the call back has ended.
     pub(super) fn add_to_holder(&mut self, key: &Key, id: u64, used: &Footprint, cx: &Context) {
-        let Handler { start, progress, .. } = &*self.running.handlers.by_id[&id];
+        let Turn { start, progress, .. } = &self.running.handlers.by_id[&id].turn;
         if let Some(caller) = self.caller_of(id, start, progress.callers.as_deref()) {
             self.add_to_holder(key, caller, used, cx);
         }

@@ -11,7 +11,7 @@ use crate::ledger::{Kind, Ledger, Role};
 use crate::owner::Owner;
 use crate::owner::code::scripts::has_newest_code;
 use crate::owner::running::handlers::Handler;
-use crate::owner::running::turn::Actions;
+use crate::owner::running::turn::{Actions, Turn};
 use crate::request::marks::Mark;
 use crate::{Topic, Word};
 use lanternfall_model::protocol::{Op, Reply};
@@ -130,16 +130,21 @@ impl Owner {
             .because(format!("{} has been deployed anew, and {} now calls others; try again", event.object, event.name))
     }
 
-    /// Ends a marked letter that must run nothing, and says whether it was one.
-    #[cold]
-    pub(in crate::owner) fn turn_away(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> bool {
+    /// Whether a letter's mark is true of the code that would run it.
+    pub(in crate::owner) fn may_run_letter(&self, handler: &Turn, engine: &mut Engine) -> bool {
         let creator = &self.books.kinds[handler.start.kind as usize].creator;
         let (script, name) = (&handler.script, &handler.start.event.name);
-        let may_run = match handler.mark() {
+        match handler.mark() {
             None | Some(Mark::OneTurn) => true,
             Some(Mark::Leaf) => !script.has_handler(name) || engine.leaf(script, creator, name).0.is_some(),
             Some(Mark::Question | Mark::Tracer) => false,
-        };
+        }
+    }
+
+    /// Ends a marked letter that must run nothing, and says whether it was one.
+    #[cold]
+    pub(in crate::owner) fn turn_away(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> bool {
+        let may_run = self.may_run_letter(handler, engine);
         if !may_run {
             let error = self.not_a_leaf(handler);
             self.refuse_letter(handler, error, cx);

@@ -47,6 +47,7 @@ use crate::alarms::Alarms;
 use crate::ledger::{Claim, Role, Start};
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
+use crate::owner::running::turn::Turn;
 use holders::Holders;
 use lanternfall_model::{Name, Seeded};
 use leaves::Leaves;
@@ -187,7 +188,7 @@ impl Gates {
     }
 }
 
-impl Handler {
+impl Turn {
     /// Also of a draft that has taken the gate, and has ended no turn yet.
     #[inline]
     pub fn has_gate(&self) -> bool {
@@ -200,7 +201,9 @@ impl Handler {
     pub fn is_declared(&self) -> bool {
         self.progress.claim.as_ref().is_some_and(|claim| matches!(claim.role, Role::Declared { .. } | Role::Finishes))
     }
+}
 
+impl Handler {
     /// Its place in its object's line. One that has started again keeps its first.
     pub fn place(&self) -> u64 {
         self.first_id.unwrap_or(self.id)

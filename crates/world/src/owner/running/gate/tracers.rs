@@ -198,7 +198,7 @@ impl Owner {
                 _ if is_round => {}
                 Next::Keeper(keeper) => {
                     // A holder waits only for its own calls back.
-                    tracer.lent = lent.filter(|_| self.handler_of(&party).is_some_and(Handler::has_gate));
+                    tracer.lent = lent.filter(|_| self.handler_of(&party).is_some_and(|it| it.has_gate()));
                     next = Some((Party::Handler(keeper), self.approach_from(&party)));
                 }
                 Next::AheadInLane(party) => next = Some((party, approach.into_lane())),
@@ -240,7 +240,7 @@ impl Owner {
         let knocking = self.handler_of(party).and_then(Handler::knocking);
         let wait = xxh3_64(&wire::encode(&(object, self.books.reign, number(party), awaited)));
         // A start makes a refused call again, so among equals its callee counts as the newest, and gives way.
-        let otherwise_ms = if self.handler_of(party).is_some_and(Handler::is_for_start) { u64::MAX } else { 0 };
+        let otherwise_ms = if self.handler_of(party).is_some_and(|it| it.is_for_start()) { u64::MAX } else { 0 };
         Stop { wait, parting, since_unix_ms: knocking.map_or(otherwise_ms, |knocking| knocking.since_unix_ms) }
     }
 

@@ -389,8 +389,8 @@ impl Owner {
 
     /// A draft is over, or is to wait for something else. It gives up its place, and the gate if no turn has earned that.
     pub(in crate::owner) fn step_aside(&mut self, handler: &mut Handler, cx: &Context) {
+        let was_waiting = handler.obstacle() == Some(Obstacle::Gate);
         let Some(draft) = &mut handler.draft else { return };
-        let was_waiting = draft.obstacle == Some(Obstacle::Gate);
         let was_served = std::mem::take(&mut draft.seat.has_waited) && !was_waiting;
         let was_stranded = std::mem::take(&mut draft.seat.was_stranded);
         if was_waiting {
