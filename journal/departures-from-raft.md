@@ -48,7 +48,7 @@ A quorum is three, of four voters or five. A member is *proven* once it has caug
 - The map is as current as over half of *its own* nodes say. If most nodes of a long outdated map start on old disks, cut off from all later ones, they confirm it. In a world with no id, no one need confirm it.
 - A directory that has gone back misses a later map that only absent nodes have.
 - A member that has a child's copy but not its parent's split can, after a repeated split, append to copies that began from another state. That takes three bad disks in the parent.
-- Among four, two twins at once whose first processes both run on: see [sites](sites.md#what-it-does-not-cover).
+- Three twins of four whose first processes run on, and are a quorum: see [sites](sites.md#what-no-rule-can-cover).
 - A guest with no generation counter that is set back among members which never heard it after its snapshot, or by too little to be seen ([bug 1016](bugs/1016-guest-set-back-with-its-memory.md)).
 
 ## Tests

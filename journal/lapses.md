@@ -34,7 +34,7 @@ A guest that is set back with its memory keeps its boot id, so the roll cannot s
 | Option | Why not |
 |---|---|
 | Every silence counts as a restart, until a quorum has no news of reigns, changes of members or meetings | Built first. Ordinary faults make such news, and stopped shards ([bug 2006](bugs/2006-lapses-stop-a-bare-quorum.md)). A process that ran on never lapsed ([bug 2008](bugs/2008-two-running-processes.md)). |
-| Each meeting is an entry in the log | Snapshots would have to hold them, and a restart would wait for disks. Proofs live in memory, so the roll can. |
+| Each meeting is an entry in the log | Snapshots would have to hold them, and a restart would wait for disks. Proofs live in memory, so the roll can, [apart from moves](sites.md#two-moves-at-once). |
 | A process tells a copied folder by its inode | A cloned volume looks like a reboot |
 | Every voter must meet a twin, or every election needs one more witness | A restart beside an absent member, or the loss of a zone, would stop the shard |
 | A proof lapses whenever there is no owner | So would one dead member and one slow restart |

@@ -7,7 +7,7 @@ Among four voters, a shard must serve when one member restarts beside a dead one
 A *site* is a hash of the machine, and of the device and inode of the locked folder. One process at a time runs at a site, so a boot at its seat's last site has no twin.
 
 [The roll](lapses.md) holds each boot's site. A boot at another site has *moved*. It saves nothing, and its vote makes no quorum beside only two proofs. It *settles* once three other voters have noted its enrolment, or all that are not lost.
-Any second witness of the first process then knows that this was replaced. After a stop of all members there is no roll, so no one has moved, and all must vote as before.
+Any second witness of the first process then knows that this was replaced. After a stop of all members no one has a proof, so all must vote as before.
 
 An enrolment stays the same when it settles or gains a site. Otherwise its holder would take the change for word of a twin.
 
@@ -39,7 +39,29 @@ Seeds 7300000 to 7300999 of each of the ten seeded tests in `aimed.rs` and `rand
 
 The stories in `twins.rs` give a twin the site of its first process, so they still test the roll and the lapses alone. Those are all that guard a world in format 8, or clones that share a UUID.
 
-## What it does not cover
+## Two moves at once
 
-Two of a shard's four nodes may move at once, while both first processes run on and hear each other. Each twin then counts among the three that know of the other. If a third member restarts beside the first two, and lacks the latest changes, those three elect an owner without them.
-This was reasoned, and not run. To refuse it would stop a shard for good whenever two machines reboot together, and the third member would need the roll on its disk to tell. So the promises assume that twins come one at a time.
+Two of a shard's four nodes may move at once, while both first processes run on and hear each other. Each twin then counts among the three that know of the other. The roll was only in memory, so a third member that restarted beside the first two had forgotten the moves.
+If it lacked the latest changes, those three elected an owner without them. A story showed that loss at the first try, with no old disk on the third member.
+
+**No member now calls or answers a roll before its disk has the sites on it.** Both of the other members have answered before the twins settle. So whichever of them joins the first processes brings a roll that replaces both, and they go on as new boots.
+The roll is written only when a site or its settling changes. A restart and a failover therefore wait for no more syncs than before. A move waits for up to four, and a new group for two.
+
+| Option | Verdict |
+|---|---|
+| A twin does not count for another's move | Two machines that reboot together, and cannot read their UUIDs, would stop the shard for good |
+| The disk keeps only the boots that have moved | Both other members may restart as the twins start. No one then knows the first sites, and the twins pass for restarts. The story has that case. |
+| Each link keeps its replaced boots on disk | The same case defeats it, since no one has met both boots |
+| The whole roll, whenever a site on it changes | Chosen |
+
+The planted mistake was to save no roll. The story and `run_two_twins_beyond_a_cut` in `aimed.rs` both find it.
+
+The first roll's syncs shifted the founding by a few milliseconds, and two stories of failovers then failed for older reasons. A follower kept a probe's window of twelve appends until its next answer. And a candidate that lost to longer logs left the others waiting out a whole promise. Both are mended.
+
+## What no rule can cover
+
+**Three first processes of four are a quorum,** and need no one else. To their twins and the fourth member, three machines have rebooted, and that must serve. Each first folder is an old disk, so this is the promises' case of three bad disks.
+
+**Two first processes can answer a lookup of a script,** which takes two members of four. To them, the other two have died. An asker that reaches both of them, and neither of the others, gets the code that they last had. No change is lost.
+
+One case is covered only by timing, and was only reasoned. The first two have split a child off, and the third member has no copy of it, so no roll of it either. A child with no owner sends it a first copy after 2 s. By then the parent's roll has told the first two, unless the third has left the parent.

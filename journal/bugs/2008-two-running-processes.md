@@ -21,5 +21,7 @@ The proof assumed that a twin looks like a restart, and it need not.
 
 **Cost.** Among four, a node that has moved waits while another member is absent.
 
-**Tests.** `crates/log/tests/log/sites.rs`, whose first story lost an entry before. `among_five_a_process_that_has_run_on_is_no_witness_beside_a_voter_that_has_restarted_and_changed_sides` in `twins.rs`, and `run_a_twin_beyond_a_cut` in `aimed.rs`.
+**Two twins at once** needed a second fix: [the sites are on disk](../sites.md#two-moves-at-once).
+
+**Tests.** `crates/log/tests/log/sites.rs`, whose first two stories lost an entry before. `among_five_a_process_that_has_run_on_is_no_witness_beside_a_voter_that_has_restarted_and_changed_sides` in `twins.rs`, and `run_a_twin_beyond_a_cut` in `aimed.rs`.
 `beside_a_dead_node_of_four_a_restart_serves_and_a_copied_folder_says_what_it_waits_for` in `crates/cli/tests/membership.rs` has real folders.

@@ -17,7 +17,7 @@ use crate::{
     Config, Disk, Machine, World,
     group::tail_bytes,
     membership::{Replica, Seat, Tombstone},
-    message::{Entry, EntryKind, Position},
+    message::{Entry, EntryKind, Position, Roll},
 };
 use bytes::Bytes;
 use lanternfall_model::{NodeId, ShardId, wire};
@@ -45,6 +45,7 @@ pub struct RecoveredLog {
     pub hard: HardState,
     pub entries: Vec<Entry>,
     pub places: Places,
+    pub roll: Roll,
     /// So many of the first entries may be hollow, and the rest have so much data.
     hollow: usize,
     data_bytes: usize,
@@ -67,6 +68,7 @@ impl RecoveredLog {
             hard: HardState::default(),
             entries: Vec::new(),
             places: Places::default(),
+            roll: Roll::new(),
             hollow: 0,
             data_bytes: 0,
             base,
@@ -307,6 +309,11 @@ impl Replay {
                     self.logs.remove(&shard);
                 }
                 self.tombstones.insert(shard, *tombstone);
+            }
+            Record::Roll(shard, seat, roll) => {
+                if let Some(log) = self.logs.get_mut(&shard).filter(|log| log.seat == seat) {
+                    log.roll = roll;
+                }
             }
             Record::World(world) => self.world = Some(world),
             Record::LateId(late_id) => self.world = self.world.map(|world| World { late_id, ..world }),

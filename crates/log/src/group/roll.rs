@@ -7,7 +7,7 @@
 //! witnesses have noted its place (`rejoining`). Every vote carries its voter's roll. So of any three proven members, one knows if
 //! another has been replaced. Two need not, and `sites` and `lapses` cover that.
 //!
-//! The roll is kept in memory, as proofs are. A member that restarts is given it again before it may catch up.
+//! A member that restarts is given the roll again before it may catch up. Its disk has only the roll as of the last move (`sites`).
 
 use super::Group;
 use crate::{
@@ -39,12 +39,18 @@ impl Group {
         self.enrolment(seat).is_none_or(|it| Some(it.boot) == boot && (it.is_first || Some(it) == known))
     }
 
-    pub(super) fn merge_roll(&mut self, cx: &mut Context, theirs: &Roll) {
-        let known = self.enrolment(self.me.seat);
+    /// Takes the later word on each seat.
+    pub(super) fn extend_roll(&mut self, cx: &mut Context, theirs: &Roll) {
         for (seat, theirs) in theirs {
             let ours = self.roll.entry(*seat).or_insert(*theirs);
             *ours = (*ours).max(*theirs);
         }
+        self.save_sites(cx);
+    }
+
+    pub(super) fn merge_roll(&mut self, cx: &mut Context, theirs: &Roll) {
+        let known = self.enrolment(self.me.seat);
+        self.extend_roll(cx, theirs);
         let is_news = self.enrolment(self.me.seat) != known;
         if is_news && !self.is_on_roll(self.me.seat, Some(cx.links.own_boot()), known) {
             cx.has_heard_of_twin |= self.has_had_proof();
@@ -79,15 +85,19 @@ impl Group {
         if let Some(owner) = &mut self.owner {
             owner.edition = owner.edition.max(1);
             self.enrol(cx, self.me.seat, cx.links.own_boot(), Some(cx.site));
+            self.save_sites(cx);
         }
         let Some(owner) = &self.owner else { return };
+        let (term, edition, mut called) = (owner.term, owner.edition, Vec::new());
         for peer in &owner.peers {
             let is_up = cx.links.heard_at(peer.replica.node).is_some_and(|at| cx.since(at) < MEMBER_MISSED);
             let is_silent = owner.edition > 0 && cx.since(peer.in_touch_at) >= MEMBER_MISSED;
             if peer.noted < owner.edition || (is_up && is_silent) {
-                let (term, edition, roll) = (owner.term, owner.edition, self.roll.clone());
-                self.send(cx, peer.replica, Body::SitedRollCall { term, edition, roll });
+                called.push(peer.replica);
             }
+        }
+        for peer in called {
+            self.send_once_sites_are_saved(cx, peer, Body::SitedRollCall { term, edition, roll: self.roll.clone() });
         }
     }
 
@@ -108,7 +118,8 @@ impl Group {
         if term >= self.raft.term {
             self.merge_roll(cx, roll);
             let is_witness = self.is_witness(cx);
-            self.send(cx, from, Body::SitedNoted { term, edition, clock: cx.now, is_witness, site: cx.site });
+            let noted = Body::SitedNoted { term, edition, clock: cx.now, is_witness, site: cx.site };
+            self.send_once_sites_are_saved(cx, from, noted);
         } else {
             let later = Appended { term: self.raft.term, stamp: 0, clock: cx.now, index: 0, refusal: None };
             self.send(cx, from, Body::Appended(later));

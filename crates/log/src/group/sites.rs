@@ -6,18 +6,63 @@
 //! that could be the second witness. It has then *settled*.
 //!
 //! The roll holds each boot's site, so a return to the first machine is a move too.
+//!
+//! Two members may move at once, and their two first processes would be witnesses beside any voter that has restarted. So no member
+//! calls or answers a roll before its disk has the sites on it. Whoever is asked to join those two then knows that they were replaced.
 
 use super::Group;
 use crate::{
     Site,
     context::Context,
-    membership::{Member, Seat},
-    message::Whereabouts,
+    disk::Record,
+    membership::{Member, Replica, Seat},
+    message::{Body, Roll, Whereabouts},
     previous,
 };
 use lanternfall_model::QUORUM;
+use std::mem::discriminant;
+
+/// Where each seat's boot ran in the roll that was last given to the disk, and the frame that holds that roll.
+pub struct SavedSites {
+    whereabouts: Vec<(Seat, Whereabouts)>,
+    frame: u64,
+}
+
+impl SavedSites {
+    pub fn of(roll: &Roll, frame: u64) -> SavedSites {
+        SavedSites { whereabouts: whereabouts_in(roll).collect(), frame }
+    }
+}
+
+fn whereabouts_in(roll: &Roll) -> impl Iterator<Item = (Seat, Whereabouts)> {
+    roll.iter().map(|(seat, holder)| (*seat, holder.whereabouts))
+}
 
 impl Group {
+    /// A restart at the same site changes nothing here, so it waits for no disk.
+    pub(super) fn save_sites(&mut self, cx: &mut Context) {
+        if !previous::lacks_sites(cx.world)
+            && whereabouts_in(&self.roll).ne(self.saved_sites.whereabouts.iter().copied())
+        {
+            self.last_frame = cx.wal.push(Record::Roll(self.shard, self.me.seat, self.roll.clone()));
+            self.saved_sites = SavedSites::of(&self.roll, self.last_frame);
+        }
+    }
+
+    /// For a checkpoint, if the disk has had a roll.
+    pub fn roll_record(&self) -> Option<Record> {
+        (!self.saved_sites.whereabouts.is_empty()).then(|| Record::Roll(self.shard, self.me.seat, self.roll.clone()))
+    }
+
+    /// For a roll call or its answer. Only the latest of each to a member waits.
+    pub(super) fn send_once_sites_are_saved(&mut self, cx: &mut Context, to: Replica, body: Body) {
+        if self.saved_sites.frame <= cx.wal.durable() {
+            return self.send(cx, to, body);
+        }
+        self.held.retain(|(_, other, earlier)| *other != to || discriminant(earlier) != discriminant(&body));
+        self.hold(to, body);
+    }
+
     /// Whether an earlier process may still run in this seat, unknown to some voter.
     pub(super) fn has_moved(&self, cx: &Context, seat: Seat, boot: u64, site: Option<Site>) -> bool {
         let Some(holder) = self.roll.get(&seat).filter(|_| !previous::lacks_sites(cx.world)) else { return false };

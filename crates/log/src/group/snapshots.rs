@@ -235,7 +235,7 @@ impl Group {
         let mut child = Group::new(cx, SnapshotMeta::first(shard, membership), None, log);
         child.compaction.fork = Some((self.shard, self.applied()));
         child.transfers.no_copies_before = cx.now + FORK_GRACE;
-        child.roll = self.roll.clone();
+        child.extend_roll(cx, &self.roll);
         if is_new {
             // A disk that has gone back to before the split meets it again, at the latest as it catches up.
             let is_live =

@@ -246,6 +246,30 @@ impl Plot {
         self.mend(0, None);
     }
 
+    /// Two first processes run on and hear each other, while their twins serve with the others. One of those then joins them.
+    fn run_two_twins_beyond_a_cut(&mut self) {
+        let members = self.members(0);
+        let (pair, turncoat) = ([members[0], members[1]], members[2]);
+        let mut firsts = pair.map(|id| self.sim.start_twin(id));
+        for step in 0..3 {
+            let span = self.sim.random.below(1500 * MS);
+            firsts = self.sim.run_pair_apart(firsts, span);
+            if step == 0 && self.sim.random.chance(30) {
+                members[2..].iter().for_each(|id| self.sim.kill(*id));
+                members[2..].iter().for_each(|id| self.sim.start(*id));
+            } else if step == 1 {
+                self.sim.kill(turncoat);
+            }
+        }
+        members.iter().for_each(|id| self.sim.kill(*id));
+        self.sim.run_for(20 * MS);
+        firsts.into_iter().for_each(|first| self.sim.wake(first));
+        self.sim.start(turncoat);
+        self.pass(3 * SECOND);
+        members.iter().for_each(|id| self.sim.start(*id));
+        self.mend(0, None);
+    }
+
     /// Three members are left, and none restarts. So the shard must go on without the dead, whatever else holds them up.
     fn interrupt_a_bare_quorum(&mut self) {
         let (mut target, dead) = (self.sim.listed(0), self.members(0).split_off(3));
@@ -416,7 +440,8 @@ fn run_with(seed: u64, episodes: u64, setup: Setup) {
             12 => plot.run_a_twin_beyond_a_cut(),
             13..16 => plot.interrupt_a_bare_quorum(),
             16..18 => plot.wake_a_twin_beside_a_deposed_owner(),
-            _ => plot.run_a_twin_beside_a_new_owner(),
+            18..20 => plot.run_a_twin_beside_a_new_owner(),
+            _ => plot.run_two_twins_beyond_a_cut(),
         }
     }
     if plot.sim.random.chance(30) {
@@ -449,6 +474,11 @@ fn nor_beside_owners_that_were_cut_off_as_they_took_office() {
 #[test]
 fn nor_beside_an_old_disk_and_a_process_that_runs_on_if_twins_have_sites_of_their_own() {
     run_seeds("0..300", |seed| run_with(seed, 20, Setup { changes_sites: true, ..Setup::default() }));
+}
+
+#[test]
+fn nor_if_two_members_move_at_once_and_both_first_processes_run_on() {
+    run_seeds("0..60", |seed| run_with(seed, 26, Setup { changes_sites: true, ..Setup::default() }));
 }
 
 /// In these, the owner was elected by every member, some of whom witnesses let in before the last had noted the roll.

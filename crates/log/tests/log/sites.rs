@@ -62,6 +62,40 @@ fn a_process_that_has_run_on_beyond_a_cut_from_its_twin_elects_no_one_that_lacks
     }
 }
 
+/// The third member's disk is not old. It has only missed the latest changes, which the twins and the fourth have saved.
+#[test]
+fn two_processes_that_have_run_on_beyond_a_cut_from_their_twins_elect_no_one_that_lacks_a_change() {
+    let cases = [([2, 3], [1, 0]), ([2, 3], [0, 1]), ([0, 1], [2, 3]), ([0, 3], [2, 1])];
+    for (((pair, [third, fourth]), do_all_restart), cluster) in cases
+        .into_iter()
+        .flat_map(|case| [(case, false), (case, true)])
+        .flat_map(|case| [(case, (|| cluster(4)) as fn() -> Sim), (case, after_the_finish)])
+    {
+        // The same seed gives the far side of the cut, where the two first processes go on hearing each other.
+        let (mut near, mut far) = (cluster(), cluster());
+        [third, fourth].into_iter().filter(|_| do_all_restart).for_each(|id| near.kill(id));
+        pair.into_iter().for_each(|id| drop(near.start_twin(id)));
+        near.start_all();
+        near.wait(5 * SECOND, 20 * MS, Sim::is_whole);
+        near.kill(third);
+        near.run_for(SECOND);
+        assert_commits(&mut near);
+        far.part(&pair);
+        far.run_for(near.now - far.now);
+        far.histories.get_mut(&0).unwrap().acknowledged = near.histories[&0].acknowledged;
+        far.kill(fourth);
+        far.replace_disk(third, near.node(third).disk.clone());
+        pair.into_iter().for_each(|id| far.node(id).has_had_twin = true);
+        far.cuts.clear();
+        far.run_for(5 * SECOND);
+        assert_eq!(far.owner(0), None);
+        far.replace_disk(fourth, near.node(fourth).disk.clone());
+        far.histories = near.histories;
+        far.settle();
+        assert_commits(&mut far);
+    }
+}
+
 #[test]
 fn beside_an_absent_member_of_four_a_restart_serves_and_a_moved_folder_names_that_member() {
     for (moved, is_lost) in [(0, false), (0, true), (2, false), (2, true)] {

@@ -120,6 +120,30 @@ impl Sim {
         first
     }
 
+    /// Two processes and their twins run in short turns. The first two hear only each other.
+    pub fn run_pair_apart(&mut self, mut firsts: [Stalled; 2], span: Micros) -> [Stalled; 2] {
+        let (ids, end, cuts) = (firsts.each_ref().map(|first| first.id), self.now + span, self.cuts.clone());
+        while self.now < end {
+            self.run_for(60 * MS);
+            let twins = self.swap(firsts);
+            self.part(&ids);
+            self.run_for(40 * MS);
+            firsts = self.swap(twins);
+            self.cuts = cuts.clone();
+        }
+        firsts
+    }
+
+    /// What is under way to those that stall is lost.
+    fn swap(&mut self, pair: [Stalled; 2]) -> [Stalled; 2] {
+        pair.map(|waking| {
+            self.network.retain(|_, (_, to, _)| *to != waking.id);
+            let stalled = self.stall(waking.id);
+            self.wake(waking);
+            stalled
+        })
+    }
+
     /// The twin ends, and its folder is never seen again.
     pub fn wake(&mut self, Stalled { id, process, disk, clock, site }: Stalled) {
         self.say(format_args!("wake {id}"));
