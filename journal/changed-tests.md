@@ -661,3 +661,12 @@ The C library's test of an unpolled watch now waits a second before it polls. On
 
 The command line's test of a lost answer required a rotation's second try to meet a 401. Once, the command succeeded instead. The likely cause is that the try came before the node had ended the old token, and got the rotation's real outcome, which is right too.
 Its proxy now hangs up only once the node refuses that token. The test asks for the same outcome. No second reader has judged this.
+
+## When the lapses went
+
+| Test | Change |
+|---|---|
+| The stories of twins in the log's `twins.rs`, and the seeds of `aimed.rs` | A twin used to share its first process's site, which no real one does. Each now runs in format 8, which has no sites and is as strict as before, and again in format 9 with a site of its own. Five stories need a twin that saves beside an absent member of four, and run only in format 8. |
+| `nor_do_one_and_a_process_that_wakes_after_its_twin`, in the stories of tokens | It runs in format 8, for the same reason |
+| `a_restarted_member_that_was_let_in_keeps_its_backlog_through_silences...` | It runs in both formats. Only in format 8 must the member stay unproven during the silences. |
+| The marked tests of 2006 and 4003 | Each has an unmarked case with a generation counter, and stays marked without one |

@@ -3,6 +3,8 @@
 A node stalls or loses its network, and is started again on a copy of its folder. That *twin* saves entries and ends. The first process then has an old log, and has never restarted.
 Rules about who had met the twin were broken three ways ([bug 1017](bugs/1017-woken-twin-of-four.md)), because peers forget a meeting when they restart.
 
+**Since format 9, no silence weakens a proof.** [Below](#why-the-lapses-went) is why. The section on two proofs describes format 8.
+
 ## The roll
 
 **Each group knows which boot holds each seat, and only that boot's proof counts** (`group/roll.rs`). No clock is involved.
@@ -54,6 +56,23 @@ Two kinds of run wait that had been promised service, and [bug 2006](bugs/2006-l
 Among four, a first process that keeps hearing a peer, together with a second old disk. [Sites](sites.md) cover that.
 
 Until an upgrade from 0.2.0 is finished there is no roll, since its nodes cannot read one, and no proof lapses. Peers that have met a twin still refuse the first process.
+
+## Why the lapses went
+
+A lapse guesses at a twin from silence, so ordinary cuts looked like twins, and a twin that was never silent passed. [Sites](sites.md) replace the guess with a fact. In format 9:
+
+| Before | Now |
+|---|---|
+| A cut of a second made a proof count only beside two others | A cut costs nothing |
+| An owner doubted a peer that had been silent for a second | Only a peer that was enrolled with no site |
+| A restart beside an absent member waited a second | It has caught up within 100 ms |
+| Every pause of a second was questioned | Only where the hypervisor has no generation counter |
+| A lookup of a script trusted that a replaced process had lapsed | Each answer carries its member's roll, and the asker drops one that another outdates |
+
+The code could not be deleted. A world stays in format 8 until its operator finishes the upgrade, and has no sites until then. Without lapses, 774 of 3,000 runs with twins lost entries. Counting every restart as a move instead would stop a shard at each restart beside an absent member.
+So `group/lapses.rs` goes when format 8 does. A lapse that began before the finish lasts through it, since the finish shows nothing about twins.
+
+Every story of twins now runs in both formats, and so does each seed of `aimed.rs`. The planted mistake was to ignore the rolls in answers about scripts, which `a_process_that_wakes_after_its_twin_vouches_for_no_old_copy` finds.
 
 ## Long runs
 

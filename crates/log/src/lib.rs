@@ -16,7 +16,7 @@
 //! 5. An owner delivers an entry only once it is on its own disk, and steps down if that disk fails.
 //! 6. A member that has restarted follows only an owner whose term others have confirmed since (`group::rejoining`).
 //! 7. Members that cannot vouch for their membership first hear the nodes that the map names (`group::consulting`).
-//! 8. A process whose place another has taken has no proof (`group::roll`, `group::sites`, `group::lapses`).
+//! 8. A process whose place another has taken has no proof (`group::roll`, `group::sites`).
 //!
 //! A member is a copy on one particular disk (`membership`), so a node that has lost its disk is a stranger to its
 //! groups until their owners have replaced the old member with a new one. Two such disks in one group cost time
@@ -43,7 +43,7 @@ mod world;
 
 pub use api::*;
 pub use disk::{DiskDone, DiskJob};
-pub use group::{Allegiance, Electorate};
+pub use group::{Allegiance, Attendance, Electorate};
 pub use membership::DiskId;
 pub use message::Message;
 pub use node::Log;

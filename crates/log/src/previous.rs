@@ -23,6 +23,11 @@ pub fn lacks_sites(world: World) -> bool {
     world.format <= Format(8)
 }
 
+/// With no sites, only silence hints at a twin (`group::lapses`).
+pub fn lets_silence_lapse_proofs(world: World) -> bool {
+    lacks_sites(world)
+}
+
 #[inline]
 pub fn to_send(body: Body, world: World) -> Body {
     let unsited = |roll: Roll| roll.into_iter().map(|(seat, holder)| (seat, holder.enrolment)).collect();

@@ -199,6 +199,7 @@ impl Scenario {
             step_delay,
             capacities,
             has_stopwatch,
+            has_generation_counter: seed % 5 < 2,
             formats: if self.has_upgrade { crate::rolling::OLDER } else { founding.formats },
             witnesses_calls: true,
             trace,

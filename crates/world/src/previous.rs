@@ -86,3 +86,8 @@ pub fn storable_patience(patience: Patience, format: Format) -> Patience {
 pub fn lacks_viewed_spawns(format: Format) -> bool {
     format <= PREVIOUS
 }
+
+/// Format 8 has only `CopyAnswer`. There a member that may have been replaced gives none.
+pub fn lacks_attendance(format: Format) -> bool {
+    format <= PREVIOUS
+}

@@ -1,4 +1,4 @@
-//! Telling a pause from a guest that was set back with its memory.
+//! Telling a pause from a guest that was set back with its memory, where the hypervisor has no generation counter.
 //!
 //! Either finds that it has not run for a while. But the guest has forgotten what it did in that time, under the same boot id. So a
 //! member that wakes has no proof until it has asked the others. One that heard it meanwhile makes it begin anew (`node::waking`).
@@ -47,7 +47,7 @@ impl Group {
     }
 
     pub(super) fn doubt_pause(&mut self, cx: &mut Context) {
-        if cx.pause.end > cx.silence.start {
+        if cx.may_have_gone_back_since(cx.silence.start) {
             let last_moments = cx.pause.start.saturating_sub(OWNER_MISSED)..=cx.pause.start;
             let was_there = |node: &NodeId| cx.links.heard_at(*node).is_some_and(|at| last_moments.contains(&at));
             let mut pause = self.pause.take().unwrap_or_else(|| self.new_pause());

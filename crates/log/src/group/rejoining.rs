@@ -18,6 +18,7 @@ use super::{
 use crate::{
     context::Context,
     membership::{Member, Membership, Replica, witnesses_needed},
+    previous,
     timing::{DRIFT, LAPSE},
 };
 use lanternfall_model::{Micros, QUORUM};
@@ -41,6 +42,7 @@ impl Group {
     }
 
     /// Whether an earlier process that woke now would find its proof lapsed, or too few that take it back to be witnesses with it.
+    /// Only format 8 needs that.
     pub(super) fn has_outlasted_earlier_boot(&self, cx: &Context) -> bool {
         let is_unaware = |voter: &&Member| {
             voter.replica.node != cx.node
@@ -48,7 +50,10 @@ impl Group {
                 && !cx.bars.contains(&voter.disk)
         };
         let are_aware = |voters: &[Member]| voters.iter().filter(is_unaware).count() + 1 < witnesses_needed(voters);
-        cx.since(cx.booted_at) > LAPSE + LAPSE / DRIFT || cx.began_empty || self.membership.voter_sets().all(are_aware)
+        !previous::lets_silence_lapse_proofs(cx.world)
+            || cx.since(cx.booted_at) > LAPSE + LAPSE / DRIFT
+            || cx.began_empty
+            || self.membership.voter_sets().all(are_aware)
     }
 
     /// A member that was let in follows that reign through any silence, as one does whose proof has lapsed.
@@ -63,7 +68,7 @@ impl Group {
 
     pub(super) fn may_rejoin(&self, cx: &Context, member: Replica) -> bool {
         let Some(owner) = self.owner.as_ref().filter(|_| self.lapse.is_none()) else { return false };
-        owner.peer(member).is_some_and(|peer| peer.doubted_since.is_none() && !owner.has_lost_touch(cx, peer))
+        owner.peer(member).is_some_and(|peer| peer.doubted_since.is_none() && !self.has_lost_touch(cx, owner, peer))
     }
 
     /// The newest stamp that witnesses have echoed, who have also noted the roll.

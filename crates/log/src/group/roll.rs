@@ -5,7 +5,7 @@
 //!
 //! An owner calls the roll in each reign, enrols the boots that answer, and believes no other. A new boot takes part only once
 //! witnesses have noted its place (`rejoining`). Every vote carries its voter's roll. So of any three proven members, one knows if
-//! another has been replaced. Two need not, and `sites` and `lapses` cover that.
+//! another has been replaced. Two need not, and `sites` covers that.
 //!
 //! A member that restarts is given the roll again before it may catch up. Its disk has only the roll as of the last move (`sites`).
 
@@ -19,6 +19,8 @@ use crate::{
     timing::MEMBER_MISSED,
 };
 use lanternfall_model::Micros;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// An answer to a roll call.
 pub struct Noted {
@@ -29,7 +31,26 @@ pub struct Noted {
     pub site: Option<Site>,
 }
 
+/// One member's roll, for a protocol outside the log that counts witnesses.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attendance {
+    seat: Seat,
+    enrolments: BTreeMap<Seat, Enrolment>,
+}
+
+impl Attendance {
+    /// Whether the other member knows of a later boot in this member's seat.
+    pub fn is_outdated_by(&self, other: &Attendance) -> bool {
+        other.enrolments.get(&self.seat) > self.enrolments.get(&self.seat)
+    }
+}
+
 impl Group {
+    pub fn attendance(&self) -> Attendance {
+        let enrolments = self.roll.iter().map(|(seat, holder)| (*seat, holder.enrolment)).collect();
+        Attendance { seat: self.me.seat, enrolments }
+    }
+
     pub(super) fn enrolment(&self, seat: Seat) -> Option<Enrolment> {
         self.roll.get(&seat).map(|holder| holder.enrolment)
     }

@@ -4,6 +4,7 @@ use super::Log;
 use crate::{
     Machine,
     message::{Body, Item},
+    previous,
     timing::{LAPSE, TWINS_TURN},
 };
 use lanternfall_model::{Micros, NodeId};
@@ -12,23 +13,30 @@ impl<M: Machine> Log<M> {
     /// A pause is noted before anything is done at the new time.
     #[inline]
     pub(super) fn set_time(&mut self, now: Micros) {
-        self.cx.set_time(now);
-        if self.cx.pause.end > self.cx.silence.end {
+        if self.cx.set_time(now) {
             self.note_silence();
         }
     }
 
-    /// Lets every proof lapse, if no peer has been believed for long (`group::lapses`).
+    /// If no peer has been believed for long, more may have happened in this node's name than it knows (`group::lapses`).
     pub(super) fn note_silence(&mut self) {
-        if self.cx.since(self.cx.in_touch_at) >= LAPSE {
+        if self.cx.since(self.cx.in_touch_at) < LAPSE {
+            return;
+        }
+        // Whoever has met a twin says so now, and not once this process is relied on again.
+        self.cx.links.greet_all();
+        if self.cx.may_have_gone_back_since(self.cx.in_touch_at) || previous::lets_silence_lapse_proofs(self.cx.world) {
             self.cx.silence = self.cx.in_touch_at..self.cx.now;
-            // Whoever has met a twin says so now, and not once this process is relied on again.
-            self.cx.links.greet_all();
             self.groups.touch_each(|group| {
                 group.let_proof_lapse(&mut self.cx);
                 true
             });
         }
+    }
+
+    /// Says that the caller starts this node anew whenever its guest is loaded from a snapshot. A pause then costs no proof.
+    pub fn note_generation_counter(&mut self) {
+        self.cx.has_generation_counter = true;
     }
 
     /// Whether the peer has heard something from this boot that it does not remember saying.

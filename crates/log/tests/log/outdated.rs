@@ -4,7 +4,11 @@ use crate::sim::{MemoryDisk, Setup, Sim};
 use lanternfall_model::{MS, NodeId, SECOND, ShardId};
 
 pub fn cluster(voters: NodeId) -> Sim {
-    let mut sim = Sim::settled(1, Setup { nodes: 9, voters, snapshot_after_bytes: 1 << 20, ..Setup::default() });
+    cluster_of(Setup { voters, ..Setup::default() })
+}
+
+pub fn cluster_of(setup: Setup) -> Sim {
+    let mut sim = Sim::settled(1, Setup { nodes: 9, snapshot_after_bytes: 1 << 20, ..setup });
     sim.is_founded = true;
     sim.run_for(SECOND);
     sim

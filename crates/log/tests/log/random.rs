@@ -33,6 +33,7 @@ fn setup(random: &mut Random) -> Setup {
         proposal_gap: random.pick(&[5 * MS, 30 * MS, 500 * MS]),
         entry_bytes: random.pick(&[10, 700]),
         load_time: random.pick(&[MS, MS, 50 * MS, 400 * MS]),
+        has_generation_counter: random.chance(50),
         ..Setup::default()
     }
 }

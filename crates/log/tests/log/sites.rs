@@ -1,8 +1,8 @@
 //! Nodes that start on another machine, or on a copy of their folder.
 
-use crate::sim::{Setup, Sim};
+use crate::sim::{FORMAT_8, Setup, Sim};
 use crate::twins::assert_commits;
-use lanternfall_model::{Formats, MS, NodeId, SECOND};
+use lanternfall_model::{MS, NodeId, SECOND};
 
 fn cluster(voters: NodeId) -> Sim {
     let mut sim = crate::outdated::cluster(voters);
@@ -11,7 +11,7 @@ fn cluster(voters: NodeId) -> Sim {
 }
 
 fn before_the_finish() -> Sim {
-    let setup = Setup { changes_sites: true, format: Formats::OF_THIS_BUILD.oldest, ..Setup::default() };
+    let setup = Setup { changes_sites: true, format: FORMAT_8, ..Setup::default() };
     let mut sim = Sim::settled(1, setup);
     sim.is_founded = true;
     sim.run_for(SECOND);

@@ -1,36 +1,44 @@
 //! Processes that wake after their node has run elsewhere, and pauses that only look like that.
 //!
-//! These twins share the site of the first process, so that the roll and the lapses must do without `sites`.
+//! A twin serves beside an absent member of four only in format 8, so the stories that need that are in that format alone.
 
-use crate::outdated::{cluster, replace};
-use crate::sim::{Setup, Sim};
+use crate::outdated::{cluster, cluster_of, replace};
+use crate::sim::{FORMAT_8, Setup, Sim};
 use lanternfall_known_bug::known_bug;
 use lanternfall_model::{MS, NodeId, SECOND};
 
+const IN_BOTH_FORMATS: [fn(NodeId) -> Sim; 2] = [cluster, in_format_8];
+
+fn in_format_8(voters: NodeId) -> Sim {
+    cluster_of(Setup { voters, format: FORMAT_8, ..Setup::default() })
+}
+
 #[test]
 fn a_process_that_wakes_after_its_twin_has_served_elects_no_one() {
-    for (has_zone_restarted, is_zone_cut_from_twin) in [(false, false), (true, false), (false, true)] {
-        let mut sim = cluster(5);
-        if is_zone_cut_from_twin {
-            [3, 4].into_iter().for_each(|id| sim.cut_both_ways(2, id));
-        }
-        let stalled = sim.start_twin(2);
-        sim.run_for(SECOND);
-        for id in [3, 4].into_iter().filter(|_| has_zone_restarted) {
-            sim.kill(id);
-            sim.start(id);
+    for cluster in IN_BOTH_FORMATS {
+        for (has_zone_restarted, is_zone_cut_from_twin) in [(false, false), (true, false), (false, true)] {
+            let mut sim = cluster(5);
+            if is_zone_cut_from_twin {
+                [3, 4].into_iter().for_each(|id| sim.cut_both_ways(2, id));
+            }
+            let stalled = sim.start_twin(2);
             sim.run_for(SECOND);
+            for id in [3, 4].into_iter().filter(|_| has_zone_restarted) {
+                sim.kill(id);
+                sim.start(id);
+                sim.run_for(SECOND);
+            }
+            sim.part(&[3, 4]);
+            sim.run_for(SECOND);
+            [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
+            sim.run_for(10 * MS);
+            sim.cuts.clear();
+            sim.wake(stalled);
+            sim.run_for(5 * SECOND);
+            assert_eq!(sim.owner(0), None);
+            sim.start_all();
+            sim.settle();
         }
-        sim.part(&[3, 4]);
-        sim.run_for(SECOND);
-        [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
-        sim.run_for(10 * MS);
-        sim.cuts.clear();
-        sim.wake(stalled);
-        sim.run_for(5 * SECOND);
-        assert_eq!(sim.owner(0), None);
-        sim.start_all();
-        sim.settle();
     }
 }
 
@@ -52,39 +60,43 @@ fn a_guest_that_is_set_back_with_its_memory_elects_no_one() {
 
 #[test]
 fn among_four_a_process_that_wakes_after_its_twin_is_no_witness() {
-    let mut sim = cluster(4);
-    let old = sim.node(1).disk.clone();
-    sim.cut_both_ways(2, 3);
-    let stalled = sim.start_twin(2);
-    sim.run_for(SECOND);
-    sim.part(&[3]);
-    sim.run_for(SECOND);
-    [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
-    sim.run_for(10 * MS);
-    sim.cuts.clear();
-    sim.wake(stalled);
-    sim.replace_disk(1, old);
-    sim.run_for(5 * SECOND);
+    for cluster in IN_BOTH_FORMATS {
+        let mut sim = cluster(4);
+        let old = sim.node(1).disk.clone();
+        sim.cut_both_ways(2, 3);
+        let stalled = sim.start_twin(2);
+        sim.run_for(SECOND);
+        sim.part(&[3]);
+        sim.run_for(SECOND);
+        [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
+        sim.run_for(10 * MS);
+        sim.cuts.clear();
+        sim.wake(stalled);
+        sim.replace_disk(1, old);
+        sim.run_for(5 * SECOND);
+    }
 }
 
 #[test]
 fn a_process_that_wakes_is_taken_back_by_peers_that_have_restarted_and_met_its_twin() {
-    let mut sim = cluster(4);
-    let stalled = sim.start_twin(2);
-    for id in [0, 1, 3] {
+    for cluster in IN_BOTH_FORMATS {
+        let mut sim = cluster(4);
+        let stalled = sim.start_twin(2);
+        for id in [0, 1, 3] {
+            sim.settle();
+            sim.kill(id);
+            sim.start(id);
+        }
         sim.settle();
-        sim.kill(id);
-        sim.start(id);
+        sim.wake(stalled);
+        sim.run_for(20 * SECOND);
+        assert!(sim.is_whole(), "shut out");
     }
-    sim.settle();
-    sim.wake(stalled);
-    sim.run_for(20 * SECOND);
-    assert!(sim.is_whole(), "shut out");
 }
 
 #[test]
 fn a_woken_process_and_a_voter_that_was_replaced_rescue_no_old_group() {
-    let mut sim = cluster(4);
+    let mut sim = in_format_8(4);
     sim.part(&[1]);
     let stalled = sim.start_twin(3);
     replace(&mut sim, 0, 1, 4);
@@ -103,66 +115,72 @@ fn a_woken_process_and_a_voter_that_was_replaced_rescue_no_old_group() {
 
 #[test]
 fn a_woken_process_elects_no_one_with_a_voter_that_has_left() {
-    let mut sim = cluster(5);
-    [3, 4].into_iter().for_each(|id| sim.cut_both_ways(2, id));
-    let stalled = sim.start_twin(2);
-    sim.kill(2);
-    sim.part(&[4]);
-    replace(&mut sim, 0, 4, 5);
-    // The twin's witnesses are nodes 0, 1 and 5.
-    sim.part(&[3]);
-    sim.start(2);
-    assert_commits(&mut sim);
-    [0, 1, 2, 5].into_iter().for_each(|id| sim.kill(id));
-    sim.run_for(10 * MS);
-    sim.cuts.clear();
-    sim.wake(stalled);
-    sim.run_for(5 * SECOND);
-    assert_eq!(sim.owner(0), None);
-    sim.start_all();
-    sim.settle();
+    for cluster in IN_BOTH_FORMATS {
+        let mut sim = cluster(5);
+        [3, 4].into_iter().for_each(|id| sim.cut_both_ways(2, id));
+        let stalled = sim.start_twin(2);
+        sim.kill(2);
+        sim.part(&[4]);
+        replace(&mut sim, 0, 4, 5);
+        // The twin's witnesses are nodes 0, 1 and 5.
+        sim.part(&[3]);
+        sim.start(2);
+        assert_commits(&mut sim);
+        [0, 1, 2, 5].into_iter().for_each(|id| sim.kill(id));
+        sim.run_for(10 * MS);
+        sim.cuts.clear();
+        sim.wake(stalled);
+        sim.run_for(5 * SECOND);
+        assert_eq!(sim.owner(0), None);
+        sim.start_all();
+        sim.settle();
+    }
 }
 
 #[test]
 fn a_twin_that_ends_within_a_second_has_saved_nothing_that_the_first_process_can_undo() {
-    let mut sim = cluster(4);
-    let old = sim.node(1).disk.clone();
-    sim.part(&[3]);
-    let stalled = sim.start_twin(2);
-    sim.run_for(500 * MS);
-    [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
-    sim.run_for(10 * MS);
-    sim.cuts.clear();
-    sim.wake(stalled);
-    sim.replace_disk(1, old);
-    sim.run_for(5 * SECOND);
-    sim.start(0);
-    sim.settle();
+    for cluster in IN_BOTH_FORMATS {
+        let mut sim = cluster(4);
+        let old = sim.node(1).disk.clone();
+        sim.part(&[3]);
+        let stalled = sim.start_twin(2);
+        sim.run_for(500 * MS);
+        [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
+        sim.run_for(10 * MS);
+        sim.cuts.clear();
+        sim.wake(stalled);
+        sim.replace_disk(1, old);
+        sim.run_for(5 * SECOND);
+        sim.start(0);
+        sim.settle();
+    }
 }
 
 #[test]
 fn a_voter_that_has_restarted_and_forgotten_the_twin_is_no_witness_beside_the_first_process() {
-    let mut sim = cluster(5);
-    let stalled = sim.start_twin(2);
-    for id in [3, 4] {
+    for cluster in IN_BOTH_FORMATS {
+        let mut sim = cluster(5);
+        let stalled = sim.start_twin(2);
+        for id in [3, 4] {
+            sim.run_for(50 * MS);
+            sim.kill(id);
+            sim.start(id);
+        }
         sim.run_for(50 * MS);
-        sim.kill(id);
-        sim.start(id);
+        sim.part(&[3, 4]);
+        assert_commits(&mut sim);
+        [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
+        sim.run_for(10 * MS);
+        sim.cuts.clear();
+        sim.wake(stalled);
+        sim.run_for(5 * SECOND);
+        assert_eq!(sim.owner(0), None);
     }
-    sim.run_for(50 * MS);
-    sim.part(&[3, 4]);
-    assert_commits(&mut sim);
-    [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
-    sim.run_for(10 * MS);
-    sim.cuts.clear();
-    sim.wake(stalled);
-    sim.run_for(5 * SECOND);
-    assert_eq!(sim.owner(0), None);
 }
 
 #[test]
 fn two_woken_processes_do_not_vouch_for_each_other() {
-    let mut sim = cluster(4);
+    let mut sim = in_format_8(4);
     sim.part(&[3]);
     let stalled = [1, 2].map(|id| {
         let stalled = sim.start_twin(id);
@@ -449,19 +467,68 @@ fn a_guest_whose_clock_is_set_back_too_hears_so_even_if_it_speaks_first() {
     sim.settle();
 }
 
-#[test]
-fn three_that_are_up_serve_even_where_a_twin_or_a_guest_would_look_the_same() {
-    for voters in [4, 5] {
-        let mut sim = cluster(voters);
-        [0, 1].into_iter().for_each(|id| sim.kill(id));
-        sim.node(2).paused_until = sim.now + 1500 * MS;
-        sim.run_for(2 * SECOND);
-        if voters == 4 {
-            sim.start(1);
-        }
-        sim.run_for(10 * SECOND);
-        known_bug(2006, "no owner", || assert!(sim.owner(0).is_some(), "no owner"));
+fn has_owner_after_a_pause_beside_two_deaths(voters: NodeId, has_generation_counter: bool) -> bool {
+    let mut sim = cluster_of(Setup { voters, has_generation_counter, ..Setup::default() });
+    [0, 1].into_iter().for_each(|id| sim.kill(id));
+    sim.node(2).paused_until = sim.now + 1500 * MS;
+    sim.run_for(2 * SECOND);
+    if voters == 4 {
+        sim.start(1);
     }
+    sim.run_for(10 * SECOND);
+    sim.owner(0).is_some()
+}
+
+#[test]
+fn three_that_are_up_serve_though_one_has_paused_if_its_hypervisor_tells_of_snapshots() {
+    assert!([4, 5].into_iter().all(|voters| has_owner_after_a_pause_beside_two_deaths(voters, true)));
+}
+
+#[test]
+fn three_that_are_up_serve_even_where_a_guest_would_look_the_same() {
+    for voters in [4, 5] {
+        let has_owner = has_owner_after_a_pause_beside_two_deaths(voters, false);
+        known_bug(2006, "no owner", || assert!(has_owner, "no owner"));
+    }
+}
+
+#[test]
+fn three_of_four_serve_though_one_has_restarted_and_another_was_cut_off() {
+    let mut sim = cluster(4);
+    [0, 1].into_iter().for_each(|id| sim.kill(id));
+    sim.part(&[2]);
+    sim.run_for(2 * SECOND);
+    sim.cuts.clear();
+    sim.start(1);
+    assert_commits(&mut sim);
+}
+
+#[test]
+fn a_restart_beside_an_absent_member_of_four_waits_out_no_twin() {
+    let mut sim = cluster(4);
+    [2, 3].into_iter().for_each(|id| sim.kill(id));
+    sim.start(2);
+    sim.run_for(100 * MS);
+    assert!(sim.status(2)[0].caught_up);
+}
+
+#[test]
+fn a_proof_that_has_lapsed_before_the_finish_stays_lapsed() {
+    let mut sim = in_format_8(4);
+    let old = sim.node(1).disk.clone();
+    sim.part(&[3]);
+    let first = sim.start_twin(2);
+    // The first process runs on, and hears no one.
+    let first = sim.run_both(first, 8, 3 * SECOND);
+    assert_commits(&mut sim);
+    [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
+    sim.run_for(10 * MS);
+    sim.wake(first);
+    sim.finish_upgrade();
+    sim.cuts.clear();
+    sim.replace_disk(1, old);
+    sim.run_for(5 * SECOND);
+    assert_eq!(sim.owner(0), None);
 }
 
 /// To those who are left, this is `among_four_a_process_that_wakes_after_its_twin_is_no_witness`.
@@ -488,26 +555,28 @@ fn a_paused_member_and_a_restarted_one_name_the_fourth_and_go_on_once_it_is_back
 
 #[test]
 fn among_five_a_process_that_has_run_on_is_no_witness_beside_a_voter_that_has_restarted_and_changed_sides() {
-    for (peer, restarted) in [(3, 4), (4, 3)] {
-        let mut sim = cluster(5);
-        sim.cut_both_ways(2, peer);
-        let first = sim.start_twin(2);
-        let first = sim.run_both(first, peer, 2 * SECOND);
-        sim.kill(restarted);
-        sim.start(restarted);
-        let first = sim.run_both(first, peer, 2 * SECOND);
-        sim.part(&[3, 4]);
-        let before = sim.histories[&0].acknowledged;
-        let first = sim.run_both(first, peer, SECOND);
-        assert!(sim.histories[&0].acknowledged > before + 20);
-        [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
-        sim.run_for(10 * MS);
-        sim.cuts.clear();
-        sim.wake(first);
-        sim.run_for(5 * SECOND);
-        assert_eq!(sim.owner(0), None);
-        sim.start_all();
-        sim.settle();
+    for cluster in IN_BOTH_FORMATS {
+        for (peer, restarted) in [(3, 4), (4, 3)] {
+            let mut sim = cluster(5);
+            sim.cut_both_ways(2, peer);
+            let first = sim.start_twin(2);
+            let first = sim.run_both(first, peer, 2 * SECOND);
+            sim.kill(restarted);
+            sim.start(restarted);
+            let first = sim.run_both(first, peer, 2 * SECOND);
+            sim.part(&[3, 4]);
+            let before = sim.histories[&0].acknowledged;
+            let first = sim.run_both(first, peer, SECOND);
+            assert!(sim.histories[&0].acknowledged > before + 20);
+            [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
+            sim.run_for(10 * MS);
+            sim.cuts.clear();
+            sim.wake(first);
+            sim.run_for(5 * SECOND);
+            assert_eq!(sim.owner(0), None);
+            sim.start_all();
+            sim.settle();
+        }
     }
 }
 
@@ -553,13 +622,15 @@ fn three_that_are_up_serve_although_a_bystander_tells_one_of_a_twin_that_no_memb
 
 #[test]
 fn a_process_goes_on_after_each_of_several_twins_that_have_ended() {
-    let mut sim = cluster(4);
-    for _ in 0..3 {
-        let stalled = sim.start_twin(2);
-        sim.run_for(2 * SECOND);
-        sim.wake(stalled);
-        sim.run_for(SECOND);
-        sim.settle();
+    for cluster in IN_BOTH_FORMATS {
+        let mut sim = cluster(4);
+        for _ in 0..3 {
+            let stalled = sim.start_twin(2);
+            sim.run_for(2 * SECOND);
+            sim.wake(stalled);
+            sim.run_for(SECOND);
+            sim.settle();
+        }
     }
 }
 
@@ -596,7 +667,7 @@ fn a_fast_clock_beyond_a_link_that_is_cut_one_way_sets_no_one_back() {
 
 #[test]
 fn votes_that_have_waited_while_a_twin_served_renew_no_proof() {
-    let mut sim = Sim::settled(1, Setup { round_trip: 10 * MS, ..Setup::default() });
+    let mut sim = Sim::settled(1, Setup { round_trip: 10 * MS, format: FORMAT_8, ..Setup::default() });
     sim.is_founded = true;
     sim.run_for(SECOND);
     let (term, old) = (sim.status(0)[0].term, sim.node(2).disk.clone());
@@ -625,7 +696,7 @@ fn votes_that_have_waited_while_a_twin_served_renew_no_proof() {
 #[test]
 fn an_owner_that_was_deposed_unawares_renews_no_proof_and_lets_no_one_rejoin() {
     for is_patient_to_the_end in [true, false] {
-        let mut sim = cluster(4);
+        let mut sim = in_format_8(4);
         let old = sim.node(2).disk.clone();
         sim.part(&[0]);
         sim.cuts.retain(|link| ![(0, 4), (4, 0)].contains(link));
@@ -659,7 +730,7 @@ fn an_owner_that_was_deposed_unawares_renews_no_proof_and_lets_no_one_rejoin() {
 /// The links of node 2 hold up what they carry, so the new owner sees no gap in its messages.
 #[test]
 fn a_voter_that_has_heard_no_one_since_its_vote_is_no_witness_beside_its_owner() {
-    let mut sim = cluster(4);
+    let mut sim = in_format_8(4);
     let term = sim.status(0)[0].term;
     sim.part(&[0]);
     sim.wait(SECOND, MS / 4, |sim| sim.status(3)[0].term > term);

@@ -68,6 +68,8 @@ pub struct Setup {
     // records no real bug found by it.
     /// Whether the cores also time their work, as servers do. Otherwise they only count it.
     pub has_stopwatch: bool,
+    /// Whether the nodes can read their hypervisor's generation counter, so that a pause costs no proof.
+    pub has_generation_counter: bool,
     /// The usual time of a disk job.
     pub disk_delay: Micros,
     /// The longest that input waits for a step. Input that arrives meanwhile shares the step.
@@ -138,6 +140,7 @@ impl Setup {
             capacities: Capacities::default(),
             makes_bare_names: false,
             has_stopwatch: false,
+            has_generation_counter: false,
             disk_delay: 300,
             step_delay: 50,
             step_gap: 20,

@@ -192,7 +192,7 @@ fn many_lookups_ask_a_late_home_again_only_a_few_at_a_time() {
             counted.set(counted.get() + 1);
             Fate::Pass
         }
-        PeerMessage::CopyAnswer { .. } | PeerMessage::Fetched { .. } => Fate::Stall,
+        PeerMessage::EnrolledCopyAnswer { .. } | PeerMessage::Fetched { .. } => Fate::Stall,
         _ => Fate::Pass,
     });
     for number in 0..500 {

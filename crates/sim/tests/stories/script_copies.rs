@@ -160,7 +160,7 @@ fn a_follower_whose_log_has_a_split_that_its_map_lacks_gives_no_code() {
         let (gate, witness) = (hears_log.clone(), has_answered.clone());
         cluster.intercept(move |packet| {
             let Some(message) = packet.peer_message() else { return Fate::Pass };
-            if matches!(message, PeerMessage::CopyAnswer { .. }) && packet.from == Address::Node(follower) {
+            if matches!(message, PeerMessage::EnrolledCopyAnswer { .. }) && packet.from == Address::Node(follower) {
                 witness.set(true);
             }
             let is_heard = match message {
@@ -272,7 +272,7 @@ fn a_follower_that_has_restarted_takes_no_old_stream_again() {
     let outsider = (1..=5).find(|node| *node != 3 && !followers.contains(node)).unwrap();
     let user = cluster.id_on(outsider, "first");
     cluster.intercept(move |packet| match packet.peer_message() {
-        Some(PeerMessage::CopyAnswer { .. }) if packet.from == Address::Node(followers[2]) => Fate::Drop,
+        Some(PeerMessage::EnrolledCopyAnswer { .. }) if packet.from == Address::Node(followers[2]) => Fate::Drop,
         Some(PeerMessage::ScriptCopies(_)) => Fate::Drop,
         Some(message) if is_from_home(&message) => Fate::Drop,
         _ => Fate::Pass,
@@ -285,8 +285,8 @@ fn a_follower_that_has_restarted_takes_no_old_stream_again() {
 
 #[test]
 fn a_process_that_wakes_after_its_twin_vouches_for_no_old_copy() {
-    for has_caught_up in [false, true] {
-        let mut cluster = world();
+    for (has_caught_up, has_generation_counter) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut cluster = world_of(Setup { has_generation_counter, ..Setup::new(5, 1) });
         let (name, id) = deployed(&mut cluster);
         let followers = Vec::from_iter(cluster.map().shard_of(&id).members.iter().copied().filter(|node| *node != 3));
         let [woken, behind, third] = followers[..] else { unreachable!() };
@@ -299,7 +299,7 @@ fn a_process_that_wakes_after_its_twin_vouches_for_no_old_copy() {
                 let is_from_aware = [3, third].iter().any(|node| packet.from == Address::Node(*node));
                 match packet.peer_message() {
                     Some(PeerMessage::ScriptCopies(_)) if is_to_deaf => Fate::Drop,
-                    Some(PeerMessage::CopyAnswer { .. }) if is_from_aware => Fate::Drop,
+                    Some(PeerMessage::EnrolledCopyAnswer { .. }) if is_from_aware => Fate::Drop,
                     Some(PeerMessage::Log(_)) if hides_twin && packet.to == Address::Node(woken) => Fate::Drop,
                     Some(message) if is_from_home(&message) && packet.from == Address::Node(3) => Fate::Drop,
                     _ => Fate::Pass,
@@ -321,9 +321,9 @@ fn a_process_that_wakes_after_its_twin_vouches_for_no_old_copy() {
 }
 
 #[test]
-fn a_first_use_is_served_with_two_of_its_homes_members_dead_though_a_survivor_was_paused() {
-    let first_use = |is_paused: bool| {
-        let mut cluster = world_of(Setup::new(9, 1));
+fn a_first_use_is_served_with_two_of_its_homes_members_dead_though_a_survivor_was_paused_or_cut_off() {
+    let first_use = |has_generation_counter: bool, interrupt: fn(&mut Cluster, NodeId)| {
+        let mut cluster = world_of(Setup { has_generation_counter, ..Setup::new(9, 1) });
         let (name, id) = deployed(&mut cluster);
         let members = cluster.map().shard_of(&id).members.clone();
         let is_apart = |shard: &&ShardInfo| members[..3].iter().all(|member| !shard.members.contains(member));
@@ -331,16 +331,23 @@ fn a_first_use_is_served_with_two_of_its_homes_members_dead_though_a_survivor_wa
         let (user, neighbour) = (cluster.id_on(asker, "first"), cluster.object_on(asker, "neighbour", &[]));
         members[..2].iter().for_each(|member| cluster.crash(*member, Crash::Kill));
         cluster.run_for(1_500 * MS);
-        if is_paused {
-            cluster.pause(members[2], 1_300 * MS);
-        }
+        interrupt(&mut cluster, members[2]);
         cluster.run_for(6 * SECOND);
         cluster.set_n(&neighbour, 1);
         let made = cluster.create(&user, Some(&name), json!({}), &[]);
         made.and_then(|_| cluster.event(&user, "which", json!(null))).map_err(|error| error.code)
     };
-    assert_eq!(first_use(false), Ok(json!(1)));
-    let got = first_use(true);
+    let pause = |cluster: &mut Cluster, node| cluster.pause(node, 1_300 * MS);
+    let cut_off = |cluster: &mut Cluster, node| {
+        let others = Vec::from_iter(cluster.nodes().into_iter().filter(|other| *other != node));
+        cluster.network.cut(&[node], &others);
+        cluster.run_for(1_300 * MS);
+        cluster.network.heal();
+    };
+    assert_eq!(first_use(false, |_, _| {}), Ok(json!(1)));
+    assert_eq!(first_use(false, cut_off), Ok(json!(1)));
+    assert_eq!(first_use(true, pause), Ok(json!(1)));
+    let got = first_use(false, pause);
     lanternfall_known_bug::known_bug(4003, "it is refused", || {
         assert_ne!(got, Err(Code::Refused), "it is refused");
         assert_eq!(got, Ok(json!(1)));

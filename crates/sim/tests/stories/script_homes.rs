@@ -278,7 +278,7 @@ fn a_shard_that_has_a_script_is_not_sent_it_again_for_each_creation() {
     let sent = std::rc::Rc::new(std::cell::Cell::new(0));
     let counted = sent.clone();
     cluster.steer(move |message| {
-        if matches!(message, PeerMessage::Fetched { .. } | PeerMessage::CopyAnswer { .. }) {
+        if matches!(message, PeerMessage::Fetched { .. } | PeerMessage::EnrolledCopyAnswer { .. }) {
             counted.set(counted.get() + lanternfall_model::wire::size(message));
         }
         Fate::Pass

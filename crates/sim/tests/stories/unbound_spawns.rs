@@ -29,7 +29,7 @@ fn ask(cluster: &mut Cluster, id: &str) -> Result<Json, Code> {
 /// No shard hears of a script that it does not have.
 fn hide_scripts(cluster: &mut Cluster) {
     cluster.steer(|message| match message {
-        PeerMessage::Fetched { .. } | PeerMessage::Feed(_) | PeerMessage::CopyAnswer { .. } => Fate::Drop,
+        PeerMessage::Fetched { .. } | PeerMessage::Feed(_) | PeerMessage::EnrolledCopyAnswer { .. } => Fate::Drop,
         _ => Fate::Pass,
     });
 }

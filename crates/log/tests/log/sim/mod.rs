@@ -16,6 +16,8 @@ use std::{
     sync::Arc,
 };
 
+pub const FORMAT_8: Format = Formats::OF_THIS_BUILD.oldest;
+
 pub struct Random(u64);
 
 impl Random {
@@ -56,8 +58,9 @@ pub struct Setup {
     pub load_time: Micros,
     /// Whether members that have restarted wait for the fourth.
     pub doubts_disks: bool,
-    /// Whether a twin, or a node whose machine has rebooted, has a new site. If not, it looks like a restart, as on a clone with the same hardware UUID.
+    /// Whether a node whose machine has rebooted has a new site. A twin always has.
     pub changes_sites: bool,
+    pub has_generation_counter: bool,
     pub format: Format,
 }
 
@@ -78,6 +81,7 @@ impl Default for Setup {
             load_time: MS,
             doubts_disks: true,
             changes_sites: false,
+            has_generation_counter: false,
             format: Formats::OF_THIS_BUILD.newest,
         }
     }
@@ -187,6 +191,9 @@ impl Sim {
         log.bar_disks(&self.barred);
         if !self.setup.doubts_disks {
             log.trust_disk();
+        }
+        if self.setup.has_generation_counter {
+            log.note_generation_counter();
         }
         let (chains, unsaved, inbox, lanes) = Default::default();
         (node.process, node.paused_until) = (Some(Process { log, chains, unsaved, inbox, lanes }), 0);

@@ -89,9 +89,7 @@ impl Sim {
     pub fn start_twin(&mut self, id: NodeId) -> Stalled {
         let stalled = self.stall(id);
         self.node(id).has_had_twin = true;
-        if self.setup.changes_sites {
-            self.move_folder(id);
-        }
+        self.move_folder(id);
         self.start(id);
         stalled
     }

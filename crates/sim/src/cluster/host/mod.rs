@@ -68,6 +68,7 @@ pub struct Host {
     /// The map that it joined with, and the newest that it has had. A server keeps that in a file.
     first_map: Arc<ShardMap>,
     newest_map: Arc<ShardMap>,
+    site: lanternfall_log::Site,
     pub(super) life: u32,
     process: Option<Process>,
 }
@@ -188,6 +189,7 @@ impl Cluster {
                 is_stranger: false,
                 first_map: self.map.clone(),
                 newest_map: self.map.clone(),
+                site: Default::default(),
                 life: 0,
                 process: None,
             },
@@ -203,7 +205,7 @@ impl Cluster {
         let config = Config {
             node: id,
             boot: self.rng.u64(1..),
-            site: Default::default(),
+            site: self.host(id).site,
             formats: self.host(id).formats,
             founding: self.setup.map.clone(),
             founding_wait: self.setup.founding_wait,
@@ -218,6 +220,7 @@ impl Cluster {
         }
         self.contract.note_all_reset(id.into());
         let now = self.machine(machine).clock.monotonic(self.now);
+        let has_generation_counter = self.setup.has_generation_counter;
         let host = self.host_mut(id);
         let mut node = match Node::open(config, &mut host.disk, now) {
             Ok(node) => node,
@@ -229,6 +232,9 @@ impl Cluster {
             }
             Err(error) => panic!("node {id} cannot open its disk: {error}"),
         };
+        if has_generation_counter {
+            node.log().note_generation_counter();
+        }
         node.handle_bulletin(Bulletin::Map(MapNews::Whole(host.newest_map.clone())));
         node.handle_bulletin(Bulletin::Revoked(host.disk.revoked.clone()));
         node.handle_revocations_saved(node.directory().revoked.tally());
@@ -292,12 +298,14 @@ impl Cluster {
         self.give_switch(self.host(node).machine, machine::Input::Detach(node));
         let host = self.host_mut(node);
         let (first, folder) = (host.process.take(), (host.disk.clone(), host.newest_map.clone()));
+        let site = std::mem::replace(&mut host.site, lanternfall_log::Site(u64::from(host.life) + 1));
         self.stop_node(node, Crash::Kill);
         self.start(node);
         meanwhile(self);
         self.stop_node(node, Crash::Kill);
         let host = self.host_mut(node);
         host.mount_folder(folder);
+        host.site = site;
         host.process = first.map(|process| Process { attached_to: None, wake_at: Micros::MAX, ..process });
         self.wake(node);
     }

@@ -9,6 +9,7 @@ use crate::owner::schedule::queue::Work;
 use crate::replica::Need;
 use crate::versions::{is_deleted, is_live};
 use crate::{CopyQuestion, CopySource, PeerMessage, ScriptCopy};
+use lanternfall_log::Attendance;
 use lanternfall_model::{Allowance, Code, Error, MS, Map, Micros, Name, NodeId, QUORUM, SECOND};
 
 #[derive(Default)]
@@ -74,7 +75,7 @@ pub struct Lookup {
     objects: Vec<(Line, Option<u32>, Micros)>,
     next_asking: Micros,
     /// What followers have said, by the script's object and the follower.
-    copies: Map<(Name, NodeId), (CopySource, Option<ScriptCopy>)>,
+    copies: Map<(Name, NodeId), (CopySource, Option<ScriptCopy>, Option<Attendance>)>,
 }
 
 impl Lookup {
@@ -83,11 +84,17 @@ impl Lookup {
         let shard = cx.link.routes.shard_of(id);
         let route = cx.link.routes.route(shard);
         let said = route.members.iter().filter_map(|member| self.copies.get(&(id.clone(), *member)));
-        let current = Vec::from_iter(said.filter(|(source, _)| source.shard == shard && source.reign >= route.reign));
-        let (first, _) = current.first()?;
+        let said = said.filter(|(source, ..)| source.shard == shard);
+        // A process that has been replaced may have missed deploys, and any other witness knows that it was.
+        let is_replaced =
+            |own: &Attendance| said.clone().flat_map(|(.., it)| it).any(|other| own.is_outdated_by(other));
+        let current =
+            said.clone().filter(|(source, _, own)| source.reign >= route.reign && !own.iter().any(is_replaced));
+        let current = Vec::from_iter(current);
+        let (first, ..) = current.first()?;
         let is_enough =
-            current.len() + QUORUM > first.voters && current.iter().all(|(it, _)| it.membership == first.membership);
-        is_enough.then(|| current.into_iter().flat_map(|(_, copy)| copy).max_by_key(|copy| copy.version))
+            current.len() + QUORUM > first.voters && current.iter().all(|(it, ..)| it.membership == first.membership);
+        is_enough.then(|| current.into_iter().flat_map(|(_, copy, _)| copy).max_by_key(|copy| copy.version))
     }
 }
 
@@ -167,10 +174,17 @@ impl Owner {
         is_known.then_some(Found::Nothing)
     }
 
-    pub fn handle_copy(&mut self, from: NodeId, question: CopyQuestion, source: CopySource, copy: Option<ScriptCopy>) {
+    pub fn handle_copy(
+        &mut self,
+        from: NodeId,
+        question: CopyQuestion,
+        source: CopySource,
+        copy: Option<ScriptCopy>,
+        attendance: Option<Attendance>,
+    ) {
         let is_asked = |lookup: &&mut Lookup| (question.reign, question.since) == (self.books.reign, lookup.since);
         if let Some(lookup) = self.code.lookups.all.get_mut(&question.lookup).filter(is_asked) {
-            lookup.copies.insert((question.id, from), (source, copy));
+            lookup.copies.insert((question.id, from), (source, copy, attendance));
             self.code.lookups.next_check = 0;
         }
     }
