@@ -68,6 +68,8 @@ const REST_PER_LOOKUP: Micros = 10;
 
 const LOOKUP_TIME: Micros = 2 * SECOND;
 
+type CopyAnswer = (CopySource, Option<ScriptCopy>, Option<Attendance>);
+
 /// A search for a script that the shard does not have.
 pub struct Lookup {
     since: Micros,
@@ -75,7 +77,7 @@ pub struct Lookup {
     objects: Vec<(Line, Option<u32>, Micros)>,
     next_asking: Micros,
     /// What followers have said, by the script's object and the follower.
-    copies: Map<(Name, NodeId), (CopySource, Option<ScriptCopy>, Option<Attendance>)>,
+    copies: Map<(Name, NodeId), CopyAnswer>,
 }
 
 impl Lookup {
