@@ -117,12 +117,13 @@ impl Link {
 
     /// `lost_at` is when a packet on any link last seemed to come from the future, as it does once this clock has stood still.
     /// An idle link goes on echoing a stamp from before that, so its packet gives no time. Others soon echo a later one.
-    pub fn handle_packet(&mut self, now: Micros, head: PacketHead, lost_at: &mut Micros) -> Conversion {
+    /// The answer waits `rest` longer, for an acknowledgement that rests as long.
+    pub fn handle_packet(&mut self, now: Micros, head: PacketHead, rest: Micros, lost_at: &mut Micros) -> Conversion {
         let PacketHead { sent, echo, echo_age, period, wants_answer } = head;
         self.peer_period = period;
         (self.last_heard, self.unanswered_since) = (Some((sent, now)), None);
         if wants_answer {
-            self.write_by(now + ANSWER_DELAY);
+            self.write_by(now + ANSWER_DELAY + rest);
         }
         let sent_here = if echo == 0 { 0 } else { echo.saturating_add(echo_age - echo_age.div_ceil(DRIFT)) };
         let sent_before = if echo == 0 { now } else { echo.saturating_add(echo_age).saturating_add(echo_age / DRIFT) };

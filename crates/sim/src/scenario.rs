@@ -160,7 +160,11 @@ impl Scenario {
                 false => Cores::default(),
             },
             // At the lower rates, clients always have shortcuts, or have them in bursts.
-            grid: Settings { shortcut_frames_per_s: [0, 5, 4_000, 4_000][seed as usize % 4], ..Settings::default() },
+            grid: Settings {
+                shortcut_frames_per_s: [0, 5, 4_000, 4_000][seed as usize % 4],
+                favourites_max: [0, 8, 1][seed as usize % 3],
+                ..Settings::default()
+            },
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod ends;
 mod hidden_pause;
+mod light_clients;
 mod local_failure;
 mod net;
 mod shortcuts;

@@ -3,7 +3,7 @@
 use crate::ends::{BEACON, End, Ends};
 use fastrand::Rng;
 use lanternfall_grid::*;
-use lanternfall_model::{MS, Micros, NodeId, NodeInfo, SECOND, ShardMap};
+use lanternfall_model::{Formats, MS, Micros, NodeId, NodeInfo, SECOND, ShardMap};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -127,7 +127,7 @@ pub fn map_of(machines: usize, row_length: usize, version: u64) -> Arc<ShardMap>
         }
     };
     let nodes = (1..=(machines * NODES_PER_MACHINE) as NodeId).map(node).collect();
-    Arc::new(ShardMap { version, nodes, ..ShardMap::default() })
+    Arc::new(ShardMap { version, nodes, format: Formats::OF_THIS_BUILD.newest, ..ShardMap::default() })
 }
 
 impl Net {

@@ -70,13 +70,15 @@ fn any_of_its_ways_may_pause_and_is_replaced() {
         let paused = ways(&mut net)[way];
         net.ends.delays.clear();
         be_busy(&mut net, SECOND);
-        net.run(20 * MS, |_| {});
+        // The machine acknowledges all before it pauses, so that no reset is due.
+        net.run(60 * MS, |_| {});
         let usual = net.ends.take_longest_delay();
         net.hosts[paused].is_paused = true;
         be_busy(&mut net, 5 * SECOND);
         net.run(20 * MS, |_| {});
         net.ends.assert_settled();
-        assert!(net.ends.take_longest_delay() <= 2 * usual && net.ends.resets == 0);
+        let delay = net.ends.take_longest_delay();
+        assert!(delay <= 2 * usual && net.ends.resets == 0, "{delay} against {usual}");
         let ways = ways(&mut net);
         assert!(ways.len() <= 5 && has_way_in_each_line(&ways), "{ways:?}");
     }
@@ -116,7 +118,13 @@ fn a_lone_shortcut_reaches_every_machine_at_once() {
 
 /// How often a frame to or from a busy client is passed on, counting both copies.
 fn forwardings(machines: usize, row_length: usize, shortcut_frames_per_s: u64) -> f64 {
-    let mut net = Net::new(5, machines, row_length, 1, Settings { shortcut_frames_per_s, ..Settings::default() });
+    let mut net = Net::new(
+        5,
+        machines,
+        row_length,
+        1,
+        Settings { shortcut_frames_per_s, favourites_max: 0, ..Settings::default() },
+    );
     let total = |net: &mut Net| (0..machines).map(|it| net.switch(it).1.counters().bytes_sent).sum::<u64>();
     let call_all = |net: &mut Net, bytes| {
         net.nodes().for_each(|node| net.send(Client(machines), &[Node(node)], Class::Requests, bytes));

@@ -72,8 +72,9 @@ fn frames_arrive_in_order_or_both_ends_are_reset_whatever_fails() {
     for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
         // At 20, shortcuts come and go.
-        let settings =
-            Settings { shortcut_frames_per_s: [0, 20, 20, 4_000, 4_000][seed as usize % 5], ..Settings::default() };
+        let shortcut_frames_per_s = [0, 20, 20, 4_000, 4_000][seed as usize % 5];
+        let favourites_max = [0, 8, 2][seed as usize / 3 % 3];
+        let settings = Settings { shortcut_frames_per_s, favourites_max, ..Settings::default() };
         let mut net = Net::new(seed, 2 + seed as usize % 9, 1 + seed as usize % 4, 2, settings);
         net.delay = [200, 3 * MS, 20 * MS][seed as usize % 3];
         for _ in 0..12 {
@@ -100,7 +101,8 @@ fn frames_arrive_in_order_or_both_ends_are_reset_whatever_fails() {
 
 #[test]
 fn a_paused_machine_delays_no_one_who_only_passes_through_it() {
-    let mut net = Net::new(1, 9, 3, 1, Settings::default());
+    // With favourites, none of this client's frames would pass through a machine.
+    let mut net = Net::new(1, 9, 3, 1, Settings { favourites_max: 0, ..Settings::default() });
     let way_in = net.uplink(9).1.ways()[0];
     let paused = net.host_with_id(way_in);
     longest_delay(&mut net, 3 * SECOND, Some(paused));
