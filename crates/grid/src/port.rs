@@ -48,6 +48,8 @@ pub(crate) enum Command<'a> {
     World(u32),
     /// The node has said all that it will in this beat.
     Answer(Beat),
+    /// The node has taken its turn for a `FirstReading`.
+    ReadAgain,
 }
 
 /// A node's output, until its switch has room for it. Each class waits in its own line, and so do frames for clients.
@@ -59,6 +61,8 @@ pub struct Commands {
     is_held: bool,
     /// It follows all that waits, except bulk.
     answer: Option<Beat>,
+    /// It passes all that is held.
+    wants_second_reading: bool,
 }
 
 impl Commands {
@@ -69,6 +73,10 @@ impl Commands {
 
     pub fn answer(&mut self, beat: Beat) {
         (self.is_held, self.answer) = (false, Some(beat));
+    }
+
+    pub fn read_again(&mut self) {
+        self.wants_second_reading = true;
     }
 
     /// Receivers learn that the frames which follow were sent no earlier than this.
@@ -121,7 +129,7 @@ impl Commands {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.answer.is_none() && self.lines.iter().all(|line| line.len() == 0)
+        self.answer.is_none() && !self.wants_second_reading && self.lines.iter().all(|line| line.len() == 0)
     }
 
     /// Whether some line is past its credit. The node should then begin no turn, which is what bounds the lines.
@@ -132,8 +140,11 @@ impl Commands {
     /// Fills `batch` with the front of each line, for `Switch::handle_commands`. Says whether there was anything.
     pub fn take_batch(&mut self, batch: &mut Vec<u8>) -> bool {
         batch.clear();
+        if std::mem::take(&mut self.wants_second_reading) {
+            wire::put(batch, &Command::ReadAgain);
+        }
         if self.is_held {
-            return false;
+            return !batch.is_empty();
         }
         self.lines.iter_mut().zip(BATCH_BYTES).for_each(|(line, most)| _ = line.take(batch, most));
         let is_all_said = self.lines.iter().enumerate().all(|(at, line)| line.len() == 0 || at == Class::Bulk as usize);
@@ -173,6 +184,10 @@ pub enum Delivery<'a> {
     Closed { client: StationId },
     /// The switch awaits the node's answer.
     Beat(Beat),
+    /// The same, and the node may ask for what comes from other nodes meanwhile, before it answers.
+    FirstReading(Beat),
+    /// This batch has that.
+    SecondReading,
 }
 
 /// Reads a batch that a switch has delivered.

@@ -4,7 +4,7 @@ use crate::chance::spread;
 use crate::cluster::{Cluster, Setup};
 use crate::reshaping::LONG_DEATH;
 use fastrand::Rng;
-use lanternfall_grid::{Cores, Settings};
+use lanternfall_grid::{Cores, Preference, Settings};
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::{MS, Micros, SECOND};
 
@@ -163,6 +163,8 @@ impl Scenario {
             grid: Settings {
                 shortcut_frames_per_s: [0, 5, 4_000, 4_000][seed as usize % 4],
                 favourites_max: [0, 8, 1][seed as usize % 3],
+                preference: if seed % 11 < 2 { Preference::Waits } else { Preference::Cpu },
+                reads_twice: seed % 5 < 3,
                 ..Settings::default()
             },
         }

@@ -67,7 +67,7 @@ pub fn run(args: Args) -> Result<()> {
         origin,
         joiners: args.joiners,
         dir: args.dir.clone(),
-        switch: process.switch(&place.host, place.port, &founding.security, &tuning.distance)?,
+        switch: process.switch(&place.host, place.port, &founding.security, &tuning.switch)?,
         on_http_thread: crate::memory::keep_freed_blocks,
         runs_switch: is_alone && !args.attach,
         http: process.listen_for(&place.host, place.http_port, args.http)?,

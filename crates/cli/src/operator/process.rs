@@ -1,6 +1,6 @@
 //! What `lanternfall node` and `lanternfall switch` have in common: their log, their parent, and the switch's addresses.
 
-use super::settings::{Distance, Security};
+use super::settings::{Security, SwitchTuning};
 use anyhow::{Context, Result};
 use lanternfall_gateway::Build;
 use lanternfall_server::{credentials::Credentials, switch};
@@ -70,7 +70,7 @@ impl Process {
         chosen.or(usual).with_context(complaint)
     }
 
-    pub fn switch(&self, host: &str, port: u16, security: &Security, distance: &Distance) -> Result<switch::Config> {
+    pub fn switch(&self, host: &str, port: u16, security: &Security, tuning: &SwitchTuning) -> Result<switch::Config> {
         Ok(switch::Config {
             build: Build::of(crate::COMMIT),
             address: format!("{host}:{port}"),
@@ -78,7 +78,8 @@ impl Process {
             tls: !security.plaintext,
             listen: self.listen_for(host, port, self.listen)?,
             via: self.via.iter().cloned().collect(),
-            round_trip: distance.round_trip(),
+            round_trip: tuning.distance.round_trip(),
+            preference: tuning.preference(),
         })
     }
 }

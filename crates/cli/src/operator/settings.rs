@@ -1,11 +1,12 @@
 //! The options that `node`, `switch`, `host` and `up` share, and the command lines that start processes with them.
 
 use anyhow::{Context, Result};
-use clap::value_parser;
+use clap::{ValueEnum, value_parser};
 use lanternfall_client::{ClusterFile, ClusterMachine, ClusterNode};
 use lanternfall_model::{MS, Map, Micros, NodeId, Role};
 use lanternfall_server::credentials::Credentials;
 use lanternfall_server::hosts::{DEFAULT_SHARDS_PER_NODE, Hosts};
+use lanternfall_server::switch::Preference;
 use std::path::{Path, PathBuf};
 
 pub const HOSTS_HELP: &str = "The hosts, one a line: HOST [nodes=N] [zone=NAME] [machine=NAME] [http=PORT] [port=PORT]";
@@ -40,10 +41,42 @@ pub struct Founding {
 #[derive(clap::Args, Default)]
 pub struct Tuning {
     #[command(flatten)]
-    pub distance: Distance,
+    pub switch: SwitchTuning,
     /// Snapshot a shard once its log has grown by this much, or by its last snapshot's size if more [default: 8192]
     #[arg(long, value_name = "KIB", value_parser = value_parser!(u32).range(1..))]
     pub snapshot_kib: Option<u32>,
+}
+
+/// The part of that which a machine's switch takes.
+#[derive(clap::Args, Default)]
+pub struct SwitchTuning {
+    #[command(flatten)]
+    pub distance: Distance,
+    // `waits` cuts a busy machine's waits to about a third. Off because each event then takes more CPU. Turn it on where
+    // cores are paid for and idle anyway. journal/second-reading.md has the runs.
+    /// What a busy machine saves. With `waits` it batches its work only when it is short of cores [default: cpu]
+    #[arg(long, value_name = "WHAT")]
+    prefer: Option<Prefer>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Prefer {
+    Cpu,
+    Waits,
+}
+
+impl SwitchTuning {
+    pub fn preference(&self) -> Preference {
+        match self.prefer {
+            Some(Prefer::Waits) => Preference::Waits,
+            Some(Prefer::Cpu) | None => Preference::Cpu,
+        }
+    }
+
+    fn words(&self) -> impl Iterator<Item = String> {
+        let prefer = self.prefer.and_then(|it| it.to_possible_value()).map(|it| it.get_name().into());
+        words([("--rtt-ms", self.distance.rtt_ms.map(|ms| ms.to_string())), ("--prefer", prefer)])
+    }
 }
 
 #[derive(clap::Args, Default)]
@@ -58,10 +91,6 @@ pub struct Distance {
 impl Distance {
     pub fn round_trip(&self) -> Micros {
         self.rtt_ms.map_or(0, |ms| (ms * MS as f64) as Micros)
-    }
-
-    fn words(&self) -> impl Iterator<Item = String> {
-        words([("--rtt-ms", self.rtt_ms.map(|ms| ms.to_string()))])
     }
 }
 
@@ -107,7 +136,7 @@ impl Founding {
             ("--cell-size", self.cell_size.map(|size| size.to_string())),
             ("--snapshot-kib", tuning.snapshot_kib.map(|kib| kib.to_string())),
         ];
-        node.command = self.command("node", origin.iter().cloned().chain(words(options)), &tuning.distance)?;
+        node.command = self.command("node", origin.iter().cloned().chain(words(options)), &tuning.switch)?;
         Ok(())
     }
 
@@ -119,17 +148,17 @@ impl Founding {
             let (id, address) = (nodes[0].machine, nodes[0].address.clone());
             let command = match nodes {
                 [alone] => alone.command.clone(),
-                _ => self.command("switch", [address.clone()], &tuning.distance)?,
+                _ => self.command("switch", [address.clone()], &tuning.switch)?,
             };
             cluster.machines.push(ClusterMachine { id, pid: 0, address, command });
         }
         Ok(())
     }
 
-    fn command(&self, name: &str, own: impl IntoIterator<Item = String>, distance: &Distance) -> Result<Vec<String>> {
+    fn command(&self, name: &str, own: impl IntoIterator<Item = String>, tuning: &SwitchTuning) -> Result<Vec<String>> {
         let mut command = vec![absolute(&std::env::current_exe()?)?, name.into()];
         command.extend(own.into_iter().chain(["--credentials".into(), absolute(&self.security.credentials)?]));
-        command.extend(distance.words().chain(self.security.plaintext.then(|| "--plaintext".into())));
+        command.extend(tuning.words().chain(self.security.plaintext.then(|| "--plaintext".into())));
         Ok(command)
     }
 }

@@ -1,7 +1,7 @@
 //! `lanternfall switch`: the switch of a machine with several nodes.
 
 use super::process::{Process, host_and_port};
-use super::settings::{Distance, Security};
+use super::settings::{Security, SwitchTuning};
 use anyhow::Result;
 
 #[derive(clap::Args)]
@@ -12,12 +12,12 @@ pub struct Args {
     #[command(flatten)]
     security: Security,
     #[command(flatten)]
-    distance: Distance,
+    tuning: SwitchTuning,
     #[command(flatten)]
     process: Process,
 }
 
-pub fn run(Args { address: (host, port), security, distance, process }: Args) -> Result<()> {
+pub fn run(Args { address: (host, port), security, tuning, process }: Args) -> Result<()> {
     process.begin();
-    lanternfall_server::switch::run(process.switch(&host, port, &security, &distance)?)
+    lanternfall_server::switch::run(process.switch(&host, port, &security, &tuning)?)
 }

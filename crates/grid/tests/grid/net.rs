@@ -418,7 +418,8 @@ impl Net {
                 assert!(sent_after <= self.clock_at(machine_of(node), sent_at), "a frame seems younger than it is");
             }
             Delivery::Reset { class, nodes } => nodes.iter().for_each(|it| self.ends.reset(me, End::Node(*it), class)),
-            Delivery::Beat(beat) => {
+            Delivery::SecondReading => panic!("none was asked for"),
+            Delivery::Beat(beat) | Delivery::FirstReading(beat) => {
                 let (mut commands, mut batch) = (Commands::default(), Vec::new());
                 commands.answer(beat);
                 commands.take_batch(&mut batch);

@@ -19,6 +19,7 @@ use crate::credentials::{Credentials, Tls};
 use crate::door::Door;
 use anyhow::{Context, Result, ensure};
 use lanternfall_gateway::Build;
+pub use lanternfall_grid::Preference;
 use lanternfall_model::Micros;
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use socket2::Socket;
@@ -41,6 +42,7 @@ pub struct Config {
     pub via: BTreeMap<String, String>,
     /// Added to every link between machines.
     pub round_trip: Micros,
+    pub preference: Preference,
 }
 
 #[derive(Clone, Copy, PartialEq)]

@@ -34,8 +34,9 @@ impl Machine {
     fn new(keys: &TempDir, host: &str, tls: bool) -> Machine {
         let network = crate::listen(([127, 0, 0, 1], 0).into()).unwrap();
         let (listen, credentials) = (network.local_addr().unwrap(), Credentials::read(keys.path()).unwrap());
-        let (address, (via, round_trip)) = (format!("{host}:{}", listen.port()), Default::default());
-        let config = Config { build: Build::of("test"), address, listen, credentials, tls, via, round_trip };
+        let (address, (via, round_trip, preference)) = (format!("{host}:{}", listen.port()), Default::default());
+        let config =
+            Config { build: Build::of("test"), address, listen, credentials, tls, via, round_trip, preference };
         let listeners = Listeners { network: network.into(), door: config.door().listen().unwrap() };
         let turns = Turns::new(&config, listeners, Housing::InNode).unwrap();
         Machine { config, turns, skipped: 0, node: None, read: Vec::new(), unwritten: Vec::new() }

@@ -5,7 +5,7 @@ mod steps;
 use super::meddling::Item;
 use super::packet::Flow;
 use super::{ClientIndex, Cluster, Event, MachineNumber, SimDisk, machine, stopwatch};
-use lanternfall_grid::{Beat, Commands};
+use lanternfall_grid::{Commands, Delivery};
 use lanternfall_model::directory::{Bulletin, MapNews, Tally};
 use lanternfall_model::{Error, Formats, MS, Micros, NodeId, SECOND, Set, ShardMap};
 use lanternfall_script::Script;
@@ -32,7 +32,8 @@ impl fmt::Display for Crash {
 pub(super) enum Input {
     Item(Flow, Item),
     ResetAll,
-    Beat(Beat),
+    /// The start of a beat, or its second reading.
+    Beat(Delivery<'static>),
     /// A frame that the node may refuse.
     Raw(ClientIndex, Vec<u8>),
     Disk(Box<DiskDone>),

@@ -167,7 +167,7 @@ impl Cluster {
                     process.open_clients.clear();
                     process.take(Delivery::ResetAll).expect("a reset cannot fail");
                 }
-                Input::Beat(beat) => process.take(Delivery::Beat(beat)).expect("a beat cannot fail"),
+                Input::Beat(mark) => process.take(mark).expect("a beat cannot fail"),
                 Input::Raw(client, frame) => {
                     let flow = Flow::with_client(Address::Client(client), id);
                     let opening = (!process.open_clients.contains(&client)).then_some(Item::Opened);
@@ -277,7 +277,7 @@ impl Cluster {
     fn carry_out(&mut self, node: NodeId, output: Output) {
         match output {
             Output::Peer { .. } | Output::Peers { .. } | Output::Client { .. } | Output::CloseClient(_) => {}
-            Output::Beacon { .. } | Output::Hold | Output::Answer(_) | Output::World(_) => {}
+            Output::Beacon { .. } | Output::Hold | Output::Answer(_) | Output::ReadAgain | Output::World(_) => {}
             Output::Stop(reason) => self.tell(format!("node {node} stops: {reason}")),
             Output::Disk(job) => {
                 let lane = job.lane();
