@@ -78,6 +78,8 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Beacons, and other costs that grew with the fleet](beacons.md)
 - [One rule for sending again](resends.md)
 - [The client on the grid](client-on-the-grid.md), and [when it resends](client-resends.md)
+- [Many light clients](many-clients.md)
+- [The second reading, a full machine's beat, and `--prefer waits`](second-reading.md)
 - [The TypeScript client](typescript-client.md), and one list of cases for all clients
 - [Clients for game engines](engine-clients.md): one C library over the Rust client
 - [Batches over HTTP](batches.md), and one Python client for threads and asyncio

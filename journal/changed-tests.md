@@ -670,3 +670,11 @@ Its proxy now hangs up only once the node refuses that token. The test asks for 
 | `nor_do_one_and_a_process_that_wakes_after_its_twin`, in the stories of tokens | It runs in format 8, for the same reason |
 | `a_restarted_member_that_was_let_in_keeps_its_backlog_through_silences...` | It runs in both formats. Only in format 8 must the member stay unproven during the silences. |
 | The marked tests of 2006 and 4003 | Each has an unmarked case with a generation counter, and stays marked without one |
+Five tests of the grid changed with [favourites and resting acknowledgements](many-clients.md), and with [the full machine's beat](second-reading.md).
+
+| Test | Change | Why |
+|---|---|---|
+| `a_paused_machine_delays_no_one_who_only_passes_through_it`; `shortcuts_save_every_hop_in_a_single_row_and_one_in_planes` | Their clients have no favourites | With them, no frame of these clients passes through a machine, so they would test nothing. `any_paused_machine_delays_no_request_for_another` covers a client that has them. |
+| `any_of_its_ways_may_pause_and_is_replaced` | It idles for 60 ms before the pause, where it had 20 | It allows no reset, so the machine must have acknowledged everything before it pauses. That now takes up to 45 ms. |
+| `a_busy_machine_sends_one_packet_a_link_in_each_beat_and_an_idle_one_does_not_wait` | It counts the links under load | The client adds a link once it is busy |
+| `the_period_shortens_only_as_the_waits_near_their_limit` | Its slow nodes answer in 2.8 ms, where they took 4 | At 4 ms the machine is full, and now keeps its period. A new test has that. |

@@ -116,7 +116,9 @@ impl World {
     pub fn split_tag(frame: &[u8]) -> Option<(&[u8], World)> {
         let (frame, id, is_whole) = split_last_tag(frame)?;
         let (frame, late_id) = if id == World::UNNAMED { split_late_id(frame)? } else { (frame, LateId::Missing) };
-        let (frame, &[format, _]) = frame.split_last_chunk().filter(|(_, [format, check])| *format == !check)?;
+        // The bytes 255 and 0 are complements, but are also common inside messages.
+        let is_format = |&[format, check]: &[u8; 2]| format == !check && format != u8::MAX;
+        let (frame, &[format, _]) = frame.split_last_chunk().filter(|(_, bytes)| is_format(bytes))?;
         Some((frame, World { id, is_whole, late_id, format: Format(format) }))
     }
 }

@@ -56,9 +56,10 @@ fn assert_lone_change_meets_no_beat(cluster: &mut Cluster, desk: &str) {
 fn a_busy_machine_sends_one_packet_a_link_in_each_beat_and_an_idle_one_does_not_wait() {
     let (mut cluster, desks) = busy_world(Cores::default());
     assert_lone_change_meets_no_beat(&mut cluster, &desks[0]);
-    let links = cluster.machine(1).traffic().unwrap().1 as u64;
+
     for count in [2, 6] {
         let [beats, packets] = beats_and_packets(&mut cluster, &desks, count);
+        let links = cluster.machine(1).traffic().unwrap().1 as u64;
         assert!((160..=340).contains(&beats) && packets <= beats * links, "{beats} beats, {packets} packets");
     }
     assert_lone_change_meets_no_beat(&mut cluster, &desks[0]);

@@ -212,11 +212,11 @@ impl Owner {
         None
     }
 
-    /// A preempted turn has ended, so its object's line may move again.
+    /// A preempted turn has ended, so the lines at its object's id may move again, even those of a life that is over.
     pub(in crate::owner) fn stir_line_of(&mut self, id: &Name) {
-        if let Some((key, _)) = self.gate_at(id) {
-            self.gates_mut().stir(key);
-        }
+        let mut keys = Vec::from_iter(self.gates().by_object.keys().filter(|key| key.0 == *id).cloned());
+        keys.sort_unstable();
+        keys.into_iter().for_each(|key| self.gates_mut().stir(key));
     }
 
     fn next_to_test(&self, key: &Key) -> Option<u64> {
