@@ -678,3 +678,9 @@ Five tests of the grid changed with [favourites and resting acknowledgements](ma
 | `any_of_its_ways_may_pause_and_is_replaced` | It idles for 60 ms before the pause, where it had 20 | It allows no reset, so the machine must have acknowledged everything before it pauses. That now takes up to 45 ms. |
 | `a_busy_machine_sends_one_packet_a_link_in_each_beat_and_an_idle_one_does_not_wait` | It counts the links under load | The client adds a link once it is busy |
 | `the_period_shortens_only_as_the_waits_near_their_limit` | Its slow nodes answer in 2.8 ms, where they took 4 | At 4 ms the machine is full, and now keeps its period. A new test has that. |
+## Since 0.3.0: large objects as their changes
+
+| Test | It did | It does |
+|---|---|---|
+| `those_who_have_missed_a_change_ask_for_the_whole_again` | Lost a `ShortView` and an `Update` | Loses the two `Changes` that have replaced them, and asks for the same |
+| `first_views_leave_as_their_subscriber_reads_them_and_a_slow_one_holds_up_no_other` | Changed one small field, so that each first view was 50 KB | Changes the large field too, since a small change no longer makes a large first view |

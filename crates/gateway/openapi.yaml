@@ -458,7 +458,7 @@ paths:
     get:
       operationId: watchObject
       summary: Follow an object, starting with a fresh view.
-      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/resume", $ref: "#/components/parameters/items", $ref: "#/components/parameters/timeout"]
+      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/resume", $ref: "#/components/parameters/items", $ref: "#/components/parameters/state", $ref: "#/components/parameters/timeout"]
       responses:
         "200": { $ref: "#/components/responses/Updates" }
         default: { $ref: "#/components/responses/Error" }
@@ -470,13 +470,14 @@ paths:
         - { name: ids, in: query, required: true, explode: false, schema: { type: array, items: { type: string } } }
         - $ref: "#/components/parameters/resume"
         - $ref: "#/components/parameters/items"
+        - $ref: "#/components/parameters/state"
       responses:
         "200": { $ref: "#/components/responses/Updates" }
         default: { $ref: "#/components/responses/Error" }
     post:
       operationId: watchManyObjects
       summary: The same, for ids that do not fit in a URL of 64 KiB.
-      parameters: [$ref: "#/components/parameters/resume", $ref: "#/components/parameters/items"]
+      parameters: [$ref: "#/components/parameters/resume", $ref: "#/components/parameters/items", $ref: "#/components/parameters/state"]
       requestBody:
         required: true
         content:
@@ -517,7 +518,13 @@ paths:
     get:
       operationId: watchRegion
       summary: Follow a region's objects on one stream. All but creators also get its avatars and their attachments.
-      parameters: [$ref: "#/components/parameters/region", $ref: "#/components/parameters/items", $ref: "#/components/parameters/timeout"]
+      parameters:
+        - $ref: "#/components/parameters/region"
+        - $ref: "#/components/parameters/items"
+        - $ref: "#/components/parameters/state"
+        - { name: after, in: query, description: "`start`, or the last cursor. With a cursor, only the objects that have changed since are spawned.", schema: { type: string } }
+        - { name: Last-Event-ID, in: header, description: "With `after`, a cursor here takes the place of its value.", schema: { type: string } }
+        - $ref: "#/components/parameters/timeout"
       responses:
         "200":
           description: >
@@ -525,6 +532,7 @@ paths:
             A spawn also has `life`, a number that tells its object from an earlier one with the same id.
             `delete` is `{id}`, and `emit` is `{id, name, data, to?}`. After `synced`, which is `{region}`, every object has
             been shown and every emit will be, until a `missed` for that region.
+            With `after` there are two more. `cursor` is `{cursor}`, and `unchanged` is `{ids}` of objects that need no spawn.
           content: { text/event-stream: { schema: { type: string } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/regions/{region}/objects:
@@ -1171,6 +1179,11 @@ components:
       name: items
       in: query
       description: "With `changed`, a `view` may have `changed_items` in place of `items`. Those are the counts that differ from the object's last view on this connection, with 0 for what has gone, and its `properties` are only theirs."
+      schema: { enum: [all, changed], default: all }
+    state:
+      name: state
+      in: query
+      description: "With `changed`, a `view` may have `changed_fields` in place of `state`. Those are the top-level fields that differ from the object's last view on this connection, and `removed_fields` lists any that have gone."
       schema: { enum: [all, changed], default: all }
     resume: { name: Last-Event-ID, in: header, description: "Any value says that this is a reconnection, so each object gets `missed`.", schema: { type: string } }
     key:

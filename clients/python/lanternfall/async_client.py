@@ -9,11 +9,11 @@ from types import EllipsisType
 from typing import Any, Self, TypeVar
 
 from . import frames, loads, regions
+from .changes import with_whole_views
 from .connections import Trust
 from .diagnosis import Top, Traces
 from .encoding import encode
 from .errors import TRANSIENT, FinalError
-from .inventories import with_whole_items
 from .keys import lasting_key
 from .links import Request
 from .nodes import ClusterFile, Nodes
@@ -398,11 +398,11 @@ class AsyncClient:
         Each update comes with its object's id, or with its region if it is `Synced` or `Missed`.
         """
         path = path_of("/v1/regions/{}/watch", region)
-        return regions.updates(region, with_whole_items(self._events(path, None)))
+        return regions.updates(region, with_whole_views(self._events(path, None)))
 
     async def _updates(self, path: str, body: bytes | None) -> AsyncIterator[tuple[str, View | Emit | Missed]]:
         shown: dict[str, tuple[int, bool]] = {}
-        async for kind, data in with_whole_items(self._events(path, body)):
+        async for kind, data in with_whole_views(self._events(path, body)):
             if kind == "emit":
                 yield data["id"], Emit.from_json(data)
             elif kind == "missed":
@@ -420,7 +420,7 @@ class AsyncClient:
                     yield data["id"], View(data["version"], Object.from_json(data) if exists else None)
 
     async def _events(self, path: str, body: bytes | None) -> AsyncIterator[Event]:
-        stream = Stream(self._transport, f"{path}?items=changed", body, self._timeout_s)
+        stream = Stream(self._transport, path, body, self._timeout_s)
         try:
             while True:
                 for event in await self._run(stream.read()):

@@ -1,4 +1,4 @@
-"""Makes one stream of a region out of those of several connections, each of which begins with all of its objects."""
+"""Makes one stream of a region out of those of several connections, each of which first shows or names its objects."""
 
 from collections.abc import AsyncIterable, AsyncIterator
 from typing import Any
@@ -38,6 +38,9 @@ async def updates(region: str, events: AsyncIterable[tuple[str, Any]]) -> AsyncI
                 yield shown.id, Spawn(shown)
             elif earlier is None or shown.version > earlier:
                 yield shown.id, View(shown.version, shown)
+        elif kind == "unchanged":
+            for id in data["ids"]:
+                versions[id] = unconfirmed.pop(id)
         elif kind == "delete":
             del versions[data["id"]], lives[data["id"]]
             yield data["id"], Delete()

@@ -36,6 +36,8 @@ class Stream:
         # When to give up, while no connection has served.
         self._deadline: float | None = None
         self._has_served = False
+        # A region's stream resumes from this. To any other it only says that there was a break.
+        self._last_id = "1"
         self._untrusted: set[str] = set()
         self._strangers = 0
 
@@ -69,14 +71,20 @@ class Stream:
         self._deadline = self._deadline or time.monotonic() + self._timeout_s
         # A silent node must leave time for the next.
         share_s = (self._deadline - time.monotonic()) / min(2, len(self._transport.nodes.urls))
-        # With this header, the node says what may have been missed.
-        method, headers = "GET" if self._body is None else "POST", {"Last-Event-ID": "1"} if self._has_served else {}
+        method = "GET" if self._body is None else "POST"
+        headers = {"Last-Event-ID": self._last_id} if self._has_served else {}
         async with asyncio.timeout(min(FIRST_ATTEMPT_S, share_s)):
-            response = await self._transport.link(self._url).pool.ask(method, self._path, headers, self._body)
-            if response.status == 200:
-                return response
-            with response:
-                raise error_in(await answer_of(response), None)
+            pool, resumes = self._transport.link(self._url).pool, self._path.startswith("/v1/regions/")
+            plain = f"{self._path}?items=changed"
+            path = f"{plain}&state=changed{'&after=start' if resumes else ''}"
+            while (response := await pool.ask(method, path, headers, self._body)).status != 200:
+                with response:
+                    error = error_in(await answer_of(response), None)
+                # A node of 0.3.0 refuses the names that it does not know.
+                if error.code != "invalid" or path == plain:
+                    raise error
+                path = plain
+            return response
 
     async def _read_from(self, response: Response) -> list[Event]:
         while True:
@@ -88,6 +96,9 @@ class Stream:
             *blocks, self._rest = (self._rest + part).split(b"\n\n")
             if events := [event for event in map(_parse, blocks) if event]:
                 self._has_served, self._deadline, self._untrusted, self._strangers = True, None, set(), 0
+                for kind, data in events:
+                    if kind == "cursor":
+                        self._last_id = data["cursor"]
                 return events
 
     def _check_hope(self, error: Exception) -> None:

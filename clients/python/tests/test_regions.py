@@ -4,9 +4,10 @@ import select
 import socket
 import unittest
 from collections.abc import Iterator
+from typing import Any
 from unittest.mock import patch
 
-from lanternfall import Client, Delete, LanternfallError, Missed, Spawn, Synced
+from lanternfall import Client, Delete, LanternfallError, Missed, Object, Spawn, Synced, View
 from lanternfall.blocking import iterate
 
 from .cluster import running_cluster
@@ -41,6 +42,31 @@ class DyingNode(unittest.TestCase):
         self.operator.create("hall:door", creator="noor")
         kinds = kinds_until_synced(stream)
         self.assertEqual(kinds, [Delete, Spawn])
+
+    def test_a_stream_resumes_with_only_what_changed_and_its_views_share_nothing(self) -> None:
+        rows = [{"at": at} for at in range(500)]
+        for name in ("hall:lamp", "hall:rug", "hall:vase"):
+            self.operator.create(name, state={"rows": rows, "dust": 1})
+        stream = self.client_of_doomed_node(self.cluster.token, 30).watch_region("hall")
+
+        def next_state() -> Any:
+            update = next(stream)[1]
+            assert isinstance(update, Spawn | View) and update.object
+            return update.object.state
+
+        next_state()
+        next_state()["rows"].clear()
+        kinds_until_synced(stream)
+        self.operator.write("hall:lamp", set={"lit": True, "dust": None})
+        self.assertEqual(next_state(), {"lit": True, "rows": rows})
+        self.cluster.kill(self.cluster.nodes[self.doomed]["id"])
+        self.operator.delete("hall:rug")
+        self.operator.write("hall:door", set={"open": True})
+        with patch.object(Object, "from_json", wraps=Object.from_json) as shown:
+            self.assertEqual(kinds_until_synced(stream), [View, Delete])
+        self.assertNotIn("hall:vase", [call.args[0]["id"] for call in shown.call_args_list])
+        self.operator.write("hall:vase", set={"dust": 2})
+        self.assertEqual(next_state(), {"dust": 2, "rows": rows})
 
     def test_a_child_that_is_forked_at_a_reconnection_reads_nothing_of_its_parents_connection(self) -> None:
         client = self.client_of_doomed_node(self.cluster.token, 30)

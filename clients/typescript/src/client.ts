@@ -5,7 +5,7 @@ import { encode } from "./encode.js";
 import { type Failure, FinalError, inDoubt, invalid, LanternfallError, mayPass, type Refusal } from "./errors.js";
 import { byFetch, type Exchange, NotSent } from "./exchange.js";
 import { type Outcome, copyOf, isEvent, settle } from "./frames.js";
-import { withWholeItems } from "./inventories.js";
+import { withWholeViews } from "./changes.js";
 import { keyOfLoad, lastingKey } from "./keys.js";
 import type { Query, Request } from "./link.js";
 import { Nodes } from "./nodes.js";
@@ -280,7 +280,7 @@ export class Client {
   /** A `spawn` for each of the region's objects, `synced`, and then all that happens there. */
   watchRegion(region: string, { signal, ...unknown }: Abortable = {}): AsyncGenerator<RegionUpdate> {
     refuseUnknown(unknown);
-    const request = { method: "GET", path: route`/regions/${region}/watch` };
+    const request = { method: "GET", path: route`/regions/${region}/watch`, query: { after: "start" } };
     return regionUpdates(region, this.stream(request, signal));
   }
 
@@ -443,7 +443,8 @@ export class Client {
   }
 
   private stream(request: Request, signal?: AbortSignal): AsyncIterable<StreamEvent> {
-    return withWholeItems(this.transport.events({ ...request, query: { items: "changed" } }, signal));
+    const query = { ...request.query, state: "changed" };
+    return withWholeViews(this.transport.events({ ...request, query }, signal));
   }
 
   private change<Answer>(request: Request, id?: string): Promise<Answer> {

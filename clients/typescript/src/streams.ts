@@ -52,6 +52,8 @@ export async function* regionUpdates(region: string, events: AsyncIterable<Strea
       const last = shown.get(id);
       shown.set(id, { version, life: life ?? last?.life });
       if (version !== last?.version) yield { kind: last ? "view" : "spawn", id, object };
+    } else if (kind === "unchanged") {
+      for (const id of (data as { ids: string[] }).ids) unconfirmed?.delete(id);
     } else if (kind === "delete") {
       yield* forget([(data as { id: string }).id]);
     } else if (kind === "emit" || kind === "missed" || kind === "synced") {

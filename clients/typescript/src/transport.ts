@@ -173,6 +173,8 @@ export class Transport {
   async *events(request: Request, signal?: AbortSignal): AsyncGenerator<StreamEvent> {
     const { nodes, timeoutMs } = this;
     let [headers, deadline, strangers] = [this.headers, performance.now() + timeoutMs, 0];
+    /** A region's stream resumes from this. To any other it only says that there was a break. */
+    let lastId = "1";
     for (let node = nodes.preferred; !signal?.aborted; node = nodes.moveOnFrom(node)) {
       let [problem, hasServed]: [unknown, boolean] = ["the stream ended", false];
       try {
@@ -180,8 +182,8 @@ export class Transport {
           if (signal?.aborted) return;
           yield event;
           if (event.kind === "opened") continue;
-          // With this header, the next node says what may have been missed.
-          [headers, hasServed, strangers] = [{ ...this.headers, "Last-Event-ID": "1" }, true, 0];
+          if (event.kind === "cursor") lastId = (event.data as { cursor: string }).cursor;
+          [headers, hasServed, strangers] = [{ ...this.headers, "Last-Event-ID": lastId }, true, 0];
         }
       } catch (error) {
         if (error instanceof FromStranger) {
@@ -216,11 +218,18 @@ export class Transport {
     const shareMs = (opensBy - performance.now()) / Math.min(2, this.nodes.urls.length);
     let silence = setTimeout(abort, Math.min(STREAM_SILENCE_MS, shareMs));
     try {
-      const response = await this.exchange(node + target(path, query), { method, headers, body, signal: stop.signal });
-      if (response.status !== 200) {
+      const open = async (query: Request["query"]) => {
+        const url = node + target(path, { ...query, items: "changed" });
+        const response = await this.exchange(url, { method, headers, body, signal: stop.signal });
+        if (response.status === 200) return response;
         const refusal = refusalIn(node, await answerOf(response));
         throw new (isFromStranger(refusal) ? FromStranger : LanternfallError)(refusal.error);
-      }
+      };
+      const response = await open(query).catch((error) => {
+        // A node of 0.3.0 refuses the names that it does not know.
+        if (error instanceof LanternfallError && error.code === "invalid") return open({});
+        throw error;
+      });
       // The time that the reader takes is not the node's silence.
       clearTimeout(silence);
       yield { kind: "opened" };

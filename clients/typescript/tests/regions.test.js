@@ -31,3 +31,45 @@ test("an object that is made again while the stream reconnects is deleted and sp
   await stream.return();
   hangUp();
 });
+
+test("a stream resumes with only what changed, and a reader's changes to one view do not reach the next", async (t) => {
+  const { nodes, token, world } = await startCluster(t);
+  const rows = Array.from({ length: 500 }, (_, at) => ({ at }));
+  const names = ["door", "lamp", "rug", "vase"];
+  await Promise.all(names.map((name) => world.create(`hall:${name}`, { state: { rows, dust: 1 } })));
+  let hangUp;
+  let text = "";
+  const proxy = await serve(t, ({ url, headers }, response) => {
+    const pass = (answer) => answer.on("data", (part) => (text += part)).pipe(response);
+    const onward = get(nodes[0].http + url, { headers }, pass).on("error", () => {});
+    hangUp = () => [onward, response].forEach((end) => end.destroy());
+  });
+  const stream = new Client([proxy], token, { timeout_ms: 30_000 }).watchRegion("hall");
+  const nextState = async () => (await stream.next()).value.object.state;
+  (await nextState()).rows.length = 0;
+  await untilSynced(stream);
+  text = "";
+  await world.write("hall:door", { set: { open: true, dust: null } });
+  assert.deepEqual(await nextState(), { rows, open: true });
+  assert.ok(text.length < 1000, text);
+  hangUp();
+  text = "";
+  await Promise.all([world.delete("hall:rug"), world.write("hall:lamp", { set: { lit: true } })]);
+  assert.deepEqual(await untilSynced(stream), ["view hall:lamp", "delete hall:rug"]);
+  assert.doesNotMatch(text, /"id":"hall:vase"/);
+  await world.write("hall:vase", { set: { dust: 2 } });
+  assert.deepEqual(await nextState(), { rows, dust: 2 });
+  await stream.return();
+  hangUp();
+});
+
+test("a stream does without changed fields and cursors at a node of 0.3.0", async (t) => {
+  const old = await serve(t, ({ url }, response) => {
+    if (url.endsWith("/watch?items=changed")) return response.write('event: synced\ndata: {"region":"hall"}\n\n');
+    response.writeHead(400, { "Content-Type": "application/json" });
+    response.end(JSON.stringify({ error: { code: "invalid", message: "this route takes no `state`" } }));
+  });
+  const stream = new Client([old], "token").watchRegion("hall");
+  assert.deepEqual(await untilSynced(stream), []);
+  await stream.return();
+});

@@ -1,27 +1,51 @@
 //! A stream's updates as named events.
 
 use crate::objects::{check_ids, visible_to};
-use lanternfall_client::{RegionUpdate, Update};
+use lanternfall_client::{Client, Progress, RegionNews, RegionStream, RegionUpdate, Update};
+use lanternfall_model::changes::{Bases, Earlier};
 use lanternfall_model::items::SentInventories;
 use lanternfall_model::protocol::ObjectView;
-use lanternfall_model::{Code, Error, Name, Principal};
+use lanternfall_model::{Code, Error, Name, Packed, Principal};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use std::borrow::Cow;
 
 #[derive(Deserialize)]
 pub struct Form {
     #[serde(default)]
-    items: ItemsForm,
+    items: Extent,
+    #[serde(default)]
+    state: Extent,
+    /// For a region's stream that is to give cursors: the last one, or `START`.
+    after: Option<String>,
 }
 
-/// Programs that were written for a release expect every item in every view, so `Changed` must be asked for. It saves
-/// 135 KB a view at 5,000 kinds (journal/changed-items.md), and any reader that keeps the last inventory should use it.
-#[derive(Default, Deserialize, PartialEq)]
+const START: &str = "start";
+
+/// Programs that were written for a release expect every item and field in every view, so `Changed` must be asked for. It saves
+/// 135 KB a view at 5,000 kinds (journal/changed-items.md), and 3.8 KB for a 4 KB object that moves (journal/changed-fields.md).
+/// Any reader that keeps the last view should use it.
+#[derive(Clone, Copy, Default, Deserialize, PartialEq)]
 #[serde(rename_all = "snake_case")]
-enum ItemsForm {
+enum Extent {
     #[default]
     All,
     Changed,
+}
+
+impl Form {
+    /// An `EventSource` connects again with its first address, so the id of its `last_event` counts for more.
+    pub fn follow_region(
+        &self,
+        client: &Client,
+        region: &str,
+        holder: Option<Principal>,
+        last_event: Option<&str>,
+    ) -> Result<RegionStream, Error> {
+        let Some(after) = &self.after else { return Ok(client.follow_region_for(region, holder)) };
+        let cursor = (after != START).then(|| after.parse()).transpose()?;
+        Ok(client.resume_region_for(region, holder, last_event.and_then(|id| id.parse().ok()).or(cursor)))
+    }
 }
 
 /// Writes events in the form in which they travel.
@@ -29,6 +53,10 @@ pub trait Writer {
     type Text;
 
     fn event(&self, name: &str, data: &impl Serialize) -> Self::Text;
+
+    fn cursor(&self, cursor: &str) -> Self::Text {
+        self.event("cursor", &json!({ "cursor": cursor }))
+    }
 
     fn whole_view(&self, holder: &Principal, view: &ObjectView) -> Self::Text {
         self.event("view", &visible_to(holder, view.clone()))
@@ -39,8 +67,9 @@ pub trait Writer {
 pub struct Narrator<W> {
     writer: W,
     holder: Principal,
-    items: ItemsForm,
-    sent: SentInventories,
+    /// Each is present if the reader takes changes of that part.
+    inventories: Option<SentInventories>,
+    states: Option<Bases>,
 }
 
 #[derive(Serialize)]
@@ -50,18 +79,86 @@ struct Spawned<View> {
     life: u32,
 }
 
+/// A view that has changes in place of its state, its items or both.
+#[derive(Serialize)]
+struct ShortView<'a> {
+    id: &'a Name,
+    script: &'a Option<Name>,
+    creator: &'a Name,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    state: Option<&'a Packed>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    changed_fields: Option<&'a Packed>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    removed_fields: Vec<Cow<'a, str>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    items: Option<&'a Packed>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    changed_items: Option<&'a Packed>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    properties: Option<Packed>,
+    version: u64,
+    age_ms: u32,
+}
+
+/// The fields of `new` that are not so in `old`, and the names of those that only `old` has.
+fn compare_fields<'a>(old: &'a Packed, new: &Packed) -> (Packed, Vec<Cow<'a, str>>) {
+    let (mut olds, mut removed) = (old.fields().peekable(), Vec::new());
+    let changed = Packed::build(|writer| {
+        writer.map();
+        for field @ (name, value) in new.fields() {
+            removed.extend(std::iter::from_fn(|| olds.next_if(|(old, _)| *old < name)));
+            if olds.next_if(|(old, _)| *old == name) != Some(field) {
+                writer.chunk(name);
+                writer.chunk(value);
+            }
+        }
+    });
+    (changed, removed.into_iter().chain(olds).map(|(name, _)| String::from_utf8_lossy(name)).collect())
+}
+
 impl<W: Writer> Narrator<W> {
-    pub fn new(writer: W, holder: Principal, form: Form) -> Narrator<W> {
-        Narrator { writer, holder, items: form.items, sent: SentInventories::default() }
+    pub fn new(writer: W, holder: Principal, form: &Form) -> Narrator<W> {
+        let inventories = (form.items == Extent::Changed).then(SentInventories::default);
+        let states = (form.state == Extent::Changed).then(|| Bases::new(&holder));
+        Narrator { writer, holder, inventories, states }
     }
 
-    /// The event for a view with `changed_items` in place of `items`, unless the view must go whole.
+    /// The event for a view with changes in it, unless the view must go whole.
     fn short_view(&mut self, view: &ObjectView) -> Option<W::Text> {
-        let mut items = (self.items == ItemsForm::Changed).then(|| view.items.clone())?;
-        self.sent.shorten(&view.id, view.version, &mut items)?;
-        let mut short = json!(visible_to(&self.holder, ObjectView { items, ..view.clone() }));
-        short["changed_items"] = short.as_object_mut()?.remove("items")?;
+        if self.inventories.is_none() && self.states.is_none() {
+            return None;
+        }
+        let mut view = visible_to(&self.holder, view.clone());
+        let old_state = match self.states.as_mut().map(|states| states.exchange(&view)) {
+            Some(Earlier::View(_, body)) => Some(body.state),
+            _ => None,
+        };
+        let items_since = self.inventories.as_mut().and_then(|it| it.shorten(&view.id, view.version, &mut view.items));
+        if old_state.is_none() && items_since.is_none() {
+            return None;
+        }
+        let (changed_fields, removed) = old_state.as_ref().map(|old| compare_fields(old, &view.state)).unzip();
+        let counts = view.items.counts().0;
+        let short = ShortView {
+            id: &view.id,
+            script: &view.script,
+            creator: &view.creator,
+            state: changed_fields.is_none().then_some(&view.state),
+            changed_fields: changed_fields.as_ref(),
+            removed_fields: removed.unwrap_or_default(),
+            items: items_since.is_none().then_some(&counts),
+            changed_items: items_since.is_some().then_some(&counts),
+            properties: Some(view.items.properties()).filter(Packed::has_fields),
+            version: view.version,
+            age_ms: view.age_ms,
+        };
         Some(self.writer.event("view", &short))
+    }
+
+    fn forget(&mut self, id: &Name) {
+        self.inventories.iter_mut().for_each(|inventories| inventories.forget(id));
+        self.states.iter_mut().for_each(|states| _ = states.forget(id));
     }
 
     pub fn of_object(&mut self, update: Update) -> W::Text {
@@ -70,7 +167,7 @@ impl<W: Writer> Narrator<W> {
                 self.short_view(&view).unwrap_or_else(|| self.writer.whole_view(&self.holder, &view))
             }
             Update::View { id, version, .. } => {
-                self.sent.forget(&id);
+                self.forget(&id);
                 self.writer.event("view", &json!({ "id": id, "version": version, "deleted": true }))
             }
             Update::Emit { id, name, data } => {
@@ -81,7 +178,14 @@ impl<W: Writer> Narrator<W> {
     }
 
     /// `life` is what the region's stream says of this update.
-    pub fn of_region(&mut self, update: RegionUpdate, life: Option<u32>) -> W::Text {
+    pub fn of_region(&mut self, news: RegionNews, life: Option<u32>) -> W::Text {
+        let update = match news {
+            RegionNews::Update(update) => update,
+            RegionNews::Progress(Progress::Unchanged(ids)) => {
+                return self.writer.event("unchanged", &json!({ "ids": ids }));
+            }
+            RegionNews::Progress(Progress::Reached(cursor)) => return self.writer.cursor(&cursor.to_string()),
+        };
         match &update {
             // A spawn is its object's first view, so it is noted and goes whole.
             RegionUpdate::Spawn(view) | RegionUpdate::View(view) => {
@@ -89,7 +193,7 @@ impl<W: Writer> Narrator<W> {
                     return short;
                 }
             }
-            RegionUpdate::Delete { id } => self.sent.forget(id),
+            RegionUpdate::Delete { id } => self.forget(id),
             _ => {}
         }
         let (name, data) = update.to_json();

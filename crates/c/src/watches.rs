@@ -5,12 +5,12 @@ use crate::outbox::Lines;
 use crate::requests::Routed;
 use crate::worker::Started;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
-use lanternfall_api::watch::{Narrator, check_watch};
+use lanternfall_api::watch::{Form, Narrator, check_watch};
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Code, Error, Name};
 
 fn narrator(routed: &Routed) -> Result<Narrator<Tagged>, Error> {
-    Ok(Narrator::new(Tagged(routed.tag), routed.client.holder().clone(), routed.parts.query()?))
+    Ok(Narrator::new(Tagged(routed.tag), routed.client.holder().clone(), &routed.parts.query()?))
 }
 
 fn follow(routed: &Routed, ids: &[Name]) -> Result<Lines, Error> {
@@ -36,8 +36,9 @@ pub fn object(routed: Routed) -> Result<Started, Error> {
 /// Fails if the region's owner has said nothing by the deadline.
 pub fn region(routed: Routed) -> Result<Started, Error> {
     let (region, mut narrator) = (routed.parts.region()?, narrator(&routed)?);
-    let updates = stream::unfold(routed.client.follow_region(region), async |mut updates| {
-        Some((updates.next().await.map(|update| (update, updates.life())), updates))
+    let updates = routed.parts.query::<Form>()?.follow_region(&routed.client, region, None, None)?;
+    let updates = stream::unfold(updates, async |mut updates| {
+        Some((updates.next_news().await.map(|update| (update, updates.life())), updates))
     });
     let lines = updates.map_ok(move |(update, life)| narrator.of_region(update, life)).boxed();
     let silence = Code::Refused.because(format!("the owner of {region} could not be reached"));

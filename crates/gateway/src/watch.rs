@@ -28,13 +28,22 @@ impl Writer for Streams {
         event(name, data)
     }
 
+    fn cursor(&self, cursor: &str) -> Bytes {
+        with_id(&event("cursor", &json!({ "cursor": cursor })), cursor)
+    }
+
     fn whole_view(&self, holder: &Principal, view: &ObjectView) -> Bytes {
         self.view_event(holder, view)
     }
 }
 
+/// The id goes before the event's blank line.
+fn with_id(event: &[u8], id: &str) -> Bytes {
+    [&event[..event.len() - 1], b"id: ", id.as_bytes(), b"\n\n"].concat().into()
+}
+
 fn narrator(caller: &Caller, form: Form) -> Narrator<Streams> {
-    Narrator::new(caller.gateway.streams.clone(), caller.holder.clone(), form)
+    Narrator::new(caller.gateway.streams.clone(), caller.holder.clone(), &form)
 }
 
 fn error_event(error: Error) -> Bytes {
@@ -51,11 +60,8 @@ fn start(caller: &Arc<Caller>, ids: &[Name], headers: &HeaderMap) -> Result<(Pla
 fn respond_with_views(caller: &Caller, (place, views): (Place, Views), form: Form) -> Response {
     let mut narrator = narrator(caller, form);
     let updates = stream::unfold(views, async |mut views| Some((views.next().await, views)));
-    // With an id, an `EventSource` says by itself when it is reconnecting. It goes in the first event, before the blank line.
-    let with_id = |(at, text): (usize, Bytes)| match at {
-        0 => [&text[..text.len() - 1], b"id: 1\n\n"].concat().into(),
-        _ => text,
-    };
+    // With an id, an `EventSource` says by itself when it is reconnecting.
+    let with_id = |(at, text): (usize, Bytes)| if at == 0 { with_id(&text, "1") } else { text };
     let events = updates.map(move |update| update.map_or_else(error_event, |update| narrator.of_object(update)));
     respond(caller, place, events.enumerate().map(with_id))
 }
@@ -91,18 +97,19 @@ pub async fn many_in_body(caller: Caller, Query(form): Query<Form>, headers: Hea
 }
 
 /// Each caller has a stream of its own from the owner, which leaves out what that caller may not see.
-pub async fn region(caller: Caller, Path(region): Path<Name>, Query(form): Query<Form>) -> Answer {
+pub async fn region(caller: Caller, Path(region): Path<Name>, Query(form): Query<Form>, headers: HeaderMap) -> Answer {
     let region = checked_region(&region)?;
     caller.gateway.reach.check()?;
     let place = caller.gateway.streams.enter(&caller.holder, REGION_OBJECTS)?;
-    let mut updates = caller.client().follow_region_for(region, Some(caller.holder.clone()));
+    let last_event = headers.get("last-event-id").and_then(|id| id.to_str().ok());
+    let mut updates = form.follow_region(caller.client(), region, Some(caller.holder.clone()), last_event)?;
     // A refusal is the first news, and should be the answer's status.
-    let first = tokio::time::timeout(caller.timeout(), updates.next()).await;
+    let first = tokio::time::timeout(caller.timeout(), updates.next_news()).await;
     let first = first.map_err(|_| Code::Refused.because(format!("the owner of {region} could not be reached")))??;
     let first = (Ok(first), updates.life());
     let rest = stream::unfold(Some(updates), async |updates| {
         let mut updates = updates?;
-        let update = updates.next().await;
+        let update = updates.next_news().await;
         let goes_on = update.is_ok();
         Some(((update, updates.life()), goes_on.then_some(updates)))
     });

@@ -17,6 +17,11 @@ pub struct Format(pub u8);
 impl Format {
     /// Of a blank disk, and of what releases up to 7cc21189 saved.
     pub const NONE: Format = Format(0);
+
+    /// Whether every node takes `ToNode::FollowChanges` and `Ask::Resume`. A node of 0.3.0 would close the connection.
+    pub fn has_streams_of_changes(self) -> bool {
+        self >= Format(9)
+    }
 }
 
 /// The formats that a build can speak and write.

@@ -131,6 +131,8 @@ pub struct Capacities {
     pub frame_bytes: usize,
     /// A small request can have a large answer, so an owner sends about this much of them, and of first views, in a step.
     pub step_bytes: usize,
+    /// A fetch leaves out a state or items that no one reads, from this size on. Less is cheaper to send than to fetch later.
+    pub unread_part_bytes: usize,
     /// Timers, waits and trades of each kind that come due in one step. More wait for the next.
     pub due_per_step: usize,
     /// One creator's waiting work in a shard, and the answers and messages that wait for the shard's log.
@@ -221,6 +223,7 @@ impl Default for Capacities {
             entry_bytes: 512 << 10,
             frame_bytes: 128 << 10,
             step_bytes: 1 << 20,
+            unread_part_bytes: 8 << 10,
             due_per_step: 5_000,
             queue_length: 200_000,
             backlog_length: 25_000,

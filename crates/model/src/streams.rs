@@ -3,10 +3,13 @@
 //! A stream has *parts*: one for the region, and one for each avatar in it, since an avatar and its attachments are a
 //! region of their own, in another shard. The client asks each part's owner, and asks again after a reset or a new reign.
 //! Each asking is a *round*, in which the owner shows every object, says `Synced`, and goes on with the changes.
+//! A round that has a [`Cursor`] only names the objects that the client has been shown already.
 
+use crate::changes::Step;
 use crate::protocol::ObjectView;
-use crate::{Error, Name, Packed, Principal, Reign, ShardId, check_id, check_name, format_name, region_of};
+use crate::{Code, Error, Name, Packed, Principal, Reign, ShardId, check_id, check_name, format_name, region_of};
 use serde::{Deserialize, Serialize};
+use std::{fmt, str::FromStr};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Round {
@@ -31,6 +34,8 @@ pub enum Ask {
     /// Answers `Paused`.
     GoOn,
     End,
+    /// As `Begin`, from a client that takes the news from `Base` on. The round only names what has not changed since the cursor.
+    Resume(Reign, Box<Part>, Option<Cursor>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,6 +60,66 @@ pub enum News {
     /// The part's avatar is not in the region. If it comes, the round begins again.
     Away,
     Refused(Error),
+    /// A whole view, which the client keeps for the object's next `Changes`.
+    Base {
+        life: u32,
+        view: Box<ObjectView>,
+    },
+    /// A view with a step in place of its state and items. The client keeps the result too.
+    Changes {
+        life: u32,
+        step: Step,
+        view: Box<ObjectView>,
+    },
+    /// These count as shown in this round, since they are as they were at its cursor.
+    Unchanged(Vec<Unchanged>),
+    /// The client has been shown every change up to here.
+    Reached(Cursor),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unchanged {
+    pub id: Name,
+    pub life: u32,
+    pub version: u64,
+}
+
+/// A place in a region's stream, from which another stream of that region can resume. Its text form is for programs to keep.
+///
+/// It speaks of the region's own objects. Avatars and their attachments come and go with no change to each, so they are always shown.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cursor {
+    /// Of the region's newest change that was shown. Each later change has a higher one, in whichever shard the region is by then.
+    pub revision: u64,
+    /// A hash of the world, the region and the reader. A stream with another seal ignores the cursor.
+    pub seal: u64,
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}{:x}", self.seal, self.revision)
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Cursor, Error> {
+        let number = |digits| u64::from_str_radix(digits, 16).ok();
+        let parts = text.split_at_checked(16).and_then(|(seal, revision)| number(seal).zip(number(revision)));
+        let (seal, revision) = parts.ok_or_else(|| Code::Invalid.because("that is no cursor of a region's stream"))?;
+        Ok(Cursor { revision, seal })
+    }
+}
+
+impl Ask {
+    /// What it asks for, if it begins a round.
+    pub fn beginning(&self) -> Option<(Reign, &Part)> {
+        match self {
+            Ask::Begin(reign, part) | Ask::Resume(reign, part, _) => Some((*reign, part)),
+            Ask::GoOn | Ask::End => None,
+        }
+    }
 }
 
 impl News {

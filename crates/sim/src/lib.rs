@@ -20,6 +20,7 @@ pub mod scale;
 mod scenario;
 mod workload;
 
+pub use check::copies;
 pub use cluster::{Cluster, Setup};
 pub use report::{RareFaults, Report, Tally, Violation};
 pub use run::{Options, run_seed};

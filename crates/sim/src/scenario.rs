@@ -203,7 +203,8 @@ impl Scenario {
             snapshot_after_bytes,
             disk_delay,
             step_delay,
-            capacities,
+            // Few simulated objects are large enough to be fetched in parts otherwise.
+            capacities: if seed % 3 == 0 { capacities } else { Capacities { unread_part_bytes: 1, ..capacities } },
             has_stopwatch,
             has_generation_counter: seed % 5 < 2,
             formats: if self.has_upgrade { crate::rolling::OLDER } else { founding.formats },

@@ -91,3 +91,9 @@ pub fn lacks_viewed_spawns(format: Format) -> bool {
 pub fn lacks_attendance(format: Format) -> bool {
     format <= PREVIOUS
 }
+
+/// Format 8 has no messages with steps, and no `Wish::Only`. Its updates shorten only the items.
+#[inline]
+pub fn sends_whole_states(format: Format) -> bool {
+    format <= PREVIOUS
+}

@@ -3,6 +3,7 @@
 
 use crate::fast_paths::{FastPath, FastPaths};
 use crate::ledger::Start;
+use crate::{Parts, View};
 use lanternfall_model::{Name, Packed, Reign, ShardId};
 use lanternfall_script::{Call, Invocation, Ticket};
 
@@ -49,11 +50,20 @@ pub struct WitnessedEnd {
 }
 
 #[derive(Default)]
+pub struct WitnessedViews {
+    /// What owners have read from their ledgers for other nodes and for clients.
+    pub originals: Vec<View>,
+    /// What replicas have become, each with the parts that it has.
+    pub replicas: Vec<(View, Parts)>,
+}
+
+#[derive(Default)]
 pub struct Witnessed {
     pub calls: Vec<WitnessedCall>,
     pub moves: Vec<WitnessedMove>,
     pub ends: Vec<WitnessedEnd>,
     pub paths: FastPaths,
+    pub views: WitnessedViews,
 }
 
 /// Keeps nothing until it is first asked.
@@ -105,6 +115,20 @@ impl Witness {
     pub fn note_end(&mut self, event: &Invocation, unix_ms: u64) {
         let Some(Witnessed { ends, .. }) = &mut self.0 else { return };
         ends.push(WitnessedEnd { object: event.object.clone(), args: event.args.clone(), unix_ms });
+    }
+
+    #[inline]
+    pub fn note_original(&mut self, view: &View) {
+        if let Some(witnessed) = &mut self.0 {
+            witnessed.views.originals.push(view.clone());
+        }
+    }
+
+    #[inline]
+    pub fn note_replica(&mut self, view: &View, parts: Parts) {
+        if let Some(witnessed) = &mut self.0 {
+            witnessed.views.replicas.push((view.clone(), parts));
+        }
     }
 
     #[inline]

@@ -122,3 +122,29 @@ fn an_avatar_and_its_attachments_go_from_stream_to_stream_as_it_is_handed_over()
     cluster.ok(1, "PUT", "/v1/objects/sky:cloud", "");
     assert!(!sky.names_until(|data| data["id"] == "sky:cloud").contains(&"emit".into()));
 }
+
+#[test]
+fn a_stream_that_asks_gets_changed_fields_and_resumes_from_its_cursor_at_another_node() {
+    let cluster = start();
+    let state = json!({ "mural": "x".repeat(5_000), "dust": 1, "_secret": 1 });
+    for name in ["wall", "floor", "roof"] {
+        cluster.ok(1, "PUT", &format!("/v1/objects/den:{name}"), json!({ "state": state }));
+    }
+    let token = world::token(&cluster, "game", "north");
+    let [first, second] = [1, 2].map(|node| Visitor::holding(&cluster, node, &token));
+    let mut events = first.watch("/v1/regions/den/watch?state=changed&after=start");
+    assert_eq!(events.names_until(|data| data["region"] == "den"), ["spawn", "spawn", "spawn", "cursor", "synced"]);
+    cluster.ok(1, "PATCH", "/v1/objects/den:wall", json!({ "set": { "lit": true, "dust": null, "_secret": 2 } }));
+    let view = events.next("view");
+    let parts = json!([view["state"], view["changed_fields"], view["removed_fields"], view["items"]]);
+    assert_eq!(parts, json!([null, { "lit": true }, ["dust"], {}]));
+    let cursor = events.next("cursor")["cursor"].take();
+
+    cluster.ok(1, "PATCH", "/v1/objects/den:floor", json!({ "set": { "wet": true } }));
+    cluster.ok(1, "DELETE", "/v1/objects/den:roof", "");
+    let mut events = second.watch(&format!("/v1/regions/den/watch?after={}", cursor.as_str().unwrap()));
+    assert_eq!(events.next("spawn")["id"], "den:floor");
+    assert_eq!(events.next("unchanged"), json!({ "ids": ["den:wall"] }));
+    assert_eq!(events.names_until(|data| data["region"] == "den"), ["cursor", "synced"]);
+    assert_eq!(second.send("GET /v1/regions/den/watch?after=soon", "").failure(), (400, "invalid"));
+}

@@ -3,8 +3,8 @@
 use super::following::{Audiences, Feed, Update};
 use super::link::{Links, Opened};
 use super::pipeline::Outcomes;
-use super::regions::{Inbox, Lag};
-use crate::session::{Event, RegionUpdate};
+use super::regions::{Inbox, Lag, RegionNews, Start};
+use crate::session::Event;
 use crate::{Call, Endpoint, Peek};
 use lanternfall_grid::{LinkId, StationId};
 use lanternfall_model::protocol::{Key, Outcome};
@@ -87,7 +87,7 @@ pub enum Command {
     Peek(Peek, Waiter),
     Follow(Name, Arc<Feed>),
     Unfollow(Name, Arc<Feed>),
-    FollowRegion(u64, Name, Option<Principal>, Arc<Inbox>),
+    FollowRegion(u64, Name, Option<Principal>, Start, Arc<Inbox>),
     /// Its reader has caught up from this lag.
     ResumeRegion(u64, Lag),
     UnfollowRegion(u64),
@@ -242,9 +242,12 @@ impl Driver {
             }
             Command::Unfollow(id, feed) => self.audiences.leave(session, id, &feed),
             Command::FollowRegion(.., inbox) if let Some(rejection) = &self.rejection => inbox.end(rejection.clone()),
-            Command::FollowRegion(tag, region, holder, inbox) => {
+            Command::FollowRegion(tag, region, holder, start, inbox) => {
                 self.regions.insert(tag, inbox);
-                session.follow_region(now, tag, region, holder);
+                match start {
+                    Start::Plain => session.follow_region(now, tag, region, holder),
+                    Start::Resumable(cursor) => session.resume_region(now, tag, region, holder, cursor),
+                }
             }
             Command::ResumeRegion(tag, lag) => {
                 // The owners that have paused go on, even if the reader is behind again by now.
@@ -332,7 +335,8 @@ impl Driver {
                     self.audiences.tell(Update::View { id, version, object: object.map(Arc::from) });
                 }
                 Event::Emit { id, name, data } => self.audiences.tell(Update::Emit { id, name, data }),
-                Event::Region { tag, update } => self.deliver_to_region(tag, update),
+                Event::Region { tag, update } => self.deliver_to_region(tag, update.map(RegionNews::Update)),
+                Event::Progress { tag, progress } => self.deliver_to_region(tag, Ok(RegionNews::Progress(progress))),
                 Event::Life { tag, life } => _ = self.regions.get(&tag).map(|inbox| inbox.push_life(life)),
                 Event::Told { number, answer } => _ = self.inquirers.remove(&number).map(|it| it.send(answer)),
                 Event::Interrupted { id } => self.audiences.tell(Update::Missed { id }),
@@ -343,7 +347,7 @@ impl Driver {
         }
     }
 
-    fn deliver_to_region(&mut self, tag: u64, update: Result<RegionUpdate, Error>) {
+    fn deliver_to_region(&mut self, tag: u64, update: Result<RegionNews, Error>) {
         let Some(inbox) = self.regions.get(&tag) else { return };
         match update.map(|update| inbox.push(update)) {
             Ok(Some(Lag::Far)) => self.endpoint.session.suspend_region(tag, true),

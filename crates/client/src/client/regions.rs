@@ -5,7 +5,8 @@
 
 use super::Client;
 use super::driver::Command;
-use crate::session::RegionUpdate;
+use crate::session::{Progress, RegionUpdate};
+use lanternfall_model::streams::Cursor;
 use lanternfall_model::{Error, Principal};
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -27,9 +28,21 @@ pub enum Lag {
     Far,
 }
 
+/// All that a stream from `resume_region` says.
+#[derive(Clone, Debug, PartialEq)]
+pub enum RegionNews {
+    Update(RegionUpdate),
+    Progress(Progress),
+}
+
+pub enum Start {
+    Plain,
+    Resumable(Option<Cursor>),
+}
+
 #[derive(Default)]
 struct Unread {
-    updates: VecDeque<RegionUpdate>,
+    updates: VecDeque<RegionNews>,
     /// One for each `Spawn` among them.
     lives: VecDeque<u32>,
     bytes: usize,
@@ -45,10 +58,13 @@ pub struct Inbox {
     arrived: Notify,
 }
 
-fn weight(update: &RegionUpdate) -> usize {
-    256 + match update {
-        RegionUpdate::Spawn(view) | RegionUpdate::View(view) => view.state.bytes().len() + view.items.0.bytes().len(),
-        RegionUpdate::Emit(emit) => emit.data.bytes().len(),
+fn weight(news: &RegionNews) -> usize {
+    256 + match news {
+        RegionNews::Update(RegionUpdate::Spawn(view) | RegionUpdate::View(view)) => {
+            view.state.bytes().len() + view.items.0.bytes().len()
+        }
+        RegionNews::Update(RegionUpdate::Emit(emit)) => emit.data.bytes().len(),
+        RegionNews::Progress(Progress::Unchanged(ids)) => size_of_val(&ids[..]),
         _ => 0,
     }
 }
@@ -63,9 +79,10 @@ impl Inbox {
     }
 
     /// Returns the reader's lag, if this makes it worse.
-    pub(super) fn push(&self, update: RegionUpdate) -> Option<Lag> {
+    pub(super) fn push(&self, update: RegionNews) -> Option<Lag> {
         let mut unread = self.unread();
-        let most = if matches!(update, RegionUpdate::Emit(_)) { UNREAD_BYTES } else { 2 * UNREAD_BYTES };
+        let most =
+            if matches!(update, RegionNews::Update(RegionUpdate::Emit(_))) { UNREAD_BYTES } else { 2 * UNREAD_BYTES };
         unread.bytes += weight(&update);
         unread.updates.push_back(update);
         self.arrived.notify_one();
@@ -100,8 +117,17 @@ impl RegionStream {
     /// An error means that the stream has ended. Safe to cancel.
     pub async fn next(&mut self) -> Result<RegionUpdate, Error> {
         loop {
-            if let Some(update) = self.try_next() {
-                return update;
+            if let RegionNews::Update(update) = self.next_news().await? {
+                return Ok(update);
+            }
+        }
+    }
+
+    /// The same with the stream's `Progress`, which `next` passes over.
+    pub async fn next_news(&mut self) -> Result<RegionNews, Error> {
+        loop {
+            if let Some(news) = self.try_next_news() {
+                return news;
             }
             self.inbox.arrived.notified().await;
         }
@@ -114,10 +140,18 @@ impl RegionStream {
 
     /// Like `next`, without waiting.
     pub fn try_next(&mut self) -> Option<Result<RegionUpdate, Error>> {
+        std::iter::from_fn(|| self.try_next_news()).find_map(|news| match news {
+            Ok(RegionNews::Update(update)) => Some(Ok(update)),
+            Ok(RegionNews::Progress(_)) => None,
+            Err(error) => Some(Err(error)),
+        })
+    }
+
+    fn try_next_news(&mut self) -> Option<Result<RegionNews, Error>> {
         let mut unread = self.inbox.unread();
         let Some(update) = unread.updates.pop_front() else { return unread.end.clone().map(Err) };
         unread.bytes -= weight(&update);
-        self.life = unread.lives.pop_front_if(|_| matches!(update, RegionUpdate::Spawn(_)));
+        self.life = unread.lives.pop_front_if(|_| matches!(update, RegionNews::Update(RegionUpdate::Spawn(_))));
         unread.backlog = unread.backlog.saturating_sub(1);
         if unread.lag > Lag::None && (unread.backlog == 0 || unread.updates.is_empty()) {
             self.client.shared.post(Command::ResumeRegion(self.tag, std::mem::take(&mut unread.lag)));
@@ -140,8 +174,22 @@ impl Client {
 
     /// The same, with only what `holder` may see. It has no effect unless this is an operator's client.
     pub fn follow_region_for(&self, region: &str, holder: Option<Principal>) -> RegionStream {
+        self.start_stream(region, holder, Start::Plain)
+    }
+
+    /// A stream whose `next_news` also gives cursors. With one of those, it spawns only the objects that have changed since.
+    pub fn resume_region(&self, region: &str, cursor: Option<Cursor>) -> RegionStream {
+        self.resume_region_for(region, None, cursor)
+    }
+
+    /// As `follow_region_for` is to `follow_region`.
+    pub fn resume_region_for(&self, region: &str, holder: Option<Principal>, cursor: Option<Cursor>) -> RegionStream {
+        self.start_stream(region, holder, Start::Resumable(cursor))
+    }
+
+    fn start_stream(&self, region: &str, holder: Option<Principal>, start: Start) -> RegionStream {
         let (tag, inbox) = (LAST_TAG.fetch_add(1, Relaxed), Arc::<Inbox>::default());
-        self.shared.post(Command::FollowRegion(tag, region.into(), holder, inbox.clone()));
+        self.shared.post(Command::FollowRegion(tag, region.into(), holder, start, inbox.clone()));
         RegionStream { client: self.clone(), tag, inbox, life: None }
     }
 }

@@ -1,11 +1,11 @@
 //! The objects that a session follows in one shard.
 
 use super::Event;
+use super::heard::Heard;
 use super::outbox::{IDS_PER_MESSAGE, Outbox};
 use super::streams::Parts;
-use lanternfall_model::items::HeardItems;
 use lanternfall_model::protocol::{ObjectView, ToNode};
-use lanternfall_model::{Name, Route, ShardId, limits, wire};
+use lanternfall_model::{Name, Routes, ShardId, limits, wire};
 use std::collections::{BTreeMap, VecDeque};
 
 /// The first views that a session may have on their way, over all shards. A switch resets a client that is 64 MiB behind.
@@ -25,7 +25,7 @@ pub struct Followed {
     bytes: Option<usize>,
     /// What a read has shown before the first view came. The emits that follow it may not come, so it waits for that.
     pub floor: Option<Box<ObjectView>>,
-    pub items: HeardItems,
+    pub heard: Heard,
 }
 
 impl Followed {
@@ -159,8 +159,9 @@ impl Follows {
     }
 
     /// Asks for as many as this shard's part of `AWAITED_BYTES` has room for. The session follows `in_all` objects.
-    pub fn send(&mut self, shard: ShardId, route: &Route, in_all: usize, outbox: &mut Outbox) {
-        self.parts.send(shard, route, outbox);
+    pub fn send(&mut self, shard: ShardId, routes: &Routes, in_all: usize, outbox: &mut Outbox) {
+        let (route, takes_changes) = (routes.route(shard), routes.map().format.has_streams_of_changes());
+        self.parts.send(shard, route, takes_changes, outbox);
         if self.added.is_empty() && self.awaited.is_empty() {
             self.least_bytes = 0;
             return;
@@ -180,7 +181,12 @@ impl Follows {
             for id in ids {
                 self.objects.get_mut(id).expect("just kept").asked.get_or_insert(number);
             }
-            outbox.put(route.node, &ToNode::Follow { shard, reign: route.reign, number, ids: ids.to_vec() });
+            let (reign, ids) = (route.reign, ids.to_vec());
+            let question = match takes_changes {
+                true => ToNode::FollowChanges { shard, reign, number, ids },
+                false => ToNode::Follow { shard, reign, number, ids },
+            };
+            outbox.put(route.node, &question);
         }
     }
 }

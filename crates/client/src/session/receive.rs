@@ -1,10 +1,11 @@
 //! What a session does with each thing that it hears.
 
+use super::heard::Form;
 use super::lane::Lane;
 use super::{Event, Session, WANT_MAP_INTERVAL};
 use lanternfall_model::directory::MapNews;
 use lanternfall_model::protocol::{ObjectView, Outcome, Reply, ToClient, ToNode};
-use lanternfall_model::{Error, MS, Micros, Name, NodeId, Reign, ShardId, wire};
+use lanternfall_model::{Error, Format, MS, Micros, Name, NodeId, Reign, ShardId, ShardMap, wire};
 
 impl Session {
     /// After an error, the rest of the frame is lost.
@@ -73,6 +74,7 @@ impl Session {
             ToClient::Busy { shard, reign, per_second } if self.is_current(shard, reign) => {
                 self.lanes[shard as usize].restraint.set_rate(per_second.into(), now);
             }
+            ToClient::Following { shard: ToClient::FORMAT_NOTICE, number } => self.handle_format(Format(number as u8)),
             ToClient::Following { shard, number } if self.knows(shard) => {
                 self.lanes[shard as usize].follows.note_taken(number)
             }
@@ -81,9 +83,12 @@ impl Session {
             | ToClient::Gap { .. }
             | ToClient::Busy { .. }
             | ToClient::Following { .. } => {}
-            ToClient::View { id, version, object } => self.handle_view(now, from, (id, version), object, None),
+            ToClient::View { id, version, object } => self.handle_view(now, from, (id, version), object, Form::Base),
             ToClient::ShortView { since, object } => {
-                self.handle_view(now, from, (object.id.clone(), object.version), Some(object), Some(since))
+                self.handle_view(now, from, (object.id.clone(), object.version), Some(object), Form::Plain(Some(since)))
+            }
+            ToClient::Changes { steps, object } => {
+                self.handle_view(now, from, (object.id.clone(), object.version), Some(object), Form::Changes(steps))
             }
             ToClient::Emit { id, name, data } => {
                 // Emits from a deposed owner, or from before a reset, have been reported as missed.
@@ -100,6 +105,19 @@ impl Session {
                 if let Some(asked) = self.peeks.answer(now, number, from, outcome.is_ok()) {
                     self.finish_peek(now, asked, outcome);
                 }
+            }
+        }
+    }
+
+    /// The streams that have yet to be answered begin again, in the later format's way.
+    fn handle_format(&mut self, format: Format) {
+        if self.map().format >= format {
+            return;
+        }
+        self.routes.set_map(ShardMap { format, ..ShardMap::clone(self.map()) }.into());
+        for shard in 0..self.lanes.len() as ShardId {
+            if !self.lanes[shard as usize].follows.parts.is_empty() {
+                self.touch(shard).follows.parts.ask_again();
             }
         }
     }
@@ -166,7 +184,7 @@ impl Session {
         from: NodeId,
         (id, version): (Name, u64),
         mut object: Option<Box<ObjectView>>,
-        items_since: Option<u64>,
+        form: Form,
     ) {
         let shard = self.routes.shard_of(&id);
         let lane = &mut self.lanes[shard as usize];
@@ -178,12 +196,12 @@ impl Session {
             return self.outbox.put(from, &ToNode::Unfollow { shard, ids: vec![id] });
         }
         let Some(followed) = lane.follows.if_taken(&id).filter(|_| is_from_owner) else { return };
-        if items_since == Some(ToClient::OVERDUE) {
+        if matches!(form, Form::Plain(Some(ToClient::OVERDUE))) {
             // Other objects' first views must not wait for this one.
             self.touch(shard).follows.stop_awaiting(&id);
             return self.events.push_back(Event::Interrupted { id });
         }
-        let is_whole = followed.items.complete(version, object.as_mut().map(|view| &mut view.items), items_since);
+        let is_whole = followed.heard.complete(version, object.as_deref_mut(), form);
         if !is_whole {
             // One that is not live is still owed a whole view.
             if followed.is_live {

@@ -3,13 +3,13 @@
 //! An owner only shows objects. Each part remembers what it has been shown, and works out from that which are new and
 //! which have gone. So a round after a failover gives just the differences.
 
+use super::heard::{Form, Heard};
 use super::orders::Orders;
 use super::outbox::Outbox;
 use super::places::{PATIENCE, Places};
 use super::{Event, Session};
-use lanternfall_model::items::HeardItems;
 use lanternfall_model::protocol::{ObjectView, ToNode};
-use lanternfall_model::streams::{self, Ask, Emit, News, Place, Round, check_region};
+use lanternfall_model::streams::{self, Ask, Cursor, Emit, News, Place, Round, Unchanged, check_region};
 use lanternfall_model::{Error, Map, Micros, Name, NodeId, Principal, Route, ShardId, is_of_avatar, limits, region_of};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -33,6 +33,16 @@ pub enum RegionUpdate {
     Missed {
         region: Name,
     },
+}
+
+/// What a stream that can be resumed says beside its updates.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Progress {
+    /// These objects are as they were at the cursor that the stream began from, so they get no `Spawn`. An object that is
+    /// neither spawned nor named here by the region's first `Synced` is gone.
+    Unchanged(Vec<Name>),
+    /// A reader that has taken all the updates before this can resume from it.
+    Reached(Cursor),
 }
 
 pub struct Stream {
@@ -65,7 +75,7 @@ struct Shown {
     version: u64,
     /// The last in which the owner showed it.
     round: u64,
-    items: HeardItems,
+    heard: Heard,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -93,6 +103,10 @@ pub struct Part {
     next_number: Option<u64>,
     /// The `order` of the emit that is its next news, or 0.
     next_order: u64,
+    /// Where its next round resumes.
+    cursor: Option<Cursor>,
+    /// Its reader keeps cursors, and so may have objects that this part has never been shown.
+    tells_progress: bool,
 }
 
 /// Those in one shard, by number.
@@ -153,9 +167,9 @@ impl Part {
         }
     }
 
-    fn show(&mut self, life: u32, view: Box<ObjectView>, items: HeardItems, events: &mut VecDeque<Event>) {
+    fn show(&mut self, life: u32, view: Box<ObjectView>, heard: Heard, events: &mut VecDeque<Event>) {
         let (id, version) = (view.id.clone(), view.version);
-        match self.objects.insert(id.clone(), Shown { life, version, round: self.round, items }) {
+        match self.objects.insert(id.clone(), Shown { life, version, round: self.round, heard }) {
             Some(old) if old.version == version => {}
             Some(old) if old.life == life => events.push_back(self.event(RegionUpdate::View(view))),
             old => {
@@ -165,6 +179,24 @@ impl Part {
                 events.push_back(self.event(RegionUpdate::Spawn(view)));
             }
         }
+    }
+
+    fn keep(&mut self, objects: Vec<Unchanged>, events: &mut VecDeque<Event>) {
+        let (round, mut new) = (self.round, Vec::new());
+        for Unchanged { id, life, version } in objects {
+            let unknown = |id: &Name| {
+                new.push(id.clone());
+                Shown { life, version, round, heard: Heard::default() }
+            };
+            self.objects.entry(id).or_insert_with_key(unknown).round = round;
+        }
+        if !new.is_empty() {
+            self.tell(Progress::Unchanged(new), events);
+        }
+    }
+
+    fn tell(&self, progress: Progress, events: &mut VecDeque<Event>) {
+        events.extend(self.tells_progress.then_some(Event::Progress { tag: self.tag, progress }));
     }
 
     fn delete_if(&mut self, is_gone: impl Fn(&Shown) -> bool, events: &mut VecDeque<Event>) {
@@ -197,7 +229,14 @@ impl Part {
                 self.stop_waiting(events);
                 self.delete_if(|_| true, events);
             }
+            News::Unchanged(objects) => self.keep(objects, events),
+            News::Reached(cursor) => {
+                self.cursor = Some(cursor);
+                self.tell(Progress::Reached(cursor), events);
+            }
             News::Object { .. }
+            | News::Base { .. }
+            | News::Changes { .. }
             | News::Paused
             | News::Avatars(_)
             | News::Came(_)
@@ -253,7 +292,7 @@ impl Parts {
         }
     }
 
-    pub fn send(&mut self, shard: ShardId, route: &Route, outbox: &mut Outbox) {
+    pub fn send(&mut self, shard: ShardId, route: &Route, can_resume: bool, outbox: &mut Outbox) {
         if !self.has_unasked {
             return;
         }
@@ -261,7 +300,13 @@ impl Parts {
         for (number, part) in self.all.iter_mut().filter(|(_, part)| part.stage == Stage::Unasked) {
             (part.round, part.stage, part.next_number) = (part.round + 1, Stage::Asked, None);
             let round = Round { shard, part: *number, number: part.round };
-            outbox.put(route.node, &ToNode::Stream(round, Ask::Begin(route.reign, Box::new(part.wanted.clone()))));
+            let wanted = Box::new(part.wanted.clone());
+            let ask = if can_resume {
+                Ask::Resume(route.reign, wanted, part.cursor)
+            } else {
+                Ask::Begin(route.reign, wanted)
+            };
+            outbox.put(route.node, &ToNode::Stream(round, ask));
         }
     }
 }
@@ -275,6 +320,22 @@ impl Session {
         let (parts, orders) = Default::default();
         self.streams.by_tag.insert(tag, Stream { region: region.clone(), acting_for, parts, paused: None, orders });
         self.add_part(now, tag, region);
+    }
+
+    /// The same, with `Progress` events too. With a cursor, only the objects that have changed since are spawned.
+    pub fn resume_region(
+        &mut self,
+        now: Micros,
+        tag: u64,
+        region: Name,
+        acting_for: Option<Principal>,
+        cursor: Option<Cursor>,
+    ) {
+        self.follow_region(now, tag, region.clone(), acting_for);
+        if let Some((part, _)) = self.part_for(tag, &region) {
+            part.cursor = cursor;
+            part.tells_progress = true;
+        }
     }
 
     pub fn unfollow_region(&mut self, tag: u64) {
@@ -332,6 +393,8 @@ impl Session {
                 places: BTreeMap::new(),
                 next_number: None,
                 next_order: 0,
+                cursor: None,
+                tells_progress: false,
             },
         );
     }
@@ -369,21 +432,11 @@ impl Session {
                 Place::Filled => part.next_number = Some(number),
                 Place::Ordered => part.next_order = number,
             },
-            News::Object { life, items_since, mut view } => {
-                let mut items = part.objects.get(&view.id).map(|shown| shown.items.clone()).unwrap_or_default();
-                let is_whole = items.complete(view.version, Some(&mut view.items), items_since);
-                if !is_whole {
-                    part.interrupt(&mut self.events);
-                    self.touch(round.shard).follows.parts.has_unasked = true;
-                    return;
-                }
-                self.marks.note(now, &view.id, view.version);
-                // A view that was cut down for another holder cannot stand in for this session's own.
-                if part.wanted.acting_for.is_none() {
-                    self.overlaps.show(&view.id, view.version, Some(&view));
-                }
-                part.show(life, view, items, &mut self.events);
+            News::Object { life, items_since, view } => {
+                self.hear_view(now, round, life, view, Form::Plain(items_since))
             }
+            News::Base { life, view } => self.hear_view(now, round, life, view, Form::Base),
+            News::Changes { life, step, view } => self.hear_view(now, round, life, view, Form::Changes(vec![step])),
             News::Paused => match self.streams.by_tag.get_mut(&tag).and_then(|stream| stream.paused.as_mut()) {
                 Some(paused) => paused.push((from, round)),
                 None => self.outbox.put(from, &ToNode::Stream(round, Ask::GoOn)),
@@ -402,6 +455,23 @@ impl Session {
             news => part.hear(news, &mut self.events),
         }
         self.lanes[round.shard as usize].hear(now);
+    }
+
+    fn hear_view(&mut self, now: Micros, round: Round, life: u32, mut view: Box<ObjectView>, form: Form) {
+        let part = self.lanes[round.shard as usize].follows.parts.all.get_mut(&round.part).expect("it has just heard");
+        let mut heard =
+            part.objects.get_mut(&view.id).map(|shown| std::mem::take(&mut shown.heard)).unwrap_or_default();
+        if !heard.complete(view.version, Some(&mut view), form) {
+            part.interrupt(&mut self.events);
+            self.touch(round.shard).follows.parts.has_unasked = true;
+            return;
+        }
+        self.marks.note(now, &view.id, view.version);
+        // A view that was cut down for another holder cannot stand in for this session's own.
+        if part.wanted.acting_for.is_none() {
+            self.overlaps.show(&view.id, view.version, Some(&view));
+        }
+        part.show(life, view, heard, &mut self.events);
     }
 
     /// Puts `Missed` and `Synced` before the next event, if that is an emit that has been passed.
@@ -425,8 +495,8 @@ impl Session {
         }
     }
 
-    /// The stream's part for the attachment's wearer, and the events that it may add to.
-    fn part_of_wearer(&mut self, tag: u64, id: &str) -> Option<(&mut Part, &mut VecDeque<Event>)> {
+    /// The stream's part for an object's region, such as an attachment's wearer, and the events that it may add to.
+    fn part_for(&mut self, tag: u64, id: &str) -> Option<(&mut Part, &mut VecDeque<Event>)> {
         let number = self.streams.by_tag.get(&tag)?.parts.get(region_of(id))?;
         let part = self.lanes[self.routes.shard_of(id) as usize].follows.parts.all.get_mut(number)?;
         Some((part, &mut self.events))
@@ -434,7 +504,7 @@ impl Session {
 
     /// An emit for a wearer has come by way of the region. If the wearer's own part has shown such emits, one may have passed it.
     fn hear_copy(&mut self, tag: u64, emit: Box<Emit>) {
-        match self.part_of_wearer(tag, &emit.id) {
+        match self.part_for(tag, &emit.id) {
             Some((part, events)) if part.whisperers.contains(&emit.id) => part.tell_of_gap(events),
             _ => self.events.push_back(Event::Region { tag, update: Ok(RegionUpdate::Emit(emit)) }),
         }
@@ -443,7 +513,7 @@ impl Session {
     /// An attachment's emit for another avatar. One with no place must still not pass an earlier one for that avatar.
     fn hear_emit_for_other(&mut self, now: Micros, tag: u64, emit: Box<Emit>, number: Option<u64>) {
         let id = emit.id.clone();
-        if let Some((part, events)) = self.part_of_wearer(tag, &id) {
+        if let Some((part, events)) = self.part_for(tag, &id) {
             if let Some(number) = number {
                 part.change_places(&id, |places| places.fill(number, RegionUpdate::Emit(emit), now), events);
                 return self.streams.expiries.push_back((now + PATIENCE, tag, id));
@@ -457,7 +527,7 @@ impl Session {
 
     pub(super) fn expire_places(&mut self, now: Micros) {
         while let Some((_, tag, id)) = self.streams.expiries.pop_front_if(|(due, ..)| *due <= now) {
-            let Some((part, events)) = self.part_of_wearer(tag, &id) else { continue };
+            let Some((part, events)) = self.part_for(tag, &id) else { continue };
             if part.places.get_mut(&id).is_some_and(|places| places.expire(now)) {
                 part.tell_of_gap(events);
             }

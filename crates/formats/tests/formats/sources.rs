@@ -18,7 +18,7 @@ const UNSHARED_TYPES: [&str; 3] = ["world Counters", "world Gauges", "world Stat
 const FILES_OF_CONSTANTS: [&str; 2] = ["model/src/limits.rs", "script/src/budget.rs"];
 const WORDS_OF_CONSTANTS: [&str; 8] =
     ["LEASE", "PROMISE", "FORMAT", "VERSION", "MAGIC", "SPLIT_BITS", "PERIODS_MS", "PACKET_BYTES"];
-const FILES_OF_CODE: [&str; 3] = ["grid/src/shorthand.rs", "grid/src/topology.rs", "world/src/ledger/splices.rs"];
+const FILES_OF_CODE: [&str; 3] = ["grid/src/shorthand.rs", "grid/src/topology.rs", "model/src/changes/splices.rs"];
 const NAMES_OF_CODE: [&str; 7] =
     ["serialize", "deserialize", "visit_seq", "to_stored", "from_stored", "try_apply", "class"];
 const WORDS_OF_CODE: [&str; 5] = ["xxh3", "Xxh3", "hmac::", "_le_bytes", "_be_bytes"];

@@ -17,6 +17,7 @@ mod access;
 mod age;
 mod backups;
 pub mod bans;
+pub mod copies;
 pub mod deals;
 mod emits;
 mod errors;
@@ -62,7 +63,7 @@ pub type Verdict = Result<(), String>;
 type Checker = fn(&History) -> Verdict;
 
 /// Those that read a finished history. `saved`, `phase` and `progress` judge while the run goes on, and `stores`, `deals` and `messages` read their own objects.
-pub const CHECKERS: [(&str, Checker); 26] = [
+pub const CHECKERS: [(&str, Checker); 27] = [
     ("survival", survival::check),
     ("once", once::check),
     ("refusals", refusals::check),
@@ -83,6 +84,7 @@ pub const CHECKERS: [(&str, Checker); 26] = [
     ("init", init::check),
     ("emits", emits::check),
     ("follows", follows::check),
+    ("copies", copies::check),
     ("access", access::check),
     ("backups", backups::check),
     ("errors", errors::check),

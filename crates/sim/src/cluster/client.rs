@@ -8,6 +8,7 @@ use lanternfall_client::session::{self, Options};
 use lanternfall_client::{Call, Endpoint, Peek, Session};
 use lanternfall_grid::{Arrival, Class, LinkId, StationId, Uplink, client_id, machine_id};
 use lanternfall_model::protocol::{Key, Outcome};
+use lanternfall_model::streams::Cursor;
 use lanternfall_model::{Micros, Name, NodeId, Principal, wire};
 
 /// A place in `Cluster::requests`.
@@ -114,6 +115,11 @@ impl Cluster {
 
     pub fn follow_region(&mut self, client: ClientIndex, tag: u64, region: &str) {
         self.clients[client].endpoint.session.follow_region(self.now, tag, region.into(), None);
+        self.wake_client_at(client, self.now);
+    }
+
+    pub fn resume_region(&mut self, client: ClientIndex, tag: u64, region: &str, cursor: Option<Cursor>) {
+        self.clients[client].endpoint.session.resume_region(self.now, tag, region.into(), None, cursor);
         self.wake_client_at(client, self.now);
     }
 

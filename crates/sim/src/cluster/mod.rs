@@ -89,7 +89,7 @@ pub struct Setup {
     pub checks_invariants: bool,
     // Gives the checkers their evidence. Off because the record grows with the run, by an amount that was not measured.
     // Turn it on wherever those checkers run, as seeds do. See journal/lines.md.
-    /// Fills `Cluster::witnessed`, `witnessed_moves`, `witnessed_ends`, `fast_paths` and `clock_checks`.
+    /// Fills `Cluster::witnessed`, `witnessed_moves`, `witnessed_ends`, `witnessed_views`, `fast_paths` and `clock_checks`.
     pub witnesses_calls: bool,
     // Shows how a run went wrong. Off because the output is long. Turn it on to trace one failing story or seed, as in
     // journal/runs/open-seeds.md. The gain was not measured.
@@ -228,6 +228,7 @@ pub struct Cluster {
     pub witnessed: BTreeMap<NodeId, Vec<WitnessedCall>>,
     pub witnessed_moves: Vec<WitnessedMove>,
     pub witnessed_ends: Vec<WitnessedEnd>,
+    pub witnessed_views: crate::check::copies::Views,
     pub fast_paths: lanternfall_world::FastPaths,
     /// Why nodes refused what `send_raw` gave them.
     pub refused_frames: Vec<Error>,
@@ -267,6 +268,7 @@ impl Cluster {
             witnessed: BTreeMap::new(),
             witnessed_moves: Vec::new(),
             witnessed_ends: Vec::new(),
+            witnessed_views: Default::default(),
             refused_frames: Vec::new(),
             story: Vec::new(),
             mishaps: Mishaps::default(),

@@ -85,8 +85,8 @@ fn those_who_have_missed_a_change_ask_for_the_whole_again() {
     let follower = Address::Client(hoard.follower);
     hoard.cluster.intercept(move |packet| {
         let is_view =
-            packet.to == follower && packet.messages().iter().any(|it| matches!(it, ToClient::ShortView { .. }));
-        let is_update = matches!(packet.peer_message(), Some(PeerMessage::Feed(Feed::Update { .. })));
+            packet.to == follower && packet.messages().iter().any(|it| matches!(it, ToClient::Changes { .. }));
+        let is_update = matches!(packet.peer_message(), Some(PeerMessage::Feed(Feed::Changes { .. })));
         if is_view || is_update { Fate::Hold } else { Fate::Pass }
     });
     hoard.supply(1, 0);

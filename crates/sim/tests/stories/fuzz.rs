@@ -5,8 +5,9 @@ use fastrand::Rng;
 use lanternfall_client::Call;
 use lanternfall_log::{Disk, Machine};
 use lanternfall_model::protocol::*;
+use lanternfall_model::streams::{Ask, Cursor, Part, Round};
 use lanternfall_model::{
-    Code, Formats, Items, MS, Name, Offer, Packed, Principal, Role, SECOND, script_object_id, wire,
+    Code, Formats, Items, MS, Name, Offer, Packed, Principal, Role, SECOND, region_of, script_object_id, wire,
 };
 use lanternfall_sim::cluster::{Address, Crash, Fate, create_op};
 use lanternfall_world::{Config, Ledger, Node, PeerMessage};
@@ -107,7 +108,16 @@ impl Chaos {
         let number = |rng: &mut Rng, usual: u64| if rng.u8(..12) == 0 { extreme(rng) } else { usual };
         let (shard, reign, ids) = (number(rng, head.shard.into()) as u32, head.reign, vec![self.id(rng)]);
         let [max_age_ms, timeout_ms] = [(); 2].map(|()| extreme(rng) as u32);
-        match rng.u8(..16) {
+        match rng.u8(..18) {
+            16 => ToNode::FollowChanges { shard, reign, number: 1, ids },
+            17 => {
+                let part = Box::new(Part { region: region_of(&ids[0]).into(), within: None, acting_for: None });
+                let cursor = rng.bool().then(|| Cursor { revision: extreme(rng), seal: extreme(rng) });
+                ToNode::Stream(
+                    Round { shard, part: rng.u64(..3), number: extreme(rng) },
+                    Ask::Resume(reign, part, cursor),
+                )
+            }
             0 => ToNode::Locate { shard },
             1 => ToNode::Follow { shard, reign, number: 1, ids },
             2 => ToNode::Unfollow { shard, ids },

@@ -141,7 +141,8 @@ fn first_views_leave_as_their_subscriber_reads_them_and_a_slow_one_holds_up_no_o
     for reader in &readers {
         ids.iter().for_each(|id| _ = cluster.read_n(reader, id, json!({})).unwrap());
     }
-    ids.iter().for_each(|id| cluster.set_n(id, 1));
+    let repaint = Write { set: Packed::from_json(&json!({ "n": 1, "paint": "y".repeat(50_000) })), ..Write::default() };
+    ids.iter().for_each(|id| _ = cluster.call(id, Op::Write(repaint.clone())).unwrap());
     for reader in &readers {
         ids.iter().for_each(|id| _ = cluster.begin_event(reader, "read", json!({ "id": id, "opts": {} })));
     }

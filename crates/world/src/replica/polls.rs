@@ -8,6 +8,7 @@
 use crate::context::Link;
 use crate::{Fetch, PeerMessage, Reading, Stamp, View};
 use lanternfall_log::{Allegiance, Electorate};
+use lanternfall_model::changes::Step;
 use lanternfall_model::{Micros, SECOND, ShardId};
 use std::collections::{BTreeMap, btree_map::Entry};
 
@@ -18,6 +19,8 @@ const POLL_LIFE: Micros = SECOND / 2;
 pub struct Fetched {
     pub fetch: Fetch,
     pub view: View,
+    /// Present if they come in place of the view's state and items.
+    pub steps: Option<Vec<Step>>,
     pub leased: Reading,
     pub sent_after: Micros,
 }

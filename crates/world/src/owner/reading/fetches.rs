@@ -7,7 +7,8 @@
 use crate::context::Link;
 use crate::ledger::Row;
 use crate::owner::books::Books;
-use crate::{Fetch, PeerMessage, Reading};
+use crate::replica::{Feeds, bytes_of};
+use crate::{Fetch, PeerMessage, Reading, Wish};
 use lanternfall_grid::Class;
 use lanternfall_log::Electorate;
 use lanternfall_model::{Micros, NodeId, limits};
@@ -53,7 +54,7 @@ impl Fetches {
     }
 
     /// Needs the lease. Says whether it has left some for the next step.
-    pub fn serve(&mut self, books: &Books, confirmed_at: Micros, link: &mut Link) -> bool {
+    pub fn serve(&mut self, books: &Books, confirmed_at: Micros, feeds: &mut Feeds, link: &mut Link) -> bool {
         let (mut large_bytes, mut has_more) = (0, false);
         self.0.retain_mut(|Waiting { fetch, asker, revision }| {
             let is_confirmed = asker.is_leased || asker.arrived <= confirmed_at;
@@ -67,8 +68,9 @@ impl Fetches {
             }
             let electorate = asker.electorate.take().filter(|_| !is_confirmed).map(Box::new);
             let mut view = books.saved_view(&fetch.id);
-            view.object.take_if(|_| fetch.held == Some(view.revision));
-            if view.bytes() >= limits::LARGE_BYTES && asker.node != link.me {
+            let (parts, steps) = feeds.shorten_fetched(&mut view, fetch.wish, link);
+            let bytes = view.bytes() + bytes_of(&steps);
+            if bytes >= limits::LARGE_BYTES && asker.node != link.me {
                 // A large view is not worth sending twice.
                 if !is_confirmed || link.is_full(asker.node, Class::Requests) {
                     return is_awaited;
@@ -77,10 +79,15 @@ impl Fetches {
                     has_more = true;
                     return is_awaited;
                 }
-                large_bytes += view.bytes();
+                large_bytes += bytes;
             }
             let leased = Reading { shard: books.shard, reign: books.reign, clock: link.now };
-            link.send(asker.node, PeerMessage::Fetched { fetch: fetch.clone(), view, leased, electorate });
+            let fetch = Fetch { wish: Wish::new(parts, fetch.wish.held()), ..fetch.clone() };
+            let answer = match steps {
+                Some(steps) => PeerMessage::FetchedChanges { fetch, view, steps, leased, electorate },
+                None => PeerMessage::Fetched { fetch, view, leased, electorate },
+            };
+            link.send(asker.node, answer);
             !is_confirmed
         });
         has_more

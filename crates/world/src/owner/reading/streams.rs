@@ -9,25 +9,34 @@
 
 use crate::ClientId;
 use crate::context::{Context, Link};
+use crate::fast_paths::FastPath;
+use crate::ledger::Object;
 use crate::owner::books::Books;
 use crate::owner::books::outputs::{Served, Way};
 use crate::owner::reading::emit_lines::{EmitLines, Next};
 use crate::owner::reading::kept_back::{KeptBack, PATIENCE, must_keep_back};
 use crate::table::PARTS;
 use indexmap::IndexSet;
+use lanternfall_log::WorldId;
+use lanternfall_model::changes::{Bases, Body, Earlier, Step};
 use lanternfall_model::items::SentInventories;
 use lanternfall_model::messages::region_of_roster;
-use lanternfall_model::protocol::ToClient;
-use lanternfall_model::streams::{Ask, Emit, News, Part, Place, Round};
+use lanternfall_model::protocol::{ObjectView, ToClient};
+use lanternfall_model::streams::{Ask, Cursor, Emit, News, Part, Place, Round, Unchanged};
 use lanternfall_model::{
-    ATTACHMENT_MARK, Code, Error, Map, Micros, Name, Principal, Role, SECOND, Seeded, Set, format_name, is_of_avatar,
-    limits, region_of,
+    ATTACHMENT_MARK, Code, Error, MS, Map, Micros, Name, Principal, Role, SECOND, Seeded, Set, format_name,
+    is_of_avatar, limits, region_of, wire,
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::Excluded;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A creator's stream that has left `Paused` unanswered for this long gives way to a new one. Its node may be dead.
 const SILENCE: Micros = 2 * SECOND;
+
+/// A busy stream gives a cursor no more often than this.
+const CURSOR_INTERVAL: Micros = 100 * MS;
+const UNCHANGED_PER_MESSAGE: usize = 250;
 
 /// A connection, and its number for the part.
 type Key = (ClientId, u64);
@@ -44,6 +53,23 @@ enum Stage {
     /// The listing has left out what was deleted up to this revision, so that must be saved.
     Listed(u64),
     Live,
+}
+
+pub struct StreamAsker<'a> {
+    pub client: ClientId,
+    pub holder: &'a Principal,
+    pub world: WorldId,
+}
+
+/// What a stream knows that its client has.
+struct Resumption {
+    bases: Bases,
+    /// The listing only names the objects that have not changed since this revision.
+    from: Option<u64>,
+    /// With the newest revision that the stream has shown or named, and the last that it has told of.
+    reached: Cursor,
+    told: Option<u64>,
+    next_telling: Micros,
 }
 
 /// The avatar with a stream's own name. Its ids are among the region's, so it has no part of its own, and the region's part shows
@@ -69,6 +95,8 @@ struct Stream {
     namesake: Namesake,
     stage: Stage,
     sent: SentInventories,
+    /// Absent for a client of 0.3.0, which takes neither changes of states nor cursors.
+    resumption: Option<Resumption>,
     marked: Set<Name>,
     marked_in_order: VecDeque<Name>,
     /// Of the views since the last `Paused`, and when that was sent if it has had no answer.
@@ -94,7 +122,7 @@ pub struct Streams {
     by_creator: Map<Name, usize>,
     /// Those that may have something to send.
     due: IndexSet<Key, Seeded>,
-    /// Those that have kept back a view or an emit, and are due again at the next review.
+    /// Those that have kept back a view, an emit or a cursor, and are due again at the next review.
     waiting: IndexSet<Key, Seeded>,
     index: Index,
 }
@@ -105,6 +133,29 @@ fn too_many_for_creator() -> Error {
 
 fn is_indexed(id: &str) -> bool {
     id.contains(':') && region_of_roster(id).is_none()
+}
+
+impl Resumption {
+    fn new(world: WorldId, holder: &Principal, part: &Part, cursor: Option<Cursor>, books: &Books) -> Resumption {
+        // A game server's other regions do not change what it sees of this one's objects.
+        let seal = xxh3_64(&wire::encode(&(world, &part.region, holder.role, &holder.name)));
+        let from = cursor.filter(|it| it.seal == seal && it.revision <= books.revision).map(|it| it.revision);
+        Resumption {
+            bases: Bases::new(holder),
+            from,
+            reached: Cursor { revision: 0, seal },
+            told: None,
+            next_telling: 0,
+        }
+    }
+
+    /// Describes the object if the client has it as it is.
+    fn pass_over(&mut self, id: &Name, books: &Books) -> Option<Unchanged> {
+        let from = self.from.filter(|_| !is_of_avatar(id))?;
+        let object = books.saved_row(id).object.filter(|object| object.revision <= from)?;
+        self.reached.revision = self.reached.revision.max(object.revision);
+        Some(Unchanged { id: id.clone(), life: object.life, version: object.version })
+    }
 }
 
 impl Index {
@@ -218,6 +269,9 @@ impl Stream {
             return;
         }
         (self.sent, self.marked, self.marked_in_order, self.kept_back, self.unlisted) = Default::default();
+        if let Some(resumption) = &mut self.resumption {
+            resumption.bases = Bases::new(&self.holder);
+        }
         self.stage = if is_there { Stage::Listing { after: None } } else { Stage::Away };
         if !is_there {
             self.tell(News::Away, link);
@@ -234,45 +288,106 @@ impl Stream {
         self.kept_back.remove(id);
         self.unlisted.remove(id);
         if !self.may_show(id) {
-            self.sent.forget(id);
+            self.forget(id);
             return false;
         }
         let row = books.saved_row(id);
-        let (Some(object), Some(mut view)) = (row.object, books.view_of(id, row).for_client(&self.holder, 0)) else {
-            self.sent.forget(id);
+        let original = books.view_of(id, row);
+        link.witness.note_original(&original);
+        let (Some(object), Some(view)) = (row.object, original.for_client(&self.holder, 0)) else {
+            self.forget(id);
             self.namesake.shown.remove(id);
             return false;
         };
         if self.namesake.is_there && is_of_avatar(id) {
             self.namesake.shown.insert(id.clone());
         }
-        let items_since = self.sent.shorten(id, view.version, &mut view.items);
+        let news = self.news_of(object, view);
+        link.witness.note_path_if(FastPath::ChangesForClient, || matches!(news, News::Changes { .. }));
+        self.tell_of_objects(news, link);
+        true
+    }
+
+    fn news_of(&mut self, &Object { life, revision, .. }: &Object, mut view: Box<ObjectView>) -> News {
+        let earlier = self.resumption.as_mut().map_or(Earlier::Unkept, |Resumption { bases, reached, .. }| {
+            reached.revision = reached.revision.max(revision);
+            bases.exchange(&view)
+        });
+        let step = match earlier {
+            Earlier::Unkept => {
+                let items_since = self.sent.shorten(&view.id, view.version, &mut view.items);
+                return News::Object { life, items_since, view };
+            }
+            Earlier::Nothing => None,
+            Earlier::View(version, body) => Step::between((version, &body), &view.body()),
+        };
+        self.sent.forget(&view.id);
+        let Some(step) = step else { return News::Base { life, view } };
+        view.set_body(Body::LEFT_OUT);
+        News::Changes { life, step, view }
+    }
+
+    fn forget(&mut self, id: &Name) {
+        self.sent.forget(id);
+        if let Some(resumption) = &mut self.resumption {
+            resumption.bases.forget(id);
+        }
+    }
+
+    fn tell_of_objects(&mut self, news: News, link: &mut Link) {
         let before = link.client_bytes;
-        self.tell(News::Object { life: object.life, items_since, view }, link);
+        self.tell(news, link);
         self.unread_bytes += link.client_bytes - before;
         if self.unread_bytes >= link.capacities.step_bytes {
             self.pause(link);
         }
-        true
+    }
+
+    /// Gives the client a new cursor, if it has been shown every saved change. An avatar's part has no use for one.
+    /// Says whether it has put one off.
+    fn tell_of_cursor(&mut self, link: &mut Link) -> bool {
+        let is_level = matches!(self.stage, Stage::Listed(_) | Stage::Live)
+            && self.within.is_none()
+            && self.marked.is_empty()
+            && self.kept_back.is_empty();
+        let is_news = |it: &&mut Resumption| is_level && it.told != Some(it.reached.revision);
+        let Some(resumption) = self.resumption.as_mut().filter(is_news) else { return false };
+        if link.now < resumption.next_telling {
+            return true;
+        }
+        resumption.told = Some(resumption.reached.revision);
+        resumption.next_telling = link.now + CURSOR_INTERVAL;
+        let news = News::Reached(resumption.reached);
+        self.tell(news, link);
+        false
     }
 
     /// Shows first views until the node has sent its clients `end` bytes. Says whether only that has stopped it.
     fn list(&mut self, index: &Index, end: usize, books: &Books, link: &mut Link) -> bool {
-        while let Stage::Listing { after } = &self.stage {
-            if self.paused_at.is_some() {
-                return false;
-            }
-            if link.client_bytes >= end {
-                return true;
-            }
+        let mut unchanged = Vec::new();
+        while let Stage::Listing { after } = &self.stage
+            && self.paused_at.is_none()
+            && link.client_bytes < end
+        {
             let Some(id) = index.next(&self.region, after.as_ref()) else {
                 self.stage = Stage::Listed(books.revision);
-                return false;
+                break;
             };
-            self.show(&id, books, link);
+            match self.resumption.as_mut().and_then(|resumption| resumption.pass_over(&id, books)) {
+                Some(object) => unchanged.push(object),
+                None => _ = self.show(&id, books, link),
+            }
             self.stage = Stage::Listing { after: Some(id) };
+            if unchanged.len() == UNCHANGED_PER_MESSAGE {
+                self.tell_of_objects(News::Unchanged(std::mem::take(&mut unchanged)), link);
+            }
         }
-        false
+        // Later news of these objects must not pass them.
+        if !unchanged.is_empty() {
+            link.witness.note_path(FastPath::ResumedStream);
+            self.tell_of_objects(News::Unchanged(unchanged), link);
+        }
+        matches!(self.stage, Stage::Listing { .. }) && self.paused_at.is_none()
     }
 
     /// The same for the objects that have changed.
@@ -344,7 +459,7 @@ impl Streams {
     /// `spell` is later than that of any emit so far. Returns the region, if a game server's stream of it has begun.
     pub fn handle_ask(
         &mut self,
-        (client, holder): (ClientId, &Principal),
+        StreamAsker { client, holder, world }: StreamAsker,
         (round, ask): (Round, Ask),
         spell: u64,
         books: &mut Books,
@@ -352,8 +467,9 @@ impl Streams {
     ) -> Option<Name> {
         let key = (client, round.part);
         let known = self.all.get_mut(&key).filter(|stream| stream.round.number >= round.number);
+        let cursor = if let Ask::Resume(.., cursor) = ask { Some(cursor) } else { None };
         match (ask, known) {
-            (Ask::Begin(_, part), None) => {
+            (Ask::Begin(_, part) | Ask::Resume(_, part, _), None) => {
                 self.end(key);
                 let holder = part.acting_for.as_ref().filter(|_| holder.role == Role::Operator).unwrap_or(holder);
                 self.make_room(holder, link);
@@ -361,6 +477,7 @@ impl Streams {
                     link.send_to_client(client, &ToClient::Stream(round, News::Refused(error)));
                     return None;
                 }
+                let resumption = cursor.map(|cursor| Resumption::new(world, holder, &part, cursor, books));
                 let (holder, region, stage) = (holder.clone(), part.region, Stage::Asked(link.now));
                 let (sent, marked, marked_in_order, kept_back, unlisted, lines) = Default::default();
                 let (within, moved_at) = (part.within, None);
@@ -375,6 +492,7 @@ impl Streams {
                     namesake: Namesake::default(),
                     stage,
                     sent,
+                    resumption,
                     marked,
                     marked_in_order,
                     unread_bytes: 0,
@@ -603,11 +721,12 @@ impl Streams {
             let is_listing = stream.list(&self.index, listing_end, books, link);
             let is_behind = stream.show_marked(end, books, link);
             stream.lines.pressing().iter().for_each(|id| stream.move_line(id, books, link));
+            let owes_cursor = stream.tell_of_cursor(link);
             if stream.can_sync(books, link.now) {
                 stream.stage = Stage::Live;
                 stream.tell(News::Synced, link);
             }
-            if !stream.kept_back.is_empty() || !stream.lines.is_empty() {
+            if owes_cursor || !stream.kept_back.is_empty() || !stream.lines.is_empty() {
                 self.waiting.insert(key);
             }
             has_more |= is_listing || is_behind;

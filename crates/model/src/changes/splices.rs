@@ -1,9 +1,9 @@
-//! The difference between two encoded states, so that a small change deep in a large table logs only itself.
+//! The difference between two encoded states, so that a small change deep in a large table logs and sends only itself.
 //!
 //! It is found by following the values' structure, and is applied as plain edits of bytes.
 
+use crate::{Packed, Value};
 use bytes::Bytes;
-use lanternfall_model::{Packed, Value};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -13,7 +13,7 @@ const LOOK_AHEAD: usize = 4;
 const KEPT_BYTES_MIN: usize = 4;
 
 /// Keeps so many bytes of the old state, drops so many, and adds these. What is left at the end is kept.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Splices(Vec<(usize, usize, Bytes)>);
 
 impl Splices {
@@ -40,6 +40,11 @@ impl Splices {
         }
         new.extend_from_slice(rest);
         Some(Packed::from_bytes(&new))
+    }
+
+    /// Applies each in turn. A value that none of them changes is shared, and not copied.
+    pub fn apply_all<'a>(all: impl Iterator<Item = &'a Splices>, old: &Packed) -> Option<Packed> {
+        all.filter(|splices| !splices.0.is_empty()).try_fold(old.clone(), |old, splices| splices.apply(&old))
     }
 }
 
@@ -172,7 +177,7 @@ mod tests {
         let (old, new) = (Packed::from_json(old), Packed::from_json(new));
         let splices = Splices::between(&old, &new);
         assert_eq!(splices.apply(&old), Some(new));
-        lanternfall_model::wire::encode(&splices).len()
+        crate::wire::encode(&splices).len()
     }
 
     #[test]

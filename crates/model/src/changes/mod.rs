@@ -1,0 +1,90 @@
+//! Sending a large object as its changes.
+//!
+//! Views are *numbered* by their revision or their version, and one number always means the same state and items. A [`Step`] names
+//! the view that it is a change to. So a receiver can tell whether a step fits its copy, whatever was lost, repeated or reordered.
+
+mod bases;
+mod splices;
+mod trail;
+
+pub use bases::{Bases, Earlier};
+pub use splices::Splices;
+pub use trail::Trail;
+
+use crate::protocol::ObjectView;
+use crate::{Items, Packed};
+use serde::{Deserialize, Serialize};
+
+/// A smaller object goes whole every time, and neither end keeps it for the sake of its changes.
+const LARGE_BYTES: usize = 256;
+
+/// The parts of an object that can be large.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Body {
+    pub state: Packed,
+    pub items: Items,
+}
+
+/// What has changed since the view with the number `since`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Step {
+    pub since: u64,
+    pub state: Splices,
+    pub items: Splices,
+}
+
+impl Body {
+    /// What a view has in place of its body, when steps come with it.
+    pub const LEFT_OUT: Body = Body { state: Packed::NIL, items: Items(Packed::NIL) };
+
+    pub fn bytes(&self) -> usize {
+        self.state.bytes().len() + self.items.0.bytes().len()
+    }
+
+    pub fn is_large(&self) -> bool {
+        is_large(&self.state, &self.items)
+    }
+
+    /// None if the steps were made for another body.
+    pub fn after(&self, steps: &[Step]) -> Option<Body> {
+        let state = Splices::apply_all(steps.iter().map(|step| &step.state), &self.state)?;
+        let items = Splices::apply_all(steps.iter().map(|step| &step.items), &self.items.0)?;
+        Some(Body { state, items: Items(items) })
+    }
+}
+
+#[inline]
+pub fn is_large(state: &Packed, items: &Items) -> bool {
+    state.bytes().len() + items.0.bytes().len() >= LARGE_BYTES
+}
+
+impl Step {
+    /// None if the new body is cheaper to send whole.
+    pub fn between((since, old): (u64, &Body), new: &Body) -> Option<Step> {
+        let splices = |old, new| if old == new { Splices::default() } else { Splices::between(old, new) };
+        let step = Step { since, state: splices(&old.state, &new.state), items: splices(&old.items.0, &new.items.0) };
+        (step.bytes() <= new.bytes() / 2).then_some(step)
+    }
+
+    /// About how much frame it takes.
+    pub fn bytes(&self) -> usize {
+        8 + self.state.bytes() + self.items.bytes()
+    }
+
+    /// Of the steps that lead to the view `number`, those that a receiver needs who has the view `held`. None if it is not among them.
+    pub fn needed(steps: &[Step], held: u64, number: u64) -> Option<&[Step]> {
+        let first = if held == number { steps.len() } else { steps.iter().position(|step| step.since == held)? };
+        Some(&steps[first..])
+    }
+}
+
+impl ObjectView {
+    pub fn body(&self) -> Body {
+        Body { state: self.state.clone(), items: self.items.clone() }
+    }
+
+    pub fn set_body(&mut self, Body { state, items }: Body) {
+        self.state = state;
+        self.items = items;
+    }
+}

@@ -1,0 +1,228 @@
+//! A large object crosses the network once. After that only its changes do, and only while that pays.
+
+use crate::world::{World, world_of};
+use lanternfall_client::session::Event;
+use lanternfall_client::{Progress, RegionUpdate};
+use lanternfall_model::protocol::Op;
+use lanternfall_model::streams::Cursor;
+use lanternfall_model::{MS, Name, Principal, Role, SECOND, region_of};
+use lanternfall_sim::cluster::{ClientIndex, Fate};
+use lanternfall_sim::copies;
+use lanternfall_sim::{Cluster, Setup};
+use lanternfall_world::PeerMessage;
+use serde_json::{Value as Json, json};
+use std::{cell::Cell, rc::Rc};
+
+const READER: &str = "return {
+    read = function(_, event) return world.read(event.args[1], event.args[2]).state.n end,
+    count = function(_, event) return (world.count(event.args[1], 'kind-of-item-7', event.args[2])) end,
+}";
+
+/// An object on node 1 with 20 KB of state and as much of items, and a reader on node 5.
+struct Hall {
+    cluster: Cluster,
+    large: Name,
+    reader: Name,
+    /// The size of the largest frame since it was last taken.
+    largest: Rc<Cell<usize>>,
+}
+
+fn large_state() -> Json {
+    json!({ "n": 0, "_secret": 1, "rows": Json::from_iter((0..1_000).map(|at| json!({ "row": at, "done": false }))) })
+}
+
+impl Hall {
+    fn new() -> Hall {
+        let mut cluster = world_of(Setup { snapshot_after_bytes: 1 << 30, witnesses_calls: true, ..Setup::new(5, 1) });
+        cluster.deploy("reader", READER).unwrap();
+        let (large, reader) = (cluster.id_on(1, "hall"), cluster.id_on(5, "reader"));
+        let large = Name::from(format!("{}:large", region_of(&large)));
+        let kinds = Vec::from_iter((0..1_000).map(|kind| format!("kind-of-item-{kind}")));
+        cluster.create(&large, None, large_state(), &Vec::from_iter(kinds.iter().map(|it| (it.as_str(), 3)))).unwrap();
+        cluster.create(&reader, Some("reader"), json!({}), &[]).unwrap();
+        cluster.run_for(SECOND);
+        let largest = Rc::new(Cell::new(0));
+        let noted = largest.clone();
+        cluster.observe(move |packet| noted.set(noted.get().max(packet.frame.len())));
+        Hall { cluster, large, reader, largest }
+    }
+
+    fn ask(&mut self, handler: &str, opts: Json) -> Json {
+        self.cluster.event(&self.reader, handler, json!([self.large, opts])).unwrap()
+    }
+
+    fn set_n(&mut self, n: u64) {
+        self.cluster.set_n(&self.large, n);
+        self.cluster.run_for(100 * MS);
+    }
+
+    fn updates_sent(&self) -> u64 {
+        self.cluster.total(|counters| counters.updates_sent)
+    }
+
+    fn resume(&mut self, holder: Principal, region: &str, cursor: Option<Cursor>) -> ClientIndex {
+        let client = self.cluster.add_client(holder, false);
+        self.cluster.resume_region(client, 1, region, cursor);
+        self.cluster.run_for(SECOND);
+        client
+    }
+
+    /// The ids that a stream has spawned, those that it has named as unchanged, and its last cursor.
+    fn heard(&self, client: ClientIndex) -> (Vec<&str>, Vec<&str>, Option<Cursor>) {
+        let (mut spawned, mut unchanged, mut cursor) = (Vec::new(), Vec::new(), None);
+        fn name(id: &Name) -> &str {
+            id.split_once(':').map_or(id, |(_, name)| name)
+        }
+        for (_, event) in self.cluster.followed(client) {
+            match event {
+                Event::Region { update: Ok(RegionUpdate::Spawn(view)), .. } => spawned.push(name(&view.id)),
+                Event::Progress { progress: Progress::Unchanged(ids), .. } => unchanged.extend(ids.iter().map(name)),
+                Event::Progress { progress: Progress::Reached(reached), .. } => cursor = Some(*reached),
+                _ => {}
+            }
+        }
+        (spawned, unchanged, cursor)
+    }
+}
+
+#[test]
+fn a_fetch_brings_only_the_part_that_is_read_and_then_only_its_changes() {
+    let (mut hall, fresh) = (Hall::new(), json!({ "fresh": true }));
+    assert_eq!(hall.ask("read", fresh.clone()), 0);
+    assert!((15_000..25_000).contains(&hall.largest.take()));
+    for n in [0, 1, 1, 2] {
+        hall.set_n(n);
+        assert_eq!(hall.ask("read", fresh.clone()), n);
+        assert_eq!(hall.ask("read", fresh.clone()), n);
+    }
+    assert!(hall.largest.take() < 1_000);
+    assert_eq!(hall.ask("count", fresh.clone()), 3);
+    assert!(hall.largest.take() > 15_000);
+    hall.set_n(3);
+    assert_eq!((hall.ask("read", fresh.clone()), hall.ask("count", fresh)), (json!(3), json!(3)));
+    assert!(hall.largest.take() < 1_000);
+    copies::check_cluster(&hall.cluster).unwrap();
+}
+
+#[test]
+fn replicas_follows_and_streams_get_changes_whoever_joins_and_whatever_they_may_see() {
+    let mut hall = Hall::new();
+    let mut clients = Vec::new();
+    for (round, holder) in (0..).zip([Principal::operator(), Principal::new(Role::Game, "north".into())]) {
+        for is_stream in [false, true] {
+            let client = hall.cluster.add_client(holder.clone(), false);
+            match is_stream {
+                true => hall.cluster.follow_region(client, 1, region_of(&hall.large)),
+                false => hall.cluster.follow(client, &hall.large),
+            }
+            clients.push(client);
+        }
+        for _ in 0..5 {
+            hall.ask("read", json!({}));
+            hall.cluster.run_for(100 * MS);
+        }
+        hall.largest.take();
+        for n in 10 * round + 1..10 * round + 5 {
+            hall.set_n(n);
+            assert_eq!(hall.ask("read", json!({ "fresh": n % 2 == 0 })), n);
+        }
+        assert!(hall.largest.take() < 1_000);
+    }
+    let last_states = clients.iter().map(|client| match hall.cluster.followed(*client).last() {
+        Some((
+            _,
+            Event::View { object: Some(view), .. } | Event::Region { update: Ok(RegionUpdate::View(view)), .. },
+        )) => view.state.to_json(),
+        other => panic!("{other:?}"),
+    });
+    let seen = Vec::from_iter(last_states.map(|state| json!([state["n"], state["_secret"]])));
+    assert_eq!(json!(seen), json!([[14, 1], [14, 1], [14, null], [14, null]]));
+    copies::check_cluster(&hall.cluster).unwrap();
+}
+
+#[test]
+fn a_subscription_ends_when_its_updates_go_unread_and_returns_when_reads_do() {
+    let mut hall = Hall::new();
+    hall.ask("read", json!({}));
+    hall.ask("read", json!({}));
+    (1..=40).for_each(|n| hall.set_n(n));
+    let updates = hall.updates_sent();
+    assert_eq!(hall.ask("read", json!({})), 40);
+    (41..=50).for_each(|n| hall.set_n(n));
+    assert!(updates < 10 && hall.updates_sent() == updates, "{updates}, then {}", hall.updates_sent());
+    (0..3).for_each(|_| _ = hall.ask("read", json!({})));
+    let fetches = hall.cluster.total(|counters| counters.fetches);
+    for n in 51..=70 {
+        hall.set_n(n);
+        assert_eq!(hall.ask("read", json!({})), n);
+    }
+    assert_eq!(hall.cluster.total(|counters| counters.fetches), fetches);
+    copies::check_cluster(&hall.cluster).unwrap();
+}
+
+#[test]
+fn an_answer_without_the_items_does_not_replace_a_replica_that_has_got_them_meanwhile() {
+    let mut hall = Hall::new();
+    let second = hall.cluster.id_on(5, "second");
+    hall.cluster.create(&second, Some("reader"), json!({}), &[]).unwrap();
+    hall.cluster.hold(|message| matches!(message, PeerMessage::Fetch(fetch) if fetch.is_fresh));
+    let read = hall.cluster.begin_event(&second, "read", json!([hall.large, { "fresh": true }]));
+    hall.cluster.await_held();
+    assert_eq!(hall.ask("count", json!({})), 3);
+    hall.cluster.steer(|message| if matches!(message, PeerMessage::Feed(_)) { Fate::Stall } else { Fate::Pass });
+    hall.cluster.set_n(&hall.large, 1);
+    hall.cluster.release_held();
+    assert_eq!(hall.cluster.wait_for_result(read), Ok(json!(1)));
+    hall.largest.take();
+    assert_eq!(hall.ask("count", json!({ "fresh": true })), 3);
+    assert!(hall.largest.take() < 1_000);
+    copies::check_cluster(&hall.cluster).unwrap();
+}
+
+#[test]
+fn a_stream_resumes_from_its_cursor_after_a_failover_and_splits() {
+    let mut hall = Hall::new();
+    let region = region_of(&hall.large).to_string();
+    let id = |name: &str| format!("{region}:{name}");
+    for name in ["changed", "gone", "remade"] {
+        hall.cluster.create(&id(name), None, json!({}), &[]).unwrap();
+    }
+    let first = hall.resume(Principal::operator(), &region, None);
+    hall.set_n(1);
+    hall.cluster.run_for(SECOND);
+    let cursor = hall.heard(first).2;
+    hall.cluster.set_n(&id("changed"), 1);
+    for name in ["gone", "remade"] {
+        hall.cluster.call(&id(name), Op::Delete).unwrap();
+    }
+    hall.cluster.fail_over(&hall.large);
+    hall.cluster.join_five();
+    for name in ["new", "remade"] {
+        hall.cluster.create(&id(name), None, json!({}), &[]).unwrap();
+    }
+    let second = hall.resume(Principal::operator(), &region, cursor);
+    let (spawned, unchanged, _) = hall.heard(second);
+    assert_eq!((spawned, unchanged), (vec!["changed", "new", "remade"], vec!["large"]));
+    hall.set_n(2);
+    for client in [first, second] {
+        let is_view = |it: &Event| matches!(it, Event::Region { update: Ok(RegionUpdate::View(view)), .. } if view.state.to_json()["n"] == 2);
+        assert!(hall.cluster.followed(client).iter().any(|(_, event)| is_view(event)));
+    }
+    copies::check_cluster(&hall.cluster).unwrap();
+}
+
+#[test]
+fn a_cursor_of_another_reader_or_region_or_of_the_future_skips_nothing() {
+    let mut hall = Hall::new();
+    let (region, game) = (region_of(&hall.large).to_string(), Principal::new(Role::Game, "north".into()));
+    let cursors = [(game.clone(), &*region), (Principal::operator(), "elsewhere"), (Principal::operator(), &region)];
+    let [of_game, of_elsewhere, own] = cursors.map(|(holder, region)| {
+        let client = hall.resume(holder, region, None);
+        hall.heard(client).2.unwrap()
+    });
+    let of_elsewhere = Cursor { revision: own.revision, ..of_elsewhere };
+    for (cursor, spawns) in [(of_game, 1), (of_elsewhere, 1), (Cursor { revision: u64::MAX, ..own }, 1), (own, 0)] {
+        let client = hall.resume(Principal::operator(), &region, Some(cursor));
+        assert_eq!(hall.heard(client).0.len(), spawns, "{cursor:?}");
+    }
+}
