@@ -684,3 +684,5 @@ Five tests of the grid changed with [favourites and resting acknowledgements](ma
 |---|---|---|
 | `those_who_have_missed_a_change_ask_for_the_whole_again` | Lost a `ShortView` and an `Update` | Loses the two `Changes` that have replaced them, and asks for the same |
 | `first_views_leave_as_their_subscriber_reads_them_and_a_slow_one_holds_up_no_other` | Changed one small field, so that each first view was 50 KB | Changes the large field too, since a small change no longer makes a large first view |
+| `a_map_that_is_full_of_them_spends_its_budget_and_no_more`, `keys_that_meet_their_chain_spend_the_budget_and_no_more` | Took the `type` of a map of colliding keys, which decoded it | Take its length, which still does. The bounds are the same. |
+| `every_runaway_gets_limit_and_leaves_the_engine_sound` | Had a loop over 30,000 short keys, whose sort now fits a stretch | Has keys with 60 bytes in common, which must be compared whole |

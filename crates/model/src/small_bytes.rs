@@ -4,6 +4,7 @@
 //! processor stalls whenever a load spans two recent stores. An event moves dozens of names and values.
 #![allow(unsafe_code)]
 
+use std::mem::ManuallyDrop;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::{ptr, slice};
@@ -82,6 +83,11 @@ impl SmallBytes {
             // SAFETY: `of_words` has checked the length.
             None => unsafe { slice::from_raw_parts(ptr::from_ref(self).cast(), self.inline_length()) },
         }
+    }
+
+    pub fn is_shared(&self) -> bool {
+        // SAFETY: its own reference is only borrowed.
+        self.shared().is_some_and(|bytes| Arc::strong_count(&ManuallyDrop::new(unsafe { Arc::from_raw(bytes) })) > 1)
     }
 
     /// Shared bytes are loaded with the counts before them, for which a clone or a drop would wait.

@@ -23,10 +23,43 @@ function m.caught() return (pcall(function() error({ code = "refused" }) end)) e
 function m.loop_list() local t, n = table.create(100, 1), 0; for _, v in t do n += v end end
 function m.loop_ipairs() local t, n = table.create(100, 1), 0; for _, v in ipairs(t) do n += v end end
 function m.loop_map() local n = 0; for _, v in { a = 1, b = 1, c = 1, d = 1, e = 1, f = 1, g = 1, h = 1 } do n += v end end
+local scores = {}
+for player = 1, 200 do scores[`player-{player}`] = player end
+function m.loop_200() local n = 0; for _, v in pairs(scores) do n += v end end
+function m.loop_200_x5() for _ = 1, 5 do m.loop_200() end end
 return m"#;
 
+const LARGE: &str = r#"
+local m = {}
+function m.view(_, event) return world.read(event.avatar).state.n end
+function m.own(self) return self.state.n end
+function m.own_entry(self) return self.state.things.thing_1.x end
+return m"#;
+
+/// States in which only `n` is read: with one large field, or with many small ones before it.
+fn large_states() -> [(&'static str, serde_json::Value); 4] {
+    let things = |count| {
+        serde_json::Map::from_iter(
+            (1..=count).map(|at| (format!("thing_{at}"), json!({"x": at, "name": "x".repeat(16)}))),
+        )
+    };
+    let mut wide = serde_json::Map::from_iter((0..4_000).map(|at| (format!("field_{at}"), json!(at))));
+    wide.extend([("n".into(), json!(1)), ("things".into(), things(1).into())]);
+    let [tiny, k4, k60] = [1, 100, 1_500].map(|count| json!({"n": 1, "things": things(count)}));
+    [("tiny", tiny), ("4k", k4), ("60k", k60), ("wide", wide.into())]
+}
+
+fn time_large(once: bool) {
+    for handler in ["view", "own", "own_entry"] {
+        for (size, state) in large_states() {
+            let (state, name) = (Packed::from_json(&state), format!("{handler} {size}"));
+            time_events((&name, LARGE, handler), once, &mut Idle { remote: state.clone(), state });
+        }
+    }
+}
+
 /// A name, a source and its handler.
-const CASES: [(&str, &str, &str); 11] = [
+const CASES: [(&str, &str, &str); 13] = [
     ("nothing", SMALL, "nothing"),
     ("key_check", include_str!("../../../workloads/key-check/key-gate.luau"), "touch"),
     ("read", include_str!("../../../workloads/world/sensor.luau"), "scan"),
@@ -38,6 +71,8 @@ const CASES: [(&str, &str, &str); 11] = [
     ("loop_list", SMALL, "loop_list"),
     ("loop_ipairs", SMALL, "loop_ipairs"),
     ("loop_map", SMALL, "loop_map"),
+    ("loop_200", SMALL, "loop_200"),
+    ("loop_200_x5", SMALL, "loop_200_x5"),
 ];
 
 /// The scripts of the workload `town`, each with its handler.
@@ -247,6 +282,7 @@ fn main() {
     match std::env::args().nth(1).as_deref() {
         Some("compiler") => serve_compiles().unwrap(),
         Some("mix") => time_mix(),
+        Some("large") => time_large(once),
         Some("crowd") => [1, 20_000].into_iter().for_each(|scripts| time_crowd(scripts, host)),
         wanted => {
             let cases = CASES.into_iter().filter(|(name, ..)| wanted.is_none_or(|wanted| wanted == *name));

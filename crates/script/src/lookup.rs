@@ -46,7 +46,7 @@ impl Lookup {
         self.scans += 1;
         if self.scans <= SCANS_BEFORE_INDEX {
             charge(bytes.len() / 8);
-            let value = state.field(key.as_bytes());
+            let value = state.search(state.fields(), key.as_bytes()).1.unwrap_or_default();
             return if value.is_empty() { 0..0 } else { range(value) };
         }
         if self.index.is_empty() {

@@ -104,7 +104,8 @@ impl Outdated {
         revive: impl Fn(Val<'a>) -> Result<(), Stop>,
     ) -> Result<Val<'a>, Stop> {
         let same = self.compare(stack, part, table, [old, new])?;
-        let root = if same.iter().any(|(path, _)| path.keys.is_empty()) { table } else { value::decode(stack, new)? };
+        let decode = || value::decode(stack, &Packed::from_bytes(new));
+        let root = if same.iter().any(|(path, _)| path.keys.is_empty()) { table } else { decode()? };
         for (path, table) in same {
             revive(table)?;
             self.forget(stack, table)?;
@@ -114,7 +115,7 @@ impl Outdated {
                 parent.set(stack, last.value(stack), table);
             }
         }
-        if root.is_frozen() { value::decode(stack, new) } else { Ok(root) }
+        if root.is_frozen() { decode() } else { Ok(root) }
     }
 }
 

@@ -59,7 +59,7 @@ pub fn event<'a>(stack: Stack<'a>, event: &Invocation, name: Val<'a>, needs: Nee
         table.insert(stack, stack.known(Known::Avatar), stack.new_text(avatar.as_bytes()));
     }
     if sees(ARGS) && !event.args.is_nil() {
-        table.insert(stack, stack.known(Known::Args), value::decode(stack, event.args.bytes())?);
+        table.insert(stack, stack.known(Known::Args), value::decode(stack, &event.args)?);
     }
     if let Some(offer) = event.offer.as_ref().filter(|_| sees(OFFER)) {
         let sides = value::new_map(stack, 2);

@@ -80,10 +80,11 @@ impl Context<'_> {
         for key in &keys {
             let stored = crate::lookup::part(&whole, state.lookup.find(stack, &whole, key));
             let field = state.field(key);
-            let bytes = field.filter(|it| it.turn == Some(self.run.turn)).map_or(stored, |it| it.value.bytes());
+            let touched = field.filter(|it| it.turn == Some(self.run.turn));
+            let (whole, bytes) = touched.map_or((&whole, stored), |it| (&it.value, it.value.bytes()));
             let value = match field.and_then(|field| field.table_for(bytes)) {
                 Some(table) => stack.kept(table),
-                None => value::decode(stack, bytes)?,
+                None => value::decode_part(stack, whole, bytes)?,
             };
             plain.insert(stack, stack.key(key.as_bytes()), value);
             stack.meter().counted_work(super::ACCESS_COST)?;

@@ -1,7 +1,7 @@
 //! Luau's patched tables against a model, with the collector running between the steps.
 
 use crate::rig::*;
-use serde_json::Value as Json;
+use serde_json::{Value as Json, json};
 
 /// Key `n` of the model. Its strings are made anew each time, so only the table keeps a removed one alive.
 const PROGRAM: &str = "
@@ -51,4 +51,44 @@ fn a_table_keeps_its_entries_and_its_lengths_whenever_the_collector_runs() {
     for seed in 0..20 {
         assert_eq!(lengths(seed, 4), lengths(seed, 0), "seed {seed}");
     }
+}
+
+/// Loops share one table's sorted keys, and a sort of many keys first compares only a few bytes of each.
+#[test]
+fn loops_over_a_large_table_keep_their_order_as_keys_come_and_go() {
+    let body = "local maps, starts, checked = {}, { '', 'player-', string.rep('long ', 20), '\\0', '\\255' }, 0
+        local function check(map, count)
+            local last, seen = nil, 0
+            for key, value in pairs(map) do
+                assert(last == nil or last < key, 'order')
+                assert(value == #key, 'value')
+                last, seen = key, seen + 1
+            end
+            assert(seen == count, 'count')
+            checked += seen
+        end
+        for at = 1, 12 do maps[at] = { map = {}, count = 0 } end
+        for _ = 1, 1500 do
+            local at = math.random(#maps)
+            local it = maps[at]
+            for _ = 1, math.random(0, 2) do
+                local start = starts[if at <= #starts then at else math.random(#starts)]
+                local key = start .. string.rep('\\0', math.random(0, 2) * 4) .. string.rep('a', math.random(0, 15))
+                it.count += if it.map[key] then -1 else 1
+                it.map[key] = if it.map[key] then nil else #key
+            end
+            check(it.map, it.count)
+        end
+        return checked";
+    assert!(result_of(body).as_u64() > Some(20_000));
+    let inner_loops = "local t, order = {}, ''
+        for at = 1, 9 do t[`k{at}`] = at end
+        for key, at in t do
+            t[`k{at + 1}`], t[`new{at}`] = nil, 0
+            for _ in t do end
+            order ..= key
+        end
+        t[1] = 1
+        for key in t do return order .. key end";
+    assert_eq!(result_of(inner_loops), json!("k1k3k5k7k91"));
 }
