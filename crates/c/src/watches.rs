@@ -36,7 +36,7 @@ pub fn object(routed: Routed) -> Result<Started, Error> {
 /// Fails if the region's owner has said nothing by the deadline.
 pub fn region(routed: Routed) -> Result<Started, Error> {
     let (region, mut narrator) = (routed.parts.region()?, narrator(&routed)?);
-    let updates = routed.parts.query::<Form>()?.follow_region(&routed.client, region, None, None)?;
+    let updates = routed.parts.query::<Form>()?.follow_region(routed.client, region, None, None)?;
     let updates = stream::unfold(updates, async |mut updates| {
         Some((updates.next_news().await.map(|update| (update, updates.life())), updates))
     });
