@@ -170,6 +170,10 @@ pub struct Capacities {
     /// Requests of one session to one shard whose answers it has not reported as heard, and the memory that they pin.
     pub unheard_requests: usize,
     pub unheard_bytes: usize,
+    /// The scripts that a node keeps in memory, of those that it has on disk.
+    pub loaded_code_bytes: usize,
+    /// How long a ledger keeps the whole of a script that no suspended handler has needed.
+    pub idle_code_life: crate::Micros,
 }
 
 /// From this size a request or a view waits for room in memory, or on its way. Smaller ones are bounded by their number.
@@ -193,6 +197,7 @@ impl Capacities {
             made_keys_per_holder: usual.made_keys_per_holder.min(shard_bytes / 64),
             key_outcome_bytes: usual.key_outcome_bytes.min(shard_bytes),
             queue_length: usual.queue_length.min(shard_bytes / 512),
+            loaded_code_bytes: usual.loaded_code_bytes.min(shard_bytes),
             ..usual
         }
     }
@@ -243,6 +248,8 @@ impl Default for Capacities {
             key_outcome_bytes: 128 << 20,
             unheard_requests: 200_000,
             unheard_bytes: 64 << 20,
+            loaded_code_bytes: 256 << 20,
+            idle_code_life: 600 * crate::SECOND,
         }
     }
 }

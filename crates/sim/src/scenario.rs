@@ -101,6 +101,14 @@ fn small_capacities(rng: &mut Rng) -> Capacities {
     it
 }
 
+/// In half the seeds a node keeps hardly any code in memory, and in half a ledger soon gives up idle code.
+fn with_room_for_code(usual: Capacities, seed: u64) -> Capacities {
+    let rng = &mut Rng::with_seed(!seed);
+    let loaded_code_bytes = if rng.bool() { spread(rng, 1, 64 << 10) as usize } else { usual.loaded_code_bytes };
+    let idle_code_life = if rng.bool() { spread(rng, 10 * MS, 4 * SECOND) } else { usual.idle_code_life };
+    Capacities { loaded_code_bytes, idle_code_life, ..usual }
+}
+
 impl Scenario {
     pub fn draw(seed: u64, nodes: Option<u32>, rng: &mut Rng) -> Scenario {
         let trouble = match rng.u16(..500) {
@@ -151,7 +159,10 @@ impl Scenario {
             has_upgrade: matches!(trouble, Trouble::Storm | Trouble::Reshaping) && !has_old_disks && seed % 7 == 3,
             backups,
             has_beat: backups == 0 && trouble != Trouble::LongStorm && rng.u8(..5) == 0,
-            capacities: if is_cramped { small_capacities(rng) } else { Capacities::default() },
+            capacities: with_room_for_code(
+                if is_cramped { small_capacities(rng) } else { Capacities::default() },
+                seed,
+            ),
             has_stopwatch: rng.u8(..3) == 0,
             has_market: rng.bool(),
             // A run's load is light, so only a poor machine beats through most of it.

@@ -97,3 +97,9 @@ pub fn lacks_attendance(format: Format) -> bool {
 pub fn sends_whole_states(format: Format) -> bool {
     format <= PREVIOUS
 }
+
+/// Format 8 has no store of code and no streams of deploys. A shard logs each script whole, and pins its replicas.
+#[inline]
+pub fn logs_all_code(format: Format) -> bool {
+    format <= PREVIOUS
+}

@@ -1,8 +1,8 @@
 //! How a script's object stores its versions, and which state a version can take over.
 
 use lanternfall_model::source::{DELETED_SOURCE, DROPPED_MARK};
-use lanternfall_model::{Code, Error, Name, Packed, Value, format_name, limits, wire};
-use lanternfall_script::Script;
+use lanternfall_model::{Code, Error, Format, Name, Packed, Value, format_name, limits, wire};
+use lanternfall_script::{Script, Sealed};
 use std::cmp::Ordering;
 
 pub use lanternfall_model::source::{LATER, plain_name};
@@ -80,19 +80,25 @@ pub fn parse_dropped(list: &str) -> Vec<(u32, u128)> {
     list.split(' ').filter_map(|entry| parse(entry.split_once('=')?)).take(DROPPED_MAX).collect()
 }
 
-pub fn state_of(versions: &[Version], dropped: &[(u32, u128)]) -> Packed {
+/// A version as its object stores it.
+pub fn stored_form(script: &Script, format: Format) -> Vec<u8> {
+    if crate::previous::logs_all_code(format) { wire::encode(script) } else { script.seal().bytes().to_vec() }
+}
+
+pub fn state_of(versions: &[Version], dropped: &[(u32, u128)], format: Format) -> Packed {
     let dropped = (!dropped.is_empty()).then(|| (DROPPED, text(&wire::encode(&dropped))));
     let numbers = (NUMBERS, text(&wire::encode(&Vec::from_iter(versions.iter().map(|version| version.number)))));
-    let scripts = FIELDS.into_iter().zip(versions).map(|(field, it)| (field, text(&wire::encode(&it.script))));
+    let scripts = FIELDS.into_iter().zip(versions).map(|(field, it)| (field, text(&stored_form(&it.script, format))));
     let mark = is_deleted(&versions[0].script).then(|| (DELETED, Packed::number(1.0)));
     Packed::map(scripts.chain([numbers]).chain(mark).chain(dropped))
 }
 
+pub fn stored_bytes<'a>(state: &'a Packed, field: &str) -> Option<&'a [u8]> {
+    if let Value::Text(bytes) = Value::read(state.field(field.as_bytes())) { Some(bytes) } else { None }
+}
+
 pub fn stored(state: &Packed, field: &str) -> Option<Script> {
-    match Value::read(state.field(field.as_bytes())) {
-        Value::Text(bytes) => wire::decode(bytes).ok(),
-        _ => None,
-    }
+    Sealed::open(stored_bytes(state, field)?)
 }
 
 #[inline]

@@ -1,6 +1,7 @@
 //! The node's folder: one log for all its shards, and one snapshot for each. docs/disk-format.md has the layout.
 
 mod bulk_lane;
+mod errands;
 mod format;
 mod jobs;
 mod places;

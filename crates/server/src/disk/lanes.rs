@@ -9,10 +9,12 @@ use lanternfall_world::DiskJob;
 use mio::{Registry, Token};
 use std::{io, sync::mpsc};
 
-/// The log limits how many jobs it has out, so the queues need no bound of their own.
+/// The log and the store of code limit how many jobs they have out, so the queues need no bound of their own.
 pub struct Lanes {
     commit: mpsc::Sender<DiskJob>,
     bulk: mpsc::Sender<DiskJob>,
+    code_reads: mpsc::Sender<DiskJob>,
+    code_writes: mpsc::Sender<DiskJob>,
     folder: Folder,
     mailer: Mailer,
     /// Unless the kernel refuses one.
@@ -40,6 +42,8 @@ impl Lanes {
         Ok(Lanes {
             commit: lane("disk-commit", opener)?,
             bulk: lane("disk-bulk", None)?,
+            code_reads: lane("code-reads", None)?,
+            code_writes: lane("code-writes", None)?,
             folder: folder.clone(),
             mailer: mailer.clone(),
             ring,
@@ -64,6 +68,8 @@ impl Lanes {
         let lane = match job.lane() {
             Lane::Commit => &self.commit,
             Lane::Bulk => &self.bulk,
+            Lane::CodeReads => &self.code_reads,
+            Lane::CodeWrites => &self.code_writes,
             // A thread that ends also leaves the ledger's memory to the core's own heap.
             Lane::Load => {
                 let (folder, mailer) = (self.folder.clone(), self.mailer.clone());

@@ -13,7 +13,10 @@ impl Ledger {
         let held = self.holds.iter().map(|(id, _)| id).filter(|id| self.objects.get(id).is_some());
         findings.compare("an object is flagged if it has holds", flagged, held, |id| id.to_string());
         for (id, saved) in self.handlers.iter() {
-            let (is_kept, object) = (self.scripts.get(&saved.start.script).is_some(), &saved.start.event.object);
+            let (is_kept, object) = (
+                self.scripts.get(&saved.start.script).is_some_and(|it| it.outlined().is_none()),
+                &saved.start.event.object,
+            );
             invariant!(findings, "a logged handler's code is kept", is_kept, "handler {id} of {object}");
         }
         let deliveries = self.totals.waiting_deliveries + self.totals.failed_deliveries;

@@ -5,7 +5,6 @@
 //! makes a step cheap for a shard with nothing due. A room with many times keeps them in `schedule::alarms`.
 
 use crate::context::Context;
-use crate::ledger::Effect;
 use crate::owner::Owner;
 use lanternfall_model::{Micros, SECOND};
 
@@ -57,6 +56,9 @@ const CHORES: &[Chore] = &[
     punctual(|it| it.triggers.listens.deadline(), |it, cx| it.ask_for_topics(cx)),
     punctual(|it| it.callers.whereabouts.deadline(), |it, cx| it.ask_for_avatars(cx)),
     punctual(|it| it.code.lookups.deadline(), |it, cx| it.check_scripts(cx)),
+    punctual(|it| at_once(it.code.keeping.has_work()), |it, cx| it.send_keeps(cx)),
+    punctual(|it| Some(it.next_following()), |it, cx| it.follow_homes(cx)),
+    punctual(|it| at_once(it.code.audience.has_news()), |it, cx| it.announce_deploys(cx)),
     punctual(|it| Some(it.next_copies_at()), |it, cx| it.send_copies(cx)),
     punctual(|it| it.backups.deadline(), |it, cx| it.check_backups(cx)),
     punctual(|it| it.next_trade_work(), |it, cx| it.retry_trades(cx)),
@@ -111,10 +113,12 @@ impl Owner {
         self.regions.expire(cx.link.now);
         self.expire_keys(cx);
         self.find_applied_versions();
-        let running = self.running.handlers.by_id.values().map(|handler| handler.start.script);
-        for hash in self.code.scripts.take_unused(&self.books, running) {
-            self.record(Effect::ForgetScript(hash), cx);
+        if self.has_untidy_code(cx) {
+            self.pin_earlier_code(cx);
+            self.tidy_code(self.running.handlers.by_id.values().map(|handler| handler.start.script).collect(), cx);
         }
+        self.code.loads.expire(cx.link.now);
+        self.code.audience.expire(cx);
         self.memory.waiting.forget_old_code();
         self.readers.expire(cx.link.now);
         self.readers.streams.probe_creators(&mut cx.link);

@@ -335,7 +335,7 @@ impl Cluster {
     }
 
     fn begin_disk_job(&mut self, node: NodeId, lane: Lane) {
-        let usual = self.setup.disk_delay * if lane == Lane::Commit { 1 } else { 10 };
+        let usual = self.setup.disk_delay * if matches!(lane, Lane::Bulk | Lane::Load) { 10 } else { 1 };
         let time = self.now + self.rng.u64(usual / 2..=usual * 3 / 2) + self.host(node).disk_slowness;
         self.schedule(time, Event::DiskReady { node, life: self.host(node).life, lane });
     }

@@ -16,6 +16,7 @@ impl Owner {
     /// The same creator's kind for a script that an object has left. A restore may not have brought it back.
     pub(in crate::owner) fn earlier_kind(&mut self, present: u32, script: Name, cx: &mut Context) -> u32 {
         let position = self.kind(&self.books.kinds[present as usize].creator.clone(), &Some(script), cx);
+        self.pin_homes_of(position, cx);
         if position != present && self.knows_versions(position, cx) {
             self.rebind(position, cx);
         }

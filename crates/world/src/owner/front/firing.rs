@@ -78,7 +78,7 @@ impl Owner {
     fn cast(&mut self, id: &Name, is_start: bool, work: impl FnOnce() -> Work, cx: &mut Context) -> Option<Cast> {
         let &Object { life, kind, .. } = self.books.objects.get(id).filter(|object| self.is_turn_of(object.kind))?;
         let earlier = if is_start { None } else { self.earlier_code(id, kind, 0, cx) };
-        match earlier.or_else(|| self.code.scripts.kinds[kind as usize].script.clone()) {
+        match earlier.or_else(|| self.loaded_code(kind, cx)) {
             _ if !is_start && self.schedule.queues.is_parked(id) => self.schedule.queues.park(id).push(work()),
             None => self.need_script(id, kind, work(), cx),
             Some(script) => return Some(Cast { life, kind, script }),
@@ -130,7 +130,7 @@ impl Owner {
         let id = &change.sensor.0;
         let &Object { life, kind, .. } = self.books.objects.get(id).expect("sensors go with their object");
         let earlier = if change.has_report() { self.earlier_code(id, kind, 0, cx) } else { None };
-        let script = earlier.or_else(|| self.code.scripts.kinds[kind as usize].script.clone());
+        let script = earlier.or_else(|| self.loaded_code(kind, cx));
         let event = self.report_change(change, kind, script.is_some(), cx)?;
         Some(self.triggered(event, Cast { life, kind, script: script.expect("it has code") }, false))
     }

@@ -13,8 +13,9 @@ use lanternfall_model::{Code, Error, Name};
 
 impl Owner {
     pub(in crate::owner) fn check_scripts(&mut self, cx: &mut Context) {
-        for ((creator, script), lookup) in self.code.lookups.take_all(cx.link.now) {
-            for Served { line, life, failure } in self.advance_lookup(&creator, &script, lookup, cx) {
+        for number in self.code.lookups.take_due(cx.link.now) {
+            let Some((creator, script, served)) = self.advance_lookup(number, cx) else { continue };
+            for Served { line, life, failure } in served {
                 // Deleting an object lets its work go on, and what is parked now is a later object's.
                 if life == line.closed_object().and_then(|id| self.books.life_of(id)) {
                     let is_awaited =
@@ -26,9 +27,10 @@ impl Owner {
         }
     }
 
-    /// `work` needs a handler of an object whose kind has no code.
+    /// `work` needs a handler of an object whose kind has no code, or none in memory.
     pub(in crate::owner) fn need_script(&mut self, id: &Name, kind: u32, work: Work, cx: &mut Context) {
         match self.books.kinds[kind as usize].clone() {
+            Kind { code: Some(_), .. } => self.wait_for_load(kind, work, cx),
             Kind { creator, script: Some(script), .. } => self.wait_for_script(id, &creator, &script, work, cx),
             Kind { script: None, .. } => {
                 self.fail_work(work, Code::NotFound.because(format!("{id} has no script")), cx)

@@ -273,7 +273,7 @@ impl Owner {
     /// The timer of a start that has stalled has fired.
     pub(in crate::owner) fn retry_start(&mut self, id: u64, cx: &mut Context) {
         self.work_on(id, |owner, handler| {
-            let newest = owner.code.scripts.kinds[handler.start.kind as usize].script.clone();
+            let newest = owner.loaded_code(handler.start.kind, cx);
             // A mend that has failed must not shut out a lower one. The replay checks the saved turns.
             let lowest = match handler.start.event.name == UPGRADE {
                 true => owner.books.state_version_of(&handler.start.event.object).saturating_add(1),

@@ -44,13 +44,13 @@ pub struct Leaves {
 }
 
 /// `Owner::has_leaf` for a member that has only the ledger. It says no if its node has seen a later deploy.
-pub fn was_leaf(ledger: &Ledger, (id, name): Callee, engine: &mut Engine, cx: &Context) -> bool {
+pub fn was_leaf(ledger: &Ledger, (id, name): Callee, engine: &mut Engine, cx: &mut Context) -> bool {
     let kind = ledger.objects.get(id).map(|object| &ledger.kinds[object.kind as usize]);
     let Some(kind @ Kind { creator, code: Some(code), .. }) = kind else { return false };
-    ledger.scripts.get(&code.hash).is_some_and(|script| {
+    ledger.scripts.get(&code.hash).and_then(|script| cx.code.whole(script, cx.link.now)).is_some_and(|script| {
         has_newest_code(kind, cx)
             && script.state_version() == ledger.state_version_of(id)
-            && engine.leaf(script, creator, name).0 == Some(Leaf::AwaitsNoLetter)
+            && engine.leaf(&script, creator, name).0 == Some(Leaf::AwaitsNoLetter)
     })
 }
 
@@ -94,11 +94,10 @@ impl Owner {
     }
 
     /// Whether the code that would run this handler of one of the shard's objects is known to be a leaf.
-    pub(super) fn has_leaf(&self, id: &Name, name: &Name, engine: &mut Engine) -> bool {
+    pub(super) fn has_leaf(&mut self, id: &Name, name: &Name, engine: &mut Engine, cx: &Context) -> bool {
         let kind = self.books.objects.get(id).map(|object| object.kind);
         let Some(kind) = kind.filter(|kind| !self.has_other_version(id, *kind)) else { return false };
-        let (script, creator) =
-            (&self.code.scripts.kinds[kind as usize].script, &self.books.kinds[kind as usize].creator);
+        let (script, creator) = (self.loaded_code(kind, cx), &self.books.kinds[kind as usize].creator);
         script.as_ref().is_some_and(|script| engine.leaf(script, creator, name).0 == Some(Leaf::AwaitsNoLetter))
     }
 

@@ -1,0 +1,37 @@
+//! Connects the node's store of code to its peers and its owners.
+
+use super::Node;
+use crate::CodeMessage;
+use lanternfall_model::NodeId;
+
+impl Node {
+    pub(super) fn handle_code_message(&mut self, from: NodeId, message: CodeMessage) {
+        let cx = &mut self.cx;
+        match message {
+            CodeMessage::Copies { copies, uses } => self.scripts.take(from, copies, uses, &self.log, cx),
+            CodeMessage::Keep(ticket, keys) => cx.code.handle_keep(from, ticket, keys, &mut cx.link),
+            CodeMessage::Kept(ticket) => {
+                self.shards.owner(ticket.shard).into_iter().for_each(|owner| owner.handle_code_kept(from, ticket, cx));
+            }
+            CodeMessage::Want(urgency, keys) => cx.code.handle_want(from, urgency, keys, &mut cx.link),
+            CodeMessage::Parcel(parcel) => cx.code.handle_parcel(from, parcel, cx.link.now),
+            CodeMessage::FollowDeploys(question) => match self.shards.owner(question.stream.home) {
+                Some(home) => home.handle_follow_deploys(from, question, cx),
+                None => self.redirect(from, question.stream.home),
+            },
+            CodeMessage::Deploys(deploys) => {
+                if let Some(user) = self.shards.owner(deploys.stream.user) {
+                    user.handle_deploys(deploys, cx);
+                }
+            }
+        }
+    }
+
+    /// Wakes the work that has waited for code.
+    pub(super) fn tend_code(&mut self) {
+        for key in std::mem::take(&mut self.cx.code.arrived) {
+            self.shards.owners.iter_mut().for_each(|owner| owner.handle_code_loaded(key));
+        }
+        self.scripts.tend_store(&self.log, &mut self.cx);
+    }
+}

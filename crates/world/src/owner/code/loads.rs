@@ -1,0 +1,111 @@
+//! Gives a kind's whole code to the work that needs it, and makes that work's queue wait while the node reads the code.
+//!
+//! The work goes back to the head of its creator's queue, which then rests. So nothing overtakes it, and no object knows of the
+//! wait. If the disk is slow or lacks the code, the shard's other members are asked, and so is the script's home.
+
+use crate::context::Context;
+use crate::fast_paths::FastPath;
+use crate::owner::Owner;
+use crate::owner::code::scripts::homes;
+use crate::owner::schedule::queue::Work;
+use lanternfall_model::{MS, Map, Micros, Name};
+use lanternfall_script::{CodeKey, Script};
+use std::sync::Arc;
+
+/// A queue looks again after this long, and other nodes are asked if the code has not come by then.
+const PATIENCE: Micros = 50 * MS;
+/// A queue that waits for one script has the code for this many of its later works read with it.
+const WORKS_AHEAD: usize = 256;
+
+struct Load {
+    since: Micros,
+    last_missed: Micros,
+    queues: Vec<usize>,
+}
+
+#[derive(Default)]
+pub struct Loads(Map<CodeKey, Load>);
+
+impl Loads {
+    /// Forgets those that no queue waits for any more.
+    pub fn expire(&mut self, now: Micros) {
+        self.0.retain(|_, load| now < load.last_missed + 10 * PATIENCE);
+    }
+}
+
+impl Owner {
+    /// The code that the kind runs, if it has any and that is in memory.
+    #[inline]
+    pub(in crate::owner) fn loaded_code(&mut self, kind: u32, cx: &Context) -> Option<Arc<Script>> {
+        self.code.scripts.kinds[kind as usize].whole.upgrade().or_else(|| self.link_code(kind, cx))
+    }
+
+    #[cold]
+    fn link_code(&mut self, kind: u32, cx: &Context) -> Option<Arc<Script>> {
+        let logged = self.books.scripts.get(&self.books.kinds[kind as usize].code?.hash)?;
+        let whole = logged.outlined().map_or(Some(logged), |key| cx.code.loaded(key))?;
+        self.code.scripts.kinds[kind as usize].whole = Arc::downgrade(whole);
+        Some(whole.clone())
+    }
+
+    /// The key of the kind's code, if it has any and that is not in memory.
+    fn unloaded_code(&mut self, kind: u32, cx: &Context) -> Option<CodeKey> {
+        let hash = self.books.kinds[kind as usize].code?.hash;
+        self.loaded_code(kind, cx).is_none().then(|| self.books.scripts.get(&hash)?.outlined())?
+    }
+
+    /// Begins to read the code of an object, and says whether that was needed.
+    pub fn begins_to_load_code_of(&mut self, id: &Name, cx: &mut Context) -> bool {
+        let kind = self.books.objects.get(id).map(|object| object.kind);
+        kind.and_then(|kind| self.unloaded_code(kind, cx)).is_some_and(|key| cx.code.load(key, cx.link.now))
+    }
+
+    /// For work that has just been taken from the kind's queue.
+    #[cold]
+    pub(in crate::owner) fn wait_for_load(&mut self, kind: u32, work: Work, cx: &mut Context) {
+        self.rest_until_loaded(kind, cx);
+        self.schedule.queues.put_back(self.schedule.queues.of_kind(kind), vec![work], cx.link.now);
+    }
+
+    /// Says whether the kind's code is not in memory. If so, its queue rests.
+    #[cold]
+    pub(in crate::owner) fn rest_until_loaded(&mut self, kind: u32, cx: &mut Context) -> bool {
+        let Some(key) = self.unloaded_code(kind, cx) else { return false };
+        let (queue, now) = (self.schedule.queues.of_kind(kind), cx.link.now);
+        let load = self.code.loads.0.entry(key).or_insert(Load { since: now, last_missed: now, queues: Vec::new() });
+        load.last_missed = now;
+        load.queues.push(queue);
+        let is_late = now >= load.since + PATIENCE;
+        if !cx.code.load(key, now) || is_late {
+            self.seek_code_elsewhere(kind, key, cx);
+        }
+        cx.link.witness.note_path(FastPath::LoadedCode);
+        self.schedule.queues.rest_for_code(queue, now + PATIENCE);
+        for id in self.schedule.queues.all[queue].objects_ahead(WORKS_AHEAD) {
+            self.begins_to_load_code_of(&id, cx);
+        }
+        true
+    }
+
+    fn seek_code_elsewhere(&mut self, position: u32, key: CodeKey, cx: &mut Context) {
+        let kind = self.books.kinds[position as usize].clone();
+        let (Some(script), Some(code)) = (&kind.script, kind.code) else { unreachable!("it has code") };
+        let (id, _) =
+            homes(&kind.creator, script).find(|(_, is_own)| *is_own == code.rank.0).expect("it came from one");
+        let shards = [self.books.shard, cx.link.routes.shard_of(&id)];
+        let members = shards.iter().flat_map(|shard| cx.link.routes.members(*shard)).copied();
+        cx.code.load_from(key, members.chain(self.code.copies.voters()).filter(|node| *node != cx.link.me));
+        self.pin_script(&id, 0, cx);
+        if let Some((_, script)) = self.best_copy(&kind, cx).filter(|(_, script)| script.hash == code.hash) {
+            self.keep_script(&script, cx);
+        }
+    }
+
+    /// This code has come into the node's memory.
+    pub fn handle_code_loaded(&mut self, key: CodeKey) {
+        for queue in self.code.loads.0.remove(&key).into_iter().flat_map(|load| load.queues) {
+            self.schedule.queues.end_rest_for_code(queue);
+        }
+        self.code.lookups.note_loaded(key);
+    }
+}
