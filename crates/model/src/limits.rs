@@ -89,8 +89,6 @@ pub const STREAMS: usize = 200_000;
 pub const STREAMS_PER_REGION: usize = 256;
 pub const STREAMS_PER_CREATOR: usize = 8;
 pub const AVATARS_PER_STREAM: usize = 10_000;
-/// Live tokens in a cluster.
-pub const TOKENS: usize = 100_000;
 pub const BANNED_CREATORS: usize = 50_000;
 /// The patterns of one token's regions, with a comma for each.
 pub const TOKEN_REGIONS_BYTES: usize = 1 << 10;

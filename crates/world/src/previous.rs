@@ -103,3 +103,8 @@ pub fn sends_whole_states(format: Format) -> bool {
 pub fn logs_all_code(format: Format) -> bool {
     format <= PREVIOUS
 }
+
+/// A director of format 8 looks for the register of tokens only in its object's state.
+pub fn keeps_tokens_in_fields(format: Format) -> bool {
+    format <= PREVIOUS
+}

@@ -2,7 +2,7 @@
 
 use crate::backup::DORMANT_UNTIL_MS;
 use crate::backup::frame::HandlerFrame;
-use crate::directory::{self, BANS_ID, Bans, MAP_ID, Register, TOKENS_ID};
+use crate::directory::{self, BANS_ID, Bans, MAP_ID, Register, TokenRows};
 use crate::ledger::{
     EarlySpawn, Exported, Hold, INIT_TIMER, KeyClaim, Kind, Ledger, Object, SavedHandler, SavedKey, Timer, TimerSet,
     Verdict, Watch, is_start_timer,
@@ -60,10 +60,10 @@ pub fn page(ledger: &Ledger, take: u64, at: u64) -> Result<(Page, Option<u64>), 
 pub fn lists(ledger: &Ledger) -> Lists {
     let state_of = |id| ledger.objects.get(&id).map_or(Packed::EMPTY_MAP, |object| object.state.clone());
     let revoked = &ledger.objects.get(&MAP_ID).map(|map| directory::decode(&map.state)).unwrap_or_default().revoked;
-    let register = Register { table: &state_of(TOKENS_ID), revoked, unix_ms: ledger.unix_ms };
+    let register = Register { rows: &TokenRows::read(ledger).0, most_bytes: 0, revoked, unix_ms: ledger.unix_ms };
     Lists {
-        tokens: register.records().collect(),
-        wards: register.wards().collect(),
+        tokens: register.rows.records().collect(),
+        wards: register.wards(),
         suspended_creators: Bans(state_of(BANS_ID)).names().map(Name::from).collect(),
     }
 }

@@ -7,6 +7,7 @@
 mod bans;
 mod labels;
 mod layout;
+mod paged;
 mod planner;
 mod register;
 mod relief;
@@ -15,6 +16,7 @@ mod saving;
 mod stored;
 #[cfg(test)]
 mod tests;
+mod token_rows;
 mod upgrade;
 
 pub use bans::{BANS_ID, BanChange, Bans};
@@ -27,6 +29,7 @@ pub use register::{NOT_KNOWN_LIVE, Register, TOKENS_ID};
 pub use rows::deal as deal_rows;
 pub use saving::{HeldAnswer, Saving, lists_to_read};
 pub use stored::{Change, decode, encode};
+pub use token_rows::TokenRows;
 pub use upgrade::upgrade;
 
 use crate::{DiskState, Report, ShardReport, Strain};
@@ -62,6 +65,8 @@ pub struct Director {
     /// As its object has it. It is read when first needed.
     pub directory: Option<Directory>,
     pub saving: Saving,
+    /// In format 8, the register of tokens as rows, once it has been read.
+    pub token_rows: Option<TokenRows>,
     shards: Map<ShardId, Observed>,
     /// The commit index that each shard's owner last named, or a higher one that a member has named since.
     committed: Map<ShardId, u64>,

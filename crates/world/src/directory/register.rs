@@ -1,18 +1,19 @@
-//! The register of live tokens: a table from each token's number to its record, kept as the object [`TOKENS_ID`].
+//! The register of live tokens: each token's record, kept as `token_rows` of the object [`TOKENS_ID`].
 //!
 //! Nodes check tokens alone, against their list of revoked numbers. The register is what lets the director put a
 //! token's descendants on that list, in the same log entry as the token itself.
 //!
 //! A rotation's new token must fall with the asker, who has seen it. The old one's children must fall with their ancestors, and
 //! not with the asker. If one maker cannot say both, the children pass to the old token's maker, and are the new one's *wards*:
-//! they end when it is revoked by name. Wards are a table in a field of their own, which 0.2.0 passes over.
+//! they end when it is revoked by name.
 
+use super::token_rows::{TokenRows, field_of};
 use lanternfall_model::directory::Revocations;
 use lanternfall_model::tokens::{
     ERAS, SERIAL_BITS, TOKENS_OBJECT, TokenHolder, TokenId, TokenRecord, TokenReply, TokenRequest, UNLISTED_TOKENS,
 };
-use lanternfall_model::{Code, Error, Name, Packed, Set, Value, limits, wire};
-use std::collections::BTreeMap;
+use lanternfall_model::{Code, Error, Name, Set, limits};
+use std::collections::BTreeSet;
 
 pub const TOKENS_ID: Name = Name::new_static(TOKENS_OBJECT);
 /// Lower numbers are the nodes' own.
@@ -22,7 +23,9 @@ pub const NOT_KNOWN_LIVE: u64 = 2;
 const REVOKED_PAGE: usize = 10_000;
 
 pub struct Register<'a> {
-    pub table: &'a Packed,
+    pub rows: &'a TokenRows,
+    /// No token is made once the rows take this much.
+    pub most_bytes: usize,
     pub revoked: &'a Revocations,
     pub unix_ms: u64,
 }
@@ -31,42 +34,11 @@ pub struct Register<'a> {
 #[derive(Default)]
 pub struct Amendment {
     pub reply: TokenReply,
-    written: Vec<TokenRecord>,
-    wards: Vec<(u64, Vec<u64>)>,
-    /// The tokens that it revokes.
+    pub(super) written: Vec<TokenRecord>,
+    /// Each guardian that gets more wards, with all that it then has.
+    pub(super) wards: Vec<(u64, Vec<u64>)>,
+    /// The tokens that it revokes, in order.
     pub ended: Vec<u64>,
-}
-
-fn field_of(number: u64) -> String {
-    format!("{number:016x}")
-}
-
-fn wards_field(number: u64) -> String {
-    field_of(number) + "+"
-}
-
-fn number_in(field: &[u8]) -> Option<u64> {
-    u64::from_str_radix(str::from_utf8(field).ok()?, 16).ok()
-}
-
-fn decode(value: &[u8]) -> Option<TokenRecord> {
-    let Value::Text(bytes) = Value::read(value) else { return None };
-    Some(wire::decode(bytes).expect("the director encoded this record"))
-}
-
-impl Amendment {
-    pub fn patch(&self) -> Packed {
-        let encode = |record| Packed::build(|writer| writer.text(&wire::encode(record)));
-        let written = self.written.iter().map(|record| (field_of(record.number), encode(record)));
-        let table = |fields: BTreeMap<String, Packed>| {
-            Packed::map(fields.iter().map(|(field, value)| (field.as_str(), value.clone())))
-        };
-        let wards = self.wards.iter().map(|(number, wards)| {
-            (wards_field(*number), table(wards.iter().map(|ward| (field_of(*ward), Packed::number(1.0))).collect()))
-        });
-        let removed = self.ended.iter().flat_map(|number| [field_of(*number), wards_field(*number)]);
-        table(written.chain(wards).chain(removed.map(|field| (field, Packed::NIL))).collect())
-    }
 }
 
 impl Register<'_> {
@@ -74,15 +46,13 @@ impl Register<'_> {
         let mut amendment = Amendment::default();
         match request {
             TokenRequest::List { after } => {
-                let after = field_of(*after);
-                let later = self.table.fields().filter(|(field, _)| *field > after.as_bytes());
-                amendment.reply.records =
-                    later.filter_map(|(_, value)| decode(value)).take(limits::LIST_PAGE).collect();
+                amendment.reply.records = self.rows.records_after(*after).take(limits::LIST_PAGE).collect();
             }
             TokenRequest::Make { holder, asker, signer } => {
                 self.check_asker(*asker, Some(*signer))?;
-                if self.table.fields().filter_map(|(field, _)| number_in(field)).count() >= limits::TOKENS {
-                    return Err(Code::Limit.because(format!("a cluster may have {} live tokens", limits::TOKENS)));
+                if self.rows.bytes() >= self.most_bytes {
+                    let most = self.most_bytes >> 20;
+                    return Err(Code::Limit.because(format!("the list of live tokens may take {most} MiB")));
                 }
                 self.make(holder.clone(), *asker, *signer, random, &mut amendment);
             }
@@ -94,8 +64,7 @@ impl Register<'_> {
                 let old_maker = old.as_ref().and_then(|old| old.made_by);
                 let common_maker = self.common_maker(*number, old_maker, *asker);
                 let new = self.make(holder.clone(), common_maker.unwrap_or(*asker), *signer, random, &mut amendment);
-                let children =
-                    Vec::from_iter(self.records().filter(|it| it.made_by.is_some_and(|maker| maker.number == *number)));
+                let children = self.rows.records_of(self.rows.children_of(*number).collect());
                 let wards =
                     Vec::from_iter(children.iter().map(|child| child.number).filter(|_| common_maker.is_none()));
                 amendment.wards = self.wards_after_rotation(*number, new.number, &wards);
@@ -141,43 +110,44 @@ impl Register<'_> {
 
     /// The maker that a rotation's new token can have, if the old one's children are to pass to it.
     fn common_maker(&self, old: u64, maker: Option<TokenId>, asker: Option<TokenId>) -> Option<Option<TokenId>> {
-        let is_under =
-            |token: Option<TokenId>, head: u64| token.is_some_and(|it| self.family([head], None).contains(&it.number));
+        let is_under = |token: Option<TokenId>, head: u64| token.is_some_and(|it| self.descends_from(it.number, head));
         if is_under(asker, old) {
             // One that comes from the old token cannot also be its successor's maker.
             Some(maker)
-        } else if self.family([old], None).len() == 1 {
+        } else if self.rows.children_of(old).all(|child| child == old) {
             Some(asker)
         } else {
             asker.is_none_or(|asker| is_under(maker, asker.number)).then_some(maker)
         }
     }
 
-    /// Each token that has wards, with those that are live.
-    pub fn wards(&self) -> impl Iterator<Item = (u64, Vec<u64>)> {
-        self.table.fields().filter_map(|(field, value)| {
-            let (number, table) = (number_in(field.strip_suffix(b"+")?)?, Packed::from_bytes(value));
-            let wards = table.fields().filter_map(|(ward, _)| number_in(ward)).filter(|ward| !self.is_revoked(ward));
-            Some((number, wards.collect()))
-        })
+    /// Whether the token is in the family of `head`.
+    fn descends_from(&self, mut number: u64, head: u64) -> bool {
+        let mut seen = Set::default();
+        while number != head && seen.insert(number) {
+            let Some(maker) = self.record(number).and_then(|record| record.made_by) else { return false };
+            number = if maker.is_among(|it| *it == head) { head } else { maker.number };
+        }
+        number == head
+    }
+
+    /// Each token that has live wards, with those.
+    pub fn wards(&self) -> Vec<(u64, Vec<u64>)> {
+        let pairs = Vec::from_iter(self.rows.wards().filter(|(_, ward)| !self.is_revoked(ward)));
+        let lists = pairs.chunk_by(|one, other| one.0 == other.0);
+        lists.map(|pairs| (pairs[0].0, pairs.iter().map(|(_, ward)| *ward).collect())).collect()
     }
 
     fn wards_of(&self, number: u64) -> impl Iterator<Item = u64> {
-        self.wards().filter(move |(it, _)| *it == number).flat_map(|(_, wards)| wards)
+        self.rows.wards_of(number).filter(|ward| !self.is_revoked(ward))
     }
 
     /// The lists that change. The new token gets the old one's wards and `more`, and they take its place as another's ward.
     fn wards_after_rotation(&self, old: u64, new: u64, more: &[u64]) -> Vec<(u64, Vec<u64>)> {
-        let (mut own, mut changed) = (more.to_vec(), Vec::new());
-        for (number, wards) in self.wards() {
-            if number == old {
-                own.extend(wards);
-            } else if wards.contains(&old) {
-                changed.push((number, [&wards, more, &[new]].concat()));
-            }
-        }
-        changed.extend((!own.is_empty()).then_some((new, own)));
-        changed
+        let with_more = |guardian, last: Option<u64>| Vec::from_iter(self.wards_of(guardian).chain(more.iter().copied()).chain(last));
+        let others = self.rows.guardians_of(old).filter(|guardian| *guardian != old);
+        let changed = others.map(|guardian| (guardian, with_more(guardian, Some(new))));
+        changed.chain([(new, with_more(old, None))]).filter(|(_, wards)| !wards.is_empty()).collect()
     }
 
     /// The asker has outlived its maker. It must still fall with all that would have ended that one.
@@ -188,23 +158,21 @@ impl Register<'_> {
         {
             orphan.made_by = self.record(maker.number).and_then(|record| record.made_by);
         }
-        let guardians = self.wards().filter(|(_, wards)| wards.iter().any(|ward| ancestors.contains(ward)));
-        amendment.wards.extend(guardians.map(|(number, wards)| (number, [wards, vec![orphan.number]].concat())));
+        let live = ancestors.iter().filter(|ancestor| !self.is_revoked(ancestor));
+        let guardians = BTreeSet::from_iter(live.flat_map(|ancestor| self.rows.guardians_of(*ancestor)));
+        let with_orphan = |guardian| (guardian, self.wards_of(guardian).chain([orphan.number]).collect());
+        amendment.wards.extend(guardians.into_iter().map(with_orphan));
         amendment.written.push(orphan);
     }
 
     /// The root token has no record. Its number is the signer of the others.
     fn is_known_live(&self, number: u64, asker: TokenId) -> bool {
-        let is_known = number == asker.number || self.records().any(|it| it.number == number || it.signer == number);
+        let is_known = number == asker.number || self.record(number).is_some() || self.rows.has_signer(number);
         number == UNLISTED_TOKENS || (is_known && !self.is_revoked(&number))
     }
 
-    pub fn records(&self) -> impl Iterator<Item = TokenRecord> {
-        self.table.fields().filter_map(|(_, value)| decode(value))
-    }
-
     fn record(&self, number: u64) -> Option<TokenRecord> {
-        decode(self.table.field(field_of(number).as_bytes()))
+        self.rows.record(number)
     }
 
     fn is_revoked(&self, number: &u64) -> bool {
@@ -221,17 +189,17 @@ impl Register<'_> {
 
     /// Some tokens and their descendants, but for those from `spared` down.
     fn family(&self, heads: impl IntoIterator<Item = u64>, spared: Option<TokenId>) -> Set<u64> {
-        let others = self.records().filter(|record| spared.is_none_or(|spared| spared.number != record.number));
-        let links: Vec<_> = others.filter_map(|record| Some((record.made_by?, record.number))).collect();
         let mut family = Set::from_iter(heads);
-        loop {
-            let children = links.iter().filter(|(maker, _)| maker.is_among(|number| family.contains(number)));
-            let new: Vec<_> = children.map(|(_, child)| *child).filter(|child| !family.contains(child)).collect();
-            if new.is_empty() {
-                return family;
-            }
-            family.extend(new);
+        let mut generation = family.clone();
+        while !generation.is_empty() {
+            let children: Vec<_> = match self.rows.is_crowd(generation.len()) {
+                true => self.rows.children().filter(|(maker, _)| generation.contains(maker)).map(|it| it.1).collect(),
+                false => generation.iter().flat_map(|maker| self.rows.children_of(*maker)).collect(),
+            };
+            let is_new = |child: &u64| spared.is_none_or(|spared| spared.number != *child) && family.insert(*child);
+            generation = children.into_iter().filter(is_new).collect();
         }
+        family
     }
 
     fn make(
