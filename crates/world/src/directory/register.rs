@@ -144,7 +144,9 @@ impl Register<'_> {
 
     /// The lists that change. The new token gets the old one's wards and `more`, and they take its place as another's ward.
     fn wards_after_rotation(&self, old: u64, new: u64, more: &[u64]) -> Vec<(u64, Vec<u64>)> {
-        let with_more = |guardian, last: Option<u64>| Vec::from_iter(self.wards_of(guardian).chain(more.iter().copied()).chain(last));
+        let with_more = |guardian, last: Option<u64>| {
+            Vec::from_iter(self.wards_of(guardian).chain(more.iter().copied()).chain(last))
+        };
         let others = self.rows.guardians_of(old).filter(|guardian| *guardian != old);
         let changed = others.map(|guardian| (guardian, with_more(guardian, Some(new))));
         changed.chain([(new, with_more(old, None))]).filter(|(_, wards)| !wards.is_empty()).collect()

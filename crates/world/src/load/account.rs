@@ -30,6 +30,15 @@ pub struct Account {
 }
 
 impl Account {
+    pub fn new(is_light: bool) -> Account {
+        Account { is_light, ..Account::default() }
+    }
+
+    /// Whether its share has covered all its traffic.
+    pub fn is_paid(&self, now: Micros) -> bool {
+        self.paid_at <= now
+    }
+
     #[inline]
     pub fn count_served(&mut self) {
         self.served += 1;

@@ -128,7 +128,7 @@ impl Owner {
         self.sweep_lines(cx);
         self.sweep_offers(cx);
         self.advance_upgrades(cx);
-        self.let_queues_sleep();
+        self.schedule.queues.all.let_idle_sleep(cx.link.now);
         self.tidy_lanes();
         self.tidy_refused();
         self.wake_withheld();

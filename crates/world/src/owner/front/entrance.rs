@@ -88,9 +88,10 @@ impl Owner {
     /// way out, and it would pass no request of its client's to the same object.
     fn may_cure(&mut self, job: &Job, position: Option<usize>) -> bool {
         let Caller::Client(holder, _) = &job.caller else { return false };
-        let has_place = |queue: &Queue| holder.controls(&queue.creator) && queue.cures.len() < CURES;
+        let queues = &self.schedule.queues.all;
+        let has_place = |position| holder.controls(queues.creator(position)) && queues[position].cures.len() < CURES;
         job.op.is_cure()
-            && position.is_none_or(|position| has_place(&self.schedule.queues.all[position]))
+            && position.is_none_or(has_place)
             && !(job.is_ordered && self.callers.sessions.has_unanswered_before(&job.origin, &job.object))
     }
 }

@@ -12,7 +12,7 @@ use crate::owner::callers::refusing::too_late;
 use crate::owner::running::suspensions::group_of;
 use crate::owner::schedule::lanes::LaneId;
 use crate::owner::schedule::lines::Line;
-use crate::owner::schedule::queue::{Queue, Work};
+use crate::owner::schedule::queue::Work;
 use crate::request::{Caller, Job};
 use lanternfall_model::{MS, Set};
 
@@ -26,7 +26,8 @@ impl Owner {
     /// Keeps a request in a line, if there is memory for it.
     pub(super) fn park_request(&mut self, line: Line, job: Job, cx: &mut Context) {
         if let (bytes @ 1.., Some(serving)) = (job.parked_bytes(), self.schedule.queues.serving) {
-            let Queue { creator, parked_bytes: held, .. } = &self.schedule.queues.all[serving];
+            let (creator, held) =
+                (self.schedule.queues.all.creator(serving), &self.schedule.queues.all[serving].parked_bytes);
             if !self.has_passing_memory_for(creator, held.total() + bytes, false) {
                 return self.refuse_for_load(job, TOO_MUCH_PARKED, cx);
             }

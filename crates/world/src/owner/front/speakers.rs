@@ -28,7 +28,7 @@ impl Owner {
         if self.books.has_object_slot(avatar) {
             return None;
         }
-        let (line, creator) = (Line::Speaker(job.object.clone(), avatar.clone()), &queues.all[queues.serving?].creator);
+        let (line, creator) = (Line::Speaker(job.object.clone(), avatar.clone()), queues.all.creator(queues.serving?));
         if !is_checked {
             return queues
                 .parked(line.clone())

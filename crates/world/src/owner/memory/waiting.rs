@@ -4,6 +4,9 @@ use crate::pool::{Charge, Pool};
 use lanternfall_model::{Map, Name};
 use std::rc::Weak;
 
+/// So many keep their rows between letters.
+const FEW_CREATORS: usize = 64;
+
 #[derive(Default)]
 pub struct LetterBytes {
     total: usize,
@@ -25,7 +28,11 @@ impl LetterBytes {
     }
 
     pub fn remove(&mut self, creator: &Name, bytes: usize) {
-        *self.by_creator.get_mut(creator).expect("counted when it was added") -= bytes;
+        let left = self.by_creator.get_mut(creator).expect("counted when it was added");
+        *left -= bytes;
+        if *left == 0 && self.by_creator.len() > FEW_CREATORS {
+            self.by_creator.remove(creator);
+        }
         self.total -= bytes;
     }
 }

@@ -171,9 +171,11 @@ impl Owner {
             let is_paid = bytes.is_some_and(|bytes| bytes.amount() >= HANDLER_BYTES + handler.notes.len());
             invariant!(findings, "a waiting handler's payer is charged for it", is_paid, "{handler}");
         }
-        for (queue, places) in self.schedule.queues.all.iter().zip(places) {
-            let (is_right, creator) =
-                (queue.suspended.consists_of(places.into_iter().chain(self.trades.sales.charges())), &queue.creator);
+        for (at, (queue, places)) in self.schedule.queues.all.iter().zip(places).enumerate() {
+            let (is_right, creator) = (
+                queue.suspended.consists_of(places.into_iter().chain(self.trades.sales.charges())),
+                self.schedule.queues.all.creator(at),
+            );
             invariant!(
                 findings,
                 "a pool holds only the charges of handlers and sales",

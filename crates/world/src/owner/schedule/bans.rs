@@ -35,7 +35,7 @@ impl Queues {
     fn count_marks(&mut self, revoked: &Revocations) {
         let Bans { marks, revocations, .. } = &mut self.bans;
         let first = if *revocations == revoked.numbers().len() { marks.len() } else { 0 };
-        marks.extend(self.all[marks.len()..].iter().map(|queue| BanMarks::of(&queue.creator)));
+        marks.extend(self.all.creators()[marks.len()..].iter().map(|creator| BanMarks::of(&creator.name)));
         *revocations = revoked.numbers().len();
         for position in first..self.all.len() {
             let marks = &mut self.bans.marks[position];

@@ -21,10 +21,11 @@ impl Resumes {
 impl Queues {
     pub fn check_invariants(&self, findings: &mut Findings) -> Resumes {
         invariant!(findings, "no queue is served between steps", self.serving.is_none(), "queue {:?}", self.serving);
-        for queue in &self.all {
-            let (has_turn, creator) = (queue.is_listed || queue.next(false).is_none(), &queue.creator);
+        invariant!(findings, "the table of queues is sound", self.all.is_sound(), "{} creators", self.all.len());
+        for (position, queue) in self.all.iter().enumerate() {
+            let (has_turn, creator) = (queue.is_listed || queue.next(false).is_none(), self.all.creator(position));
             invariant!(findings, "a queue with work has a turn coming", has_turn, "the queue of {creator}");
-            let is_seen = queue.wakefulness != Wakefulness::Asleep || queue.is_idle();
+            let is_seen = queue.wakefulness != Wakefulness::Asleep || queue.is_empty();
             invariant!(findings, "a queue that sleeps is idle", is_seen, "the queue of {creator}");
             let charges = self.lines.values().filter_map(|parked| Some(&parked.bytes.as_ref()?.1));
             let is_right = queue.parked_bytes.consists_of(charges);

@@ -22,7 +22,7 @@ impl Payers {
             Some((_, watchers)) => *watchers += 1,
             None => {
                 self.0.push((queue, 1));
-                queues.all[queue].watched += 1;
+                queues.all.creator_mut(queue).watched += 1;
             }
         }
     }
@@ -32,7 +32,7 @@ impl Payers {
         self.0[at].1 -= 1;
         if self.0[at].1 == 0 {
             self.0.remove(at);
-            queues.all[queue].watched -= 1;
+            queues.all.creator_mut(queue).watched -= 1;
         }
     }
 }

@@ -68,7 +68,7 @@ impl Queues {
         most: &Capacities,
         now: Micros,
     ) -> Result<(), Error> {
-        let has_room = self.all[position].guest(asker).map(|guest| self.has_room_for_guest(position, guest, most));
+        let has_room = self.all.guest(position, asker).map(|guest| self.has_room_for_guest(position, guest, most));
         let (queue, rivals) = (&mut self.all[position], self.rounds.len(false).max(1));
         if !has_room.unwrap_or_else(|| queue.has_room(rivals, most.queue_length, now)) {
             return self.refuse(const { Name::new_static("creator queue is full") }, now);
@@ -98,8 +98,8 @@ impl Queues {
 
     /// One creator's long queue counts only if there is no other creator whom it could wrong.
     pub fn backlog(&self) -> Backlog {
-        let line = match &self.all[..] {
-            [only] => only.oldest().map(|oldest| (oldest, only.works.len(), &only.pressure)),
+        let line = match self.all.len() {
+            1 => self.all[0].oldest().map(|oldest| (oldest, self.all[0].works.len(), &self.all[0].pressure)),
             _ => self.rounds.line_of_all(),
         };
         let (Some((oldest, length, pressure)), now) = (line, self.rounds.now) else { return Backlog::default() };
@@ -124,7 +124,7 @@ impl Owner {
         let Some(position) = position else { return Ok(()) };
         let queue = &self.schedule.queues.all[position];
         if !self.books.knows_its_pace(now)
-            && queue.guest(asker).is_none()
+            && self.schedule.queues.all.guest(position, asker).is_none()
             && queue.works.len() < self.books.capacities.backlog_length
         {
             return Ok(());
@@ -147,8 +147,9 @@ impl Owner {
         if self.is_log_behind(position) {
             return full;
         }
-        let Some(queue) = position.map(|position| &self.schedule.queues.all[position]) else { return Room::Free };
-        match queue.guest(Some(creator)) {
+        let Some(position) = position else { return Room::Free };
+        let queue = &self.schedule.queues.all[position];
+        match self.schedule.queues.all.guest(position, Some(creator)) {
             Some(guest) if queue.guests.has_room(guest, most.guest_line) => Room::Free,
             Some(_) => full,
             None if queue.works.len() >= most.queue_length => full,
