@@ -655,7 +655,9 @@ fn a_shard_that_has_outgrown_its_logged_reserve_gets_a_new_one_from_its_next_own
     let map = yard.cluster.map().clone();
     let is_at_home = |name: &String| map.shard_of(&script_object_id("operator", name)) == map.shard_of(&yard.region);
     let names = Vec::from_iter((0..).map(|number| format!("tome{number}")).filter(is_at_home).take(80));
-    let source = format!("return {{}} -- {}", "x".repeat(50_000));
+    // A home keeps code compressed, and this takes about 50,000 bytes even so.
+    let mut random = fastrand::Rng::with_seed(0);
+    let source = format!("return {{}} -- {}", String::from_iter((0..62_000).map(|_| random.char(' '..='~'))));
     names.iter().for_each(|name| drop(yard.cluster.deploy(name, &source).unwrap()));
     assert!(yard.gauges().shard_bytes as usize > BUDGET * 7 / 4 && yard.cluster.outcome(paid).is_none());
     yard.cluster.crash(1, Crash::Kill);

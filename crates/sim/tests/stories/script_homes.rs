@@ -206,7 +206,10 @@ fn a_creator_gets_only_its_share_of_the_followers_room_for_code() {
     let deploy = |cluster: &mut Cluster, creator: &str, number: usize, padding: usize| {
         let is_in_shard = |name: &String| cluster.map().shard_of(&script_object_id(creator, name)).id == 2;
         let name = (0..).map(|n| format!("flower{n}")).filter(is_in_shard).nth(number).unwrap();
-        let source = format!("--{}\n{}", "x".repeat(padding), edition(1));
+        // Code counts as it is stored, and this takes about `padding` bytes once compressed.
+        let mut random = fastrand::Rng::with_seed(0);
+        let noise = String::from_iter((0..padding * 5 / 4).map(|_| random.char(' '..='~')));
+        let source = format!("-- {noise}\n{}", edition(1));
         let client = cluster.add_client(Principal::new(Role::Creator, creator.into()), false);
         let request = cluster.submit(
             client,

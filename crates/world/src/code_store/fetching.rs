@@ -64,7 +64,7 @@ impl Fetching {
     }
 
     pub fn want(&mut self, key: CodeKey, shard: ShardId, sources: &Rc<[NodeId]>) {
-        if !self.wanted.contains_key(&key) {
+        if self.wanted.get(&key).is_none_or(|wanted| wanted.sources.len() < sources.len()) {
             self.ask_in_turn(key, Wanted { shard, sources: sources.clone(), turn: 0 });
         }
     }

@@ -253,12 +253,11 @@ impl CodeStore {
         self.packs.begin_sweep(since);
     }
 
-    /// The size of its files, and of the code that it has in memory.
-    pub fn bytes(&self) -> (u64, usize) {
-        (self.packs.bytes(), self.cache.bytes())
+    pub fn stored_bytes(&self) -> u64 {
+        self.packs.bytes()
     }
 
-    pub fn has_synced(&self, key: CodeKey) -> bool {
-        self.packs.has_synced(key)
+    pub fn loaded_bytes(&self) -> usize {
+        self.cache.bytes()
     }
 }

@@ -2,6 +2,7 @@
 
 use super::Node;
 use crate::CodeMessage;
+use lanternfall_log::GroupStatus;
 use lanternfall_model::NodeId;
 
 impl Node {
@@ -25,6 +26,13 @@ impl Node {
                 }
             }
         }
+    }
+
+    /// Whether an owner may begin to move its shard to these members. A shard that lacks a member does not wait.
+    pub(super) fn has_stocked(&mut self, group: &GroupStatus, members: &[NodeId]) -> bool {
+        let joiners = Vec::from_iter(members.iter().copied().filter(|node| !group.voters.contains(node)));
+        !group.silent.is_empty()
+            || self.shards.owner(group.shard).is_none_or(|it| it.has_stocked(joiners, &mut self.cx))
     }
 
     /// Wakes the work that has waited for code.

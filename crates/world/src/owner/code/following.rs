@@ -131,6 +131,7 @@ impl Owner {
             // Another kind may have had those pins before this one was listed.
             return self.follow_deploys(position, &mut None, cx);
         }
+        self.stock_from_anywhere(position, cx);
         let all = kind.script.iter().flat_map(|script| homes(&kind.creator, script));
         let uses = all.filter(|(_, is_own)| *is_own || !kind.is_creators()).map(|(_, is_own)| (position, is_own));
         self.code.following.unsorted.extend(uses);

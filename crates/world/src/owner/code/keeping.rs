@@ -71,6 +71,12 @@ impl Keeping {
         self.next.keys.push((key, keeper));
     }
 
+    /// For a `KeepTicket`.
+    pub(super) fn next_number(&mut self) -> u64 {
+        self.rounds += 1;
+        self.rounds
+    }
+
     pub fn has_work(&self) -> bool {
         !self.next.keys.is_empty() || (!self.leaving.is_empty() && self.open.is_empty())
     }
@@ -166,16 +172,18 @@ impl Owner {
         if round.keys.is_empty() {
             return;
         }
-        keeping.rounds += 1;
-        let ticket = KeepTicket { shard: self.books.shard, reign: self.books.reign, number: keeping.rounds };
+        let ticket = KeepTicket { shard: self.books.shard, reign: self.books.reign, number: keeping.next_number() };
         let keys = Vec::from_iter(round.keys.iter().map(|(key, _)| *key));
         keeping.open.insert(ticket.number, round);
         self.code.copies.voters().for_each(|to| cx.link.send(to, CodeMessage::Keep(ticket, keys.clone()).into()));
     }
 
     pub fn handle_code_kept(&mut self, from: NodeId, ticket: KeepTicket, cx: &mut Context) {
+        if ticket.reign != self.books.reign {
+            return;
+        }
         let open = &mut self.code.keeping.open;
-        let Some(round) = open.get_mut(&ticket.number).filter(|_| ticket.reign == self.books.reign) else { return };
+        let Some(round) = open.get_mut(&ticket.number) else { return self.note_joiner_kept(from, ticket.number, cx) };
         round.voters.push(from);
         if self.code.copies.voters().filter(|voter| round.voters.contains(voter)).count() < QUORUM {
             return;

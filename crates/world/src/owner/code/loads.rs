@@ -5,10 +5,12 @@
 
 use crate::context::Context;
 use crate::fast_paths::FastPath;
+use crate::ledger::Kind;
 use crate::owner::Owner;
 use crate::owner::code::scripts::homes;
 use crate::owner::schedule::queue::Work;
-use lanternfall_model::{MS, Map, Micros, Name};
+use indexmap::IndexSet;
+use lanternfall_model::{MS, Map, Micros, Name, NodeId, Seeded};
 use lanternfall_script::{CodeKey, Script};
 use std::sync::Arc;
 
@@ -87,14 +89,31 @@ impl Owner {
         true
     }
 
+    /// The object that a kind's code is from, and the other nodes that should have that code.
+    fn sources_of(&self, kind: &Kind, cx: &Context) -> Option<(Name, Vec<NodeId>)> {
+        let is_own = kind.code?.rank.0;
+        let (id, _) = homes(&kind.creator, kind.script.as_ref()?).find(|home| home.1 == is_own)?;
+        let listed = [self.books.shard, cx.link.routes.shard_of(&id)].map(|shard| cx.link.routes.members(shard));
+        let mut nodes = IndexSet::<_, Seeded>::from_iter(self.code.copies.voters().chain(listed.concat()));
+        nodes.shift_remove(&cx.link.me);
+        Some((id, nodes.into_iter().collect()))
+    }
+
+    /// A new owner may lack code that the shard's other members lack too. They ask only each other, so it also asks the home's.
+    pub(super) fn stock_from_anywhere(&self, position: u32, cx: &mut Context) {
+        let kind = &self.books.kinds[position as usize];
+        let key = kind.code.and_then(|code| self.books.scripts.get(&code.hash)?.outlined());
+        if let Some(key) = key.filter(|key| !cx.code.touch(*key, cx.link.now))
+            && let Some((_, nodes)) = self.sources_of(kind, cx)
+        {
+            cx.code.stock(key, self.books.shard, &nodes.into(), cx.link.now);
+        }
+    }
+
     fn seek_code_elsewhere(&mut self, position: u32, key: CodeKey, cx: &mut Context) {
         let kind = self.books.kinds[position as usize].clone();
-        let (Some(script), Some(code)) = (&kind.script, kind.code) else { unreachable!("it has code") };
-        let (id, _) =
-            homes(&kind.creator, script).find(|(_, is_own)| *is_own == code.rank.0).expect("it came from one");
-        let shards = [self.books.shard, cx.link.routes.shard_of(&id)];
-        let members = shards.iter().flat_map(|shard| cx.link.routes.members(*shard)).copied();
-        cx.code.load_from(key, members.chain(self.code.copies.voters()).filter(|node| *node != cx.link.me));
+        let ((id, nodes), code) = self.sources_of(&kind, cx).zip(kind.code).expect("it has code");
+        cx.code.load_from(key, nodes);
         self.pin_script(&id, 0, cx);
         if let Some((_, script)) = self.best_copy(&kind, cx).filter(|(_, script)| script.hash == code.hash) {
             self.keep_script(&script, cx);

@@ -1,7 +1,6 @@
 //! Finds a new request its queue, and its end of that queue. `schedule` and `memory` say whether there is room.
 
 use crate::owner::Owner;
-use crate::owner::schedule::queue::Queue;
 use crate::request::{Caller, Job};
 use lanternfall_model::messages::region_of_roster;
 use lanternfall_model::protocol::Op;

@@ -1,0 +1,311 @@
+//! A node keeps each script once, and a shard's objects run while their scripts' home is down.
+
+use crate::world::{World, world_of};
+use lanternfall_model::limits::Capacities;
+use lanternfall_model::protocol::{Admin, Op};
+use lanternfall_model::{MAP_OBJECT, MS, Name, NodeId, OPERATOR, SECOND, script_object_id};
+use lanternfall_sim::cluster::{Crash, Fate, node_info};
+use lanternfall_sim::{Cluster, Setup};
+use lanternfall_world::{CodeMessage, PeerMessage};
+use serde_json::json;
+use std::{cell::Cell, rc::Rc};
+
+/// About 3 KB that do not compress, with a mark that is only in the whole and uncompressed code.
+fn source(edition: u64) -> String {
+    let mut random = fastrand::Rng::with_seed(edition);
+    let filler = String::from_iter(std::iter::repeat_with(|| random.alphanumeric()).take(3_000));
+    format!(
+        "-- {MARK} {filler}
+        return {{
+            which = function() return {edition} end,
+            doze = function(self, event) self.state.dozed = true world.sleep(event.args, {{ hold = true }}) return {edition} end,
+        }}"
+    )
+}
+
+const MARK: &str = "markmarkmarkmarkmarkmarkmarkmarkmarkmarkmarkmarkmarkmarkmarkmark";
+
+fn members(cluster: &Cluster, id: &str) -> Vec<NodeId> {
+    cluster.map().shard_of(id).members.clone()
+}
+
+/// An object on node 1, whose script's home shares no member with its shard.
+struct Lamp {
+    cluster: Cluster,
+    id: Name,
+    script: String,
+}
+
+impl Lamp {
+    fn new(capacities: Capacities) -> Lamp {
+        let mut cluster = world_of(Setup { capacities, ..Setup::new(12, 1) });
+        let id = cluster.id_on(1, "lamp");
+        let is_apart = |name: &String| {
+            let home = members(&cluster, &script_object_id(OPERATOR, name));
+            members(&cluster, &id).iter().all(|node| !home.contains(node))
+        };
+        let script = (0..).map(|number| format!("lamp{number}")).find(is_apart).unwrap();
+        cluster.deploy(&script, &source(1)).unwrap();
+        cluster.create(&id, Some(&script), json!({}), &[]).unwrap();
+        Lamp { cluster, id, script }
+    }
+
+    fn stop_home(&mut self) {
+        for node in members(&self.cluster, &script_object_id(OPERATOR, &self.script)) {
+            self.cluster.crash(node, Crash::PowerLoss);
+        }
+    }
+
+    fn members(&self) -> Vec<NodeId> {
+        members(&self.cluster, &self.id)
+    }
+
+    fn edition(&mut self) -> serde_json::Value {
+        self.cluster.event(&self.id, "which", json!(null)).unwrap()
+    }
+
+    fn restart_members(&mut self) {
+        self.members().into_iter().for_each(|node| self.cluster.crash(node, Crash::PowerLoss));
+        self.members().into_iter().for_each(|node| self.cluster.start(node));
+    }
+
+    fn packs_of(&mut self, node: NodeId) -> Vec<String> {
+        use lanternfall_log::Disk;
+        let files = self.cluster.host_mut(node).disk.list().unwrap();
+        files.into_iter().filter(|name| name.ends_with(".code")).collect()
+    }
+
+    fn garble_packs(&mut self, node: NodeId) {
+        use lanternfall_log::Disk;
+        for pack in self.packs_of(node) {
+            let disk = &mut self.cluster.host_mut(node).disk;
+            let length = disk.read(&pack).unwrap().len();
+            disk.write_at(&pack, 0, &vec![0x5A; length]).unwrap();
+            disk.sync(&pack).unwrap();
+        }
+    }
+}
+
+fn forgetful() -> Capacities {
+    Capacities { loaded_code_bytes: 1, idle_code_life: SECOND, ..Capacities::default() }
+}
+
+#[test]
+fn a_shard_logs_no_code_and_still_runs_it_after_a_power_cut_with_the_home_gone() {
+    let mut lamp = Lamp::new(Capacities::default());
+    assert!(lamp.members().iter().all(|node| !lamp.cluster.host(*node).disk.durably_holds(MARK.as_bytes())));
+    lamp.stop_home();
+    lamp.restart_members();
+    assert_eq!(lamp.edition(), 1);
+}
+
+#[test]
+fn a_first_use_is_answered_only_once_three_members_have_the_code() {
+    let mut lamp = Lamp::new(Capacities::default());
+    let (script, id) = (lamp.script.clone(), lamp.cluster.id_on(1, "other"));
+    lamp.cluster.call(&lamp.id.clone(), Op::Delete).unwrap();
+    // No member can get this edition but through the log.
+    let is_kept = |name: &String| {
+        lamp.cluster.map().shard_of(&script_object_id(OPERATOR, name))
+            == lamp.cluster.map().shard_of(&script_object_id(OPERATOR, &script))
+    };
+    lamp.script = (0..).map(|number| format!("torch{number}")).find(is_kept).unwrap();
+    lamp.cluster.deploy(&lamp.script, &source(2)).unwrap();
+    lamp.cluster.intercept(|packet| {
+        let is_parcel =
+            |it: &PeerMessage| matches!(it, PeerMessage::Code(it) if matches!(**it, CodeMessage::Parcel(_)));
+        if packet.from == 1.into() && packet.peer_message().as_ref().is_some_and(is_parcel) {
+            Fate::Drop
+        } else {
+            Fate::Pass
+        }
+    });
+    lamp.cluster.create(&id, Some(&lamp.script), json!({}), &[]).unwrap();
+    lamp.id = id;
+    lamp.stop_home();
+    lamp.cluster.crash(1, Crash::PowerLoss);
+    assert_eq!(lamp.edition(), 2);
+}
+
+#[test]
+fn a_suspended_handler_needs_neither_the_home_nor_any_store() {
+    let mut lamp = Lamp::new(forgetful());
+    let dozing = lamp.cluster.begin_event(&lamp.id, "doze", json!(9_000));
+    lamp.cluster.run_for(6 * SECOND);
+    lamp.stop_home();
+    lamp.members().into_iter().for_each(|node| lamp.garble_packs(node));
+    lamp.cluster.crash(1, Crash::PowerLoss);
+    assert_eq!(lamp.cluster.wait_for_result(dozing), Ok(json!(1)));
+}
+
+#[test]
+fn code_that_a_handler_or_a_redeploy_has_logged_leaves_the_ledger_again() {
+    let mut lamp = Lamp::new(forgetful());
+    let bytes = |lamp: &Lamp| lamp.cluster.host(1).status().unwrap().gauges.shard_bytes;
+    lamp.cluster.run_for(SECOND);
+    let before = bytes(&lamp);
+    lamp.cluster.deploy(&lamp.script, &source(2)).unwrap();
+    assert_eq!(lamp.cluster.event(&lamp.id, "doze", json!(300)), Ok(json!(2)));
+    assert!(bytes(&lamp) > before + 3_000);
+    lamp.cluster.run_for(8 * SECOND);
+    assert!(bytes(&lamp) < before + 1_000, "{} bytes, from {before}", bytes(&lamp));
+    lamp.stop_home();
+    lamp.restart_members();
+    assert_eq!(lamp.edition(), 2);
+}
+
+#[test]
+fn damaged_code_comes_from_another_member_or_else_from_the_home() {
+    for is_home_up in [false, true] {
+        let mut lamp = Lamp::new(forgetful());
+        lamp.cluster.run_for(3 * SECOND);
+        if !is_home_up {
+            lamp.stop_home();
+        }
+        let damaged = if is_home_up { lamp.members() } else { vec![1] };
+        damaged.iter().for_each(|node| lamp.garble_packs(*node));
+        let began = lamp.cluster.now();
+        assert_eq!(lamp.edition(), 1);
+        assert!(lamp.cluster.now() < began + 100 * MS);
+    }
+}
+
+#[test]
+fn members_that_come_back_with_empty_disks_one_by_one_have_the_code_once_they_are_ready() {
+    let mut lamp = Lamp::new(Capacities::default());
+    for node in lamp.members() {
+        lamp.cluster.crash(node, Crash::Kill);
+        lamp.cluster.host_mut(node).empty_folder();
+        lamp.cluster.hold(|it| matches!(it, PeerMessage::Code(it) if matches!(**it, CodeMessage::Parcel(_))));
+        lamp.cluster.start(node);
+        lamp.cluster.await_held();
+        lamp.cluster.run_for(SECOND);
+        assert!(!lamp.cluster.host(node).status().unwrap().ready);
+        lamp.cluster.let_go();
+        assert!(lamp.cluster.poll_until(20 * SECOND, Cluster::is_ready));
+    }
+    lamp.stop_home();
+    lamp.restart_members();
+    assert_eq!(lamp.edition(), 1);
+}
+
+#[test]
+fn a_shard_gives_its_code_to_a_node_before_it_moves_there() {
+    let mut lamp = Lamp::new(Capacities::default());
+    let (old, shard) = (lamp.members(), lamp.cluster.map().shard_of(&lamp.id).id);
+    // No member's list reaches a joiner, so it has only what it was given beforehand.
+    lamp.cluster.steer(move |it| match it {
+        PeerMessage::Code(it) if matches!(&**it, CodeMessage::Copies { copies, .. } if copies.shard == shard) => {
+            Fate::Drop
+        }
+        _ => Fate::Pass,
+    });
+    (13..=16).for_each(|node| lamp.cluster.add_node(node));
+    (13..=16)
+        .for_each(|node| _ = lamp.cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(node))))).unwrap());
+    lamp.cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::DrainAll(old.clone())))).unwrap();
+    assert!(
+        lamp.cluster.poll_until(120 * SECOND, |it| old.iter().all(|node| it
+            .map()
+            .nodes
+            .iter()
+            .all(|it| it.id != *node)))
+    );
+    old.iter().for_each(|node| lamp.cluster.crash(*node, Crash::Kill));
+    lamp.cluster.steer(|it| match it {
+        PeerMessage::Code(it) if matches!(**it, CodeMessage::Parcel(_)) => Fate::Drop,
+        PeerMessage::Feed(_) | PeerMessage::Fetched { .. } => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    assert_eq!(lamp.edition(), 1);
+}
+
+#[test]
+fn a_node_drops_the_code_that_no_shard_uses_and_keeps_the_rest() {
+    let mut cluster = world_of(Setup { snapshot_after_bytes: 16 << 10, capacities: forgetful(), ..Setup::new(4, 1) });
+    let [kept, churned] = ["kept", "churned"].map(|name| {
+        let id = cluster.id_on(1, name);
+        cluster.deploy(name, &source(1)).unwrap();
+        cluster.create(&id, Some(name), json!({}), &[]).unwrap();
+        id
+    });
+    let mut largest = 0;
+    for edition in 2..200 {
+        cluster.deploy("churned", &source(edition)).unwrap();
+        cluster.run_for(400 * MS);
+        largest = largest.max(cluster.host(2).status().unwrap().gauges.stored_code_bytes);
+    }
+    assert!((32 << 10..256 << 10).contains(&largest), "{largest} bytes, of 600,000 that were deployed");
+    cluster.run_for(8 * SECOND);
+    let asked = count(&mut cluster, |it| matches!(it, PeerMessage::Code(it) if matches!(**it, CodeMessage::Want(..))));
+    cluster.nodes().into_iter().for_each(|node| cluster.crash(node, Crash::PowerLoss));
+    cluster.nodes().into_iter().for_each(|node| cluster.start(node));
+    assert_eq!([kept, churned].map(|id| cluster.event(&id, "which", json!(null)).unwrap()), [1, 199]);
+    cluster.run_for(3 * SECOND);
+    assert_eq!(asked.get(), 0, "a sweep has dropped code that was in use");
+}
+
+fn count(cluster: &mut Cluster, counts: fn(&PeerMessage) -> bool) -> Rc<Cell<usize>> {
+    let total = Rc::new(Cell::new(0));
+    let counted = total.clone();
+    cluster.steer(move |message| {
+        counted.set(counted.get() + usize::from(counts(message)));
+        Fate::Pass
+    });
+    total
+}
+
+#[test]
+fn idle_scripts_have_no_replicas_and_cause_no_more_messages_than_one_would() {
+    let messages = [20, 200].map(|scripts| {
+        let mut cluster = world_of(Setup::new(4, 1));
+        for number in 0..scripts {
+            let (name, id) = (format!("lamp{number}"), cluster.id_on(1, &format!("lamp{number}-")));
+            cluster.deploy(&name, &source(number)).unwrap();
+            cluster.create(&id, Some(&name), json!({}), &[]).unwrap();
+        }
+        cluster.run_for(20 * SECOND);
+        assert_eq!(cluster.host(1).status().unwrap().gauges.replicas, 0);
+        let messages = count(&mut cluster, |it| !matches!(it, PeerMessage::Log(_)));
+        cluster.run_for(10 * SECOND);
+        messages.get()
+    });
+    assert!(messages[1] <= messages[0] * 11 / 10, "{messages:?}");
+}
+
+#[test]
+fn a_deploy_whose_news_is_lost_or_whose_home_or_user_fails_over_still_arrives() {
+    for mishap in 0..3 {
+        let mut lamp = Lamp::new(Capacities::default());
+        lamp.cluster.run_for(SECOND);
+        lamp.cluster.steer(|it| match it {
+            PeerMessage::Code(it) if matches!(**it, CodeMessage::Deploys(_)) => Fate::Drop,
+            _ => Fate::Pass,
+        });
+        lamp.cluster.deploy(&lamp.script, &source(2)).unwrap();
+        assert_eq!(lamp.edition(), 1);
+        let home = lamp.cluster.owner_of(&script_object_id(OPERATOR, &lamp.script)).unwrap();
+        [None, Some(home), Some(1)][mishap].into_iter().for_each(|node| lamp.cluster.crash(node, Crash::Kill));
+        lamp.cluster.stop_intercepting();
+        lamp.cluster.run_for(SECOND);
+        assert_eq!(lamp.edition(), 2, "mishap {mishap}");
+    }
+}
+
+#[test]
+fn events_keep_their_order_while_their_code_is_read() {
+    let mut cluster = world_of(Setup { capacities: forgetful(), ..Setup::new(4, 1) });
+    let trail =
+        source(1).replace("which =", "note = function(self, event) self.state.trail ..= event.args end, which =");
+    let ids = ["first", "second"].map(|name| {
+        let id = cluster.id_on(1, name);
+        cluster.deploy(name, &trail).unwrap();
+        cluster.create(&id, Some(name), json!({ "trail": "" }), &[]).unwrap();
+        id
+    });
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.host(1).status().unwrap().gauges.loaded_code_bytes, 0);
+    let notes = Vec::from_iter((0..10).map(|at| cluster.begin_event(&ids[at % 2], "note", json!(at.to_string()))));
+    notes.into_iter().for_each(|note| _ = cluster.wait(note).unwrap());
+    assert_eq!(ids.map(|id| cluster.field(&id, "trail")), ["02468", "13579"]);
+}
