@@ -686,3 +686,8 @@ Five tests of the grid changed with [favourites and resting acknowledgements](ma
 | `first_views_leave_as_their_subscriber_reads_them_and_a_slow_one_holds_up_no_other` | Changed one small field, so that each first view was 50 KB | Changes the large field too, since a small change no longer makes a large first view |
 | `a_map_that_is_full_of_them_spends_its_budget_and_no_more`, `keys_that_meet_their_chain_spend_the_budget_and_no_more` | Took the `type` of a map of colliding keys, which decoded it | Take its length, which still does. The bounds are the same. |
 | `every_runaway_gets_limit_and_leaves_the_engine_sound` | Had a loop over 30,000 short keys, whose sort now fits a stretch | Has keys with 60 bytes in common, which must be compared whole |
+## Since 0.3.0: the store of code
+
+| Test | It asked for | It asks for |
+|---|---|---|
+| `a_shard_that_has_outgrown_its_logged_reserve_gets_a_new_one_from_its_next_owner`, `a_creator_gets_only_its_share_of_the_followers_room_for_code` | That scripts padded with 50,000 times one letter fill a shard | The same, with random padding that takes about 50,000 bytes once compressed. A home now stores code compressed, and counts what it stores. |

@@ -247,7 +247,7 @@ impl Default for Capacities {
             unheard_requests: 200_000,
             unheard_bytes: 64 << 20,
             loaded_code_bytes: 256 << 20,
-            idle_code_life: 600 * crate::SECOND,
+            idle_code_life: 1_800 * crate::SECOND,
         }
     }
 }

@@ -4,7 +4,7 @@ use crate::world::{World, world_of};
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Admin, Op};
 use lanternfall_model::{MAP_OBJECT, MS, Name, NodeId, OPERATOR, SECOND, script_object_id};
-use lanternfall_sim::cluster::{Crash, Fate, node_info};
+use lanternfall_sim::cluster::{Crash, Fate};
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::{CodeMessage, PeerMessage};
 use serde_json::json;
@@ -200,9 +200,6 @@ fn a_shard_gives_its_code_to_a_node_before_it_moves_there() {
         }
         _ => Fate::Pass,
     });
-    (13..=16).for_each(|node| lamp.cluster.add_node(node));
-    (13..=16)
-        .for_each(|node| _ = lamp.cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(node))))).unwrap());
     lamp.cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::DrainAll(old.clone())))).unwrap();
     assert!(
         lamp.cluster.poll_until(120 * SECOND, |it| old.iter().all(|node| it
