@@ -1,5 +1,6 @@
 //! Stores in a backup. They come after a capture's other pages, in parts that a restore may send in any order.
 
+use crate::directory::TOKENS_ID;
 use crate::ledger::Ledger;
 use crate::table::PARTS;
 use lanternfall_model::backup::{Page, StorePart};
@@ -39,7 +40,11 @@ impl Bookmarks {
 
 /// Returns where the next page begins, if there is one.
 fn fill(page: &mut Page, ledger: &Ledger, from: &Bookmark) -> Option<Bookmark> {
-    let objects_in = |part| (0..).map(move |position| (part, position)).zip(ledger.stores.iter_part(part));
+    let objects_in = |part| {
+        (0..)
+            .map(move |position| (part, position))
+            .zip(ledger.stores.iter_part(part).filter(|(id, _)| **id != TOKENS_ID))
+    };
     for (object, (id, _)) in (from.object.0..PARTS).flat_map(objects_in).skip(from.object.1) {
         for (name, store) in ledger.named_stores(id).filter(|(name, _)| object != from.object || **name >= from.store) {
             let start = if (object, name) == (from.object, &from.store) { from.after.clone() } else { Name::default() };

@@ -11,12 +11,13 @@ pub const SMALL_OUTCOME_BYTES: usize = 1 << 10;
 
 impl KeyUse {
     pub fn memory(&self) -> usize {
-        self.bytes + ROW_BYTES * self.keys
+        // A damaged snapshot may have any numbers.
+        self.bytes.saturating_add(ROW_BYTES.saturating_mul(self.keys))
     }
 
     /// At most what these keys have taken from the reserve, which holds only small outcomes.
     pub fn small_memory(&self) -> usize {
-        self.memory().min((ROW_BYTES + SMALL_OUTCOME_BYTES) * self.keys)
+        self.memory().min((ROW_BYTES + SMALL_OUTCOME_BYTES).saturating_mul(self.keys))
     }
 }
 
