@@ -15,6 +15,7 @@ use crate::owner::schedule::queue::Work;
 use crate::replica::{Need, Waiter};
 use crate::versions::{is_deleted, is_live};
 use crate::{CopiedCode, CopyQuestion, CopySource, PeerMessage, ScriptCopy, previous};
+use lanternfall_log::Attendance;
 use lanternfall_model::{Allowance, Code, Error, MS, Map, Micros, Name, NodeId, QUORUM, SECOND, ShardId};
 use lanternfall_script::{CodeKey, Script};
 use std::collections::VecDeque;
@@ -63,8 +64,16 @@ struct Lookup {
     due: Option<Micros>,
     /// Each with its life, if it exists, and when it began to wait.
     objects: Vec<(Line, Option<u32>, Micros)>,
-    /// What members have said, by the script's object and the member.
-    copies: Vec<(Name, NodeId, CopySource, Option<ScriptCopy>)>,
+    words: Vec<Word>,
+}
+
+/// What a member has said of a script's object.
+struct Word {
+    id: Name,
+    member: NodeId,
+    source: CopySource,
+    copy: Option<ScriptCopy>,
+    attendance: Option<Attendance>,
 }
 
 #[derive(Default)]
@@ -167,17 +176,24 @@ impl Lookup {
     fn copy_of(&self, id: &Name, cx: &Context) -> Option<Option<&ScriptCopy>> {
         let shard = cx.link.routes.shard_of(id);
         let route = cx.link.routes.route(shard);
-        let said = self.copies.iter().filter(|(of, member, ..)| of == id && route.members.contains(member));
-        let current = Vec::from_iter(said.filter(|(.., it, _)| it.shard == shard && it.reign >= route.reign));
-        let (.., first, _) = current.first()?;
-        let is_enough = current.len() + QUORUM > first.voters
-            && current.iter().all(|(.., it, _)| it.membership == first.membership);
-        is_enough.then(|| current.into_iter().flat_map(|(.., copy)| copy).max_by_key(|copy| copy.version))
+        let said = self
+            .words
+            .iter()
+            .filter(|it| it.id == *id && route.members.contains(&it.member) && it.source.shard == shard);
+        // A process that has been replaced may have missed deploys, and any other witness knows that it was.
+        let is_replaced =
+            |own: &Attendance| said.clone().flat_map(|it| &it.attendance).any(|other| own.is_outdated_by(other));
+        let is_current = |it: &&Word| it.source.reign >= route.reign && !it.attendance.iter().any(is_replaced);
+        let current = Vec::from_iter(said.clone().filter(is_current));
+        let first = current.first()?.source;
+        let is_enough =
+            current.len() + QUORUM > first.voters && current.iter().all(|it| it.source.membership == first.membership);
+        is_enough.then(|| current.into_iter().flat_map(|it| &it.copy).max_by_key(|copy| copy.version))
     }
 
     fn members_with(&self, key: CodeKey) -> impl Iterator<Item = NodeId> {
-        let has_it = move |copy: &ScriptCopy| matches!(copy.code, CopiedCode::Key(its) if its == key);
-        self.copies.iter().filter(move |(.., copy)| copy.as_ref().is_some_and(has_it)).map(|(_, member, ..)| *member)
+        let has_it = move |word: &&Word| word.copy.as_ref().and_then(|copy| copy.code.key()) == Some(key);
+        self.words.iter().filter(has_it).map(|word| word.member)
     }
 }
 
@@ -219,8 +235,8 @@ impl Owner {
         let lookup = lookups.all.entry(number).or_insert_with(|| {
             let home = cx.link.routes.shard_of(&homes(creator, script).next().expect("every script has a home").0);
             lookups.windows.entry(home).or_default().queued.push_back(number);
-            let (creator, script, objects, copies) = (creator.clone(), script.clone(), Vec::new(), Vec::new());
-            Lookup { creator, script, home, since: now, stage: Stage::Queued, due: None, objects, copies }
+            let (creator, script, objects, words) = (creator.clone(), script.clone(), Vec::new(), Vec::new());
+            Lookup { creator, script, home, since: now, stage: Stage::Queued, due: None, objects, words }
         });
         lookup.objects.push((line, life, now));
         let home = lookup.home;
@@ -303,15 +319,22 @@ impl Owner {
         is_known.then_some(Found::Nothing)
     }
 
-    pub fn handle_copy(&mut self, from: NodeId, question: CopyQuestion, source: CopySource, copy: Option<ScriptCopy>) {
+    pub fn handle_copy(
+        &mut self,
+        from: NodeId,
+        question: CopyQuestion,
+        source: CopySource,
+        copy: Option<ScriptCopy>,
+        attendance: Option<Attendance>,
+    ) {
         let lookups = &mut self.code.lookups;
         let Some(&number) = lookups.numbers.get(&question.lookup) else { return };
         let lookup = lookups.all.get_mut(&number).expect("each number has its lookup");
         if (question.reign, question.since) == (self.books.reign, lookup.since)
             && matches!(lookup.stage, Stage::Asking { .. })
         {
-            lookup.copies.retain(|(id, member, ..)| (id, *member) != (&question.id, from));
-            lookup.copies.push((question.id, from, source, copy));
+            lookup.words.retain(|word| (&word.id, word.member) != (&question.id, from));
+            lookup.words.push(Word { id: question.id, member: from, source, copy, attendance });
             lookups.stir(number);
         }
     }
