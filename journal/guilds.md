@@ -28,7 +28,7 @@ Only the chosen options were built.
 
 The first version lacked the second, and failed 4 of 200 seeds. The docs allow it: other objects change at any time, and a handler that only reads on runs side by side with its rivals.
 
-Today the second and third apply to the *last* letter of any handler. The rule of reaches keeps them only between handlers with *one* letter. When that rule is built, make `lets_go` and `is_closing_view` in `steps.rs` require that of both runs.
+Today the second and third apply to the *last* letter of any handler. The rule of reaches keeps them only between handlers with *one* letter. [The product](building-reaches.md) has kept them for the last letter, so the check is as it was.
 
 ## Planted bugs
 

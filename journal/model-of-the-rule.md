@@ -1,5 +1,7 @@
 # A model of the handlers' rule
 
+This model of holds was deleted when [reaches](building-reaches.md) were built. Commit 654feb56 has it, in `crates/rule/src/hold`.
+
 ## The problem
 
 Claims were mended case by case, and the list of known issues went from 26 to 54. Each fix was argued in prose, and each argument left out a view, a clock, a timer or a gift.

@@ -1,6 +1,6 @@
 # The rule of reaches
 
-This rule is modelled in `crates/rule/src/reach`, and is not built. This page says enough to build it.
+This rule is modelled in `crates/rule/src/reach`. [The product](building-reaches.md) follows it for calls one deep, and that page says where it differs.
 
 ## The problem
 

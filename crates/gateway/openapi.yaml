@@ -764,7 +764,7 @@ paths:
       operationId: getTop
       summary: The objects or creators that have lately cost most, in handlers, messages and logging. A creator gets only its own.
       parameters:
-        - { name: by, in: query, schema: { enum: [object, creator], default: object } }
+        - { name: by, in: query, description: "`queue` ranks objects by `queued_ms`.", schema: { enum: [object, creator, queue], default: object } }
         - { name: seconds, in: query, description: How far back to look., schema: { type: integer, minimum: 1, maximum: 60, default: 60 } }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 20 } }
         - $ref: "#/components/parameters/creator"
@@ -1357,7 +1357,7 @@ components:
     TopRow:
       type: object
       description: Totals over the seconds asked for, estimated from a sample. Among creators, a request to another's object counts for the sender, apart from its script.
-      required: [creator, object, cpu_ms, script_ms, turns, messages, logged_bytes]
+      required: [creator, object, cpu_ms, script_ms, turns, messages, logged_bytes, queued_ms]
       properties:
         creator: { type: string }
         object: { type: [string, "null"] }
@@ -1366,6 +1366,7 @@ components:
         turns: { type: integer, description: "Requests, timers, watches, and handlers' later turns." }
         messages: { type: integer, description: "Sends, writes, calls, trades' messages, emits, and reads that ask another shard." }
         logged_bytes: { type: integer }
+        queued_ms: { type: integer, description: How long all requests together have waited for the object's other handlers. }
     Trace:
       type: object
       required: [node, unix_ms, creator, script, object, handler, avatar, sender, args, args_omitted, error, took_ms, script_ms, stack, waits, waits_omitted, inherited, skipped]

@@ -295,7 +295,10 @@ class AsyncClient:
             after = entries[-1]["number"]
 
     async def top(self, *, by: str = "object", creator: str | None = None, seconds: int = 60, limit: int = 20) -> Top:
-        """The objects, or with `by="creator"` the creators, that have lately cost most."""
+        """The objects, or with `by="creator"` the creators, that have lately cost most.
+
+        `by="queue"` ranks objects by how long requests have waited for their other handlers.
+        """
         return Top.from_json(await self._read("/v1/top", by=by, creator=creator, seconds=seconds, limit=limit))
 
     async def traces(

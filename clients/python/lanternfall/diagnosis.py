@@ -18,6 +18,7 @@ class TopRow(_Answer):
     turns: int
     messages: int
     logged_bytes: int
+    queued_ms: int
 
 
 @dataclass(frozen=True)

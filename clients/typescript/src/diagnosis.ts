@@ -4,7 +4,7 @@ import type { Failure } from "./errors.js";
 import type { Value } from "./values.js";
 
 export interface TopQuery {
-  by?: "object" | "creator";
+  by?: "object" | "creator" | "queue";
   creator?: string;
   seconds?: number;
   limit?: number;
@@ -19,6 +19,8 @@ export interface TopRow {
   turns: number;
   messages: number;
   logged_bytes: number;
+  /** How long all requests together have waited for the object's other handlers. */
+  queued_ms: number;
 }
 
 export interface Top {

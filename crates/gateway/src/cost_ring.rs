@@ -40,6 +40,7 @@ struct Sum {
     turns: f64,
     messages: f64,
     logged_bytes: f64,
+    queued_ms: f64,
 }
 
 impl CostRing {
@@ -59,8 +60,8 @@ impl CostRing {
         let recent = samples.filter(|(time, _)| now - *time < Duration::from_secs(query.seconds.into()));
         let is_wanted = |creator: &Name| query.creator.as_ref().is_none_or(|wanted| wanted == creator);
         let mut sums = Map::<(&Name, Option<&Name>), Sum>::default();
-        for (_, Sample { object, creator, payer, cost, weight }) in recent {
-            let (payer, object) = if query.by == By::Object { (creator, Some(object)) } else { (payer, None) };
+        for (_, Sample { object, creator, payer, cost, queued_ms, weight }) in recent {
+            let (payer, object) = if query.by != By::Creator { (creator, Some(object)) } else { (payer, None) };
             if is_wanted(creator) && cost.script_units > 0 {
                 sums.entry((creator, object)).or_default().script_ns += weight * cost.script_units as f64;
             }
@@ -70,6 +71,7 @@ impl CostRing {
                 sum.turns += weight * f64::from(cost.is_turn());
                 sum.messages += weight * cost.messages as f64;
                 sum.logged_bytes += weight * cost.logged_bytes as f64;
+                sum.queued_ms += weight * *queued_ms as f64;
             }
         }
         let rows = Vec::from_iter(sums.into_iter().map(|((creator, object), sum)| TopRow {
@@ -80,6 +82,7 @@ impl CostRing {
             turns: sum.turns.round() as u64,
             messages: sum.messages.round() as u64,
             logged_bytes: sum.logged_bytes.round() as u64,
+            queued_ms: sum.queued_ms.round() as u64,
         }));
         let mut ranking = Ranking { total_cpu_ms: rows.iter().fold(0.0, |total, row| total + row.cpu_ms), rows };
         ranking.keep_costliest(query);
@@ -104,6 +107,7 @@ impl Ranking {
                 sum.turns += more.turns;
                 sum.messages += more.messages;
                 sum.logged_bytes += more.logged_bytes;
+                sum.queued_ms += more.queued_ms;
             }
             is_same
         });
@@ -111,7 +115,8 @@ impl Ranking {
     }
 
     fn keep_costliest(&mut self, query: &TopQuery) {
-        self.rows.sort_unstable_by(|one, other| other.cpu_ms.total_cmp(&one.cpu_ms));
+        let weight = |row: &TopRow| (if query.by == By::Queue { row.queued_ms as f64 } else { 0.0 }, row.cpu_ms);
+        self.rows.sort_unstable_by(|one, other| weight(other).partial_cmp(&weight(one)).expect("both are finite"));
         self.rows.truncate(query.limit as usize + SPARE_ROWS);
     }
 }
@@ -123,7 +128,14 @@ mod tests {
 
     fn sample(creator: &str, payer: &str) -> Sample {
         let cost = Cost { units: 2_000_000, script_units: 1_000_000, messages: 3, ..Cost::default() };
-        Sample { object: "r:door".into(), creator: creator.into(), payer: payer.into(), cost, weight: 2.0 }
+        Sample {
+            object: "r:door".into(),
+            creator: creator.into(),
+            payer: payer.into(),
+            cost,
+            queued_ms: 0,
+            weight: 2.0,
+        }
     }
 
     #[test]
@@ -136,6 +148,20 @@ mod tests {
         };
         assert_eq!([rows(By::Creator, "host"), rows(By::Creator, "guest")], [[(2.0, 0)], [(0.0, 6)]]);
         assert_eq!([rows(By::Object, "host"), rows(By::Object, "guest")], [vec![(2.0, 6)], vec![]]);
+    }
+
+    #[test]
+    fn an_object_that_costs_little_comes_first_by_its_queue() {
+        let (ring, now) = (CostRing::default(), Instant::now());
+        ring.push(sample("wren", "wren"), now);
+        ring.push(
+            Sample { object: "r:hall".into(), cost: Cost::default(), queued_ms: 700, ..sample("wren", "wren") },
+            now,
+        );
+        let queues = |by| {
+            Vec::from_iter(ring.rank(&TopQuery { by, ..TopQuery::default() }, now).rows.iter().map(|it| it.queued_ms))
+        };
+        assert_eq!([queues(By::Object), queues(By::Queue)], [[0, 1_400], [1_400, 0]]);
     }
 
     #[test]

@@ -16,6 +16,8 @@ const DEFAULT_LIMIT: u32 = 20;
 pub enum By {
     Creator,
     Object,
+    /// Objects, by how long requests have waited in their queues.
+    Queue,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,6 +49,9 @@ pub struct TopRow {
     pub turns: u64,
     pub messages: u64,
     pub logged_bytes: u64,
+    /// How long all requests together have waited for the object's other handlers.
+    #[serde(default)]
+    pub queued_ms: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -132,7 +137,7 @@ pub struct TimedWait {
     pub kind: WaitKind,
     /// An object, or a lock's name.
     pub target: Option<Name>,
-    /// The handler that was called there.
+    /// The handler that was called there, or the rival that was in the way.
     pub handler: Option<Name>,
     /// How many more objects the same read or trade has named.
     pub other_targets: u32,

@@ -1,12 +1,6 @@
-//! Models of how an object's handlers take turns. Nothing in the product depends on them. **Change a rule here first.**
+//! A model of how an object's handlers take turns. Nothing in the product depends on it. **Change the rule here first.**
 //!
-//! | Model | Rule |
-//! |---|---|
-//! | [`hold`] | The one that the product follows |
-//! | [`reach`] | The one that is to replace it, under which more handlers overlap |
-//!
-//! Each tries every interleaving of tiny programs. They share only the search and the sweep of seeds, so `hold` can be
-//! deleted with its folder and `tests/hold.rs` once the product no longer follows it.
+//! [`reach`] tries every interleaving of tiny programs. It also follows calls two and three deep, which hold in the product.
 //!
 //! ```text
 //! cargo test -p lanternfall-rule                                    # the cases, and some seeds
@@ -14,7 +8,6 @@
 //! ```
 
 mod explore;
-pub mod hold;
 pub mod reach;
 mod sweep;
 

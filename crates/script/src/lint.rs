@@ -4,9 +4,11 @@ use crate::bytecode::{Chunk, scan};
 use crate::compile::{self, Unit};
 use crate::heap::Heap;
 use crate::library::Library;
-use crate::luau::{Kind, Stack};
+use crate::luau::{Kind, Ref, Stack};
 use crate::meter::Mode;
-use crate::{gaps, library, module, plain, spelling};
+use crate::plain::Leaf;
+use crate::reach::{self, Callees};
+use crate::{gaps, library, module, spelling};
 use lanternfall_model::{Code, Error, Name, source};
 use serde::Serialize;
 
@@ -65,17 +67,26 @@ pub fn needs_a_script(name: &str, source: &str) -> bool {
 
 /// The writes and calls at which a handler goes one at a time, each with the reason and a remedy, and the reads whose
 /// meaning has changed since version 0.2.0. In order of line.
-pub fn notes(source: &str) -> Vec<Finding> {
-    let mut heap = Heap::new(None);
-    let Ok(script) = compile::compile_in(&mut heap, compile::Purpose::Restore, "script", source) else {
-        return Vec::new();
-    };
-    let Ok(loaded) = module::load(&mut heap, &script, Library::Current, Mode::Reload) else { return Vec::new() };
-    let mut findings = plain::advice(&heap, &loaded.handlers, &script.handlers);
+/// `others` are the handlers of the scripts that this one may call.
+pub fn notes(source: &str, others: &Callees) -> Vec<Finding> {
+    let serial_waits = |heap: &Heap, handlers: &Ref, names: &[Name]| reach::serial_waits(heap, handlers, names, others);
+    let Some(mut findings) = with_handlers(source, serial_waits) else { return Vec::new() };
     findings.extend(gaps::misled_looks(source));
     findings.sort();
     findings.dedup();
     findings
+}
+
+/// A script's handlers, for the `notes` of others.
+pub fn callees(source: &str) -> Vec<(Name, Option<Leaf>)> {
+    with_handlers(source, reach::callees).unwrap_or_default()
+}
+
+fn with_handlers<T>(source: &str, search: impl FnOnce(&Heap, &Ref, &[Name]) -> T) -> Option<T> {
+    let mut heap = Heap::new(None);
+    let script = compile::compile_in(&mut heap, compile::Purpose::Restore, "script", source).ok()?;
+    let loaded = module::load(&mut heap, &script, Library::Current, Mode::Reload).ok()?;
+    Some(search(&heap, &loaded.handlers, &script.handlers))
 }
 
 fn unknown_globals(stack: Stack, unit: &Unit) -> Vec<Finding> {

@@ -53,6 +53,8 @@ pub struct Sample {
     /// Who pays for the rest. It is another creator if the request was that one's.
     pub payer: Name,
     pub cost: Cost,
+    /// A sample of a wait in the object's queue has this, and no cost.
+    pub queued_ms: u64,
     /// How many such pieces it stands for.
     pub weight: f64,
 }

@@ -15,6 +15,11 @@ pub enum FastPath {
     PassingWrite,
     DeclaredLetter,
     Sharing,
+    Reach,
+    TurnInRank,
+    Survey,
+    PassingReader,
+    PassedReach,
     Knock,
     EarlyAnswer,
     OutdatedDraft,
@@ -49,6 +54,11 @@ const NAMES: [&str; FastPath::PlainTurn as usize + 1] = [
     "writes that passed",
     "declared letters",
     "sharers",
+    "reaches",
+    "turns that waited in rank",
+    "surveys",
+    "readers that passed",
+    "turns that passed a reach",
     "knocks",
     "early answers",
     "drafts run again",
@@ -71,8 +81,14 @@ const NAMES: [&str; FastPath::PlainTurn as usize + 1] = [
 ];
 
 /// How often each path was taken.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct FastPaths([u64; NAMES.len()]);
+
+impl Default for FastPaths {
+    fn default() -> FastPaths {
+        FastPaths([0; NAMES.len()])
+    }
+}
 
 impl FastPaths {
     #[inline]

@@ -17,6 +17,12 @@ pub fn runs_refused_handlers(format: Format) -> bool {
     format <= PREVIOUS
 }
 
+/// Format 8 has no reaches and no brief letters, so a handler that waits more than once holds its object.
+#[inline]
+pub fn lacks_reaches(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
 /// An emitter of 0.3.0 forgets each topic that has not been asked for lately.
 pub fn renews_every_topic(format: Format) -> bool {
     format <= PREVIOUS

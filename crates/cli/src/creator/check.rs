@@ -27,9 +27,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     ensure!(!files.is_empty(), "there are no scripts here");
     let mut problems = 0;
     let (scripts, _) = Program::among(&files, None)?;
-    for program in scripts {
+    let callees = Vec::from_iter(scripts.iter().map(Program::callees));
+    for (number, program) in scripts.iter().enumerate() {
         let (file, found) = (program.path().to_string_lossy(), program.problems());
-        let notes = program.notes();
+        let notes = program.notes(&[callees[..number].concat(), callees[number + 1..].concat()].concat());
         problems += found.len();
         if args.json {
             let shown = |it: &Problem| json!({ "file": it.file.path.to_string_lossy(), "line": it.line, "message": it.message });

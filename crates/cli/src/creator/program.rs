@@ -3,8 +3,8 @@
 use super::source::{Source, script_name};
 use super::with_room_to_compile;
 use lanternfall_model::source::Bundler;
-use lanternfall_model::{Code, Error, check_name};
-use lanternfall_script::Finding;
+use lanternfall_model::{Code, Error, Name, check_name};
+use lanternfall_script::{Callees, Finding, Leaf};
 use std::path::{Path, PathBuf};
 
 #[derive(Clone, PartialEq)]
@@ -58,9 +58,13 @@ impl Program {
         }
     }
 
-    /// Where handlers will run one at a time.
-    pub fn notes(&self) -> Vec<Problem<'_>> {
-        self.bundle.as_ref().map_or(Vec::new(), |bundle| self.found_by(|| lanternfall_script::notes(bundle)))
+    /// Where handlers will run one at a time. `others` are the `callees` of the other scripts.
+    pub fn notes(&self, others: &Callees) -> Vec<Problem<'_>> {
+        self.bundle.as_ref().map_or(Vec::new(), |bundle| self.found_by(|| lanternfall_script::notes(bundle, others)))
+    }
+
+    pub fn callees(&self) -> Vec<(Name, Option<Leaf>)> {
+        self.bundle.as_ref().map_or(Vec::new(), |bundle| with_room_to_compile(|| lanternfall_script::callees(bundle)))
     }
 
     fn found_by(&self, search: impl FnOnce() -> Vec<Finding> + Send) -> Vec<Problem<'_>> {

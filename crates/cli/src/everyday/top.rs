@@ -11,6 +11,8 @@ use lanternfall_model::limits::LIST_PAGE;
 enum Ranked {
     Object,
     Creator,
+    /// Objects, by how many requests wait for their other handlers
+    Queue,
 }
 
 #[derive(clap::Args)]
@@ -34,6 +36,7 @@ pub async fn run(Args { by, creator, seconds, limit }: Args, common: &Common) ->
     let by = match by {
         Ranked::Object => By::Object,
         Ranked::Creator => By::Creator,
+        Ranked::Queue => By::Queue,
     };
     let (http, query) = (common.http()?, TopQuery { by, creator: creator.map(Into::into), seconds, limit });
     let top = http
@@ -46,31 +49,33 @@ pub async fn run(Args { by, creator, seconds, limit }: Args, common: &Common) ->
     } else if top.rows.is_empty() {
         say(format_args!("nothing has run in the last {seconds} s"));
     } else {
-        let heading = ["OBJECT", "CREATOR", "CORES", "SHARE", "IN LUAU", "TURNS/S", "MESSAGES/S", "LOGGED KB/S"];
+        let heading =
+            ["OBJECT", "CREATOR", "CORES", "SHARE", "IN LUAU", "TURNS/S", "MESSAGES/S", "LOGGED KB/S", "QUEUED"];
         let rows = top.rows.iter().map(|row| cells(row, &top));
         match by {
-            By::Object => say_table(heading, rows),
+            By::Object | By::Queue => say_table(heading, rows),
             By::Creator => say_table(without_first(heading), rows.map(without_first)),
         }
     }
     Ok(check_complete(top.unreachable)?)
 }
 
-fn without_first<T>([_, rest @ ..]: [T; 8]) -> [T; 7] {
+fn without_first<T>([_, rest @ ..]: [T; 9]) -> [T; 8] {
     rest
 }
 
-fn cells(row: &TopRow, top: &Top) -> [String; 8] {
+fn cells(row: &TopRow, top: &Top) -> [String; 9] {
     let seconds = f64::from(top.seconds);
     let rate = |count: f64| format!("{:.*}", if count < 100.0 * seconds { 2 } else { 0 }, count / seconds);
     [
         row.object.as_deref().unwrap_or_default().into(),
         row.creator.to_string(),
         format!("{:.4}", row.cpu_ms / 1e3 / seconds),
-        format!("{:.1}%", 100.0 * row.cpu_ms / top.total_cpu_ms),
-        format!("{:.0}%", 100.0 * row.script_ms / row.cpu_ms),
+        format!("{:.1}%", 100.0 * row.cpu_ms / top.total_cpu_ms.max(f64::MIN_POSITIVE)),
+        format!("{:.0}%", 100.0 * row.script_ms / row.cpu_ms.max(f64::MIN_POSITIVE)),
         rate(row.turns as f64),
         rate(row.messages as f64),
         rate(row.logged_bytes as f64 / 1e3),
+        rate(row.queued_ms as f64 / 1e3),
     ]
 }

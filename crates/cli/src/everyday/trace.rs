@@ -4,7 +4,7 @@ use super::Common;
 use super::gathered::{check_complete, check_names};
 use super::http::query_of;
 use crate::terminal::{escaped, say, say_json, time};
-use lanternfall_model::diagnosis::{Omission, TRACES_PER_ANSWER, TimedWait, Trace, TraceQuery, Traces};
+use lanternfall_model::diagnosis::{Omission, TRACES_PER_ANSWER, TimedWait, Trace, TraceQuery, Traces, WaitKind};
 use serde_json::json;
 
 #[derive(clap::Args)]
@@ -85,6 +85,10 @@ fn describe(trace: &Trace) -> String {
 }
 
 fn describe_wait(TimedWait { kind, target, handler, other_targets, start_ms, took_ms }: &TimedWait) -> String {
+    if *kind == WaitKind::Rivals {
+        let behind = handler.as_ref().map(|rival| format!(", behind `{rival}`")).unwrap_or_default();
+        return format!("{took_ms:.1} ms from {start_ms:.1}: rivals in the object's queue{behind}");
+    }
     let (kind, others) = (json!(kind), (*other_targets > 0).then(|| format!("and {other_targets} more")));
     let words = [kind.as_str(), target.as_deref(), handler.as_deref(), others.as_deref()];
     format!("{took_ms:.1} ms from {start_ms:.1}: {}", Vec::from_iter(words.into_iter().flatten()).join(" "))

@@ -1,4 +1,4 @@
-//! Tells a creator, before any handler has run, which ones will go one at a time and how to free them.
+//! Foresees for `reach::advice` whether a handler can let go at each write or call, and whether two runs would then clash.
 //!
 //! A *rehearsal* reads a handler from its start to each write or call, and passes over whatever it cannot follow. From
 //! there the real walk goes on, as if the handler were waiting. Names that only a run would show are taken to differ from
@@ -6,13 +6,12 @@
 
 use super::builtins::Builtin;
 use super::walk::{Body, Held, Path, Uses, Walk};
-use super::{Access, Ahead, Reach, leaves};
-use crate::Finding;
+use super::{Access, Ahead, Reach};
 use crate::bytecode::op::{self, Instruction};
 use crate::heap::Heap;
-use crate::luau::{Known, Prototype, Ref, Table, Upvalue, Val};
+use crate::luau::{Known, Prototype, Table, Upvalue, Val};
 use crate::run::Run;
-use lanternfall_model::{Map, Name, Set};
+use lanternfall_model::{Map, Name};
 
 const DEPTH_MAX: usize = 8;
 /// How many instructions are read for one handler.
@@ -75,33 +74,32 @@ struct Rehearsal<'a> {
     heap: &'a Heap,
     /// Its uses are those of the handler so far.
     walk: Walk<'a>,
-    handler: &'a Name,
-    /// The script's handlers that may write, call or trade.
-    non_leaves: &'a Set<Name>,
     /// Outermost first. None stands for a caller that cannot be followed, such as `world.all`.
     frames: Vec<Option<Frame<'a>>>,
     steps: usize,
-    findings: Vec<Finding>,
+    verdicts: Vec<((Option<Name>, u32), Verdict)>,
 }
 
-/// One finding for each write or call at which a handler keeps the next run of itself waiting.
-pub fn advice(heap: &Heap, handlers: &Ref, names: &[Name]) -> Vec<Finding> {
-    let (stack, mut findings) = (heap.vm.main(), Vec::new());
-    let (leaves, _) = leaves(heap, handlers, names);
-    let non_leaves = &names.iter().filter(|name| !leaves.contains_key(*name)).cloned().collect();
-    let mut run = Run::default();
-    run.handlers = handlers.alias();
-    // Nothing runs beside a start in any case.
-    for handler in names.iter().filter(|name| !matches!(name.as_str(), "_init" | "_upgrade")) {
-        let function = stack.kept(handlers).table().map(|all| all.field(stack.new_text(handler.as_bytes())));
-        let walk = Walk::guessing(heap, &run, SOME_NAME);
-        let mut rehearsal = Rehearsal { heap, walk, handler, non_leaves, frames: Vec::new(), steps: 0, findings };
-        if let Some(function) = function.and_then(Function::of) {
-            rehearsal.read(&function, &[Held::Known(stack.known(Known::SelfProxy))]);
-        }
-        findings = rehearsal.findings;
+/// What the rule for one letter makes of a write or call.
+#[derive(PartialEq)]
+pub enum Verdict {
+    Free,
+    /// Two runs cannot both wait here, for this reason and with this remedy.
+    Clashes(String),
+    /// The rule does not cover it.
+    NotPlain,
+}
+
+/// The module and line of each of a handler's writes and calls, with the verdict.
+pub fn advice<'a>(heap: &'a Heap, run: &'a Run, handler: Val<'a>) -> Vec<((Option<Name>, u32), Verdict)> {
+    let walk = Walk::guessing(heap, run, SOME_NAME);
+    let mut rehearsal = Rehearsal { heap, walk, frames: Vec::new(), steps: 0, verdicts: Vec::new() };
+    if let Some(function) = Function::of(handler) {
+        rehearsal.read(&function, &[Held::Known(heap.vm.main().known(Known::SelfProxy))]);
     }
-    findings
+    // A line may have several.
+    rehearsal.verdicts.sort_by_key(|(_, verdict)| *verdict != Verdict::NotPlain);
+    rehearsal.verdicts
 }
 
 impl<'a> Rehearsal<'a> {
@@ -191,8 +189,7 @@ impl<'a> Rehearsal<'a> {
         };
         match (function, builtin) {
             (Some(function), _) => self.read(&function, arguments),
-            (_, Some(Builtin::Write)) => self.judge(None),
-            (_, Some(Builtin::Call)) => self.judge(arguments.get(1).and_then(|name| name.name())),
+            (_, Some(Builtin::Write | Builtin::Call)) => self.judge(),
             _ => {}
         }
         match builtin {
@@ -204,18 +201,14 @@ impl<'a> Rehearsal<'a> {
         Held::Data
     }
 
-    /// At a write, or at a call to a handler of this name.
-    fn judge(&mut self, callee: Option<Name>) {
+    /// At a write or a call.
+    fn judge(&mut self) {
         let Some(Some(Frame { function, position, .. })) = self.frames.last() else { return };
-        let non_leaf = callee.filter(|callee| self.non_leaves.contains(callee));
-        let reason = self.obstacle().or(non_leaf.map(|callee| {
-            format!("this script's `{callee}` may write, call or trade; have it use world.send for that")
-        }));
-        if let Some(reason) = reason {
-            let (module, line) = function.prototype.place(*position);
-            let message = format!("`{}` goes one at a time, and waits here, because {reason}", self.handler);
-            self.findings.push(Finding { module, line, message });
-        }
+        let verdict = match self.plain_ahead() {
+            Some((walk, ahead)) => self.clash(walk, ahead).map_or(Verdict::Free, Verdict::Clashes),
+            None => Verdict::NotPlain,
+        };
+        self.verdicts.push((function.prototype.place(*position), verdict));
     }
 
     /// Whether the next run can get to this wait without telling that this one has yet to end.
@@ -248,40 +241,29 @@ impl<'a> Rehearsal<'a> {
         has_looked.then(|| format!("it takes a view or the time before the wait, and {rest}"))
     }
 
-    /// Why two runs of the handler cannot both wait at the innermost call, and the remedy.
-    fn obstacle(&self) -> Option<String> {
+    /// What the handler would keep at the innermost call, if it could let go there.
+    fn plain_ahead(&self) -> Option<(Walk<'a>, Vec<(Reach, Access)>)> {
         let mut walk = Walk::guessing(self.heap, self.walk.run, SOME_NAME);
         for frame in self.frames.iter().rev() {
-            let Some(Frame { function, position, path }) = frame else {
-                return Some("this is inside world.all or a function that is passed around; use world.send".into());
-            };
+            let Frame { function, position, path } = frame.as_ref()?;
             let mut path = path.clone();
             path.take_results(function.prototype.code()[*position], Held::Data);
-            if walk.follow(function, position + 1, path).is_none() {
-                let (module, line) = walk.place.map(|(prototype, position)| prototype.place(position))?;
-                let place = module.map_or(format!("line {line}"), |module| format!("line {line} of {module}"));
-                return Some(format!(
-                    "{place} is not plain code; follow the wait with no loop, no other write, call, trade or sleep, and \
-                     only named fields and keys, or use world.send"
-                ));
-            }
+            walk.follow(function, position + 1, path)?;
         }
         let has_used_state =
             self.walk.uses.iter().any(|(part, _)| matches!(part, Reach::Field(_) | Reach::Key(..) | Reach::Store(_)));
-        let ahead = match walk.found() {
-            ahead if walk.sleeps && (ahead.is_none() || has_used_state) => {
-                return Some("it uses its own object, and may sleep after the wait; use world.send".into());
-            }
-            None => return Some("it then both reads others and uses its own object; read before the wait".into()),
-            Some(Ahead::Uses(ahead)) if !ahead.is_empty() => ahead,
-            Some(_) => return None,
+        let ahead = match walk.found().filter(|_| !(walk.sleeps && has_used_state))? {
+            Ahead::Uses(ahead) => ahead,
+            Ahead::ReadsOfOthers | Ahead::ReadsOrSleep => Vec::new(),
         };
         let is_effect =
             |(part, access): &(Reach, Option<Access>)| *access > Some(Access::Reads) && !matches!(part, Reach::Key(..));
-        if self.walk.uses.iter().any(is_effect) {
-            return Some("it has an effect before the wait and uses its object after it; do both on one side".into());
-        }
-        if self.may_follow_itself(&ahead) {
+        (ahead.is_empty() || !self.walk.uses.iter().any(is_effect)).then_some((walk, ahead))
+    }
+
+    /// Why two runs cannot both keep this, and the remedy.
+    fn clash(&self, mut walk: Walk<'a>, ahead: Vec<(Reach, Access)>) -> Option<String> {
+        if ahead.is_empty() || self.may_follow_itself(&ahead) {
             return None;
         }
         let after_look = self.obstacle_after_look(&ahead);

@@ -11,15 +11,29 @@ pub enum Builtin {
     Now,
     /// It changes the table that is its first argument.
     Edit,
+    /// The same, and it runs a function that it is given.
+    Sort,
+    /// `pairs` or `ipairs`.
+    Pairs,
+    /// Loops call it with their three values.
+    Iterate,
     Pcall,
     /// It runs functions that it is given, and those may wait.
     Indirect,
+    All,
     Read,
+    /// It reads only items.
+    Count,
     ReadAll,
     Write,
     Call,
     Trade,
     Sleep,
+    Lock,
+    Mint,
+    Offer,
+    /// It may wait for other handlers of its object, or changes a part that no reach has.
+    Lifecycle,
     Send,
     Emit,
     Spawn,
@@ -34,7 +48,7 @@ pub enum Builtin {
 }
 
 /// Each with its library and its names there. No name stands for the whole library.
-const KNOWN: [(Builtin, &str, &str); 29] = [
+const KNOWN: [(Builtin, &str, &str); 37] = [
     (Builtin::Pure, "", "assert error next print rawequal select tonumber tostring type typeof unpack"),
     (Builtin::Pure, "bit32", ""),
     (Builtin::Pure, "math", ""),
@@ -43,16 +57,24 @@ const KNOWN: [(Builtin, &str, &str); 29] = [
     (Builtin::Pure, "vector", ""),
     (Builtin::Pure, "table", "clone concat create find getn isfrozen maxn pack unpack"),
     (Builtin::Now, "world", "near now"),
-    (Builtin::Edit, "table", "clear insert remove sort"),
+    (Builtin::Edit, "table", "clear insert remove"),
+    (Builtin::Sort, "table", "sort"),
+    (Builtin::Pairs, "", "ipairs pairs"),
+    (Builtin::Iterate, "", crate::order::ITERATE),
     (Builtin::Pcall, "", "pcall"),
     (Builtin::Indirect, "", "xpcall"),
-    (Builtin::Indirect, "world", "all"),
-    (Builtin::Read, "world", "read count items item"),
+    (Builtin::All, "world", "all"),
+    (Builtin::Read, "world", "read"),
+    (Builtin::Count, "world", "count items item"),
     (Builtin::ReadAll, "world", "read_all"),
     (Builtin::Write, "world", "write"),
     (Builtin::Call, "world", "call"),
     (Builtin::Trade, "world", "trade"),
     (Builtin::Sleep, "world", "sleep"),
+    (Builtin::Lock, "world", "lock"),
+    (Builtin::Mint, "world", "mint"),
+    (Builtin::Offer, "world", "offer"),
+    (Builtin::Lifecycle, "world", "burn destroy sense"),
     (Builtin::Send, "world", "send"),
     (Builtin::Emit, "world", "emit"),
     (Builtin::Spawn, "world", "spawn"),

@@ -57,7 +57,7 @@ impl<'a> Walk<'a> {
         match (builtin, arguments) {
             (Builtin::Pure, _) => {}
             (Builtin::Now, _) => self.takes_time = true,
-            (Builtin::Edit, [table, ..]) => self.edit(path, *table)?,
+            (Builtin::Edit | Builtin::Sort, [table, ..]) => self.edit(path, *table)?,
             // A reply is a timer.
             (Builtin::Send, [_, _, _, _, ..]) => {
                 self.note(Reach::Sends, Access::Counts);
@@ -72,7 +72,7 @@ impl<'a> Walk<'a> {
             }
             (Builtin::SetTimer | Builtin::Cancel, _) => self.note(Reach::Timers, Access::Changes),
             (Builtin::Watch, [id, ..]) => self.note(id.name().map_or(Reach::Watches, Reach::Watch), Access::Changes),
-            (Builtin::Read, [id, ..]) => self.read(*id)?,
+            (Builtin::Read | Builtin::Count, [id, ..]) => self.read(*id)?,
             (Builtin::ReadAll, [Held::Known(ids), ..]) if !self.may_have_edited(*ids) => {
                 let ids = ids.table().filter(|ids| ids.fields().next().is_none())?;
                 self.spend(ids.places())?;

@@ -18,6 +18,8 @@ use lanternfall_model::{Map, Name, Set};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Leaf {
+    /// It takes one turn, and uses no other object: it has no read, sleep, lock or spawn.
+    Brief,
     AwaitsNoLetter,
     /// It reads, and another handler of its script may write or call. A read waits for its object's letters to the same
     /// target, so a call to this leaf can close a circle.
@@ -66,6 +68,8 @@ struct Reached<'a> {
     seen: Set<usize>,
     unsearched: Vec<Function<'a>>,
     has_read: bool,
+    /// It may sleep, wait for a lock or spawn.
+    may_linger: bool,
     names_caller: bool,
     computes_key: bool,
 }
@@ -80,7 +84,11 @@ pub fn leaves(heap: &Heap, handlers: &Ref, names: &[Name]) -> (Map<Name, Leaf>, 
     let handler = |name: &Name| Some(handlers.table()?.field(stack.new_text(name.as_bytes())));
     let reached = Vec::from_iter(names.iter().filter_map(|name| Some((name, search.reach(handler(name)?)?))));
     let has_letters = reached.len() < names.len();
-    let kind = |it: Reached| if it.has_read && has_letters { Leaf::MayAwaitLetters } else { Leaf::AwaitsNoLetter };
+    let kind = |it: Reached| match it {
+        Reached { has_read: true, .. } if has_letters => Leaf::MayAwaitLetters,
+        Reached { has_read: false, may_linger: false, .. } => Leaf::Brief,
+        _ => Leaf::AwaitsNoLetter,
+    };
     let leaves = reached.into_iter().filter(|(_, it)| !(it.has_read && it.names_caller));
     (leaves.map(|(name, it)| (name.clone(), kind(it))).collect(), STEP_COST * search.steps)
 }
@@ -246,9 +254,12 @@ impl<'a> Search<'a> {
                     globals: closure.globals(),
                     upvalues: closure.upvalues().map(Origin::Value).collect(),
                 }),
-                (_, Some(Builtin::Write | Builtin::Call | Builtin::Trade | Builtin::Indirect)) => return None,
+                (_, Some(Builtin::Write | Builtin::Call | Builtin::Trade | Builtin::All | Builtin::Indirect)) => {
+                    return None;
+                }
+                (_, Some(Builtin::Sleep | Builtin::Lock | Builtin::Spawn)) => reached.may_linger = true,
                 (_, Some(Builtin::Pcall)) => self.call(&origins[1..], reached)?,
-                (_, Some(Builtin::Read | Builtin::ReadAll)) => reached.has_read = true,
+                (_, Some(Builtin::Read | Builtin::Count | Builtin::ReadAll)) => reached.has_read = true,
                 _ => (function.kind() == Kind::Function).then_some(())?,
             }
         }

@@ -5,8 +5,8 @@
 //! that it can follow in the same way. Such code is *plain*. Anything else gives no proof, and the handler then has its
 //! object to itself, so a gap in the list costs only waiting. The host checks the parts that the handler then uses.
 //!
-//! `leaves` lists the handlers that are safe to call without holding: they cannot call back. `advice` tells a
-//! creator what both will find.
+//! `leaves` lists the handlers that are safe to call without holding: they cannot call back. `advice` foresees what the
+//! walk will find. A handler that waits more often is left to `reach`.
 
 mod advice;
 mod builtins;
@@ -14,8 +14,8 @@ mod calls;
 mod leaves;
 mod walk;
 
-pub use advice::advice;
-pub use builtins::{Builtins, look_up};
+pub use advice::{Verdict, advice};
+pub use builtins::{Builtin, Builtins, look_up, store_methods};
 pub use leaves::{Leaf, leaves};
 
 use crate::heap::Heap;
@@ -51,8 +51,14 @@ pub enum Reach {
     Sends,
     Emits,
     Spawns,
-    /// It is listed only beside a real part, in which the time could be recorded.
+    /// Plain code lists it only beside a real part, in which the time could be recorded.
     Clock,
+    /// Only `reach` lists the rest.
+    Items,
+    /// The offers that stand at the object.
+    Offers,
+    Other(Name),
+    Others,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -2,7 +2,7 @@
 
 use crate::rig::*;
 use fastrand::Rng;
-use lanternfall_script::{Access, Ahead, Call, Looks, Query, Reach, TurnEnd, compile, notes};
+use lanternfall_script::{Access, Ahead, Call, Looks, Query, Reach, TurnEnd, compile};
 use serde_json::json;
 
 const TOP: &str = "
@@ -432,51 +432,5 @@ fn a_leaf_can_reach_no_write_call_or_trade() {
         );
         let mut rig = Rig::module(&source, json!({}));
         assert_eq!(rig.engine.leaf(&rig.script, &"bo".into(), &"go".into()).0.is_some(), is_leaf, "{body}");
-    }
-}
-
-#[test]
-fn a_note_says_why_a_handler_goes_one_at_a_time() {
-    let first_line = TOP.lines().count() as u32 + 2;
-    let second_is_not_plain = &*format!("line {} is not plain", first_line + 1);
-    let cases = [
-        ("self.state.n += 1; return CALL", None),
-        ("for _, n in self.state.list do bump(self, n) end CALL; return world.read(event.args.id)", None),
-        ("local price = self.state.m; CALL; bump(self, price); emit('sold')", None),
-        ("assert(not claims:get(event.avatar)); CALL; claims:set(event.avatar, true)", None),
-        ("if event.args then self.state.m = 1 return end CALL; self.state.n += 1", None),
-        ("local ok = pcall(function() return CALL end); if ok then self.state.n += 1 end", None),
-        ("CALL\nfor i = 1, 2 do emit('a') end", Some(second_is_not_plain)),
-        ("while not pcall(function() CALL end) do world.sleep(50) end", None),
-        ("bump(self, 1); while not pcall(function() CALL end) do world.sleep(50) end", Some("may sleep after")),
-        ("CALL\nworld.sleep(1)", Some(second_is_not_plain)),
-        ("local function ask() return CALL end\nask() ask()", Some(second_is_not_plain)),
-        ("assert(self.state.n < 9); CALL; self.state.n += 1", Some("each run uses and changes self.state.n")),
-        ("pcall(function() CALL end); table.insert(self.state.list, 1)", None),
-        ("local n = #self.state.list; pcall(function() CALL end); self.state.list[n] = 1", Some("self.state.list")),
-        ("local at = world.now(); CALL; self.state.n = world.now() - at", Some("changes self.state.n")),
-        ("pcall(world.write, 'r:b', {}); claims:set('last', 1)", None),
-        ("claims:get('last'); pcall(world.write, 'r:b', {}); claims:set('last', 1)", Some("of store claims")),
-        ("assert(claims:count() < 9); CALL; claims:set(event.avatar, 1)", Some("of store claims")),
-        ("CALL; world.after(5, 'tidy')", None),
-        ("CALL; world.after(5, 'tidy'); world.send('r:c', 'tidy')", Some("a timer")),
-        ("local at = world.now(); CALL; world.send('r:c', 'log', at)", None),
-        ("local at = world.now(); CALL; self.state.n = at; world.send('r:c', 'log')", Some("changes self.state.n")),
-        ("local at = world.now(); CALL; world.send('r:c', 'log', world.now() - at)", Some("takes the time after it")),
-        ("world.read('r:c'); CALL; world.spawn({ name = 'pet' })", Some("spawns after it")),
-        ("bump(self, 1); CALL; emit('paid')", Some("an effect before the wait")),
-        ("CALL; self.state.n += world.count('r:c', 'a')", Some("both reads others and uses its own")),
-        ("world.all({ function() CALL end })", Some("inside world.all")),
-        ("world.call(event.args, 'go')", Some("this script's `go` may write, call or trade")),
-    ];
-    for (body, reason) in cases {
-        let found = notes(&source(&body.replace("CALL", "world.call('r:b', 'echo')")));
-        let is_expected = match (&found[..], reason) {
-            ([note], Some(reason)) => {
-                note.line == first_line && note.message.starts_with("`go` goes") && note.message.contains(reason)
-            }
-            (found, reason) => found.is_empty() && reason.is_none(),
-        };
-        assert!(is_expected, "{body}: {found:?}");
     }
 }

@@ -48,6 +48,7 @@ pub struct Mock {
     /// Whether every read gets `not_found`.
     pub finds_nothing: bool,
     pub wants_looks: bool,
+    pub has_let_go: bool,
     pub needs_last_format: bool,
     pub creator: &'static str,
     /// Whether the upgrade from version 0.3.0 is unfinished.
@@ -133,6 +134,10 @@ impl Host for Mock {
 
     fn needs_last_format(&self) -> bool {
         self.needs_last_format
+    }
+
+    fn has_let_go(&self) -> bool {
+        self.has_let_go
     }
 
     fn wants_looks(&self) -> bool {

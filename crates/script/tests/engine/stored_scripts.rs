@@ -17,7 +17,7 @@ fn stored(body: &str) -> Rig {
 }
 
 fn is_noted(body: &str) -> bool {
-    notes(&handler(&spelled(body))).iter().any(|note| note.message.contains("version 0.2.0"))
+    notes(&handler(&spelled(body)), &[]).iter().any(|note| note.message.contains("version 0.2.0"))
 }
 
 #[test]

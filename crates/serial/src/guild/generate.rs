@@ -10,6 +10,7 @@ use lanternfall_model::{Name, limits};
 use std::collections::BTreeMap;
 
 const SHAPES: u8 = 22;
+const SHAPES_WITH_REACHES: [u8; 12] = [0, 0, 9, 9, 11, 13, 14, 15, 18, 20, 20, 20];
 
 impl Guild {
     /// `name` gives an object's id from its number. There are fewer visits if the totals could not tell their counts apart.
@@ -21,7 +22,7 @@ impl Guild {
             next[vault] = if vault == VAULTS.start { vault + 1 } else { VAULTS.start };
         }
         let count = rng.usize(1..=4);
-        let mut author = Author { rng, lines: 0 };
+        let mut author = Author { favours_reaches: rng.u8(..3) == 0, rng, lines: 0 };
         let handlers = (0..count).map(|_| author.handler()).collect();
         let mut guild = Guild { ids: (0..OBJECTS).map(name).collect(), next, handlers, visits: Vec::new() };
         let mut free_bits = BTreeMap::new();
@@ -53,6 +54,8 @@ impl Guild {
 struct Author<'a> {
     rng: &'a mut Rng,
     lines: usize,
+    /// Nearly all callees are then brief, so that few handlers hold the hall and many overlap.
+    favours_reaches: bool,
 }
 
 impl Author<'_> {
@@ -109,7 +112,8 @@ impl Author<'_> {
     fn shape(&mut self) -> Vec<Act> {
         let (vault, ping) = (self.vault(), self.set(Cast(0)));
         let (get, set) = (self.get(Next), self.set(Next));
-        match self.rng.u8(..SHAPES) {
+        let shape = if self.favours_reaches { self.pick(&SHAPES_WITH_REACHES) } else { self.rng.u8(..SHAPES) };
+        match shape {
             // Get and then set: directly, through two relays with one vault, and inside one callee.
             0 => vec![ping, self.get(vault), self.set(vault)],
             1 => vec![self.call(Cast(0), [get]), self.call(Cast(1), [set])],
@@ -161,8 +165,13 @@ impl Author<'_> {
         Sleep { ms: 1 << self.rng.u8(..7), holds: self.rng.u8(..4) == 0 }
     }
 
+    fn keeps_brief(&mut self) -> bool {
+        self.favours_reaches && self.rng.u8(..16) > 0
+    }
+
     fn leaf_call(&mut self, target: Target) -> Act {
-        let acts = match self.rng.u8(..8) {
+        let kinds = if self.keeps_brief() { 5 } else { 8 };
+        let acts = match self.rng.u8(..kinds) {
             0..3 => vec![Stamp(Ledger)],
             3 => vec![Glance(Ledger)],
             4 => vec![Tally],
@@ -175,7 +184,7 @@ impl Author<'_> {
 
     /// A member's callee may call further, so that the hall's letter reaches two or three deep.
     fn any_call(&mut self, target: Target) -> Act {
-        if target.script() != Script::Member || self.rng.bool() {
+        if target.script() != Script::Member || self.keeps_brief() || self.rng.bool() {
             return self.leaf_call(target);
         }
         let onward = |author: &mut Self| match (author.rng.u8(..8), author.vault()) {

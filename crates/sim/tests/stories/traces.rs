@@ -64,6 +64,9 @@ fn an_event_behind_a_holder_has_waited_for_its_rivals() {
     cluster.begin(&mill, event("hold", json!(null)));
     cluster.event(&mill, "count", json!(null)).unwrap();
     assert_eq!(longest_wait(traces_of(&cluster, "count")[0]), (WaitKind::Rivals, None, 300));
+    assert!(traces_of(&cluster, "count")[0].waits.iter().any(|wait| wait.handler.as_deref() == Some("hold")));
+    let queued = cluster.samples.iter().filter(|sample| sample.object == mill && sample.queued_ms > 0);
+    assert_eq!(Vec::from_iter(queued.map(|sample| (sample.queued_ms + 25) / 50 * 50)), [300]);
 }
 
 #[test]

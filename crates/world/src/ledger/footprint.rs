@@ -35,9 +35,16 @@ pub enum Part<'a> {
     Targets,
     /// The order in which another object hears from this one. A write or call reads it, and a send changes it.
     Target(&'a [u8]),
-    /// A sharer that will take the time reads this. No handler changes it.
+    /// A sharer that will take the time reads this. In a scope or a reach, taking the time changes it.
     Clock,
     Sensors,
+    Others,
+    /// Another object. Every use changes it, so that views keep their order too.
+    Other(&'a [u8]),
+    /// The order of one avatar's or one sender's requests.
+    Source(&'a [u8]),
+    /// Says that a holder's footprint lists the other objects and the times that the holder has used.
+    Outside,
 }
 
 impl Part<'_> {
@@ -58,6 +65,10 @@ impl Part<'_> {
             Part::Spawns => (9, 0),
             Part::Clock => (10, 0),
             Part::Sensors => (11, 0),
+            Part::Others => (12, 0),
+            Part::Outside => (14, 0),
+            Part::Other(name) => (NAMED + 12, xxh3_64(name)),
+            Part::Source(name) => (NAMED + 13, xxh3_64(name)),
             Part::Field(name) => (NAMED + 1, xxh3_64(name)),
             Part::Store(name) => (NAMED + 2, of_store(name)),
             Part::Item(name) => (NAMED + 3, xxh3_64(name)),
@@ -114,12 +125,17 @@ impl Use {
         [Mode::ReadsSome, Mode::ChangesSome, Mode::Reads, Mode::Changes][self.0 as usize & 3]
     }
 
-    fn with(self, mode: Mode) -> Use {
+    pub fn with(self, mode: Mode) -> Use {
         Use((self.0 & !3) | mode as u64)
     }
 
     pub fn is_of(self, part: Part) -> bool {
         self == Use::of(part, self.mode())
+    }
+
+    /// Whether it is of this part, or of one inside that.
+    fn lies_in(self, part: Part) -> bool {
+        std::iter::successors(Some(self), |inner| inner.container()).any(|around| around.is_of(part))
     }
 
     /// The uses that clash with it.
@@ -156,7 +172,7 @@ impl Footprint {
         self.add_use(Use::of(part, mode));
     }
 
-    fn add_use(&mut self, used: Use) {
+    pub fn add_use(&mut self, used: Use) {
         for used in std::iter::successors(Some(used), |inner| inner.container()) {
             let Err(at) = self.0.binary_search(&used) else { break };
             self.0.insert(at, used);
@@ -174,7 +190,7 @@ impl Footprint {
         self.0.len()
     }
 
-    fn has(&self, used: Use) -> bool {
+    pub fn has(&self, used: Use) -> bool {
         self.0.binary_search(&used).is_ok()
     }
 
@@ -215,11 +231,68 @@ impl Footprint {
         used.iter().filter(|used| matches!(used.mode(), Mode::Reads | Mode::Changes)).all(allows)
     }
 
+    /// The same uses, with those of the fields that `kept` only counts as counts.
+    pub fn with_counts_of(&self, kept: &Footprint) -> Footprint {
+        let mut counted = Footprint::of(Part::Object, Mode::ReadsSome);
+        for used in self.iter().filter(|used| matches!(used.mode(), Mode::Reads | Mode::Changes)) {
+            let is_field = used.container().is_some_and(|container| container.is_of(Part::State));
+            let count = used.with(Mode::ChangesSome);
+            counted.add_use(if is_field && kept.has(count) { count } else { used });
+        }
+        counted
+    }
+
+    /// Whether all of a later reach lies within this one.
+    pub fn covers(&self, later: &Footprint) -> bool {
+        let is_field = |used: &Use| used.container().is_some_and(|container| container.is_of(Part::State));
+        let covers = |used: Use| {
+            let mut around = std::iter::successors(Some(used), |inner| inner.container());
+            self.has(used)
+                || around.any(|part| {
+                    self.has(part.with(Mode::Changes))
+                        || (used.mode() == Mode::Reads && self.has(part.with(Mode::Reads)))
+                })
+        };
+        later.iter().filter(|used| is_field(used) || matches!(used.mode(), Mode::Reads | Mode::Changes)).all(covers)
+    }
+
+    /// Whether it has, or reads, any part of this kind.
+    pub fn touches(&self, kind: Part) -> bool {
+        Use::of(kind, Mode::Changes).rivals().any(|used| self.has(used))
+    }
+
+    /// Whether a turn has used so many names that they are not listed. No single use is of all stores, or of all others.
+    pub fn is_widened(&self) -> bool {
+        let is_whole = |kind: Part| [Mode::Reads, Mode::Changes].into_iter().any(|it| self.has(Use::of(kind, it)));
+        [Part::Stores, Part::Timers, Part::Watches, Part::Targets, Part::Others].into_iter().any(is_whole)
+    }
+
+    /// Whether it has any part of its own object, or the clock.
+    pub fn has_own_parts(&self) -> bool {
+        self.iter().any(|used| !used.lies_in(Part::Others) && used != Use::of(Part::Object, Mode::ReadsSome))
+    }
+
+    /// Its uses of the state and the stores, and its reads of the rest of the object, apart from the uses of these fields.
+    pub fn premises<'a>(&self, counted: impl Iterator<Item = &'a [u8]> + Clone) -> Footprint {
+        let mut premises = Footprint::default();
+        for used in self.iter().filter(|used| !counted.clone().any(|field| used.is_of(Part::Field(field)))) {
+            let is_premise = match used.mode() {
+                Mode::Reads => used.lies_in(Part::Object),
+                Mode::Changes => used.lies_in(Part::State) || used.lies_in(Part::Stores),
+                Mode::ReadsSome | Mode::ChangesSome => false,
+            };
+            if is_premise {
+                premises.add_use(used);
+            }
+        }
+        premises
+    }
+
     /// Stands for many names by all of the state, the stores and so on.
     #[cold]
     fn widen(&mut self) {
         self.0.retain(|used| used.kind() < NAMED);
-        for part in [Part::State, Part::Stores, Part::Items, Part::Timers, Part::Watches, Part::Targets] {
+        for part in [Part::State, Part::Stores, Part::Items, Part::Timers, Part::Watches, Part::Targets, Part::Others] {
             for (some, all) in [(Mode::ReadsSome, Mode::Reads), (Mode::ChangesSome, Mode::Changes)] {
                 if self.has(Use::of(part, some)) {
                     self.add(part, all);

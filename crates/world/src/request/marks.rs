@@ -5,7 +5,7 @@ use lanternfall_model::limits;
 use std::sync::Arc;
 
 /// What a letter says by the last of its causes, whose token no real one has.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Mark {
     /// Only earlier releases sent the first three. This one means nothing now, and the next two must run nothing.
     OneTurn,
@@ -13,6 +13,8 @@ pub enum Mark {
     Tracer,
     /// The call is declared, so its handler must be a leaf.
     Leaf,
+    /// Its handler must be a leaf that takes one turn, and uses no other object.
+    Brief,
 }
 
 impl Mark {
@@ -22,7 +24,13 @@ impl Mark {
     }
 
     pub fn of_cause(cause: (u64, u32)) -> Option<Mark> {
-        [Mark::OneTurn, Mark::Question, Mark::Tracer, Mark::Leaf].into_iter().find(|mark| mark.as_cause() == cause)
+        [Mark::OneTurn, Mark::Question, Mark::Tracer, Mark::Leaf, Mark::Brief]
+            .into_iter()
+            .find(|mark| mark.as_cause() == cause)
+    }
+
+    pub fn is_for_leaf(self) -> bool {
+        matches!(self, Mark::Leaf | Mark::Brief)
     }
 
     pub fn as_cause(self) -> (u64, u32) {

@@ -56,7 +56,7 @@ impl Owner {
     }
 
     pub(super) fn holds_others_up(&self, handler: &Handler) -> bool {
-        self.is_wanted(&handler.start, handler.has_gate(), &handler.progress.locks)
+        self.is_wanted(&handler.start, handler.has_gate() || handler.reach_rank().is_some(), &handler.progress.locks)
     }
 
     /// Whether anyone waits for one of these locks of a handler's object, or for its gate.

@@ -88,7 +88,7 @@ impl Host for TurnHost<'_> {
             return Some(answer);
         }
         if let Call::Read { query, .. } = &call {
-            self.actions.has_looked |= query.ids().iter().any(|id| *id != self.start.event.object);
+            self.actions.has_looked |= self.actions.outside.note_views(query.ids(), &self.start.event.object);
             self.actions.has_counted |= query.counted().is_some();
         }
         if let Some(Err(error)) = self.seat.map(|seat| seat.charge_wait(ticket, &mut call)) {
@@ -234,6 +234,7 @@ impl Host for TurnHost<'_> {
 
     fn unix_ms(&mut self) -> u64 {
         self.actions.has_looked = true;
+        self.actions.outside.has_taken_time = true;
         let is_before_any_call = self.actions.first_ticket == Ticket::MAX && !self.actions.was_preempted;
         let now_ms = self.cx.link.unix_ms;
         if is_before_any_call { *self.recall.began_ms.get_or_insert(now_ms) } else { now_ms }

@@ -18,7 +18,7 @@ impl Owner {
     /// Declared calls start side by side. One that has started beside a letter that is now kept must go back behind that.
     #[inline]
     pub(super) fn is_behind_kept_letter(&self, handler: &Handler) -> bool {
-        let (event, is_leaf) = (&handler.start.event, || handler.mark() == Some(Mark::Leaf));
+        let (event, is_leaf) = (&handler.start.event, || handler.mark().is_some_and(Mark::is_for_leaf));
         let (Some(from), Some(origin)) = (&event.from, &handler.start.origin) else { return false };
         let lane = || self.schedule.lanes.id(&event.object, Source::Object(&from.0));
         self.schedule.lanes.any_lacks_room()

@@ -25,7 +25,7 @@ impl Owner {
     /// A draft has just paused.
     #[inline]
     pub(super) fn let_go_if_overdue(&mut self, handler: &mut Handler, cx: &mut Context) {
-        if !handler.has_gate() {
+        if !handler.has_gate() && !handler.has_reserved() {
             return;
         }
         let shards = Vec::from_iter(handler.progress.waits.iter().flat_map(|wait| shards_of(wait, cx)));

@@ -64,7 +64,7 @@ impl Handler {
             _ if self.precedence.is_over || self.is_kept_for_retry() => None,
             (Some(session), _) => Some(Source::Avatar(session, event.avatar.as_ref()?)),
             (None, Some(from)) => {
-                (self.is_send() || self.mark() == Some(Mark::Leaf)).then_some(Source::Object(&from.0))
+                (self.is_send() || self.mark().is_some_and(Mark::is_for_leaf)).then_some(Source::Object(&from.0))
             }
             (None, None) if self.is_of_frame => {
                 Some(Source::Avatar(self.start.origin.as_ref()?.session, event.avatar.as_ref()?))

@@ -13,6 +13,7 @@ impl TurnHost<'_> {
     #[inline(never)]
     pub fn near(&mut self, sphere: Sphere, max_age_ms: u32, limit: u32) -> Answer {
         self.actions.has_looked = true;
+        self.actions.outside.has_taken_time = true;
         self.owner.callers.rest_on_clock(self.session, self.cx.link.now, self.rests_on);
         let region = region_of(&self.start.event.object);
         let (frame, age_ms) = self.owner.regions.newest(region, max_age_ms, self.cx.link.now)?;

@@ -45,8 +45,13 @@ impl Handler {
             Some(Obstacle::Room) => Some(WaitKind::Memory),
             None => self.is_stalled().then_some(WaitKind::Retry),
         };
+        let at_gate = (hindrance == Some(WaitKind::Rivals)).then(|| self.wait_at_gate());
+        let (kind, target, rival) =
+            at_gate.map_or((hindrance, None, None), |it| (Some(it.0), it.1.cloned(), it.2.cloned()));
         let calls = self.turn.progress.waits.iter().filter_map(|wait| awaiting(wait, ledger));
-        self.turn.timeline.set_waits(calls.chain(hindrance.map(|kind| Awaiting::new(RUN_AGAIN, kind, None))), now);
+        let hindrance =
+            kind.map(|kind| Awaiting { handler: rival.as_ref(), ..Awaiting::new(RUN_AGAIN, kind, target.as_ref()) });
+        self.turn.timeline.set_waits(calls.chain(hindrance), now);
     }
 }
 

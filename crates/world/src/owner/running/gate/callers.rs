@@ -41,10 +41,15 @@ impl Turn {
     /// The causes of one of its writes or calls.
     pub fn callers_of(&self, call: u32, is_event: bool) -> Option<Arc<Callers>> {
         let Progress { claim, callers, .. } = &self.progress;
-        let own = claim.as_ref().and_then(|claim| match claim.role {
-            Role::Declared { .. } => is_event.then_some(Mark::Leaf.as_cause()),
-            _ => Some((claim.token, call)),
+        let (own, mark) = claim.as_ref().map_or((None, None), |claim| match claim.role {
+            Role::Declared { .. } => (None, Some(Mark::Leaf)),
+            Role::Brief { .. } | Role::Reaches { .. } => (None, Some(Mark::Brief)),
+            Role::HoldsBriefly => (Some((claim.token, call)), Some(Mark::Brief)),
+            Role::Holds | Role::Finishes | Role::Rests | Role::Inherited | Role::Guest => {
+                (Some((claim.token, call)), None)
+            }
         });
+        let own = own.into_iter().chain(mark.filter(|_| is_event).map(Mark::as_cause));
         let above = callers.iter().flat_map(|it| &it.claims).copied().filter(|cause| Mark::of_cause(*cause).is_none());
         let claims: Vec<_> = self.start.is_init.then_some(FOR_START).into_iter().chain(above).chain(own).collect();
         (!claims.is_empty()).then(|| Arc::new(Callers { claims, timeout_ms: 0 }))

@@ -3,7 +3,7 @@
 use super::callers::new_token;
 use super::{Key, key};
 use crate::context::Context;
-use crate::ledger::{Awaited, Claim, Footprint, Role};
+use crate::ledger::{Awaited, Claim, Footprint, Mode, Part, Role, Use};
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::Turn;
@@ -45,6 +45,12 @@ pub struct Holder {
     pub is_broken: bool,
     /// When a delete first gave up waiting for it.
     pub refused_delete_ms: Option<u64>,
+}
+
+impl Holder {
+    pub fn lists_outside(&self) -> bool {
+        self.footprint.has(Use::of(Part::Outside, Mode::Reads))
+    }
 }
 
 #[derive(Default)]
@@ -97,6 +103,11 @@ impl Holders {
         self.0.first().is_none_or(|first| first.tenure != Tenure::Draft { has_looked: true })
             && self.0.iter().all(|holder| !holder.is_start && (source.is_none() || holder.source != *source))
             && !self.clash_with(used)
+    }
+
+    /// The same for a turn that has looked and changed nothing. That needs to know all that they have used outside, too.
+    pub fn let_reader_pass(&self, scope: &Footprint, source: &Option<Source>) -> bool {
+        self.0.iter().all(Holder::lists_outside) && self.let_pass(scope, source)
     }
 
     pub fn note_refused_delete(&mut self, now_ms: u64) {
@@ -173,18 +184,26 @@ impl Owner {
         }
     }
 
-    /// Takes the gate back from a handler that has ended no turn with it.
+    /// Takes back the gate, and whatever else a draft has reserved with no turn that stands.
     pub(in crate::owner) fn let_go(&mut self, handler: &mut Handler) {
-        if let Some(draft) = handler.draft.as_mut().filter(|draft| draft.seat.has_gate) {
-            draft.seat.has_gate = false;
+        let Some(seat) = handler.draft.as_mut().map(|draft| &mut draft.seat) else { return };
+        let has_targets = std::mem::take(&mut seat.has_reserved_targets);
+        if std::mem::take(&mut seat.has_gate) {
             self.leave_holders(&key(&handler.start), handler.id);
             self.gates_mut().stir(key(&handler.start));
         }
+        if has_targets {
+            self.gate_mut(&key(&handler.start)).line.release_targets(handler.place());
+            self.gates_mut().stir(key(&handler.start));
+        }
+        self.give_up_rank(handler);
     }
 
     /// The same, unless it runs inside another holder.
     pub(in crate::owner) fn let_go_if_alone(&mut self, handler: &mut Handler) {
-        if self.gates().of(&handler.start).is_some_and(|gate| gate.holders.is_only_a_draft(handler.id)) {
+        if !handler.has_gate()
+            || self.gates().of(&handler.start).is_some_and(|it| it.holders.is_only_a_draft(handler.id))
+        {
             self.let_go(handler);
         }
     }
@@ -200,7 +219,7 @@ impl Owner {
         for next in Vec::from_iter(gate.holders.running().filter(|_| !was_inherited)) {
             self.wake_in_turn(next);
         }
-        self.test_knocks_behind(key, handler);
+        self.test_knocks_behind(key, handler, self.gates().by_object[key].ranks.last_reach());
     }
 
     /// Adds to a waiting holder's footprint what has been done inside its call, and logs that. If the holder is a call

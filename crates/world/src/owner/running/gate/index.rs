@@ -16,6 +16,12 @@ pub struct Index {
     spare: Vec<VecDeque<u64>>,
 }
 
+impl PartialEq for Index {
+    fn eq(&self, other: &Index) -> bool {
+        self.users == other.users
+    }
+}
+
 impl Index {
     pub fn is_empty(&self) -> bool {
         self.users.is_empty()

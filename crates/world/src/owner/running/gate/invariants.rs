@@ -1,13 +1,10 @@
 //! A gate must list just the handlers whose claims and drafts say so, and each waiter must be filed under something that
 //! is still there.
 
-use super::index::Index;
 use super::line::{Line, Shelf, Who};
-use super::sharing::{Sharing, way_to};
-use super::want::Need;
+use super::ranks::{Indexes, Ranks};
 use super::{Gate, Gates, Key, key};
 use crate::invariants::{Findings, invariant};
-use crate::ledger::Role;
 use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::{Handler, Handlers};
@@ -30,13 +27,18 @@ impl Gates {
         let derived = all().filter(|it| it.has_gate()).map(|it| (it.id, key(&it.start), 0));
         findings.compare("a gate lists its holders", kept, derived, subject);
 
-        let kept =
-            gates().flat_map(|(key, gate)| gate.sharing.letters.iter().map(|it| (it.handler, key.clone(), it.rank)));
-        let derived = all().filter_map(|it| match it.progress.claim.as_ref()?.role {
-            Role::Declared { rank, .. } => Some((it.id, key(&it.start), rank)),
-            _ => None,
+        let kept = gates().flat_map(|(key, gate)| gate.ranks.all.iter().map(|it| (it.handler, key.clone(), it.rank)));
+        let rank_of =
+            |handler: &Handler| handler.progress.claim.as_ref().and_then(|it| it.rank()).or(handler.reserved_rank());
+        let derived = all().filter_map(|it| Some((it.id, key(&it.start), rank_of(it)?)));
+        findings.compare("a gate lists its ranks", kept, derived, subject);
+
+        let kept = gates().flat_map(|(key, gate)| gate.line.reserved.keys().map(|place| (key.clone(), *place)));
+        let reservers = all().filter(|it| it.draft.as_ref().is_some_and(|draft| draft.seat.has_reserved_targets));
+        let derived = reservers.map(|it| (key(&it.start), it.place()));
+        findings.compare("a line lists its reservations", kept, derived, |(key, place)| {
+            format!("place {place} at {}", key.0)
         });
-        findings.compare("a gate lists its declared letters", kept, derived, subject);
 
         let kept = gates().flat_map(|(key, gate)| {
             gate.line.iter().filter_map(|(place, waiter)| match waiter.who {
@@ -68,19 +70,15 @@ impl Gates {
     }
 }
 
-impl Sharing {
+impl Ranks {
     fn has_right_indexes(&self) -> bool {
-        let [mut ways, mut footprints, mut counts] = [(); 3].map(|()| Index::default());
-        for letter in &self.letters {
-            let Role::Declared { to, .. } = &letter.claim.role else { return false };
-            ways.add_use(letter.rank, way_to(to, letter.claim.is_sharer()));
-            footprints.add(letter.rank, &letter.claim.footprint);
-            counts.add(letter.rank, &letter.claim.counts);
-        }
-        self.letters.iter().is_sorted_by(|older, newer| older.rank < newer.rank)
-            && self.last().is_none_or(|last| last < self.next_rank)
-            && [&self.ways.users, &self.footprints.users, &self.counts.users]
-                == [&ways.users, &footprints.users, &counts.users]
+        let mut recount = Indexes::default();
+        self.all.iter().for_each(|ranked| recount.add(ranked.rank, &ranked.claim));
+        let is_open = |rank: &u64| self.all.iter().any(|it| it.claim.reach_rank() == Some(*rank));
+        self.all.iter().is_sorted_by(|older, newer| older.rank < newer.rank)
+            && self.all.back().is_none_or(|last| last.rank < self.next_rank)
+            && self.by == recount
+            && self.passing.pasts.keys().all(is_open)
     }
 }
 
@@ -89,27 +87,37 @@ impl Line {
         let waiters = || self.iter().map(|(_, waiter)| waiter);
         let mut shelved = self.iter().filter_map(|(place, waiter)| Some((waiter.shelf?, place)));
         self.writes == waiters().filter(|it| matches!(it.who, Who::Write(_))).count()
-            && self.askers == waiters().filter(|it| matches!(it.need, Need::Answer)).count()
+            && self.askers == waiters().filter(|it| it.need.is_of_asker()).count()
             && self.stranded == waiters().filter(|it| it.is_stranded).count()
             && self.shelves.len() == waiters().filter(|it| it.shelf.is_some()).count()
             && shelved.all(|row| self.shelves.contains(&row))
     }
 
     fn is_barred_only_by_waiters(&self) -> bool {
-        let indexed = [&self.used, &self.kept].into_iter().flat_map(|index| index.users.values().flatten());
+        let indexed =
+            [&self.used, &self.kept, &self.reaching].into_iter().flat_map(|index| index.users.values().flatten());
         let mut clients = self.clients.iter().chain(&self.firm_clients);
-        indexed.chain(&self.takers).chain(&self.callers).all(|place| self.get(*place).is_some_and(|it| it.bars))
+        indexed
+            .chain(&self.takers)
+            .chain(&self.callers)
+            .chain(&self.unshown)
+            .all(|place| self.get(*place).is_some_and(|it| it.bars))
             && clients.all(|(_, place)| self.get(*place).is_some())
     }
 }
 
 impl Gate {
     fn check_invariants(&self, Key(object, _): &Key, handlers: &Handlers, resumes: &Resumes, findings: &mut Findings) {
-        let Gate { holders, sharing, line, .. } = self;
-        let is_used = !(holders.is_empty() && sharing.is_empty() && line.is_empty());
+        let Gate { holders, ranks, line, .. } = self;
+        let is_used = !(holders.is_empty() && ranks.is_empty() && line.is_idle());
         invariant!(findings, "an idle gate is forgotten", is_used, "{object}");
-        invariant!(findings, "a held gate has no sharers", holders.is_empty() || !sharing.has_sharers(), "{object}");
-        invariant!(findings, "the index of declared letters equals a recount", sharing.has_right_indexes(), "{object}");
+        invariant!(
+            findings,
+            "a held gate has no sharers and no reaches",
+            holders.is_empty() || ranks.first_keeper().is_none(),
+            "{object}"
+        );
+        invariant!(findings, "the indexes of ranks equal a recount", ranks.has_right_indexes(), "{object}");
         invariant!(findings, "a line's counts equal a recount", line.has_right_counts(), "{object}");
         invariant!(findings, "only waiters bar a line", line.is_barred_only_by_waiters(), "{object}");
         let claim_of = |id: u64| handlers.by_id.get(&id)?.progress.claim.as_ref();
@@ -120,16 +128,17 @@ impl Gate {
             let is_held = all == holder.footprint;
             invariant!(findings, "a holder keeps all that it claims", is_held, "{}", handlers.name_of(holder.handler));
         }
-        for letter in &sharing.letters {
-            let is_same = claim_of(letter.handler) == Some(&letter.claim);
+        for letter in &ranks.all {
+            let knocks = handlers.by_id.get(&letter.handler).is_some_and(|it| it.reserved_rank().is_some());
+            let is_same = knocks || claim_of(letter.handler) == Some(&letter.claim);
             invariant!(findings, "a sharer keeps what it claims", is_same, "{}", handlers.name_of(letter.handler));
         }
         for (place, waiter) in line.iter() {
             let has_cause = match (waiter.shelf, &waiter.who) {
                 (Some(Shelf::Handler(id)), _) => {
-                    holders.get(id).is_some() || sharing.letters.iter().any(|letter| letter.handler == id)
+                    holders.get(id).is_some() || ranks.all.iter().any(|letter| letter.handler == id)
                 }
-                (Some(Shelf::Waiter(ahead)), _) => line.get(ahead).is_some(),
+                (Some(Shelf::Waiter(ahead)), _) => line.get(ahead).is_some() || line.reserved.contains_key(&ahead),
                 (Some(Shelf::First | Shelf::Ready | Shelf::Gate | Shelf::Answer), _) => true,
                 (None, Who::Handler(id)) => {
                     line.woken == Some(place) && handlers.by_id.get(id).is_some_and(|it| it.is_woken(resumes))
@@ -161,7 +170,7 @@ impl Owner {
     /// Whether a call back runs inside the handler, or an earlier sharer will wake it.
     pub(in crate::owner::running) fn is_out_of_turn(&self, handler: &Handler) -> bool {
         self.gates().of(&handler.start).is_some_and(|gate| {
-            gate.holders.above(handler.id).is_some() || gate.sharing.followers().any(|id| id == handler.id)
+            gate.holders.above(handler.id).is_some() || gate.ranks.followers().any(|id| id == handler.id)
         })
     }
 }

@@ -5,15 +5,17 @@
 //! before it knocks, so of two that call each other, at least one finds the other's gate taken while it has still done
 //! nothing. `partings` has that one let go.
 //!
+//! A handler with a reach knocks only if it keeps a part of its own object, and reserves its reach in place of the gate.
+//!
 //! A knock is in no log and reserves nothing, so a lost, late or repeated one costs only time. That time is its letter's,
 //! and starts anew whenever the letter's would (`queued_calls`).
 
 use super::callers::may_include;
-use super::want::{Asker, CallId, Keeps, Need, PassesStart, Want};
+use super::ranks::Rank;
+use super::want::{Asker, Blocker, CallId, Keeps, Need, PassesStart, Want};
 use super::{Key, writes};
 use crate::context::Context;
 use crate::fast_paths::FastPath;
-use crate::ledger::Footprint;
 use crate::owner::Owner;
 use crate::owner::letters::words::Word;
 use crate::owner::running::gate::is_awaited;
@@ -48,9 +50,10 @@ pub enum Stage {
 }
 
 /// The knocks that wait at an object, by the handler that keeps each out and by the one that has knocked. Each
-/// is answered to the node that sent it, since this one may have missed the news of who owns the caller.
+/// is answered to the node that sent it, since this one may have missed the news of who owns the caller. Each waits only for the
+/// reaches before the rank that was next when it came.
 #[derive(Default)]
-pub struct Knocks(BTreeMap<(u64, Name, u64), (NodeId, Knock)>);
+pub struct Knocks(BTreeMap<(u64, Name, u64), (NodeId, Knock, Rank)>);
 
 impl Knocks {
     pub fn first_keeper(&self) -> Option<u64> {
@@ -65,6 +68,11 @@ impl Handler {
 
     pub(super) fn knocking_mut(&mut self) -> Option<&mut Knocking> {
         self.draft.as_mut()?.seat.knocking.as_deref_mut()
+    }
+
+    /// Whether it has the gate, or the rank that it took for its knock.
+    fn keeps_place(&self) -> bool {
+        self.has_gate() || self.reserved_rank().is_some()
     }
 
     pub fn open_knock(&self) -> Option<&Knock> {
@@ -91,7 +99,7 @@ impl Handler {
         // An answer counts for any target, or a turn that picks another in each run would never stop knocking.
         let has_answer = self.knocking().is_some_and(|it| match it.stage {
             Stage::Asked(_) | Stage::Lapsed => false,
-            Stage::Answered => self.has_gate(),
+            Stage::Answered => self.keeps_place(),
             Stage::Waived => true,
         });
         let caller = &self.start.event.object;
@@ -132,7 +140,7 @@ impl Owner {
     /// once, since a slow link would otherwise have it knock for ever.
     pub(super) fn let_go_if_unheard(&mut self, handler: &mut Handler, cx: &mut Context) {
         let Some(Knocking { knock, stage: Stage::Asked(_), made, .. }) = handler.knocking() else { return };
-        if knock.number > 0 || !handler.has_gate() {
+        if knock.number > 0 || !handler.keeps_place() {
             return;
         }
         let is_overdue = self.probe_shard(handler, &knock.target, *made, cx);
@@ -141,40 +149,51 @@ impl Owner {
         }
     }
 
-    /// The holder or sharer that would keep out a knock's letter, if that could not pass.
-    pub(super) fn keeper_of_knock(&self, knock: &Knock) -> Option<(Key, u64)> {
+    /// The handler that would keep out a knock's letter, if that could not pass. Of the reaches, only those before `end` count.
+    pub(super) fn keeper_of_knock(&self, knock: &Knock, end: Rank) -> Option<(Key, u64)> {
         let (key, gate) = self.gate_at(&knock.target)?;
-        let event = || Need::Turn { used: Footprint::default(), keeps: Keeps::Nothing };
-        let need = knock.fields.clone().map_or_else(event, Need::Write);
+        let need = knock.fields.clone().map_or_else(|| Need::bare(Keeps::Nothing), Need::Write);
         // Only the write itself shows whether it may pass a start.
-        let blocker = self.obstacle(gate, &Asker { passes_start: PassesStart::Always, ..Asker::default() }, &need)?;
-        Some((key, gate.handler_of(blocker)?))
+        let blocker = self.obstacle(gate, &Asker { passes_start: PassesStart::Always, ..Asker::default() }, &need);
+        let reach = match (blocker, &knock.fields) {
+            (Some(Blocker::Ranked(rank)), Some(fields)) if gate.ranks.at(rank).claim.reach_rank().is_some() => {
+                [&gate.ranks.by.reaches, &gate.ranks.by.premises].iter().filter_map(|it| it.first_clash(fields)).min()
+            }
+            (Some(blocker), _) => return Some((key, gate.handler_of(blocker)?)),
+            (None, Some(_)) => None,
+            // No one knows yet what the callee will use.
+            (None, None) => gate.ranks.first_reach(),
+        };
+        Some((key, gate.ranks.handler_at(reach.filter(|rank| *rank < end)?)))
+    }
+
+    pub fn handle_knock(&mut self, from: NodeId, knock: Knock) {
+        let end = self.gate_at(&knock.target).map_or(0, |(_, gate)| gate.ranks.next_rank);
+        self.test_knock(from, knock, end);
     }
 
     /// Answers a knock, or keeps it until its keeper has left. Past the bound on what may wait, a knock is just answered.
-    pub fn handle_knock(&mut self, from: NodeId, knock: Knock) {
-        let (keeper, most) = (self.keeper_of_knock(&knock), self.books.capacities.parked_per_object);
+    fn test_knock(&mut self, from: NodeId, knock: Knock, end: Rank) {
+        let (keeper, most) = (self.keeper_of_knock(&knock, end), self.books.capacities.parked_per_object);
         match keeper.filter(|(key, _)| self.gates().by_object[key].knocks.0.len() < most) {
             Some((key, keeper)) => {
-                self.gates_mut()
-                    .open(key.clone())
-                    .knocks
-                    .0
-                    .insert((keeper, knock.caller.clone(), knock.handler), (from, knock));
+                let knocks = &mut self.gates_mut().open(key.clone()).knocks.0;
+                knocks.insert((keeper, knock.caller.clone(), knock.handler), (from, knock, end));
                 self.trace_soon(key);
             }
             None => self.gates_mut().answered.push((from, knock)),
         }
     }
 
-    /// Knocks are tested before the next in line can take the gate, so a busy object keeps none waiting for good.
-    pub(super) fn test_knocks_behind(&mut self, key: &Key, keeper: u64) {
+    /// Knocks are tested before the next in line can take the gate, so a busy object keeps none waiting for good. A keeper
+    /// that has just taken a `rank` goes on keeping them.
+    pub(super) fn test_knocks_behind(&mut self, key: &Key, keeper: u64, rank: Option<Rank>) {
         let Some(gate) = self.gates_mut().by_object.get_mut(key).filter(|gate| !gate.knocks.0.is_empty()) else {
             return;
         };
         let behind = (keeper, Name::default(), 0)..(keeper + 1, Name::default(), 0);
-        for (_, (from, knock)) in Vec::from_iter(gate.knocks.0.extract_if(behind, |_, _| true)) {
-            self.handle_knock(from, knock);
+        for (_, (from, knock, end)) in Vec::from_iter(gate.knocks.0.extract_if(behind, |_, _| true)) {
+            self.test_knock(from, knock, rank.map_or(end, |rank| end.max(rank + 1)));
         }
     }
 
@@ -187,7 +206,7 @@ impl Owner {
     /// Tells those who knock at this object that its line has moved.
     pub(in crate::owner) fn report_to_knocks(&self, id: &Name, word: Queued, cx: &mut Context) {
         let knocks = self.gate_at(id).into_iter().flat_map(|(_, gate)| gate.knocks.0.values());
-        for (from, Knock { caller, handler, number, .. }) in knocks.cloned() {
+        for (from, Knock { caller, handler, number, .. }, _) in knocks.cloned() {
             let creator = self.books.creator_of(id);
             cx.link.send(from, PeerMessage::KnockQueued { caller, handler, number, creator, word });
         }
@@ -221,7 +240,7 @@ impl Owner {
 
     pub fn handle_knock_answer(&mut self, id: u64, number: u32) {
         let Some(handler) = self.knocker((id, number)) else { return };
-        let stage = if handler.has_gate() { Stage::Answered } else { Stage::Lapsed };
+        let stage = if handler.keeps_place() { Stage::Answered } else { Stage::Lapsed };
         self.renew_knock(id, self.books.now_ms);
         self.end_knock(id, stage);
     }

@@ -6,9 +6,13 @@
 //! Declared handlers overlap, and a steady stream of them would keep some waiters out for good. So a waiter *bars* later
 //! ones from starting what would keep it out. It stops doing so while it waits for an overdue letter, or one failed
 //! callee would stall everyone.
+//!
+//! A read or a trade waits for the letters to its target. A draft that meets those twice *reserves* the target, which bars
+//! later letters to it until the draft has had its answer and its turn.
 
 use super::index::Index;
 use super::want::{Keeps, Need};
+use crate::ledger::{Footprint, Use};
 use crate::load::pace::Pace;
 use crate::request::Job;
 use lanternfall_model::Micros;
@@ -46,6 +50,8 @@ pub struct Waiter {
     pub who: Who,
     pub need: Need,
     pub alarm_ms: Option<u64>,
+    /// Since when it has waited for another of its object's handlers, and not only for another owner's word.
+    pub queued_since_ms: Option<u64>,
     pub(super) shelf: Option<Shelf>,
     pub(super) bars: bool,
     pub(super) is_stranded: bool,
@@ -65,8 +71,15 @@ pub struct Line {
     /// Of those who bar: what they have used or would keep, what they would keep, and who needs the gate, or needs it to call.
     pub(super) used: Index,
     pub(super) kept: Index,
+    /// What the first turns of those who would keep a reach have used.
+    pub(super) reaching: Index,
+    /// The targets that the draft at each place has reserved. That draft may have left the line to ask them.
+    pub(super) reserved: BTreeMap<u64, Footprint>,
+    reservers: Index,
     pub(super) takers: BTreeSet<u64>,
     pub(super) callers: BTreeSet<u64>,
+    /// Those who bar, and must wait for every reach.
+    pub(super) unshown: BTreeSet<u64>,
     /// By session and place: those who keep their client's order, and those of them whom other avatars may not pass either.
     pub(super) clients: BTreeSet<(u64, u64)>,
     pub(super) firm_clients: BTreeSet<(u64, u64)>,
@@ -83,6 +96,32 @@ pub struct Line {
 impl Line {
     pub fn is_empty(&self) -> bool {
         self.waiters.is_empty()
+    }
+
+    /// Whether no one waits, and no draft has reserved anything.
+    pub fn is_idle(&self) -> bool {
+        self.waiters.is_empty() && self.reserved.is_empty()
+    }
+
+    pub fn reserve_target(&mut self, place: u64, target: Use) {
+        let targets = self.reserved.entry(place).or_default();
+        self.reservers.remove(place, targets);
+        targets.add_use(target);
+        self.reservers.add(place, targets);
+    }
+
+    pub fn release_targets(&mut self, place: u64) {
+        self.reservers.remove(place, &self.reserved.remove(&place).expect("it has reserved some"));
+        self.test_all_on(Shelf::Waiter(place));
+    }
+
+    /// The later requests of this waiter's client may pass it from now on.
+    pub fn release_client(&mut self, place: u64) {
+        if let Some(Client { session, .. }) = self.waiters.get_mut(&place).and_then(|waiter| waiter.client.take()) {
+            self.clients.remove(&(session, place));
+            self.firm_clients.remove(&(session, place));
+            self.test_all_on(Shelf::Waiter(place));
+        }
     }
 
     /// About how long a newcomer would wait.
@@ -138,9 +177,20 @@ impl Line {
         self.clients.extend(client.map(|it| (it.session, place)));
         self.firm_clients.extend(client.map(|it| (it.session, place)));
         self.writes += usize::from(matches!(who, Who::Write(_)));
-        self.askers += usize::from(matches!(need, Need::Answer));
-        self.waiters
-            .insert(place, Waiter { who, need, alarm_ms: None, shelf: None, bars: false, is_stranded: false, client });
+        self.askers += usize::from(need.is_of_asker());
+        self.waiters.insert(
+            place,
+            Waiter {
+                who,
+                need,
+                alarm_ms: None,
+                queued_since_ms: None,
+                shelf: None,
+                bars: false,
+                is_stranded: false,
+                client,
+            },
+        );
     }
 
     pub fn leave(&mut self, place: u64) -> Option<Waiter> {
@@ -149,23 +199,21 @@ impl Line {
         self.set_bars(place, false);
         self.set_stranded(place, false);
         self.woken.take_if(|woken| *woken == place);
+        self.release_client(place);
         let waiter = self.waiters.remove(&place)?;
-        if let Some(Client { session, .. }) = waiter.client {
-            self.clients.remove(&(session, place));
-            self.firm_clients.remove(&(session, place));
-            self.test_all_on(Shelf::Waiter(place));
-        }
         self.writes -= usize::from(matches!(waiter.who, Who::Write(_)));
-        self.askers -= usize::from(matches!(waiter.need, Need::Answer));
+        self.askers -= usize::from(waiter.need.is_of_asker());
         Some(waiter)
     }
 
     pub fn change_need(&mut self, place: u64, need: Need) {
+        let bars = self.waiters[&place].bars;
         self.set_bars(place, false);
         self.set_stranded(place, false);
-        self.askers += usize::from(matches!(need, Need::Answer));
+        self.askers += usize::from(need.is_of_asker());
         let old = std::mem::replace(&mut self.waiters.get_mut(&place).expect("it is in the line").need, need);
-        self.askers -= usize::from(matches!(old, Need::Answer));
+        self.askers -= usize::from(old.is_of_asker());
+        self.set_bars(place, bars);
     }
 
     pub fn file(&mut self, place: u64, shelf: Option<Shelf>) {
@@ -217,7 +265,8 @@ impl Line {
     pub fn moving_before(&self, place: u64, need: &Need) -> Option<u64> {
         match need {
             _ if self.favoured == Some(place) => None,
-            Need::Turn { keeps: Keeps::Letter | Keeps::Share { .. } | Keeps::Gate | Keeps::GateAndCalls, .. } => {
+            Need::Turn { keeps: Keeps::NothingAndPasses | Keeps::Nothing | Keeps::Rank, .. } => None,
+            Need::Turn { .. } => {
                 self.woken.into_iter().chain(self.oldest_untested(false)).find(|earlier| *earlier < place)
             }
             _ => None,
@@ -237,12 +286,25 @@ impl Line {
         match &waiter.need {
             Need::Turn { keeps: Keeps::Gate, .. } => _ = list(&mut self.takers),
             Need::Turn { keeps: Keeps::GateAndCalls, .. } => _ = (list(&mut self.takers), list(&mut self.callers)),
-            Need::Turn { keeps: Keeps::Share { all, .. }, .. } => {
-                index(&mut self.used, place, all);
-                index(&mut self.kept, place, all);
+            // Its reach keeps later ones out already.
+            Need::Turn { keeps: Keeps::Rank, .. } => {}
+            Need::Turn { keeps: Keeps::Reach, scope: Some(scope), .. } => {
+                let mut wanted = scope.against_sharers();
+                wanted.join(&scope.posts);
+                index(&mut self.reaching, place, &wanted);
             }
-            Need::Turn { used, .. } | Need::Write(used) => index(&mut self.used, place, used),
-            Need::Receipts(..) | Need::Answer => {}
+            Need::Turn { used, keeps, scope } => {
+                let kept = if let Keeps::Share { all, .. } = keeps { Some(all) } else { None };
+                kept.inspect(|all| index(&mut self.kept, place, all));
+                let mut wanted = scope.as_ref().map(|scope| scope.whole()).unwrap_or_default();
+                wanted.join(kept.unwrap_or(used));
+                index(&mut self.used, place, &wanted);
+                if scope.as_ref().is_some_and(|scope| scope.may_use_anything) {
+                    list(&mut self.unshown);
+                }
+            }
+            Need::Write(used) => index(&mut self.used, place, used),
+            Need::Receipts(..) | Need::Answer | Need::Order => {}
         }
         if !bars {
             self.test_all_on(Shelf::Waiter(place));
@@ -258,15 +320,31 @@ impl Line {
     /// The last waiter before this place that a turn would keep out.
     pub fn bar_before(&self, place: u64, need: &Need) -> Option<u64> {
         let last_of = |set: &BTreeSet<u64>| set.range(..place).next_back().copied();
-        let Need::Turn { keeps, .. } = need else { return None };
+        let Need::Turn { keeps, scope, .. } = need else { return None };
+        let reserver = |used: &Footprint| self.reservers.last_clash_before(used, place);
+        let of_targets = || scope.as_ref().and_then(|scope| reserver(&scope.posts).max(reserver(&scope.ahead)));
         match keeps {
             _ if self.favoured == Some(place) => None,
-            Keeps::NothingAndPasses | Keeps::Nothing => None,
-            Keeps::Letter => last_of(&self.callers),
-            Keeps::Gate | Keeps::GateAndCalls => last_of(&self.takers),
+            Keeps::NothingAndPasses | Keeps::Nothing | Keeps::Rank => None,
+            Keeps::Letter => last_of(&self.callers).max(of_targets()),
+            // A holder may end with a letter to any target.
+            Keeps::Gate | Keeps::GateAndCalls => {
+                last_of(&self.takers).max(self.reserved.range(..place).next_back().map(|(place, _)| *place))
+            }
             Keeps::Share { firm, counts, .. } => last_of(&self.takers)
                 .max(self.used.last_clash_before(firm, place))
-                .max(self.kept.last_clash_before(counts, place)),
+                .max(self.kept.last_clash_before(counts, place))
+                .max(self.reaching.last_clash_before(firm, place))
+                .max(self.reaching.last_clash_before(counts, place))
+                .max(of_targets()),
+            Keeps::Reach => last_of(&self.takers)
+                .max(last_of(&self.unshown))
+                .max(scope.as_ref().and_then(|scope| {
+                    let pairs =
+                        [(&self.used, &scope.ahead), (&self.used, &scope.premises), (&self.reaching, &scope.ahead)];
+                    pairs.into_iter().filter_map(|(index, kept)| index.last_clash_before(kept, place)).max()
+                }))
+                .max(of_targets()),
         }
     }
 }

@@ -1,14 +1,15 @@
 //! Makes an object's handlers act as if they ran one at a time, though they wait.
 //!
-//! A handler whose turn ends in a wait for another object takes its own object's *gate*, and holds it until it ends or
-//! lets others in. Calls back run inside it, so the `holders` form a stack. Everyone else waits in the object's `line`,
-//! with two exceptions that keep a busy object fast:
+//! A handler whose turn ends in a wait for another object keeps one of three things until it ends or lets others in:
 //!
-//! - A plain write, or a handler that ends in one turn, *passes* the holders if it uses nothing that they have changed,
-//!   and changes nothing that they have used. It counts as earlier than they do. So it must not have *looked* at the clock
-//!   or at another object, where it could see that it came later.
-//! - A write or a call is *declared* if all that follows it can be read off the code, and its callee cannot call back. The
-//!   handler then lets go at once. If it will use the object again, it keeps just those parts, and is a *sharer*.
+//! - **One letter.** A write or call is *declared* if plain code follows it, and its callee cannot call back. If the handler
+//!   will use its object again, it keeps just those parts, and is a *sharer* (`sharing`).
+//! - **A reach.** Any other handler keeps the parts and the other objects that it can still use, if those can be shown (`reaches`).
+//! - **The whole gate.** Calls back run inside such a handler, so the `holders` form a stack.
+//!
+//! The first two kinds have `ranks`. Whoever clashes with an older handler waits in the object's `line`. But a plain write, or
+//! a handler that ends in one turn, may *pass*. It counts as earlier, so it must clash with nothing that has been used so far. If it
+//! has *looked* at the clock or at another object, it must also change nothing.
 //!
 //! No turn is stopped beforehand. It runs, `ruling` compares what it has used with what others hold, and a turn that may
 //! not stand is undone and runs again later. An object that no one holds has no gate in memory, and costs one look-up.
@@ -16,7 +17,7 @@
 //! Holders of different objects can wait for each other in a circle. `knocks` make that rare and cheap, `tracers` find it,
 //! and `partings` end it.
 //!
-//! Each holder and each declared handler has a `Claim` in the log, from which a new owner rebuilds the gates. The line is
+//! Each holder and each ranked handler has a `Claim` in the log, from which a new owner rebuilds the gates. The line is
 //! not logged, since its requests come again.
 
 mod callers;
@@ -27,24 +28,31 @@ mod knocks;
 mod leaves;
 mod line;
 mod partings;
+mod passing;
 mod questions;
+mod ranks;
+mod reaches;
 mod readers;
 mod ruling;
+mod scope;
 mod sharing;
+mod surveys;
 mod tracers;
 mod uses;
+mod votes;
 mod waiting;
 mod want;
 mod writes;
 
 pub use leaves::was_leaf;
 pub use ruling::{Ruling, Stop};
+pub use scope::Outside;
 pub use uses::is_awaited;
 pub use waiting::{InLine, Seat};
 pub use want::Want;
 
 use crate::alarms::Alarms;
-use crate::ledger::{Claim, Role, Start};
+use crate::ledger::{Claim, Footprint, Role, Start};
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::Turn;
@@ -53,7 +61,7 @@ use lanternfall_model::{Name, Seeded};
 use leaves::Leaves;
 use line::Line;
 use questions::Presences;
-use sharing::Sharing;
+use ranks::{Rank, Ranks};
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
@@ -94,9 +102,9 @@ impl hashbrown::Equivalent<Key> for KeyOf<'_> {
 
 #[derive(Default)]
 struct Gate {
-    /// There are no sharers while there are holders.
+    /// There are no sharers and no reaches while there are holders.
     holders: Holders,
-    sharing: Sharing,
+    ranks: Ranks,
     line: Line,
     knocks: knocks::Knocks,
     tracing: tracers::Tracing,
@@ -120,6 +128,10 @@ pub struct Gates {
     /// When objects that are closed for a start send theirs. Such an object may have no gate.
     closed_tracings: Alarms<Name>,
     presences: Presences,
+    /// The waits in lines that have ended, and have yet to be sampled: each one's object and length.
+    ended_waits: Vec<(Name, u64)>,
+    /// What the turn that has just been allowed a reach has used. Its handler's next claim takes that to its gate.
+    past_of_next_claim: Footprint,
 }
 
 impl Gates {
@@ -137,9 +149,10 @@ impl Gates {
         let Some(gate) = self.by_object.get(&key) else { return };
         if !gate.line.is_empty() {
             self.stirred.push(key);
-        } else if gate.holders.is_empty() && gate.sharing.is_empty() {
+        } else if gate.holders.is_empty() && gate.ranks.is_empty() && gate.line.is_idle() {
             let mut idle = self.by_object.remove(&key).expect("just seen");
-            (idle.knocks, idle.tracing, idle.line.favoured, idle.sharing.usual_trip_ms) = Default::default();
+            (idle.knocks, idle.tracing, idle.line.favoured, idle.ranks.usual_trip_ms) = Default::default();
+            idle.ranks.favours_brief = false;
             if self.spare.len() < SPARE_GATES {
                 self.spare.push(idle);
             }
@@ -149,8 +162,9 @@ impl Gates {
     /// Whether a turn that ends a handler of this object could have to wait.
     #[inline]
     pub fn is_contested(&self, start: &Start) -> bool {
-        self.of(start)
-            .is_some_and(|gate| !gate.holders.is_empty() || gate.sharing.has_sharers() || !gate.line.is_empty())
+        self.of(start).is_some_and(|gate| {
+            !gate.holders.is_empty() || gate.ranks.has_sharers() || gate.ranks.has_reaches() || !gate.line.is_idle()
+        })
     }
 
     pub fn has_waiters(&self, start: &Start) -> bool {
@@ -165,26 +179,43 @@ impl Gates {
     /// Whether the object has a declared letter out to `target`.
     #[inline]
     pub fn has_letter_to(&self, start: &Start, target: &Name) -> bool {
-        self.of(start).is_some_and(|gate| gate.sharing.first_to(target).is_some())
+        self.of(start).is_some_and(|gate| gate.ranks.first_to(target).is_some())
     }
 
     pub fn next_ms(&self) -> Option<u64> {
-        if !self.stirred.is_empty() || !self.answered.is_empty() {
+        if !self.stirred.is_empty() || !self.answered.is_empty() || !self.ended_waits.is_empty() {
             return Some(0);
         }
         self.alarms.next().into_iter().chain(self.tracings.next()).chain(self.closed_tracings.next()).min()
     }
 
     /// Gives a handler the place that its claim says.
-    pub fn enter(&mut self, handler: &Handler, now_ms: u64) {
+    fn enter(&mut self, handler: &Handler, now_ms: u64) {
         let Some(claim) = &handler.progress.claim else { return };
         match &claim.role {
-            Role::Holds | Role::Inherited => self.open(key(&handler.start)).holders.keep(handler, claim),
-            Role::Declared { to, rank } => {
-                self.open(key(&handler.start)).sharing.add(*rank, handler.id, to, claim, now_ms)
+            Role::Holds | Role::HoldsBriefly | Role::Inherited => {
+                self.open(key(&handler.start)).holders.keep(handler, claim)
+            }
+            Role::Declared { .. } | Role::Brief { .. } | Role::Reaches { .. } => {
+                self.open(key(&handler.start)).ranks.add(handler.id, claim, now_ms)
             }
             Role::Finishes | Role::Rests | Role::Guest => {}
         }
+    }
+
+    /// The same for a new owner. The log does not say what a handler with a reach has used, so no one may pass it.
+    pub fn restore(&mut self, handler: &Handler, now_ms: u64) {
+        self.enter(handler, now_ms);
+        if let Some(rank) = handler.reach_rank() {
+            self.open(key(&handler.start)).ranks.passing.seal_before(rank + 1);
+        }
+    }
+
+    /// Whether a turn of this object must have its scope worked out.
+    #[inline]
+    fn needs_scope(&self, start: &Start) -> bool {
+        self.of(start)
+            .is_some_and(|it| it.ranks.has_reaches() || !it.holders.is_empty() || !it.line.reserved.is_empty())
     }
 }
 
@@ -196,10 +227,19 @@ impl Turn {
             || self.draft.as_ref().is_some_and(|draft| draft.seat.has_gate)
     }
 
-    /// Whether it has let go for a declared letter, whose receipt it may have had by now.
+    /// Whether it has let go with a rank, which it may have given up by now.
     #[inline]
     pub fn is_declared(&self) -> bool {
-        self.progress.claim.as_ref().is_some_and(|claim| matches!(claim.role, Role::Declared { .. } | Role::Finishes))
+        self.progress.claim.as_ref().is_some_and(|claim| claim.rank().is_some() || claim.role == Role::Finishes)
+    }
+
+    fn reserved_rank(&self) -> Option<Rank> {
+        self.draft.as_ref()?.seat.rank
+    }
+
+    /// Whether it is a draft that keeps a rank or some targets.
+    pub fn has_reserved(&self) -> bool {
+        self.draft.as_ref().is_some_and(|draft| draft.seat.rank.is_some() || draft.seat.has_reserved_targets)
     }
 }
 
@@ -234,17 +274,32 @@ impl Owner {
     fn replace_claim(&mut self, handler: &mut Handler, claim: Option<Arc<Claim>>) {
         let (key, now_ms) = (key(&handler.start), self.books.now_ms);
         let leaves = handler.has_gate() && !claim.as_ref().is_some_and(|claim| claim.has_gate());
-        if let Some(draft) = &mut handler.draft {
+        let reserved = handler.draft.as_mut().and_then(|draft| {
             draft.seat.has_gate = false;
-        }
+            draft.seat.rank.take()
+        });
         let old = std::mem::replace(&mut handler.progress.claim, claim);
+        let claim = handler.progress.claim.as_ref();
+        let old_rank = old.as_ref().and_then(|old| old.rank()).or(reserved);
+        let next = claim.filter(|claim| old_rank.is_some() && claim.rank() == old_rank);
+        // A knock that waits for this handler must find it in its new place.
+        if next.is_none() && handler.reach_rank().is_some() {
+            self.running.handlers.gates.enter(handler, now_ms);
+        }
         if leaves {
             self.leave_holders(&key, handler.id);
         }
-        if let Some(Claim { role: Role::Declared { to, rank }, .. }) = old.as_deref() {
-            self.end_letter(&key, handler, *rank, to);
+        if let Some(rank) =
+            old_rank.filter(|_| !old.as_ref().zip(next).is_some_and(|(old, next)| Arc::ptr_eq(old, next)))
+        {
+            self.shrink_rank(&key, handler, rank, next);
         }
-        self.running.handlers.gates.enter(handler, now_ms);
+        if let Some(rank) = handler.reach_rank() {
+            let past = std::mem::take(&mut self.gates_mut().past_of_next_claim);
+            self.gate_mut(&key).ranks.passing.note(rank, &past);
+        } else if next.is_none() {
+            self.running.handlers.gates.enter(handler, now_ms);
+        }
         self.gates_mut().stir(key);
     }
 
@@ -254,15 +309,15 @@ impl Owner {
         let is_placed = handler.has_gate() || handler.progress.claim.as_ref().is_some_and(|claim| claim.is_sharer());
         let gate = is_placed.then(|| self.gates_mut().by_object.get_mut(&KeyOf(&handler.start)));
         let Some(gate) = gate.flatten() else { return false };
-        let Some(leader) = gate.sharing.sharer_before(handler) else { return gate.holders.above(handler.id).is_some() };
-        gate.sharing.wake_after(leader, handler.id);
+        let Some(leader) = gate.ranks.leader_before(handler) else { return gate.holders.above(handler.id).is_some() };
+        gate.ranks.wake_after(leader, handler.id);
         true
     }
 
     /// The call back that runs inside a holder, or the sharer that must end before a sharer goes on.
     fn handler_before(&self, handler: &Handler) -> Option<u64> {
         let gate = self.gates().of(&handler.start)?;
-        gate.holders.above(handler.id).or_else(|| Some(gate.sharing.handler_at(gate.sharing.sharer_before(handler)?)))
+        gate.holders.above(handler.id).or_else(|| Some(gate.ranks.handler_at(gate.ranks.leader_before(handler)?)))
     }
 
     /// Has a handler that was out of turn look at all its waits.

@@ -9,7 +9,7 @@ use super::line::{Waiter, Who};
 use super::tracers::Party;
 use super::want::{Keeps, Need};
 use crate::context::Context;
-use crate::ledger::{Awaited, Footprint};
+use crate::ledger::Awaited;
 use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::Handler;
@@ -84,7 +84,8 @@ impl Owner {
         let (gate, start) = (self.gates().of(&handler.start), &handler.start);
         let is_draft = handler.notes.is_empty() && !handler.progress.had_effect;
         let is_letter = is_draft && start.event.from.is_some();
-        let is_light = gate.is_some_and(|gate| gate.holders.is_only_a_draft(handler.id));
+        let is_light =
+            handler.reserved_rank().is_some() || gate.is_some_and(|gate| gate.holders.is_only_a_draft(handler.id));
         let need = gate.and_then(|gate| gate.line.need_at(handler.place()));
         let may_pass_now =
             matches!(need, Some(Need::Turn { .. })) && !handler.draft.as_ref().is_some_and(|it| it.seat.has_retried);
@@ -137,6 +138,7 @@ impl Owner {
     fn give_way(&mut self, id: u64, waiter: Option<&Party>) {
         let letter = waiter.and_then(|party| self.place_in_line(party));
         let mut holder = self.running.handlers.by_id.remove(&id).expect("it is in the circle");
+        let keeps = if holder.has_gate() { Keeps::Gate } else { Keeps::Nothing };
         self.let_go(&mut holder);
         if let Some(letter) = letter {
             let seat = &mut holder.draft().seat;
@@ -149,8 +151,7 @@ impl Owner {
             self.test_again(key.clone(), letter);
             if let Some(knocking) = holder.knocking_mut().filter(|it| matches!(it.stage, Stage::Asked(_))) {
                 knocking.stage = Stage::Lapsed;
-                let need = Need::Turn { used: Footprint::default(), keeps: Keeps::Gate };
-                self.gates_mut().open(key.clone()).line.change_need(place, need);
+                self.gates_mut().open(key.clone()).line.change_need(place, Need::bare(keeps));
                 self.test_again(key, place);
             }
         }

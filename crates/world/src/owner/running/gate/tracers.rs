@@ -10,9 +10,10 @@
 
 use super::line::Who;
 use super::partings::Approach;
+use super::ranks::Rank;
 use super::{Key, LOOK_COST};
 use crate::context::Context;
-use crate::ledger::{Awaited, Origin, Role};
+use crate::ledger::{Awaited, Origin};
 use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::Handler;
@@ -66,14 +67,16 @@ enum Next {
     Elsewhere(Name, Aim),
 }
 
+fn last_call(callers: &Callers) -> Option<(u64, u32)> {
+    callers.claims.iter().copied().rfind(super::callers::is_call)
+}
+
 impl TracedLetter {
     /// A call that is made again under its key joins the first try, which has another number but the same cause.
     fn is(&self, origin: Option<&Origin>, callers: Option<&Callers>) -> bool {
         origin.is_some_and(|origin| {
             (origin.session, origin.seq) == (self.session, self.number)
-                || (origin.key.is_some()
-                    && self.cause.is_some()
-                    && callers.and_then(|it| it.claims.last().copied()) == self.cause)
+                || (origin.key.is_some() && self.cause.is_some() && callers.and_then(last_call) == self.cause)
         })
     }
 }
@@ -166,7 +169,7 @@ impl Owner {
     pub fn handle_tracer(&mut self, object: &Name, aim: Aim, tracer: Tracer, cx: &mut Context) {
         let first = match aim {
             Aim::Knock(knock) => {
-                self.keeper_of_knock(&knock).map(|(_, keeper)| (Party::Handler(keeper), Approach::Gate))
+                self.keeper_of_knock(&knock, Rank::MAX).map(|(_, keeper)| (Party::Handler(keeper), Approach::Gate))
             }
             Aim::Letter(letter) => self.find_letter(object, &letter).map(|party| (party, Approach::Letter(letter))),
         };
@@ -339,7 +342,7 @@ impl Owner {
         }
         let (number, claim) = (wait.letter?, handler.progress.claim.as_deref());
         let letter = self.books.outbox.get(&number)?;
-        let is_declared = claim.is_some_and(|claim| matches!(claim.role, Role::Declared { .. }));
+        let is_declared = claim.is_some_and(|claim| claim.declared().is_some());
         let refusal = match (handler.may_start_again(), is_declared) {
             (true, _) => Parting::RefuseUnseen,
             (false, false) => Parting::Refuse,
@@ -350,8 +353,8 @@ impl Owner {
             .sender
             .callers
             .as_ref()
-            .filter(|_| letter.key.is_some() && !is_declared)
-            .and_then(|it| it.claims.last().copied());
+            .filter(|_| letter.key.is_some() && claim.is_none_or(|claim| claim.rank().is_none()))
+            .and_then(|callers| last_call(callers));
         let oldest_awaited = awaited.min()?;
         let traced =
             TracedLetter { sender: object.clone(), session: letter.session, number, cause, refusal, oldest_awaited };

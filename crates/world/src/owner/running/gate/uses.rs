@@ -71,8 +71,7 @@ fn add_reads(used: &mut Footprint, looks: Looks, actions: &Actions) {
         None => Part::Store(store.as_bytes()),
     });
     let lacked = actions.lacked.iter().flat_map(Items::iter).map(|(item, _)| Part::Item(item));
-    // A passer's trade could change what the turn has counted of another object, too.
-    let counted = (actions.items.is_some() || (actions.has_counted && !actions.has_let_go)).then_some(Part::Items);
+    let counted = actions.items.is_some().then_some(Part::Items);
     let spawned = actions.has_failed_spawn.then_some(Part::Spawns);
     let offers = OFFERS;
     let offers = actions.has_read_offers.then_some(Part::Store(offers.as_bytes()));
@@ -114,6 +113,46 @@ fn add_action(used: &mut Footprint, call: &Call, own: &Name) {
     used.add(part, Mode::Changes);
 }
 
+fn part_of(reach: &Reach) -> Part<'_> {
+    static OFFER_STORE: Name = OFFERS;
+    match reach {
+        Reach::Field(field) => Part::Field(field.as_bytes()),
+        Reach::Key(store, key) => Part::Key(store.as_bytes(), key.as_bytes()),
+        Reach::Store(store) => Part::Store(store.as_bytes()),
+        Reach::Timer(name) => timer(name),
+        Reach::Timers => Part::Timers,
+        Reach::Watch(id) => Part::Watch(id.as_bytes()),
+        Reach::Watches => Part::Watches,
+        Reach::Sends => Part::Sends,
+        Reach::Emits => Part::Emits,
+        Reach::Spawns => Part::Spawns,
+        Reach::Clock => Part::Clock,
+        Reach::Items => Part::Items,
+        Reach::Offers => Part::Store(OFFER_STORE.as_bytes()),
+        Reach::Other(id) => Part::Other(id.as_bytes()),
+        Reach::Others => Part::Others,
+    }
+}
+
+pub fn of_reach(code: &script::Reachable) -> Footprint {
+    let mut reach = Footprint::of(Part::Object, Mode::ReadsSome);
+    for (part, access) in &code.uses {
+        let mode = match access {
+            Access::Reads => Mode::Reads,
+            Access::Counts => Mode::ChangesSome,
+            Access::Changes => Mode::Changes,
+        };
+        reach.add(part_of(part), mode);
+    }
+    reach
+}
+
+/// For a trade that a handler with a reach waits for.
+pub fn add_open_trade(reach: &mut Footprint, legs: &Legs) {
+    let parties = legs.parties().map(|party| Part::Other(party.as_bytes()));
+    parties.chain([Part::Items, part_of(&Reach::Offers)]).for_each(|part| reach.add(part, Mode::Changes));
+}
+
 /// What a declared handler may use after its receipt.
 #[derive(Default)]
 pub struct Ahead {
@@ -126,19 +165,7 @@ impl Ahead {
         let mut ahead = Ahead::default();
         let script::Ahead::Uses(uses) = code else { return ahead };
         for (reach, access) in uses {
-            let part = match reach {
-                Reach::Field(field) => Part::Field(field.as_bytes()),
-                Reach::Key(store, key) => Part::Key(store.as_bytes(), key.as_bytes()),
-                Reach::Store(store) => Part::Store(store.as_bytes()),
-                Reach::Timer(name) => timer(name),
-                Reach::Timers => Part::Timers,
-                Reach::Watch(id) => Part::Watch(id.as_bytes()),
-                Reach::Watches => Part::Watches,
-                Reach::Sends => Part::Sends,
-                Reach::Emits => Part::Emits,
-                Reach::Spawns => Part::Spawns,
-                Reach::Clock => Part::Clock,
-            };
+            let part = part_of(reach);
             // A sharer that has looked has a place in the order. Its sends would show another if they landed late, and no
             // plain turn may come between it and its counts.
             match access {

@@ -3,6 +3,9 @@
 use super::knocks::Knocking;
 use super::line::{Shelf, Waiter, Who};
 use super::questions::Asking;
+use super::ranks::Rank;
+use super::surveys::Survey;
+use super::votes::Vote;
 use super::want::{Asker, Blocker, CallId, Keeps, Need, Want};
 use super::{Key, LOOK_COST, key};
 use crate::context::Context;
@@ -13,7 +16,9 @@ use crate::owner::running::waits::timeout_of;
 use crate::owner::schedule::lanes::Bar;
 use crate::request::Job;
 use crate::tickets::RUN_AGAIN;
-use lanternfall_model::{Code, Error, MS, Micros, Name};
+use crate::{Cost, Output, Sample};
+use lanternfall_model::diagnosis::WaitKind;
+use lanternfall_model::{Code, Error, MS, Micros, Name, handler_of};
 use lanternfall_script::{Call, Ticket};
 
 /// How often a waiter looks whether its question has been lost.
@@ -32,6 +37,14 @@ pub enum InLine<'a> {
 pub struct Seat {
     /// It holds the gate, though it has ended no turn.
     pub has_gate: bool,
+    /// The rank that it has for the time of its knock.
+    pub(super) rank: Option<Rank>,
+    /// It bars later letters to the objects that it reads or trades with.
+    pub(super) has_reserved_targets: bool,
+    pub(super) survey: Option<Box<Survey>>,
+    pub(super) vote: Vote,
+    /// For its trace: the name of the handler that last kept it out.
+    rival: Option<Name>,
     /// It takes the gate if it pauses, since it would only lose its answers to rivals again.
     pub(super) wants_gate: bool,
     /// It has waited for declared letters to an object that it reads or trades with.
@@ -41,7 +54,7 @@ pub struct Seat {
     was_stranded: bool,
     in_line_since_ms: Option<u64>,
     /// It has asked a question, or has come behind an event of its client's that has.
-    leads_client: bool,
+    pub(super) leads_client: bool,
     /// The calls at which it has waited. The last is the one at which it waits.
     calls: Vec<TimedCall>,
     pub(super) asking: Option<Box<Asking>>,
@@ -106,6 +119,19 @@ impl Seat {
     }
 }
 
+impl Handler {
+    /// For the trace of a handler in the line: why it is there, and the object and the handler that it waits for.
+    pub fn wait_at_gate(&self) -> (WaitKind, Option<&Name>, Option<&Name>) {
+        let seat = &self.draft.as_ref().expect("it waits").seat;
+        match &seat.rival {
+            Some(rival) => (WaitKind::Rivals, None, Some(rival)),
+            None if self.inquiry().is_some() => (WaitKind::Call, self.open_knock().map(|it| &it.target), None),
+            None if seat.leads_client => (WaitKind::Order, None, None),
+            None => (WaitKind::Rivals, None, None),
+        }
+    }
+}
+
 fn too_many(id: &Name) -> Error {
     Code::Overloaded.because(format!("too many events wait their turn at {id}"))
 }
@@ -115,20 +141,28 @@ impl Owner {
     pub(in crate::owner) fn wait_in_line(
         &mut self,
         handler: &mut Handler,
-        want: Want,
+        mut want: Want,
         cx: &mut Context,
     ) -> Result<Obstacle, Error> {
-        self.check_pace(handler, &want.need)?;
         let client = handler.client_in_order();
         let line = self.gates().of(&handler.start).map(|gate| &gate.line);
         let follows = client.zip(line).is_some_and(|(it, line)| line.last_of_client(it, handler.place()).is_some());
+        let rival = self.rival_of(handler, &want.need);
+        if follows && rival.is_none() && matches!(want.need, Need::Turn { keeps: Keeps::Reach, .. }) {
+            want.need = Need::Order;
+        }
+        self.check_pace(handler, &want.need)?;
         let joins_client = client.is_some() && (follows || handler.is_asking());
-        handler.draft().seat.leads_client |= joins_client;
+        // One that has waited before may have been passed already. At the head of its client's events, it would stop them all.
+        let surveys_late = handler.runs > 0 && handler.survey_overdue_at_ms().is_some();
+        let seat = &mut handler.draft().seat;
+        seat.leads_client = (seat.leads_client || joins_client) && !surveys_late;
         self.keep_for_later(handler, self.bar_for(handler, &want.need), cx);
         let seat = &mut handler.draft().seat;
+        seat.rival = rival;
         seat.has_met_letters |= matches!(want.need, Need::Receipts(..));
         seat.wants_gate |= matches!(want.need, Need::Turn { keeps: Keeps::Gate | Keeps::GateAndCalls, .. });
-        seat.has_waited |= !matches!(want.need, Need::Answer);
+        seat.has_waited |= !want.need.is_of_asker();
         let (id, left_ms) = want.call.unwrap_or((CallId::default(), u32::MAX));
         let spent_ms = seat.calls.extract_if(.., |call| call.id == id).next().map_or(0, |call| call.spent_ms);
         seat.calls.push(TimedCall {
@@ -154,10 +188,16 @@ impl Owner {
         Ok(Obstacle::Gate)
     }
 
+    fn rival_of(&self, handler: &Handler, need: &Need) -> Option<Name> {
+        let gate = self.gates().of(&handler.start)?;
+        let rival = gate.handler_of(self.obstacle(gate, &Asker::of(handler), need)?)?;
+        Some(handler_of(&self.running.handlers.by_id.get(&rival)?.start.event.name).into())
+    }
+
     /// A client's reads and writes stay behind its event that waits for a sharer. Any other wait is passed, as a read's is.
     fn bar_for(&self, handler: &Handler, need: &Need) -> Option<Bar> {
-        let sharing = self.gates().of(&handler.start).filter(|gate| gate.holders.is_empty()).map(|gate| &gate.sharing);
-        let has_sharers = sharing.is_some_and(|sharing| sharing.has_sharers());
+        let gate = self.gates().of(&handler.start).filter(|gate| gate.holders.is_empty());
+        let has_sharers = gate.is_some_and(|gate| gate.ranks.has_sharers());
         let leads_client = handler.draft.as_ref().is_some_and(|draft| draft.seat.leads_client);
         (has_sharers && matches!(need, Need::Turn { .. }) && !leads_client).then_some(Bar::Clash)
     }
@@ -171,7 +211,7 @@ impl Owner {
     /// Refuses a newcomer whom the line would not reach in time.
     fn check_pace(&self, handler: &Handler, need: &Need) -> Result<(), Error> {
         let is_new = !handler.draft.as_ref().is_some_and(|draft| draft.seat.has_waited);
-        let gate = self.gates().of(&handler.start).filter(|_| is_new && !matches!(need, Need::Answer));
+        let gate = self.gates().of(&handler.start).filter(|_| is_new && !need.is_of_asker());
         // With no margin, a line that is always full would serve each caller just as it gives up.
         let is_too_long = gate.is_some_and(|gate| self.is_due_within(handler, 2 * gate.line.wait_time()));
         if is_too_long { Err(too_many(&handler.start.event.object)) } else { Ok(()) }
@@ -186,7 +226,7 @@ impl Owner {
                 Who::Handler(id) => handler(*id),
                 Who::Write(job) => Some(InLine::Request(job)),
             });
-        waiters.chain(self.gates().by_object.values().flat_map(|gate| gate.sharing.followers()).filter_map(handler))
+        waiters.chain(self.gates().by_object.values().flat_map(|gate| gate.ranks.followers()).filter_map(handler))
     }
 
     /// Does what is due at all gates, and returns those whose lines may move.
@@ -196,9 +236,21 @@ impl Owner {
         }
         self.send_due_tracers(cx);
         self.answer_knocks(cx);
+        self.sample_waits(cx);
         let mut stirred = std::mem::take(&mut self.gates_mut().stirred);
         stirred.dedup();
         stirred
+    }
+
+    /// For `top`. A millisecond in a queue is as likely to be kept as a microsecond of work.
+    fn sample_waits(&mut self, cx: &mut Context) {
+        for (object, queued_ms) in std::mem::take(&mut self.gates_mut().ended_waits) {
+            if let Some(weight) = cx.sampler.draw(1_000 * queued_ms).filter(|_| self.books.life_of(&object).is_some()) {
+                let (creator, cost) = (self.books.creator_of(&object), Cost::default());
+                let sample = Sample { object, payer: creator.clone(), creator, cost, queued_ms, weight };
+                cx.link.outputs.push_back(Output::Sample(Box::new(sample)));
+            }
+        }
     }
 
     /// Moves a line up to its next write that may go, and returns that. The end of a preempted turn stirs its gate again.
@@ -238,19 +290,11 @@ impl Owner {
         }
     }
 
-    /// A holder's count waits for verdicts, and those of its waiters' trades would only come after it. They must drop their votes.
-    pub(in crate::owner) fn test_voters_behind(&mut self, holder: &Handler) {
-        if holder.held_counts().next().is_none() {
-            return;
-        }
-        let is_voter = |rival: &&Handler| holder.held_counts().any(|id| rival.keeps_vote_on(id));
-        let voters = Vec::from_iter(self.handlers_of(&holder.start.event.object).filter(is_voter).map(|it| it.id));
-        self.schedule.queues.charge(LOOK_COST * self.handlers_of(&holder.start.event.object).count());
-        voters.into_iter().for_each(|voter| self.test_waiter(voter));
-    }
-
     /// Lets a waiter go, or files it under the one that it now waits for.
     fn test(&mut self, key: &Key, place: u64, cx: &mut Context) -> Option<Job> {
+        if let Some(&Waiter { who: Who::Handler(id), .. }) = self.gates().by_object[key].line.get(place) {
+            self.drop_void_vote(id, cx);
+        }
         let (gate, now_ms) = (&self.gates().by_object[key], self.books.now_ms);
         let Waiter { who, need, .. } = gate.line.get(place).expect("it is in the line");
         let (asker, due_ms) = match who {
@@ -258,28 +302,34 @@ impl Owner {
             Who::Write(job) => (Asker::of_write(job), self.due_ms_of_write(gate, job, cx.link.now)),
         };
         let handler = asker.handler;
-        let Some(blocker) = self.blocker(gate, place, &asker, need) else { return self.let_in(key, place) };
+        let Some(blocker) = self.blocker(gate, place, &asker, need) else {
+            handler.inspect(|id| self.vote_again_with(key, *id, cx));
+            return self.let_in(key, place);
+        };
         let shelf = match (blocker, need) {
             (Blocker::Holder(top), Need::Write(_) | Need::Turn { keeps: Keeps::NothingAndPasses, .. }) => {
                 Shelf::Handler(top)
             }
             (Blocker::Holder(top), _) if self.stems_from_holder(gate, &asker) => Shelf::Handler(top),
             (Blocker::Holder(_), _) => Shelf::Gate,
-            (Blocker::Declared(rank), _) => Shelf::Handler(gate.sharing.handler_at(rank)),
+            (Blocker::Ranked(rank), _) => Shelf::Handler(gate.ranks.handler_at(rank)),
             (Blocker::Waiter(place), _) => Shelf::Waiter(place),
             (Blocker::Answer, _) => Shelf::Answer,
         };
         let overdue_ms = match (blocker, handler) {
-            (Blocker::Declared(rank), _) => Some(gate.sharing.overdue_at_ms(rank)),
+            (Blocker::Ranked(rank), _) => Some(gate.ranks.overdue_at_ms(rank)),
             (Blocker::Answer, Some(id)) => self.running.handlers.by_id[&id].question_overdue_at_ms(),
             _ => None,
         };
         let is_overdue = overdue_ms.is_some_and(|ms| ms <= now_ms);
-        let is_stranded = matches!(blocker, Blocker::Declared(rank) if handler.is_some()
-            && gate.sharing.target_at(rank).is_some_and(|to| cx.link.is_down(cx.link.routes.shard_of(to))));
+        let is_stranded = matches!(blocker, Blocker::Ranked(rank) if handler.is_some()
+            && gate.ranks.targets_at(rank).iter().any(|to| cx.link.is_down(cx.link.routes.shard_of(to))));
         let lets_go = is_overdue
             && blocker != Blocker::Answer
-            && handler.is_some_and(|handler| gate.holders.is_only_a_draft(handler));
+            && handler
+                .is_some_and(|id| gate.holders.is_only_a_draft(id) || self.running.handlers.by_id[&id].has_reserved());
+        // Only a wait that its script's author cannot see keeps its client's later requests back.
+        let waits_in_rank = matches!((blocker, need), (Blocker::Ranked(_), Need::Turn { keeps: Keeps::Reach, .. }));
         let mut alarms = [due_ms, overdue_ms.filter(|_| !is_overdue), None, None];
         let mut insists = false;
         if let Some(id) = handler {
@@ -297,13 +347,19 @@ impl Owner {
             }
             if blocker == Blocker::Answer && is_overdue {
                 self.note_overdue_question(&handler, cx);
+                if self.give_up_survey(&mut handler, cx) {
+                    alarms[0] = Some(now_ms);
+                }
             }
             let line = &self.gates().by_object[key].line;
             // Those who wait for a later asker would wait for this one next.
-            if blocker == Blocker::Answer && handler.draft().seat.leads_client && !line.has_only_askers() {
+            let keeps_back = line.keeps_back_others(place);
+            if blocker == Blocker::Answer
+                && handler.draft().seat.leads_client
+                && (keeps_back || !line.has_only_askers())
+            {
                 alarms[3] = handler.ask_members(now_ms, cx);
             }
-            let keeps_back = line.keeps_back_others(place);
             if blocker == Blocker::Answer
                 && handler.asks_in_vain(cx)
                 && keeps_back
@@ -325,12 +381,18 @@ impl Owner {
         }
         self.set_alarm(key, place, alarms.into_iter().flatten().min());
         let line = &mut self.gate_mut(key).line;
+        let is_behind_asker =
+            matches!(blocker, Blocker::Waiter(ahead) if matches!(line.need_at(ahead), Some(Need::Answer)));
         line.file(place, Some(shelf));
         line.set_bars(place, !is_overdue || insists);
         line.set_stranded(place, is_stranded);
-        if let Blocker::Waiter(ahead) = blocker
-            && matches!(line.need_at(ahead), Some(Need::Answer))
-        {
+        if !is_behind_asker && !line.need_at(place).is_some_and(Need::is_of_asker) {
+            line.get_mut(place).expect("it is in the line").queued_since_ms.get_or_insert(now_ms);
+        }
+        if waits_in_rank {
+            line.release_client(place);
+        }
+        if let (true, Blocker::Waiter(ahead)) = (is_behind_asker, blocker) {
             self.test_again(key.clone(), ahead);
         }
         None
@@ -350,6 +412,8 @@ impl Owner {
     pub(super) fn take_from_line(&mut self, key: &Key, place: u64) -> Option<Waiter> {
         self.set_alarm(key, place, None);
         let waiter = self.gates_mut().by_object.get_mut(key)?.line.leave(place)?;
+        let queued_ms = waiter.queued_since_ms.map(|since_ms| self.books.now_ms - since_ms).filter(|ms| *ms > 0);
+        self.gates_mut().ended_waits.extend(queued_ms.map(|ms| (key.0.clone(), ms)));
         self.gates_mut().stir(key.clone());
         Some(waiter)
     }

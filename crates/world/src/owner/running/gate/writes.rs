@@ -5,7 +5,7 @@
 
 use super::Gate;
 use super::line::{Client, Shelf, Who};
-use super::want::{Asker, Need, PassesStart};
+use super::want::{Asker, Keeps, Need, PassesStart};
 use crate::context::Context;
 use crate::ledger::{Footprint, Mode, Part};
 use crate::owner::Owner;
@@ -63,8 +63,7 @@ impl Owner {
     /// The holder or sharer that would keep out this write, or this event if it could not pass.
     pub(in crate::owner) fn keeper_of(&self, id: &Name, op: &Op, callers: Option<&Callers>) -> Option<u64> {
         let (_, gate) = self.gate_at(id)?;
-        let event = || Need::Turn { used: Footprint::default(), keeps: super::want::Keeps::Nothing };
-        let need = footprint_of(op).map_or_else(event, Need::Write);
+        let need = footprint_of(op).map_or_else(|| Need::bare(Keeps::Nothing), Need::Write);
         let asker = Asker { callers, passes_start: passes_start(op), ..Asker::default() };
         gate.handler_of(self.obstacle(gate, &asker, &need)?)
     }
@@ -93,13 +92,25 @@ impl Owner {
     }
 
     fn has_runaway(&self, id: &Name) -> bool {
-        let refused_ms = self.gate_at(id).and_then(|(_, gate)| gate.holders.iter().next()?.refused_delete_ms);
-        refused_ms.is_some_and(|ms| ms + SPARED_MS <= self.books.now_ms)
+        let Some((_, Gate { holders, ranks, .. })) = self.gate_at(id) else { return false };
+        let oldest = ranks.first_reach().map(|rank| ranks.handler_at(rank));
+        let of_reach = ranks.refused_delete.filter(|(handler, _)| Some(*handler) == oldest).map(|(_, ms)| ms);
+        holders
+            .iter()
+            .next()
+            .and_then(|holder| holder.refused_delete_ms)
+            .or(of_reach)
+            .is_some_and(|ms| ms + SPARED_MS <= self.books.now_ms)
     }
 
     pub(in crate::owner) fn refuse_delete(&mut self, job: Job, cx: &mut Context) {
         let ((key, _), now_ms) = (self.gate_at(&job.object).expect("a handler is in its way"), self.books.now_ms);
-        self.gates_mut().open(key).holders.note_refused_delete(now_ms);
+        let Gate { holders, ranks, .. } = self.gates_mut().open(key);
+        holders.note_refused_delete(now_ms);
+        let oldest = ranks.first_reach().map(|rank| ranks.handler_at(rank));
+        if ranks.refused_delete.map(|(handler, _)| handler) != oldest {
+            ranks.refused_delete = oldest.map(|handler| (handler, now_ms));
+        }
         let advice = "try again, and after a minute a delete will end the same one";
         let error = Error::conflict_at(&job.object, &format!("has a handler that is half done; {advice}"));
         self.unbar_lane(&job);
@@ -152,6 +163,12 @@ impl Owner {
     pub(in crate::owner) fn note_write(&mut self, job: &Job, cx: &Context) {
         if let Some((callers, used)) = job.callers().and_then(|callers| Some((callers, footprint_of(&job.op)?))) {
             self.add_to_caller(callers, &job.object, &used, cx);
+        }
+        if let Some((key, _)) = self.gate_at(&job.object).filter(|(_, gate)| gate.ranks.has_reaches())
+            && let Some(used) = footprint_of(&job.op)
+        {
+            let passing = &mut self.gate_mut(&key).ranks.passing;
+            passing.seal_before(passing.place_of(&used, None));
         }
     }
 }

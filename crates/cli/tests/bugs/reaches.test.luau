@@ -1,0 +1,342 @@
+-- Handlers that wait more than once keep only their reach. other-objects-in-turn.test.luau has what a hold must keep apart.
+
+local CELL = [[
+local cell = {}
+function cell.visit(self) self.state.n += 1; return self.state.n end
+function cell.get(self) return self.state.n end
+function cell.set(self, event) self.state.n = event.args end
+function cell.append(self, event) self.state.log ..= event.args .. " " end
+function cell.where(self) return self.state.db end
+function cell.peek(self) return world.read(self.state.db, { fresh = true }).state.n end
+return cell
+]]
+
+local N = 12
+
+local function cell(i: number): string
+    return `c{i % 4}:cell-{i}`
+end
+
+local function open(handlers: string, state: any?, items: any?)
+    sim.deploy("cell", CELL)
+    sim.deploy("hall", `local m = \{}\nlocal function pay(id) world.write(id, \{ add = \{ n = 1 } }) end\n{handlers}\nreturn m`)
+    sim.spawn("hall:it", { script = "hall", state = state, items = items })
+    for _, id in { "db:cell", "slow:cell" } do
+        sim.spawn(id, { script = "cell", state = { n = 0, log = "", db = "db:cell" } })
+    end
+    for i = 1, 2 * N do
+        sim.spawn(cell(i), { script = "cell", state = { n = 0, log = "", db = "db:cell" } })
+    end
+    for i = 1, 4 do
+        sim.send(cell(i), "get")
+        sim.slow(cell(i), 10 * i)
+    end
+    sim.send("slow:cell", "get")
+    sim.slow("slow:cell", 300)
+end
+
+local function start(name: string, args: any?): any
+    return sim.start("hall:it", name, { args = args })
+end
+
+local function crowd(name: string): ({ any }, number)
+    local since, pending, results = sim.now(), {}, {}
+    for i = 1, N do
+        pending[i] = start(name, { cell(i), cell(N + i) })
+    end
+    for i = 1, N do
+        results[i] = sim.wait(pending[i]) or false
+    end
+    return results, sim.now() - since
+end
+
+local function n_of(id: string): number
+    return sim.get(id).state.n
+end
+
+local function up_to(last: number): { number }
+    local list = {}
+    for i = 1, last do
+        list[i] = i
+    end
+    return list
+end
+
+for title, body in
+    {
+        ["two writes"] = "pay(event.args[1]); pay(event.args[2])",
+        ["a count and two calls"] = "self.state.n += 1; for _, id in event.args do world.call(id, 'visit') end",
+        ["two writes and a count"] = "pay(event.args[1]); pay(event.args[2]); self.state.n += 1",
+        ["a write and a bank from the state"] = "pay(event.args[1]); world.call(self.state.bank, 'visit')",
+        ["a call, a fresh read and a record"] = "local id = event.args[1]; world.call(id, 'visit'); "
+            .. "world.store('seen'):set(id, world.read(id, { fresh = true }).version)",
+        ["calls in world.all"] = "local jobs = {}; for at, id in event.args do "
+            .. "jobs[at] = function() return world.call(id, 'visit') end end; world.all(jobs)",
+        ["a quote and a sale"] = "world.call(self.state.bank, 'get'); world.trade({ with = event.args[1], give = { apple = 1 } })",
+        ["a sale, a write and a record"] = "world.trade({ with = event.args[1], give = { apple = 1 } }); "
+            .. "pay(event.args[2]); table.insert(self.state.list, event.args[1])",
+    }
+do
+    test(`{title} go side by side`, function()
+        open(`function m.go(self, event) {body} end`, { n = 0, bank = "db:cell", list = {} }, { apple = 99 })
+        local since = sim.now()
+        sim.wait(start("go", { cell(4), cell(8) }))
+        local alone = sim.now() - since
+        local _, took = crowd("go")
+        assert(took < 4 * alone, `{N} took {took} ms, and one took {alone}`)
+    end)
+end
+
+test("tickets from before two waits are recorded in their order after them", function()
+    open(
+        [[function m.go(self, event)
+            self.state.n += 1
+            local ticket = self.state.n
+            pay(event.args[1])
+            world.call("db:cell", "append", ticket)
+            pay(event.args[2])
+            table.insert(self.state.list, ticket)
+        end]],
+        { n = 0, list = {} }
+    )
+    crowd("go")
+    expect(sim.get("hall:it").state.list, up_to(N))
+    expect(sim.get("db:cell").state.log, table.concat(up_to(N), " ") .. " ")
+end)
+
+test("a sum that is shown is no count", function()
+    open(
+        [[function m.go(self, event)
+            local place = world.call("db:cell", "visit")
+            pay(event.args[1])
+            self.state.n += 1
+            return self.state.n - place
+        end]],
+        { n = 0 }
+    )
+    expect(crowd("go"), table.create(N, 0))
+end)
+
+local SLOW_MOVE = [[function m.move(self)
+    pay("slow:cell")
+    pay(self.state.to)
+    return self.state.mark
+end
+function m.redirect(self, event) self.state.to = event.args end
+function m.stamp(self, event) self.state.mark = event.args end
+function m.look(self, event) return world.read(event.args, { fresh = true }).state.n end]]
+
+test("a route keeps its value until its last use", function()
+    open(SLOW_MOVE, { to = cell(1) })
+    local move = start("move")
+    sim.advance(50)
+    sim.wait(start("redirect", cell(2)))
+    sim.wait(move)
+    expect({ n_of(cell(1)), n_of(cell(2)) }, { 1, 0 })
+end)
+
+test("a handler of one turn passes, and counts as earlier", function()
+    open(SLOW_MOVE, { to = cell(1), mark = "old" })
+    local move = start("move")
+    sim.advance(50)
+    local since = sim.now()
+    sim.wait(start("stamp", "new"))
+    expect(sim.wait(start("look", cell(1))), 0)
+    assert(sim.now() - since < 200, "they have waited")
+    expect(sim.wait(move), "new")
+end)
+
+test("no one passes a handler that another has ended after", function()
+    open(
+        `{SLOW_MOVE}\nfunction m.later() pay("db:cell") end`,
+        { to = cell(1), mark = "old" }
+    )
+    local move = start("move")
+    sim.advance(50)
+    sim.wait(start("later"))
+    local stamp = start("stamp", "new")
+    expect(sim.wait(move), "old")
+    sim.wait(stamp)
+end)
+
+test("no one passes a handler that a new owner has inherited", function()
+    open(SLOW_MOVE, { to = cell(1) })
+    sim.slow("slow:cell", 800)
+    local move = start("move")
+    sim.advance(100)
+    sim.crash("hall:it")
+    sim.wait(start("redirect", cell(2)))
+    sim.wait(move)
+    expect({ n_of(cell(1)), n_of(cell(2)) }, { 1, 0 })
+end)
+
+for title, credit in { ["one turn"] = "", ["one letter"] = "pay('db:cell')", ["a reach"] = "pay('db:cell'); pay('c1:cell-5')" } do
+    test(`an audit sees no effect of a later handler of {title}, whose client has acted on its answer`, function()
+        open(
+            `function m.credit(self) self.state.dues += 1; {credit} end\n`
+                .. `function m.audit(self) local dues = self.state.dues; pay("slow:cell"); pay("slow:cell"); `
+                .. `return world.call("{cell(2)}", "get") - dues end`,
+            { dues = 0 }
+        )
+        start("credit")
+        local audit = start("audit")
+        sim.advance(250)
+        sim.send(cell(2), "visit")
+        sim.wait(start("credit"))
+        sim.send(cell(2), "visit")
+        assert(sim.wait(audit) <= 0, "it has seen a payment whose credit it has missed")
+    end)
+end
+
+test("a leaf that reads waits for every reach", function()
+    open([[function m.move() pay("slow:cell"); pay("db:cell"); pay("c1:cell-1") end
+        function m.ask() return world.call("c2:cell-2", "peek") end]])
+    local move = start("move")
+    sim.advance(50)
+    expect(sim.wait(start("ask")), 1)
+    sim.wait(move)
+end)
+
+test("a closing view waits for an older reach", function()
+    open([[function m.move() pay("slow:cell"); pay("db:cell"); pay("c1:cell-1") end
+        function m.ask()
+            pay("c2:cell-2")
+            return world.read("db:cell", { fresh = true }).state.n
+        end]])
+    local move = start("move")
+    sim.advance(50)
+    expect(sim.wait(start("ask")), 1)
+    sim.wait(move)
+end)
+
+test("a send stays behind an older handler's later write, and a write behind its later send", function()
+    open([[function m.first()
+            pay("slow:cell")
+            world.call("db:cell", "append", "a")
+            pay("slow:cell")
+            world.send("db:cell", "append", "b")
+        end
+        function m.sends() world.send("db:cell", "append", "c") end
+        function m.calls() world.call("db:cell", "append", "d") end]])
+    start("calls")
+    local first = start("first")
+    sim.advance(800)
+    local sends, calls = start("sends"), start("calls")
+    for _, one in { first, sends, calls } do
+        sim.wait(one)
+    end
+    sim.advance(100)
+    assert(string.find(sim.get("db:cell").state.log, "^d a b "), sim.get("db:cell").state.log)
+end)
+
+test("`hold = true` keeps all others out", function()
+    open([[function m.first() world.write("slow:cell", { add = { n = 1 } }, { hold = true }); pay("c1:cell-1"); pay("db:cell") end
+        function m.second() pay("c2:cell-2"); return world.read("c1:cell-1", { fresh = true }).state.n end
+        function m.third() pay("c2:cell-2") end]])
+    local first, since = start("first"), sim.now()
+    sim.advance(50)
+    sim.wait(start("third"))
+    assert(sim.now() - since > 300, "it has not waited")
+    sim.wait(first)
+end)
+
+test("a reader passes a holder whose callee is brief, unless the holder has used what it reads", function()
+    open([[function m.go() pay(world.call("slow:cell", "where")); pay("c1:cell-1") end
+        function m.look(_, event) return world.read(event.args, { fresh = true }).state.n end]])
+    local go, since = start("go"), sim.now()
+    sim.advance(50)
+    expect(sim.wait(start("look", "db:cell")), 0)
+    assert(sim.now() - since < 200, "it has waited")
+    sim.wait(start("look", "slow:cell"))
+    expect(n_of("db:cell"), 1)
+    sim.wait(go)
+end)
+
+test("a callee that a deploy has made deep is refused, and has done nothing", function()
+    open([[function m.go(_, event) pay("slow:cell"); return world.call(event.args[1], "visit") end]])
+    local pending = {}
+    for i = 1, 3 do
+        pending[i] = start("go", { cell(i) })
+    end
+    sim.wait(pending[1])
+    for i = 4, 6 do
+        pending[i] = start("go", { cell(i) })
+    end
+    sim.advance(150)
+    sim.deploy("cell", (string.gsub(CELL, "visit%(self%)", "%0 world.write(self.state.db, { add = { n = 1 } });")))
+    local done = 0
+    for i = 4, 6 do
+        local ok, problem = pcall(sim.wait, pending[i])
+        assert(ok or problem.code == "conflict", tostring(problem))
+        expect(n_of(cell(i)), if ok then 1 else 0)
+        done += if ok then 1 else 0
+    end
+    assert(done < 3, "no call had been marked")
+end)
+
+test("a branch that never runs does not wait for its failed callee", function()
+    open([[function m.go(_, event)
+        pay(event.args[1])
+        if event.args[3] then world.call("slow:cell", "visit") end
+        pay(event.args[2])
+    end]])
+    sim.slow("slow:cell", 20000)
+    local _, took = crowd("go")
+    assert(took < 3000, `they took {took} ms`)
+end)
+
+test("a buyer who comes again keeps back only that buyer's letters", function()
+    open(
+        [[function m.buy(_, event)
+            world.trade({ with = event.args, give = { apple = 1 } }, { timeout_ms = 9000 })
+            pay(event.args)
+        end]],
+        nil,
+        { apple = 99 }
+    )
+    local slow = { start("buy", "slow:cell") }
+    sim.advance(400)
+    for i = 2, 4 do
+        slow[i] = start("buy", "slow:cell")
+    end
+    for _ = 1, 20 do
+        local since = sim.now()
+        sim.wait(start("buy", cell(1)))
+        assert(sim.now() - since < 150, `another buyer took {sim.now() - since} ms`)
+        sim.advance(50)
+    end
+    for _, one in slow do
+        sim.wait(one)
+    end
+    expect(n_of("slow:cell"), 4)
+end)
+
+test("an older handler gets the last apple, though a younger one has asked for it first", function()
+    open(
+        [[function m.buy(_, event)
+            pay(event.args)
+            return (pcall(world.trade, { with = event.args, give = { apple = 1 } }))
+        end]],
+        nil,
+        { apple = 1 }
+    )
+    local older = start("buy", "slow:cell")
+    sim.advance(10)
+    local younger = start("buy", cell(1))
+    expect({ sim.wait(older), sim.wait(younger) }, { true, false })
+end)
+
+test("an older handler's count does not wait for a younger one's vote", function()
+    open(
+        [[function m.count(self) pay("slow:cell"); pay("c2:cell-2"); return (world.count(self.id, "apple")) end
+        function m.buy() pay("c1:cell-1"); world.trade({ with = "c1:cell-1", give = { apple = 1 } }) end]],
+        nil,
+        { apple = 5 }
+    )
+    local count, since = start("count"), sim.now()
+    sim.advance(10)
+    local buy = start("buy")
+    expect(sim.wait(count), 5)
+    sim.wait(buy)
+    assert(sim.now() - since < 1000, `they took {sim.now() - since} ms`)
+end)

@@ -1,0 +1,69 @@
+# Building reaches
+
+[The rule of reaches](reaches.md) was modelled first. This page says what the product has of it, where it differs, and what went wrong on the way.
+
+## The problem
+
+With 40 ms between nodes, an object whose handlers waited twice served 2 to 8 events a second, since each held the whole object for all its round trips.
+The floor is the CPU: nothing in those handlers needs the one before to have ended.
+
+## What was built
+
+| Part | Where | Clauses |
+|---|---|---|
+| The walk | `script`: `reach` | 1, 2 |
+| Ranks, and turns that wait in rank | `gate/ranks.rs`, `gate/reaches.rs` | 3, 4, 11 |
+| Questions, side by side, and the mark `Brief` as the one bound | `gate/surveys.rs`, `gate/leaves.rs` | 5 |
+| Passing, of reaches and of holders by readers | `gate/passing.rs`, `gate/holders.rs` | 6 |
+| Bars, and a draft's reservation of a target | `gate/line.rs` | 7 |
+| Votes | `gate/votes.rs` | 8 |
+| Knocks that reserve a reach | `gate/reaches.rs`, `gate/knocks.rs` | 10 |
+
+Depth is left out. A callee is *brief* or it is everything, so a letter reaches only its target, every use of another object is a change, and no answer relies on a route.
+That also settles clause 10's first part: every deadlock has a brief letter in it, which has done nothing and can be refused.
+
+## Where the product differs from the model
+
+| The model | The product | Why |
+|---|---|---|
+| A handler keeps only its reach ahead | It also keeps its *premises*: what it has used of its state and stores. No one who clashes with those may end before it. | See below. |
+| One mechanism, with a flag for light handlers | A handler with one letter keeps its stored roles, its walk and its followers, in the same list of ranks | A world that is rolling from 0.3.0 must store those roles, and must keep those handlers fast. Beside reaches, a light handler's whole reach is compared once, at its first turn. |
+| Only handlers with one letter have the exceptions | Any handler has them for its last letter and its closing views, once no older reach clashes | So it was in 0.3.0, and a delete or a holder need not wait for that letter |
+| What has been used is kept for ended handlers too | One rank is sealed: no one passes a handler that another has ended after | It needs no memory, and keeps real time. Otherwise one client's second write could count as earlier than its first. |
+| Every draft asks | A reader guesses for its one call. Any other draft asks only if its object is in use, and otherwise holds. | A quiet object pays no round trip for a queue that it does not have |
+| A knocker keeps its rank | It takes a new one when it stands, and reserves only what it will keep | To reserve its first turn's uses made `served += 1` before two writes go once in a round trip |
+| A first turn that keeps only counts does not knock | It knocks | A callee that cannot pass waits for a count too. Twin portals got `conflict` after an effect. |
+| A trade's vote waits for older reaches | Only for older letters. A refusal that came early is asked for again. | Among 15,000 buyers, two of every 150 are the same, and each such pair would stop all younger trades for a round trip |
+| A handler may take a rank after a sleep | It holds | The guard against lost updates is off for a handler that has let go |
+
+### Premises
+
+The model's judge orders only the handlers of one object. An existing case has an outsider too: a hall reads its dues, and then asks each member what it has paid. A member calls the hall to raise the dues, hears the answer, and marks itself as paid.
+Under the modelled rule that call stood at once, as younger, and the roll then saw a payment whose credit it had missed. Version 0.3.0 kept the call out, since the holder had read the dues.
+
+| Option | Result |
+|---|---|
+| Keep past uses from everyone, as a sharer does | Right, but any handler that counts before it waits goes one at a time |
+| Let the younger handler end, and hold back its answer | A deadlock through that answer has no letter to refuse. Not built. |
+| Keep past uses only from those who would *end* first, and leave out numbers that the handler has set | Chosen. Younger reaches overlap, and end in order. |
+
+A number that a handler has read and set is taken for a count. So an outsider can still carry news of a later change of that number to an object that the handler has yet to use. The manual says so.
+
+## What failed first
+
+| Symptom, at 3,000 a second | Cause | Cure |
+|---|---|---|
+| `two_calls` served 44 a second | A waiter relied on another's answer, which lasts a second. It then asked at the head of its client's events, and so did the next. | A draft keeps the answers that it has used, and a late question keeps no one back |
+| `two_calls` refused some events at once | Events that only waited for their client's earlier questions counted as a queue | `Need::Order` |
+| `quote_trade` served 33 a second | Votes lapsed behind one slow trade, and each was asked for again only when it was first | All that wait in rank ask again together, as in a lane |
+| A slow buyer still stopped others, after its draft no longer took the gate for its letters | It took the gate for its two setbacks | A wait for letters is no setback |
+| Seed 41 got `conflict` for going beyond a reach | A `set` looks again at a store that an earlier turn has counted | The walk adds that read |
+
+## The walk
+
+The one-letter walk accepts only forward jumps, and forgets what tables hold. This one has sets of values, tables and closures that the code ahead makes, and loops. It takes a loop over a known list round by round, so the reach loses each entry that has been passed.
+A field is counted only if nothing looks at its sum and no wait parts the sum from its fetch. That is the one mistake that no check at run time would catch. So the test of generated handlers runs each twice, once with a rival that adds to the field at every wait, and requires the same calls and results.
+
+`check` takes the same walk from a handler's first line, and passes over what it cannot follow until the first wait.
+
+MEASURES
