@@ -175,7 +175,7 @@ for title, credit in { ["one turn"] = "", ["one letter"] = "pay('db:cell')", ["a
         open(
             `function m.credit(self) self.state.dues += 1; {credit} end\n`
                 .. `function m.audit(self) local dues = self.state.dues; pay("slow:cell"); pay("slow:cell"); `
-                .. `return world.call("{cell(2)}", "get") - dues end`,
+                .. `local paid = world.call("{cell(2)}", "get"); pay("db:cell"); return paid - dues end`,
             { dues = 0 }
         )
         start("credit")

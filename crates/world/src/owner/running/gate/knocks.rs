@@ -51,7 +51,7 @@ pub enum Stage {
 
 /// The knocks that wait at an object, by the handler that keeps each out and by the one that has knocked. Each
 /// is answered to the node that sent it, since this one may have missed the news of who owns the caller. Each waits only for the
-/// reaches before the rank that was next when it came.
+/// reaches that had a rank, or had reserved one, when it came.
 #[derive(Default)]
 pub struct Knocks(BTreeMap<(u64, Name, u64), (NodeId, Knock, Rank)>);
 
@@ -164,7 +164,8 @@ impl Owner {
             // No one knows yet what the callee will use.
             (None, None) => gate.ranks.first_reach(),
         };
-        Some((key, gate.ranks.handler_at(reach.filter(|rank| *rank < end)?)))
+        let keeper = Some(reach?).filter(|rank| *rank < end).or_else(|| gate.ranks.knocked_before(end))?;
+        Some((key, gate.ranks.handler_at(keeper)))
     }
 
     pub fn handle_knock(&mut self, from: NodeId, knock: Knock) {

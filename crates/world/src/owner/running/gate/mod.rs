@@ -283,8 +283,11 @@ impl Owner {
         let old_rank = old.as_ref().and_then(|old| old.rank()).or(reserved);
         let next = claim.filter(|claim| old_rank.is_some() && claim.rank() == old_rank);
         // A knock that waits for this handler must find it in its new place.
-        if next.is_none() && handler.reach_rank().is_some() {
+        if let Some(rank) = handler.reach_rank().filter(|_| next.is_none()) {
             self.running.handlers.gates.enter(handler, now_ms);
+            if let Some(reserved) = reserved {
+                self.gate_mut(&key).ranks.note_knocked(reserved, rank);
+            }
         }
         if leaves {
             self.leave_holders(&key, handler.id);
