@@ -226,7 +226,7 @@ test("a leaf that a deploy makes get and set loses no update in silence", functi
     end
     return ledger]]
     sim.deploy("ledger", (string.gsub(LEDGER, "return ledger", deeper)))
-    for _, event in pending do
+    for _, event in table.move(start_all(), 1, RIVALS, RIVALS + 1, pending) do
         local ok, problem = pcall(sim.wait, event)
         expect(ok or problem.code == "conflict", true)
     end
