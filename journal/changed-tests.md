@@ -691,6 +691,12 @@ Five tests of the grid changed with [favourites and resting acknowledgements](ma
 | Test | It asked for | It asks for |
 |---|---|---|
 | `a_shard_that_has_outgrown_its_logged_reserve_gets_a_new_one_from_its_next_owner`, `a_creator_gets_only_its_share_of_the_followers_room_for_code` | That scripts padded with 50,000 times one letter fill a shard | The same, with random padding that takes about 50,000 bytes once compressed. A home now stores code compressed, and counts what it stores. |
+
+## Since 0.3.0: reaches
+
+| Test | What changed |
+|---|---|
 | `a_note_says_why_a_handler_goes_one_at_a_time`, now in the engine's `reach.rs` | Eight of its handlers wait more than once, loop or use `world.all`, and now go side by side or have another reason. Twenty-two cases are new. |
 | The guilds' generator | One guild in three has nearly only brief callees, so that reaches overlap. Each seed therefore draws another guild. The checker is unchanged. |
 | `crates/rule/tests/hold.rs` | Deleted with the model of holds, which the product no longer follows |
+| "a leaf that a deploy makes get and set loses no update in silence" | Its six handlers now overlap, so the deploy can fail them all with `conflict`, which the test allows. Six more follow, so that there are still updates to lose. |

@@ -226,10 +226,11 @@ test("a leaf that a deploy makes get and set loses no update in silence", functi
     end
     return ledger]]
     sim.deploy("ledger", (string.gsub(LEDGER, "return ledger", deeper)))
-    for _, event in table.move(start_all(), 1, RIVALS, RIVALS + 1, pending) do
+    for _, event in pending do
         local ok, problem = pcall(sim.wait, event)
         expect(ok or problem.code == "conflict", true)
     end
+    answers(start_all())
     local raises = 0
     for rival = 1, RIVALS do
         raises += sim.get(branch(rival)).state.balance
