@@ -57,7 +57,7 @@ A number that a handler has read and set is taken for a count. So an outsider ca
 | `two_calls` refused some events at once | Events that only waited for their client's earlier questions counted as a queue | `Need::Order` |
 | `quote_trade` served 33 a second | Votes lapsed behind one slow trade, and each was asked for again only when it was first | All that wait in rank ask again together, as in a lane |
 | A slow buyer still stopped others, after its draft no longer took the gate for its letters | It took the gate for its two setbacks | A wait for letters to a buyer is no setback |
-| Buyers who all view and write one board timed out | The cure above was at first for every target | Other such waits are setbacks again |
+| Buyers who all view and write one board timed out | A draft kept the rank of its knock while it waited for a younger handler's letter, and that handler waited for the rank | It gives the rank up before it waits |
 | Crowds on two objects that call each other got `conflict` | A knock waited for the ranks that were there when it came, but a reserved reach takes a new rank as its turn stands | A knock goes by the reserved rank |
 | Seed 41 got `conflict` for going beyond a reach | A `set` looks again at a store that an earlier turn has counted | The walk adds that read |
 
