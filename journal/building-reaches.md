@@ -68,4 +68,22 @@ A field is counted only if nothing looks at its sum and no wait parts the sum fr
 
 `check` takes the same walk from a handler's first line, and passes over what it cannot follow until the first wait.
 
-MEASURES
+## Measurements
+
+These are from a development build on a busy machine, with 40 ms between nodes, data folders in memory and one run each. They came before several of the cures above, and no release build has been measured.
+
+| Handler | Offered a second | Served | Remark |
+|---|---|---|---|
+| A count and two writes | 3,000 | 3,010 | No errors |
+| Two calls | 3,000 | 3,036 | 27 got `overloaded` |
+| A call, a fresh read and a record | 3,000 | 2,983 | |
+| A trade and a write | 3,000 | 2,949 | |
+| A quote and a trade | 3,000 | 2,670 | Short of CPU. Two got `overloaded`. |
+| A loop of four writes | 3,000 | 2,274 | Short of CPU, with errors |
+| Ten calls in `world.all` | 1,000 | 990 | No higher rate was tried |
+
+## What the checks see
+
+Seeds 1 to 300 had 3,029 reaches, 382 turns that waited in rank, 556 turns that passed a reach and 27 readers that passed. Every promise held.
+With the comparison of a later turn against older ranks taken out, three cases of `reaches.test.luau` fail. That mistake has not been tried on the seeds.
+The seeds found neither the deadlock at the board nor the circle between crowds. Older Luau cases did, so knocks that reserve a reach are the part to attack first.
