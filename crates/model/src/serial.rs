@@ -30,7 +30,13 @@ impl Serial {
         Serial::hash(&step.bytes(), self.0.get())
     }
 
-    /// For a repeating timer's next tick, or a send's reply.
+    /// For a repeating timer's tick that comes so many runs later.
+    pub fn after_ticks(self, ticks: u64) -> Serial {
+        let from_zero = (u128::from(self.0.get() - 1) + u128::from(ticks)) % u128::from(u64::MAX);
+        Serial(NonZeroU64::MIN.saturating_add(from_zero as u64))
+    }
+
+    /// For a send's reply.
     pub fn next(self) -> Serial {
         Serial::hash(&[], self.0.get())
     }

@@ -33,6 +33,7 @@ pub enum FastPath {
     SweptCode,
     HeardDeploy,
     Prefetch,
+    MarkedTick,
     PlainTurn,
 }
 
@@ -67,6 +68,7 @@ const NAMES: [&str; FastPath::PlainTurn as usize + 1] = [
     "scripts swept",
     "deploys heard",
     "prefetches",
+    "ticks under a mark",
     "plain turns",
 ];
 

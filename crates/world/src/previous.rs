@@ -4,6 +4,7 @@
 
 use crate::listening::{Asking, Listening};
 use crate::{Patience, Sender};
+use lanternfall_model::serial::Serial;
 use lanternfall_model::{Format, Formats, Micros, Name, ShardId};
 
 /// The format of version 0.3.0.
@@ -107,4 +108,15 @@ pub fn logs_all_code(format: Format) -> bool {
 /// A director of format 8 looks for the register of tokens only in its object's state.
 pub fn keeps_tokens_in_fields(format: Format) -> bool {
     format <= PREVIOUS
+}
+
+/// Format 8 has neither `Effect::Ticks` nor late timers, so it logs every tick's timer.
+#[inline]
+pub fn lacks_marks(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
+/// Format 8 gives a timer's ticks a chain of serials, which cannot be worked out for many ticks at once.
+pub fn serial_after_tick(serial: Serial, format: Format) -> Serial {
+    if format <= PREVIOUS { serial.next() } else { serial.after_ticks(1) }
 }

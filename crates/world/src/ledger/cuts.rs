@@ -34,6 +34,7 @@ impl Ledger {
     }
 
     pub(super) fn keep_cut(&mut self, take: u64, slot: Slot) {
+        self.settle_ticks();
         let ledger = Arc::new(Ledger { cuts: Vec::new(), ..self.clone() });
         self.cuts.push(Cut { take, slot, ledger });
     }

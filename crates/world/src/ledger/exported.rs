@@ -33,6 +33,8 @@ impl Ledger {
             // These are worked out from the rest.
             key_use: _, bare_names: _, attachments: _, sizes: _, store_sizes: _, undelivered_sizes: _, failed_sizes: _,
             refused_senders: _, totals: _,
+            // A cut is settled.
+            unsettled_mark_ms: _,
         } = self;
         Exported { objects, keys, verdicts, outbox, handlers }
     }

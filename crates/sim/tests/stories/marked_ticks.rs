@@ -1,0 +1,78 @@
+//! Ticks that the log does not name, through failovers, snapshots and a queue that falls behind.
+
+use crate::world::{seeds, world_of};
+use lanternfall_model::{MS, Name, SECOND};
+use lanternfall_sim::Cluster;
+use lanternfall_sim::cluster::{Crash, Setup};
+use serde_json::json;
+
+const PERIOD_MS: u64 = 4_000;
+
+/// A lit lamp lists the periods in which it has ticked.
+const LAMP: &str = r#"
+local lamp = {}
+function lamp.start(self, event)
+    self.state.since = world.now()
+    world.every(event.args, "_tick")
+end
+function lamp.light(self)
+    self.state.lit = {}
+    return (world.now() - self.state.since) / 4000
+end
+function lamp._tick(self)
+    for _ = 1, self.state.work do end
+    if self.state.lit then table.insert(self.state.lit, (world.now() - self.state.since + 200) // 4000) end
+end
+return lamp"#;
+
+fn lamps(setup: Setup, count: usize, work: u64, period_ms: u64) -> (Cluster, Vec<Name>) {
+    let mut cluster = world_of(setup);
+    cluster.deploy("lamp", LAMP).unwrap();
+    let region = cluster.id_on(1, "street");
+    let ids = Vec::from_iter((0..count).map(|number| Name::from(format!("{region}:lamp-{number}"))));
+    for id in &ids {
+        cluster.create(id, Some("lamp"), json!({ "work": work }), &[]).unwrap();
+    }
+    let starts = Vec::from_iter(ids.iter().map(|id| cluster.begin_event(id, "start", json!(period_ms))));
+    starts.into_iter().for_each(|start| drop(cluster.wait(start).unwrap()));
+    (cluster, ids)
+}
+
+#[test]
+fn ticks_that_change_nothing_add_no_bytes() {
+    let [few, many] = [10, 200].map(|count| {
+        let (mut cluster, _) = lamps(Setup::new(5, 1), count, 0, 100);
+        let before = cluster.host(1).frames.bytes_sent;
+        cluster.run_for(5 * SECOND);
+        cluster.host(1).frames.bytes_sent - before
+    });
+    let each = many.saturating_sub(few) / (190 * 50);
+    assert!(each < 10, "{each} bytes for each tick");
+}
+
+#[test]
+fn every_tick_runs_once_and_in_its_period_whenever_the_owner_dies() {
+    for seed in seeds(8) {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let setup = Setup { snapshot_after_bytes: [2 << 10, 1 << 20][seed as usize / 2 % 2], ..Setup::new(5, seed) };
+        let (mut cluster, ids) = lamps(setup, 40, [0, 200_000][seed as usize % 2], PERIOD_MS);
+        let began = cluster.now();
+        let run_to = |cluster: &mut Cluster, ms: u64| cluster.run_for((began + ms * MS).saturating_sub(cluster.now()));
+        run_to(&mut cluster, 3 * PERIOD_MS + PERIOD_MS / 2);
+        for id in &ids {
+            assert_eq!(cluster.event(id, "light", json!(null)).unwrap().as_f64().unwrap() as u64, 3);
+        }
+        // The first death follows only ticks that changed nothing. The others fall among ticks that wait their turn.
+        for (period, after_ms) in [(3, 3_000), (5, random.u64(..30)), (7, random.u64(..30)), (9, random.u64(..100))] {
+            run_to(&mut cluster, period * PERIOD_MS + after_ms);
+            let owner = cluster.owner_of(&ids[0]).unwrap();
+            cluster.crash(owner, Crash::Kill);
+            cluster.run_for(SECOND);
+            cluster.start(owner);
+        }
+        run_to(&mut cluster, 11 * PERIOD_MS + PERIOD_MS / 2);
+        for id in &ids {
+            assert_eq!(cluster.field(id, "lit"), json!(Vec::from_iter(4..=11)), "seed {seed}, {id}");
+        }
+    }
+}
