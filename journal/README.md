@@ -40,6 +40,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Surviving a crash](handler-replay.md) by replaying inputs
 - [Failed sends, timers and watches](failed-deliveries.md), and [handlers that end half-way](half-done-handlers.md)
 - [`_init`, timers and watches](timers.md), and [timers that make up a stop](catching-up.md)
+- [One mark for a shard's ticks](marked-ticks.md)
 - [Upgrades, and starts that fail](upgrades.md)
 - [Removals, starts and upgrades behind the gate](removals-and-starts.md)
 - [Listens, replies and addressed emits](messages.md), and [a region's stream](region-streams.md)

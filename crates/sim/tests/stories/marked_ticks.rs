@@ -1,6 +1,6 @@
 //! Ticks that the log does not name, through failovers, snapshots and a queue that falls behind.
 
-use crate::world::{seeds, world_of};
+use crate::world::{World, seeds, world_of};
 use lanternfall_model::{MS, Name, SECOND};
 use lanternfall_sim::Cluster;
 use lanternfall_sim::cluster::{Crash, Setup};
@@ -54,7 +54,7 @@ fn ticks_that_change_nothing_add_no_bytes() {
 fn every_tick_runs_once_and_in_its_period_whenever_the_owner_dies() {
     for seed in seeds(8) {
         let mut random = fastrand::Rng::with_seed(seed);
-        let setup = Setup { snapshot_after_bytes: [2 << 10, 1 << 20][seed as usize / 2 % 2], ..Setup::new(5, seed) };
+        let setup = Setup { snapshot_after_bytes: [2 << 10, 1 << 20][seed as usize / 2 % 2], seed, ..Setup::new(5, 1) };
         let (mut cluster, ids) = lamps(setup, 40, [0, 200_000][seed as usize % 2], PERIOD_MS);
         let began = cluster.now();
         let run_to = |cluster: &mut Cluster, ms: u64| cluster.run_for((began + ms * MS).saturating_sub(cluster.now()));

@@ -1,0 +1,33 @@
+# One mark for a shard's ticks
+
+**Problem.** Every tick logged its whole timer again, even if its handler changed nothing. With 100,000 such ticks a second on four nodes, each took 145 bytes between machines. If one object in twenty ticks each second, ticks equal all clients' events.
+
+A tick with no effect must still be known to have run. Otherwise a new owner would run a daily tick again at noon, when the object may have changed.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A short record for each tick | Not built. It would about halve the bytes, and ticks alone would still fill the log and cause snapshots. |
+| Log the time before which all ticks have run | Not built. One suspended creator would hold that time back for everyone. |
+| A mark of the present time, and the names of the ticks that still wait | Chosen |
+| Replay each mark on an index of the timers | Not built. Marks hardly grow the log, so snapshots are rare, and a takeover would repeat hours of ticks. |
+
+An owner moves the timer on in its ledger, and logs `Ticks` once in the entry. When the entry ends, each repeating timer that has rung and not run is logged as *late*, and no mark applies to it until its own record moves it on.
+A reader of the log keeps only the last mark. It works out the timers at a takeover, and before a snapshot, a backup's cut or a change of beat.
+
+A tick takes the mark only in the usual case. It logs its timer as before if:
+
+- it is late, or has missed a period, since a mark counts every period as a run;
+- its object has other timers, since a tick puts its timer behind its ties;
+- some timer of the shard is due and has not rung, as while a stop is made up.
+
+**Serials.** A tick's [serial](../crates/model/src/serial.rs) was a hash of the last one's, and 100 million hashes would have delayed a takeover by a second. From format 9 it is the last one plus 1.
+A backup from before the finish of that upgrade, restored after it, therefore gives new keys to the kept emits of a repeating timer's second and later ticks.
+
+**No wheel was built.** The alarms' queue and tree were under 2% of an idle tick's profile, while the misses of the cache on the object's two rows were 12%.
+
+## Checks
+
+At each snapshot, the simulator rebuilds the ledger from the log and compares it with the owner's. A story kills owners among waiting ticks, and requires each tick to run once and in its period.
+Two mistakes were planted, and that story found both: leaving out the late ticks, and not working out the timers at a takeover.
