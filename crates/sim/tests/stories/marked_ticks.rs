@@ -54,8 +54,9 @@ fn ticks_that_change_nothing_add_no_bytes() {
 fn every_tick_runs_once_and_in_its_period_whenever_the_owner_dies() {
     for seed in seeds(8) {
         let mut random = fastrand::Rng::with_seed(seed);
-        let setup = Setup { snapshot_after_bytes: [2 << 10, 1 << 20][seed as usize / 2 % 2], seed, ..Setup::new(5, 1) };
-        let (mut cluster, ids) = lamps(setup, 40, [0, 200_000][seed as usize % 2], PERIOD_MS);
+        let snapshot_after_bytes = [2 << 10, 1 << 20][seed as usize / 2 % 2];
+        let setup = Setup { snapshot_after_bytes, step_gap: 5 * MS, seed, ..Setup::new(5, 1) };
+        let (mut cluster, ids) = lamps(setup, 40, [0, 500_000][seed as usize % 2], PERIOD_MS);
         let began = cluster.now();
         let run_to = |cluster: &mut Cluster, ms: u64| cluster.run_for((began + ms * MS).saturating_sub(cluster.now()));
         run_to(&mut cluster, 3 * PERIOD_MS + PERIOD_MS / 2);
