@@ -35,10 +35,13 @@ pub enum FastPath {
     Prefetch,
     MarkedTick,
     PlainTurn,
+    FurtherReceipt,
+    ChangedWaits,
+    Tail,
 }
 
 /// In the order of the variants.
-const NAMES: [&str; FastPath::PlainTurn as usize + 1] = [
+const NAMES: [&str; FastPath::Tail as usize + 1] = [
     "sales",
     "sales committed as one row",
     "calls that kept a sale",
@@ -70,6 +73,9 @@ const NAMES: [&str; FastPath::PlainTurn as usize + 1] = [
     "prefetches",
     "ticks under a mark",
     "plain turns",
+    "receipts taken with an earlier one",
+    "records of changed waits",
+    "tails",
 ];
 
 /// How often each path was taken.
