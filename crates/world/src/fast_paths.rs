@@ -79,8 +79,14 @@ const NAMES: [&str; FastPath::Tail as usize + 1] = [
 ];
 
 /// How often each path was taken.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct FastPaths([u64; NAMES.len()]);
+
+impl Default for FastPaths {
+    fn default() -> FastPaths {
+        FastPaths([0; NAMES.len()])
+    }
+}
 
 impl FastPaths {
     #[inline]
