@@ -120,8 +120,6 @@ pub fn lacks_marks(format: Format) -> bool {
 pub fn serial_after_tick(serial: Serial, format: Format) -> Serial {
     if format <= PREVIOUS { serial.next() } else { serial.after_ticks(1) }
 }
-    format <= PREVIOUS
-}
 
 /// Format 8 has no `Effect::GoOn`, so each record of a handler has all its waits.
 #[inline]
