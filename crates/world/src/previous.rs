@@ -2,6 +2,7 @@
 //!
 //! No other code compares formats to decide what to write. The release that raises the format again replaces these with its own.
 
+use crate::ledger::Forms;
 use crate::listening::{Asking, Listening};
 use crate::{Patience, Sender};
 use lanternfall_model::serial::Serial;
@@ -125,4 +126,10 @@ pub fn serial_after_tick(serial: Serial, format: Format) -> Serial {
 #[inline]
 pub fn logs_all_waits(format: Format) -> bool {
     format <= PREVIOUS
+}
+
+/// Format 8 has no short form of a purchase's records.
+#[inline]
+pub fn forms_of_records(format: Format) -> Forms {
+    if format <= PREVIOUS { Forms::Long } else { Forms::Short }
 }

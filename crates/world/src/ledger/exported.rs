@@ -35,6 +35,7 @@ impl Ledger {
             refused_senders: _, totals: _,
             // A cut is settled.
             unsettled_mark_ms: _,
+            holders: _,
         } = self;
         Exported { objects, keys, verdicts, outbox, handlers }
     }

@@ -1,7 +1,7 @@
 //! The owner's side of the marks that stand for ticks (`ledger/ticks.rs`).
 
 use super::Books;
-use crate::ledger::{Effect, EntryHeader};
+use crate::ledger::{Effect, EntryHeader, Forms};
 use lanternfall_model::Name;
 
 /// With no marks to empty it, the list of rung ticks is pruned when it has grown by this many, and doubled.
@@ -33,7 +33,7 @@ impl Books {
     pub fn record_marked_tick(&mut self, id: &Name, name: &Name, header: EntryHeader) {
         let through_ms = self.timer_ms();
         if self.marks.open.is_none_or(|(marked_ms, _)| marked_ms != through_ms) {
-            self.record(Effect::Ticks { through_ms }, header);
+            self.record(Effect::Ticks { through_ms }, header, Forms::Long);
             // An owner has moved each timer on already.
             self.ledger.unsettled_mark_ms = None;
             self.marks.open = Some((through_ms, header));
@@ -48,7 +48,7 @@ impl Books {
         let mut rung = std::mem::take(&mut self.marks.rung);
         for (id, name) in rung.drain(..) {
             if let Some(due_ms) = self.timer(&id, &name).filter(|it| it.is_covered_by(through_ms)).map(|it| it.due_ms) {
-                self.record(Effect::LateTick { id, name, due_ms }, header);
+                self.record(Effect::LateTick { id, name, due_ms }, header, Forms::Long);
             }
         }
         (self.marks.rung, self.marks.pruned_len) = (rung, 0);
