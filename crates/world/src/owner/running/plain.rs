@@ -19,7 +19,7 @@ impl Owner {
     #[inline]
     pub(super) fn may_run_plainly(&self, turn: &Turn, engine: &mut Engine) -> bool {
         let (start, id) = (&turn.start, &turn.start.event.object);
-        start.event.offer.is_none()
+        (start.event.offer.is_none() || self.has_agreed_sale(turn))
             && !start.is_init
             && turn.retry.is_none()
             && self.running.handlers.scenes.of(start.life).is_none()
@@ -37,13 +37,19 @@ impl Owner {
             return self.go_on_as_handler(slot, |owner, handler| owner.first_turn(handler, engine, cx));
         }
         turn.recall.borrow_room(&mut self.running.handlers.room_for_calls);
+        let has_sale = turn.start.event.offer.is_some();
+        if has_sale {
+            self.take_up_sale(turn, cx);
+        }
         let (mut host, script, event) = self.host(turn, actions, cx);
-        let script::Turn { end, cost, looks, has_drawn } = engine.start(script, event, &mut host);
+        let run = engine.start(script, event, &mut host);
+        let has_widened_sale = has_sale && !self.keep_sale_if_plain(turn, &run, &mut cx.link);
+        let script::Turn { end, cost, looks, has_drawn } = run;
         self.count_run(turn, cost + std::mem::take(&mut actions.cost), has_drawn, cx);
         let cost = std::mem::take(&mut self.running.handlers.cost);
         match end {
             TurnEnd::Finished { result, patch, .. }
-                if looks.is_none() && self.has_met_nothing(turn, &result, actions) =>
+                if looks.is_none() && !has_widened_sale && self.has_met_nothing(turn, &result, actions) =>
             {
                 let logged_before = self.books.unsaved_bytes();
                 let (ended, rests_on) = (self.finish_plainly(turn, (result, patch), actions, cx), turn.rests_on.get());
