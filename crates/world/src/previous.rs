@@ -133,3 +133,8 @@ pub fn logs_all_waits(format: Format) -> bool {
 pub fn forms_of_records(format: Format) -> Forms {
     if format <= PREVIOUS { Forms::Long } else { Forms::Short }
 }
+
+/// Format 8 has no snapshot with a compressed history.
+pub fn lacks_packed_snapshots(format: Format) -> bool {
+    format <= PREVIOUS
+}

@@ -1,6 +1,6 @@
 //! Reading a snapshot a piece at a time. Whole, it would double the memory of the state that is made from it.
 
-use super::format::{HEADER_BYTES, SnapshotMeta, has_skips, snapshot_header};
+use super::format::{HEADER_BYTES, SnapshotMeta, has_skips, is_packed, snapshot_header};
 use crate::Disk;
 use lanternfall_model::Reader;
 use std::io::{self, Read};
@@ -14,6 +14,8 @@ pub struct SnapshotFile<'a> {
     body_bytes: usize,
     checksum: u64,
     has_skips: bool,
+    /// By compression, if it has any.
+    saved_bytes: Option<u64>,
     pub meta: SnapshotMeta,
 }
 
@@ -59,8 +61,16 @@ impl<'a> SnapshotFile<'a> {
             io::copy(&mut pieces, &mut io::sink())?;
             let mut reader = Reader::new(Body::new(disk, name, body_bytes, checksum), body_bytes);
             let meta = SnapshotMeta::read(&mut reader, has_skips)?;
+            let saved_bytes = is_packed(&header).then(|| reader.take::<u64>()).transpose()?;
             let is_valid = meta.membership.is_valid() && meta.position.is_valid();
-            io::Result::Ok(is_valid.then_some(SnapshotFile { name, body_bytes, checksum, has_skips, meta }))
+            io::Result::Ok(is_valid.then_some(SnapshotFile {
+                name,
+                body_bytes,
+                checksum,
+                has_skips,
+                saved_bytes,
+                meta,
+            }))
         };
         check().or_else(|error| match error.kind() {
             io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => Ok(None),
@@ -68,13 +78,15 @@ impl<'a> SnapshotFile<'a> {
         })
     }
 
+    /// Its size without compression.
     pub fn bytes(&self) -> u64 {
-        (HEADER_BYTES + self.body_bytes) as u64
+        self.saved_bytes.unwrap_or(0).saturating_add((HEADER_BYTES + self.body_bytes) as u64)
     }
 
     /// What follows the meta. The checksum is tried again, as the file may have been replaced.
     pub fn machine<'d>(&'d self, disk: &'d mut dyn Disk) -> io::Result<Reader<'d>> {
         let mut reader = Reader::new(Body::new(disk, self.name, self.body_bytes, self.checksum), self.body_bytes);
-        SnapshotMeta::read(&mut reader, self.has_skips).map(|_| reader)
+        SnapshotMeta::read(&mut reader, self.has_skips)?;
+        self.saved_bytes.map(|_| reader.take::<u64>()).transpose().map(|_| reader)
     }
 }

@@ -67,6 +67,18 @@ impl History {
         self.full.iter().map(|chunk| &**chunk).chain([self.newest.as_slice()])
     }
 
+    /// Replaces each chunk for which `code` gives other bytes.
+    pub(super) fn recode(&mut self, mut code: impl FnMut(&[u8]) -> Option<Vec<u8>>) {
+        for chunk in &mut self.full {
+            if let Some(bytes) = code(chunk) {
+                *chunk = Bytes::copy_from_slice(&bytes);
+            }
+        }
+        if let Some(bytes) = code(&self.newest) {
+            self.newest = bytes;
+        }
+    }
+
     /// A scan takes about a nanosecond for each byte.
     pub fn scan_cost(&self) -> u64 {
         self.chunks().map(|chunk| chunk.len() as u64).sum()
