@@ -93,6 +93,8 @@ One page for each design decision: the problem, the options with their numbers, 
 - [A request's path through its owner](frame-to-answer.md), and [its instructions](counting-a-request.md)
 - [What a purchase costs its owners](cost-of-a-purchase.md): it waits as one row
 - [Sales for every usual purchase](wider-sales.md): calls after the trade, several kinds, and a prelude that remembers
+- [Fewer bytes for a purchase](shorter-records.md): short records, and a compressed history
+- [Huge pages](huge-pages.md): about 4%, once memory has settled
 - [Budgets of instructions](budgets.md), which keep what has been gained
 - [All that grows in a node](bounds.md), and [what can end a handler](refusals.md)
 - [Flat rows](flat-rows.md), and [the allocator](allocator.md)

@@ -31,6 +31,14 @@ Any other use of the avatar's name, of the object's id or of a mint makes the re
 
 **Deliveries.** A delivery must know whether another live trade would use up the same offer, and looked at all of the shard's. They are now listed by object and party.
 
+**No handler.** An agreed sale meets nothing more than a plain event does, so its turn takes the same path with no `Handler` (`running/plain.rs`). It gets one only if the sale is widened, or its turn fails.
+That saves @PLAIN@ instructions.
+
+## Foresight, measured again
+
+Foresight was to go if it gained under 3% on the new path. Two clusters ran `market` at 20,000 a second, side by side on four cores of an overloaded host, from one `quick` build. In one, the engine foresaw nothing.
+A purchase took 50.3 µs with foresight and 63.7 µs without, so it saves 21%, and stays. Every sale rests on it. Its other use, for trades with several legs or a mint, was not measured apart.
+
 ## What was set aside
 
 | Idea | Why |
@@ -45,3 +53,11 @@ Any other use of the avatar's name, of the object's id or of a mint makes the re
 The bazaar's stalls now sometimes add a bag to the fruit, and sometimes send a note and set a timer, before or instead of failing. Its checker requires that bags and notes add up.
 A seeded test gives one engine 300 changing events for each of nine preludes, and requires the answers of an engine that remembers nothing.
 Debug builds compare each plain check of a hold with the general one.
+
+Forty seeds made 619 sales. Of those, 167 had several kinds or gave nothing, and 116 calls left their sale as one row.
+
+| Planted mistake | Found by | Seed |
+|---|---|---|
+| The plain check of a hold ignores the object's other holds | The invariant that an object has what it holds | 13 |
+| A sale of other kinds counts as its stall's usual one | The invariant on the sum of reservations | 3 |
+| A sale with no vote runs with no handler | @M10@ |
