@@ -47,7 +47,7 @@ The ring holds 2 MiB, so all of it is new in every snapshot. Only a shard that s
 | **Compress the history's chunks with zstd** | @PACK@ | The same share of the history | Chosen. A snapshot stays one file, so it travels with every copy and split as before. |
 
 Compression alone would gain nothing either, since smaller snapshots would only come more often. So a compressed snapshot says how many bytes it has saved, and every member paces by its full size.
-In memory the rows stay plain. A snapshot that a member makes from its files is not compressed, nor is the copy of a ledger that a backup has cut.
+In memory the rows stay plain. A snapshot that a member makes from its files is compressed if the one before was. The copy of a ledger that a backup has cut never is.
 
 ## What failed, or was set aside
 

@@ -293,8 +293,11 @@ fn damaged_files_and_snapshots_are_read_without_a_panic() {
         }
         // Past the checksum, which is where a file's own header ends.
         for (bytes, _) in files.iter().filter(|(_, name)| name.ends_with(".snapshot")) {
-            let is_whole =
-                |bytes: &&[u8]| Box::<Ledger>::decode(bytes).is_ok_and(|it| it.encode().len() == bytes.len());
+            let stored_bytes = |mut ledger: Box<Ledger>| {
+                ledger.pack();
+                ledger.encode().len()
+            };
+            let is_whole = |bytes: &&[u8]| Box::<Ledger>::decode(bytes).is_ok_and(|it| stored_bytes(it) == bytes.len());
             let ledger = (32..bytes.len()).map(|at| &bytes[at..]).find(is_whole).expect("a snapshot holds a ledger");
             snapshots += (0..500).filter(|_| Box::<Ledger>::decode(&mutated(rng, ledger.to_vec())).is_err()).count();
         }

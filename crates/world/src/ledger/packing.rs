@@ -25,14 +25,14 @@ impl History {
         saved
     }
 
-    /// Leaves alone the chunks that are not compressed.
-    pub(super) fn unpack(&mut self) -> io::Result<()> {
+    /// Leaves alone the chunks that are not compressed, and says whether any was.
+    pub(super) fn unpack(&mut self) -> io::Result<bool> {
         let (mut decompressor, mut outcome) = (None, Ok(()));
         self.recode(|chunk| {
             chunk.starts_with(&ZSTD_MAGIC).then_some(())?;
             let rows = decompressor.get_or_insert_with(Decompressor::default).decompress(chunk, *PACKED_BYTES.end());
             rows.map_err(|error| outcome = Err(io::Error::new(io::ErrorKind::InvalidData, error))).ok()
         });
-        outcome
+        outcome.map(|()| decompressor.is_some())
     }
 }
