@@ -691,3 +691,4 @@ Five tests of the grid changed with [favourites and resting acknowledgements](ma
 | Test | It asked for | It asks for |
 |---|---|---|
 | `a_shard_that_has_outgrown_its_logged_reserve_gets_a_new_one_from_its_next_owner`, `a_creator_gets_only_its_share_of_the_followers_room_for_code` | That scripts padded with 50,000 times one letter fill a shard | The same, with random padding that takes about 50,000 bytes once compressed. A home now stores code compressed, and counts what it stores. |
+| `damaged_files_and_snapshots_are_read_without_a_panic` | Found where a snapshot's ledger begins by encoding it again | Compresses it first, as the snapshot did. It damages the same bytes, and asks for the same. |
