@@ -44,10 +44,24 @@ The ring holds 2 MiB, so all of it is new in every snapshot. Only a shard that s
 |---|---|---|---|
 | A file of its own | Saves nothing | Saves most of the history's bytes | Not built. Each member would have to say which chunks it has, and recovery, copies and splits would need a second kind of file. |
 | No history in snapshots, as a bound | 31.1 against 31.9 µs, and 50.8 against 52.4 | | Only a trial, since it loses the history |
-| **Compress the history's chunks with zstd** | @PACK@ | The same share of the history | Chosen. A snapshot stays one file, so it travels with every copy and split as before. |
+| **Compress the history's chunks with zstd** | 2.5 MB become 0.73. Side by side, 44.2 against 45.0 µs, and 35.6 against 36.1 | The same share of the history | Chosen. A snapshot stays one file, so it travels with every copy and split as before. |
 
 Compression alone would gain nothing either, since smaller snapshots would only come more often. So a compressed snapshot says how many bytes it has saved, and every member paces by its full size.
 In memory the rows stay plain. A snapshot that a member makes from its files is compressed if the one before was. The copy of a ledger that a backup has cut never is.
+
+The gain is small: 0.4 to 0.9 µs, or 1 to 2% of a purchase at these low rates. It stays because it also takes 70% off the snapshots' share of each link and disk, which no CPU figure shows.
+
+## All of it together
+
+With [the wider sales](wider-sales.md), and with the handler's rebuild between them, `scripts/count market` fell from 46,226 to 41,006.
+On real nodes the gain was smaller than that, and than the sum of the pairs above. These pairs of `quick` builds shared four cores of a host with three runnable threads for each core.
+None kept the limit on waits, so a quiet host must repeat them.
+
+| Against | Rate | µs before | After | Ratio |
+|---|---|---|---|---|
+| 654feb56, before these changes | 22,000 | 39.9 | 39.7 | 0.99 |
+| The same | 26,000 | 34.1 | 32.6 | 0.95 |
+| 0.3.0 | 18,000 | 54.6 | 42.8 | 0.78 |
 
 ## What failed, or was set aside
 
@@ -59,9 +73,9 @@ In memory the rows stay plain. A snapshot that a member makes from its files is 
 
 ## Testing
 
-Every seed and story in the new format writes short records, and the simulator compares each owner's ledger with the one that its files make. A seeded test mixes long and short records with snapshots, as a finish does.
+Fifty seeds took 845 snapshots with a history to compress. Every seed and story in the new format writes short records, and the simulator compares each owner's ledger with the one that its files make. A seeded test mixes long and short records with snapshots, as a finish does.
 
 | Planted mistake | Found by | Seed |
 |---|---|---|
 | Two trades count as alike if their payments are | The owner's ledger is not the one that its log makes | 3 |
-| A small compressed chunk is not expanded | @M8@ |
+| A small compressed chunk is not expanded | The same | 3 |

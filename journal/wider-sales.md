@@ -32,7 +32,7 @@ Any other use of the avatar's name, of the object's id or of a mint makes the re
 **Deliveries.** A delivery must know whether another live trade would use up the same offer, and looked at all of the shard's. They are now listed by object and party.
 
 **No handler.** An agreed sale meets nothing more than a plain event does, so its turn takes the same path with no `Handler` (`running/plain.rs`). It gets one only if the sale is widened, or its turn fails.
-That saves @PLAIN@ instructions.
+That saves 480 instructions.
 
 ## Foresight, measured again
 
@@ -60,4 +60,4 @@ Forty seeds made 619 sales. Of those, 167 had several kinds or gave nothing, and
 |---|---|---|
 | The plain check of a hold ignores the object's other holds | The invariant that an object has what it holds | 13 |
 | A sale of other kinds counts as its stall's usual one | The invariant on the sum of reservations | 3 |
-| A sale with no vote runs with no handler | @M10@ |
+| A sale with no vote runs with no handler | The assertion in `commit_sale` | 3 |
