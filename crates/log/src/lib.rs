@@ -6,6 +6,9 @@
 //! Only an owner has its shard's state in memory. The other members store bytes: the log, and the snapshots that the
 //! owner sends them (`group::compaction`). One that is about to take over loads the state from those (`group::loading`).
 //!
+//! While all is as usual, a node sends each peer one *round* for all their groups, and gets one answer (`rounds`). A group with nothing
+//! to do then costs nothing (`group::quiescence`).
+//!
 //! raft-rs decides what is committed and who may lead. It is never ticked: all timers are ours, and run on the clock.
 //! Eight guards around it make it safe when a process is paused or one member's disk goes back in time:
 //!
@@ -36,6 +39,7 @@ mod node;
 mod patience;
 mod previous;
 mod returns;
+mod rounds;
 mod timing;
 mod transfer;
 mod vitals;

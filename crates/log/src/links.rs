@@ -18,7 +18,7 @@ use lanternfall_model::{Map, Micros, NodeId};
 use std::{collections::VecDeque, ops::Range};
 
 /// A message is closed once it carries this much.
-const MESSAGE_BYTES: usize = 128 << 10;
+pub const MESSAGE_BYTES: usize = 128 << 10;
 
 #[derive(Default)]
 struct Link {

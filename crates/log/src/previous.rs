@@ -1,4 +1,4 @@
-//! What the log says while its world is in format 8, which has no sites.
+//! What the log says while its world is in format 8, which has no sites and no rounds.
 
 use crate::{
     World,
@@ -26,6 +26,11 @@ pub fn lacks_sites(world: World) -> bool {
 /// With no sites, only silence hints at a twin (`group::lapses`).
 pub fn lets_silence_lapse_proofs(world: World) -> bool {
     lacks_sites(world)
+}
+
+/// A node of format 8 knows only each group's own appends and heartbeats.
+pub fn lacks_rounds(world: World) -> bool {
+    world.format <= Format(8)
 }
 
 #[inline]

@@ -10,18 +10,63 @@ pub const FRESH_STAMP: Micros = 50 * MS;
 /// Members that have had nothing to say to each other for this long exchange greetings.
 pub const QUIET_LINK: Micros = 500 * MS;
 
-/// A lease lasts this long from a stamp that two followers have echoed.
+/// The longest lease. It is also that of a group's own appends and heartbeats, which name none.
 pub const LEASE: Micros = 250 * MS;
-/// A member neither votes nor campaigns for this long after it hears an owner, or after it starts.
-pub const PROMISE: Micros = 280 * MS;
+/// A member neither votes nor campaigns for this long after it starts, since it may have promised that.
+pub const PROMISE: Micros = Lease::LONGEST.promise();
+pub const STAGGER: Micros = Lease::LONGEST.stagger();
+pub const OWNER_MISSED: Micros = Lease::LONGEST.owner_missed();
+
+/// How long an owner's lease lasts from a stamp that two followers have echoed. A follower's timers are in proportion to it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Lease(Micros);
+
+impl Lease {
+    pub const LONGEST: Lease = Lease(LEASE);
+
+    pub fn at_most(span: Micros) -> Lease {
+        Lease(span.min(LEASE))
+    }
+
+    pub const fn span(self) -> Micros {
+        self.0
+    }
+
+    /// The first in line starts to load the shard after this much silence.
+    pub const fn preload(self) -> Micros {
+        self.0 * 16 / 25
+    }
+
+    /// A member that has not heard an owner for this long tells those who ask that there is none.
+    pub const fn owner_missed(self) -> Micros {
+        self.0 * 20 / 25
+    }
+
+    /// A member neither votes nor campaigns for this long after it hears an owner.
+    pub const fn promise(self) -> Micros {
+        self.0 * 28 / 25
+    }
+
+    /// The first in line campaigns after this much silence, and each of the others one `stagger` later.
+    pub const fn election(self) -> Micros {
+        self.0 * 30 / 25
+    }
+
+    pub const fn stagger(self) -> Micros {
+        self.0 * 8 / 25
+    }
+}
+
+impl Default for Lease {
+    fn default() -> Lease {
+        Lease::LONGEST
+    }
+}
+
 // The promise outlasts the lease even if the owner's clock is 1% slow and the follower's 1% fast.
 const _: () = assert!(LEASE * 101 < PROMISE * 99);
+const _: () = assert!(TICK + FRESH_STAMP < Lease::LONGEST.preload());
 
-/// The first in line campaigns after this much silence, and each of the others one `STAGGER` later.
-pub const ELECTION: Micros = 300 * MS;
-pub const STAGGER: Micros = 80 * MS;
-/// A member that has not heard an owner for this long tells those who ask that there is none.
-pub const OWNER_MISSED: Micros = 200 * MS;
 /// An owner that has not heard a quorum for this long steps down.
 pub const QUORUM_MISSED: Micros = 400 * MS;
 /// Input that is no later than this shows no strain. More adds to the waits for an election and a quorum, up to a limit.
@@ -57,9 +102,6 @@ pub const WAIT_GAP: Micros = 5 * SECOND;
 /// A node that has been heard within this time still answers, so its disk cannot be declared lost.
 pub const STILL_ANSWERS: Micros = 3 * SECOND;
 
-/// The first in line starts to load the shard after this much silence.
-pub const PRELOAD: Micros = 160 * MS;
-const _: () = assert!(TICK + FRESH_STAMP < PRELOAD);
 /// A member stands in for a silent owner until this much silence. Any failover takes less.
 pub const STAND_IN: Micros = 2 * SECOND;
 /// A loaded state that is not wanted is kept this long, in case the owner falls silent again.

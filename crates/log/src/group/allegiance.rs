@@ -42,7 +42,7 @@ impl Group {
     pub fn electorate(&self, cx: &Context) -> Option<Electorate> {
         let owner = self.owner.as_ref().filter(|owner| owner.is_reigning && !self.membership.is_joint())?;
         let voters = self.membership.voters.iter().filter_map(|voter| owner.peer(voter.replica));
-        let sure = voters.filter(|peer| peer.difference.is_sure(self.confirmed_at()));
+        let sure = voters.filter(|peer| peer.difference.is_sure(self.confirmed_at(cx)));
         let boots = sure.filter_map(|peer| cx.links.boot_of(peer.replica.node));
         let followers = boots.map(|boot| Allegiance { term: owner.term, boot }).collect();
         Some(Electorate { followers, needed: QUORUM - 1 })

@@ -1,20 +1,17 @@
 //! Taking entries and heartbeats from the owner.
 
-use super::{Group, store};
+use super::{Group, election::Promise, store};
 use crate::{
     context::Context,
     membership::Replica,
     message::{Append, Beat, Body, Echo},
-    timing::{DISK_STUCK, FALLEN_BEHIND},
+    timing::{DISK_STUCK, FALLEN_BEHIND, Lease, PROMISE},
 };
 use lanternfall_model::Micros;
 use raft::{
     StateRole,
     eraftpb::{self, MessageType},
 };
-
-/// A follower whose disk is this far behind drops appends, and the owner sends them again.
-const BACKLOG_BYTES_MAX: usize = 16 << 20;
 
 impl Group {
     pub(super) fn on_append(&mut self, cx: &mut Context, from: Replica, append: Append) {
@@ -25,7 +22,7 @@ impl Group {
             return self.stand_apart(cx, from);
         }
         let Append { term, stamp, after, commit, entries, .. } = append;
-        if cx.wal.backlog_bytes() < BACKLOG_BYTES_MAX && cx.disk_stall() < DISK_STUCK {
+        if cx.has_room_for_entries() {
             let entries = (after.index + 1..).zip(entries).map(|(index, entry)| store::to_raft(index, entry)).collect();
             let message = eraftpb::Message {
                 term,
@@ -63,7 +60,13 @@ impl Group {
             return false;
         }
         self.heard_stamp = self.heard_stamp.max((term, stamp));
-        self.promise(cx, from);
+        self.promise(cx, Promise { owner: from, heard_at: cx.now, lease: Lease::LONGEST, until: cx.now + PROMISE });
+        self.hear_commit(cx, commit);
+        true
+    }
+
+    /// Takes the commit index that its owner has named.
+    pub(super) fn hear_commit(&mut self, cx: &Context, commit: u64) {
         self.heard_commit = commit;
         let saved = self.raft.raft_log.persisted;
         self.owed = self.owed.filter(|&(_, index)| index > saved).or((commit > saved).then_some((cx.now, commit)));
@@ -71,7 +74,6 @@ impl Group {
             self.catch_up_to.get_or_insert(commit);
         }
         self.check_caught_up();
-        true
     }
 
     /// Whether an owner is there, and has committed entries that this copy lacks.

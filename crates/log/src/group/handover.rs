@@ -91,7 +91,7 @@ impl Group {
             let Some(successor) = self.successor(cx, owner, Health::Steady).filter(|_| others_can_elect) else {
                 return;
             };
-            let can_serve = self.holds_lease(cx.now) && stall < DISK_STALLED;
+            let can_serve = self.holds_lease(cx, cx.now) && stall < DISK_STALLED;
             if !can_serve || self.prepare(cx, successor, PREPARED) {
                 let cause = cx
                     .vitals
@@ -183,7 +183,7 @@ impl Group {
     }
 
     pub(super) fn take_over_if_ready(&mut self, cx: &mut Context) {
-        let Some((term, last_index)) = self.election.succession else { return };
+        let Some((term, last_index)) = self.election.succession.filter(|_| self.ending.is_none()) else { return };
         if term != self.raft.term || self.raft.state != StateRole::Follower || !self.can_campaign(cx) {
             self.election.succession = None;
         } else if self.last_index() >= last_index {

@@ -56,6 +56,9 @@ impl Group {
     }
 
     pub fn let_proof_lapse(&mut self, cx: &mut Context) {
+        self.leave_all_outgoing(cx);
+        self.leave_incoming(cx);
+        self.renew_lease(cx);
         self.tally.forget_all();
         // A vote that left now would say nothing of the silence.
         self.held.retain(|(.., body)| !matches!(body, Body::SitedVote(_)));

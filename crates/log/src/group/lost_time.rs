@@ -14,7 +14,7 @@ use lanternfall_model::{MS, Micros, SECOND};
 
 const SLACK: Micros = 2 * MS;
 /// A follower whose echoes are this far behind the others' has been away. Until then drift can hide about 15 ms.
-const AWAY: Micros = 500 * MS;
+pub const AWAY: Micros = 500 * MS;
 pub const UNCHECKED: &str = "too few of its followers can tell whether this node's clock has run";
 
 #[derive(Default)]
@@ -36,23 +36,44 @@ impl Difference {
         self.least.is_some() && !self.is_unsure(confirmed_at)
     }
 
+    /// The least that this clock can be ahead by now.
+    fn least_at(&self, now: Micros) -> Option<i128> {
+        self.least.map(|(least, at)| least - i128::from(now.saturating_sub(at) / DRIFT))
+    }
+
+    /// Whether an answer that has come now, with this reading of the peer's clock, contradicts the earlier ones.
+    pub fn is_broken_by(&self, now: Micros, theirs: Micros) -> bool {
+        self.least_at(now).is_some_and(|least| i128::from(now + SLACK) - i128::from(theirs) < least)
+    }
+
+    /// Takes the other's bound, if that is the closer.
+    pub fn tighten(&mut self, now: Micros, other: &Difference) {
+        if other.least_at(now) >= self.least_at(now) {
+            self.least = other.least;
+        }
+    }
+
+    /// The peer's clock read `theirs` after this one read `stamp`.
+    pub fn bound(&mut self, now: Micros, stamp: Micros, theirs: Micros) {
+        let least = Some((i128::from(stamp) - i128::from(theirs), stamp));
+        self.tighten(now, &Difference { least, ..Difference::default() });
+    }
+
     fn note(&mut self, now: Micros, stamp: Micros, theirs: Micros, was_away: bool, is_reigning: bool) {
-        let ahead = |ours: Micros| i128::from(ours) - i128::from(theirs);
-        let by_now = |(least, at): (i128, Micros)| least - i128::from(now.saturating_sub(at) / DRIFT);
-        if self.least.take_if(|least| ahead(now + SLACK) < by_now(*least)).is_some() {
-            self.broken_at = Some(now);
+        if self.is_broken_by(now, theirs) {
+            (self.least, self.broken_at) = (None, Some(now));
         }
         if (self.least.is_none() || was_away) && is_reigning {
             self.vouches_from = now;
         }
-        self.least = self.least.into_iter().chain([(ahead(stamp), stamp)]).max_by_key(|least| by_now(*least));
+        self.bound(now, stamp, theirs);
     }
 }
 
 impl Group {
     /// What an owner has read of replicas since the pause is older than it thinks, so its unsent answers go with its reign.
     pub(super) fn compare_clocks(&mut self, cx: &mut Context, from: Replica, term: u64, stamp: Micros, theirs: Micros) {
-        let (confirmed_at, is_reigning) = (self.confirmed_at(), self.is_reigning());
+        let (confirmed_at, is_reigning) = (self.confirmed_at(cx), self.is_reigning());
         let Some(owner) = self.owner.as_mut().filter(|it| it.term == term && (1..=cx.now).contains(&stamp)) else {
             return;
         };
@@ -60,12 +81,14 @@ impl Group {
         let was_unsure = peer.difference.is_unsure(confirmed_at);
         peer.difference.note(cx.now, stamp, theirs, peer.stamp + AWAY < confirmed_at, is_reigning);
         let is_unsure = |voter| owner.peer(voter).is_some_and(|it| it.difference.is_unsure(confirmed_at));
+        let has_become_unsure = is_unsure(from) && !was_unsure;
         if owner.peers.iter().filter(|it| it.difference.broken_at.is_some_and(|at| cx.since(at) < SECOND)).count() > 1 {
             cx.lost_time_at = cx.now;
             self.abdicate(cx, "this node's clock has stood still");
         } else if is_reigning && self.membership.quorum_value(|voter| (!is_unsure(voter)).into()) == 0 {
             self.abdicate(cx, UNCHECKED);
-        } else if is_unsure(from) && !was_unsure {
+        } else if has_become_unsure {
+            self.leave_outgoing(cx, from.node);
             self.beat_if(cx, |peer| !peer.difference.is_unsure(confirmed_at));
         }
     }

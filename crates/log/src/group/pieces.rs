@@ -11,7 +11,7 @@ use crate::{
 };
 use lanternfall_model::{MS, Micros, SECOND};
 
-const WHOLE_BYTES_MAX: usize = 4 << 20;
+pub const WHOLE_BYTES_MAX: usize = 4 << 20;
 const PIECE_BYTES: usize = 1 << 20;
 const ASK_AGAIN: Micros = 300 * MS;
 const ABANDONED: Micros = 10 * SECOND;

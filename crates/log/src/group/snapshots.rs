@@ -61,6 +61,10 @@ impl Transfers {
             || self.sent.iter().any(|&(whom, index, at)| whom == to && index > saved && cx.since(at) < SAVING_GRACE)
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.waiting.is_empty() && self.sending.is_empty()
+    }
+
     pub fn forget(&mut self, node: NodeId) {
         self.waiting.retain(|replica| replica.node != node);
         self.sending.retain(|sending| sending.to.node != node);
@@ -108,6 +112,7 @@ impl Group {
                 peer.is_rebuilding = false;
             }
             if progress.next_idx <= self.raft.store().base_index()
+                && peer.joined.is_none()
                 && peer.is_live(cx)
                 && cx.links.health(peer.replica.node) > Health::Unfit
             {
@@ -185,12 +190,15 @@ impl Group {
         if is_routine {
             self.transfers.sent.push((from, index, cx.now));
         } else if let Some(peer) = self.owner.as_mut().and_then(|owner| owner.peer_mut(from))
+            && peer.joined.is_none()
             && let Some(progress) = self.raft.mut_prs().get_mut(from.raft_id())
         {
             peer.heard_at = Some(cx.now);
             progress.become_probe();
             progress.next_idx = progress.next_idx.max(index + 1);
             self.raft.send_append(from.raft_id());
+            // A new copy takes no entries before it is on the roll.
+            self.call_roll(cx);
         }
     }
 

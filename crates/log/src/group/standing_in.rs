@@ -3,10 +3,7 @@
 //! What it shows is a hint. Another owner may have gone on without this member, so the hint is given only for a short time.
 
 use super::Group;
-use crate::{
-    context::Context,
-    timing::{PRELOAD, STAND_IN},
-};
+use crate::{context::Context, timing::STAND_IN};
 use lanternfall_model::Micros;
 
 const USUAL_LOADED_BYTES_PER_MICRO: u64 = 100;
@@ -28,7 +25,8 @@ impl Group {
     /// It waits for about as long again as the load will take, so that a node's loads for takeovers go first.
     pub fn ask_to_stand_in(&mut self, cx: &Context) {
         let load = (self.snapshot_bytes() + self.places.bytes()) / USUAL_LOADED_BYTES_PER_MICRO;
-        self.standing_in.due_at = Some(self.standing_in.owned_at + PRELOAD + self.patience_with_owner(cx) + load);
+        self.standing_in.due_at =
+            Some(self.standing_in.owned_at + self.election.lease().preload() + self.patience_with_owner(cx) + load);
     }
 
     #[inline]
@@ -41,6 +39,8 @@ impl Group {
     }
 
     pub fn has_long_lacked_owner(&self, cx: &Context) -> bool {
-        self.owner.is_none() && cx.since(self.standing_in.owned_at) >= STAND_IN + self.patience_with_owner(cx)
+        self.owner.is_none()
+            && !self.is_quiescent
+            && cx.since(self.standing_in.owned_at) >= STAND_IN + self.patience_with_owner(cx)
     }
 }

@@ -83,6 +83,11 @@ impl Store {
         self.entries.range((index - self.base.index) as usize..)
     }
 
+    pub fn push(&mut self, entry: Entry) {
+        self.bytes += cost(&entry);
+        self.entries.push_back(entry);
+    }
+
     /// Replaces the entries from `first` on.
     pub fn write(&mut self, first: u64, entries: &[Entry]) {
         let replaced = self.entries.drain((first - self.base.index - 1) as usize..);

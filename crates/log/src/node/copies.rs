@@ -64,7 +64,7 @@ impl<M: Machine> Log<M> {
     /// Whether some group can be rebuilt only by replaying this shard's log, which must then stay as it is.
     pub(super) fn is_needed_for_replay(&self, shard: ShardId) -> bool {
         !self.orphans.is_empty()
-            || self.groups.all.values().any(|group| group.unsaved_fork().is_some_and(|(parent, _)| parent == shard))
+            || self.groups.awake().any(|(_, group)| group.unsaved_fork().is_some_and(|(parent, _)| parent == shard))
     }
 
     pub(super) fn on_chunk(&mut self, shard: ShardId, from: Replica, seat: Seat, chunk: Chunk) {
@@ -119,7 +119,8 @@ impl<M: Machine> Log<M> {
         if !self.receiving.get(&shard).is_some_and(Receiving::is_complete) || self.is_needed_for_replay(shard) {
             return;
         }
-        let (receiving, group) = (self.receiving.get_mut(&shard).expect("just found"), self.groups.touch(shard));
+        let (receiving, group) =
+            (self.receiving.get_mut(&shard).expect("just found"), self.groups.touch(shard, &self.cx));
         let Receiving { seat, index, is_routine, .. } = *receiving;
         let may_compact = |group: &&mut Group| {
             group.replica().seat == seat
@@ -144,7 +145,7 @@ impl<M: Machine> Log<M> {
     pub(super) fn installed(&mut self, shard: ShardId, seat: Seat, result: io::Result<(SnapshotMeta, u64)>) {
         self.installing.remove(&shard);
         let receiving = self.receiving.remove(&shard);
-        let mut group = self.groups.touch(shard);
+        let mut group = self.groups.touch(shard, &self.cx);
         if let Some(group) = &mut group {
             group.set_installing(false);
         }
@@ -176,7 +177,7 @@ impl<M: Machine> Log<M> {
     pub(super) fn fork(&mut self, parent: ShardId, child: ShardId) {
         let is_known = self.groups.all.contains_key(&child) || self.installing.contains(&child);
         let dropped = self.dropped_seat(child);
-        let Some(group) = self.groups.touch(parent).filter(|_| !is_known) else { return };
+        let Some(group) = self.groups.touch(parent, &self.cx).filter(|_| !is_known) else { return };
         let me = group.replica();
         let is_seated = group.membership().voters.iter().any(|voter| voter.replica == me) && me.seat > dropped;
         if is_seated && self.orphans.get(&child).is_none_or(|log| log.seat == me.seat) {
@@ -201,10 +202,10 @@ impl<M: Machine> Log<M> {
     }
 
     pub(super) fn drop_ended(&mut self) {
-        let ended = self.groups.all.iter().filter_map(|(&shard, group)| Some((shard, group.ending.clone()?)));
+        let ended = self.groups.awake().filter_map(|(shard, group)| Some((shard, group.ending.clone()?)));
         for (shard, tombstone) in ended.collect::<Vec<_>>() {
             if !self.is_needed_for_replay(shard) && !self.installing.contains(&shard) {
-                self.groups.all.remove(&shard);
+                self.groups.remove(shard);
                 self.receiving.remove(&shard);
                 self.jobs.push_back(Job::Remove(vec![snapshot_name(shard, tombstone.seat)]));
                 self.bury(shard, tombstone);

@@ -27,10 +27,7 @@ impl<M: Machine> Log<M> {
         self.cx.links.greet_all();
         if self.cx.may_have_gone_back_since(self.cx.in_touch_at) || previous::lets_silence_lapse_proofs(self.cx.world) {
             self.cx.silence = self.cx.in_touch_at..self.cx.now;
-            self.groups.touch_each(|group| {
-                group.let_proof_lapse(&mut self.cx);
-                true
-            });
+            self.groups.touch_all(&mut self.cx, |group, cx| group.let_proof_lapse(cx));
         }
     }
 
@@ -52,6 +49,9 @@ impl<M: Machine> Log<M> {
                     && beat.term >= group.term()
                     && beat.matched > group.last_position().index
             }),
+            Body::Synced(synced) => {
+                self.cx.rounds.to(peer).is_some_and(|it| it.id == synced.series && it.sent < synced.heard)
+            }
             _ => false,
         }
     }
@@ -65,11 +65,9 @@ impl<M: Machine> Log<M> {
 
     pub(super) fn begin_anew(&mut self, cause: &str) {
         self.cx.note(format!("{cause}, so this process catches up as if its disk were old"));
+        self.end_all_series();
         self.cx.begin_new_boot();
-        self.groups.touch_each(|group| {
-            group.forfeit_proof(&mut self.cx, cause);
-            true
-        });
+        self.groups.touch_all(&mut self.cx, |group, cx| group.forfeit_proof(cx, cause));
     }
 
     /// It changes when this process goes on as if it had restarted. What it has vouched for until then may be old.

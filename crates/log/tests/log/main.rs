@@ -11,6 +11,7 @@ mod owners;
 mod patience;
 mod pieces;
 mod random;
+mod rounds;
 mod sick;
 mod sim;
 mod sites;

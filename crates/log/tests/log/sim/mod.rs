@@ -98,6 +98,7 @@ pub struct Sim {
     pub stalls: BTreeMap<(NodeId, NodeId), Micros>,
     pub histories: BTreeMap<ShardId, History>,
     pub messages_sent: u64,
+    pub bytes_sent: usize,
     /// The most bytes that any node has sent in one step.
     pub largest_burst: usize,
     pub bulk_bytes: usize,
@@ -133,6 +134,7 @@ impl Sim {
             stalls: BTreeMap::new(),
             histories: BTreeMap::new(),
             messages_sent: 0,
+            bytes_sent: 0,
             largest_burst: 0,
             bulk_bytes: 0,
             is_bulk_cut: false,
@@ -445,6 +447,7 @@ impl Sim {
                     let mut frame = wire::encode(&message);
                     self.bulk_bytes += if message.is_bulk() { frame.len() } else { 0 };
                     burst += frame.len();
+                    self.bytes_sent += frame.len();
                     self.largest_burst = self.largest_burst.max(burst);
                     self.garble.inspect(|garble| garble(&mut self.random, &mut frame));
                     let left_at =
