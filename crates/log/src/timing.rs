@@ -14,7 +14,8 @@ pub const QUIET_LINK: Micros = 500 * MS;
 pub const LEASE: Micros = 250 * MS;
 /// A member neither votes nor campaigns for this long after it starts, since it may have promised that.
 pub const PROMISE: Micros = Lease::LONGEST.promise();
-pub const STAGGER: Micros = Lease::LONGEST.stagger();
+/// Each member campaigns this much later than the one before it in line would under the longest lease.
+pub const STAGGER: Micros = 80 * MS;
 pub const OWNER_MISSED: Micros = Lease::LONGEST.owner_missed();
 
 /// How long an owner's lease lasts from a stamp that two followers have echoed. A follower's timers are in proportion to it.
@@ -47,13 +48,9 @@ impl Lease {
         self.0 * 28 / 25
     }
 
-    /// The first in line campaigns after this much silence, and each of the others one `stagger` later.
+    /// The first in line campaigns after this much silence.
     pub const fn election(self) -> Micros {
         self.0 * 30 / 25
-    }
-
-    pub const fn stagger(self) -> Micros {
-        self.0 * 8 / 25
     }
 }
 

@@ -2,6 +2,8 @@
 //! has promised not to vote for a while, counted from a moment after the stamp was taken. The lease is a slightly
 //! shorter while from the newest stamp that a quorum has echoed, so it ends before anyone else can be elected.
 //!
+//! A round names the lease that its echo will give, and the promise follows from that (`rounds::pace`).
+//!
 //! An answer to a round renews the lease of every group in its series, and visits none. So a lease is worked out when it is asked for.
 
 use super::{

@@ -14,6 +14,7 @@
 
 mod incoming;
 mod outgoing;
+mod pace;
 
 pub use incoming::{Arrival, Incoming};
 pub use outgoing::{Outgoing, Vouching};
@@ -32,6 +33,8 @@ pub struct Rounds {
     outgoing: BTreeMap<NodeId, Outgoing>,
     pub incoming: BTreeMap<NodeId, Incoming>,
     last_series: u64,
+    /// No short lease needs a heartbeat before this.
+    pub heartbeat_at: Option<Micros>,
     /// Whether any series may have a round or an answer to send.
     pub has_unsealed: bool,
     /// How many answers have counted. What was worked out from them holds until it changes.
@@ -104,10 +107,12 @@ impl Rounds {
     pub fn tick(&mut self, now: Micros) {
         self.outgoing.retain(|_, series| !series.is_over(now));
         self.incoming.retain(|_, series| !series.members.is_empty() || now < series.heard_at + 100 * TICK);
-        for series in self.outgoing.values_mut().filter(|series| series.needs_heartbeat(now)) {
-            series.ask_for_echo();
-            self.has_unsealed = true;
-        }
+        self.outgoing.values_mut().for_each(|series| series.tick(now));
+        self.has_unsealed = true;
+    }
+
+    pub fn is_due_for_sealing(&self, now: Micros) -> bool {
+        self.has_unsealed || self.heartbeat_at.is_some_and(|at| now >= at)
     }
 
     /// When the groups of some silent owner must next be woken.
@@ -117,9 +122,11 @@ impl Rounds {
 
     /// Takes the frame that holds all that has been logged so far, and the last that is durable. Every group must have been flushed.
     pub fn seal(&mut self, links: &mut Links, now: Micros, latest_frame: u64, durable_frame: u64) {
-        self.has_unsealed = false;
+        (self.has_unsealed, self.heartbeat_at) = (false, None);
         for (&to, series) in &mut self.outgoing {
+            series.keep_short_lease(now);
             series.close(now).into_iter().for_each(|round| send(links, to, Body::Round(round)));
+            self.heartbeat_at = self.heartbeat_at.into_iter().chain(series.heartbeat_at()).min();
         }
         for (&to, series) in &mut self.incoming {
             series.note_frames(latest_frame, durable_frame);

@@ -1,5 +1,6 @@
 //! The series of rounds that this node sends to one peer.
 
+use super::pace::Pace;
 use crate::{
     group::{AWAY, Difference},
     links::MESSAGE_BYTES,
@@ -32,7 +33,10 @@ pub struct Outgoing {
     pub difference: Difference,
     parts: Vec<Part>,
     parts_bytes: usize,
+    /// Whether the open round asks for an echo, and whether it has more to say than a heartbeat.
     wants_echo: bool,
+    is_busy: bool,
+    pace: Pace,
     /// For each part whose answer is awaited: its round, its group, and how far that group's log then goes.
     unsynced: VecDeque<(u64, ShardId, u64)>,
 }
@@ -48,6 +52,8 @@ impl Outgoing {
             parts: Vec::new(),
             parts_bytes: 0,
             wants_echo: false,
+            is_busy: false,
+            pace: Pace::default(),
             unsynced: VecDeque::new(),
         }
     }
@@ -60,6 +66,7 @@ impl Outgoing {
         self.unsynced.push_back((self.sent + 1, part.shard(), index));
         self.parts_bytes += part.data().len();
         self.parts.push(part);
+        self.is_busy = true;
         self.sent + 1
     }
 
@@ -69,7 +76,7 @@ impl Outgoing {
     }
 
     pub(super) fn ask_for_echo(&mut self) {
-        self.wants_echo = true;
+        (self.wants_echo, self.is_busy) = (true, true);
     }
 
     pub(super) fn close(&mut self, now: Micros) -> Option<Round> {
@@ -78,11 +85,24 @@ impl Outgoing {
         }
         (self.sent, self.parts_bytes) = (self.sent + 1, 0);
         let (parts, wants_echo) = (std::mem::take(&mut self.parts), std::mem::take(&mut self.wants_echo));
-        Some(Round { series: self.id, number: self.sent, stamp: now, lease: LEASE, wants_echo, parts })
+        if wants_echo {
+            self.pace.note_asked(now, self.sent, self.vouching.stamp);
+        }
+        let lease = self.pace.name_lease(now, std::mem::take(&mut self.is_busy)).span();
+        Some(Round { series: self.id, number: self.sent, stamp: now, lease, wants_echo, parts })
     }
 
-    pub(super) fn needs_heartbeat(&self, now: Micros) -> bool {
-        !self.members.is_empty() && now.saturating_sub(self.vouching.stamp) >= FRESH_STAMP
+    pub(super) fn tick(&mut self, now: Micros) {
+        self.pace.tick();
+        self.wants_echo |= !self.members.is_empty() && now.saturating_sub(self.vouching.stamp) >= FRESH_STAMP;
+    }
+
+    pub(super) fn heartbeat_at(&self) -> Option<Micros> {
+        self.pace.heartbeat_at(self.vouching.stamp).filter(|_| !self.members.is_empty())
+    }
+
+    pub(super) fn keep_short_lease(&mut self, now: Micros) {
+        self.wants_echo |= self.heartbeat_at().is_some_and(|at| now >= at);
     }
 
     pub fn is_silent(&self, now: Micros) -> bool {
@@ -109,6 +129,7 @@ impl Outgoing {
     }
 
     pub fn count(&mut self, synced: &Synced, now: Micros) {
+        self.pace.note_echo(now, synced.heard);
         self.difference.bound(now, synced.stamp, synced.clock);
         self.vouching = Vouching {
             round: synced.heard,

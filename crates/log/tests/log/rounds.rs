@@ -3,7 +3,7 @@
 use crate::sim::{FORMAT_8, Setup, Sim};
 use crate::twins::assert_commits;
 use lanternfall_log::Census;
-use lanternfall_model::{MS, NodeId, SECOND, ShardId};
+use lanternfall_model::{MS, Micros, NodeId, SECOND, ShardId};
 
 fn sum(sim: &Sim, count: fn(Census) -> u64) -> u64 {
     sim.nodes.iter().filter_map(|node| node.process.as_ref()).map(|process| count(process.log.census())).sum()
@@ -142,4 +142,78 @@ fn rounds_begin_with_the_finish() {
     sim.finish_upgrade();
     sim.wait(300 * MS, MS, |sim| sum(sim, |it| it.entries) > 0);
     assert_commits(&mut sim);
+}
+
+fn busy(seed: u64, round_trip: Micros) -> Sim {
+    let mut sim =
+        Sim::settled(seed, Setup { nodes: 4, shards: 4, round_trip, proposal_gap: 3 * MS, ..Setup::default() });
+    sim.run_for(SECOND + seed * 7 * MS);
+    sim
+}
+
+/// From the death of node 0 until another node holds its lease.
+fn failover(mut sim: Sim) -> Micros {
+    sim.kill(0);
+    sim.wait(SECOND, MS, |sim| sim.owner(0).is_some())
+}
+
+fn reigns(sim: &Sim) -> usize {
+    sim.histories.values().map(|history| history.reigns.len()).sum()
+}
+
+#[test]
+fn a_busy_owner_is_replaced_the_sooner_the_shorter_its_round_trips() {
+    for seed in 0..10 {
+        assert!(failover(busy(seed, MS)) < 135 * MS);
+        assert!((200 * MS..380 * MS).contains(&failover(busy(seed, 40 * MS))));
+    }
+}
+
+#[test]
+fn a_lease_holds_through_bursts_and_lulls() {
+    for round_trip in [MS, 20 * MS, 40 * MS, 100 * MS] {
+        let mut sim = busy(1, round_trip);
+        sim.setup.proposal_gap = 0;
+        for _ in 0..100 {
+            let (gap, lull) = (sim.random.below(30), sim.random.below(200));
+            for wait in [gap; 20].into_iter().chain([lull]) {
+                sim.process(0).propose(0, vec![1]);
+                for _ in 0..wait {
+                    sim.run_for(MS);
+                    assert_eq!(sim.owner(0), Some(0));
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn an_owner_that_has_stalled_names_a_longer_lease_until_that_is_forgotten() {
+    let stalled = || {
+        let mut sim = busy(1, MS);
+        for stall in [90 * MS, 200 * MS] {
+            sim.node(0).paused_until = sim.now + stall;
+            sim.run_for(SECOND);
+        }
+        assert_eq!(reigns(&sim), 4);
+        sim
+    };
+    assert!(failover(stalled()) > 290 * MS);
+    let mut sim = stalled();
+    sim.run_for(50 * SECOND);
+    assert!(failover(sim) < 135 * MS);
+}
+
+/// The simulator fails as soon as two nodes hold the lease.
+#[test]
+fn an_owner_that_is_cut_off_loses_its_lease_before_another_gains_it_whichever_it_named_last() {
+    for (seed, lull) in (0..30).map(|seed| (seed, seed * 10 * MS)) {
+        let mut sim = busy(seed % 3, MS);
+        sim.setup.proposal_gap = 0;
+        sim.run_for(lull);
+        sim.setup.proposal_gap = 3 * MS;
+        sim.run_for(seed % 4 * 8 * MS);
+        sim.part(&[0]);
+        sim.wait(400 * MS, MS, |sim| sim.owner(0).is_some_and(|owner| owner != 0));
+    }
 }

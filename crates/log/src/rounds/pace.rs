@@ -1,0 +1,62 @@
+//! Which lease an owner names in each round to a peer.
+//!
+//! Followers replace an owner after a silence a fifth longer than its lease, so a short lease makes a quick failover. But it needs a
+//! round every third of its length, and a stall that outlasts it costs a takeover. So a lease is short only while rounds are frequent
+//! anyway, and is several times the longest that an echo has lately taken. The first round after a lull names the longest again.
+
+use crate::timing::{LEASE, Lease};
+use lanternfall_model::{MS, Micros};
+use std::collections::VecDeque;
+
+const SHORTEST_LEASE: Micros = 100 * MS;
+const LEASE_PER_DELAY: u64 = 4;
+/// Rounds that come closer together than this keep the shortest lease by themselves.
+const BUSY_GAP: Micros = SHORTEST_LEASE / 4;
+/// This part of the worst delay fades at each tick, which halves it in 20 s.
+const FADING: u64 = 400;
+
+#[derive(Default)]
+pub struct Pace {
+    /// That of the last round.
+    lease: Lease,
+    /// When a round last had more to say than a heartbeat, and when one last asked for an echo.
+    busy_at: Option<Micros>,
+    asked_at: Micros,
+    /// The rounds whose echoes are awaited, each with the time at which it was due to leave.
+    awaited: VecDeque<(u64, Micros)>,
+    worst_delay: Micros,
+}
+
+impl Pace {
+    /// When a short lease needs a heartbeat, if the peer's newest echo is of `stamp`. The ticks keep the longest.
+    pub fn heartbeat_at(&self, stamp: Micros) -> Option<Micros> {
+        (self.lease != Lease::LONGEST).then(|| stamp.max(self.asked_at) + self.lease.span() / 3)
+    }
+
+    /// Times a round that asks for an echo. If this node has stalled, that counts too.
+    pub fn note_asked(&mut self, now: Micros, round: u64, stamp: Micros) {
+        let due_at = self.heartbeat_at(stamp).map_or(now, |at| at.min(now));
+        self.awaited.pop_front_if(|(_, due_at)| now > *due_at + 2 * LEASE);
+        self.awaited.push_back((round, due_at));
+        self.asked_at = now;
+    }
+
+    pub fn name_lease(&mut self, now: Micros, is_busy: bool) -> Lease {
+        let is_frequent = self.busy_at.is_some_and(|at| now < at + BUSY_GAP);
+        let short = Lease::at_most(SHORTEST_LEASE.max(LEASE_PER_DELAY * self.worst_delay));
+        self.lease = if is_frequent { short } else { Lease::LONGEST };
+        self.busy_at = if is_busy { Some(now) } else { self.busy_at };
+        self.lease
+    }
+
+    pub fn note_echo(&mut self, now: Micros, heard: u64) {
+        while let Some((_, due_at)) = self.awaited.pop_front_if(|(round, _)| *round <= heard) {
+            // A delay that no lease could have covered must not be remembered for minutes.
+            self.worst_delay = self.worst_delay.max((now - due_at).min(2 * LEASE / LEASE_PER_DELAY));
+        }
+    }
+
+    pub fn tick(&mut self) {
+        self.worst_delay -= self.worst_delay / FADING;
+    }
+}
