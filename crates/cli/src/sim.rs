@@ -81,6 +81,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     say(format_args!("{finished} seeds in {:.1} s, digest {digest:016x}: {tally}", started.elapsed().as_secs_f64()));
     say(format_args!("Fast paths taken: {}", tally.fast_paths));
+    say(format_args!("The log's rounds: {}. {} seeds trusted their clocks.", tally.rounds, tally.with_trusted_clocks));
     ensure!(failures.is_empty(), "{} of {finished} seeds broke a promise", failures.len());
     say("Every promise held.");
     Ok(())

@@ -29,6 +29,8 @@ pub enum Hello {
     /// `layout` is a hash of the founding map, so that machines founded from different lists refuse each other.
     /// A machine that joined later has none.
     Machine { machine: u64, token: String, layout: Option<u64> },
+    /// The same from a machine that was started with `--clocks-count-pauses`.
+    MachineTrustingClocks { machine: u64, token: String, layout: Option<u64> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

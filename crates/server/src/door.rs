@@ -36,6 +36,21 @@ pub enum Purpose {
         layout: Option<u64>,
     },
     Status,
+    /// `Attach`, from a node that was started with `--clocks-count-pauses`.
+    AttachTrustingClocks {
+        node: NodeId,
+        layout: Option<u64>,
+    },
+}
+
+impl Purpose {
+    pub fn to_attach(node: NodeId, layout: Option<u64>, clocks_count_pauses: bool) -> Purpose {
+        if clocks_count_pauses {
+            Purpose::AttachTrustingClocks { node, layout }
+        } else {
+            Purpose::Attach { node, layout }
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -41,6 +41,9 @@ pub struct Tally {
     pub mishaps: Mishaps,
     pub rare_faults: RareFaults,
     pub fast_paths: FastPaths,
+    pub rounds: lanternfall_log::Census,
+    /// Runs in which answers rested on leases.
+    pub with_trusted_clocks: u64,
     /// Runs whose one victim was a machine that served others as a hop or a way in, and owned none of their actors.
     pub bystanders: u64,
     pub simulated: Micros,
@@ -75,6 +78,8 @@ impl Tally {
             mishaps: history.cluster.mishaps,
             rare_faults: history.cluster.rare_faults,
             fast_paths: history.cluster.fast_paths,
+            rounds: history.cluster.census_of_rounds(),
+            with_trusted_clocks: history.scenario.clocks_count_pauses.into(),
             bystanders: history.victim.iter().filter(|victim| victim.is_bystander).count() as u64,
             simulated: history.cluster.now(),
         }
@@ -97,6 +102,8 @@ impl Tally {
         self.rare_faults.old_disks_with_a_loss += other.rare_faults.old_disks_with_a_loss;
         self.rare_faults.blank_founders += other.rare_faults.blank_founders;
         self.fast_paths.add(&other.fast_paths);
+        self.rounds.add(other.rounds);
+        self.with_trusted_clocks += other.with_trusted_clocks;
         self.bystanders += other.bystanders;
         self.simulated += other.simulated;
     }

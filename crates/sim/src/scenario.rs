@@ -67,6 +67,8 @@ pub struct Scenario {
     pub has_beat: bool,
     pub capacities: Capacities,
     pub has_stopwatch: bool,
+    /// The nodes are told so, and no machine is frozen with its clock.
+    pub clocks_count_pauses: bool,
     pub cores: Cores,
     pub grid: Settings,
 }
@@ -164,6 +166,8 @@ impl Scenario {
                 seed,
             ),
             has_stopwatch: rng.u8(..3) == 0,
+            // Version 0.3.0 has no such option.
+            clocks_count_pauses: seed % 13 < 2 && seed % 7 != 3,
             has_market: rng.bool(),
             // A run's load is light, so only a poor machine beats through most of it.
             cores: match is_stormy && rng.bool() {
@@ -218,6 +222,7 @@ impl Scenario {
             capacities: if seed % 3 == 0 { capacities } else { Capacities { unread_part_bytes: 1, ..capacities } },
             has_stopwatch,
             has_generation_counter: seed % 5 < 2,
+            clocks_count_pauses: self.clocks_count_pauses,
             formats: if self.has_upgrade { crate::rolling::OLDER } else { founding.formats },
             witnesses_calls: true,
             trace,

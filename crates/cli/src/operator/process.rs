@@ -80,6 +80,7 @@ impl Process {
             via: self.via.iter().cloned().collect(),
             round_trip: tuning.distance.round_trip(),
             preference: tuning.preference(),
+            clocks_count_pauses: tuning.clocks_count_pauses,
         })
     }
 }

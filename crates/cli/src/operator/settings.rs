@@ -57,6 +57,11 @@ pub struct SwitchTuning {
     /// What a busy machine saves. With `waits` it batches its work only when it is short of cores [default: cpu]
     #[arg(long, value_name = "WHAT")]
     prefer: Option<Prefer>,
+    // Saves every answer that logs nothing a round trip to the followers. Off because a pause that a hypervisor hides could then
+    // give a stale answer to a fresh read. Turn it on for bare machines. See journal/trusted-clocks.md.
+    /// Say that no machine's clock hides a pause, so that reads need one round trip fewer. All nodes and switches must agree
+    #[arg(long)]
+    pub clocks_count_pauses: bool,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -76,6 +81,7 @@ impl SwitchTuning {
     fn words(&self) -> impl Iterator<Item = String> {
         let prefer = self.prefer.and_then(|it| it.to_possible_value()).map(|it| it.get_name().into());
         words([("--rtt-ms", self.distance.rtt_ms.map(|ms| ms.to_string())), ("--prefer", prefer)])
+            .chain(self.clocks_count_pauses.then(|| "--clocks-count-pauses".into()))
     }
 }
 

@@ -27,6 +27,11 @@ impl Group {
         self.owner.as_ref().is_some_and(|it| now < it.tenure.get().lease_until || now < self.tenure(cx, it).lease_until)
     }
 
+    /// Whether the lease alone shows that no other owner has been elected by now.
+    pub fn is_confirmed_by_lease(&self, cx: &Context) -> bool {
+        cx.clocks_count_pauses && self.holds_lease(cx, cx.now)
+    }
+
     pub fn confirmed_at(&self, cx: &Context) -> Micros {
         self.owner.as_ref().map_or(0, |owner| self.tenure(cx, owner).confirmed_at)
     }

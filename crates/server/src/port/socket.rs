@@ -8,7 +8,7 @@ use crate::door::{Door, Purpose};
 use crate::mailbox::{Mail, Mailer};
 use crate::net::{READ_BYTES, Stream, TRUSTED_FRAME_BYTES, file_of, sleep};
 use lanternfall_grid::Commands;
-use lanternfall_model::{Error, MS, Micros, NodeId};
+use lanternfall_model::{Error, MS, Micros};
 use mio::{Poll, Registry, Token, event::Event};
 use socket2::Socket;
 use std::sync::{Arc, mpsc};
@@ -36,8 +36,7 @@ pub struct SocketPort {
 impl SocketPort {
     pub fn start(
         door: Door,
-        node: NodeId,
-        layout: Option<u64>,
+        purpose: Purpose,
         registry: Registry,
         token: Token,
         mailer: Mailer,
@@ -45,7 +44,7 @@ impl SocketPort {
         let ((attacher, requests), (sockets, accepted)) = (mpsc::channel(), mpsc::channel());
         crate::spawn_essential("attach", move || {
             for () in [()].into_iter().chain(requests) {
-                sockets.send(attach(&door, Purpose::Attach { node, layout })).expect("the port is never dropped");
+                sockets.send(attach(&door, purpose)).expect("the port is never dropped");
                 mailer.send(Mail::MayAttach);
             }
         })?;

@@ -150,17 +150,19 @@ fn accept_at_door(socket: Socket, context: &mut Context) -> io::Result<Accepted>
 }
 
 fn identify(context: &Context, stream: &Stream, hello: Hello) -> Result<Caller, Error> {
+    let trusts_clocks = matches!(hello, Hello::MachineTrustingClocks { .. });
     match hello {
         Hello::Client { token, nonce, wants_map } => {
             let grant = context.tokens.check(&token)?;
             Ok(Caller::Client(NewClient { grant, nonce, wants_map, is_gateway: token == context.own_token }))
         }
-        Hello::Machine { machine, token, layout } => {
+        Hello::Machine { machine, token, layout } | Hello::MachineTrustingClocks { machine, token, layout } => {
             context.tokens.check_peer(&token)?;
             if stream.lacks_certificate() {
                 return Err(Code::Denied.because("a switch must show the cluster's certificate"));
             }
             context.check_layout(layout)?;
+            context.check_trust_in_clocks(trusts_clocks)?;
             if machine == context.machine || is_client(machine) {
                 return Err(Code::Invalid.because("the caller has this machine's id, or a client's"));
             }
@@ -173,7 +175,14 @@ fn identify_node(context: &Context, challenge: Challenge, knock: Knock) -> Resul
     if !context.door.is_proof(Side::Node, challenge, &knock.proof) {
         return Err(Code::Denied.because("the caller does not hold the cluster's secret"));
     }
-    Ok(Caller::Node(knock.challenge, knock.purpose))
+    let purpose = match knock.purpose {
+        Purpose::Status => Purpose::Status,
+        Purpose::Attach { node, layout } | Purpose::AttachTrustingClocks { node, layout } => {
+            context.check_trust_in_clocks(matches!(knock.purpose, Purpose::AttachTrustingClocks { .. }))?;
+            Purpose::Attach { node, layout }
+        }
+    };
+    Ok(Caller::Node(knock.challenge, purpose))
 }
 
 /// At most one line a second, so that strangers cannot fill the log.

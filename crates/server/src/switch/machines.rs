@@ -143,8 +143,11 @@ fn dial(address: SocketAddr, context: &mut Context) -> io::Result<Stream> {
     let socket = OwnedFd::from(mio::net::TcpStream::connect(address)?);
     let tls = context.tls.as_ref().map(|tls| rustls::ClientConnection::new(tls.dial.clone(), server_name()));
     let mut stream = context.open_link(socket.into(), tls.transpose().map_err(io::Error::other)?.map(Into::into))?;
-    let Context { machine, layout, tokens, .. } = context;
-    stream.queue(&encode_opening(&Hello::Machine { machine: *machine, token: tokens.peer(), layout: *layout }));
+    let (machine, token, layout) = (context.machine, context.tokens.peer(), context.layout);
+    stream.queue(&encode_opening(&match context.clocks_count_pauses {
+        true => Hello::MachineTrustingClocks { machine, token, layout },
+        false => Hello::Machine { machine, token, layout },
+    }));
     Ok(stream)
 }
 

@@ -43,6 +43,8 @@ pub struct Config {
     /// Added to every link between machines.
     pub round_trip: Micros,
     pub preference: Preference,
+    /// The operator's word for the whole cluster. The switch refuses machines and nodes that were told otherwise.
+    pub clocks_count_pauses: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]

@@ -34,9 +34,19 @@ impl Machine {
     fn new(keys: &TempDir, host: &str, tls: bool) -> Machine {
         let network = crate::listen(([127, 0, 0, 1], 0).into()).unwrap();
         let (listen, credentials) = (network.local_addr().unwrap(), Credentials::read(keys.path()).unwrap());
-        let (address, (via, round_trip, preference)) = (format!("{host}:{}", listen.port()), Default::default());
-        let config =
-            Config { build: Build::of("test"), address, listen, credentials, tls, via, round_trip, preference };
+        let (address, (via, round_trip, preference, clocks_count_pauses)) =
+            (format!("{host}:{}", listen.port()), Default::default());
+        let config = Config {
+            build: Build::of("test"),
+            address,
+            listen,
+            credentials,
+            tls,
+            via,
+            round_trip,
+            preference,
+            clocks_count_pauses,
+        };
         let listeners = Listeners { network: network.into(), door: config.door().listen().unwrap() };
         let turns = Turns::new(&config, listeners, Housing::InNode).unwrap();
         Machine { config, turns, skipped: 0, node: None, read: Vec::new(), unwritten: Vec::new() }
@@ -203,6 +213,10 @@ fn callers_are_told_why_they_are_refused() {
         (machine(2, theirs.peer(), LAYOUT), "not one of this cluster's"),
         (machine(2, ours.root(), LAYOUT), "not a node's"),
         (machine(2, ours.peer(), Some(8)), "disagree on the hosts file"),
+        (
+            opening(&Hello::MachineTrustingClocks { machine: 2, token: ours.peer(), layout: LAYOUT }),
+            "--clocks-count-pauses",
+        ),
         (machine(machine_id(&switch.config.address), ours.peer(), LAYOUT), "this machine's id"),
         (b"GET / HTTP/1.1\r\n\r\n".into(), "larger than"),
         (b"\x02\0\0\0hi".into(), "does not speak"),

@@ -70,6 +70,8 @@ pub struct Setup {
     pub has_stopwatch: bool,
     /// Whether the nodes can read their hypervisor's generation counter, so that a pause costs no proof.
     pub has_generation_counter: bool,
+    /// See `Node::trust_clocks`. No machine may then be frozen with its clock.
+    pub clocks_count_pauses: bool,
     /// The usual time of a disk job.
     pub disk_delay: Micros,
     /// The longest that input waits for a step. Input that arrives meanwhile shares the step.
@@ -141,6 +143,7 @@ impl Setup {
             makes_bare_names: false,
             has_stopwatch: false,
             has_generation_counter: false,
+            clocks_count_pauses: false,
             disk_delay: 300,
             step_delay: 50,
             step_gap: 20,
@@ -230,6 +233,8 @@ pub struct Cluster {
     pub witnessed_ends: Vec<WitnessedEnd>,
     pub witnessed_views: crate::check::copies::Views,
     pub fast_paths: lanternfall_world::FastPaths,
+    /// Of the processes that have ended.
+    ended_rounds: lanternfall_log::Census,
     /// Why nodes refused what `send_raw` gave them.
     pub refused_frames: Vec<Error>,
     /// Faults and changes of owner, with their true times.
@@ -273,6 +278,7 @@ impl Cluster {
             story: Vec::new(),
             mishaps: Mishaps::default(),
             fast_paths: Default::default(),
+            ended_rounds: Default::default(),
             rare_faults: Default::default(),
             freezes: Vec::new(),
             clock_checks: Vec::new(),

@@ -159,7 +159,9 @@ impl Faults {
                 (mix.pick(rng), if rng.bool() { spread(rng, MS, 4 * SECOND) } else { rng.u64(200 * MS..1200 * MS) });
             faults.at(start + at, move |faults, cluster| faults.strike(cluster, kind, span));
         }
-        faults.plan_freezes(plan, start, Rng::with_seed(!scenario.seed));
+        if !scenario.clocks_count_pauses {
+            faults.plan_freezes(plan, start, Rng::with_seed(!scenario.seed));
+        }
         for (at, actor) in plan.duels.clone() {
             let lead = faults.rng.u64(200 * MS..480 * MS);
             faults.at(start + at - lead, move |faults, cluster| faults.unseat(cluster, &actor, lead));

@@ -23,8 +23,12 @@ const WAYS: [&str; 2] = ["loop", "together"];
 
 /// The reader is on node 1, whose followers are nodes 2 to 4.
 fn with_reader(seed: u64) -> (Cluster, Name) {
+    with_reader_in(Setup { seed, ..Setup::new(9, 1) })
+}
+
+fn with_reader_in(setup: Setup) -> (Cluster, Name) {
     // The check of stamps would end a run with a hidden pause before the wrong answer does.
-    let mut cluster = world_of(Setup { seed, checks_contract: false, ..Setup::new(9, 1) });
+    let mut cluster = world_of(Setup { checks_contract: false, ..setup });
     cluster.deploy("reader", READER).unwrap();
     let reader = cluster.id_on(1, "reader");
     cluster.create(&reader, Some("reader"), json!({ "n": 0 }), &[]).unwrap();
@@ -49,8 +53,8 @@ fn freeze(cluster: &mut Cluster, node: NodeId, span: Micros, meanwhile: impl FnO
     cluster.set_drift(node, 0);
 }
 
-fn time_ten_reads(way: &str, are_polls_lost: bool) -> Micros {
-    let (mut cluster, reader) = with_reader(1);
+fn time_ten_reads(way: &str, are_polls_lost: bool, clocks_count_pauses: bool) -> Micros {
+    let (mut cluster, reader) = with_reader_in(Setup { seed: 1, clocks_count_pauses, ..Setup::new(9, 1) });
     let ids = Vec::from_iter((0..10).map(|at| cluster.object_on(2 + at % 8, &format!("far{at}"), &[])));
     (cluster.network.delay, cluster.network.client_delay, cluster.network.jitter) = (20 * MS, 0, 0);
     cluster.run_for(20 * SECOND);
@@ -62,20 +66,46 @@ fn time_ten_reads(way: &str, are_polls_lost: bool) -> Micros {
         assert_eq!(cluster.wait_for_result(request), Ok(json!(vec![0; ids.len()])));
         cluster.now() - began
     };
-    // Reading itself takes the client's way and one round trip, for the confirmation.
-    let clients_way = time(std::slice::from_ref(&reader)) - 40 * MS;
+    // Reading itself takes the client's way and one round trip, for the confirmation, unless the lease does for that.
+    let clients_way = time(std::slice::from_ref(&reader)) - if clocks_count_pauses { 0 } else { 40 * MS };
     time(if are_polls_lost { &ids[4..5] } else { &ids }) - clients_way
 }
 
 #[test]
 fn ten_cold_reads_take_two_round_trips() {
-    let times = WAYS.map(|way| time_ten_reads(way, false));
+    let times = WAYS.map(|way| time_ten_reads(way, false, false));
     assert!(times.iter().all(|time| (75 * MS..90 * MS).contains(time)), "{times:?}");
 }
 
 #[test]
+fn they_take_one_if_clocks_count_pauses() {
+    let times = WAYS.map(|way| time_ten_reads(way, false, true));
+    assert!(times.iter().all(|time| (38 * MS..48 * MS).contains(time)), "{times:?}");
+}
+
+#[test]
+fn an_owner_that_trusts_its_clock_answers_nothing_from_before_a_pause() {
+    for pause in [150 * MS, 400 * MS, 900 * MS] {
+        let (cluster, reader) = &mut with_reader_in(Setup { clocks_count_pauses: true, ..Setup::new(9, 1) });
+        let far = cluster.object_on(5, "far", &[]);
+        cluster.run_for(10 * SECOND);
+        cluster.intercept(|packet| match packet.peer_message() {
+            Some(PeerMessage::TookOver { .. } | PeerMessage::Owner { .. }) if packet.to == 1.into() => Fate::Drop,
+            Some(PeerMessage::Log(_)) if packet.to == 5.into() => Fate::Drop,
+            _ => Fate::Pass,
+        });
+        cluster.pause(5, pause);
+        cluster.set_n(&far, 1);
+        let request = read(cluster, reader, "loop", &[far]);
+        cluster.run_for(600 * MS);
+        cluster.stop_intercepting();
+        assert_eq!(cluster.wait_for_result(request), Ok(json!([1])));
+    }
+}
+
+#[test]
 fn a_reader_that_hears_no_follower_waits_for_the_owner_to_hear_them() {
-    let time = time_ten_reads("loop", true);
+    let time = time_ten_reads("loop", true, false);
     assert!((115 * MS..130 * MS).contains(&time), "{time}");
 }
 

@@ -152,6 +152,13 @@ impl Cluster {
         }
     }
 
+    /// What the log's rounds have done in all processes so far.
+    pub fn census_of_rounds(&self) -> lanternfall_log::Census {
+        let mut census = self.ended_rounds;
+        self.hosts.values().flat_map(|host| &host.process).for_each(|it| census.add(it.node.census_of_rounds()));
+        census
+    }
+
     /// Every node that has not been scrapped, up or down.
     pub fn nodes(&self) -> Vec<NodeId> {
         self.hosts.iter().filter(|(_, host)| !host.is_scrapped).map(|(node, _)| *node).collect()
@@ -221,7 +228,8 @@ impl Cluster {
         }
         self.contract.note_all_reset(id.into());
         let now = self.machine(machine).clock.monotonic(self.now);
-        let has_generation_counter = self.setup.has_generation_counter;
+        let (has_generation_counter, clocks_count_pauses) =
+            (self.setup.has_generation_counter, self.setup.clocks_count_pauses);
         let host = self.host_mut(id);
         let mut node = match Node::open(config, &mut host.disk, now) {
             Ok(node) => node,
@@ -235,6 +243,9 @@ impl Cluster {
         };
         if has_generation_counter {
             node.log().note_generation_counter();
+        }
+        if clocks_count_pauses {
+            node.trust_clocks();
         }
         node.handle_bulletin(Bulletin::Map(MapNews::Whole(host.newest_map.clone())));
         node.handle_bulletin(Bulletin::Revoked(host.disk.revoked.clone()));
@@ -280,6 +291,7 @@ impl Cluster {
         }
         let host = self.hosts.get_mut(&node).expect("the node is in the cluster");
         host.life += 1;
+        host.process.iter().for_each(|process| self.ended_rounds.add(process.node.census_of_rounds()));
         for job in
             host.process.take().into_iter().flat_map(|process| process.lanes).filter_map(|mut lane| lane.pop_front())
         {
