@@ -138,12 +138,29 @@ impl Group {
     pub(super) fn on_roll_call(&mut self, cx: &mut Context, from: Replica, term: u64, edition: u64, roll: &Roll) {
         if term >= self.raft.term {
             self.merge_roll(cx, roll);
+            let is_later = |(seat, theirs): (&Seat, &Holder)| self.enrolment(*seat) > Some(theirs.enrolment);
+            if roll.iter().any(is_later) && !previous::lacks_sites(cx.world) {
+                self.send(cx, from, Body::LaterRoll(self.roll.clone()));
+            }
             let is_witness = self.is_witness(cx);
             let noted = Body::SitedNoted { term, edition, clock: cx.now, is_witness, site: cx.site };
             self.send_once_sites_are_saved(cx, from, noted);
         } else {
             let later = Appended { term: self.raft.term, stamp: 0, clock: cx.now, index: 0, refusal: None };
             self.send(cx, from, Body::Appended(later));
+        }
+    }
+
+    /// A twin that an earlier reign began to enrol would otherwise come to light only in the next election, which it could hold up.
+    pub(super) fn on_later_roll(&mut self, cx: &mut Context, theirs: &Roll) {
+        let before = self.roll.clone();
+        if self.owner.is_some() {
+            self.merge_roll(cx, theirs);
+            self.strike_leavers_off_roll();
+        }
+        if let Some(owner) = self.owner.as_mut().filter(|_| self.roll != before && !cx.has_heard_of_twin) {
+            owner.edition += 1;
+            self.call_roll(cx);
         }
     }
 
