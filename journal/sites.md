@@ -54,6 +54,8 @@ The roll is written only when a site or its settling changes. A restart and a fa
 | Each link keeps its replaced boots on disk | The same case defeats it, since no one has met both boots |
 | The whole roll, whenever a site on it changes | Chosen |
 
+A saved roll outlasts a restart, so a member can know of a twin that the present owner never heard of. That came to light only in the next election, where it stalled three seeds. Such a member now answers the roll call with its own roll, and the first process begins anew while all are up.
+
 The planted mistake was to save no roll. The story and `run_two_twins_beyond_a_cut` in `aimed.rs` both find it.
 
 The first roll's syncs shifted the founding by a few milliseconds, and two stories of failovers then failed for older reasons. A follower kept a probe's window of twelve appends until its next answer. And a candidate that lost to longer logs left the others waiting out a whole promise. Both are mended.

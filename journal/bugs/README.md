@@ -579,7 +579,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [6000](6000-labels-renumber-the-nodes.md) | An edit of the hosts file gave a machine another's node | Fixed, for a machine that has its folder |
 | [6001](6001-one-zone-spelt-two-ways.md) | A misspelt zone took away the world's safety | Fixed |
 | [6002](6002-a-renewal-drops-names.md) | A renewal dropped the certificate's names, and stopped the world | Fixed |
-| [6003](6003-an-old-seat-has-the-longest-log.md) | A shard with two bad disks can stall in mid-change | Open |
+| [6003](6003-an-old-seat-has-the-longest-log.md) | A shard with two bad disks can stall in mid-change | Fixed |
 | [6300](6300-a-long-cell-crashes-a-table.md) | A long cell crashed every command that prints a table | Fixed |
 | [6301](6301-one-bad-event-refuses-its-frame.md) | One player's bad event had its whole frame refused | Fixed |
 | [6100](6100-records-end-with-their-object.md) | The records of half-done handlers ended with their object | Fixed |

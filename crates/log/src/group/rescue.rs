@@ -77,6 +77,13 @@ impl Group {
         memberships.any(|membership| membership.seats(replica, disk))
     }
 
+    /// No node sends itself a `Standing`. But a later seat on this node's other disk is as lost to this member as to the others.
+    pub(super) fn note_own_standing(&mut self, cx: &Context) {
+        let standing =
+            Standing { disk: cx.wal.disk(), held: self.me.seat, dropped: 0, moved_on: false, is_no_stranger: false };
+        self.losses.note(cx.now, cx.node, standing);
+    }
+
     /// An operator has barred its disk, or the group has seated this very copy in its place. No node sends itself word of that.
     fn is_surely_lost(&self, cx: &Context, member: &Member) -> bool {
         let Member { replica: Replica { node, seat }, disk } = *member;

@@ -194,3 +194,31 @@ fn a_node_that_has_run_since_its_disk_was_empty_does_not_lift_its_own_bar() {
     log.bar_disks(&bars);
     assert!(log.is_own_disk_barred() && log.marks_of_return().is_none());
 }
+
+/// Bug 6003. Node 3 returns on its first disk while its second is being seated, and then hears the owner for longest.
+#[test]
+fn a_member_in_an_old_seat_that_has_the_longest_log_leads_the_rescue() {
+    for step in 0..8 {
+        let mut sim = cluster(4);
+        let first_disk = sim.node(3).disk.clone();
+        sim.replace_disk(3, MemoryDisk::default());
+        let since = |sim: &Sim| sim.nodes[1].process.as_ref().unwrap().log.voters(0).unwrap().1;
+        sim.wait(SECOND, MS / 4, |sim| !sim.status(1)[0].learners.is_empty());
+        let seated_as_learner = since(&sim);
+        sim.wait(SECOND, MS / 16, |sim| {
+            sim.nodes[0].process.as_ref().unwrap().log.voters(0).unwrap().1 > seated_as_learner
+        });
+        sim.run_for(step * MS / 8);
+        sim.replace_disk(2, MemoryDisk::default());
+        sim.replace_disk(3, first_disk);
+        sim.run_for(200 * MS);
+        // Node 1 misses some entries, and is then asked to take over, so that it cannot get them in their own term.
+        sim.cuts.extend([(0, 1), (3, 1)]);
+        sim.run_for(150 * MS);
+        sim.cuts.remove(&(0, 1));
+        sim.cuts.insert((1, 0));
+        sim.run_for(SECOND);
+        sim.cuts.clear();
+        sim.wait(20 * SECOND, 100 * MS, Sim::is_whole);
+    }
+}
